@@ -1,0 +1,1 @@
+//! Bit planes, and the field, key-stream and proof kernels.

@@ -1,0 +1,1 @@
+//! Comparing, adding, counting, scanning, merging and sorting on gates.

@@ -1,0 +1,1 @@
+//! What hospitals and researchers run: upload and query.

@@ -1,0 +1,1 @@
+//! The gate interface, and the compiler from a circuit to a graph of tasks.

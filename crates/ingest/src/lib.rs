@@ -1,0 +1,1 @@
+//! A batch on its way into the timeline: its encoding, its check and its merge.

@@ -1,0 +1,1 @@
+//! Replicated shares, the AND gate, its proof, and opening.

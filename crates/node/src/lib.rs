@@ -1,0 +1,1 @@
+//! The coordinator, the scheduler and the worker.

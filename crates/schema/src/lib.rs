@@ -1,0 +1,1 @@
+//! Tables, public domains, and the layout of their bits.

@@ -1,0 +1,1 @@
+//! Share objects, the catalog and the snapshot log.
