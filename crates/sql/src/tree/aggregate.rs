@@ -1,0 +1,171 @@
+//! Functions of many rows: aggregates and window functions.
+
+use super::{Scalar, Type};
+
+/// One aggregate of a group. It skips the rows whose argument is NULL. Over no rows a count is 0,
+/// and any other aggregate is NULL.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Aggregate {
+    pub function: AggregateFunction,
+    /// `COUNT(*)` counts the literal `TRUE`.
+    pub argument: Scalar,
+    /// Whether equal arguments count once. Never set for MIN and MAX.
+    pub distinct: bool,
+    /// Only rows for which this is true take part; `TRUE` if there is no FILTER.
+    pub filter: Scalar,
+}
+
+/// What an aggregate computes. BOOL_AND and BOOL_OR are MIN and MAX.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum AggregateFunction {
+    Count,
+    Sum,
+    Avg,
+    Min,
+    Max,
+    /// The variance of a sample (NULL for one row), or of the population.
+    Variance {
+        sample: bool,
+    },
+    /// The square root of the variance.
+    Stddev {
+        sample: bool,
+    },
+    /// Of `n` values in order, number `max(1, ceil(fraction * n))`, counting from 1.
+    PercentileDisc {
+        fraction: Fraction,
+        descending: bool,
+    },
+    /// Of `n` values in ascending order, the point `fraction * (n - 1)`, counting from 0 and interpolating.
+    PercentileCont {
+        fraction: Fraction,
+    },
+}
+
+/// A number from 0 to 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Fraction {
+    pub numerator: u64,
+    pub denominator: u64,
+}
+
+impl Aggregate {
+    /// `function(argument)`, with neither DISTINCT nor FILTER.
+    pub fn new(function: AggregateFunction, argument: Scalar) -> Aggregate {
+        Aggregate { function, argument, distinct: false, filter: Scalar::TRUE }
+    }
+
+    /// `COUNT(*)`.
+    pub fn count_rows() -> Aggregate {
+        Aggregate::new(AggregateFunction::Count, Scalar::TRUE)
+    }
+
+    /// The type of the result.
+    pub fn ty(&self) -> Type {
+        use AggregateFunction::*;
+        match self.function {
+            Count => Type::Integer,
+            Sum | Min | Max | PercentileDisc { .. } => self.argument.ty(),
+            Avg | Variance { .. } | Stddev { .. } | PercentileCont { .. } => Type::Double,
+        }
+    }
+
+    /// The expressions that it evaluates for each row.
+    pub fn scalars(&self) -> Vec<&Scalar> {
+        vec![&self.argument, &self.filter]
+    }
+
+    /// [`Aggregate::scalars`], to change.
+    pub fn scalars_mut(&mut self) -> Vec<&mut Scalar> {
+        vec![&mut self.argument, &mut self.filter]
+    }
+}
+
+/// A function of a row's place in its partition. Rows that tie in the order are peers.
+///
+/// PERCENT_RANK, CUME_DIST and NTILE are written in terms of these.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum WindowFunction {
+    RowNumber,
+    Rank,
+    DenseRank,
+    /// The argument `offset` rows on (LEAD) or, if negative, back (LAG). Where the partition has no
+    /// such row, `default` evaluated at the current row. The offset is not 0.
+    Shift {
+        argument: Scalar,
+        offset: i64,
+        default: Scalar,
+    },
+    /// The argument at the frame's first row.
+    FirstValue(Scalar, Frame),
+    /// The argument at the frame's last row.
+    LastValue(Scalar, Frame),
+    Aggregate(Aggregate, Frame),
+}
+
+/// The rows of its partition that a window function sees, both ends included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Frame {
+    pub unit: FrameUnit,
+    pub start: Bound,
+    pub end: Bound,
+}
+
+/// What the offsets of a frame count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum FrameUnit {
+    Rows,
+    /// Offset 0 takes in the row's peers. Any other is in units of the only order key, an exact number
+    /// or a date.
+    Range,
+}
+
+/// One end of a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Bound {
+    /// The partition's own end.
+    Unbounded,
+    /// Negative is PRECEDING, 0 is CURRENT ROW, positive is FOLLOWING.
+    Offset(i64),
+}
+
+impl Frame {
+    /// The whole partition.
+    pub const WHOLE: Frame = Frame { unit: FrameUnit::Rows, start: Bound::Unbounded, end: Bound::Unbounded };
+}
+
+impl WindowFunction {
+    /// The type of the result.
+    pub fn ty(&self) -> Type {
+        match self {
+            WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank => Type::Integer,
+            WindowFunction::Shift { argument, .. } => argument.ty(),
+            WindowFunction::FirstValue(argument, _) | WindowFunction::LastValue(argument, _) => argument.ty(),
+            WindowFunction::Aggregate(aggregate, _) => aggregate.ty(),
+        }
+    }
+
+    /// The expressions that it evaluates for each row.
+    pub fn scalars(&self) -> Vec<&Scalar> {
+        match self {
+            WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank => Vec::new(),
+            WindowFunction::Shift { argument, default, .. } => vec![argument, default],
+            WindowFunction::FirstValue(argument, _) | WindowFunction::LastValue(argument, _) => {
+                vec![argument]
+            }
+            WindowFunction::Aggregate(aggregate, _) => aggregate.scalars(),
+        }
+    }
+
+    /// [`WindowFunction::scalars`], to change.
+    pub fn scalars_mut(&mut self) -> Vec<&mut Scalar> {
+        match self {
+            WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank => Vec::new(),
+            WindowFunction::Shift { argument, default, .. } => vec![argument, default],
+            WindowFunction::FirstValue(argument, _) | WindowFunction::LastValue(argument, _) => {
+                vec![argument]
+            }
+            WindowFunction::Aggregate(aggregate, _) => aggregate.scalars_mut(),
+        }
+    }
+}

@@ -1,0 +1,14 @@
+//! The typed tree that the planners read: relations, the scalars in them, and nothing else.
+//!
+//! Names are resolved, casts are explicit, and every subquery has become a join.
+
+mod aggregate;
+mod display;
+mod rel;
+mod scalar;
+mod types;
+
+pub use aggregate::{Aggregate, AggregateFunction, Bound, Fraction, Frame, FrameUnit, WindowFunction};
+pub use rel::{JoinKind, Rel, SortKey};
+pub use scalar::{Arithmetic, Comparison, DatePart, Function, Pattern, Scalar};
+pub use types::{ColumnId, ColumnIds, ColumnSet, Constant, Type};
