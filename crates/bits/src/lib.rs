@@ -1,1 +1,5 @@
 //! Bit planes, and the field, key-stream and proof kernels.
+
+mod plane;
+
+pub use plane::Plane;

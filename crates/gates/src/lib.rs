@@ -1,1 +1,28 @@
 //! The gate interface, and the compiler from a circuit to a graph of tasks.
+//!
+//! Operators describe a whole job as one [`Circuit`] over whole tables. [`Circuit::finish`] cuts it
+//! into a [`Graph`] of [`Stage`]s wherever bits move between chunks, and orders each stage into a
+//! [`Program`] whose independent gates share a round. A program runs on any implementation of
+//! [`Gates`]: the protocol, [`Plain`] bits, or a counter.
+//!
+//! A circuit is fixed before any data is read, so nothing built on this crate can size a message or
+//! a loop by a secret.
+
+mod circuit;
+mod digest;
+mod graph;
+mod linear;
+mod moves;
+pub mod plain;
+mod program;
+mod route;
+mod staging;
+mod wire;
+
+pub use circuit::{Circuit, Cost, Label, Mark};
+pub use graph::{Graph, Input, Origin, Outputs, Stage, Task};
+pub use linear::{Linear, Pattern};
+pub use plain::Plain;
+pub use program::{Factor, Gates, Program};
+pub use route::{Piece, Route};
+pub use wire::{Shape, Wire};

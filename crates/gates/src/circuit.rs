@@ -1,0 +1,293 @@
+//! Building a circuit: inputs and gates. Moves are in `moves.rs` and `route.rs`.
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::{SmallVec, smallvec};
+use trefoil_bits::Plane;
+
+use crate::{Linear, Pattern, Route, Shape, Wire};
+
+/// What a stage boundary adds to [`Circuit::depth`]: the placement, and the workers' handshake.
+const ROUNDS_PER_ROUTE: u32 = 2;
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) enum Op {
+    Stored {
+        dataset: usize,
+        plane: usize,
+    },
+    Public(Pattern),
+    Linear(Linear),
+    /// The XOR of the products of the operands, taken in pairs.
+    Dot,
+    Route(Route),
+}
+
+/// Only the operands of [`Op::Dot`] may be inverted, and no operand is a constant.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) struct Definition {
+    pub op: Op,
+    pub operands: SmallVec<[Wire; 4]>,
+    pub shape: Shape,
+}
+
+pub(crate) struct Node {
+    pub definition: Definition,
+    pub is_public: bool,
+    pub depth: u32,
+    pub label: Label,
+}
+
+/// Names the part of a plan that asked for a gate, for `explain`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Label(pub u32);
+
+/// A moment in the building of a circuit.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Mark(usize);
+
+/// What some wires cost, over all chunks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cost {
+    /// Bits that each party sends.
+    pub gates: u64,
+    /// Products that each party proves. More than `gates` where [`Circuit::dot`] is used.
+    pub products: u64,
+    /// Rounds on the longest path, proofs aside.
+    pub rounds: u32,
+}
+
+/// A whole job, as operations on whole columns of bits.
+///
+/// Constants fold, equal operations are made once, and whatever no output needs is dropped by
+/// [`Circuit::finish`]. Mixing shapes is a bug in the caller, and panics.
+pub struct Circuit {
+    pub(crate) nodes: Vec<Node>,
+    known: FxHashMap<Definition, Wire>,
+    label: Label,
+}
+
+impl Default for Circuit {
+    fn default() -> Circuit {
+        Circuit::new()
+    }
+}
+
+impl Circuit {
+    /// An empty circuit.
+    pub fn new() -> Circuit {
+        let mut circuit = Circuit { nodes: Vec::new(), known: FxHashMap::default(), label: Label::default() };
+        // Node 0 stands for the constants.
+        circuit.add(Op::Public(Pattern::Filled(false)), smallvec![], Shape::new(0, 0));
+        circuit
+    }
+
+    /// A plane of a stored dataset. The job says what the datasets' numbers mean.
+    pub fn stored(&mut self, dataset: usize, plane: usize, shape: Shape) -> Wire {
+        self.add(Op::Stored { dataset, plane }, smallvec![], shape)
+    }
+
+    /// Public bits.
+    pub fn public(&mut self, shape: Shape, pattern: Pattern) -> Wire {
+        match pattern {
+            Pattern::Filled(bit) => Wire::constant(bit),
+            Pattern::RowIndexBit(bit) if shape.rows() as u128 <= 1 << bit.min(127) => Wire::ZERO,
+            Pattern::RowsBelow(0) => Wire::ZERO,
+            Pattern::RowsBelow(rows) if rows >= shape.rows() => Wire::ONE,
+            Pattern::EachChunk(ref plane) | Pattern::PerChunk(ref plane) | Pattern::Rows(ref plane)
+                if !plane.is_empty() && *plane == Plane::filled(plane.len(), plane.get(0)) =>
+            {
+                Wire::constant(plane.get(0))
+            }
+            _ => self.add(Op::Public(pattern), smallvec![], shape),
+        }
+    }
+
+    /// Public: this bit of each row's number, counted across chunks.
+    pub fn row_index_bit(&mut self, shape: Shape, bit: u32) -> Wire {
+        self.public(shape, Pattern::RowIndexBit(bit))
+    }
+
+    /// Public: set in the first `rows` rows, counted across chunks.
+    pub fn rows_below(&mut self, shape: Shape, rows: usize) -> Wire {
+        self.public(shape, Pattern::RowsBelow(rows))
+    }
+
+    /// Public: `bit(i)` at place `i` of every chunk.
+    pub fn each_chunk(&mut self, shape: Shape, bit: impl FnMut(usize) -> bool) -> Wire {
+        self.public(shape, Pattern::EachChunk(Plane::from_fn(shape.len, bit)))
+    }
+
+    /// `a XOR b`. Free.
+    pub fn xor(&mut self, a: Wire, b: Wire) -> Wire {
+        let invert = a.is_inverted() ^ b.is_inverted();
+        let (a, b) = (a.upright().min(b.upright()), a.upright().max(b.upright()));
+        let sum = match self.operands_if(b, Linear::Xor) {
+            _ if a == Wire::ZERO => b,
+            _ if a == b => Wire::ZERO,
+            Some(&[x, y]) if x == a => y,
+            Some(&[x, y]) if y == a => x,
+            _ => self.add(Op::Linear(Linear::Xor), smallvec![a, b], self.common_shape(&[a, b])),
+        };
+        sum.inverted_if(invert)
+    }
+
+    /// The XOR of any number of wires. Free.
+    pub fn xor_all(&mut self, wires: &[Wire]) -> Wire {
+        wires.iter().fold(Wire::ZERO, |sum, &wire| self.xor(sum, wire))
+    }
+
+    /// `a AND b`. One gate, unless either is public.
+    pub fn and(&mut self, a: Wire, b: Wire) -> Wire {
+        self.dot(&[(a, b)])
+    }
+
+    /// `a OR b`. One gate.
+    pub fn or(&mut self, a: Wire, b: Wire) -> Wire {
+        !self.and(!a, !b)
+    }
+
+    /// `one` where `choice` is set, and `zero` elsewhere. One gate.
+    pub fn mux(&mut self, choice: Wire, one: Wire, zero: Wire) -> Wire {
+        if one == Wire::ZERO {
+            return self.and(!choice, zero);
+        }
+        let difference = self.xor(one, zero);
+        let change = self.and(choice, difference);
+        self.xor(zero, change)
+    }
+
+    /// The XOR of products. One bit on the wire, though the proof pays for each product.
+    pub fn dot(&mut self, terms: &[(Wire, Wire)]) -> Wire {
+        let mut free = Wire::ZERO;
+        let mut products: SmallVec<[[Wire; 2]; 2]> = SmallVec::new();
+        for &(a, b) in terms {
+            let (a, b) = (a.min(b), a.max(b));
+            match self.free_product(a, b) {
+                Some(product) => free = self.xor(free, product),
+                None => products.push([a, b]),
+            }
+        }
+        if products.is_empty() {
+            return free;
+        }
+        products.sort_unstable();
+        let operands = products.as_flattened();
+        let sum = self.add(Op::Dot, operands.into(), self.common_shape(operands));
+        self.xor(sum, free)
+    }
+
+    /// `a AND b` for `a <= b`, if that takes no gate.
+    fn free_product(&mut self, a: Wire, b: Wire) -> Option<Wire> {
+        if a == Wire::ZERO || a == !b {
+            return Some(Wire::ZERO);
+        }
+        if a == Wire::ONE || a == b {
+            return Some(b);
+        }
+        (self.is_public(a) || self.is_public(b)).then(|| {
+            let shape = self.common_shape(&[a, b]);
+            self.linear(Linear::Mask, &[(a, shape), (b, shape)])
+        })
+    }
+
+    /// The wire's shape. A constant has none.
+    pub fn shape(&self, wire: Wire) -> Option<Shape> {
+        wire.as_constant().is_none().then(|| self.nodes[wire.node()].definition.shape)
+    }
+
+    /// Whether everyone knows the wire's bits.
+    pub fn is_public(&self, wire: Wire) -> bool {
+        self.nodes[wire.node()].is_public
+    }
+
+    /// The earliest round in which the wire can be ready.
+    pub fn depth(&self, wire: Wire) -> u32 {
+        self.nodes[wire.node()].depth
+    }
+
+    /// Charges the gates made from now on to `label`, and returns the label that was in force.
+    pub fn set_label(&mut self, label: Label) -> Label {
+        std::mem::replace(&mut self.label, label)
+    }
+
+    /// The present moment, for [`Circuit::cost_since`].
+    pub fn mark(&self) -> Mark {
+        Mark(self.nodes.len())
+    }
+
+    /// What `wires` cost beyond what had been made at `mark`. To choose between two designs, build
+    /// both and keep the cheaper: the other one is dropped.
+    pub fn cost_since(&self, mark: Mark, wires: &[Wire]) -> Cost {
+        let rounds = wires.iter().map(|&wire| self.depth(wire)).max().unwrap_or(0);
+        let mut cost = Cost { rounds, ..Cost::default() };
+        let mut seen = FxHashSet::default();
+        let mut pending = wires.to_vec();
+        while let Some(wire) = pending.pop() {
+            if wire.node() < mark.0 || !seen.insert(wire.node()) {
+                continue;
+            }
+            let Definition { op, operands, shape } = &self.nodes[wire.node()].definition;
+            if *op == Op::Dot {
+                cost.gates += shape.rows() as u64;
+                cost.products += (shape.rows() * operands.len() / 2) as u64;
+            }
+            pending.extend(operands);
+        }
+        cost
+    }
+
+    /// The number of operations made so far, needed or not. Planners bound their work by it.
+    pub fn size(&self) -> usize {
+        self.nodes.len()
+    }
+
+    /// The operands of `wire`, if it is the result of `op` or its complement.
+    pub(crate) fn operands_if(&self, wire: Wire, op: Linear) -> Option<&[Wire]> {
+        let definition = &self.nodes[wire.node()].definition;
+        (definition.op == Op::Linear(op)).then_some(&definition.operands)
+    }
+
+    /// Applies `op` to wires of the given shapes, which may be inverted or constant.
+    pub(crate) fn linear(&mut self, op: Linear, operands: &[(Wire, Shape)]) -> Wire {
+        let lens: SmallVec<[usize; 4]> = operands.iter().map(|(_, shape)| shape.len).collect();
+        let shape = operands[0].1.with_len(op.result_len(&lens));
+        let operands = operands.iter().map(|&(wire, shape)| self.materialise(wire, shape)).collect();
+        self.add(Op::Linear(op), operands, shape)
+    }
+
+    /// The same bits as a node of their own: not a constant, and not inverted.
+    pub(crate) fn materialise(&mut self, wire: Wire, shape: Shape) -> Wire {
+        if let Some(bit) = wire.as_constant() {
+            return self.add(Op::Public(Pattern::Filled(bit)), smallvec![], shape);
+        }
+        assert_eq!(self.shape(wire), Some(shape), "a wire has another shape than was stated");
+        if wire.is_inverted() { self.add(Op::Linear(Linear::Not), smallvec![!wire], shape) } else { wire }
+    }
+
+    fn common_shape(&self, wires: &[Wire]) -> Shape {
+        let shape = self.nodes[wires[0].node()].definition.shape;
+        for &wire in wires {
+            assert_eq!(self.shape(wire), Some(shape), "a gate's operands differ in shape");
+        }
+        shape
+    }
+
+    pub(crate) fn add(&mut self, op: Op, operands: SmallVec<[Wire; 4]>, shape: Shape) -> Wire {
+        let definition = Definition { op, operands, shape };
+        if let Some(&wire) = self.known.get(&definition) {
+            return wire;
+        }
+        let ready = definition.operands.iter().map(|&wire| self.depth(wire)).max().unwrap_or(0);
+        let (is_public, depth) = match definition.op {
+            Op::Stored { .. } => (false, 0),
+            Op::Public(_) => (true, 0),
+            Op::Linear(_) => (definition.operands.iter().all(|&wire| self.is_public(wire)), ready),
+            Op::Dot => (false, ready + 1),
+            Op::Route(_) => (false, ready + ROUNDS_PER_ROUTE),
+        };
+        let wire = Wire::of_node(self.nodes.len());
+        self.known.insert(definition.clone(), wire);
+        self.nodes.push(Node { definition, is_public, depth, label: self.label });
+        wire
+    }
+}

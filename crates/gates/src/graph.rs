@@ -1,0 +1,128 @@
+//! A job as stages of tasks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::digest::digest;
+use crate::{Cost, Label, Piece, Program, Route};
+
+/// One chunk of one stage: the unit that is placed, proved, and tried again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Task {
+    /// An index into [`Graph::stages`].
+    pub stage: usize,
+    /// Which of the stage's chunks.
+    pub chunk: usize,
+}
+
+/// A chunked plane that a task can read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Origin {
+    /// A plane of a stored dataset.
+    Stored { dataset: usize, plane: usize },
+    /// An output of an earlier stage.
+    Output { stage: usize, index: usize },
+}
+
+/// Where one input of a stage's program comes from.
+#[derive(Clone, Debug, Hash)]
+pub struct Input {
+    /// What the `source` of a [`Piece::Range`] counts.
+    pub origins: Vec<Origin>,
+    /// With no route there is one origin, and each task reads the chunk of its own number.
+    pub(crate) route: Option<Route>,
+    /// The length in bits.
+    pub len: usize,
+}
+
+impl Input {
+    /// The pieces that, end to end, are this input for one chunk.
+    pub fn pieces(&self, chunk: usize) -> impl Iterator<Item = Piece> {
+        let own = self.route.is_none().then_some(Piece::Range { source: 0, chunk, start: 0, len: self.len });
+        own.into_iter().chain(self.route.iter().flat_map(move |route| route.pieces(chunk)).copied())
+    }
+}
+
+/// Tasks that run the same program on different chunks, and so cost the same.
+#[derive(Clone, Debug, Hash)]
+pub struct Stage {
+    /// The number of tasks.
+    pub chunks: usize,
+    /// The program's inputs.
+    pub inputs: Vec<Input>,
+    /// What each task does.
+    pub program: Program,
+}
+
+/// Where one of the groups given to [`Circuit::finish`](crate::Circuit::finish) is made.
+#[derive(Clone, Debug, Hash)]
+pub struct Outputs {
+    /// The stage that makes all of the group.
+    pub stage: usize,
+    /// For each wire of the group, its place among that stage's outputs.
+    pub indices: Vec<usize>,
+}
+
+/// A compiled job. A stage reads only from stages before it.
+#[derive(Clone, Debug, Hash)]
+pub struct Graph {
+    /// The stages.
+    pub stages: Vec<Stage>,
+    /// The job's results.
+    pub outputs: Vec<Outputs>,
+}
+
+impl Graph {
+    /// Equal for two graphs only if they compute the same thing in the same way.
+    pub fn digest(&self) -> [u8; 32] {
+        digest(self)
+    }
+
+    /// Every task, each after all that it reads from.
+    pub fn tasks(&self) -> impl Iterator<Item = Task> {
+        let stages = self.stages.iter().enumerate();
+        stages.flat_map(|(stage, Stage { chunks, .. })| (0..*chunks).map(move |chunk| Task { stage, chunk }))
+    }
+
+    /// The tasks whose outputs `task` reads, in order.
+    pub fn dependencies(&self, task: Task) -> Vec<Task> {
+        let mut found = BTreeSet::new();
+        for input in &self.stages[task.stage].inputs {
+            for piece in input.pieces(task.chunk) {
+                if let Piece::Range { source, chunk, .. } = piece
+                    && let Origin::Output { stage, .. } = input.origins[source]
+                {
+                    found.insert(Task { stage, chunk });
+                }
+            }
+        }
+        found.into_iter().collect()
+    }
+
+    /// All gates and products, and the rounds of gates on the longest path of stages.
+    pub fn cost(&self) -> Cost {
+        let (mut cost, mut done_at) = (Cost::default(), Vec::<u32>::new());
+        for stage in &self.stages {
+            let ready_at = stage.inputs.iter().flat_map(|input| &input.origins).map(|origin| match *origin {
+                Origin::Stored { .. } => 0,
+                Origin::Output { stage, .. } => done_at[stage],
+            });
+            done_at.push(ready_at.max().unwrap_or(0) + stage.program.rounds() as u32);
+            cost.gates += stage.chunks as u64 * stage.program.gates();
+            cost.products += stage.chunks as u64 * stage.program.products();
+        }
+        Cost { rounds: done_at.into_iter().max().unwrap_or(0), ..cost }
+    }
+
+    /// The gates that each label asked for.
+    pub fn gates_by_label(&self) -> BTreeMap<Label, u64> {
+        let mut gates = BTreeMap::new();
+        for stage in &self.stages {
+            for (label, len, _) in stage.program.multiplications() {
+                *gates.entry(label).or_default() += (stage.chunks * len) as u64;
+            }
+        }
+        gates
+    }
+}

@@ -1,0 +1,105 @@
+//! The gates on plain bits, for fast differential tests.
+
+use std::convert::Infallible;
+
+use trefoil_bits::Plane;
+
+use crate::{Circuit, Factor, Gates, Graph, Linear, Origin, Piece, Shape, Wire};
+
+/// Computes in the clear.
+#[derive(Default)]
+pub struct Plain {
+    round: Vec<Plane>,
+}
+
+impl Gates for Plain {
+    type Value = Plane;
+    type Error = Infallible;
+
+    fn public(&mut self, plane: Plane) -> Plane {
+        plane
+    }
+
+    fn linear(&mut self, op: Linear, operands: &[&Plane]) -> Plane {
+        op.apply(operands)
+    }
+
+    fn multiply(&mut self, products: &[[Factor<'_, Plane>; 2]]) -> Result<(), Infallible> {
+        let word = |factor: &Factor<'_, Plane>, w| {
+            factor.value.words()[w] ^ u64::from(factor.inverted).wrapping_neg()
+        };
+        let sum = |w: usize| products.iter().fold(0, |sum, [a, b]| sum ^ word(a, w) & word(b, w));
+        self.round.push(Plane::from_word_fn(products[0][0].value.len(), sum));
+        Ok(())
+    }
+
+    fn finish_round(&mut self) -> Result<Vec<Plane>, Infallible> {
+        Ok(std::mem::take(&mut self.round))
+    }
+}
+
+/// Runs every task of `graph` in turn. `stored(dataset, plane, chunk)` reads the store.
+///
+/// Returns the planes of each group of outputs, with their chunks joined.
+pub fn evaluate(graph: &Graph, stored: impl Fn(usize, usize, usize) -> Plane) -> Vec<Vec<Plane>> {
+    let mut made: Vec<Vec<Vec<Plane>>> = vec![Vec::new(); graph.stages.len()];
+    for task in graph.tasks() {
+        let stage = &graph.stages[task.stage];
+        let input = |index: usize| {
+            let input = &stage.inputs[index];
+            let read = |piece| match piece {
+                Piece::Zeros(len) => Plane::zeros(len),
+                Piece::Range { source, chunk, start, len } => match input.origins[source] {
+                    Origin::Stored { dataset, plane } => stored(dataset, plane, chunk).slice(start, len),
+                    Origin::Output { stage, index } => made[stage][chunk][index].slice(start, len),
+                },
+            };
+            let pieces: Vec<Plane> = input.pieces(task.chunk).map(read).collect();
+            Ok::<_, Infallible>(Plane::concat(&pieces.iter().collect::<Vec<_>>()))
+        };
+        let Ok(outputs) = stage.program.run(&mut Plain::default(), task.chunk, input);
+        made[task.stage].push(outputs);
+    }
+    let joined =
+        |stage: usize, index| Plane::concat(&made[stage].iter().map(|c| &c[index]).collect::<Vec<&Plane>>());
+    graph
+        .outputs
+        .iter()
+        .map(|group| group.indices.iter().map(|&index| joined(group.stage, index)).collect())
+        .collect()
+}
+
+/// A circuit with plaintext inputs attached, so that a test can feed it numbers and read numbers back.
+#[derive(Default)]
+pub struct Bench {
+    /// The circuit under test. Its dataset 0 holds the inputs.
+    pub circuit: Circuit,
+    inputs: Vec<(Shape, Plane)>,
+}
+
+impl Bench {
+    /// A secret input with `bit(row)` in each row.
+    pub fn bit(&mut self, shape: Shape, bit: impl FnMut(usize) -> bool) -> Wire {
+        self.inputs.push((shape, Plane::from_fn(shape.rows(), bit)));
+        self.circuit.stored(0, self.inputs.len() - 1, shape)
+    }
+
+    /// A secret input of `width` bits with `values[row]` in each row.
+    pub fn number(&mut self, shape: Shape, width: usize, values: &[u128]) -> Vec<Wire> {
+        (0..width).map(|place| self.bit(shape, |row| values[row] >> place & 1 == 1)).collect()
+    }
+
+    /// Runs the circuit, and returns the rows of each of `numbers`, which are at most 128 bits wide.
+    pub fn run(self, numbers: &[(Shape, Vec<Wire>)]) -> Vec<Vec<u128>> {
+        let graph = self.circuit.finish(numbers);
+        let groups = evaluate(&graph, |_, plane, chunk| {
+            let (shape, plane) = &self.inputs[plane];
+            plane.slice(chunk * shape.len, shape.len)
+        });
+        let value = |planes: &[Plane], row| {
+            planes.iter().rev().fold(0, |v, plane| v << 1 | u128::from(plane.get(row)))
+        };
+        let rows = groups.iter().zip(numbers);
+        rows.map(|(planes, (shape, _))| (0..shape.rows()).map(|row| value(planes, row)).collect()).collect()
+    }
+}

@@ -1,0 +1,190 @@
+//! What one task does, and the interface that it runs on.
+
+use smallvec::SmallVec;
+use trefoil_bits::Plane;
+
+use crate::{Label, Linear, Pattern};
+
+/// An operand of a product: `value`, or its complement.
+pub struct Factor<'a, V> {
+    /// The bits.
+    pub value: &'a V,
+    /// Whether to take their complement.
+    pub inverted: bool,
+}
+
+/// The gate interface.
+pub trait Gates {
+    /// A vector of bits, in whatever form this implementation keeps them.
+    type Value: Clone;
+    /// Why a round can fail.
+    type Error;
+
+    /// Bits that everyone knows. Every share must equal them: see [`Linear`].
+    fn public(&mut self, plane: Plane) -> Self::Value;
+
+    /// An operation that needs no message.
+    fn linear(&mut self, op: Linear, operands: &[&Self::Value]) -> Self::Value;
+
+    /// Adds one gate to the present round: the XOR of one or more products of equal length.
+    fn multiply(&mut self, products: &[[Factor<'_, Self::Value>; 2]]) -> Result<(), Self::Error>;
+
+    /// Ends the round, and returns its gates' results in the order of the calls to `multiply`.
+    fn finish_round(&mut self) -> Result<Vec<Self::Value>, Self::Error>;
+}
+
+/// A value's place in a running program. Each is written once.
+pub(crate) type Slot = u32;
+
+#[derive(Clone, Debug, Hash)]
+pub(crate) enum Step {
+    Input { to: Slot, index: usize },
+    Public { to: Slot, pattern: Pattern, len: usize },
+    Linear { to: Slot, op: Linear, from: SmallVec<[Slot; 4]> },
+    Multiply { factors: SmallVec<[(Slot, bool); 2]>, len: usize, label: Label },
+    FinishRound { to: Vec<Slot> },
+    Release(Slot),
+}
+
+impl Step {
+    pub(crate) fn reads(&self) -> SmallVec<[Slot; 4]> {
+        match self {
+            Step::Linear { from, .. } => from.clone(),
+            Step::Multiply { factors, .. } => factors.iter().map(|factor| factor.0).collect(),
+            _ => SmallVec::new(),
+        }
+    }
+
+    pub(crate) fn writes(&self) -> &[Slot] {
+        match self {
+            Step::Input { to, .. } | Step::Public { to, .. } | Step::Linear { to, .. } => {
+                std::slice::from_ref(to)
+            }
+            Step::FinishRound { to } => to,
+            Step::Multiply { .. } | Step::Release(_) => &[],
+        }
+    }
+}
+
+/// The steps of one stage, the same for each of its chunks.
+#[derive(Clone, Debug, Hash)]
+pub struct Program {
+    steps: Vec<Step>,
+    slots: usize,
+    outputs: Vec<Slot>,
+    input_lens: Vec<usize>,
+    output_lens: Vec<usize>,
+    peak_bits: usize,
+}
+
+impl Program {
+    /// Adds to `steps` the release of each value after its last use. Slot `i` has `lens[i]` bits.
+    pub(crate) fn new(steps: Vec<Step>, lens: &[usize], outputs: Vec<Slot>) -> Program {
+        let mut needed_later = vec![false; lens.len()];
+        outputs.iter().for_each(|&slot| needed_later[slot as usize] = true);
+        let mut all = Vec::with_capacity(steps.len() + lens.len());
+        for step in steps.into_iter().rev() {
+            for slot in step.reads() {
+                if !std::mem::replace(&mut needed_later[slot as usize], true) {
+                    all.push(Step::Release(slot));
+                }
+            }
+            all.push(step);
+        }
+        all.reverse();
+
+        let (mut live_bits, mut peak_bits, mut input_lens) = (0, 0, Vec::new());
+        for step in &all {
+            match *step {
+                Step::Release(slot) => live_bits -= lens[slot as usize],
+                // A gate's result takes room from the moment that it is queued.
+                Step::Multiply { len, .. } => live_bits += len,
+                Step::FinishRound { .. } => {}
+                _ => live_bits += lens[step.writes()[0] as usize],
+            }
+            if let Step::Input { to, .. } = *step {
+                input_lens.push(lens[to as usize]);
+            }
+            peak_bits = peak_bits.max(live_bits);
+        }
+        let output_lens = outputs.iter().map(|&slot| lens[slot as usize]).collect();
+        Program { steps: all, slots: lens.len(), outputs, input_lens, output_lens, peak_bits }
+    }
+
+    /// Runs the program on one chunk, and returns its outputs.
+    ///
+    /// `input` is asked for each of the stage's inputs once, in order, when it is first needed.
+    pub fn run<G: Gates, E: From<G::Error>>(
+        &self,
+        gates: &mut G,
+        chunk: usize,
+        mut input: impl FnMut(usize) -> Result<G::Value, E>,
+    ) -> Result<Vec<G::Value>, E> {
+        let mut slots: Vec<Option<G::Value>> = vec![None; self.slots];
+        for step in &self.steps {
+            let read =
+                |slot: Slot| slots[slot as usize].as_ref().expect("a slot is written before it is read");
+            match step {
+                Step::Input { to, index } => slots[*to as usize] = Some(input(*index)?),
+                Step::Public { to, pattern, len } => {
+                    slots[*to as usize] = Some(gates.public(pattern.plane(chunk, *len)));
+                }
+                Step::Linear { to, op, from } => {
+                    let result =
+                        gates.linear(*op, &from.iter().copied().map(read).collect::<SmallVec<[_; 4]>>());
+                    slots[*to as usize] = Some(result);
+                }
+                Step::Multiply { factors, .. } => {
+                    let factor = |(slot, inverted)| Factor { value: read(slot), inverted };
+                    let products = factors.as_chunks().0.iter().map(|pair| pair.map(factor));
+                    gates.multiply(&products.collect::<SmallVec<[_; 2]>>())?;
+                }
+                Step::FinishRound { to } => {
+                    for (&slot, result) in to.iter().zip(gates.finish_round()?) {
+                        slots[slot as usize] = Some(result);
+                    }
+                }
+                Step::Release(slot) => slots[*slot as usize] = None,
+            }
+        }
+        Ok(self.outputs.iter().map(|&slot| slots[slot as usize].clone().expect("outputs are kept")).collect())
+    }
+
+    /// The length of each input, in bits.
+    pub fn input_lens(&self) -> &[usize] {
+        &self.input_lens
+    }
+
+    /// The length of each output, in bits.
+    pub fn output_lens(&self) -> &[usize] {
+        &self.output_lens
+    }
+
+    /// The most bits that are alive at once. A party holds two shares of each.
+    pub fn peak_bits(&self) -> usize {
+        self.peak_bits
+    }
+
+    /// The number of rounds of gates.
+    pub fn rounds(&self) -> usize {
+        self.steps.iter().filter(|step| matches!(step, Step::FinishRound { .. })).count()
+    }
+
+    /// The bits that each party sends for gates, in one chunk.
+    pub fn gates(&self) -> u64 {
+        self.multiplications().map(|(_, len, _)| len as u64).sum()
+    }
+
+    /// The products that each party proves, in one chunk.
+    pub fn products(&self) -> u64 {
+        self.multiplications().map(|(_, len, products)| (len * products) as u64).sum()
+    }
+
+    /// Each call of [`Gates::multiply`]: who asked for it, its length, and its number of products.
+    pub fn multiplications(&self) -> impl Iterator<Item = (Label, usize, usize)> {
+        self.steps.iter().filter_map(|step| match step {
+            Step::Multiply { factors, len, label } => Some((*label, *len, factors.len() / 2)),
+            _ => None,
+        })
+    }
+}

@@ -1,0 +1,287 @@
+//! Cutting a circuit into stages, and a stage into rounds.
+//!
+//! A node's *level* is the number of routes on its longest path from the store. Nodes of one level
+//! and one number of chunks form a stage. A gate runs in the first stage and round that it can. A
+//! free operation runs just before its first use, and one that depends on no gate of its own level
+//! is repeated in each stage that needs it, rather than kept.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::circuit::{Definition, Op};
+use crate::program::{Slot, Step};
+use crate::{Circuit, Graph, Input, Linear, Origin, Outputs, Program, Shape, Stage, Wire};
+
+/// A level and a number of chunks.
+type StageKey = (u32, usize);
+
+#[derive(Clone, Copy, Default)]
+struct Placement {
+    level: u32,
+    /// The rounds of its own level that must pass before the node is ready.
+    round: u32,
+    /// Whether any stage can make the node from its inputs, with no gate.
+    is_repeatable: bool,
+    /// How many needed nodes and outputs read it.
+    uses: u32,
+}
+
+/// What a stage has to make.
+#[derive(Default)]
+struct Duties {
+    gates: Vec<usize>,
+    exports: Vec<usize>,
+    export_index: FxHashMap<usize, usize>,
+}
+
+impl Duties {
+    fn export(&mut self, node: usize) -> usize {
+        *self.export_index.entry(node).or_insert_with(|| {
+            self.exports.push(node);
+            self.exports.len() - 1
+        })
+    }
+}
+
+struct Staging<'a> {
+    circuit: &'a Circuit,
+    placements: Vec<Placement>,
+    stages: BTreeMap<StageKey, Duties>,
+}
+
+impl Circuit {
+    /// Compiles what is needed for the groups of `outputs`. One stage makes all of a group, so that
+    /// one task holds a whole chunk of it.
+    pub fn finish(mut self, outputs: &[(Shape, Vec<Wire>)]) -> Graph {
+        let groups: Vec<(usize, Vec<usize>)> = outputs
+            .iter()
+            .map(|(shape, wires)| {
+                (shape.chunks, wires.iter().map(|&w| self.materialise(w, *shape).node()).collect())
+            })
+            .collect();
+        let mut staging =
+            Staging { circuit: &self, placements: place(&self, &groups), stages: BTreeMap::new() };
+        let groups: Vec<_> = groups.iter().map(|(chunks, nodes)| staging.add_group(*chunks, nodes)).collect();
+        staging.assign_duties();
+
+        let numbers: BTreeMap<StageKey, usize> = staging.stages.keys().copied().zip(0..).collect();
+        let stages =
+            staging.stages.keys().map(|&key| Emitter::new(&staging, &numbers, key).emit_stage()).collect();
+        let outputs =
+            groups.into_iter().map(|(key, indices)| Outputs { stage: numbers[&key], indices }).collect();
+        Graph { stages, outputs }
+    }
+}
+
+fn place(circuit: &Circuit, groups: &[(usize, Vec<usize>)]) -> Vec<Placement> {
+    let mut placements = vec![Placement::default(); circuit.nodes.len()];
+    groups.iter().flat_map(|group| &group.1).for_each(|&node| placements[node].uses += 1);
+    for (index, node) in circuit.nodes.iter().enumerate().rev() {
+        if placements[index].uses > 0 {
+            node.definition.operands.iter().for_each(|wire| placements[wire.node()].uses += 1);
+        }
+    }
+    for (index, node) in circuit.nodes.iter().enumerate() {
+        let Definition { op, operands, .. } = &node.definition;
+        let placed = || operands.iter().map(|wire| placements[wire.node()]);
+        let (level, round) = placed().map(|operand| (operand.level, operand.round)).max().unwrap_or((0, 0));
+        let is_stored = |wire: &Wire| matches!(circuit.nodes[wire.node()].definition.op, Op::Stored { .. });
+        let (level, round, is_repeatable) = match op {
+            Op::Stored { .. } | Op::Public(_) => (0, 0, true),
+            Op::Route(_) if operands.iter().all(is_stored) => (0, 0, true),
+            Op::Route(_) => (level + 1, 0, true),
+            Op::Linear(_) => (level, round, placed().all(|operand| operand.is_repeatable)),
+            Op::Dot => (level, round + 1, false),
+        };
+        placements[index] = Placement { level, round, is_repeatable, ..placements[index] };
+    }
+    placements
+}
+
+impl Staging<'_> {
+    fn definition(&self, node: usize) -> &Definition {
+        &self.circuit.nodes[node].definition
+    }
+
+    fn home(&self, node: usize) -> StageKey {
+        (self.placements[node].level, self.definition(node).shape.chunks)
+    }
+
+    /// Whether the stage `key` has to get `node` from the stage that made it.
+    fn is_imported(&self, node: usize, key: StageKey) -> bool {
+        !self.placements[node].is_repeatable && self.home(node) != key
+    }
+
+    fn export(&mut self, node: usize, key: StageKey) -> usize {
+        self.stages.entry(key).or_default().export(node)
+    }
+
+    fn add_group(&mut self, chunks: usize, nodes: &[usize]) -> (StageKey, Vec<usize>) {
+        let key = (nodes.iter().map(|&node| self.placements[node].level).max().unwrap_or(0), chunks);
+        self.stages.entry(key).or_default();
+        for &node in nodes {
+            if self.is_imported(node, key) {
+                self.export(node, self.home(node));
+            }
+        }
+        (key, nodes.iter().map(|&node| self.export(node, key)).collect())
+    }
+
+    fn assign_duties(&mut self) {
+        for (node, Definition { op, operands, .. }) in
+            self.circuit.nodes.iter().map(|n| &n.definition).enumerate()
+        {
+            if self.placements[node].uses == 0 {
+                continue;
+            }
+            let key = self.home(node);
+            if *op == Op::Dot {
+                self.stages.entry(key).or_default().gates.push(node);
+            }
+            for operand in operands.iter().map(|wire| wire.node()) {
+                let is_exported = match op {
+                    Op::Route(_) => !matches!(self.definition(operand).op, Op::Stored { .. }),
+                    _ => self.is_imported(operand, key),
+                };
+                if is_exported {
+                    self.export(operand, self.home(operand));
+                }
+            }
+        }
+    }
+}
+
+/// Writes the program of one stage.
+struct Emitter<'a> {
+    staging: &'a Staging<'a>,
+    numbers: &'a BTreeMap<StageKey, usize>,
+    key: StageKey,
+    slots: FxHashMap<usize, Slot>,
+    lens: Vec<usize>,
+    steps: Vec<Step>,
+    inputs: Vec<Input>,
+}
+
+impl<'a> Emitter<'a> {
+    fn new(staging: &'a Staging<'a>, numbers: &'a BTreeMap<StageKey, usize>, key: StageKey) -> Emitter<'a> {
+        Emitter {
+            staging,
+            numbers,
+            key,
+            slots: FxHashMap::default(),
+            lens: vec![],
+            steps: vec![],
+            inputs: vec![],
+        }
+    }
+
+    fn emit_stage(mut self) -> Stage {
+        let staging = self.staging;
+        let duties = &staging.stages[&self.key];
+        let round_of = |node: usize| staging.placements[node].round;
+        let mut gates = duties.gates.clone();
+        gates.sort_by_key(|&node| round_of(node));
+        for round in gates.chunk_by(|&a, &b| round_of(a) == round_of(b)) {
+            for &node in round {
+                let Definition { operands, shape, .. } = staging.definition(node);
+                let factors =
+                    operands.iter().map(|wire| (self.emit(wire.node()), wire.is_inverted())).collect();
+                self.steps.push(Step::Multiply {
+                    factors,
+                    len: shape.len,
+                    label: staging.circuit.nodes[node].label,
+                });
+            }
+            let to = round.iter().map(|&node| self.new_slot(node)).collect();
+            self.steps.push(Step::FinishRound { to });
+        }
+        let outputs = duties.exports.iter().map(|&node| self.emit(node)).collect();
+        Stage {
+            chunks: self.key.1,
+            inputs: self.inputs,
+            program: Program::new(self.steps, &self.lens, outputs),
+        }
+    }
+
+    /// Emits the free steps that make `wanted`. Chains can be long, so this keeps its own stack.
+    fn emit(&mut self, wanted: usize) -> Slot {
+        if let Some(&slot) = self.slots.get(&wanted) {
+            return slot;
+        }
+        let mut pending = vec![(wanted, None)];
+        while let Some((node, operands)) = pending.pop() {
+            match operands {
+                _ if self.slots.contains_key(&node) => {}
+                Some::<SmallVec<[usize; 4]>>(operands) => self.emit_step(node, &operands),
+                None => {
+                    let operands = self.local_operands(node);
+                    pending.push((node, Some(operands.clone())));
+                    pending.extend(operands.into_iter().rev().map(|operand| (operand, None)));
+                }
+            }
+        }
+        self.slots[&wanted]
+    }
+
+    /// What must be in slots before `node`. A tree of XORs becomes one step, and one pass over memory.
+    fn local_operands(&self, node: usize) -> SmallVec<[usize; 4]> {
+        const MOST_TERMS: usize = 8;
+        let staging = self.staging;
+        let Definition { op, operands, .. } = staging.definition(node);
+        if staging.is_imported(node, self.key) || !matches!(op, Op::Linear(_)) {
+            return SmallVec::new();
+        }
+        let is_xor = |node: usize| staging.definition(node).op == Op::Linear(Linear::Xor);
+        let is_private =
+            |node: usize| staging.placements[node].uses == 1 && !staging.is_imported(node, self.key);
+        let mut terms: SmallVec<[usize; 4]> = operands.iter().map(|wire| wire.node()).collect();
+        while is_xor(node)
+            && terms.len() < MOST_TERMS
+            && let Some(at) = terms.iter().position(|&term| is_xor(term) && is_private(term))
+        {
+            let inner = terms.swap_remove(at);
+            terms.extend(staging.definition(inner).operands.iter().map(|wire| wire.node()));
+        }
+        terms
+    }
+
+    fn emit_step(&mut self, node: usize, operands: &[usize]) {
+        let definition = self.staging.definition(node);
+        let (to, len) = (self.new_slot(node), definition.shape.len);
+        let (sources, route) = match &definition.op {
+            _ if self.staging.is_imported(node, self.key) => (vec![node], None),
+            Op::Stored { .. } => (vec![node], None),
+            Op::Route(route) => {
+                (definition.operands.iter().map(|wire| wire.node()).collect(), Some(route.clone()))
+            }
+            Op::Public(pattern) => {
+                return self.steps.push(Step::Public { to, pattern: pattern.clone(), len });
+            }
+            Op::Linear(op) => {
+                let from = operands.iter().map(|operand| self.slots[operand]).collect();
+                return self.steps.push(Step::Linear { to, op: *op, from });
+            }
+            Op::Dot => unreachable!("a gate's round comes before its uses"),
+        };
+        let origins = sources.into_iter().map(|source| self.origin(source)).collect();
+        self.steps.push(Step::Input { to, index: self.inputs.len() });
+        self.inputs.push(Input { origins, route, len });
+    }
+
+    fn origin(&self, node: usize) -> Origin {
+        if let Op::Stored { dataset, plane } = self.staging.definition(node).op {
+            return Origin::Stored { dataset, plane };
+        }
+        let home = self.staging.home(node);
+        Origin::Output { stage: self.numbers[&home], index: self.staging.stages[&home].export_index[&node] }
+    }
+
+    fn new_slot(&mut self, node: usize) -> Slot {
+        let slot = self.lens.len() as Slot;
+        self.lens.push(self.staging.definition(node).shape.len);
+        self.slots.insert(node, slot);
+        slot
+    }
+}
