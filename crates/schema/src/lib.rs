@@ -1,1 +1,75 @@
 //! Tables, public domains, and the layout of their bits.
+//!
+//! Everything here is public knowledge. A [`Schema`] is read from a DDL file. Each [`Column`] has
+//! a [`Domain`], the values that it may hold, and an [`Encoding`], which turns a value into the
+//! fewest bits that keep its order. Tables are stored in [`Family`] groups, whose [`Layout`] says
+//! which plane holds which bit. [`Sizes`] are the padded row counts of one snapshot.
+
+pub mod calendar;
+mod check;
+mod column;
+mod datum;
+mod ddl;
+mod layout;
+mod sizes;
+
+pub use column::{Column, Domain, Encoding, bits_for};
+pub use datum::{Datum, Type};
+pub use ddl::SchemaError;
+pub use layout::{Family, Field, Layout, TableLayout, Year};
+pub use sizes::{Extent, Sizes};
+
+/// The column, in any table, in which a hospital's rows must hold its own number.
+pub const HOSPITAL_COLUMN: &str = "hospital_id";
+
+/// The tables of a network, and how they are stored.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Schema {
+    /// In the order of the DDL. A table's number is its place here.
+    pub tables: Vec<Table>,
+    /// In the order of their first tables. A family's number is its place here.
+    pub families: Vec<Family>,
+}
+
+/// One table of the schema.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Table {
+    /// Folded to lower case unless the DDL quotes it.
+    pub name: String,
+    /// In the order of the DDL.
+    pub columns: Vec<Column>,
+    /// The number of the family that stores the table.
+    pub family: usize,
+    /// The column that is the family's key, if the table has an index.
+    pub key_column: Option<usize>,
+    /// The column that orders the table's rows within a key, if its index has one.
+    pub order_column: Option<usize>,
+}
+
+impl Schema {
+    /// Reads `CREATE TABLE` and `CREATE INDEX` statements, for a network whose hospitals are
+    /// numbered from 1 to `hospitals`.
+    pub fn parse(ddl: &str, hospitals: u32) -> Result<Schema, SchemaError> {
+        let mut tables = ddl::tables(ddl, hospitals)?;
+        let families = layout::families(&mut tables)?;
+        Ok(Schema { tables, families })
+    }
+
+    /// The number of the table with exactly this name.
+    pub fn table_number(&self, name: &str) -> Option<usize> {
+        self.tables.iter().position(|table| table.name == name)
+    }
+
+    /// Where a table's rows lie among the planes of its family.
+    pub fn table_layout(&self, table: usize) -> &TableLayout {
+        let layout = &self.families[self.tables[table].family].layout;
+        layout.tables.iter().find(|member| member.table == table).expect("a table is in its family")
+    }
+}
+
+impl Table {
+    /// The number of the column with exactly this name.
+    pub fn column_number(&self, name: &str) -> Option<usize> {
+        self.columns.iter().position(|column| column.name == name)
+    }
+}

@@ -1,0 +1,133 @@
+//! What a column may hold, and the bits that stand for it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Datum, Type};
+
+/// One column of a table.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Column {
+    /// Folded to lower case unless the DDL quotes it.
+    pub name: String,
+    pub ty: Type,
+    pub nullable: bool,
+    /// The values other than NULL that an accepted batch can hold here.
+    pub domain: Domain,
+    /// How they are stored. The key columns of a family share one encoding, and so do its order
+    /// columns; it may therefore cover more than the domain.
+    pub encoding: Encoding,
+}
+
+/// The values that a column's type and its `CHECK`s allow. Never empty.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Domain {
+    /// The ordinals from `min` to `max`, both included.
+    Range { min: i128, max: i128 },
+    /// These ordinals, sorted.
+    Ordinals(Vec<i128>),
+    /// These strings, sorted by their bytes.
+    Strings(Vec<String>),
+    /// Any text of at most this many bytes, none of them zero.
+    Text { bytes: usize },
+}
+
+/// A map from values to unsigned numbers of [`Encoding::bits`] bits that keeps their order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Encoding {
+    /// The ordinal less `min`. Used for every type but text.
+    Offset { min: i128, max: i128 },
+    /// The place in this sorted list.
+    Dictionary(Vec<String>),
+    /// The text, padded with zero bytes to this length, as a big-endian number: the lowest eight
+    /// bits are the *last* byte.
+    Bytes(usize),
+}
+
+/// The bits that it takes to write every number up to `greatest`; none for zero.
+pub fn bits_for(greatest: u128) -> usize {
+    (u128::BITS - greatest.leading_zeros()) as usize
+}
+
+impl Encoding {
+    /// The width of a stored value. It is zero if only one value is possible.
+    pub fn bits(&self) -> usize {
+        match self {
+            Encoding::Offset { min, max } => bits_for(max.abs_diff(*min)),
+            Encoding::Dictionary(strings) => bits_for(strings.len() as u128 - 1),
+            Encoding::Bytes(bytes) => 8 * bytes,
+        }
+    }
+
+    /// The narrowest encoding for the values of both; `None` if only one of them is of text.
+    pub(crate) fn union(&self, other: &Encoding) -> Option<Encoding> {
+        match (self, other) {
+            (&Encoding::Offset { min, max }, &Encoding::Offset { min: low, max: high }) => {
+                Some(Encoding::Offset { min: min.min(low), max: max.max(high) })
+            }
+            (Encoding::Dictionary(ours), Encoding::Dictionary(theirs)) => {
+                let mut strings = [ours.as_slice(), theirs].concat();
+                strings.sort();
+                strings.dedup();
+                Some(Encoding::Dictionary(strings))
+            }
+            _ => Some(Encoding::Bytes(self.longest_text()?.max(other.longest_text()?))),
+        }
+    }
+
+    fn longest_text(&self) -> Option<usize> {
+        match self {
+            Encoding::Offset { .. } => None,
+            Encoding::Dictionary(strings) => strings.iter().map(String::len).max(),
+            Encoding::Bytes(bytes) => Some(*bytes),
+        }
+    }
+}
+
+impl Domain {
+    /// The narrowest encoding that covers the domain.
+    pub fn encoding(&self) -> Encoding {
+        match self {
+            &Domain::Range { min, max } => Encoding::Offset { min, max },
+            Domain::Ordinals(list) => Encoding::Offset { min: list[0], max: list[list.len() - 1] },
+            Domain::Strings(strings) => Encoding::Dictionary(strings.clone()),
+            &Domain::Text { bytes } => Encoding::Bytes(bytes),
+        }
+    }
+
+    /// Whether the value with this ordinal is allowed.
+    pub fn has_ordinal(&self, ordinal: i128) -> bool {
+        match self {
+            Domain::Range { min, max } => (*min..=*max).contains(&ordinal),
+            Domain::Ordinals(list) => list.binary_search(&ordinal).is_ok(),
+            Domain::Strings(_) | Domain::Text { .. } => false,
+        }
+    }
+
+    /// Whether this text is allowed.
+    pub fn has_text(&self, text: &str) -> bool {
+        match self {
+            Domain::Strings(strings) => strings.iter().any(|string| string == text),
+            Domain::Text { bytes } => text.len() <= *bytes && !text.contains('\0'),
+            Domain::Range { .. } | Domain::Ordinals(_) => false,
+        }
+    }
+}
+
+impl Column {
+    /// The column's domain as a rule, to be shown to whoever broke it.
+    pub fn rule(&self) -> String {
+        let show = |ordinal: &i128| self.ty.datum(*ordinal).unwrap_or(Datum::Null).to_string();
+        match &self.domain {
+            Domain::Range { min, max } => format!("must be between {} and {}", show(min), show(max)),
+            Domain::Ordinals(list) => one_of(list.iter().map(show)),
+            Domain::Strings(strings) => one_of(strings.iter().map(|string| format!("'{string}'"))),
+            Domain::Text { bytes } => format!("must be at most {bytes} bytes long, with no zero byte"),
+        }
+    }
+}
+
+fn one_of(mut values: impl Iterator<Item = String>) -> String {
+    let shown: Vec<String> = values.by_ref().take(20).collect();
+    let more = if values.next().is_some() { ", ..." } else { "" };
+    format!("must be one of {}{more}", shown.join(", "))
+}

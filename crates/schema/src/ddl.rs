@@ -1,0 +1,236 @@
+//! Reads tables and indexes from standard SQL.
+
+use sqlparser::ast::{
+    CharacterLength, ColumnDef, ColumnOption, CreateIndex, CreateTable, DataType, ExactNumberInfo, Expr,
+    Ident, IndexColumn, ObjectName, Statement, TableConstraint, TimezoneInfo,
+};
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::parser::Parser;
+
+use crate::{Column, Domain, HOSPITAL_COLUMN, Table, Type, check};
+
+/// Every byte of declared width is eight planes for every row, used or not.
+const LONGEST_TEXT_BYTES: u64 = 1024;
+/// The difference of any two ordinals must fit an `i128`.
+const MOST_DIGITS: u64 = 37;
+
+/// Why a DDL file cannot be a network's schema.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("bad schema: {0}")]
+pub struct SchemaError(String);
+
+impl SchemaError {
+    pub(crate) fn new(message: String) -> SchemaError {
+        SchemaError(message)
+    }
+}
+
+/// The tables of a DDL file, not yet put in families.
+pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Vec<Table>, SchemaError> {
+    let statements =
+        Parser::parse_sql(&PostgreSqlDialect {}, ddl).map_err(|error| SchemaError(error.to_string()))?;
+    let mut tables: Vec<Table> = Vec::new();
+    for statement in &statements {
+        match statement {
+            Statement::CreateTable(create) => {
+                let name = last_name(&create.name);
+                if tables.iter().any(|table| table.name == name) {
+                    return Err(SchemaError(format!("table {name} is created twice")));
+                }
+                let table =
+                    table(create, hospitals).map_err(|why| SchemaError(format!("table {name}: {why}")))?;
+                tables.push(table);
+            }
+            Statement::CreateIndex(create) => {
+                index(create, &mut tables).map_err(|why| SchemaError(format!("`{create}`: {why}")))?;
+            }
+            other => {
+                return Err(SchemaError(format!(
+                    "only CREATE TABLE and CREATE INDEX are allowed, not `{other}`"
+                )));
+            }
+        }
+    }
+    if tables.is_empty() {
+        return Err(SchemaError("there is no CREATE TABLE in it".to_owned()));
+    }
+    Ok(tables)
+}
+
+fn table(create: &CreateTable, hospitals: u32) -> Result<Table, String> {
+    let mut table = Table {
+        name: last_name(&create.name),
+        columns: Vec::new(),
+        family: 0,
+        key_column: None,
+        order_column: None,
+    };
+    for definition in &create.columns {
+        let column = column(definition).map_err(|why| format!("column {}: {why}", definition.name))?;
+        if table.column_number(&column.name).is_some() {
+            return Err(format!("column {} is declared twice", column.name));
+        }
+        table.columns.push(column);
+    }
+    if table.columns.is_empty() {
+        return Err("it has no columns".to_owned());
+    }
+    for option in create.columns.iter().flat_map(|definition| &definition.options) {
+        if let ColumnOption::Check(constraint) = &option.option {
+            check::apply(&constraint.expr, &mut table)?;
+        }
+    }
+    for constraint in &create.constraints {
+        constrain(constraint, &mut table)?;
+    }
+    for column in &mut table.columns {
+        if column.name == HOSPITAL_COLUMN {
+            cut_to_members(column, hospitals)?;
+        }
+        column.encoding = column.domain.encoding();
+    }
+    Ok(table)
+}
+
+/// Uniqueness and references span hospitals, so no uploader could check them. They are accepted,
+/// and nothing relies on them.
+fn constrain(constraint: &TableConstraint, table: &mut Table) -> Result<(), String> {
+    match constraint {
+        TableConstraint::Check(constraint) => check::apply(&constraint.expr, table)?,
+        TableConstraint::PrimaryKey(key) => {
+            for part in &key.columns {
+                let number = indexed_column(part, table)?;
+                table.columns[number].nullable = false;
+            }
+        }
+        TableConstraint::Unique(_) | TableConstraint::ForeignKey(_) => {}
+        other => return Err(format!("`{other}` is not supported")),
+    }
+    Ok(())
+}
+
+fn column(definition: &ColumnDef) -> Result<Column, String> {
+    let ty = column_type(&definition.data_type)?;
+    let mut nullable = true;
+    for option in &definition.options {
+        match &option.option {
+            ColumnOption::NotNull | ColumnOption::PrimaryKey(_) => nullable = false,
+            ColumnOption::Null
+            | ColumnOption::Check(_)
+            | ColumnOption::Unique(_)
+            | ColumnOption::ForeignKey(_)
+            | ColumnOption::Default(_)
+            | ColumnOption::Comment(_) => {}
+            other => return Err(format!("`{other}` is not supported")),
+        }
+    }
+    let domain = match (ty, ty.ordinals()) {
+        (Type::Text { bytes }, _) => Domain::Text { bytes },
+        (_, ordinals) => {
+            ordinals.map(|(min, max)| Domain::Range { min, max }).expect("only text has no ordinals")
+        }
+    };
+    Ok(Column { name: name(&definition.name), ty, nullable, encoding: domain.encoding(), domain })
+}
+
+fn column_type(declared: &DataType) -> Result<Type, String> {
+    use DataType::*;
+    match declared {
+        Bool | Boolean => Ok(Type::Boolean),
+        SmallInt(_) | Int2(_) => Ok(Type::SmallInt),
+        Int(_) | Integer(_) | Int4(_) => Ok(Type::Integer),
+        BigInt(_) | Int8(_) => Ok(Type::BigInt),
+        Decimal(digits) | Numeric(digits) | Dec(digits) => decimal(digits),
+        Date => Ok(Type::Date),
+        Timestamp(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Ok(Type::Timestamp),
+        Char(None) | Character(None) => Ok(Type::Text { bytes: 1 }),
+        Char(length)
+        | Character(length)
+        | Varchar(length)
+        | CharVarying(length)
+        | CharacterVarying(length) => text(length.as_ref()),
+        Text => text(None),
+        Float(_) | Float4 | Float8 | Real | Double(_) | DoublePrecision => {
+            Err(format!("{declared} is not exact; use DECIMAL(precision, scale)"))
+        }
+        _ => Err(format!(
+            "the type {declared} is not supported; use BOOLEAN, SMALLINT, INTEGER, BIGINT, DECIMAL(p, s), DATE, \
+             TIMESTAMP or VARCHAR(n)"
+        )),
+    }
+}
+
+fn text(length: Option<&CharacterLength>) -> Result<Type, String> {
+    match length {
+        Some(&CharacterLength::IntegerLength { length: bytes @ 1..=LONGEST_TEXT_BYTES, .. }) => {
+            Ok(Type::Text { bytes: bytes as usize })
+        }
+        _ => {
+            Err(format!("text needs a public width: write VARCHAR(n), with n from 1 to {LONGEST_TEXT_BYTES}"))
+        }
+    }
+}
+
+fn decimal(digits: &ExactNumberInfo) -> Result<Type, String> {
+    let (precision, scale) = match *digits {
+        ExactNumberInfo::None => (0, 0),
+        ExactNumberInfo::Precision(precision) => (precision, 0),
+        ExactNumberInfo::PrecisionAndScale(precision, scale) => (precision, scale),
+    };
+    if !(1..=MOST_DIGITS).contains(&precision) || !(0..=precision as i64).contains(&scale) {
+        return Err(format!("write DECIMAL(p, s), with p from 1 to {MOST_DIGITS} and s from 0 to p"));
+    }
+    Ok(Type::Decimal { precision: precision as u8, scale: scale as u8 })
+}
+
+fn cut_to_members(column: &mut Column, hospitals: u32) -> Result<(), String> {
+    if column.ty.scale() != Some(0) {
+        return Err(format!("{HOSPITAL_COLUMN} holds the sender's number, so it must be of an integer type"));
+    }
+    if hospitals == 0 {
+        return Err(format!("it has a column {HOSPITAL_COLUMN}, but the network has no hospitals"));
+    }
+    if let Some(outside) = (1..=hospitals).find(|&hospital| !column.domain.has_ordinal(hospital.into())) {
+        return Err(format!("{HOSPITAL_COLUMN} {}, but the network has a hospital {outside}", column.rule()));
+    }
+    column.domain = Domain::Range { min: 1, max: hospitals.into() };
+    Ok(())
+}
+
+/// Shares are kept in one order, by a key and at most one more column. A table's first index gives
+/// that order; further columns and further indexes change nothing.
+fn index(create: &CreateIndex, tables: &mut [Table]) -> Result<(), String> {
+    let name = last_name(&create.table_name);
+    let table =
+        tables.iter_mut().find(|table| table.name == name).ok_or(format!("there is no table {name}"))?;
+    if create.predicate.is_some() {
+        return Err("an index covers a whole table; remove the WHERE".to_owned());
+    }
+    let columns =
+        create.columns.iter().map(|part| indexed_column(part, table)).collect::<Result<Vec<_>, _>>()?;
+    if table.key_column.is_none() {
+        table.key_column = columns.first().copied();
+        table.order_column = columns.iter().copied().find(|&column| Some(column) != table.key_column);
+    }
+    Ok(())
+}
+
+fn indexed_column(part: &IndexColumn, table: &Table) -> Result<usize, String> {
+    match &part.column.expr {
+        Expr::Identifier(ident) => column_number(ident, table),
+        other => Err(format!("only a column can be indexed, not `{other}`")),
+    }
+}
+
+pub(crate) fn column_number(ident: &Ident, table: &Table) -> Result<usize, String> {
+    table.column_number(&name(ident)).ok_or(format!("there is no column {ident}"))
+}
+
+fn name(ident: &Ident) -> String {
+    if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_lowercase() }
+}
+
+/// The name without its schema: there is only one.
+fn last_name(qualified: &ObjectName) -> String {
+    qualified.0.last().and_then(|part| part.as_ident()).map(name).unwrap_or_default()
+}

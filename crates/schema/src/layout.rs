@@ -1,0 +1,196 @@
+//! Which plane of a dataset holds which bit.
+//!
+//! A family's rows are sorted by (key, order, table), with NULLs last and padding after all else.
+//! Numbers run from the least significant plane. Every bit that stands for nothing is zero: the
+//! whole of a padding row, the value under a NULL, the order of a table that has no order column,
+//! and payload planes that a row's table does not use.
+
+use std::ops::Range;
+
+use crate::{Column, Encoding, SchemaError, Table, Type, bits_for, calendar};
+
+/// Dates that can span more years than this get no year planes: checking them would cost too much.
+const MOST_STORED_YEARS: i32 = 256;
+
+/// Tables whose indexes begin with a column of one name, or a single table with no index.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Family {
+    /// The name of the key column, or of the table if there is no key.
+    pub name: String,
+    pub layout: Layout,
+}
+
+/// The planes of a family's dataset.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Layout {
+    /// The key. With none, the family is one unsorted table, and padding may lie anywhere in it.
+    pub key: Option<Field>,
+    /// What orders rows within a key, if any table has an order column.
+    pub order: Option<Field>,
+    /// In the order in which rows that tie on key and order are kept. Tables with no order column
+    /// come first, so their rows, whose order is zero, are the first of their key.
+    pub tables: Vec<TableLayout>,
+    /// The planes that the other columns of all tables are overlaid on.
+    pub payload: Range<usize>,
+    /// The planes below this number come from the hospital. The others are derived in a merge.
+    pub batch_planes: usize,
+    /// Set on row 0, on each row whose key differs from that of the row before, and on padding
+    /// rows, which so belong to no key. NULL counts as one key. Present if `key` is.
+    pub first_of_key: Option<usize>,
+    /// Likewise for the pair (key, order): the first row of a day. Present if `order` is.
+    pub first_of_order: Option<usize>,
+    /// The number of planes in a timeline.
+    pub planes: usize,
+}
+
+/// Where one table lies in its family's planes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TableLayout {
+    /// The table's number in the schema.
+    pub table: usize,
+    /// The plane that is set on this table's rows. A row has at most one tag; padding has none.
+    pub tag: usize,
+    /// For each column, its planes, which mean something only where the tag is set.
+    pub columns: Vec<Field>,
+}
+
+/// The planes of one column.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Field {
+    /// The value in the column's [`Encoding`].
+    pub value: Range<usize>,
+    /// Set where the value is NULL. A key or an order has it if any of its columns is nullable.
+    pub null: Option<usize>,
+    /// The year, for a date whose domain is narrow enough.
+    pub year: Option<Year>,
+}
+
+/// The year of a date, stored beside it as its distance from `first`; zero where the date is NULL.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Year {
+    pub planes: Range<usize>,
+    /// The year of the encoding's earliest date.
+    pub first: i32,
+    /// The year of its latest.
+    pub last: i32,
+}
+
+impl Field {
+    /// The planes that rows are sorted by, least significant first: the value, then the NULL flag.
+    pub fn sort_planes(&self) -> impl Iterator<Item = usize> + use<> {
+        self.value.clone().chain(self.null)
+    }
+
+    /// All its planes.
+    pub fn planes(&self) -> impl Iterator<Item = usize> + use<> {
+        self.sort_planes().chain(self.year.clone().into_iter().flat_map(|year| year.planes))
+    }
+
+    /// Lays a column out from the plane `next` on, and moves `next` past it.
+    fn place(column: &Column, next: &mut usize) -> Field {
+        let mut take = |planes: usize| {
+            *next += planes;
+            *next - planes..*next
+        };
+        let value = take(column.encoding.bits());
+        let null = column.nullable.then(|| take(1).start);
+        let year = stored_years(column).map(|(first, last)| Year {
+            planes: take(bits_for(last.abs_diff(first).into())),
+            first,
+            last,
+        });
+        Field { value, null, year }
+    }
+}
+
+fn stored_years(column: &Column) -> Option<(i32, i32)> {
+    let (Type::Date, &Encoding::Offset { min, max }) = (column.ty, &column.encoding) else { return None };
+    let year = |day: i128| Some(calendar::civil(day.try_into().ok()?)?.0);
+    Some((year(min)?, year(max)?)).filter(|(first, last)| last - first < MOST_STORED_YEARS)
+}
+
+/// Groups the tables into families, and gives the indexed columns of each a common encoding.
+pub(crate) fn families(tables: &mut [Table]) -> Result<Vec<Family>, SchemaError> {
+    let key_name = |table: &Table| table.key_column.map(|key| table.columns[key].name.clone());
+    let mut groups: Vec<(Option<String>, Vec<usize>)> = Vec::new();
+    for (number, table) in tables.iter_mut().enumerate() {
+        let key = key_name(table);
+        table.family =
+            groups.iter().position(|(name, _)| key.is_some() && *name == key).unwrap_or(groups.len());
+        if table.family == groups.len() {
+            groups.push((key, Vec::new()));
+        }
+        groups[table.family].1.push(number);
+    }
+    let family = |(key, members): (Option<String>, Vec<usize>)| {
+        let name = key.unwrap_or_else(|| tables[members[0]].name.clone());
+        Ok(Family { name, layout: lay_out(tables, members)? })
+    };
+    groups.into_iter().map(family).collect()
+}
+
+fn lay_out(tables: &mut [Table], mut members: Vec<usize>) -> Result<Layout, SchemaError> {
+    let key = unify(tables, &members, |table| table.key_column)?;
+    let order = unify(tables, &members, |table| table.order_column)?;
+    members.sort_by_key(|&member| tables[member].order_column.is_some());
+
+    let mut next = members.len();
+    let key = key.map(|column| Field::place(&column, &mut next));
+    let order = order.map(|column| Field::place(&column, &mut next));
+    let mut payload = next..next;
+    let mut layouts = Vec::new();
+    for (tag, &member) in members.iter().enumerate() {
+        let (table, mut next) = (&tables[member], payload.start);
+        let field = |(number, column)| match (&key, &order) {
+            (Some(key), _) if table.key_column == Some(number) => key.clone(),
+            (_, Some(order)) if table.order_column == Some(number) => order.clone(),
+            _ => Field::place(column, &mut next),
+        };
+        let columns = table.columns.iter().enumerate().map(field).collect();
+        layouts.push(TableLayout { table: member, tag, columns });
+        payload.end = payload.end.max(next);
+    }
+
+    let batch_planes = payload.end;
+    let mut planes = batch_planes;
+    let mut derived = |wanted: bool| {
+        planes += usize::from(wanted);
+        wanted.then(|| planes - 1)
+    };
+    let (first_of_key, first_of_order) = (derived(key.is_some()), derived(order.is_some()));
+    Ok(Layout { key, order, tables: layouts, payload, batch_planes, first_of_key, first_of_order, planes })
+}
+
+/// Gives the chosen column of each member one encoding, and returns a column that can hold the
+/// values of all of them.
+fn unify(
+    tables: &mut [Table],
+    members: &[usize],
+    choose: fn(&Table) -> Option<usize>,
+) -> Result<Option<Column>, SchemaError> {
+    let chosen: Vec<(usize, usize)> =
+        members.iter().filter_map(|&member| Some((member, choose(&tables[member])?))).collect();
+    let Some(&(first_table, first_column)) = chosen.first() else { return Ok(None) };
+    let mut common = tables[first_table].columns[first_column].clone();
+    for &(table, column) in &chosen {
+        let column = &tables[table].columns[column];
+        let union = common.encoding.union(&column.encoding).filter(|_| same_units(common.ty, column.ty));
+        common.encoding = union.ok_or_else(|| {
+            SchemaError::new(format!(
+                "the indexes keep {}.{} ({}) together with {}.{} ({}); give them the same type",
+                tables[first_table].name, common.name, common.ty, tables[table].name, column.name, column.ty
+            ))
+        })?;
+        common.nullable |= column.nullable;
+    }
+    for (table, column) in chosen {
+        tables[table].columns[column].encoding = common.encoding.clone();
+    }
+    Ok(Some(common))
+}
+
+fn same_units(a: Type, b: Type) -> bool {
+    a == b
+        || matches!((a, b), (Type::Text { .. }, Type::Text { .. }))
+        || a.scale().is_some_and(|s| b.scale() == Some(s))
+}

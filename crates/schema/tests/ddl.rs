@@ -1,0 +1,71 @@
+//! Schemas as their authors write them, and what is said about the wrong ones.
+
+use trefoil_schema::{Domain, Encoding, Extent, Schema, Sizes};
+
+const TIDEWATER: &str = include_str!("../../../workload/schema.sql");
+
+#[test]
+fn columns_are_as_narrow_as_their_domains() {
+    let schema = Schema::parse(TIDEWATER, 18).unwrap();
+    let widths: Vec<usize> = schema.tables[1].columns.iter().map(|column| column.encoding.bits()).collect();
+    assert_eq!(widths, [64, 5, 40, 15, 10, 3, 10, 56, 20, 30]);
+    let [family] = &schema.families[..] else { panic!("one family") };
+    assert_eq!((family.layout.batch_planes, family.layout.planes), (266, 268));
+    assert_eq!(schema.table_layout(1).columns[3], schema.table_layout(2).columns[3]);
+}
+
+#[test]
+fn a_family_shares_the_encodings_of_its_indexed_columns() {
+    let schema = Schema::parse(
+        "CREATE TABLE a (k SMALLINT NOT NULL CHECK (k >= -2 AND 5 > k), t DATE);
+         CREATE TABLE lone (s CHAR(2), CHECK (s IS NULL OR s IN ('b', 'a', 'b')));
+         CREATE TABLE public.B (K BIGINT CHECK (k IN (9, 7)));
+         CREATE INDEX ON a (k, t); CREATE INDEX ON b (k); CREATE INDEX ON a (t);",
+        1,
+    )
+    .unwrap();
+    assert_eq!(schema.tables.iter().map(|table| table.family).collect::<Vec<_>>(), [0, 1, 0]);
+    assert_eq!(schema.tables[0].columns[0].domain, Domain::Range { min: -2, max: 4 });
+    assert_eq!(schema.tables[2].columns[0].encoding, Encoding::Offset { min: -2, max: 9 });
+    assert_eq!(schema.tables[1].columns[0].encoding, Encoding::Dictionary(vec!["a".into(), "b".into()]));
+    let layout = &schema.families[0].layout;
+    assert_eq!(layout.tables[0].table, 2, "a table with no order column comes first");
+    assert!(layout.key.as_ref().unwrap().null.is_some());
+    assert!(layout.order.as_ref().unwrap().year.is_none());
+    assert!(schema.families[1].layout.first_of_key.is_none());
+}
+
+#[test]
+fn a_bad_schema_is_refused_with_the_reason() {
+    for (ddl, reason) in [
+        ("", "no CREATE TABLE"),
+        ("CREATE TABLE t (a INT,", "Expected"),
+        ("DROP TABLE t", "only CREATE TABLE"),
+        ("CREATE TABLE t (a TEXT)", "table t: column a: text needs a public width"),
+        ("CREATE TABLE t (a REAL)", "use DECIMAL"),
+        ("CREATE TABLE t (a INT, A INT)", "declared twice"),
+        ("CREATE TABLE t (a INT, b INT CHECK (a < b))", "with constants"),
+        ("CREATE TABLE t (a INT, b INT CHECK (a IS NULL OR b < 3))", "with constants"),
+        ("CREATE TABLE t (a INT CHECK (a BETWEEN 2 AND 1))", "leaves no value"),
+        ("CREATE TABLE t (a DATE CHECK (a > 3))", "3 is not of type DATE"),
+        ("CREATE TABLE t (hospital_id INT CHECK (hospital_id < 3))", "has a hospital 3"),
+        ("CREATE TABLE t (a INT); CREATE INDEX ON t (b)", "no column b"),
+        (
+            "CREATE TABLE t (k INT); CREATE TABLE u (k DATE); CREATE INDEX ON t (k); CREATE INDEX ON u (k)",
+            "same type",
+        ),
+    ] {
+        let error = Schema::parse(ddl, 3).unwrap_err().to_string();
+        assert!(error.contains(reason), "{ddl}: {error}");
+    }
+}
+
+#[test]
+fn chunks_grow_with_the_data() {
+    let schema = Schema::parse(TIDEWATER, 18).unwrap();
+    let extent = |rows| Sizes::new(&schema, vec![0, rows, 0]).families[0];
+    assert_eq!(extent(0).chunks, 0);
+    assert_eq!(extent(100), Extent { rows: 100, chunks: 1, len: 128 });
+    assert_eq!(extent(1_300_000), Extent { rows: 1_300_000, chunks: 10, len: 1 << 17 });
+    assert_eq!(extent(76_000_000), Extent { rows: 76_000_000, chunks: 73, len: 1 << 20 });
+}
