@@ -1,1 +1,11 @@
 //! Comparing, adding, counting, scanning, merging and sorting on gates.
+//!
+//! Everything here builds gates in a [`Circuit`](trefoil_gates::Circuit), and knows nothing of shares
+//! or of SQL. A number is a list of wires, least significant first, and is unsigned.
+
+pub mod add;
+pub mod compare;
+pub mod reduce;
+pub mod scan;
+pub mod tradeoff;
+pub mod word;

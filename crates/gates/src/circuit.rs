@@ -1,6 +1,7 @@
 //! Building a circuit: inputs and gates. Moves are in `moves.rs` and `route.rs`.
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 use trefoil_bits::Plane;
 
@@ -38,7 +39,7 @@ pub(crate) struct Node {
 }
 
 /// Names the part of a plan that asked for a gate, for `explain`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Label(pub u32);
 
 /// A moment in the building of a circuit.

@@ -17,7 +17,7 @@ pub struct Task {
 }
 
 /// A chunked plane that a task can read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Origin {
     /// A plane of a stored dataset.
     Stored { dataset: usize, plane: usize },
@@ -26,26 +26,18 @@ pub enum Origin {
 }
 
 /// Where one input of a stage's program comes from.
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub struct Input {
     /// What the `source` of a [`Piece::Range`] counts.
     pub origins: Vec<Origin>,
-    /// With no route there is one origin, and each task reads the chunk of its own number.
-    pub(crate) route: Option<Route>,
+    /// An index into the stage's routes. With none there is one origin, and each task reads the chunk of its own number.
+    pub(crate) route: Option<usize>,
     /// The length in bits.
     pub len: usize,
 }
 
-impl Input {
-    /// The pieces that, end to end, are this input for one chunk.
-    pub fn pieces(&self, chunk: usize) -> impl Iterator<Item = Piece> {
-        let own = self.route.is_none().then_some(Piece::Range { source: 0, chunk, start: 0, len: self.len });
-        own.into_iter().chain(self.route.iter().flat_map(move |route| route.pieces(chunk)).copied())
-    }
-}
-
 /// Tasks that run the same program on different chunks, and so cost the same.
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub struct Stage {
     /// The number of tasks.
     pub chunks: usize,
@@ -53,10 +45,21 @@ pub struct Stage {
     pub inputs: Vec<Input>,
     /// What each task does.
     pub program: Program,
+    pub(crate) routes: Vec<Route>,
+}
+
+impl Stage {
+    /// The pieces that, end to end, are the input number `index` of one chunk.
+    pub fn pieces(&self, index: usize, chunk: usize) -> impl Iterator<Item = Piece> {
+        let Input { route, len, .. } = self.inputs[index];
+        let own = route.is_none().then_some(Piece::Range { source: 0, chunk, start: 0, len });
+        own.into_iter()
+            .chain(route.into_iter().flat_map(move |route| self.routes[route].pieces(chunk)).copied())
+    }
 }
 
 /// Where one of the groups given to [`Circuit::finish`](crate::Circuit::finish) is made.
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub struct Outputs {
     /// The stage that makes all of the group.
     pub stage: usize,
@@ -65,7 +68,7 @@ pub struct Outputs {
 }
 
 /// A compiled job. A stage reads only from stages before it.
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub struct Graph {
     /// The stages.
     pub stages: Vec<Stage>,
@@ -88,8 +91,9 @@ impl Graph {
     /// The tasks whose outputs `task` reads, in order.
     pub fn dependencies(&self, task: Task) -> Vec<Task> {
         let mut found = BTreeSet::new();
-        for input in &self.stages[task.stage].inputs {
-            for piece in input.pieces(task.chunk) {
+        let stage = &self.stages[task.stage];
+        for (index, input) in stage.inputs.iter().enumerate() {
+            for piece in stage.pieces(index, task.chunk) {
                 if let Piece::Range { source, chunk, .. } = piece
                     && let Origin::Output { stage, .. } = input.origins[source]
                 {

@@ -1,12 +1,13 @@
 //! What a party computes alone.
 
+use serde::{Deserialize, Serialize};
 use trefoil_bits::Plane;
 
 /// An operation that needs no message: doing it to each share does it to the secret.
 ///
 /// That holds for `Not` and `Mask` because there are three shares, an odd number: a public plane `p`
 /// is shared as `(p, p, p)`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Linear {
     /// The XOR of all operands.
     Xor,
@@ -68,7 +69,7 @@ impl Linear {
 }
 
 /// Bits that everyone knows. An AND with them is free.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Pattern {
     /// All zeros or all ones.
     Filled(bool),
@@ -77,11 +78,11 @@ pub enum Pattern {
     /// Set in the first so many rows, counted across chunks.
     RowsBelow(usize),
     /// The same bits in every chunk.
-    EachChunk(Plane),
+    EachChunk(#[serde(with = "public_plane")] Plane),
     /// One bit for each chunk, in all its rows.
-    PerChunk(Plane),
+    PerChunk(#[serde(with = "public_plane")] Plane),
     /// One bit for each row, counted across chunks.
-    Rows(Plane),
+    Rows(#[serde(with = "public_plane")] Plane),
 }
 
 impl Pattern {
@@ -108,4 +109,19 @@ fn row_index_bit(bit: u32, first: usize, len: usize) -> Plane {
     let low = Plane::from_fn(64, of_row).words()[0];
     Plane::from_word_fn(skip + len, |w| low | u64::from(of_row(aligned + 64 * w)).wrapping_neg())
         .slice(skip, len)
+}
+
+/// Planes in general have no serial form, so that a share cannot slip into a message by accident.
+mod public_plane {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+    use trefoil_bits::Plane;
+
+    pub fn serialize<S: Serializer>(plane: &Plane, serializer: S) -> Result<S::Ok, S::Error> {
+        (plane.len(), plane.to_bytes()).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Plane, D::Error> {
+        let (len, bytes) = <(usize, Vec<u8>)>::deserialize(deserializer)?;
+        Plane::from_bytes(len, &bytes).ok_or_else(|| de::Error::custom("a plane has the wrong length"))
+    }
 }

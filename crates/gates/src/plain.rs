@@ -54,7 +54,7 @@ pub fn evaluate(graph: &Graph, stored: impl Fn(usize, usize, usize) -> Plane) ->
                     Origin::Output { stage, index } => made[stage][chunk][index].slice(start, len),
                 },
             };
-            let pieces: Vec<Plane> = input.pieces(task.chunk).map(read).collect();
+            let pieces: Vec<Plane> = stage.pieces(index, task.chunk).map(read).collect();
             Ok::<_, Infallible>(Plane::concat(&pieces.iter().collect::<Vec<_>>()))
         };
         let Ok(outputs) = stage.program.run(&mut Plain::default(), task.chunk, input);

@@ -1,5 +1,6 @@
 //! What one task does, and the interface that it runs on.
 
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use trefoil_bits::Plane;
 
@@ -36,7 +37,7 @@ pub trait Gates {
 /// A value's place in a running program. Each is written once.
 pub(crate) type Slot = u32;
 
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub(crate) enum Step {
     Input { to: Slot, index: usize },
     Public { to: Slot, pattern: Pattern, len: usize },
@@ -67,7 +68,7 @@ impl Step {
 }
 
 /// The steps of one stage, the same for each of its chunks.
-#[derive(Clone, Debug, Hash)]
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub struct Program {
     steps: Vec<Step>,
     slots: usize,

@@ -3,12 +3,14 @@
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
 use crate::circuit::Op;
 use crate::digest::digest;
 use crate::{Circuit, Shape, Wire};
 
 /// A run of places in a routed chunk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Piece {
     /// So many zeros.
     Zeros(usize),
@@ -25,10 +27,10 @@ impl Piece {
 }
 
 /// Says of each new chunk which pieces of old chunks make it up. Make one, and use it for many wires.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Route(Arc<Table>);
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 struct Table {
     sources: Vec<Shape>,
     chunks: Vec<Vec<Piece>>,

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use crate::circuit::{Definition, Op};
 use crate::program::{Slot, Step};
-use crate::{Circuit, Graph, Input, Linear, Origin, Outputs, Program, Shape, Stage, Wire};
+use crate::{Circuit, Graph, Input, Linear, Origin, Outputs, Program, Route, Shape, Stage, Wire};
 
 /// A level and a number of chunks.
 type StageKey = (u32, usize);
@@ -162,6 +162,7 @@ struct Emitter<'a> {
     lens: Vec<usize>,
     steps: Vec<Step>,
     inputs: Vec<Input>,
+    routes: Vec<Route>,
 }
 
 impl<'a> Emitter<'a> {
@@ -174,6 +175,7 @@ impl<'a> Emitter<'a> {
             lens: vec![],
             steps: vec![],
             inputs: vec![],
+            routes: vec![],
         }
     }
 
@@ -201,6 +203,7 @@ impl<'a> Emitter<'a> {
         Stage {
             chunks: self.key.1,
             inputs: self.inputs,
+            routes: self.routes,
             program: Program::new(self.steps, &self.lens, outputs),
         }
     }
@@ -254,7 +257,7 @@ impl<'a> Emitter<'a> {
             _ if self.staging.is_imported(node, self.key) => (vec![node], None),
             Op::Stored { .. } => (vec![node], None),
             Op::Route(route) => {
-                (definition.operands.iter().map(|wire| wire.node()).collect(), Some(route.clone()))
+                (definition.operands.iter().map(|wire| wire.node()).collect(), Some(self.route_index(route)))
             }
             Op::Public(pattern) => {
                 return self.steps.push(Step::Public { to, pattern: pattern.clone(), len });
@@ -268,6 +271,13 @@ impl<'a> Emitter<'a> {
         let origins = sources.into_iter().map(|source| self.origin(source)).collect();
         self.steps.push(Step::Input { to, index: self.inputs.len() });
         self.inputs.push(Input { origins, route, len });
+    }
+
+    fn route_index(&mut self, route: &Route) -> usize {
+        self.routes.iter().rposition(|known| known == route).unwrap_or_else(|| {
+            self.routes.push(route.clone());
+            self.routes.len() - 1
+        })
     }
 
     fn origin(&self, node: usize) -> Origin {

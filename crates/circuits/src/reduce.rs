@@ -1,0 +1,181 @@
+//! Folding all the rows of a table into one, for many groups side by side.
+//!
+//! Each function takes one number for each group, and returns one table with a row for each group.
+//! While planes are long, each is halved on its own and stays in the cache. Once they are short, the
+//! groups are packed into one plane, so that the circuit stays small.
+
+use trefoil_gates::{Circuit, Shape, Wire};
+
+use crate::add::add;
+use crate::word::{bit, bits_for, resize};
+
+/// The length at which the groups' planes are packed together.
+const PACKED_LEN: usize = 1 << 15;
+
+/// Combines two elements. It must be associative, and for [`reduce_rows`] commutative too.
+pub type Combine<'a> = &'a dyn Fn(&mut Circuit, &[Wire], &[Wire]) -> Vec<Wire>;
+
+/// The sum over all rows of each group's number, in as many bits as it can need.
+///
+/// Takes a gate for each input bit, and `log2(rows)` rounds and one addition.
+pub fn sum_rows(c: &mut Circuit, shape: Shape, groups: &[Vec<Wire>]) -> Vec<Wire> {
+    let widest = groups.iter().map(Vec::len).max().unwrap_or(0);
+    if widest == 0 || shape.rows() == 0 {
+        return Vec::new();
+    }
+    let width = if widest == 1 {
+        bits_for(shape.rows() as u128)
+    } else {
+        widest + bits_for(shape.rows() as u128 - 1)
+    };
+    let counter = |group: &Vec<Wire>| Counter::new(shape, 1, resize(group, widest));
+    let mut counters: Vec<Counter> = groups.iter().map(counter).collect();
+    for counter in &mut counters {
+        while counter.shape.len > PACKED_LEN {
+            counter.halve(c);
+        }
+    }
+    let mut halves = Counter::packed(c, &counters).finish(c, width);
+    if shape.chunks > 1 {
+        let lanes = Shape::new(shape.chunks, groups.len());
+        let (shape, planes) = gather_lanes(c, lanes, &halves);
+        halves = Counter::new(shape, groups.len(), planes).finish(c, width);
+    }
+    add(c, &halves[0], &halves[1], width)
+}
+
+/// The number of rows in which each flag is set.
+pub fn count_rows(c: &mut Circuit, shape: Shape, flags: &[Wire]) -> Vec<Wire> {
+    sum_rows(c, shape, &flags.iter().map(|&flag| vec![flag]).collect::<Vec<_>>())
+}
+
+/// Whether each flag is set in any row.
+pub fn any_row(c: &mut Circuit, shape: Shape, flags: &[Wire]) -> Wire {
+    let groups: Vec<_> = flags.iter().map(|&flag| vec![flag]).collect();
+    bit(&reduce_rows(c, shape, &groups, &|c, a, b| vec![c.or(a[0], b[0])]), 0)
+}
+
+/// Folds each group's elements, which are all equally wide. An element of zeros must be neutral.
+pub fn reduce_rows(c: &mut Circuit, shape: Shape, groups: &[Vec<Wire>], combine: Combine<'_>) -> Vec<Wire> {
+    let width = groups.first().map_or(0, Vec::len);
+    if width == 0 || shape.rows() == 0 {
+        return vec![Wire::ZERO; width];
+    }
+    let fold_to = |c: &mut Circuit, shape: Shape, lanes, mut planes: Vec<Wire>, most: usize| {
+        let mut shape = shape;
+        while shape.len > most {
+            let (low, high): (Vec<_>, Vec<_>) =
+                planes.iter().map(|&plane| halves(c, shape, lanes, plane)).unzip();
+            (planes, shape) = (combine(c, &low, &high), shape.with_len(shape.len.div_ceil(2)));
+        }
+        (shape, planes)
+    };
+    let short: Vec<_> = groups.iter().map(|group| fold_to(c, shape, 1, group.clone(), PACKED_LEN)).collect();
+    let (packed_shape, packed) = pack(c, short[0].0, short.iter().map(|group| &group.1[..]));
+    let (_, totals) = fold_to(c, packed_shape, groups.len(), packed, 1);
+    if shape.chunks == 1 {
+        return totals;
+    }
+    let (gathered_shape, gathered) = gather_lanes(c, shape.with_len(groups.len()), &[totals]);
+    fold_to(c, gathered_shape, groups.len(), gathered, 1).1
+}
+
+/// Sums in progress. A plane holds `lanes` runs of `shape.len` bits, one run for each sum.
+struct Counter {
+    shape: Shape,
+    lanes: usize,
+    /// For each weight, one bit in each lane.
+    running: Vec<Wire>,
+    /// For each weight, the bits that are still to be added.
+    planes: Vec<Wire>,
+}
+
+impl Counter {
+    fn new(shape: Shape, lanes: usize, planes: Vec<Wire>) -> Counter {
+        Counter { shape, lanes, running: vec![Wire::ZERO; planes.len()], planes }
+    }
+
+    fn packed(c: &mut Circuit, counters: &[Counter]) -> Counter {
+        let shape = counters[0].shape;
+        let (_, running) = pack(c, shape.with_len(1), counters.iter().map(|counter| &counter.running[..]));
+        let (shape, planes) = pack(c, shape, counters.iter().map(|counter| &counter.planes[..]));
+        Counter { shape, lanes: counters.len(), running, planes }
+    }
+
+    /// Runs a chain of full adders along each lane. Their sums are a prefix XOR, which is free, so
+    /// all their carries take one round. Those are half as many, and weigh twice as much.
+    fn halve(&mut self, c: &mut Circuit) {
+        let len = self.shape.len.div_ceil(2);
+        let (half, totals) = (self.shape.with_len(len * self.lanes), self.shape.with_len(self.lanes));
+        let mut carries = vec![Wire::ZERO];
+        for (running, &plane) in self.running.iter_mut().zip(&self.planes) {
+            if plane == Wire::ZERO {
+                carries.push(Wire::ZERO);
+                continue;
+            }
+            let (x, y) = halves(c, self.shape, self.lanes, plane);
+            let differ = c.xor(x, y);
+            let sums = c.prefix_xor(half, differ);
+            let total = if self.lanes == 1 { c.slice(sums, len - 1, 1) } else { c.parity(differ, len) };
+            // The prefix XOR runs on through all lanes; take out what earlier lanes put in.
+            let through = c.prefix_xor(totals, total);
+            let start = c.xor_all(&[through, total, *running]);
+            let start = c.spread(start, len);
+            let unlike_x = c.xor_all(&[sums, start, y]);
+            let flip = c.and(differ, unlike_x);
+            carries.push(c.xor(x, flip));
+            *running = c.xor(*running, total);
+        }
+        self.running.push(Wire::ZERO);
+        (self.planes, self.shape.len) = (carries, len);
+    }
+
+    /// Two numbers with a row for each lane, which add up to its sum.
+    fn finish(mut self, c: &mut Circuit, width: usize) -> [Vec<Wire>; 2] {
+        while self.shape.len > 1 {
+            self.halve(c);
+        }
+        [resize(&self.running, width), resize(&self.planes, width)]
+    }
+}
+
+/// The two halves of each lane. A lone lane may have an odd length, and gets a zero.
+fn halves(c: &mut Circuit, shape: Shape, lanes: usize, plane: Wire) -> (Wire, Wire) {
+    let len = shape.len.div_ceil(2);
+    if lanes > 1 {
+        return c.unzip(plane, len);
+    }
+    let rest = (c.slice(plane, len, shape.len - len), shape.len - len);
+    (c.slice(plane, 0, len), c.concat(shape.chunks, &[rest, (Wire::ZERO, shape.len % 2)]))
+}
+
+/// Makes each group a lane, padded with zeros to a power of two. Returns the shape of one lane.
+fn pack<'a>(c: &mut Circuit, shape: Shape, groups: impl Iterator<Item = &'a [Wire]>) -> (Shape, Vec<Wire>) {
+    let groups: Vec<_> = groups.collect();
+    let len = if groups.len() == 1 { shape.len } else { shape.len.next_power_of_two() };
+    let lanes = |place: usize| {
+        groups
+            .iter()
+            .flat_map(|group| [(group[place], shape.len), (Wire::ZERO, len - shape.len)])
+            .collect::<Vec<_>>()
+    };
+    (shape.with_len(len), (0..groups[0].len()).map(|place| c.concat(shape.chunks, &lanes(place))).collect())
+}
+
+/// Takes `numbers` with a row for each lane in every chunk, and brings them to one chunk in which a
+/// lane holds all its numbers. Returns the shape of one lane, and a plane for each place.
+fn gather_lanes(c: &mut Circuit, lanes: Shape, numbers: &[Vec<Wire>]) -> (Shape, Vec<Wire>) {
+    let width = numbers[0].len();
+    let parts: Vec<_> = numbers.iter().flatten().map(|&wire| (wire, lanes.len)).collect();
+    let joined = c.concat(lanes.chunks, &parts);
+    let len = (lanes.chunks * numbers.len()).next_power_of_two();
+    let half = Shape::single(len * width * lanes.len / 2);
+    let mut all = c.rechunk(lanes.with_len(parts.len() * lanes.len), joined, Shape::single(2 * half.len));
+    // A perfect shuffle moves the top bit of each index to the bottom, so these transpose.
+    for _ in 0..len.ilog2() {
+        let (low, high) = (c.slice(all, 0, half.len), c.slice(all, half.len, half.len));
+        all = c.zip(half, low, high, 1);
+    }
+    let plane_len = len * lanes.len;
+    (Shape::single(len), (0..width).map(|place| c.slice(all, place * plane_len, plane_len)).collect())
+}

@@ -1,0 +1,261 @@
+//! Scans along the rows of a table, across chunks, and their segmented forms.
+//!
+//! A scan is a tree inside each chunk, one small task that carries between chunks, and the tree
+//! again on the way down. Where a level has many rows it is work-efficient (Brent and Kung, 1982):
+//! two combinations a row, in two rounds. Where it has few it is shallow (Sklansky, 1960).
+
+use trefoil_gates::{Circuit, Cost, Mark, Shape, Wire};
+
+use crate::add::add_rippled;
+use crate::reduce::Combine;
+use crate::tradeoff::GATES_PER_ROUND;
+use crate::word::{self, resize};
+
+/// Which way a scan runs. "Earlier" and "before" are meant in this direction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Direction {
+    /// From the first row to the last.
+    Forward,
+    /// From the last row to the first.
+    Backward,
+}
+
+impl Direction {
+    /// The other direction.
+    pub fn opposite(self) -> Direction {
+        self.ordered(Direction::Backward, Direction::Forward).0
+    }
+
+    /// The shift that moves each row to the place of the next.
+    pub fn step(self) -> isize {
+        self.ordered(1, -1).0
+    }
+
+    /// Turns table order into scan order, and back.
+    fn ordered<T>(self, low: T, high: T) -> (T, T) {
+        if self == Direction::Forward { (low, high) } else { (high, low) }
+    }
+}
+
+/// Both results of a scan. The one that is not used costs nothing.
+#[derive(Clone, Debug)]
+pub struct Scanned {
+    /// The combination of all earlier rows.
+    pub before: Vec<Wire>,
+    /// The same, with the row itself.
+    pub through: Vec<Wire>,
+}
+
+impl Scanned {
+    fn without_first(self) -> Scanned {
+        Scanned { before: self.before[1..].to_vec(), through: self.through[1..].to_vec() }
+    }
+}
+
+/// Scans `element` with `combine(earlier, later)`, for which an element of zeros must be neutral.
+pub fn scan(
+    c: &mut Circuit,
+    shape: Shape,
+    direction: Direction,
+    element: &[Wire],
+    combine: Combine<'_>,
+) -> Scanned {
+    let tree = Tree { direction, combine, gates: cost_of(element, combine).gates };
+    let mut last = Vec::new();
+    let before = tree.sweep(c, shape, element, &mut |c, totals| {
+        if shape.chunks == 1 {
+            last = totals.to_vec();
+            return vec![Wire::ZERO; totals.len()];
+        }
+        let across = across_chunks(c, shape.chunks, direction, totals, combine);
+        last = across.through;
+        across.before
+    });
+    let shifted = |(&before, last): (&Wire, Wire)| {
+        let rest = c.slice(before, usize::from(direction == Direction::Forward), shape.len - 1);
+        let (low, high) = direction.ordered((rest, shape.len - 1), (last, 1));
+        c.concat(shape.chunks, &[low, high])
+    };
+    Scanned { through: before.iter().zip(last).map(shifted).collect(), before }
+}
+
+/// Scans each chunk's `totals` in one task.
+fn across_chunks(
+    c: &mut Circuit,
+    chunks: usize,
+    direction: Direction,
+    totals: &[Wire],
+    combine: Combine<'_>,
+) -> Scanned {
+    let each = Shape::new(chunks, 1);
+    let gathered: Vec<Wire> = totals.iter().map(|&total| c.gather(each, total)).collect();
+    let Scanned { before, through } = scan(c, Shape::single(chunks), direction, &gathered, combine);
+    let mut scatter = |wires: Vec<Wire>| wires.into_iter().map(|wire| c.scatter(wire, each)).collect();
+    Scanned { before: scatter(before), through: scatter(through) }
+}
+
+/// Gives, for the totals of the chunks, what comes before each chunk.
+type CarryIn<'a> = &'a mut dyn FnMut(&mut Circuit, &[Wire]) -> Vec<Wire>;
+
+struct Tree<'a> {
+    direction: Direction,
+    combine: Combine<'a>,
+    /// The gates in one combination.
+    gates: u64,
+}
+
+impl Tree<'_> {
+    /// The combination of all that comes before each row.
+    fn sweep(&self, c: &mut Circuit, shape: Shape, element: &[Wire], carry_in: CarryIn<'_>) -> Vec<Wire> {
+        if shape.len == 1 {
+            return carry_in(c, element);
+        }
+        let half = shape.with_len(shape.len.div_ceil(2));
+        let saved_gates = self.gates * half.rows() as u64 * u64::from(half.len.ilog2()) / 2;
+        if saved_gates < GATES_PER_ROUND {
+            return self.sweep_shallow(c, shape, element, carry_in);
+        }
+        let padded = pad(c, shape, element, 2 * half.len);
+        let (earlier, later) = self.split(c, &padded, 1);
+        let both = (self.combine)(c, &earlier, &later);
+        let before_earlier = self.sweep(c, half, &both, carry_in);
+        let before_later = (self.combine)(c, &before_earlier, &earlier);
+        let before = self.weave(c, half, &before_earlier, &before_later, 1);
+        before.into_iter().map(|wire| c.slice(wire, 0, shape.len)).collect()
+    }
+
+    /// As [`Tree::sweep`], with one round for each level and one for the carry.
+    fn sweep_shallow(
+        &self,
+        c: &mut Circuit,
+        shape: Shape,
+        element: &[Wire],
+        carry_in: CarryIn<'_>,
+    ) -> Vec<Wire> {
+        let len = shape.len.next_power_of_two();
+        let spread = |c: &mut Circuit, wires: &[Wire], times| {
+            wires.iter().map(|&w| c.spread(w, times)).collect::<Vec<_>>()
+        };
+        // For each block, its total; and for each row, what comes before it in its block.
+        let mut totals = pad(c, shape, element, len);
+        let mut before = vec![Wire::ZERO; element.len()];
+        for block in (0..len.ilog2()).map(|level| 1 << level) {
+            let (earlier_total, later_total) = self.split(c, &totals, 1);
+            let (earlier, later) = self.split(c, &before, block);
+            let lead = spread(c, &earlier_total, block);
+            let later = if block == 1 { lead } else { (self.combine)(c, &lead, &later) };
+            before = self.weave(c, shape.with_len(len / 2), &earlier, &later, block);
+            totals = (self.combine)(c, &earlier_total, &later_total);
+        }
+        let before: Vec<Wire> = before.into_iter().map(|wire| c.slice(wire, 0, shape.len)).collect();
+        let carried = carry_in(c, &totals);
+        if carried.iter().all(|&wire| wire == Wire::ZERO) {
+            return before;
+        }
+        let carried = spread(c, &carried, shape.len);
+        (self.combine)(c, &carried, &before)
+    }
+
+    /// The earlier and the later block of each pair.
+    fn split(&self, c: &mut Circuit, wires: &[Wire], block: usize) -> (Vec<Wire>, Vec<Wire>) {
+        let (even, odd) = wires.iter().map(|&wire| c.unzip(wire, block)).unzip();
+        self.direction.ordered(even, odd)
+    }
+
+    /// The inverse of [`Tree::split`].
+    fn weave(
+        &self,
+        c: &mut Circuit,
+        half: Shape,
+        earlier: &[Wire],
+        later: &[Wire],
+        block: usize,
+    ) -> Vec<Wire> {
+        let (even, odd) = self.direction.ordered(earlier, later);
+        even.iter().zip(odd).map(|(&even, &odd)| c.zip(half, even, odd, block)).collect()
+    }
+}
+
+/// What one combination of elements like `element` costs, found on a circuit of its own.
+fn cost_of(element: &[Wire], combine: Combine<'_>) -> Cost {
+    let mut c = Circuit::new();
+    let mut operand =
+        |dataset| (0..element.len()).map(|plane| c.stored(dataset, plane, Shape::single(1))).collect();
+    let (earlier, later): (Vec<Wire>, Vec<Wire>) = (operand(0), operand(1));
+    let both = combine(&mut c, &earlier, &later);
+    c.cost_since(Mark::default(), &both)
+}
+
+fn pad(c: &mut Circuit, shape: Shape, wires: &[Wire], len: usize) -> Vec<Wire> {
+    wires
+        .iter()
+        .map(|&wire| c.concat(shape.chunks, &[(wire, shape.len), (Wire::ZERO, len - shape.len)]))
+        .collect()
+}
+
+/// The `values` of the nearest row in which `stop` is set. Where there is none, they are zero or
+/// those of the first row. Two gates a row for each value, and one for `stop`.
+pub fn latest(c: &mut Circuit, shape: Shape, direction: Direction, stop: Wire, values: &[Wire]) -> Scanned {
+    let scanned = scan(c, shape, direction, &[&[stop], values].concat(), &|c, earlier, later| {
+        [vec![c.or(earlier[0], later[0])], word::mux(c, later[0], &later[1..], &earlier[1..])].concat()
+    });
+    scanned.without_first()
+}
+
+/// The XOR of `values` over the rows of the segment so far. A segment begins where `boundary` is set.
+///
+/// This broadcasts a value that is zero in all other rows, as cheaply as [`latest`]. All such scans
+/// with one `boundary` share its gates.
+pub fn xor_so_far(
+    c: &mut Circuit,
+    shape: Shape,
+    direction: Direction,
+    boundary: Wire,
+    values: &[Wire],
+) -> Scanned {
+    segmented(c, shape, direction, boundary, values, &|c, earlier, later| word::xor(c, earlier, later))
+}
+
+/// Whether `flag` is set in any row of the segment so far. Four gates a row.
+pub fn any_so_far(
+    c: &mut Circuit,
+    shape: Shape,
+    direction: Direction,
+    boundary: Wire,
+    flag: Wire,
+) -> Scanned {
+    let stop = c.or(boundary, flag);
+    let Scanned { before, through } = latest(c, shape, direction, stop, &[flag]);
+    Scanned { before: word::mask(c, !boundary, &before), through }
+}
+
+/// The sum of `value` over the rows of the segment so far, modulo `2^width`.
+pub fn sum_so_far(
+    c: &mut Circuit,
+    shape: Shape,
+    direction: Direction,
+    boundary: Wire,
+    value: &[Wire],
+    width: usize,
+) -> Scanned {
+    let add =
+        |c: &mut Circuit, earlier: &[Wire], later: &[Wire]| add_rippled(c, earlier, later, Wire::ZERO, width);
+    segmented(c, shape, direction, boundary, &resize(value, width), &add)
+}
+
+/// A [`scan`] that starts afresh in each row where `boundary` is set. There, `before` is zero.
+pub fn segmented(
+    c: &mut Circuit,
+    shape: Shape,
+    direction: Direction,
+    boundary: Wire,
+    element: &[Wire],
+    combine: Combine<'_>,
+) -> Scanned {
+    let scanned = scan(c, shape, direction, &[&[boundary], element].concat(), &|c, earlier, later| {
+        let kept = word::mask(c, !later[0], &earlier[1..]);
+        [vec![c.or(earlier[0], later[0])], combine(c, &kept, &later[1..])].concat()
+    });
+    let Scanned { before, through } = scanned.without_first();
+    Scanned { before: word::mask(c, !boundary, &before), through }
+}
