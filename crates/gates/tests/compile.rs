@@ -59,7 +59,7 @@ fn step(
             let tiled = c.tile(head, shape.len / block);
             (c.replicate(tiled, shape), rows(&|i| x[i % block]))
         }
-        10 => (c.row_index_bit(shape, n as u32 % 12), rows(&|i| i >> (n % 12) & 1 == 1)),
+        10 => (c.row_index_bit(shape, (n % 12) as u32), rows(&|i| i >> (n % 12) & 1 == 1)),
         11 => (c.rows_below(shape, by.unsigned_abs()), rows(&|i| i < by.unsigned_abs())),
         _ => (c.cut(*a), x.clone()),
     }
