@@ -4,7 +4,10 @@
 //! or of SQL. A number is a list of wires, least significant first, and is unsigned.
 
 pub mod add;
+mod butterfly;
+pub mod compact;
 pub mod compare;
+pub mod expand;
 pub mod reduce;
 pub mod scan;
 pub mod tradeoff;
