@@ -1,1 +1,33 @@
-//! Share objects, the catalog and the snapshot log.
+//! What a party keeps: share objects in an object store, and the signed snapshot log in a catalog.
+
+mod bucket;
+pub mod catalog;
+mod dataset;
+mod error;
+mod object;
+mod scratch;
+mod shares;
+
+pub use dataset::{Commitment, Dataset, Digest, Extent, Folder, ObjectId, holders_of, shares_of};
+pub use error::StoreError;
+pub use object::{Object, Salt, Seed};
+pub use scratch::Scratch;
+pub use shares::Shares;
+
+/// The canonical encoding of what is hashed, signed or kept in the catalog.
+pub fn encode(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data always encodes")
+}
+
+/// The inverse of [`encode`], or `None` for damaged bytes.
+pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(bytes).ok()
+}
+
+/// `location` as a URL, if it names a server and not a folder.
+fn http_url(location: &str) -> Option<reqwest::Url> {
+    let url = reqwest::Url::parse(location).ok().filter(|url| ["http", "https"].contains(&url.scheme()))?;
+    // The HTTP client takes the process's default. It is no error if one has been chosen already.
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    Some(url)
+}

@@ -1,0 +1,83 @@
+//! A folder or an S3 bucket, and the few things that the two do differently.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt};
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{BackoffConfig, ObjectStore, RetryConfig};
+use reqwest::Url;
+
+use crate::StoreError;
+
+/// After this long without an answer from S3 the caller is told, and decides whether to go on.
+const S3_PATIENCE: Duration = Duration::from_secs(20);
+
+#[derive(Clone)]
+pub(crate) struct Bucket {
+    pub(crate) objects: Arc<dyn ObjectStore>,
+    local_root: Option<PathBuf>,
+}
+
+impl Bucket {
+    /// `location` is a folder, or `http(s)://[KEY:SECRET@]HOST/BUCKET`. S3 always writes durably.
+    pub(crate) fn open(location: &str, durable: bool) -> Result<Self, StoreError> {
+        if let Some(url) = crate::http_url(location) {
+            return Ok(Self { objects: Arc::new(s3(&url).build()?), local_root: None });
+        }
+        std::fs::create_dir_all(location)
+            .map_err(|error| StoreError::Configuration(format!("cannot make the folder {location}: {error}")))?;
+        let objects = Arc::new(LocalFileSystem::new_with_prefix(location)?.with_fsync(durable));
+        Ok(Self { objects, local_root: Some(location.into()) })
+    }
+
+    /// The names of the folders directly inside `folder`.
+    pub(crate) async fn folders_in(&self, folder: &str) -> Result<Vec<Path>, StoreError> {
+        Ok(self.objects.list_with_delimiter(Some(&folder.into())).await?.common_prefixes)
+    }
+
+    pub(crate) async fn files_in(&self, folder: &str) -> Result<Vec<Path>, StoreError> {
+        Ok(self.objects.list(Some(&folder.into())).map_ok(|meta| meta.location).try_collect().await?)
+    }
+
+    pub(crate) async fn delete(&self, files: Vec<Path>) -> Result<(), StoreError> {
+        let mut results = self.objects.delete_stream(futures::stream::iter(files).map(Ok).boxed());
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn delete_folder(&self, folder: &str) -> Result<(), StoreError> {
+        let Some(root) = &self.local_root else { return self.delete(self.files_in(folder).await?).await };
+        // A listing hides the half-written files that a killed writer leaves in a local folder.
+        match tokio::fs::remove_dir_all(root.join(Path::from(folder).as_ref())).await {
+            Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
+                Err(object_store::Error::Generic { store: "LocalFileSystem", source: error.into() }.into())
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Without a key in the URL, the usual `AWS_*` variables and instance roles apply.
+fn s3(url: &Url) -> AmazonS3Builder {
+    let backoff = BackoffConfig { max_backoff: Duration::from_secs(1), ..BackoffConfig::default() };
+    let builder = AmazonS3Builder::from_env()
+        .with_endpoint(url.origin().ascii_serialization())
+        .with_bucket_name(url.path().trim_matches('/'))
+        .with_allow_http(url.scheme() == "http")
+        // Objects carry their own hashes, and hashing each twice is slow.
+        .with_unsigned_payload(true)
+        .with_retry(RetryConfig { backoff, max_retries: 30, retry_timeout: S3_PATIENCE });
+    match url.password() {
+        Some(secret) => builder.with_access_key_id(url.username()).with_secret_access_key(secret),
+        None => builder,
+    }
+}

@@ -1,0 +1,95 @@
+//! Which of a party's coordinators is in charge, and how the others are kept from writing.
+//!
+//! The one in charge rewrites a pulse. A standby that has seen no new pulse for a while, by its own
+//! clock, takes the term over; no two clocks are ever compared. Timing decides only how soon that
+//! happens. Safety comes from fencing: each write succeeds only if the term is still the writer's.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::{Catalog, Cell};
+use crate::{StoreError, decode, encode};
+
+const TERM: &str = "election/term";
+const PULSE: &str = "election/pulse";
+/// How many pulses in a row must be missed before a standby takes over.
+const PULSES_MISSED: u32 = 6;
+
+#[derive(Serialize, Deserialize)]
+struct Claim {
+    candidate: String,
+    /// Random, so that a catalog restored from an old disk cannot hand out the same term twice.
+    nonce: [u8; 16],
+}
+
+/// One coordinator's time in charge, and its only way to write to the catalog.
+pub struct Term {
+    catalog: Arc<dyn Catalog>,
+    claim: Vec<u8>,
+    pulse_period: Duration,
+}
+
+impl Term {
+    /// Waits until `candidate` is in charge. A candidate that finds its own name there has been
+    /// restarted, and does not wait. Failures of the catalog are waited out.
+    pub async fn win(catalog: Arc<dyn Catalog>, candidate: &str, patience: Duration) -> Self {
+        let claim = encode(&Claim { candidate: candidate.to_owned(), nonce: rand::random() });
+        let term = Self { catalog, claim, pulse_period: patience / PULSES_MISSED };
+        while let Err(error) = term.campaign(candidate, patience).await {
+            tracing::warn!(%error, "cannot stand for election yet");
+            sleep(term.pulse_period).await;
+        }
+        term
+    }
+
+    async fn campaign(&self, candidate: &str, patience: Duration) -> Result<(), StoreError> {
+        let mut last = ((None, None), Instant::now());
+        loop {
+            let seen = (self.catalog.get(TERM).await?, self.catalog.get(PULSE).await?);
+            if seen != last.0 {
+                last = (seen, Instant::now());
+            }
+            let ((term, pulse), since) = &last;
+            let holder = term.as_deref().and_then(decode::<Claim>);
+            if holder.is_none_or(|holder| holder.candidate == candidate) || since.elapsed() >= patience {
+                let expected = [(TERM, term.as_deref()), (PULSE, pulse.as_deref())];
+                if self.catalog.swap(&expected, &[(TERM, Some(&self.claim))]).await? {
+                    return Ok(());
+                }
+            }
+            sleep(self.pulse_period).await;
+        }
+    }
+
+    /// Keeps the term alive, and returns when it has been lost.
+    pub async fn hold(&self) {
+        loop {
+            sleep(self.pulse_period).await;
+            match self.write(&[(PULSE, Some(&rand::random::<[u8; 8]>()))]).await {
+                Ok(()) => {}
+                Err(StoreError::Fenced) => return,
+                Err(error) => tracing::warn!(%error, "cannot renew this coordinator's term"),
+            }
+        }
+    }
+
+    /// Checks that nobody has taken over, so that what this coordinator remembers is not stale.
+    pub async fn confirm(&self) -> Result<(), StoreError> {
+        let holder = self.catalog.get(TERM).await?;
+        if holder.as_ref() == Some(&self.claim) { Ok(()) } else { Err(StoreError::Fenced) }
+    }
+
+    /// Makes the writes, all or none, unless another coordinator has taken over.
+    pub async fn write(&self, writes: &[Cell<'_>]) -> Result<(), StoreError> {
+        let made = self.catalog.swap(&[(TERM, Some(&self.claim))], writes).await?;
+        if made { Ok(()) } else { Err(StoreError::Fenced) }
+    }
+
+    /// The catalog, for reading.
+    pub fn catalog(&self) -> &dyn Catalog {
+        &*self.catalog
+    }
+}

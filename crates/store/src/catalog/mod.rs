@@ -1,0 +1,40 @@
+//! The catalog: a party's small, durable, linearizable key-value store.
+//!
+//! The trait asks for no more than reading and compare-and-swap. Election and fencing are built on
+//! that once, in [`Term`], and so behave the same on every kind of catalog.
+
+mod election;
+mod etcd;
+mod sqlite;
+
+use std::sync::Arc;
+
+pub use election::Term;
+
+use crate::StoreError;
+
+/// A key with its value (never empty), or with `None` for "absent".
+pub type Cell<'a> = (&'a str, Option<&'a [u8]>);
+
+/// A linearizable key-value store whose writes are durable when they return.
+#[async_trait::async_trait]
+pub trait Catalog: Send + Sync {
+    /// The keys that begin with `prefix`, in order, with their values.
+    async fn list(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>, StoreError>;
+
+    /// The value of one key.
+    async fn get(&self, key: &str) -> Result<Option<Vec<u8>>, StoreError>;
+
+    /// Makes all the `writes` if all the `expected` cells are as given, and otherwise none.
+    /// `true` means that they were made. After a lost reply they may have been made all the same.
+    async fn swap(&self, expected: &[Cell<'_>], writes: &[Cell<'_>]) -> Result<bool, StoreError>;
+}
+
+/// Opens the catalog at `location`: a folder for the embedded one, or the URLs of etcd's members
+/// with commas between them.
+pub async fn open(location: &str) -> Result<Arc<dyn Catalog>, StoreError> {
+    Ok(match location.split(',').map(crate::http_url).collect() {
+        Some(members) => Arc::new(etcd::Etcd::open(members)?),
+        None => Arc::new(sqlite::Sqlite::open(location.into()).await?),
+    })
+}

@@ -1,0 +1,117 @@
+//! The embedded catalog: one SQLite file, which a coordinator and its standby may both open.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use rusqlite::{Connection, ErrorCode, OptionalExtension, TransactionBehavior};
+
+use super::{Catalog, Cell};
+use crate::StoreError;
+
+const FILE: &str = "catalog.db";
+const LOCK_PATIENCE: Duration = Duration::from_secs(5);
+
+pub(super) struct Sqlite(Arc<Mutex<Connection>>);
+
+impl Sqlite {
+    pub(super) async fn open(folder: PathBuf) -> Result<Self, StoreError> {
+        let opening = tokio::task::spawn_blocking(move || open_or_replace(&folder));
+        Ok(Self(Arc::new(Mutex::new(opening.await.map_err(StoreError::catalog)??))))
+    }
+
+    async fn with<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Connection) -> rusqlite::Result<T> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let connection = self.0.clone();
+        // A panic rolls its transaction back, so a poisoned connection is still sound.
+        let work = move || work(&mut connection.lock().unwrap_or_else(PoisonError::into_inner));
+        tokio::task::spawn_blocking(work).await.map_err(StoreError::catalog)?.map_err(StoreError::catalog)
+    }
+}
+
+/// A damaged file is put aside, and an empty catalog begun: the log comes back from the other parties.
+fn open_or_replace(folder: &Path) -> Result<Connection, StoreError> {
+    std::fs::create_dir_all(folder).map_err(StoreError::catalog)?;
+    let file = folder.join(FILE);
+    if let Some(connection) = open_if_sound(&file).map_err(StoreError::catalog)? {
+        return Ok(connection);
+    }
+    tracing::warn!(file = %file.display(), "the catalog is damaged; beginning an empty one");
+    for suffix in ["", "-wal", "-shm"] {
+        let name = format!("{FILE}{suffix}");
+        if folder.join(&name).exists() {
+            std::fs::rename(folder.join(&name), folder.join(format!("damaged-{name}")))
+                .map_err(StoreError::catalog)?;
+        }
+    }
+    let connection = open_if_sound(&file).map_err(StoreError::catalog)?;
+    connection.ok_or_else(|| StoreError::catalog("a new catalog file is damaged at once"))
+}
+
+fn open_if_sound(file: &Path) -> rusqlite::Result<Option<Connection>> {
+    let connection = Connection::open(file)?;
+    connection.busy_timeout(LOCK_PATIENCE)?;
+    let verdict = connection
+        .execute_batch(
+            "PRAGMA journal_mode = WAL;
+             PRAGMA synchronous = FULL;
+             CREATE TABLE IF NOT EXISTS cells (key TEXT PRIMARY KEY, value BLOB NOT NULL);",
+        )
+        .and_then(|()| connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get::<_, String>(0)));
+    match verdict {
+        Ok(verdict) => Ok((verdict == "ok").then_some(connection)),
+        Err(error) => match error.sqlite_error_code() {
+            Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => Ok(None),
+            _ => Err(error),
+        },
+    }
+}
+
+fn get(connection: &Connection, key: &str) -> rusqlite::Result<Option<Vec<u8>>> {
+    connection.query_row("SELECT value FROM cells WHERE key = ?", [key], |row| row.get(0)).optional()
+}
+
+fn owned(cells: &[Cell<'_>]) -> Vec<(String, Option<Vec<u8>>)> {
+    cells.iter().map(|(key, value)| (key.to_string(), value.map(<[u8]>::to_vec))).collect()
+}
+
+#[async_trait::async_trait]
+impl Catalog for Sqlite {
+    async fn list(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>, StoreError> {
+        let range = [prefix.to_owned(), format!("{prefix}{}", char::MAX)];
+        self.with(move |connection| {
+            connection
+                .prepare("SELECT key, value FROM cells WHERE key >= ? AND key < ? ORDER BY key")?
+                .query_map(range, |row| Ok((row.get(0)?, row.get(1)?)))?
+                .collect()
+        })
+        .await
+    }
+
+    async fn get(&self, key: &str) -> Result<Option<Vec<u8>>, StoreError> {
+        let key = key.to_owned();
+        self.with(move |connection| get(connection, &key)).await
+    }
+
+    async fn swap(&self, expected: &[Cell<'_>], writes: &[Cell<'_>]) -> Result<bool, StoreError> {
+        let (expected, writes) = (owned(expected), owned(writes));
+        self.with(move |connection| {
+            let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+            for (key, value) in expected {
+                if get(&transaction, &key)? != value {
+                    return Ok(false);
+                }
+            }
+            for (key, value) in writes {
+                match value {
+                    Some(value) => transaction.execute("REPLACE INTO cells VALUES (?, ?)", (key, value))?,
+                    None => transaction.execute("DELETE FROM cells WHERE key = ?", [key])?,
+                };
+            }
+            transaction.commit().map(|()| true)
+        })
+        .await
+    }
+}

@@ -1,0 +1,133 @@
+//! The public names of stored shares.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// A hash of public data, or of secret data together with a salt.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Digest(pub [u8; 32]);
+
+impl Digest {
+    /// Hashes a value's canonical encoding. `purpose` keeps hashes of different things apart.
+    pub fn of(purpose: &str, value: &impl Serialize) -> Self {
+        Self(blake3::derive_key(purpose, &crate::encode(value)))
+    }
+
+    /// Reads back what `Display` wrote.
+    pub(crate) fn parse(hex: &str) -> Option<Self> {
+        blake3::Hash::from_hex(hex).ok().map(|hash| Self(hash.into()))
+    }
+}
+
+impl fmt::Display for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&blake3::Hash::from(self.0).to_hex())
+    }
+}
+
+impl fmt::Debug for Digest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.to_string()[..12])
+    }
+}
+
+/// The hash of a share object's header. The header holds a salt that the third party lacks, so the
+/// commitment may be published. It is also the object's file name.
+pub type Commitment = Digest;
+
+/// The two shares that a party holds: its own number and the next.
+pub fn shares_of(party: usize) -> [usize; 2] {
+    [party, (party + 1) % 3]
+}
+
+/// The two parties that hold a share.
+pub fn holders_of(share: usize) -> [usize; 2] {
+    [share, (share + 2) % 3]
+}
+
+/// A group of objects that are made together and deleted together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Folder {
+    /// The raw shares from one try at uploading a batch.
+    Upload(Digest),
+    /// The timelines that were merged for the snapshot of this number.
+    Timelines(u64),
+}
+
+impl Folder {
+    pub(crate) const UPLOADS: &str = "uploads";
+    pub(crate) const TIMELINES: &str = "timelines";
+
+    /// Reads back what `Display` wrote.
+    pub(crate) fn parse(path: &str) -> Option<Self> {
+        match path.split_once('/')? {
+            (Self::UPLOADS, id) => Digest::parse(id).map(Self::Upload),
+            (Self::TIMELINES, number) => number.parse().ok().map(Self::Timelines),
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Folder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Upload(id) => write!(f, "{}/{id}", Self::UPLOADS),
+            Self::Timelines(number) => write!(f, "{}/{number}", Self::TIMELINES),
+        }
+    }
+}
+
+/// The size of one chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Extent {
+    /// The number of planes.
+    pub planes: usize,
+    /// The number of bits in each plane.
+    pub rows: usize,
+}
+
+/// One share of one chunk: all that is needed to find the object and to check it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ObjectId {
+    /// Where it lies.
+    pub folder: Folder,
+    /// What it must hash to.
+    pub commitment: Commitment,
+    /// What it must hold.
+    pub extent: Extent,
+}
+
+impl fmt::Display for ObjectId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.folder, self.commitment)
+    }
+}
+
+/// The stored planes of one family of tables: its timeline, or its part of a raw batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dataset {
+    /// Where its objects lie.
+    pub folder: Folder,
+    /// The size of each chunk.
+    pub extent: Extent,
+    /// For each chunk, the commitments to shares 0, 1 and 2.
+    pub chunks: Vec<[Commitment; 3]>,
+}
+
+impl Dataset {
+    /// The object that holds one share of one chunk.
+    pub fn object(&self, chunk: usize, share: usize) -> ObjectId {
+        ObjectId { folder: self.folder, commitment: self.chunks[chunk][share], extent: self.extent }
+    }
+
+    /// The objects of one share, chunk by chunk.
+    pub fn objects_of_share(&self, share: usize) -> impl Iterator<Item = ObjectId> + '_ {
+        (0..self.chunks.len()).map(move |chunk| self.object(chunk, share))
+    }
+
+    /// The objects that a party must hold, each with the number of its share.
+    pub fn objects_of_party(&self, party: usize) -> impl Iterator<Item = (usize, ObjectId)> + '_ {
+        shares_of(party).into_iter().flat_map(|share| self.objects_of_share(share).map(move |id| (share, id)))
+    }
+}

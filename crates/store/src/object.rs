@@ -1,0 +1,214 @@
+//! The format of a share object: one share of one chunk.
+//!
+//! ```text
+//! header   magic | planes | rows | form | salt | a seed, or one hash for each plane
+//! body     plane after plane, unless the header has a seed
+//! ```
+//!
+//! The commitment is the hash of the header, so a reader can check any plane without reading the
+//! others. The plane hashes are unsalted and would give the share away; like the share, they never
+//! leave its two holders.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use trefoil_bits::Plane;
+
+use crate::{Commitment, Digest, Extent};
+
+const MAGIC: &[u8; 8] = b"trefoil1";
+const HASH_BYTES: usize = 32;
+/// Magic, planes and rows.
+const PREAMBLE_BYTES: usize = 24;
+/// The preamble, the form and the salt.
+const FIXED_BYTES: usize = PREAMBLE_BYTES + 1 + 32;
+const FORM_PLANES: u8 = 0;
+const FORM_SEED: u8 = 1;
+
+/// A secret of the two holders of a share, which keeps the third party from testing guesses
+/// against the commitment.
+pub type Salt = [u8; 32];
+
+/// A secret that stands for a whole chunk of pseudorandom planes.
+#[derive(Clone, zeroize::ZeroizeOnDrop)]
+pub struct Seed(pub [u8; 32]);
+
+impl Seed {
+    /// Plane number `index` of the chunk.
+    pub fn plane(&self, index: usize, rows: usize) -> Plane {
+        let mut bytes = vec![0; rows.div_ceil(8)];
+        let mut stream = blake3::Hasher::new_keyed(&self.0);
+        stream.update(&(index as u64).to_le_bytes()).finalize_xof().fill(&mut bytes);
+        Plane::from_bytes(rows, &bytes).expect("sized for these rows")
+    }
+}
+
+/// The bytes of a share object, known to match its commitment.
+#[derive(Clone)]
+pub struct Object {
+    commitment: Commitment,
+    extent: Extent,
+    bytes: Bytes,
+}
+
+impl Object {
+    /// An object that holds these planes, which must be equally long.
+    pub fn from_planes(salt: &Salt, planes: &[Plane]) -> Self {
+        let extent = Extent { planes: planes.len(), rows: planes.first().map_or(0, Plane::len) };
+        let mut bytes = fixed_header(extent, FORM_PLANES, salt);
+        bytes.reserve_exact(extent.object_bytes() - FIXED_BYTES);
+        bytes.resize(extent.header_bytes(), 0);
+        for (index, plane) in planes.iter().enumerate() {
+            assert_eq!(plane.len(), extent.rows, "the planes of a chunk are equally long");
+            let plane = plane.to_bytes();
+            bytes[hash_range(index)].copy_from_slice(blake3::hash(&plane).as_bytes());
+            bytes.extend_from_slice(&plane);
+        }
+        Self { commitment: commit(&bytes[..extent.header_bytes()]), extent, bytes: bytes.into() }
+    }
+
+    /// An object that holds only the seed of its planes.
+    pub fn from_seed(salt: &Salt, seed: &Seed, extent: Extent) -> Self {
+        let mut bytes = fixed_header(extent, FORM_SEED, salt);
+        bytes.extend_from_slice(&seed.0);
+        Self { commitment: commit(&bytes), extent, bytes: bytes.into() }
+    }
+
+    /// Checks every byte of an object that came from a disk or from somebody else.
+    pub fn verify(commitment: Commitment, extent: Extent, bytes: Bytes) -> Option<Self> {
+        let header = Header::verify(commitment, extent, &bytes)?;
+        let sound = match header.seed() {
+            Some(_) => bytes.len() == header.bytes.len(),
+            None => {
+                bytes.len() == extent.object_bytes()
+                    && (0..extent.planes).all(|index| header.matches(index, &bytes[extent.plane_range(index)]))
+            }
+        };
+        sound.then_some(Self { commitment, extent, bytes })
+    }
+
+    /// The object's commitment.
+    pub fn commitment(&self) -> Commitment {
+        self.commitment
+    }
+
+    /// The size of its chunk.
+    pub fn extent(&self) -> Extent {
+        self.extent
+    }
+
+    /// The object as it is stored and sent.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+}
+
+/// A header that matches its commitment.
+pub(crate) struct Header {
+    extent: Extent,
+    bytes: Bytes,
+}
+
+impl Header {
+    /// Checks the header at the start of `prefix`.
+    pub(crate) fn verify(commitment: Commitment, extent: Extent, prefix: &Bytes) -> Option<Self> {
+        let length = match *prefix.get(PREAMBLE_BYTES)? {
+            FORM_PLANES => extent.header_bytes(),
+            FORM_SEED => FIXED_BYTES + HASH_BYTES,
+            _ => return None,
+        };
+        let header = prefix.get(..length)?;
+        let sound = header.starts_with(&preamble(extent)) && commit(header) == commitment;
+        sound.then(|| Self { extent, bytes: prefix.slice(..length) })
+    }
+
+    pub(crate) fn seed(&self) -> Option<Seed> {
+        let seed = self.bytes[FIXED_BYTES..].first_chunk()?;
+        (self.bytes[PREAMBLE_BYTES] == FORM_SEED).then_some(Seed(*seed))
+    }
+
+    /// Plane number `index`, if `bytes` is what the header commits to.
+    pub(crate) fn plane(&self, index: usize, bytes: &[u8]) -> Option<Plane> {
+        Plane::from_bytes(self.extent.rows, bytes).filter(|_| self.matches(index, bytes))
+    }
+
+    fn matches(&self, index: usize, bytes: &[u8]) -> bool {
+        blake3::hash(bytes) == self.bytes[hash_range(index)]
+    }
+}
+
+impl Extent {
+    /// The length of an object that holds its planes. No object of this extent is longer.
+    pub fn object_bytes(self) -> usize {
+        self.plane_range(self.planes).start
+    }
+
+    pub(crate) fn header_bytes(self) -> usize {
+        FIXED_BYTES + HASH_BYTES * self.planes.max(1)
+    }
+
+    pub(crate) fn plane_range(self, index: usize) -> Range<usize> {
+        let length = self.rows.div_ceil(8);
+        let start = self.header_bytes() + index * length;
+        start..start + length
+    }
+}
+
+fn hash_range(index: usize) -> Range<usize> {
+    let start = FIXED_BYTES + index * HASH_BYTES;
+    start..start + HASH_BYTES
+}
+
+fn preamble(extent: Extent) -> Vec<u8> {
+    [*MAGIC, (extent.planes as u64).to_le_bytes(), (extent.rows as u64).to_le_bytes()].concat()
+}
+
+fn fixed_header(extent: Extent, form: u8, salt: &Salt) -> Vec<u8> {
+    [&preamble(extent)[..], &[form], salt].concat()
+}
+
+fn commit(header: &[u8]) -> Commitment {
+    Digest(blake3::derive_key("trefoil share object commitment", header))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EXTENT: Extent = Extent { planes: 3, rows: 70 };
+
+    fn both_forms(salt: &Salt) -> [Object; 2] {
+        let seed = Seed([7; 32]);
+        let planes: Vec<_> = (0..EXTENT.planes).map(|index| seed.plane(index, EXTENT.rows)).collect();
+        [Object::from_planes(salt, &planes), Object::from_seed(salt, &seed, EXTENT)]
+    }
+
+    #[test]
+    fn any_change_to_an_object_is_noticed() {
+        for object in both_forms(&[1; 32]) {
+            let sound = |bytes: Vec<u8>| Object::verify(object.commitment, EXTENT, bytes.into()).is_some();
+            assert!(sound(object.bytes.to_vec()));
+            assert!(!sound([&object.bytes[..], &[0]].concat()));
+            for at in 0..object.bytes.len() {
+                let mut altered = object.bytes.to_vec();
+                altered[at] ^= 1;
+                assert!(!sound(altered), "byte {at} altered");
+                assert!(!sound(object.bytes[..at].to_vec()), "cut at {at}");
+            }
+        }
+    }
+
+    #[test]
+    fn an_object_passes_only_for_its_own_extent() {
+        for object in both_forms(&[1; 32]) {
+            assert!(Object::verify(object.commitment, Extent { rows: 71, ..EXTENT }, object.bytes).is_none());
+        }
+    }
+
+    #[test]
+    fn a_right_guess_without_the_salt_gives_another_commitment() {
+        for (real, guess) in both_forms(&[1; 32]).iter().zip(both_forms(&[2; 32])) {
+            assert_ne!(real.commitment, guess.commitment);
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! What long jobs put aside so that a crash costs little.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+
+use crate::StoreError;
+use crate::bucket::Bucket;
+
+const ROOT: &str = "scratch";
+
+/// Files that can be computed again, and so are written without waiting for the disk. After a power
+/// cut one may be missing or hold anything: the reader must check it.
+#[derive(Clone)]
+pub struct Scratch(Bucket);
+
+impl Scratch {
+    /// Opens the scratch space of the store at `location`, as given to [`crate::Shares::open`].
+    pub fn open(location: &str) -> Result<Self, StoreError> {
+        Bucket::open(location, false).map(Self)
+    }
+
+    /// Writes a file of a job, from its parts in order.
+    pub async fn put(&self, job: &str, name: &str, parts: Vec<Bytes>) -> Result<(), StoreError> {
+        self.0.objects.put(&path(job, name), parts.into_iter().collect()).await?;
+        Ok(())
+    }
+
+    /// Reads parts of a file.
+    pub async fn get_ranges(&self, job: &str, name: &str, ranges: &[Range<u64>]) -> Result<Vec<Bytes>, StoreError> {
+        Ok(self.0.objects.get_ranges(&path(job, name), ranges).await?)
+    }
+
+    /// The names of a job's files.
+    pub async fn list(&self, job: &str) -> Result<Vec<String>, StoreError> {
+        Ok(last_parts(self.0.files_in(&format!("{ROOT}/{job}")).await?))
+    }
+
+    /// The jobs that have files.
+    pub async fn jobs(&self) -> Result<Vec<String>, StoreError> {
+        Ok(last_parts(self.0.folders_in(ROOT).await?))
+    }
+
+    /// Deletes one file, if it exists.
+    pub async fn delete(&self, job: &str, name: &str) -> Result<(), StoreError> {
+        self.0.delete(vec![path(job, name)]).await
+    }
+
+    /// Deletes all of a job's files.
+    pub async fn delete_job(&self, job: &str) -> Result<(), StoreError> {
+        self.0.delete_folder(&format!("{ROOT}/{job}")).await
+    }
+}
+
+fn path(job: &str, name: &str) -> Path {
+    Path::from_iter([ROOT, job, name])
+}
+
+fn last_parts(paths: Vec<Path>) -> Vec<String> {
+    paths.iter().filter_map(Path::filename).map(str::to_owned).collect()
+}

@@ -1,0 +1,109 @@
+//! A party's share objects.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use trefoil_bits::Plane;
+
+use crate::bucket::Bucket;
+use crate::object::Header;
+use crate::{Commitment, Digest, Folder, Object, ObjectId, StoreError};
+
+/// Share objects, named by their commitments. Nothing is handed out unchecked.
+#[derive(Clone)]
+pub struct Shares(Bucket);
+
+impl Shares {
+    /// Opens the store at `location`: a folder, or `http(s)://[KEY:SECRET@]HOST/BUCKET` for S3.
+    pub fn open(location: &str) -> Result<Self, StoreError> {
+        Bucket::open(location, true).map(Self)
+    }
+
+    /// Stores an object durably. Its name fixes its content, so writing it again can only mend it.
+    pub async fn put(&self, folder: Folder, object: &Object) -> Result<ObjectId, StoreError> {
+        let id = ObjectId { folder, commitment: object.commitment(), extent: object.extent() };
+        self.0.objects.put(&path(&id), object.bytes().clone().into()).await?;
+        Ok(id)
+    }
+
+    /// Reads and checks a whole object.
+    pub async fn get(&self, id: &ObjectId) -> Result<Object, StoreError> {
+        let read = async { self.0.objects.get(&path(id)).await?.bytes().await };
+        let bytes = self.explain(id, 0, read.await).await?;
+        check(*id, move |id| Object::verify(id.commitment, id.extent, bytes)).await
+    }
+
+    /// Reads and checks some planes of an object, and leaves the others on the disk.
+    pub async fn read(&self, id: &ObjectId, planes: &[usize]) -> Result<Vec<Plane>, StoreError> {
+        assert!(planes.iter().all(|&plane| plane < id.extent.planes), "no such plane in {id}");
+        let prefix = self.0.objects.get_range(&path(id), 0..id.extent.header_bytes() as u64).await;
+        let prefix = self.explain(id, 1, prefix).await?;
+        let header = Header::verify(id.commitment, id.extent, &prefix).ok_or_else(|| StoreError::damaged(id))?;
+        let wanted = planes.to_vec();
+        if let Some(seed) = header.seed() {
+            let expand = move |id: ObjectId| wanted.iter().map(|&p| seed.plane(p, id.extent.rows)).collect();
+            return check(*id, move |id| Some(expand(id))).await;
+        }
+        let bodies = self.bodies(id, planes).await?;
+        check(*id, move |_| wanted.iter().zip(bodies).map(|(&p, body)| header.plane(p, &body)).collect()).await
+    }
+
+    async fn bodies(&self, id: &ObjectId, planes: &[usize]) -> Result<Vec<Bytes>, StoreError> {
+        let ranges = planes.iter().map(|&plane| id.extent.plane_range(plane));
+        let ranges: Vec<_> = ranges.map(|range| range.start as u64..range.end as u64).collect();
+        self.explain(id, id.extent.object_bytes(), self.0.objects.get_ranges(&path(id), &ranges).await).await
+    }
+
+    /// Tells a lost or truncated object, which can be mended, from a store that is out of order.
+    async fn explain<T>(
+        &self,
+        id: &ObjectId,
+        least_bytes: usize,
+        read: object_store::Result<T>,
+    ) -> Result<T, StoreError> {
+        match read {
+            Ok(value) => Ok(value),
+            Err(object_store::Error::NotFound { .. }) => Err(StoreError::damaged(id)),
+            Err(error) => match self.0.objects.head(&path(id)).await {
+                Ok(meta) if meta.size < least_bytes as u64 => Err(StoreError::damaged(id)),
+                _ => Err(error.into()),
+            },
+        }
+    }
+
+    /// The folders that exist.
+    pub async fn folders(&self) -> Result<Vec<Folder>, StoreError> {
+        let paths = [self.0.folders_in(Folder::UPLOADS).await?, self.0.folders_in(Folder::TIMELINES).await?];
+        Ok(paths.iter().flatten().filter_map(|path| Folder::parse(path.as_ref())).collect())
+    }
+
+    /// The names of the objects in a folder. They have not been checked.
+    pub async fn list(&self, folder: Folder) -> Result<BTreeSet<Commitment>, StoreError> {
+        let files = self.0.files_in(&folder.to_string()).await?;
+        Ok(files.iter().filter_map(|file| Digest::parse(file.filename()?)).collect())
+    }
+
+    /// Deletes the objects of a folder that are not to be kept, and the folder if none is.
+    pub async fn retain(&self, folder: Folder, keep: &BTreeSet<Commitment>) -> Result<(), StoreError> {
+        if keep.is_empty() {
+            return self.0.delete_folder(&folder.to_string()).await;
+        }
+        let present = self.list(folder).await?;
+        self.0.delete(present.difference(keep).map(|name| format!("{folder}/{name}").into()).collect()).await
+    }
+}
+
+fn path(id: &ObjectId) -> Path {
+    id.to_string().into()
+}
+
+/// Runs a check that hashes megabytes away from the threads that serve the network.
+async fn check<T: Send + 'static>(
+    id: ObjectId,
+    work: impl FnOnce(ObjectId) -> Option<T> + Send + 'static,
+) -> Result<T, StoreError> {
+    let checked = tokio::task::spawn_blocking(move || work(id)).await;
+    checked.map_err(|source| object_store::Error::JoinError { source })?.ok_or_else(|| StoreError::damaged(&id))
+}
