@@ -80,7 +80,7 @@ impl fmt::Display for Folder {
 
 /// The size of one chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Extent {
+pub struct ChunkSize {
     /// The number of planes.
     pub planes: usize,
     /// The number of bits in each plane.
@@ -95,7 +95,7 @@ pub struct ObjectId {
     /// What it must hash to.
     pub commitment: Commitment,
     /// What it must hold.
-    pub extent: Extent,
+    pub size: ChunkSize,
 }
 
 impl fmt::Display for ObjectId {
@@ -110,7 +110,7 @@ pub struct Dataset {
     /// Where its objects lie.
     pub folder: Folder,
     /// The size of each chunk.
-    pub extent: Extent,
+    pub size: ChunkSize,
     /// For each chunk, the commitments to shares 0, 1 and 2.
     pub chunks: Vec<[Commitment; 3]>,
 }
@@ -118,7 +118,7 @@ pub struct Dataset {
 impl Dataset {
     /// The object that holds one share of one chunk.
     pub fn object(&self, chunk: usize, share: usize) -> ObjectId {
-        ObjectId { folder: self.folder, commitment: self.chunks[chunk][share], extent: self.extent }
+        ObjectId { folder: self.folder, commitment: self.chunks[chunk][share], size: self.size }
     }
 
     /// The objects of one share, chunk by chunk.

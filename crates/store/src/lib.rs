@@ -2,17 +2,20 @@
 
 mod bucket;
 pub mod catalog;
+pub mod commit;
 mod dataset;
 mod error;
 mod object;
 mod scratch;
 mod shares;
+mod snapshot;
 
-pub use dataset::{Commitment, Dataset, Digest, Extent, Folder, ObjectId, holders_of, shares_of};
+pub use dataset::{ChunkSize, Commitment, Dataset, Digest, Folder, ObjectId, holders_of, shares_of};
 pub use error::StoreError;
 pub use object::{Object, Salt, Seed};
 pub use scratch::Scratch;
 pub use shares::Shares;
+pub use snapshot::{Batch, BatchName, Change, Position, Snapshot};
 
 /// The canonical encoding of what is hashed, signed or kept in the catalog.
 pub fn encode(value: &impl serde::Serialize) -> Vec<u8> {
@@ -26,8 +29,5 @@ pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 
 /// `location` as a URL, if it names a server and not a folder.
 fn http_url(location: &str) -> Option<reqwest::Url> {
-    let url = reqwest::Url::parse(location).ok().filter(|url| ["http", "https"].contains(&url.scheme()))?;
-    // The HTTP client takes the process's default. It is no error if one has been chosen already.
-    let _ = rustls::crypto::ring::default_provider().install_default();
-    Some(url)
+    reqwest::Url::parse(location).ok().filter(|url| ["http", "https"].contains(&url.scheme()))
 }

@@ -14,7 +14,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use trefoil_bits::Plane;
 
-use crate::{Commitment, Digest, Extent};
+use crate::{ChunkSize, Commitment, Digest};
 
 const MAGIC: &[u8; 8] = b"trefoil1";
 const HASH_BYTES: usize = 32;
@@ -47,44 +47,44 @@ impl Seed {
 #[derive(Clone)]
 pub struct Object {
     commitment: Commitment,
-    extent: Extent,
+    size: ChunkSize,
     bytes: Bytes,
 }
 
 impl Object {
     /// An object that holds these planes, which must be equally long.
     pub fn from_planes(salt: &Salt, planes: &[Plane]) -> Self {
-        let extent = Extent { planes: planes.len(), rows: planes.first().map_or(0, Plane::len) };
-        let mut bytes = fixed_header(extent, FORM_PLANES, salt);
-        bytes.reserve_exact(extent.object_bytes() - FIXED_BYTES);
-        bytes.resize(extent.header_bytes(), 0);
+        let size = ChunkSize { planes: planes.len(), rows: planes.first().map_or(0, Plane::len) };
+        let mut bytes = fixed_header(size, FORM_PLANES, salt);
+        bytes.reserve_exact(size.object_bytes() - FIXED_BYTES);
+        bytes.resize(size.header_bytes(), 0);
         for (index, plane) in planes.iter().enumerate() {
-            assert_eq!(plane.len(), extent.rows, "the planes of a chunk are equally long");
+            assert_eq!(plane.len(), size.rows, "the planes of a chunk are equally long");
             let plane = plane.to_bytes();
             bytes[hash_range(index)].copy_from_slice(blake3::hash(&plane).as_bytes());
             bytes.extend_from_slice(&plane);
         }
-        Self { commitment: commit(&bytes[..extent.header_bytes()]), extent, bytes: bytes.into() }
+        Self { commitment: commit(&bytes[..size.header_bytes()]), size, bytes: bytes.into() }
     }
 
     /// An object that holds only the seed of its planes.
-    pub fn from_seed(salt: &Salt, seed: &Seed, extent: Extent) -> Self {
-        let mut bytes = fixed_header(extent, FORM_SEED, salt);
+    pub fn from_seed(salt: &Salt, seed: &Seed, size: ChunkSize) -> Self {
+        let mut bytes = fixed_header(size, FORM_SEED, salt);
         bytes.extend_from_slice(&seed.0);
-        Self { commitment: commit(&bytes), extent, bytes: bytes.into() }
+        Self { commitment: commit(&bytes), size, bytes: bytes.into() }
     }
 
     /// Checks every byte of an object that came from a disk or from somebody else.
-    pub fn verify(commitment: Commitment, extent: Extent, bytes: Bytes) -> Option<Self> {
-        let header = Header::verify(commitment, extent, &bytes)?;
+    pub fn verify(commitment: Commitment, size: ChunkSize, bytes: Bytes) -> Option<Self> {
+        let header = Header::verify(commitment, size, &bytes)?;
         let sound = match header.seed() {
             Some(_) => bytes.len() == header.bytes.len(),
             None => {
-                bytes.len() == extent.object_bytes()
-                    && (0..extent.planes).all(|index| header.matches(index, &bytes[extent.plane_range(index)]))
+                bytes.len() == size.object_bytes()
+                    && (0..size.planes).all(|index| header.matches(index, &bytes[size.plane_range(index)]))
             }
         };
-        sound.then_some(Self { commitment, extent, bytes })
+        sound.then_some(Self { commitment, size, bytes })
     }
 
     /// The object's commitment.
@@ -93,8 +93,8 @@ impl Object {
     }
 
     /// The size of its chunk.
-    pub fn extent(&self) -> Extent {
-        self.extent
+    pub fn size(&self) -> ChunkSize {
+        self.size
     }
 
     /// The object as it is stored and sent.
@@ -105,21 +105,21 @@ impl Object {
 
 /// A header that matches its commitment.
 pub(crate) struct Header {
-    extent: Extent,
+    size: ChunkSize,
     bytes: Bytes,
 }
 
 impl Header {
     /// Checks the header at the start of `prefix`.
-    pub(crate) fn verify(commitment: Commitment, extent: Extent, prefix: &Bytes) -> Option<Self> {
+    pub(crate) fn verify(commitment: Commitment, size: ChunkSize, prefix: &Bytes) -> Option<Self> {
         let length = match *prefix.get(PREAMBLE_BYTES)? {
-            FORM_PLANES => extent.header_bytes(),
+            FORM_PLANES => size.header_bytes(),
             FORM_SEED => FIXED_BYTES + HASH_BYTES,
             _ => return None,
         };
         let header = prefix.get(..length)?;
-        let sound = header.starts_with(&preamble(extent)) && commit(header) == commitment;
-        sound.then(|| Self { extent, bytes: prefix.slice(..length) })
+        let sound = header.starts_with(&preamble(size)) && commit(header) == commitment;
+        sound.then(|| Self { size, bytes: prefix.slice(..length) })
     }
 
     pub(crate) fn seed(&self) -> Option<Seed> {
@@ -129,7 +129,7 @@ impl Header {
 
     /// Plane number `index`, if `bytes` is what the header commits to.
     pub(crate) fn plane(&self, index: usize, bytes: &[u8]) -> Option<Plane> {
-        Plane::from_bytes(self.extent.rows, bytes).filter(|_| self.matches(index, bytes))
+        Plane::from_bytes(self.size.rows, bytes).filter(|_| self.matches(index, bytes))
     }
 
     fn matches(&self, index: usize, bytes: &[u8]) -> bool {
@@ -137,8 +137,8 @@ impl Header {
     }
 }
 
-impl Extent {
-    /// The length of an object that holds its planes. No object of this extent is longer.
+impl ChunkSize {
+    /// The length of an object that holds its planes. No object of this size is longer.
     pub fn object_bytes(self) -> usize {
         self.plane_range(self.planes).start
     }
@@ -159,12 +159,12 @@ fn hash_range(index: usize) -> Range<usize> {
     start..start + HASH_BYTES
 }
 
-fn preamble(extent: Extent) -> Vec<u8> {
-    [*MAGIC, (extent.planes as u64).to_le_bytes(), (extent.rows as u64).to_le_bytes()].concat()
+fn preamble(size: ChunkSize) -> Vec<u8> {
+    [*MAGIC, (size.planes as u64).to_le_bytes(), (size.rows as u64).to_le_bytes()].concat()
 }
 
-fn fixed_header(extent: Extent, form: u8, salt: &Salt) -> Vec<u8> {
-    [&preamble(extent)[..], &[form], salt].concat()
+fn fixed_header(size: ChunkSize, form: u8, salt: &Salt) -> Vec<u8> {
+    [&preamble(size)[..], &[form], salt].concat()
 }
 
 fn commit(header: &[u8]) -> Commitment {
@@ -175,18 +175,18 @@ fn commit(header: &[u8]) -> Commitment {
 mod tests {
     use super::*;
 
-    const EXTENT: Extent = Extent { planes: 3, rows: 70 };
+    const SIZE: ChunkSize = ChunkSize { planes: 3, rows: 70 };
 
     fn both_forms(salt: &Salt) -> [Object; 2] {
         let seed = Seed([7; 32]);
-        let planes: Vec<_> = (0..EXTENT.planes).map(|index| seed.plane(index, EXTENT.rows)).collect();
-        [Object::from_planes(salt, &planes), Object::from_seed(salt, &seed, EXTENT)]
+        let planes: Vec<_> = (0..SIZE.planes).map(|index| seed.plane(index, SIZE.rows)).collect();
+        [Object::from_planes(salt, &planes), Object::from_seed(salt, &seed, SIZE)]
     }
 
     #[test]
     fn any_change_to_an_object_is_noticed() {
         for object in both_forms(&[1; 32]) {
-            let sound = |bytes: Vec<u8>| Object::verify(object.commitment, EXTENT, bytes.into()).is_some();
+            let sound = |bytes: Vec<u8>| Object::verify(object.commitment, SIZE, bytes.into()).is_some();
             assert!(sound(object.bytes.to_vec()));
             assert!(!sound([&object.bytes[..], &[0]].concat()));
             for at in 0..object.bytes.len() {
@@ -199,9 +199,11 @@ mod tests {
     }
 
     #[test]
-    fn an_object_passes_only_for_its_own_extent() {
+    fn an_object_passes_only_for_its_own_size() {
         for object in both_forms(&[1; 32]) {
-            assert!(Object::verify(object.commitment, Extent { rows: 71, ..EXTENT }, object.bytes).is_none());
+            assert!(
+                Object::verify(object.commitment, ChunkSize { rows: 71, ..SIZE }, object.bytes).is_none()
+            );
         }
     }
 

@@ -29,7 +29,12 @@ impl Scratch {
     }
 
     /// Reads parts of a file.
-    pub async fn get_ranges(&self, job: &str, name: &str, ranges: &[Range<u64>]) -> Result<Vec<Bytes>, StoreError> {
+    pub async fn get_ranges(
+        &self,
+        job: &str,
+        name: &str,
+        ranges: &[Range<u64>],
+    ) -> Result<Vec<Bytes>, StoreError> {
         Ok(self.0.objects.get_ranges(&path(job, name), ranges).await?)
     }
 

@@ -23,7 +23,7 @@ impl Shares {
 
     /// Stores an object durably. Its name fixes its content, so writing it again can only mend it.
     pub async fn put(&self, folder: Folder, object: &Object) -> Result<ObjectId, StoreError> {
-        let id = ObjectId { folder, commitment: object.commitment(), extent: object.extent() };
+        let id = ObjectId { folder, commitment: object.commitment(), size: object.size() };
         self.0.objects.put(&path(&id), object.bytes().clone().into()).await?;
         Ok(id)
     }
@@ -32,28 +32,30 @@ impl Shares {
     pub async fn get(&self, id: &ObjectId) -> Result<Object, StoreError> {
         let read = async { self.0.objects.get(&path(id)).await?.bytes().await };
         let bytes = self.explain(id, 0, read.await).await?;
-        check(*id, move |id| Object::verify(id.commitment, id.extent, bytes)).await
+        check(*id, move |id| Object::verify(id.commitment, id.size, bytes)).await
     }
 
     /// Reads and checks some planes of an object, and leaves the others on the disk.
     pub async fn read(&self, id: &ObjectId, planes: &[usize]) -> Result<Vec<Plane>, StoreError> {
-        assert!(planes.iter().all(|&plane| plane < id.extent.planes), "no such plane in {id}");
-        let prefix = self.0.objects.get_range(&path(id), 0..id.extent.header_bytes() as u64).await;
+        assert!(planes.iter().all(|&plane| plane < id.size.planes), "no such plane in {id}");
+        let prefix = self.0.objects.get_range(&path(id), 0..id.size.header_bytes() as u64).await;
         let prefix = self.explain(id, 1, prefix).await?;
-        let header = Header::verify(id.commitment, id.extent, &prefix).ok_or_else(|| StoreError::damaged(id))?;
+        let header =
+            Header::verify(id.commitment, id.size, &prefix).ok_or_else(|| StoreError::damaged(id))?;
         let wanted = planes.to_vec();
         if let Some(seed) = header.seed() {
-            let expand = move |id: ObjectId| wanted.iter().map(|&p| seed.plane(p, id.extent.rows)).collect();
+            let expand = move |id: ObjectId| wanted.iter().map(|&p| seed.plane(p, id.size.rows)).collect();
             return check(*id, move |id| Some(expand(id))).await;
         }
         let bodies = self.bodies(id, planes).await?;
-        check(*id, move |_| wanted.iter().zip(bodies).map(|(&p, body)| header.plane(p, &body)).collect()).await
+        check(*id, move |_| wanted.iter().zip(bodies).map(|(&p, body)| header.plane(p, &body)).collect())
+            .await
     }
 
     async fn bodies(&self, id: &ObjectId, planes: &[usize]) -> Result<Vec<Bytes>, StoreError> {
-        let ranges = planes.iter().map(|&plane| id.extent.plane_range(plane));
+        let ranges = planes.iter().map(|&plane| id.size.plane_range(plane));
         let ranges: Vec<_> = ranges.map(|range| range.start as u64..range.end as u64).collect();
-        self.explain(id, id.extent.object_bytes(), self.0.objects.get_ranges(&path(id), &ranges).await).await
+        self.explain(id, id.size.object_bytes(), self.0.objects.get_ranges(&path(id), &ranges).await).await
     }
 
     /// Tells a lost or truncated object, which can be mended, from a store that is out of order.
@@ -105,5 +107,7 @@ async fn check<T: Send + 'static>(
     work: impl FnOnce(ObjectId) -> Option<T> + Send + 'static,
 ) -> Result<T, StoreError> {
     let checked = tokio::task::spawn_blocking(move || work(id)).await;
-    checked.map_err(|source| object_store::Error::JoinError { source })?.ok_or_else(|| StoreError::damaged(&id))
+    checked
+        .map_err(|source| object_store::Error::JoinError { source })?
+        .ok_or_else(|| StoreError::damaged(&id))
 }

@@ -57,7 +57,8 @@ impl Etcd {
     pub(super) fn open(members: Vec<Url>) -> Result<Self, StoreError> {
         let mut builder = Client::builder().no_proxy().timeout(CALL_PATIENCE);
         if let Some(pem) = file_named_by(AUTHORITY_VARIABLE)? {
-            builder = builder.tls_certs_only(Certificate::from_pem_bundle(&pem).map_err(StoreError::catalog)?);
+            builder =
+                builder.tls_certs_only(Certificate::from_pem_bundle(&pem).map_err(StoreError::catalog)?);
         }
         if let Some(pem) = file_named_by(IDENTITY_VARIABLE)? {
             builder = builder.identity(Identity::from_pem(&pem).map_err(StoreError::catalog)?);
@@ -71,8 +72,10 @@ impl Etcd {
         let mut tries_left = ROUNDS * self.members.len();
         loop {
             let favourite = self.favourite.load(Ordering::Relaxed);
-            let url = self.members[favourite % self.members.len()].join(method).map_err(StoreError::catalog)?;
-            let reply = async { self.http.post(url).json(body).send().await?.error_for_status()?.json().await };
+            let url =
+                self.members[favourite % self.members.len()].join(method).map_err(StoreError::catalog)?;
+            let reply =
+                async { self.http.post(url).json(body).send().await?.error_for_status()?.json().await };
             tries_left -= 1;
             match reply.await {
                 Err(_) if tries_left > 0 => self.favourite.store(favourite + 1, Ordering::Relaxed),

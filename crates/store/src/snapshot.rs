@@ -1,0 +1,94 @@
+//! The entries of the snapshot log. All of this is public.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Dataset, Digest, Folder};
+
+/// A place in the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Position {
+    /// The snapshot's number. Number 0, the default, is the empty network.
+    pub number: u64,
+    /// The hash of its entry, and so of all entries before it.
+    pub digest: Digest,
+}
+
+/// What a hospital calls a batch. A name is used once.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BatchName {
+    /// The hospital's number.
+    pub hospital: u32,
+    /// The name that it chose.
+    pub name: String,
+}
+
+impl BatchName {
+    /// The folder of one try at uploading this batch. No other hospital can name the same one.
+    pub fn folder(&self, nonce: &Digest) -> Folder {
+        Folder::Upload(Digest::of("trefoil upload folder", &(self, nonce)))
+    }
+}
+
+impl fmt::Display for BatchName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "batch {:?} of hospital {}", self.name, self.hospital)
+    }
+}
+
+/// One try at uploading a batch, as its hospital describes it to all three parties.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// Whose it is, and what it is called.
+    pub name: BatchName,
+    /// A MAC of the rows under the hospital's key: equal for a repeat, and useless for guessing.
+    pub content: Digest,
+    /// Drawn afresh for each try.
+    pub nonce: Digest,
+    /// The padded number of rows of each table.
+    pub table_rows: Vec<usize>,
+    /// The raw shares, for each family.
+    pub datasets: Vec<Dataset>,
+}
+
+impl Batch {
+    /// Where its raw shares lie.
+    pub fn folder(&self) -> Folder {
+        self.name.folder(&self.nonce)
+    }
+}
+
+/// What makes a snapshot differ from the one before.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    /// The new batches, in the order in which they were merged.
+    pub added: Vec<Batch>,
+    /// The batches that their hospitals have taken back.
+    pub withdrawn: Vec<BatchName>,
+}
+
+/// An entry of the log: all that a query needs to know about the data that it reads.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// The entry before.
+    pub parent: Position,
+    /// Seconds since 1970 by the proposer's clock. It is shown to people; nothing depends on it.
+    pub time_s: u64,
+    /// The batches that came and went.
+    pub change: Change,
+    /// For each table, the sum of the padded row counts of all batches in the snapshot.
+    pub table_rows: Vec<usize>,
+    /// For each family, its timeline.
+    pub timelines: Vec<Dataset>,
+}
+
+impl Snapshot {
+    /// The place of this entry.
+    pub fn position(&self) -> Position {
+        Position {
+            number: self.parent.number.saturating_add(1),
+            digest: Digest::of("trefoil snapshot", self),
+        }
+    }
+}
