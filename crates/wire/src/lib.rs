@@ -1,1 +1,34 @@
 //! Identities, mutual TLS and framed messages.
+//!
+//! Each party is its own certificate authority, and is believed only about its own nodes and about the clients
+//! that come to it. On top of that there are two kinds of traffic:
+//!
+//! - control messages, on a [`Channel`] (a stream of typed messages) or as calls through [`rpc`];
+//! - gate messages between workers, on the blocking and pooled [`mesh`].
+
+mod channel;
+mod endpoint;
+mod error;
+mod identity;
+mod keys;
+pub mod mesh;
+mod network;
+pub mod rpc;
+mod shaping;
+#[cfg(test)]
+mod testing;
+mod tls;
+
+pub use channel::{Channel, Receiver, Sender};
+pub use endpoint::{Endpoint, Service};
+pub use error::WireError;
+pub use identity::{Peer, Role};
+pub use keys::{Authority, Credential, PrivateKey, PublicKey, Signature, random_bytes};
+pub use network::{Network, PartyInfo, Policy, Profile};
+pub use shaping::Shaping;
+
+/// A party's number: 0, 1 or 2.
+pub type Party = usize;
+
+/// How many parties there are.
+pub const PARTIES: usize = 3;

@@ -1,0 +1,242 @@
+//! One node's or client's way in and out.
+
+use std::future::Future;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rustls::{ClientConfig, ServerConfig};
+use serde::{Deserialize, Serialize};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::shaping::{self, Shaper};
+use crate::{Channel, Credential, Network, Party, Peer, Profile, Role, Shaping, WireError, tls};
+
+/// Changes whenever a message or a circuit does. Ends that differ refuse each other.
+pub(crate) const VERSION: u32 = 1;
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The most connections that have yet to show a certificate.
+const MAX_HANDSHAKES: usize = 1024;
+
+/// What a connection is for. It settles which messages follow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Service {
+    /// Anyone asks a coordinator how it is.
+    Status,
+    /// A researcher's query, at a coordinator.
+    Query,
+    /// Uploads, commits and repairs, at a coordinator.
+    Storage,
+    /// A worker takes orders from its own coordinator.
+    Work,
+    /// A coordinator reports to the scheduler.
+    Schedule,
+    /// A worker fetches outputs from another of its party.
+    Fetch,
+}
+
+impl Service {
+    fn admits(self, peer: &Peer, own_party: Party) -> bool {
+        match self {
+            Self::Status => true,
+            Self::Query => matches!(peer.role, Role::Researcher(_)),
+            Self::Storage => matches!(peer.role, Role::Hospital(_) | Role::Coordinator),
+            Self::Work | Self::Fetch => peer.role == Role::Worker && peer.party == own_party,
+            Self::Schedule => peer.role == Role::Coordinator,
+        }
+    }
+}
+
+/// Credentials, ready for use. Clones are cheap.
+#[derive(Clone)]
+pub struct Endpoint {
+    network: Arc<Network>,
+    pub(crate) dialling: Arc<[Arc<ClientConfig>]>,
+    /// A node's party, and how it accepts connections. Clients accept none.
+    pub(crate) serving: Option<(Party, Arc<ServerConfig>)>,
+    pub(crate) shaper: Arc<Shaper>,
+}
+
+impl Endpoint {
+    /// For a coordinator or worker.
+    pub fn node(network: &Network, credential: &Credential, shaping: Shaping) -> Result<Self, WireError> {
+        let own =
+            Peer::claimed_by(&tls::certificate(&credential.certificate)?).filter(|own| own.role.is_node());
+        let Peer { party, .. } = own.ok_or_else(|| WireError::credentials("not a node's certificate"))?;
+        let dial = |party| tls::client_config(party, &credential.key, &credential.certificate);
+        Ok(Self {
+            network: Arc::new(network.clone()),
+            dialling: network.parties.iter().map(dial).collect::<Result<_, _>>()?,
+            serving: Some((party, tls::server_config(network, party, credential)?)),
+            shaper: Arc::new(Shaper::new(party, shaping)),
+        })
+    }
+
+    /// For a hospital or researcher.
+    pub fn client(profile: &Profile) -> Result<Self, WireError> {
+        let parties = profile.network.parties.iter().zip(&profile.certificates);
+        Ok(Self {
+            network: Arc::new(profile.network.clone()),
+            dialling: parties
+                .map(|(party, pem)| tls::client_config(party, &profile.key, pem))
+                .collect::<Result<_, _>>()?,
+            serving: None,
+            shaper: Arc::new(Shaper::new(0, Shaping::default())),
+        })
+    }
+
+    /// The network that this endpoint belongs to.
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
+    /// This node's party. Panics for a client.
+    pub fn party(&self) -> Party {
+        self.server().0
+    }
+
+    pub(crate) fn server(&self) -> &(Party, Arc<ServerConfig>) {
+        self.serving.as_ref().expect("only nodes belong to a party")
+    }
+
+    /// Connects to `peer` at `address`.
+    pub async fn connect(&self, peer: &Peer, address: &str, service: Service) -> Result<Channel, WireError> {
+        let handshake = async {
+            let stream = TcpStream::connect(address).await?;
+            configure(socket2::SockRef::from(&stream))?;
+            TlsConnector::from(self.dialling[peer.party].clone())
+                .connect(tls::server_name(peer), stream)
+                .await
+        };
+        let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        shaping::sleep_until(self.shaper.connected(peer)).await;
+        let (_, peer_key) = tls::authenticated(stream.get_ref().1)?;
+        let channel = Channel::over(stream, peer.clone(), peer_key, self.shaper.clone());
+        channel.sender.post(&VERSION);
+        channel.sender.post(&service);
+        Ok(channel)
+    }
+
+    /// Connects to whichever of `party`'s coordinators answers first.
+    pub async fn connect_coordinator(&self, party: Party, service: Service) -> Result<Channel, WireError> {
+        let peer = Peer { party, role: Role::Coordinator };
+        let addresses = self.network.parties[party].coordinators.iter();
+        let mut tries: FuturesUnordered<_> =
+            addresses.map(|address| self.connect(&peer, address, service)).collect();
+        let mut outcome = Err(WireError::credentials(format!("party {party} has no coordinator's address")));
+        while let Some(next) = tries.next().await {
+            outcome = next;
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome
+    }
+
+    /// Accepts connections for ever, and runs `handle` in a new task for each whose role fits its service.
+    /// The tasks end when this future is dropped. Panics for a client.
+    pub async fn listen<F>(
+        &self,
+        listener: TcpListener,
+        handle: impl Fn(Service, Channel) -> F + Clone + Send + 'static,
+    ) where
+        F: Future<Output = ()> + Send,
+    {
+        let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+        let mut connections = tokio::task::JoinSet::new();
+        while let Ok(permit) = handshakes.clone().acquire_owned().await {
+            while connections.try_join_next().is_some() {}
+            let Ok((stream, from)) = listener.accept().await else {
+                // Most likely there are no file descriptors left.
+                tokio::time::sleep(Duration::from_millis(50)).await;
+                continue;
+            };
+            let (endpoint, handle) = (self.clone(), handle.clone());
+            connections.spawn(async move {
+                let accepted = tokio::time::timeout(HANDSHAKE_TIMEOUT, endpoint.accept(stream)).await;
+                drop(permit);
+                match accepted.unwrap_or(Err(WireError::Timeout)) {
+                    Ok((service, channel)) => handle(service, channel).await,
+                    Err(error) if error.is_transient() => tracing::debug!(%from, %error, "handshake failed"),
+                    Err(error) => tracing::warn!(%from, %error, "turned a connection away"),
+                }
+            });
+        }
+    }
+
+    async fn accept(&self, stream: TcpStream) -> Result<(Service, Channel), WireError> {
+        let (party, config) = self.server();
+        configure(socket2::SockRef::from(&stream))?;
+        let stream = TlsAcceptor::from(config.clone()).accept(stream).await?;
+        let (peer, peer_key) = tls::authenticated(stream.get_ref().1)?;
+        let mut channel = Channel::over(stream, peer, peer_key, self.shaper.clone());
+        let reason = match channel.receiver.recv().await? {
+            VERSION => match channel.receiver.recv::<Service>().await? {
+                service if service.admits(&channel.peer, *party) => return Ok((service, channel)),
+                service => format!("{} may not use the {service:?} service", channel.peer),
+            },
+            other => format!(
+                "party {party} speaks protocol version {VERSION}, and {} version {other}",
+                channel.peer
+            ),
+        };
+        channel.refuse(reason.clone()).await;
+        Err(WireError::Refused(reason))
+    }
+}
+
+/// Sends small messages at once, and notices in about half a minute that an idle peer's machine has gone.
+pub(crate) fn configure(socket: socket2::SockRef) -> std::io::Result<()> {
+    let probes =
+        socket2::TcpKeepalive::new().with_time(Duration::from_secs(10)).with_interval(Duration::from_secs(2));
+    socket.set_tcp_keepalive(&probes)?;
+    socket.set_tcp_nodelay(true)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::World;
+
+    /// Party 0's coordinator, which tells each caller who it is.
+    async fn mirror() -> World {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let world = World::new(vec!["127.0.0.1:1".into(), listener.local_addr().unwrap().to_string()]);
+        let endpoint = world.node(0, Role::Coordinator);
+        let reply = |_, channel: Channel| async move { channel.sender.post(&channel.peer.to_string()) };
+        tokio::spawn(async move { endpoint.listen(listener, reply).await });
+        world
+    }
+
+    async fn seen_as(endpoint: &Endpoint, party: Party, service: Service) -> Result<String, WireError> {
+        endpoint.connect_coordinator(party, service).await?.receiver.recv().await
+    }
+
+    #[tokio::test]
+    async fn each_is_known_by_its_certificate_and_kept_to_its_role() {
+        let world = mirror().await;
+        let hospital = Endpoint::client(&world.profile(Role::Hospital(2))).unwrap();
+        assert_eq!(seen_as(&hospital, 0, Service::Storage).await.unwrap(), "hospital 2");
+        assert!(matches!(seen_as(&hospital, 0, Service::Query).await, Err(WireError::Refused(_))));
+        let foreign_worker = world.node(1, Role::Worker);
+        assert!(matches!(seen_as(&foreign_worker, 0, Service::Work).await, Err(WireError::Refused(_))));
+        let no_member = Endpoint::client(&world.profile(Role::Hospital(9))).unwrap();
+        assert!(seen_as(&no_member, 0, Service::Storage).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn no_party_can_vouch_at_another_or_pose_as_another() {
+        let world = mirror().await;
+        let mut profile = world.profile(Role::Researcher("ada".into()));
+        assert!(seen_as(&Endpoint::client(&profile).unwrap(), 1, Service::Query).await.is_err());
+        profile.certificates.swap(0, 1);
+        assert!(seen_as(&Endpoint::client(&profile).unwrap(), 0, Service::Query).await.is_err());
+
+        let forged = crate::Authority::generate(0).enrol_node(Role::Worker).unwrap();
+        let forger = Endpoint::node(&world.network, &forged, Shaping::default()).unwrap();
+        assert!(seen_as(&forger, 0, Service::Work).await.is_err());
+    }
+}

@@ -1,0 +1,58 @@
+use std::io;
+
+/// Why a message did not get through.
+#[derive(Debug, thiserror::Error)]
+pub enum WireError {
+    /// The connection failed. Trying again may help.
+    #[error("{0}")]
+    Io(io::Error),
+    /// The other end went away. Trying again may help.
+    #[error("the connection was closed")]
+    Closed,
+    /// The other end did not answer. Trying again may help.
+    #[error("no answer in time")]
+    Timeout,
+    /// One end will not talk to the other: a wrong certificate, role or version.
+    #[error("refused: {0}")]
+    Refused(String),
+    /// The other end sent something that is not a message.
+    #[error("malformed message: {0}")]
+    Malformed(String),
+    /// A key, certificate or profile of our own cannot be used.
+    #[error("bad credentials: {0}")]
+    Credentials(String),
+}
+
+impl WireError {
+    /// Whether the same call may succeed later with nothing changed at this end.
+    pub fn is_transient(&self) -> bool {
+        !matches!(self, Self::Refused(_) | Self::Credentials(_))
+    }
+
+    pub(crate) fn credentials(cause: impl ToString) -> Self {
+        Self::Credentials(cause.to_string())
+    }
+}
+
+impl From<io::Error> for WireError {
+    fn from(error: io::Error) -> Self {
+        use rustls::Error::{AlertReceived, InvalidCertificate};
+        match error.get_ref().and_then(|inner| inner.downcast_ref::<rustls::Error>()) {
+            Some(tls @ (AlertReceived(_) | InvalidCertificate(_))) => Self::Refused(tls.to_string()),
+            _ if error.kind() == io::ErrorKind::UnexpectedEof => Self::Closed,
+            _ => Self::Io(error),
+        }
+    }
+}
+
+impl From<postcard::Error> for WireError {
+    fn from(error: postcard::Error) -> Self {
+        Self::Malformed(error.to_string())
+    }
+}
+
+impl From<tokio::time::error::Elapsed> for WireError {
+    fn from(_: tokio::time::error::Elapsed) -> Self {
+        Self::Timeout
+    }
+}

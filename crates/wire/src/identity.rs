@@ -1,0 +1,102 @@
+//! Who is at the other end. A certificate says so in its one DNS name, such as `worker.party-1.trefoil`.
+
+use std::fmt;
+
+use rustls::pki_types::CertificateDer;
+use serde::{Deserialize, Serialize};
+
+use crate::{PARTIES, Party};
+
+/// What the holder of a certificate may do.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// A party's coordinator, or a standby.
+    Coordinator,
+    /// One of a party's workers.
+    Worker,
+    /// The hospital with this number, which may only upload.
+    Hospital(u32),
+    /// The researcher with this name (a DNS label), who may only query.
+    Researcher(String),
+}
+
+impl Role {
+    /// Whether this is part of a party, and not a client.
+    pub fn is_node(&self) -> bool {
+        matches!(self, Self::Coordinator | Self::Worker)
+    }
+}
+
+/// An identity that a party vouches for.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Peer {
+    /// The party that issued the certificate: a node's own party, or for a client the party it is talking to.
+    pub party: Party,
+    /// What it may do.
+    pub role: Role,
+}
+
+impl Peer {
+    pub(crate) fn dns_name(&self) -> String {
+        let role = match &self.role {
+            Role::Coordinator => "coordinator".to_owned(),
+            Role::Worker => "worker".to_owned(),
+            Role::Hospital(number) => format!("{number}.hospital"),
+            Role::Researcher(name) => format!("{name}.researcher"),
+        };
+        format!("{role}.party-{}.trefoil", self.party)
+    }
+
+    fn from_dns_name(name: &str) -> Option<Self> {
+        let (role, party) = name.strip_suffix(".trefoil")?.rsplit_once(".party-")?;
+        let party = party.parse().ok().filter(|&party| party < PARTIES)?;
+        let role = match role.split_once('.') {
+            None if role == "coordinator" => Role::Coordinator,
+            None if role == "worker" => Role::Worker,
+            Some((number, "hospital")) => Role::Hospital(number.parse().ok()?),
+            Some((name, "researcher")) => Role::Researcher(name.to_owned()),
+            _ => return None,
+        };
+        Some(Self { party, role })
+    }
+
+    /// Who a certificate claims to be. It is not checked here.
+    pub(crate) fn claimed_by(certificate: &CertificateDer) -> Option<Self> {
+        let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+        let mut names = certificate.valid_dns_names();
+        Self::from_dns_name(names.next()?).filter(|_| names.next().is_none())
+    }
+}
+
+impl fmt::Display for Peer {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match &self.role {
+            Role::Coordinator => write!(f, "party {}'s coordinator", self.party),
+            Role::Worker => write!(f, "a worker of party {}", self.party),
+            Role::Hospital(number) => write!(f, "hospital {number}"),
+            Role::Researcher(name) => write!(f, "researcher {name}"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_round_trip() {
+        for role in [Role::Coordinator, Role::Worker, Role::Hospital(18), Role::Researcher("ada".into())] {
+            let peer = Peer { party: 2, role };
+            assert_eq!(Peer::from_dns_name(&peer.dns_name()), Some(peer));
+        }
+    }
+
+    #[test]
+    fn other_names_mean_nobody() {
+        for name in ["worker.party-3.trefoil", "a.b.researcher.party-0.trefoil", "x.hospital.party-0.trefoil"]
+        {
+            assert_eq!(Peer::from_dns_name(name), None);
+        }
+    }
+}

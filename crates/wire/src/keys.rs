@@ -1,0 +1,193 @@
+//! Ed25519 keys, and the certificates that bind them to identities. All are kept as text, for TOML files.
+
+use std::fmt;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use ring::rand::{SecureRandom, SystemRandom};
+use ring::signature::{ED25519, Ed25519KeyPair, KeyPair as _, UnparsedPublicKey};
+use rustls::pki_types::PrivateKeyDer;
+use rustls::pki_types::pem::PemObject;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::{Party, Peer, Role, WireError};
+
+/// Bytes from the operating system's generator.
+pub fn random_bytes<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    SystemRandom::new().fill(&mut bytes).expect("the operating system has no randomness");
+    bytes
+}
+
+/// An Ed25519 private key, known to be well formed. It cannot be printed.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct PrivateKey(Zeroizing<String>);
+
+impl PrivateKey {
+    /// A fresh key.
+    pub fn generate() -> Self {
+        let pair =
+            KeyPair::generate_for(&rcgen::PKCS_ED25519).expect("the operating system has no randomness");
+        Self(Zeroizing::new(pair.serialize_pem()))
+    }
+
+    /// The key that checks this one's signatures.
+    pub fn public(&self) -> PublicKey {
+        PublicKey(self.pair().public_key().as_ref().try_into().expect("an Ed25519 key has 32 bytes"))
+    }
+
+    /// Signs `message`. The `context` names the purpose, so that no signature serves two.
+    pub fn sign(&self, context: &str, message: &[u8]) -> Signature {
+        Signature(self.pair().sign(&blake3::derive_key(context, message)).as_ref().to_vec())
+    }
+
+    /// A secret that only this key's holder can compute, another for each `context`.
+    pub fn secret(&self, context: &str) -> [u8; 32] {
+        blake3::derive_key(context, self.der().secret_der())
+    }
+
+    pub(crate) fn der(&self) -> PrivateKeyDer<'static> {
+        PrivateKeyDer::from_pem_slice(self.0.as_bytes()).expect("checked when the key was read")
+    }
+
+    fn pair(&self) -> Ed25519KeyPair {
+        Ed25519KeyPair::from_pkcs8_maybe_unchecked(self.der().secret_der())
+            .expect("checked when the key was read")
+    }
+
+    fn for_certificates(&self) -> Result<KeyPair, WireError> {
+        KeyPair::from_pem(&self.0).map_err(WireError::credentials)
+    }
+}
+
+impl TryFrom<String> for PrivateKey {
+    type Error = WireError;
+
+    fn try_from(pem: String) -> Result<Self, WireError> {
+        let der = PrivateKeyDer::from_pem_slice(pem.as_bytes()).map_err(WireError::credentials)?;
+        Ed25519KeyPair::from_pkcs8_maybe_unchecked(der.secret_der()).map_err(WireError::credentials)?;
+        Ok(Self(Zeroizing::new(pem)))
+    }
+}
+
+impl fmt::Debug for PrivateKey {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("PrivateKey(..)")
+    }
+}
+
+/// An Ed25519 public key, written in hexadecimal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct PublicKey(pub(crate) [u8; 32]);
+
+impl PublicKey {
+    /// Whether `signature` is this key's, on `message`, for the purpose `context`.
+    #[must_use]
+    pub fn verifies(&self, context: &str, message: &[u8], signature: &Signature) -> bool {
+        UnparsedPublicKey::new(&ED25519, &self.0)
+            .verify(&blake3::derive_key(context, message), &signature.0)
+            .is_ok()
+    }
+}
+
+impl TryFrom<String> for PublicKey {
+    type Error = blake3::HexError;
+
+    fn try_from(hex: String) -> Result<Self, Self::Error> {
+        blake3::Hash::from_hex(hex).map(|bytes| Self(bytes.into()))
+    }
+}
+
+impl From<PublicKey> for String {
+    fn from(key: PublicKey) -> Self {
+        blake3::Hash::from(key.0).to_string()
+    }
+}
+
+/// An Ed25519 signature.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature(Vec<u8>);
+
+/// A party's certificate authority. Its key is needed only to enrol nodes and clients, and can stay offline.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Authority {
+    party: Party,
+    key: PrivateKey,
+}
+
+impl Authority {
+    /// A new authority for `party`.
+    pub fn generate(party: Party) -> Self {
+        Self { party, key: PrivateKey::generate() }
+    }
+
+    /// The root certificate, in PEM, for the network file.
+    pub fn root(&self) -> Result<String, WireError> {
+        let root = self.root_parameters().self_signed(&self.key.for_certificates()?);
+        Ok(root.map_err(WireError::credentials)?.pem())
+    }
+
+    /// A certificate, in PEM, by which this party knows the holder of `key` as `role`.
+    pub fn certify(&self, role: Role, key: PublicKey) -> Result<String, WireError> {
+        let name = Peer { party: self.party, role }.dns_name();
+        let mut parameters = CertificateParams::new([name.clone()]).map_err(WireError::credentials)?;
+        parameters.distinguished_name.push(DnType::CommonName, name);
+        parameters.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
+        let issuer = Issuer::new(self.root_parameters(), self.key.for_certificates()?);
+        Ok(parameters.signed_by(&key, &issuer).map_err(WireError::credentials)?.pem())
+    }
+
+    /// A fresh key and its certificate, for one of this party's nodes.
+    pub fn enrol_node(&self, role: Role) -> Result<Credential, WireError> {
+        let key = PrivateKey::generate();
+        Ok(Credential { certificate: self.certify(role, key.public())?, key })
+    }
+
+    fn root_parameters(&self) -> CertificateParams {
+        let mut parameters = CertificateParams::default();
+        parameters.distinguished_name.push(DnType::CommonName, format!("Trefoil party {}", self.party));
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        parameters
+    }
+}
+
+impl rcgen::PublicKeyData for PublicKey {
+    fn der_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    fn algorithm(&self) -> &'static rcgen::SignatureAlgorithm {
+        &rcgen::PKCS_ED25519
+    }
+}
+
+/// A node's key, and the certificate that names its party and role.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Credential {
+    /// The node's own key.
+    pub key: PrivateKey,
+    /// In PEM.
+    pub certificate: String,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_signature_serves_one_key_message_and_purpose() {
+        let key = PrivateKey::generate();
+        let signature = key.sign("purpose", b"message");
+        assert!(key.public().verifies("purpose", b"message", &signature));
+        assert!(!key.public().verifies("another", b"message", &signature));
+        assert!(!key.public().verifies("purpose", b"massage", &signature));
+        assert!(!PrivateKey::generate().public().verifies("purpose", b"message", &signature));
+    }
+}

@@ -1,0 +1,233 @@
+//! Gate traffic between the workers of different parties.
+//!
+//! An attempt is a thread, and its [`Line`] to the attempt's other two workers blocks. The thread encrypts and
+//! writes its own messages, while they are still in its cache, on any idle connection of a small pool. Messages
+//! are numbered, so they may take different connections. A thread for each incoming connection sorts them into
+//! the lines' inboxes.
+
+mod inbox;
+mod pool;
+mod reader;
+
+use std::collections::HashMap;
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use self::inbox::{Inbox, Inboxes};
+use self::pool::{Pool, Route};
+use crate::{Endpoint, PARTIES, Party, WireError, random_bytes};
+
+/// Messages are in order within a lane, and lanes are independent.
+pub const LANES: usize = 4;
+/// The longest message.
+pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
+/// Messages up to this long have connections of their own, so that they never wait behind long ones.
+const SMALL_MESSAGE_BYTES: usize = 16 << 10;
+/// How much lower than its node's the priority of background work is.
+pub const BACKGROUND_NICENESS: i32 = 15;
+
+/// Names one attempt's traffic, the same at its three workers.
+pub type Tag = [u8; 16];
+
+/// Where one run of one worker takes gate traffic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Address {
+    /// Its listener.
+    pub socket: SocketAddr,
+    /// Drawn when it starts, so that a restarted worker is never taken for the old one.
+    pub run: u64,
+}
+
+/// Lowers the calling thread's priority, and that of the threads that it starts from now on.
+pub fn lower_priority(niceness: i32) {
+    // Elsewhere the call would slow the whole process. Where it fails, work merely competes as equals.
+    if cfg!(target_os = "linux") {
+        _ = rustix::process::nice(niceness);
+    }
+}
+
+/// One worker's connections to the other parties' workers.
+pub struct Mesh {
+    endpoint: Endpoint,
+    address: Address,
+    inboxes: Arc<Inboxes>,
+    pools: Mutex<HashMap<Route, Arc<Pool>>>,
+}
+
+impl Mesh {
+    /// Starts to accept gate traffic on `listener`, which peers reach as `advertised`.
+    pub fn start(
+        endpoint: &Endpoint,
+        listener: TcpListener,
+        advertised: SocketAddr,
+    ) -> Result<Self, WireError> {
+        let address = Address { socket: advertised, run: u64::from_le_bytes(random_bytes()) };
+        let inboxes = Arc::new(Inboxes::default());
+        reader::accept(endpoint.clone(), listener, Arc::downgrade(&inboxes))?;
+        Ok(Self { endpoint: endpoint.clone(), address, inboxes, pools: Mutex::default() })
+    }
+
+    /// What peers need in order to reach this worker.
+    pub fn address(&self) -> Address {
+        self.address
+    }
+
+    /// Opens the line of the attempt `tag` to `workers`, one of each party. A peer that gets more than
+    /// `ahead_bytes` ahead of what was read breaks it.
+    pub fn open(&self, tag: Tag, workers: [Address; PARTIES], background: bool, ahead_bytes: usize) -> Line {
+        let own = self.endpoint.party();
+        let mut pools = self.pools.lock();
+        pools.retain(|_, pool| !Pool::is_forgotten(pool));
+        let mut pool = |party, small| {
+            let route = Route { party, to: workers[party], background, small };
+            pools.entry(route).or_insert_with(|| Pool::new(&self.endpoint, self.address, route)).clone()
+        };
+        Line {
+            tag,
+            pools: std::array::from_fn(|party| {
+                (party != own).then(|| [pool(party, false), pool(party, true)])
+            }),
+            sent: Default::default(),
+            inbox: self.inboxes.open(tag, workers, ahead_bytes),
+            inboxes: self.inboxes.clone(),
+        }
+    }
+}
+
+/// One attempt's messages to and from its two peers.
+pub struct Line {
+    tag: Tag,
+    /// For each other party: the pools for long and for small messages.
+    pools: [Option<[Arc<Pool>; 2]>; PARTIES],
+    sent: [[AtomicU32; LANES]; PARTIES],
+    inbox: Arc<Inbox>,
+    inboxes: Arc<Inboxes>,
+}
+
+impl Line {
+    /// Sends a message. It waits only while every connection to that worker is busy.
+    pub fn send(&self, to: Party, lane: u8, message: &[u8]) -> Result<(), WireError> {
+        assert!(message.len() <= MAX_MESSAGE_BYTES);
+        let pools = self.pools[to].as_ref().expect("a party sends nothing to itself");
+        let number = self.sent[to][usize::from(lane)].fetch_add(1, Ordering::Relaxed);
+        let header = Header { tag: self.tag, lane, number, len: message.len() as u32 };
+        let pool = &pools[usize::from(message.len() <= SMALL_MESSAGE_BYTES)];
+        pool.send(&header.to_bytes(), message, || self.inbox.is_closed())
+    }
+
+    /// Waits for the next message on a lane, for at most `timeout`.
+    pub fn recv(&self, from: Party, lane: u8, timeout: Duration) -> Result<Bytes, WireError> {
+        self.inbox.take(from, lane, timeout)
+    }
+
+    /// Makes every `send` and `recv` fail, those that are waiting too.
+    pub fn close(&self) {
+        self.inbox.close();
+    }
+}
+
+impl Drop for Line {
+    fn drop(&mut self) {
+        self.inboxes.remove(&self.tag, &self.inbox);
+    }
+}
+
+/// The first thing on a connection.
+#[derive(Serialize, Deserialize)]
+struct Greeting {
+    version: u32,
+    from: Address,
+    background: bool,
+}
+
+/// What comes before each message.
+struct Header {
+    tag: Tag,
+    lane: u8,
+    number: u32,
+    len: u32,
+}
+
+impl Header {
+    const BYTES: usize = 25;
+
+    fn to_bytes(&self) -> [u8; Self::BYTES] {
+        let mut bytes = [0; Self::BYTES];
+        bytes[..16].copy_from_slice(&self.tag);
+        bytes[16] = self.lane;
+        bytes[17..21].copy_from_slice(&self.number.to_le_bytes());
+        bytes[21..].copy_from_slice(&self.len.to_le_bytes());
+        bytes
+    }
+
+    fn parse(bytes: [u8; Self::BYTES]) -> Result<Self, WireError> {
+        let [tag @ .., lane, n0, n1, n2, n3, l0, l1, l2, l3] = bytes;
+        let (number, len) = (u32::from_le_bytes([n0, n1, n2, n3]), u32::from_le_bytes([l0, l1, l2, l3]));
+        if usize::from(lane) >= LANES || len as usize > MAX_MESSAGE_BYTES {
+            return Err(WireError::Malformed(format!("{len} bytes on lane {lane}")));
+        }
+        Ok(Self { tag, lane, number, len })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Role;
+    use crate::testing::World;
+
+    const LONG: Duration = Duration::from_secs(60);
+
+    fn three() -> ([Mesh; PARTIES], [Address; PARTIES]) {
+        let world = World::new(vec![]);
+        let meshes: [_; PARTIES] = std::array::from_fn(|party| {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let address = listener.local_addr().unwrap();
+            Mesh::start(&world.node(party, Role::Worker), listener, address).unwrap()
+        });
+        let addresses = meshes.each_ref().map(Mesh::address);
+        (meshes, addresses)
+    }
+
+    #[test]
+    fn lanes_keep_their_order_across_connections() {
+        let (meshes, addresses) = three();
+        let message = |attempt: u8, n: usize| vec![attempt ^ n as u8; [0, 7, 300_000][n % 3]];
+        std::thread::scope(|scope| {
+            for (attempt, party) in (0..8).flat_map(|attempt| (0..PARTIES).map(move |party| (attempt, party)))
+            {
+                let mesh = &meshes[party];
+                scope.spawn(move || {
+                    let (next, previous) = ((party + 1) % PARTIES, (party + 2) % PARTIES);
+                    let line = mesh.open([attempt; 16], addresses, attempt % 2 == 0, 1 << 30);
+                    line.send(previous, 0, b"here").unwrap();
+                    line.recv(next, 0, LONG).unwrap();
+                    (0..20).for_each(|n| line.send(next, 1, &message(attempt, n)).unwrap());
+                    (0..20)
+                        .for_each(|n| assert_eq!(line.recv(previous, 1, LONG).unwrap(), message(attempt, n)));
+                });
+            }
+        });
+    }
+
+    #[test]
+    fn a_flood_or_a_lost_peer_breaks_the_line() {
+        let ([a, b, c], addresses) = three();
+        let (flooder, flooded) =
+            (a.open([1; 16], addresses, false, 0), b.open([1; 16], addresses, false, 1000));
+        flooder.send(1, 0, &[0; 2000]).unwrap();
+        assert!(matches!(flooded.recv(0, 1, LONG), Err(WireError::Closed)));
+
+        let (leaver, left) = (c.open([2; 16], addresses, false, 0), b.open([2; 16], addresses, false, 1000));
+        leaver.send(1, 0, b"last words").unwrap();
+        assert!(left.recv(2, 0, LONG).is_ok());
+        drop((leaver, c));
+        assert!(matches!(left.recv(2, 0, LONG), Err(WireError::Closed)));
+    }
+}

@@ -1,0 +1,154 @@
+//! Long-lived connections to one worker. There are several, so that TLS uses several cores.
+
+use std::io::{IoSlice, Write};
+use std::net::TcpStream;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+use rustls::ClientConnection;
+
+use super::{Address, Greeting};
+use crate::endpoint::{self, HANDSHAKE_TIMEOUT, VERSION};
+use crate::{Endpoint, Party, Peer, Role, WireError, tls};
+
+/// A worker that takes no byte for this long is given up.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
+/// How much is encrypted before it is written: little enough to stay in the cache.
+const WRITE_BYTES: usize = 256 << 10;
+/// How often a thread that waits for a connection looks whether its attempt was cancelled.
+const CANCEL_POLL: Duration = Duration::from_millis(50);
+const FORGET_AFTER: Duration = Duration::from_secs(3600);
+
+/// What one pool carries, and where to.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct Route {
+    pub party: Party,
+    pub to: Address,
+    /// Background threads run seldom on a busy machine, and must not hold a connection that a query needs.
+    pub background: bool,
+    pub small: bool,
+}
+
+pub(super) struct Pool {
+    endpoint: Endpoint,
+    from: Address,
+    route: Route,
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+struct State {
+    idle: Vec<Connection>,
+    /// Idle, in use or being made.
+    count: usize,
+    last_used: Instant,
+}
+
+impl Pool {
+    /// Dials at once: a connection takes two round trips, which no gate should wait for.
+    pub fn new(endpoint: &Endpoint, from: Address, route: Route) -> Arc<Self> {
+        let state = Mutex::new(State { idle: Vec::new(), count: 0, last_used: Instant::now() });
+        let pool = Arc::new(Self { endpoint: endpoint.clone(), from, route, state, changed: Condvar::new() });
+        pool.fill(&mut pool.state.lock());
+        pool
+    }
+
+    pub fn is_forgotten(pool: &Arc<Self>) -> bool {
+        Arc::strong_count(pool) == 1 && pool.state.lock().last_used.elapsed() > FORGET_AFTER
+    }
+
+    fn fill(self: &Arc<Self>, state: &mut State) {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        for _ in state.count..(cores / 4).clamp(2, 8) {
+            let pool = self.clone();
+            let dial = move || pool.give_back(Connection::dial(&pool).ok());
+            state.count += usize::from(std::thread::Builder::new().name("dial".into()).spawn(dial).is_ok());
+        }
+    }
+
+    pub fn send(
+        self: &Arc<Self>,
+        head: &[u8],
+        body: &[u8],
+        cancelled: impl Fn() -> bool,
+    ) -> Result<(), WireError> {
+        let mut connection = self.borrow(cancelled)?;
+        let written = connection.write(head, body);
+        self.give_back(written.is_ok().then_some(connection));
+        written
+    }
+
+    fn borrow(self: &Arc<Self>, cancelled: impl Fn() -> bool) -> Result<Connection, WireError> {
+        let mut state = self.state.lock();
+        if state.count == 0 {
+            self.fill(&mut state);
+        }
+        while state.count > 0 && !cancelled() {
+            // The one used last has the widest TCP window.
+            if let Some(connection) = state.idle.pop() {
+                return Ok(connection);
+            }
+            self.changed.wait_for(&mut state, CANCEL_POLL);
+        }
+        Err(WireError::Closed)
+    }
+
+    /// Returns a connection, or tells that one is no more.
+    fn give_back(&self, connection: Option<Connection>) {
+        let mut state = self.state.lock();
+        state.last_used = Instant::now();
+        match connection {
+            Some(connection) => state.idle.push(connection),
+            None => state.count -= 1,
+        }
+        drop(state);
+        self.changed.notify_one();
+    }
+}
+
+/// It carries messages one way only, so the writer needs no lock against a reader.
+struct Connection {
+    tls: ClientConnection,
+    socket: TcpStream,
+}
+
+impl Connection {
+    fn dial(pool: &Pool) -> Result<Self, WireError> {
+        let peer = Peer { party: pool.route.party, role: Role::Worker };
+        let mut socket = TcpStream::connect_timeout(&pool.route.to.socket, HANDSHAKE_TIMEOUT)?;
+        endpoint::configure((&socket).into())?;
+        socket.set_read_timeout(Some(HANDSHAKE_TIMEOUT))?;
+        socket.set_write_timeout(Some(WRITE_TIMEOUT))?;
+        let config = pool.endpoint.dialling[peer.party].clone();
+        let mut tls =
+            ClientConnection::new(config, tls::server_name(&peer)).map_err(WireError::credentials)?;
+        while tls.is_handshaking() {
+            tls.complete_io(&mut socket)?;
+        }
+        tls.set_buffer_limit(None);
+        std::thread::sleep(pool.endpoint.shaper.connected(&peer).saturating_duration_since(Instant::now()));
+
+        let mut connection = Self { tls, socket };
+        let greeting = Greeting { version: VERSION, from: pool.from, background: pool.route.background };
+        let greeting = postcard::to_stdvec(&greeting)?;
+        connection.write(&[greeting.len() as u8], &greeting)?;
+        Ok(connection)
+    }
+
+    fn write(&mut self, mut head: &[u8], mut body: &[u8]) -> Result<(), WireError> {
+        while !(head.is_empty() && body.is_empty()) {
+            let (piece, rest) = body.split_at(body.len().min(WRITE_BYTES));
+            let taken = self.tls.writer().write_vectored(&[IoSlice::new(head), IoSlice::new(piece)])?;
+            assert_eq!(taken, head.len() + piece.len(), "the TLS buffer has no limit");
+            (head, body) = (&[], rest);
+            while self.tls.wants_write() {
+                match self.tls.write_tls(&mut self.socket) {
+                    Err(error) if error.kind() != std::io::ErrorKind::Interrupted => return Err(error.into()),
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    }
+}

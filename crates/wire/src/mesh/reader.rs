@@ -1,0 +1,120 @@
+//! The threads that take messages off incoming connections.
+
+use std::io::{self, BufRead, BufReader, Read};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::Duration;
+
+use rustls::ServerConnection;
+
+use super::inbox::{Inboxes, Message};
+use super::{BACKGROUND_NICENESS, Greeting, Header, lower_priority};
+use crate::endpoint::{self, HANDSHAKE_TIMEOUT, VERSION};
+use crate::{Endpoint, Peer, Role, WireError, tls};
+
+/// The most connections, each a thread, that have yet to show a certificate.
+const MAX_HANDSHAKES: usize = 1024;
+/// rustls reads 4 KiB at a time, which would be a system call each.
+const READ_BYTES: usize = 128 << 10;
+
+/// Starts a thread that accepts connections for as long as `inboxes` lives.
+pub(super) fn accept(endpoint: Endpoint, listener: TcpListener, inboxes: Weak<Inboxes>) -> io::Result<()> {
+    let handshakes = Arc::new(());
+    let accept = move || {
+        for socket in listener.incoming().take_while(|_| inboxes.strong_count() > 0) {
+            let Some(socket) = socket.ok().filter(|_| Arc::strong_count(&handshakes) <= MAX_HANDSHAKES)
+            else {
+                thread::sleep(Duration::from_millis(10));
+                continue;
+            };
+            let (endpoint, inboxes, handshake) = (endpoint.clone(), inboxes.clone(), handshakes.clone());
+            // If no thread can be had the connection is dropped, and the peer's attempt fails.
+            _ = thread::Builder::new().name("gate reader".into()).spawn(move || {
+                let greeted = Reader::greet(&endpoint, socket);
+                drop(handshake);
+                match greeted {
+                    Ok((reader, peer, greeting)) => reader.run(&endpoint, &peer, &greeting, &inboxes),
+                    Err(error) => tracing::debug!(%error, "turned a gate connection away"),
+                }
+            });
+        }
+    };
+    thread::Builder::new().name("gate listener".into()).spawn(accept).map(drop)
+}
+
+struct Reader {
+    tls: ServerConnection,
+    socket: BufReader<TcpStream>,
+}
+
+impl Reader {
+    fn greet(endpoint: &Endpoint, mut socket: TcpStream) -> Result<(Self, Peer, Greeting), WireError> {
+        let (party, config) = endpoint.server();
+        endpoint::configure((&socket).into())?;
+        socket.set_read_timeout(Some(HANDSHAKE_TIMEOUT))?;
+        let mut tls = ServerConnection::new(config.clone()).map_err(WireError::credentials)?;
+        while tls.is_handshaking() {
+            tls.complete_io(&mut socket)?;
+        }
+        let (peer, _) = tls::authenticated(&tls)?;
+        if peer.role != Role::Worker || peer.party == *party {
+            return Err(WireError::Refused(format!("{peer} may not send gates")));
+        }
+        socket.set_read_timeout(None)?;
+        let mut reader = Self { tls, socket: BufReader::with_capacity(READ_BYTES, socket) };
+        let len = reader.read(1)?[0];
+        match postcard::from_bytes(&reader.read(len.into())?)? {
+            greeting @ Greeting { version: VERSION, .. } => Ok((reader, peer, greeting)),
+            Greeting { version, .. } => Err(WireError::Refused(format!("{peer} speaks version {version}"))),
+        }
+    }
+
+    fn run(mut self, endpoint: &Endpoint, peer: &Peer, greeting: &Greeting, inboxes: &Weak<Inboxes>) {
+        if greeting.background {
+            lower_priority(BACKGROUND_NICENESS);
+        }
+        loop {
+            let message = self.message();
+            let Some(inboxes) = inboxes.upgrade() else { return };
+            let Ok((header, bytes)) = message else { return inboxes.lost(peer.party, greeting.from) };
+            let due = endpoint.shaper.arrival(peer, Header::BYTES + bytes.len());
+            inboxes.deliver(peer.party, Message { header, due, bytes: bytes.into() });
+        }
+    }
+
+    fn message(&mut self) -> Result<(Header, Vec<u8>), WireError> {
+        let header = Header::parse(self.read(Header::BYTES)?.try_into().expect("that many bytes were read"))?;
+        let bytes = self.read(header.len as usize)?;
+        Ok((header, bytes))
+    }
+
+    fn read(&mut self, len: usize) -> Result<Vec<u8>, WireError> {
+        let mut bytes = Vec::with_capacity(len);
+        while bytes.len() < len {
+            let mut plaintext = self.tls.reader();
+            match plaintext.fill_buf() {
+                Ok([]) => return Err(WireError::Closed),
+                Ok(piece) => {
+                    let taken = piece.len().min(len - bytes.len());
+                    bytes.extend_from_slice(&piece[..taken]);
+                    plaintext.consume(taken);
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.decrypt_more()?,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(bytes)
+    }
+
+    fn decrypt_more(&mut self) -> Result<(), WireError> {
+        match self.tls.read_tls(&mut self.socket as &mut dyn Read) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => Err(error.into()),
+            _ => self
+                .tls
+                .process_new_packets()
+                .map(drop)
+                .map_err(|error| WireError::Malformed(error.to_string())),
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! Calls and their answers, many at once on one [`Channel`].
+
+use std::collections::HashMap;
+use std::future::Future;
+use std::marker::PhantomData;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::oneshot;
+use tokio::task::{AbortHandle, JoinSet};
+
+use crate::{Channel, Endpoint, Party, Peer, Receiver, Sender, Service, WireError};
+
+/// The most calls that one connection has in progress. Further ones wait.
+const MAX_CALLS: usize = 1 << 16;
+
+/// Answers each `Request` on `channel` with `handle`, concurrently, until the caller hangs up. Calls in progress
+/// are then dropped at their next `await`: work that must be finished has to be spawned.
+pub async fn serve<Request, Response, F>(channel: Channel, handle: impl Fn(Request) -> F)
+where
+    Request: DeserializeOwned,
+    Response: Serialize + Send + Sync,
+    F: Future<Output = Response> + Send + 'static,
+{
+    let Channel { sender, mut receiver, .. } = channel;
+    let mut calls = JoinSet::new();
+    loop {
+        tokio::select! {
+            message = receiver.recv::<(u64, Request)>(), if calls.len() < MAX_CALLS => {
+                let Ok((id, request)) = message else { return };
+                let (response, sender) = (handle(request), sender.clone());
+                calls.spawn(async move { sender.send(&(id, response.await)).await });
+            }
+            Some(done) = calls.join_next() => {
+                // The caller of a handler that panicked, or whose answer cannot be sent, must not wait for ever.
+                if !matches!(done, Ok(Ok(()))) {
+                    return;
+                }
+            }
+        }
+    }
+}
+
+/// Calls one node. It connects when first used, and again after a failure.
+pub struct Client<Request, Response> {
+    endpoint: Endpoint,
+    target: Target,
+    service: Service,
+    connection: tokio::sync::Mutex<Option<Arc<Connection<Response>>>>,
+    request: PhantomData<fn(Request)>,
+}
+
+enum Target {
+    Coordinator(Party),
+    At(Peer, String),
+}
+
+impl<Request: Serialize, Response: DeserializeOwned + Send + 'static> Client<Request, Response> {
+    /// A client of whichever coordinator is in charge of `party`.
+    pub fn coordinator(endpoint: &Endpoint, party: Party, service: Service) -> Self {
+        Self::new(endpoint, Target::Coordinator(party), service)
+    }
+
+    /// A client of the node at `address`.
+    pub fn at(endpoint: &Endpoint, peer: Peer, address: String, service: Service) -> Self {
+        Self::new(endpoint, Target::At(peer, address), service)
+    }
+
+    fn new(endpoint: &Endpoint, target: Target, service: Service) -> Self {
+        Self {
+            endpoint: endpoint.clone(),
+            target,
+            service,
+            connection: Default::default(),
+            request: PhantomData,
+        }
+    }
+
+    /// Makes one call. After an error the request may or may not have been carried out.
+    pub async fn call(&self, request: &Request, timeout: Duration) -> Result<Response, WireError> {
+        let deadline = tokio::time::Instant::now() + timeout;
+        let connection = tokio::time::timeout_at(deadline, self.connected()).await??;
+        let answer = tokio::time::timeout_at(deadline, connection.call(request)).await;
+        if answer.is_err() {
+            // The node may be paused or cut off, with a standby in its place: the next call dials afresh.
+            self.connection.lock().await.take_if(|current| Arc::ptr_eq(current, &connection));
+        }
+        answer?
+    }
+
+    async fn connected(&self) -> Result<Arc<Connection<Response>>, WireError> {
+        let mut current = self.connection.lock().await;
+        if let Some(connection) = current.as_ref().filter(|connection| !connection.dispatcher.is_finished()) {
+            return Ok(connection.clone());
+        }
+        let channel = match &self.target {
+            Target::Coordinator(party) => self.endpoint.connect_coordinator(*party, self.service).await?,
+            Target::At(peer, address) => self.endpoint.connect(peer, address, self.service).await?,
+        };
+        Ok(current.insert(Arc::new(Connection::over(channel))).clone())
+    }
+}
+
+/// The callers that wait for an answer, or why there will be none.
+type Waiting<Response> = Arc<Mutex<Result<HashMap<u64, oneshot::Sender<Response>>, WireError>>>;
+
+struct Connection<Response> {
+    sender: Sender,
+    next_id: AtomicU64,
+    waiting: Waiting<Response>,
+    dispatcher: AbortHandle,
+}
+
+impl<Response: DeserializeOwned + Send + 'static> Connection<Response> {
+    fn over(channel: Channel) -> Self {
+        let waiting = Arc::new(Mutex::new(Ok(HashMap::new())));
+        let dispatcher = tokio::spawn(dispatch(channel.receiver, waiting.clone())).abort_handle();
+        Self { sender: channel.sender, next_id: AtomicU64::new(0), waiting, dispatcher }
+    }
+
+    async fn call(&self, request: &impl Serialize) -> Result<Response, WireError> {
+        let id = self.next_id.fetch_add(1, Ordering::Relaxed);
+        let (answer, answered) = oneshot::channel();
+        if let Ok(waiting) = &mut *self.waiting.lock() {
+            waiting.insert(id, answer);
+        } else {
+            drop(answer);
+        }
+        self.sender.send(&(id, request)).await.map_err(|_| self.failure())?;
+        answered.await.map_err(|_| self.failure())
+    }
+
+    fn failure(&self) -> WireError {
+        match &*self.waiting.lock() {
+            Err(WireError::Refused(reason)) => WireError::Refused(reason.clone()),
+            Err(WireError::Malformed(reason)) => WireError::Malformed(reason.clone()),
+            _ => WireError::Closed,
+        }
+    }
+}
+
+impl<Response> Drop for Connection<Response> {
+    fn drop(&mut self) {
+        self.dispatcher.abort();
+    }
+}
+
+async fn dispatch<Response: DeserializeOwned>(mut receiver: Receiver, waiting: Waiting<Response>) {
+    loop {
+        let message = receiver.recv::<(u64, Response)>().await;
+        let mut waiting = waiting.lock();
+        match message {
+            Ok((id, response)) => {
+                if let Some(caller) = waiting.as_mut().ok().and_then(|waiting| waiting.remove(&id)) {
+                    // The caller may have stopped waiting.
+                    _ = caller.send(response);
+                }
+            }
+            Err(error) => return *waiting = Err(error),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Role;
+    use crate::testing::World;
+
+    #[tokio::test]
+    async fn calls_pass_each_other_and_time_out() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let world = World::new(vec![listener.local_addr().unwrap().to_string()]);
+        let server = world.node(0, Role::Coordinator);
+        let double_or_hang =
+            |n: u32| async move { if n == 0 { std::future::pending().await } else { 2 * n } };
+        tokio::spawn(async move {
+            server.listen(listener, move |_, channel| serve(channel, double_or_hang)).await
+        });
+
+        let client = Client::<u32, u32>::coordinator(&world.node(1, Role::Coordinator), 0, Service::Storage);
+        let long = Duration::from_secs(60);
+        tokio::select! {
+            biased;
+            _ = client.call(&0, long) => panic!("answered a call that hangs"),
+            answer = client.call(&21, long) => assert_eq!(answer.unwrap(), 42),
+        }
+        assert!(matches!(client.call(&0, Duration::from_millis(20)).await, Err(WireError::Timeout)));
+        assert_eq!(client.call(&1, long).await.unwrap(), 2);
+    }
+}

@@ -1,0 +1,36 @@
+//! Three authorities and their network, for this crate's tests.
+
+use crate::*;
+
+pub struct World {
+    authorities: [Authority; PARTIES],
+    pub network: Network,
+}
+
+impl World {
+    /// Every party claims to be at `coordinators`.
+    pub fn new(coordinators: Vec<String>) -> Self {
+        let authorities: [_; PARTIES] = std::array::from_fn(Authority::generate);
+        let parties = authorities.each_ref().map(|authority| PartyInfo {
+            root: authority.root().unwrap(),
+            signing_key: PrivateKey::generate().public(),
+            coordinators: coordinators.clone(),
+        });
+        let policy = Policy::Guarded { min_cell: 11 };
+        Self {
+            authorities,
+            network: Network { hospitals: vec![1, 2], schema: String::new(), policy, parties },
+        }
+    }
+
+    pub fn node(&self, party: Party, role: Role) -> Endpoint {
+        let credential = self.authorities[party].enrol_node(role).unwrap();
+        Endpoint::node(&self.network, &credential, Shaping { delay_ms: 1.0, bandwidth_mbit: None }).unwrap()
+    }
+
+    /// A profile that has been through its file format.
+    pub fn profile(&self, role: Role) -> Profile {
+        let profile = Profile::enrol(role, &self.authorities, &self.network).unwrap();
+        toml::from_str(&toml::to_string(&profile).unwrap()).unwrap()
+    }
+}

@@ -1,0 +1,146 @@
+//! TLS 1.3 in which both ends show a certificate, and no party can vouch for another's nodes or clients.
+
+use std::sync::Arc;
+
+use rustls::client::Resumption;
+use rustls::client::danger::HandshakeSignatureValid;
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::version::TLS13;
+use rustls::{
+    CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, RootCertStore,
+    ServerConfig, SignatureScheme,
+};
+
+use crate::{Credential, Network, Party, PartyInfo, Peer, PrivateKey, PublicKey, Role, WireError};
+
+fn provider() -> Arc<CryptoProvider> {
+    let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+}
+
+pub(crate) fn certificate(pem: &str) -> Result<CertificateDer<'static>, WireError> {
+    CertificateDer::from_pem_slice(pem.as_bytes()).map_err(WireError::credentials)
+}
+
+fn root_of(party: &PartyInfo) -> Result<RootCertStore, WireError> {
+    let mut roots = RootCertStore::empty();
+    roots.add(certificate(&party.root)?).map_err(WireError::credentials)?;
+    Ok(roots)
+}
+
+/// For dialling `party`: no other root is believed.
+pub(crate) fn client_config(
+    party: &PartyInfo,
+    key: &PrivateKey,
+    pem: &str,
+) -> Result<Arc<ClientConfig>, WireError> {
+    let mut config = ClientConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&TLS13])
+        .map_err(WireError::credentials)?
+        .with_root_certificates(root_of(party)?)
+        .with_client_auth_cert(vec![certificate(pem)?], key.der())
+        .map_err(WireError::credentials)?;
+    config.resumption = Resumption::disabled();
+    Ok(Arc::new(config))
+}
+
+/// For a node of `party` that accepts connections.
+pub(crate) fn server_config(
+    network: &Network,
+    party: Party,
+    own: &Credential,
+) -> Result<Arc<ServerConfig>, WireError> {
+    let verifier_for = |party| {
+        let builder = WebPkiClientVerifier::builder_with_provider(root_of(party)?.into(), provider());
+        builder.build().map_err(WireError::credentials)
+    };
+    let by_party = network.parties.iter().map(verifier_for).collect::<Result<_, _>>()?;
+    let verifier = Doorkeeper { party, by_party, hospitals: network.hospitals.clone() };
+    let mut config = ServerConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&TLS13])
+        .map_err(WireError::credentials)?
+        .with_client_cert_verifier(Arc::new(verifier))
+        .with_single_cert(vec![certificate(&own.certificate)?], own.key.der())
+        .map_err(WireError::credentials)?;
+    config.send_tls13_tickets = 0;
+    Ok(Arc::new(config))
+}
+
+pub(crate) fn server_name(peer: &Peer) -> ServerName<'static> {
+    peer.dns_name().try_into().expect("a node's name is a DNS name")
+}
+
+/// The identity and key of the other end of a finished handshake.
+pub(crate) fn authenticated(connection: &CommonState) -> Result<(Peer, PublicKey), WireError> {
+    let read = || {
+        let certificate = connection.peer_certificates()?.first()?;
+        let key_info = webpki::EndEntityCert::try_from(certificate).ok()?.subject_public_key_info();
+        // Only Ed25519 handshakes are accepted, and such a key is the end of its description.
+        Some((Peer::claimed_by(certificate)?, PublicKey(*key_info.last_chunk()?)))
+    };
+    read().ok_or_else(|| WireError::Refused("the certificate names nobody".into()))
+}
+
+/// Checks a certificate against the root of the one party that is entitled to issue it.
+#[derive(Debug)]
+struct Doorkeeper {
+    party: Party,
+    by_party: Vec<Arc<dyn ClientCertVerifier>>,
+    hospitals: Vec<u32>,
+}
+
+impl Doorkeeper {
+    fn admits(&self, peer: &Peer) -> bool {
+        match peer.role {
+            Role::Coordinator | Role::Worker => true,
+            Role::Hospital(number) => peer.party == self.party && self.hospitals.contains(&number),
+            Role::Researcher(_) => peer.party == self.party,
+        }
+    }
+}
+
+impl ClientCertVerifier for Doorkeeper {
+    fn verify_client_cert(
+        &self,
+        certificate: &CertificateDer,
+        intermediates: &[CertificateDer],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        let peer = Peer::claimed_by(certificate).filter(|peer| self.admits(peer));
+        let peer = peer.ok_or(CertificateError::ApplicationVerificationFailure)?;
+        self.by_party[peer.party].verify_client_cert(certificate, intermediates, now)
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        Err(rustls::PeerIncompatible::Tls12NotOfferedOrEnabled.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        if signature.scheme != SignatureScheme::ED25519 {
+            return Err(rustls::PeerIncompatible::NoSignatureSchemesInCommon.into());
+        }
+        self.by_party[self.party].verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![SignatureScheme::ED25519]
+    }
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+}
