@@ -5,13 +5,18 @@ pub mod catalog;
 pub mod commit;
 mod dataset;
 mod error;
+mod history;
+mod log;
 mod object;
 mod scratch;
 mod shares;
 mod snapshot;
+pub mod upload;
 
 pub use dataset::{ChunkSize, Commitment, Dataset, Digest, Folder, ObjectId, holders_of, shares_of};
 pub use error::StoreError;
+pub use history::{Entry, Fate, History};
+pub use log::{Excerpt, Log, LogError};
 pub use object::{Object, Salt, Seed};
 pub use scratch::Scratch;
 pub use shares::Shares;

@@ -1,0 +1,120 @@
+//! The log as it lies in memory, with an index of its batches.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trefoil_wire::{PrivateKey, PublicKey, Signature};
+
+use crate::{Batch, BatchName, Dataset, Position, Snapshot, encode};
+
+const SIGNING_CONTEXT: &str = "trefoil snapshot signature";
+
+impl Position {
+    pub(crate) fn sign(&self, key: &PrivateKey) -> Signature {
+        key.sign(SIGNING_CONTEXT, &encode(self))
+    }
+}
+
+/// A complete entry: a snapshot that all three parties have signed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    /// What was signed.
+    pub snapshot: Arc<Snapshot>,
+    /// By parties 0, 1 and 2.
+    pub signatures: [Signature; 3],
+}
+
+impl Entry {
+    /// Whether each signature is its party's.
+    pub fn is_signed_by(&self, keys: &[PublicKey; 3]) -> bool {
+        let message = encode(&self.snapshot.position());
+        keys.iter().zip(&self.signatures).all(|(key, mark)| key.verifies(SIGNING_CONTEXT, &message, mark))
+    }
+}
+
+/// What became of a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fate {
+    /// The first snapshot that has it.
+    pub added: Position,
+    /// The first snapshot that lacks it again, if its hospital has withdrawn it.
+    pub withdrawn: Option<Position>,
+}
+
+/// An unbroken chain of complete entries, from number 1.
+#[derive(Default)]
+pub struct History {
+    entries: Vec<(Position, Entry)>,
+    /// Each batch's fate, and its place among those that came with it.
+    batches: BTreeMap<BatchName, (Fate, usize)>,
+}
+
+impl History {
+    /// The newest snapshot's place.
+    pub fn head(&self) -> Position {
+        self.entries.last().map_or_else(Position::default, |(position, _)| *position)
+    }
+
+    /// Whether this very position is part of the chain.
+    pub fn contains(&self, position: Position) -> bool {
+        self.position(position.number) == Some(position)
+    }
+
+    /// The place of the snapshot with this number.
+    pub fn position(&self, number: u64) -> Option<Position> {
+        match number.checked_sub(1) {
+            None => Some(Position::default()),
+            Some(index) => self.entries.get(index as usize).map(|(position, _)| *position),
+        }
+    }
+
+    /// The snapshot with this number. Number 0 has no entry.
+    pub fn snapshot(&self, number: u64) -> Option<&Arc<Snapshot>> {
+        self.entries.get(number.checked_sub(1)? as usize).map(|(_, entry)| &entry.snapshot)
+    }
+
+    /// The entries after number `number`, oldest first.
+    pub fn after(&self, number: u64) -> impl Iterator<Item = &Entry> {
+        self.entries.iter().skip(number as usize).map(|(_, entry)| entry)
+    }
+
+    /// The batch of this name, whether or not it has been withdrawn since.
+    pub fn batch(&self, name: &BatchName) -> Option<(&Batch, Fate)> {
+        self.batches.get(name).map(|place| self.look_up(place))
+    }
+
+    /// Every batch that was ever added, by hospital and name.
+    pub fn batches(&self) -> impl Iterator<Item = (&Batch, Fate)> {
+        self.batches.values().map(|place| self.look_up(place))
+    }
+
+    /// The batches in the newest snapshot.
+    pub fn live_batches(&self) -> impl Iterator<Item = &Batch> {
+        self.batches().filter(|(_, fate)| fate.withdrawn.is_none()).map(|(batch, _)| batch)
+    }
+
+    /// All that a party must hold to serve the snapshots from number `oldest` on, and to merge anew.
+    pub fn datasets_since(&self, oldest: u64) -> impl Iterator<Item = &Dataset> {
+        let timelines = self.after(oldest.saturating_sub(1)).flat_map(|entry| &entry.snapshot.timelines);
+        let kept = move |(_, fate): &(_, Fate)| fate.withdrawn.is_none_or(|gone| gone.number > oldest);
+        timelines.chain(self.batches().filter(kept).flat_map(|(batch, _)| &batch.datasets))
+    }
+
+    fn look_up(&self, &(fate, index): &(Fate, usize)) -> (&Batch, Fate) {
+        let snapshot = self.snapshot(fate.added.number).expect("a batch is indexed with its entry");
+        (&snapshot.change.added[index], fate)
+    }
+
+    pub(crate) fn push(&mut self, entry: Entry) {
+        assert_eq!(entry.snapshot.parent, self.head(), "an entry follows the head");
+        let (position, change) = (entry.snapshot.position(), &entry.snapshot.change);
+        for (index, batch) in change.added.iter().enumerate() {
+            self.batches.insert(batch.name.clone(), (Fate { added: position, withdrawn: None }, index));
+        }
+        for name in &change.withdrawn {
+            self.batches.entry(name.clone()).and_modify(|(fate, _)| fate.withdrawn = Some(position));
+        }
+        self.entries.push((position, entry));
+    }
+}

@@ -1,0 +1,108 @@
+//! What a hospital and a coordinator say to each other. Every request may be repeated, and is
+//! answered within seconds: a hospital that is told to wait asks again.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trefoil_wire::{PrivateKey, PublicKey, Signature};
+
+use crate::{Batch, BatchName, Digest, Fate, ObjectId, encode};
+
+/// The most bytes of an object in one message.
+pub const PART_BYTES: usize = 4 << 20;
+/// The most objects that one connection may have partly sent.
+pub const OBJECTS_IN_FLIGHT: usize = 2;
+/// The longest name of a batch.
+pub const NAME_BYTES: usize = 200;
+
+const RECEIPT_CONTEXT: &str = "trefoil receipt";
+
+/// From a hospital.
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// "I am preparing a batch", so that a merge about to begin can wait for it.
+    Announce,
+    /// Asks for a batch to be added, and how that stands.
+    Submit(Batch),
+    /// Sends a piece of an object that [`Reply::Missing`] asked for.
+    Put(Part),
+    /// Asks for the batch of this name to be taken out and erased, and how that stands.
+    Withdraw(String),
+    /// Asks for receipts for the hospital's batches whose names come after this one.
+    List(Option<String>),
+}
+
+/// A piece of a share object. The pieces of one object come in order, on one connection.
+#[derive(Serialize, Deserialize)]
+pub struct Part {
+    /// The object.
+    pub object: ObjectId,
+    /// Where the piece begins.
+    pub offset: usize,
+    /// The piece.
+    pub bytes: Bytes,
+    /// Whether it ends the object.
+    pub last: bool,
+}
+
+/// From a coordinator.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// Nothing to report; ask again if there is something to wait for.
+    Noted,
+    /// The party needs these objects before it can go on.
+    Missing(Vec<ObjectId>),
+    /// The party has stored a snapshot that does what was asked.
+    Done(Box<SignedReceipt>),
+    /// The next few receipts, by name; none at the end.
+    Receipts(Vec<SignedReceipt>),
+}
+
+/// Why something was not done. The three kinds are the command line's exit codes 2, 3 and 4.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Failure {
+    /// The request is at fault, and would be refused again.
+    #[error("{0}")]
+    Refused(String),
+    /// Nothing was lost, and the same request may be tried again.
+    #[error("{0}")]
+    Unavailable(String),
+    /// A party has cheated.
+    #[error("tampering detected: {0}")]
+    Tampered(String),
+}
+
+/// A party's word on one batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// Which batch.
+    pub name: BatchName,
+    /// The MAC of its rows.
+    pub content: Digest,
+    /// The padded number of rows of each table.
+    pub table_rows: Vec<usize>,
+    /// When it was added, in seconds since 1970.
+    pub time_s: u64,
+    /// The snapshots that added it and, perhaps, withdrew it.
+    pub fate: Fate,
+}
+
+/// A receipt with one party's signature.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignedReceipt {
+    /// What was signed.
+    pub receipt: Receipt,
+    /// The party's signature.
+    pub signature: Signature,
+}
+
+impl SignedReceipt {
+    /// Signs a receipt with a party's key.
+    pub fn new(receipt: Receipt, key: &PrivateKey) -> Self {
+        Self { signature: key.sign(RECEIPT_CONTEXT, &encode(&receipt)), receipt }
+    }
+
+    /// Whether the signature is that of the party with this key.
+    pub fn is_signed_by(&self, key: &PublicKey) -> bool {
+        key.verifies(RECEIPT_CONTEXT, &encode(&self.receipt), &self.signature)
+    }
+}

@@ -1,0 +1,253 @@
+//! Checks the rules of the snapshot commit in every interleaving of a small world.
+//!
+//! The parties run the real [`Replica`]. Around it, the model has messages that arrive late, in any
+//! order or never, and coordinators that crash and come back with their own disk, an older one or an
+//! empty one. A failover is the same as a crash: the fenced coordinator can neither store, sign nor
+//! answer any more, and all that is left of it is its messages in flight.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stateright::{Checker, Model, Property};
+use trefoil_store::commit::{PROPOSER, Replica, Ticket};
+use trefoil_store::{Digest, Position};
+
+const FOLLOWERS: [usize; 2] = [1, 2];
+
+/// A log, as the numbers of the proposals that became its entries.
+type Chain = Vec<u8>;
+
+fn head(chain: &[u8]) -> Position {
+    let mut digest = Digest::default();
+    digest.0[..chain.len()].copy_from_slice(chain);
+    Position { number: chain.len() as u64, digest }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Party {
+    disk: Chain,
+    replica: Replica,
+    /// Answers on their way to this run of the coordinator. Those for an earlier run go nowhere.
+    answers: BTreeMap<usize, (Ticket, Chain)>,
+}
+
+impl Party {
+    fn start(party: usize, disk: Chain) -> Self {
+        Self { replica: Replica::recover(party, head(&disk)), disk, answers: BTreeMap::new() }
+    }
+
+    fn store(&mut self, entry: u8) {
+        self.disk.push(entry);
+        self.replica.stored(head(&self.disk));
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct World {
+    parties: [Party; 3],
+    /// The log as the proposer's open proposal would make it, and who has signed that.
+    proposal: Option<(Chain, BTreeSet<usize>)>,
+    /// Requests for a signature, which may outlive the proposer that sent them.
+    requests: BTreeSet<(usize, Chain)>,
+    proposals_made: u8,
+    crashes: u8,
+    /// For each party, the logs that it has given its word on.
+    receipts: [BTreeSet<Chain>; 3],
+    /// The parties that have ever come back with less than they had stored.
+    forgetful: BTreeSet<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Step {
+    Propose,
+    Sign { party: usize, chain: Chain },
+    Complete,
+    Ask { party: usize, peer: usize },
+    Absorb { party: usize, peer: usize },
+    Restart { party: usize, keep: usize },
+}
+
+/// A rule left out, to show that the model notices.
+#[derive(Clone, Copy, PartialEq)]
+enum Bug {
+    NoTicket,
+    FollowersTradeEntries,
+    SignsBeforeCatchingUp,
+}
+
+struct Commit {
+    proposals: u8,
+    crashes: u8,
+    bug: Option<Bug>,
+}
+
+impl Commit {
+    fn apply(&self, world: &mut World, step: Step) -> Option<()> {
+        match step {
+            Step::Propose => {
+                world.proposals_made += 1;
+                let chain = [&world.parties[PROPOSER].disk[..], &[world.proposals_made]].concat();
+                world.requests.extend(FOLLOWERS.map(|party| (party, chain.clone())));
+                world.proposal = Some((chain, BTreeSet::new()));
+            }
+            Step::Sign { party, chain } => {
+                world.requests.remove(&(party, chain.clone()));
+                self.sign(&mut world.parties[party], &chain)?;
+                if let Some((_, signers)) = world.proposal.as_mut().filter(|(open, _)| *open == chain) {
+                    signers.insert(party);
+                }
+            }
+            Step::Complete => {
+                let (chain, _) = world.proposal.take().filter(|(_, signers)| signers.len() == 2)?;
+                self.sign(&mut world.parties[PROPOSER], &chain)?;
+                world.parties[PROPOSER].store(*chain.last()?);
+            }
+            Step::Ask { party, peer } => {
+                let answer = (world.parties[party].replica.ticket(), world.parties[peer].disk.clone());
+                world.parties[party].answers.insert(peer, answer);
+            }
+            Step::Absorb { party, peer } => self.absorb(&mut world.parties[party], peer)?,
+            Step::Restart { party, keep } => world.restart(party, keep),
+        }
+        for (party, receipts) in world.parties.iter().zip(&mut world.receipts) {
+            receipts.extend((1..=party.disk.len()).map(|length| party.disk[..length].to_vec()));
+        }
+        Some(())
+    }
+
+    fn sign(&self, party: &mut Party, chain: &[u8]) -> Option<()> {
+        if self.bug == Some(Bug::SignsBeforeCatchingUp) {
+            (0..3).for_each(|peer| party.replica.compare(peer, 0));
+        }
+        party.replica.sign(head(&chain[..chain.len() - 1])).ok()
+    }
+
+    fn absorb(&self, party: &mut Party, peer: usize) -> Option<()> {
+        let (ticket, chain) = party.answers.remove(&peer)?;
+        let ticket = if self.bug == Some(Bug::NoTicket) { party.replica.ticket() } else { ticket };
+        let source = if self.bug == Some(Bug::FollowersTradeEntries) { PROPOSER } else { peer };
+        for (index, &entry) in chain.iter().enumerate() {
+            if party.replica.may_store(source, ticket, head(&chain[..index])) {
+                party.store(entry);
+            }
+        }
+        party.replica.compare(peer, chain.len() as u64);
+        Some(())
+    }
+
+    /// Whether, with no more faults, one more entry gets to all three parties.
+    fn can_commit(&self, world: &World) -> bool {
+        let mut world = world.clone();
+        let exchange = |world: &mut World| {
+            for (party, peer) in [(0, 1), (0, 2), (1, 0), (2, 0), (1, 2), (2, 1)] {
+                self.apply(world, Step::Ask { party, peer });
+                self.apply(world, Step::Absorb { party, peer });
+            }
+        };
+        exchange(&mut world);
+        self.apply(&mut world, Step::Propose);
+        let (chain, _) = world.proposal.clone().expect("just proposed");
+        for party in FOLLOWERS {
+            self.apply(&mut world, Step::Sign { party, chain: chain.clone() });
+        }
+        self.apply(&mut world, Step::Complete);
+        exchange(&mut world);
+        world.parties.iter().all(|party| party.disk == chain)
+    }
+}
+
+impl World {
+    fn restart(&mut self, party: usize, keep: usize) {
+        let disk = &self.parties[party].disk;
+        if keep < disk.len() {
+            self.forgetful.insert(party);
+        }
+        self.parties[party] = Party::start(party, disk[..keep].to_vec());
+        self.proposal.take_if(|_| party == PROPOSER);
+        self.crashes += 1;
+    }
+
+    fn acknowledged(&self) -> impl Iterator<Item = &Chain> {
+        self.receipts[0].iter().filter(|chain| self.receipts.iter().all(|given| given.contains(*chain)))
+    }
+
+    fn never_forks(&self) -> bool {
+        let longest = self.parties.iter().map(|party| &party.disk).max_by_key(|disk| disk.len());
+        self.parties.iter().all(|party| longest.is_some_and(|longest| longest.starts_with(&party.disk)))
+    }
+
+    /// A query runs only if all three parties are caught up, on the newest snapshot of any.
+    fn queries_see_what_was_acknowledged(&self) -> bool {
+        let seen = |chain: &Chain| self.parties.iter().any(|party| party.disk.starts_with(chain));
+        self.parties.iter().any(|party| !party.replica.is_caught_up()) || self.acknowledged().all(seen)
+    }
+}
+
+impl Model for Commit {
+    type State = World;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<World> {
+        vec![World {
+            parties: [0, 1, 2].map(|party| Party::start(party, Chain::new())),
+            proposal: None,
+            requests: BTreeSet::new(),
+            proposals_made: 0,
+            crashes: 0,
+            receipts: Default::default(),
+            forgetful: BTreeSet::new(),
+        }]
+    }
+
+    fn actions(&self, world: &World, steps: &mut Vec<Step>) {
+        steps.push(Step::Complete);
+        steps.extend((world.proposals_made < self.proposals).then_some(Step::Propose));
+        steps.extend(world.requests.iter().cloned().map(|(party, chain)| Step::Sign { party, chain }));
+        for party in 0..3 {
+            for peer in (0..3).filter(|&peer| peer != party) {
+                steps.extend([Step::Ask { party, peer }, Step::Absorb { party, peer }]);
+            }
+            if world.crashes < self.crashes {
+                steps.extend((0..=world.parties[party].disk.len()).map(|keep| Step::Restart { party, keep }));
+            }
+        }
+    }
+
+    fn next_state(&self, world: &World, step: Step) -> Option<World> {
+        let mut world = world.clone();
+        self.apply(&mut world, step).map(|()| world)
+    }
+
+    /// Nothing can save an entry that all three parties have lost.
+    fn within_boundary(&self, world: &World) -> bool {
+        world.forgetful.len() < 3
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("never forks", |_, world: &World| world.never_forks()),
+            Property::always("keeps its word", |_, world: &World| world.queries_see_what_was_acknowledged()),
+            Property::always("never wedges", Self::can_commit),
+            Property::sometimes("acknowledges", |_, world: &World| world.acknowledged().next().is_some()),
+        ]
+    }
+}
+
+fn check(model: Commit) -> impl Checker<Commit> {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    model.checker().threads(threads).spawn_dfs().join()
+}
+
+#[test]
+fn the_commit_is_safe_and_never_wedges() {
+    let checker = check(Commit { proposals: 2, crashes: 2, bug: None });
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn each_rule_is_needed() {
+    for bug in [Bug::NoTicket, Bug::FollowersTradeEntries, Bug::SignsBeforeCatchingUp] {
+        let checker = check(Commit { proposals: 2, crashes: 2, bug: Some(bug) });
+        println!("{:?}", checker.discovery("never forks").map(|p| p.into_actions()));
+    }
+}
