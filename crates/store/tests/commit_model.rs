@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stateright::{Checker, Model, Property};
+use stateright::{Checker, HasDiscoveries, Model, Property};
 use trefoil_store::commit::{PROPOSER, Replica, Ticket};
 use trefoil_store::{Digest, Position};
 
@@ -33,6 +33,14 @@ struct Party {
 impl Party {
     fn start(party: usize, disk: Chain) -> Self {
         Self { replica: Replica::recover(party, head(&disk)), disk, answers: BTreeMap::new() }
+    }
+
+    fn assume_caught_up(&mut self) {
+        (0..3).for_each(|peer| self.replica.compare(peer, 0));
+    }
+
+    fn sign(&mut self, chain: &[u8]) -> Option<()> {
+        self.replica.sign(head(&chain[..chain.len() - 1])).ok()
     }
 
     fn store(&mut self, entry: u8) {
@@ -71,7 +79,7 @@ enum Step {
 enum Bug {
     NoTicket,
     FollowersTradeEntries,
-    SignsBeforeCatchingUp,
+    NoCatchingUp,
 }
 
 struct Commit {
@@ -91,14 +99,14 @@ impl Commit {
             }
             Step::Sign { party, chain } => {
                 world.requests.remove(&(party, chain.clone()));
-                self.sign(&mut world.parties[party], &chain)?;
+                world.parties[party].sign(&chain)?;
                 if let Some((_, signers)) = world.proposal.as_mut().filter(|(open, _)| *open == chain) {
                     signers.insert(party);
                 }
             }
             Step::Complete => {
                 let (chain, _) = world.proposal.take().filter(|(_, signers)| signers.len() == 2)?;
-                self.sign(&mut world.parties[PROPOSER], &chain)?;
+                world.parties[PROPOSER].sign(&chain)?;
                 world.parties[PROPOSER].store(*chain.last()?);
             }
             Step::Ask { party, peer } => {
@@ -106,19 +114,17 @@ impl Commit {
                 world.parties[party].answers.insert(peer, answer);
             }
             Step::Absorb { party, peer } => self.absorb(&mut world.parties[party], peer)?,
-            Step::Restart { party, keep } => world.restart(party, keep),
+            Step::Restart { party, keep } => {
+                world.restart(party, keep);
+                if self.bug == Some(Bug::NoCatchingUp) {
+                    world.parties[party].assume_caught_up();
+                }
+            }
         }
         for (party, receipts) in world.parties.iter().zip(&mut world.receipts) {
             receipts.extend((1..=party.disk.len()).map(|length| party.disk[..length].to_vec()));
         }
         Some(())
-    }
-
-    fn sign(&self, party: &mut Party, chain: &[u8]) -> Option<()> {
-        if self.bug == Some(Bug::SignsBeforeCatchingUp) {
-            (0..3).for_each(|peer| party.replica.compare(peer, 0));
-        }
-        party.replica.sign(head(&chain[..chain.len() - 1])).ok()
     }
 
     fn absorb(&self, party: &mut Party, peer: usize) -> Option<()> {
@@ -175,10 +181,14 @@ impl World {
         self.parties.iter().all(|party| longest.is_some_and(|longest| longest.starts_with(&party.disk)))
     }
 
-    /// A query runs only if all three parties are caught up, on the newest snapshot of any.
-    fn queries_see_what_was_acknowledged(&self) -> bool {
-        let seen = |chain: &Chain| self.parties.iter().any(|party| party.disk.starts_with(chain));
-        self.parties.iter().any(|party| !party.replica.is_caught_up()) || self.acknowledged().all(seen)
+    /// A query runs on the newest snapshot of any party. While only one party has lost anything,
+    /// even a single party that is caught up has all that was acknowledged.
+    fn keeps_its_word(&self) -> bool {
+        self.acknowledged().all(|chain| {
+            let has = |party: &Party| party.disk.starts_with(chain);
+            let mut answering = self.parties.iter().filter(|party| party.replica.is_caught_up());
+            self.parties.iter().any(has) && (self.forgetful.len() > 1 || answering.all(has))
+        })
     }
 }
 
@@ -187,8 +197,10 @@ impl Model for Commit {
     type Action = Step;
 
     fn init_states(&self) -> Vec<World> {
+        let mut parties = [0, 1, 2].map(|party| Party::start(party, Chain::new()));
+        parties.iter_mut().for_each(Party::assume_caught_up);
         vec![World {
-            parties: [0, 1, 2].map(|party| Party::start(party, Chain::new())),
+            parties,
             proposal: None,
             requests: BTreeSet::new(),
             proposals_made: 0,
@@ -200,11 +212,17 @@ impl Model for Commit {
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         steps.push(Step::Complete);
-        steps.extend((world.proposals_made < self.proposals).then_some(Step::Propose));
+        let may_propose =
+            world.proposals_made < self.proposals && world.parties[PROPOSER].replica.is_caught_up();
+        steps.extend(may_propose.then_some(Step::Propose));
         steps.extend(world.requests.iter().cloned().map(|(party, chain)| Step::Sign { party, chain }));
         for party in 0..3 {
             for peer in (0..3).filter(|&peer| peer != party) {
-                steps.extend([Step::Ask { party, peer }, Step::Absorb { party, peer }]);
+                // Leaving out the questions whose answers change nothing keeps the model small.
+                let (asker, asked) = (&world.parties[party], &world.parties[peer]);
+                let useful = !asker.replica.is_caught_up() || asked.disk.len() > asker.disk.len();
+                steps.extend(useful.then_some(Step::Ask { party, peer }));
+                steps.push(Step::Absorb { party, peer });
             }
             if world.crashes < self.crashes {
                 steps.extend((0..=world.parties[party].disk.len()).map(|keep| Step::Restart { party, keep }));
@@ -225,7 +243,7 @@ impl Model for Commit {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always("never forks", |_, world: &World| world.never_forks()),
-            Property::always("keeps its word", |_, world: &World| world.queries_see_what_was_acknowledged()),
+            Property::always("keeps its word", |_, world: &World| world.keeps_its_word()),
             Property::always("never wedges", Self::can_commit),
             Property::sometimes("acknowledges", |_, world: &World| world.acknowledged().next().is_some()),
         ]
@@ -233,8 +251,8 @@ impl Model for Commit {
 }
 
 fn check(model: Commit) -> impl Checker<Commit> {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    model.checker().threads(threads).spawn_dfs().join()
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(4);
+    model.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join()
 }
 
 #[test]
@@ -246,8 +264,12 @@ fn the_commit_is_safe_and_never_wedges() {
 
 #[test]
 fn each_rule_is_needed() {
-    for bug in [Bug::NoTicket, Bug::FollowersTradeEntries, Bug::SignsBeforeCatchingUp] {
+    for (bug, broken) in [
+        (Bug::NoTicket, "never forks"),
+        (Bug::FollowersTradeEntries, "never forks"),
+        (Bug::NoCatchingUp, "keeps its word"),
+    ] {
         let checker = check(Commit { proposals: 2, crashes: 2, bug: Some(bug) });
-        println!("{:?}", checker.discovery("never forks").map(|p| p.into_actions()));
+        checker.assert_any_discovery(broken);
     }
 }
