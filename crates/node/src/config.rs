@@ -1,0 +1,65 @@
+//! What one node is told when it starts.
+
+use std::net::{IpAddr, SocketAddr};
+
+use serde::{Deserialize, Serialize};
+use trefoil_wire::{Credential, Network, PrivateKey, Shaping};
+
+/// All that a node needs. It holds private keys.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The party's object store: a folder, or the URL of an S3 bucket.
+    pub store: String,
+    /// What the node does.
+    pub duty: Duty,
+    /// Its key and certificate, which name its party.
+    pub credential: Credential,
+    /// Imitated distance between the parties.
+    #[serde(default)]
+    pub shaping: Shaping,
+    /// The network that it belongs to.
+    pub network: Network,
+}
+
+/// The two kinds of node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Duty {
+    /// Takes uploads and queries, once it is elected.
+    Coordinator(CoordinatorConfig),
+    /// Runs tasks.
+    Worker(WorkerConfig),
+}
+
+/// A coordinator's own settings.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CoordinatorConfig {
+    /// Tells it from the party's other coordinators, and stays the same when it restarts.
+    pub name: String,
+    /// Where it listens. The network file says how others get there.
+    pub listen: SocketAddr,
+    /// The party's catalog: a folder, or the URLs of etcd's members with commas between them.
+    pub catalog: String,
+    /// Signs snapshots for the party.
+    pub signing_key: PrivateKey,
+}
+
+/// A worker's own settings.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WorkerConfig {
+    /// This machine's address, as the workers of all three parties reach it.
+    pub host: IpAddr,
+    /// For the other parties' workers. With 0, any free port.
+    #[serde(default)]
+    pub gate_port: u16,
+    /// For this party's workers. With 0, any free port.
+    #[serde(default)]
+    pub fetch_port: u16,
+    /// The processors that it can count on. Work is shared out in proportion.
+    pub cores: usize,
+    /// For running tasks, their outputs, and the cache of stored planes.
+    pub memory_mib: u64,
+}

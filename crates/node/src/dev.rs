@@ -1,0 +1,103 @@
+//! Keys and settings for a whole network on one machine.
+//!
+//! One process makes all three parties' keys here, which is what a real network must never do.
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use trefoil_wire::{
+    Authority, Network, PARTIES, Party, PartyInfo, Policy, PrivateKey, Profile, Role, Shaping, WireError,
+    random_bytes,
+};
+
+use crate::{Config, CoordinatorConfig, Duty, WorkerConfig};
+
+/// Below the ports that the system hands out, so that no connection takes a coordinator's while it is down.
+const PORTS: std::ops::Range<u16> = 10_000..32_000;
+
+/// A network with all its keys. Keep it, to start the same network again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DevNetwork {
+    /// The public part.
+    pub network: Network,
+    authorities: [Authority; PARTIES],
+    signing_keys: [PrivateKey; PARTIES],
+}
+
+impl DevNetwork {
+    /// Fresh keys, and free loopback ports for `coordinators` coordinators in each party.
+    pub fn generate(
+        schema: String,
+        hospitals: u32,
+        policy: Policy,
+        coordinators: usize,
+    ) -> Result<Self, WireError> {
+        let authorities: [_; PARTIES] = std::array::from_fn(Authority::generate);
+        let signing_keys: [_; PARTIES] = std::array::from_fn(|_| PrivateKey::generate());
+        let mut taken = Vec::new();
+        let [a, b, c] = std::array::from_fn(|party| -> Result<_, WireError> {
+            Ok(PartyInfo {
+                root: authorities[party].root()?,
+                signing_key: signing_keys[party].public(),
+                coordinators: (0..coordinators)
+                    .map(|_| free_address(&mut taken))
+                    .collect::<Result<_, _>>()?,
+            })
+        });
+        let network = Network { hospitals: (1..=hospitals).collect(), schema, policy, parties: [a?, b?, c?] };
+        Ok(Self { network, authorities, signing_keys })
+    }
+
+    /// A new client's credentials.
+    pub fn profile(&self, role: Role) -> Result<Profile, WireError> {
+        Profile::enrol(role, &self.authorities, &self.network)
+    }
+
+    /// Settings for coordinator number `index` of `party`, whose store and catalog are in `party_dir`.
+    pub fn coordinator(&self, party: Party, index: usize, party_dir: &Path) -> Result<Config, WireError> {
+        let address = self.network.parties[party].coordinators.get(index);
+        let listen = address.and_then(|address| address.parse().ok());
+        let duty = Duty::Coordinator(CoordinatorConfig {
+            name: format!("coordinator-{index}"),
+            listen: listen
+                .ok_or_else(|| WireError::Credentials(format!("coordinator {index} has no port")))?,
+            catalog: party_dir.join("catalog").display().to_string(),
+            signing_key: self.signing_keys[party].clone(),
+        });
+        self.node(party, Role::Coordinator, duty, party_dir)
+    }
+
+    /// Settings for a worker of `party`, whose store is in `party_dir`.
+    pub fn worker(
+        &self,
+        party: Party,
+        cores: usize,
+        memory_mib: u64,
+        party_dir: &Path,
+    ) -> Result<Config, WireError> {
+        let host = Ipv4Addr::LOCALHOST.into();
+        let duty = Duty::Worker(WorkerConfig { host, gate_port: 0, fetch_port: 0, cores, memory_mib });
+        self.node(party, Role::Worker, duty, party_dir)
+    }
+
+    fn node(&self, party: Party, role: Role, duty: Duty, party_dir: &Path) -> Result<Config, WireError> {
+        Ok(Config {
+            store: party_dir.join("store").display().to_string(),
+            duty,
+            credential: self.authorities[party].enrol_node(role)?,
+            shaping: Shaping::default(),
+            network: self.network.clone(),
+        })
+    }
+}
+
+/// Finds a free port, and holds it in `taken` so that it is not found twice.
+fn free_address(taken: &mut Vec<TcpListener>) -> Result<String, WireError> {
+    let any_port = || PORTS.start + u16::from_le_bytes(random_bytes()) % (PORTS.end - PORTS.start);
+    let bind = || TcpListener::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, any_port())));
+    let listener = (0..100).find_map(|_| bind().ok()).map_or_else(bind, Ok)?;
+    let address = listener.local_addr()?;
+    taken.push(listener);
+    Ok(address.to_string())
+}
