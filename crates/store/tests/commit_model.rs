@@ -26,13 +26,15 @@ fn head(chain: &[u8]) -> Position {
 struct Party {
     disk: Chain,
     replica: Replica,
+    /// What had been acknowledged when this run of the coordinator began.
+    owed: Chain,
     /// Answers on their way to this run of the coordinator. Those for an earlier run go nowhere.
     answers: BTreeMap<usize, (Ticket, Chain)>,
 }
 
 impl Party {
-    fn start(party: usize, disk: Chain) -> Self {
-        Self { replica: Replica::recover(party, head(&disk)), disk, answers: BTreeMap::new() }
+    fn start(party: usize, disk: Chain, owed: Chain) -> Self {
+        Self { replica: Replica::recover(party, head(&disk)), disk, owed, answers: BTreeMap::new() }
     }
 
     fn assume_caught_up(&mut self) {
@@ -167,7 +169,8 @@ impl World {
         if keep < disk.len() {
             self.forgetful.insert(party);
         }
-        self.parties[party] = Party::start(party, disk[..keep].to_vec());
+        let owed = self.acknowledged().max().cloned().unwrap_or_default();
+        self.parties[party] = Party::start(party, disk[..keep].to_vec(), owed);
         self.proposal.take_if(|_| party == PROPOSER);
         self.crashes += 1;
     }
@@ -181,14 +184,12 @@ impl World {
         self.parties.iter().all(|party| longest.is_some_and(|longest| longest.starts_with(&party.disk)))
     }
 
-    /// A query runs on the newest snapshot of any party. While only one party has lost anything,
-    /// even a single party that is caught up has all that was acknowledged.
+    /// A query runs on the newest snapshot of any party, so it sees all that was acknowledged. And a
+    /// party that signs or answers has all that was acknowledged when it started.
     fn keeps_its_word(&self) -> bool {
-        self.acknowledged().all(|chain| {
-            let has = |party: &Party| party.disk.starts_with(chain);
-            let mut answering = self.parties.iter().filter(|party| party.replica.is_caught_up());
-            self.parties.iter().any(has) && (self.forgetful.len() > 1 || answering.all(has))
-        })
+        let mut answering = self.parties.iter().filter(|party| party.replica.is_caught_up());
+        self.acknowledged().all(|chain| self.parties.iter().any(|party| party.disk.starts_with(chain)))
+            && answering.all(|party| party.disk.starts_with(&party.owed))
     }
 }
 
@@ -197,7 +198,7 @@ impl Model for Commit {
     type Action = Step;
 
     fn init_states(&self) -> Vec<World> {
-        let mut parties = [0, 1, 2].map(|party| Party::start(party, Chain::new()));
+        let mut parties = [0, 1, 2].map(|party| Party::start(party, Chain::new(), Chain::new()));
         parties.iter_mut().for_each(Party::assume_caught_up);
         vec![World {
             parties,
