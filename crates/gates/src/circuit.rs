@@ -201,6 +201,11 @@ impl Circuit {
         self.nodes[wire.node()].is_public
     }
 
+    /// Whether the wire is a plane of the store, or its complement.
+    pub fn is_stored(&self, wire: Wire) -> bool {
+        matches!(self.nodes[wire.node()].definition.op, Op::Stored { .. })
+    }
+
     /// The earliest round in which the wire can be ready.
     pub fn depth(&self, wire: Wire) -> u32 {
         self.nodes[wire.node()].depth

@@ -87,10 +87,9 @@ fn place(circuit: &Circuit, groups: &[(usize, Vec<usize>)]) -> Vec<Placement> {
         let Definition { op, operands, .. } = &node.definition;
         let placed = || operands.iter().map(|wire| placements[wire.node()]);
         let (level, round) = placed().map(|operand| (operand.level, operand.round)).max().unwrap_or((0, 0));
-        let is_stored = |wire: &Wire| matches!(circuit.nodes[wire.node()].definition.op, Op::Stored { .. });
         let (level, round, is_repeatable) = match op {
             Op::Stored { .. } | Op::Public(_) => (0, 0, true),
-            Op::Route(_) if operands.iter().all(is_stored) => (0, 0, true),
+            Op::Route(_) if operands.iter().all(|&wire| circuit.is_stored(wire)) => (0, 0, true),
             Op::Route(_) => (level + 1, 0, true),
             Op::Linear(_) => (level, round, placed().all(|operand| operand.is_repeatable)),
             Op::Dot => (level, round + 1, false),

@@ -1,0 +1,185 @@
+//! Oblivious sorting, with nothing but the AND gate.
+//!
+//! Each task sorts its own rows by Batcher's merge exchange (Knuth, volume 3, algorithm 5.2.2M),
+//! which suits any number of rows, and the sorted runs are then [merged](crate::merge). A small
+//! table is sorted by comparing all pairs of rows at once, in far fewer rounds.
+
+use trefoil_gates::{Circuit, Shape, Wire};
+
+use crate::add::add_rippled;
+use crate::compare::{equal, less_within};
+use crate::merge::merge_all;
+use crate::network::runs::{Pool, Run};
+use crate::network::{Lanes, Packing, Tiler, Tiling, exchange};
+use crate::word::bits_for;
+
+/// The most gates to spend on comparing all pairs: a quarter of a second of one core, where the
+/// network would wait for well over one.
+const MOST_RANKING_GATES: usize = 1 << 28;
+/// A task that has done this many gates ends, which bounds what a crash can lose.
+const MOST_TASK_GATES: usize = 1 << 31;
+
+/// A table to be sorted or merged.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rows {
+    /// The shape of every wire.
+    pub shape: Shape,
+    /// An unsigned number, least significant bit first.
+    pub key: Vec<Wire>,
+    /// What moves along with the key. Constants, and wires that are in the key too, cost nothing.
+    pub payload: Vec<Wire>,
+}
+
+/// The rows in ascending order of their keys, in the same shape. Equal keys come in no stated order.
+///
+/// Takes about `n/4 * log2(n)^2` comparators, of two gates for each key bit and one for each wire.
+pub fn sort(c: &mut Circuit, rows: &Rows) -> Rows {
+    sort_tiled(c, rows, rows.shape, &Tiling::usual, MOST_RANKING_GATES)
+}
+
+/// The first `count` rows of [`sort`], or all if there are fewer, in one chunk.
+///
+/// Takes about `n/4 * log2(2 * count)^2` comparators.
+pub fn smallest(c: &mut Circuit, rows: &Rows, count: usize) -> Rows {
+    sort_tiled(c, rows, Shape::single(count.min(rows.shape.rows())), &Tiling::usual, MOST_RANKING_GATES)
+}
+
+/// As many of the smallest rows as fit in `to`.
+pub(crate) fn sort_tiled(
+    c: &mut Circuit,
+    rows: &Rows,
+    to: Shape,
+    tiler: Tiler<'_>,
+    ranking_gates: usize,
+) -> Rows {
+    let (packing, tables) = Packing::new(&[rows]);
+    let mut pool = Pool { tables };
+    if to.rows() == 0 {
+        return packing.unpack(&Lanes { shape: to, ..pool.tables[0].map(0, |_| Wire::ZERO) });
+    }
+    let mut run = Run::new(0, 0..rows.shape.rows());
+    if pool.tables[0].key_bits > 0 {
+        run = Sorter { count: to.rows(), tiler, ranking_gates }.sort(c, &mut pool, &run);
+    }
+    packing.unpack(&pool.load(c, &run.read(0..to.rows() as isize), to))
+}
+
+struct Sorter<'a> {
+    /// How many of the smallest rows are wanted.
+    count: usize,
+    tiler: Tiler<'a>,
+    ranking_gates: usize,
+}
+
+impl Sorter<'_> {
+    fn sort(&self, c: &mut Circuit, pool: &mut Pool, rows: &Run) -> Run {
+        let len = (self.tiler)(rows.len(), pool.width()).rows.min(rows.len());
+        let shape = Shape::new(rows.len().div_ceil(len), len);
+        let loaded = pool.load(c, &rows.read(0..shape.rows() as isize), shape);
+        let table = pool.add(self.sort_chunks(c, loaded));
+
+        let kept = self.count.min(len);
+        let run =
+            |chunk: usize| Run::new(table, chunk * kept..chunk * kept + kept.min(rows.len() - chunk * len));
+        let runs = (0..shape.chunks).map(run);
+        if shape.chunks > 1 && 16 * kept <= len {
+            let survivors = runs.fold(Run::default(), |all, next| all.followed_by(&next));
+            return self.sort(c, pool, &survivors);
+        }
+        merge_all(c, pool, runs.collect(), self.tiler)
+    }
+
+    /// After the round for `gap`, the rows that are `gap` apart are sorted sequences, of which only
+    /// the first `count` rows can be wanted.
+    fn sort_chunks(&self, c: &mut Circuit, mut rows: Lanes) -> Lanes {
+        let (mut gap, mut gates) = (rows.shape.len.next_power_of_two() / 2, 0);
+        while gap > 0 {
+            let row_gates = 2 * rows.key_bits + rows.wires.len();
+            if rows.shape.chunks == 1 && rows.shape.len.pow(2).saturating_mul(row_gates) <= self.ranking_gates
+            {
+                return by_rank(c, &rows, self.count.min(rows.shape.len));
+            }
+            if gates > MOST_TASK_GATES {
+                (rows, gates) = (rows.map(rows.shape.len, |wire| c.cut(wire)), 0);
+            }
+            gates += rows.shape.len / 2 * row_gates * bits_for((rows.shape.len / gap) as u128);
+            rows = merge_interleaved(c, &rows, gap).resized(c, rows.shape.len.min(self.count * gap));
+            gap /= 2;
+        }
+        rows
+    }
+}
+
+/// Given that rows `2 * gap` apart are in order, puts rows `gap` apart in order. Adds some rows of
+/// zeros at the end.
+fn merge_interleaved(c: &mut Circuit, rows: &Lanes, gap: usize) -> Lanes {
+    let len = rows.shape.len;
+    let evens = len / (2 * gap) * gap + gap.min(len % (2 * gap));
+    let (mut even, mut odd) = rows.resized(c, len.next_multiple_of(2 * gap)).unzip(c, gap);
+    (even, odd) = exchange_ahead(c, &even, &odd, 0, len - evens);
+    let mut ahead = len.next_power_of_two() / 4;
+    while ahead >= gap {
+        (odd, even) = exchange_ahead(c, &odd, &even, ahead, evens - ahead);
+        ahead /= 2;
+    }
+    even.zip(c, &odd, gap)
+}
+
+/// Compares the first `count` rows of `low` with the rows of `high` that are `ahead` places on.
+fn exchange_ahead(c: &mut Circuit, low: &Lanes, high: &Lanes, ahead: usize, count: usize) -> (Lanes, Lanes) {
+    let (len, ahead) = (low.shape.len as isize, ahead as isize);
+    let (lesser, greater) = (low.resized(c, count), high.window(c, ahead..ahead + count as isize));
+    let change = exchange(c, &lesser, &greater);
+    let (of_low, of_high) = (change.window(c, 0..len), change.window(c, -ahead..len - ahead));
+    (low.xor(c, &of_low), high.xor(c, &of_high))
+}
+
+/// The first `count` rows of one chunk. Each row's rank is the number of rows that come before it,
+/// and the result's row `r` is the sum of the rows whose rank is `r`.
+fn by_rank(c: &mut Circuit, rows: &Lanes, count: usize) -> Lanes {
+    // Moves are slow on blocks of an odd length. The added rows rank after all others.
+    let len = if rows.shape.len > 64 { rows.shape.len.next_multiple_of(16) } else { rows.shape.len };
+    let is_added = !c.rows_below(Shape::single(len), rows.shape.len);
+    let rows = rows.resized(c, len);
+    let key: Vec<Wire> = rows.key().iter().map(|&wire| c.xor(wire, is_added)).collect();
+
+    // Place `other * len + own` of a square compares two rows. Ties go by position.
+    let square = Shape::single(len * len);
+    let other_is_later = c.each_chunk(square, |place| place / len >= place % len);
+    let mut own = vec![!other_is_later];
+    own.extend(key.iter().map(|&wire| c.tile(wire, len)));
+    let mut other = vec![Wire::ZERO];
+    other.extend(key.iter().map(|&wire| c.spread(wire, len)));
+    let comes_before = less_within(c, &other, &own, 0);
+    let rank = sum_lines(c, comes_before, len);
+
+    let rank: Vec<Wire> = rank.iter().map(|&wire| c.tile(wire, count)).collect();
+    let wanted = |bit: usize| {
+        let line_bit = c.row_index_bit(Shape::single(count), bit as u32);
+        c.spread(line_bit, len)
+    };
+    let wanted: Vec<Wire> = (0..rank.len()).map(wanted).collect();
+    let is_wanted = equal(c, &rank, &wanted);
+    rows.map(count, |wire| {
+        let everywhere = c.tile(wire, count);
+        let chosen = c.and(is_wanted, everywhere);
+        c.parity(chosen, len)
+    })
+}
+
+/// Adds up the `len` lines of a square of bits, whose sums are known to be less than `len`.
+fn sum_lines(c: &mut Circuit, square: Wire, len: usize) -> Vec<Wire> {
+    let (mut sums, mut lines) = (vec![square], len);
+    while lines > 1 {
+        let (upper, lower) = (lines.div_ceil(2) * len, lines / 2 * len);
+        let top: Vec<Wire> = sums.iter().map(|&wire| c.slice(wire, 0, upper)).collect();
+        let bottom = |&wire: &Wire| {
+            let rest = c.slice(wire, upper, lower);
+            c.concat(1, &[(rest, lower), (Wire::ZERO, upper - lower)])
+        };
+        let bottom: Vec<Wire> = sums.iter().map(bottom).collect();
+        let width = (sums.len() + 1).min(bits_for(len as u128 - 1));
+        (sums, lines) = (add_rippled(c, &top, &bottom, Wire::ZERO, width), lines.div_ceil(2));
+    }
+    sums
+}
