@@ -1,1 +1,23 @@
 //! A batch on its way into the timeline: its encoding, its check and its merge.
+//!
+//! 1. On the hospital's machine, a [`BatchBuilder`] validates rows, and sorts and pads them into the
+//!    planes of a [`Batch`], which the uploader then shares.
+//! 2. The parties do not trust that. They run [`check_graph`] on the shares, and open one bit.
+//! 3. They run [`merge_graph`] on the batches that passed and the old timeline, and store the result.
+//!
+//! Both graphs depend only on the schema and on padded row counts. [`Timeline`] is what they should
+//! arrive at, made in the clear, for tests.
+
+mod batch;
+mod check;
+mod merge;
+mod packed;
+mod padding;
+mod reference;
+mod stored;
+
+pub use batch::{Batch, BatchBuilder, Violation};
+pub use check::check_graph;
+pub use merge::{Merge, merge_graph};
+pub use padding::{BadSizes, batch_sizes, padded};
+pub use reference::Timeline;

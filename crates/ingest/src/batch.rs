@@ -1,0 +1,120 @@
+//! A hospital's rows, validated and encoded on its own machine.
+
+use trefoil_bits::Plane;
+use trefoil_schema::{Column, Datum, Encoding, Field, HOSPITAL_COLUMN, Schema, Sizes, calendar};
+
+use crate::packed::{PackedRows, put};
+use crate::{BadSizes, batch_sizes, padded};
+
+/// A batch in the clear, ready to be shared. The same rows always give the same planes.
+pub struct Batch {
+    /// All that the parties learn.
+    pub sizes: Sizes,
+    /// The true number of rows in each table.
+    pub rows: Vec<usize>,
+    /// For each family and each of its chunks, the planes below the layout's `batch_planes`.
+    pub planes: Vec<Vec<Vec<Plane>>>,
+}
+
+/// A value that its column cannot hold.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{rule}")]
+pub struct Violation {
+    /// The column's number in its table.
+    pub column: usize,
+    /// What the value must be, such as "must be between 1 and 530".
+    pub rule: String,
+}
+
+/// Collects the rows of a batch, in any order. It keeps only their bits.
+pub struct BatchBuilder<'a> {
+    schema: &'a Schema,
+    /// `None` for the reference timeline, which holds the rows of all hospitals.
+    hospital: Option<u32>,
+    families: Vec<PackedRows<'a>>,
+    rows: Vec<usize>,
+}
+
+impl<'a> BatchBuilder<'a> {
+    /// An empty batch from the hospital with this number.
+    pub fn new(schema: &'a Schema, hospital: u32) -> BatchBuilder<'a> {
+        BatchBuilder { hospital: Some(hospital), ..BatchBuilder::of_any_hospital(schema) }
+    }
+
+    pub(crate) fn of_any_hospital(schema: &'a Schema) -> BatchBuilder<'a> {
+        let families = schema.families.iter().map(|family| PackedRows::new(&family.layout)).collect();
+        BatchBuilder { schema, hospital: None, families, rows: vec![0; schema.tables.len()] }
+    }
+
+    /// Adds a row, with a value for each column of the table; or else says all that is wrong with it.
+    /// A value of another type is taken if it converts without loss.
+    pub fn push(&mut self, table: usize, values: &[Datum]) -> Result<(), Vec<Violation>> {
+        let (columns, layout) = (&self.schema.tables[table].columns, self.schema.table_layout(table));
+        assert_eq!(values.len(), columns.len());
+        let family = &mut self.families[self.schema.tables[table].family];
+        let row = family.push();
+        put(row, layout.tag, 1);
+        let mut violations = Vec::new();
+        for (number, (column, value)) in columns.iter().zip(values).enumerate() {
+            let sender = self.hospital.filter(|_| column.name == HOSPITAL_COLUMN);
+            let outcome = match sender {
+                Some(sender) if column.ty.ordinal(value) != Some(sender.into()) => {
+                    Err(format!("must be {sender}, the number of the hospital that sends the batch"))
+                }
+                _ => encode(row, column, &layout.columns[number], value),
+            };
+            violations.extend(outcome.err().map(|rule| Violation { column: number, rule }));
+        }
+        if !violations.is_empty() {
+            family.pop();
+            return Err(violations);
+        }
+        self.rows[table] += 1;
+        Ok(())
+    }
+
+    /// Sorts and pads the rows.
+    pub fn finish(self) -> Result<Batch, BadSizes> {
+        let sizes = batch_sizes(self.schema, &self.rows.iter().copied().map(padded).collect::<Vec<_>>())?;
+        Ok(self.finish_as(sizes))
+    }
+
+    pub(crate) fn finish_as(self, sizes: Sizes) -> Batch {
+        let planes =
+            self.families.into_iter().zip(&sizes.families).map(|(rows, &extent)| rows.into_chunks(extent));
+        Batch { planes: planes.collect(), sizes, rows: self.rows }
+    }
+}
+
+/// Writes a value into a row, or returns the rule that it breaks.
+fn encode(row: &mut [u64], column: &Column, field: &Field, value: &Datum) -> Result<(), String> {
+    match (value, &column.encoding) {
+        (Datum::Null, _) => put(row, field.null.filter(|_| column.nullable).ok_or("must not be NULL")?, 1),
+        (_, Encoding::Offset { min, .. }) => {
+            let ordinal = column.ty.ordinal(value).ok_or_else(|| wrong_type(column))?;
+            if !column.domain.has_ordinal(ordinal) {
+                return Err(column.rule());
+            }
+            put(row, field.value.start, ordinal.abs_diff(*min));
+            if let Some(stored) = &field.year {
+                let (year, ..) = calendar::civil(ordinal as i32).expect("a date in a domain has a year");
+                put(row, stored.planes.start, year.abs_diff(stored.first).into());
+            }
+        }
+        (Datum::Text(text), _) if !column.domain.has_text(text) => return Err(column.rule()),
+        (Datum::Text(text), Encoding::Dictionary(strings)) => {
+            put(row, field.value.start, strings.partition_point(|string| string < text) as u128);
+        }
+        (Datum::Text(text), Encoding::Bytes(_)) => {
+            for (place, byte) in text.bytes().enumerate() {
+                put(row, field.value.end - 8 * (place + 1), byte.into());
+            }
+        }
+        _ => return Err(wrong_type(column)),
+    }
+    Ok(())
+}
+
+fn wrong_type(column: &Column) -> String {
+    format!("must be of type {}", column.ty)
+}

@@ -1,0 +1,95 @@
+//! The job that decides, on shares, whether a batch is one that an honest uploader could have made.
+//!
+//! Queries take the promises of [`Layout`](trefoil_schema::Layout) and of each column's domain for
+//! granted. A row that broke one could change what is computed for other hospitals' patients: an
+//! unsorted batch would spoil the merge, and a value too large would overflow a sum. So all of them
+//! are checked, and only the conjunction is opened.
+
+mod text;
+mod value;
+
+use trefoil_circuits::compare::{less, less_than_constant};
+use trefoil_circuits::reduce::{any_row, count_rows};
+use trefoil_circuits::word::{all, any};
+use trefoil_gates::{Circuit, Graph, Shape, Wire};
+use trefoil_schema::{Field, Schema, Sizes, TableLayout};
+
+use crate::stored::Stored;
+
+/// The check of a batch that `hospital` sent, whose datasets are numbered by family.
+///
+/// The graph has one output of one row, which is set if the batch is good.
+pub fn check_graph(schema: &Schema, hospital: u32, sizes: &Sizes) -> Graph {
+    let (mut circuit, mut faults) = (Circuit::new(), Vec::new());
+    let c = &mut circuit;
+    for (family, &extent) in sizes.families.iter().enumerate().filter(|(_, extent)| extent.rows > 0) {
+        let batch = Stored::new(c, family, &schema.families[family].layout, extent);
+        let row_faults = [
+            has_bad_tags(c, &batch, extent.rows),
+            has_bad_values(c, schema, hospital, &batch),
+            is_out_of_order(c, &batch),
+        ];
+        let is_bad_row = any(c, &row_faults);
+        faults.push(any_row(c, batch.shape, &[is_bad_row]));
+        faults.extend(passed_bounds(c, &batch, sizes));
+    }
+    let is_good = !any(c, &faults);
+    circuit.finish(&[(Shape::single(1), vec![is_good])])
+}
+
+/// Rows with two tags, and tagged rows past the declared end, which a merge would not read.
+fn has_bad_tags(c: &mut Circuit, batch: &Stored<'_>, rows: usize) -> Wire {
+    // The parity of the tags so far is their OR until the first fault, and one fault is enough.
+    let mut is_tagged = !c.rows_below(batch.shape, rows);
+    let mut faults = Vec::new();
+    for tag in batch.tags() {
+        faults.push(c.and(is_tagged, tag));
+        is_tagged = c.xor(is_tagged, tag);
+    }
+    any(c, &faults)
+}
+
+/// Rows that their table cannot hold, and padding that is not all zero.
+fn has_bad_values(c: &mut Circuit, schema: &Schema, hospital: u32, batch: &Stored<'_>) -> Wire {
+    let is_padding = !c.xor_all(&batch.tags());
+    let mut cases = vec![(is_padding, any(c, &batch.planes))];
+    for layout in &batch.layout.tables {
+        let columns = schema.tables[layout.table].columns.iter().zip(&layout.columns);
+        let mut holds: Vec<Wire> =
+            columns.map(|(column, field)| value::is_allowed(c, batch, column, field, hospital)).collect();
+        holds.extend(unused_planes(batch, layout).into_iter().map(|wire| !wire));
+        cases.push((batch.planes[layout.tag], !all(c, &holds)));
+    }
+    c.dot(&cases)
+}
+
+fn unused_planes(batch: &Stored<'_>, layout: &TableLayout) -> Vec<Wire> {
+    let mut planes = batch.planes.clone();
+    layout
+        .columns
+        .iter()
+        .flat_map(Field::planes)
+        .chain([layout.tag])
+        .for_each(|used| planes[used] = Wire::ZERO);
+    planes
+}
+
+/// Rows that are less than the row before. Row 0 is compared with zeros.
+fn is_out_of_order(c: &mut Circuit, batch: &Stored<'_>) -> Wire {
+    if batch.layout.key.is_none() {
+        return Wire::ZERO;
+    }
+    let own = batch.sort_key(c);
+    let previous: Vec<Wire> = own.iter().map(|&wire| c.shift_rows(batch.shape, wire, 1)).collect();
+    less(c, &own, &previous)
+}
+
+/// For each table, whether it has more rows than was declared. Queries size their counters by that.
+fn passed_bounds(c: &mut Circuit, batch: &Stored<'_>, sizes: &Sizes) -> Vec<Wire> {
+    let counts = count_rows(c, batch.shape, &batch.tags());
+    let passes = |(place, layout): (usize, &TableLayout)| {
+        let count: Vec<Wire> = counts.iter().map(|&wire| c.slice(wire, place, 1)).collect();
+        !less_than_constant(c, &count, sizes.table_rows[layout.table] as u128 + 1)
+    };
+    batch.layout.tables.iter().enumerate().map(passes).collect()
+}

@@ -1,0 +1,107 @@
+//! The job that makes a new timeline from the old one and some checked batches.
+
+use trefoil_circuits::compare::equal;
+use trefoil_circuits::merge::merge;
+use trefoil_circuits::sort::Rows;
+use trefoil_circuits::word;
+use trefoil_gates::{Circuit, Graph, Route, Shape, Wire};
+use trefoil_schema::{Field, Layout, Schema, Sizes};
+
+use crate::stored::{Stored, rank_bits, sort_planes};
+
+/// A compiled merge.
+pub struct Merge {
+    /// It reads the dataset `source * schema.families.len() + family`, where source 0 is the old
+    /// timeline and the batches follow in order.
+    pub graph: Graph,
+    /// The sizes of the new snapshot.
+    pub sizes: Sizes,
+    /// For each group of the graph's outputs, the family whose new dataset it is. A family to which
+    /// no batch adds a row is not here, and keeps its dataset.
+    pub families: Vec<usize>,
+}
+
+/// Merges batches that have passed [`check_graph`](crate::check_graph) into a timeline.
+///
+/// To withdraw a batch, merge all the others into [`Sizes::empty`].
+pub fn merge_graph(schema: &Schema, old: &Sizes, batches: &[Sizes]) -> Merge {
+    let sources = || [old].into_iter().chain(batches);
+    let table_rows =
+        (0..schema.tables.len()).map(|table| sources().map(|sizes| sizes.table_rows[table]).sum());
+    let mut sizes = Sizes::new(schema, table_rows.collect());
+    let (mut c, mut outputs, mut families) = (Circuit::new(), Vec::new(), Vec::new());
+    for (family, extent) in sizes.families.iter_mut().enumerate() {
+        if extent.rows == old.families[family].rows {
+            *extent = old.families[family];
+            continue;
+        }
+        let layout = &schema.families[family].layout;
+        let inputs: Vec<(Stored<'_>, usize)> = sources()
+            .map(|sizes| sizes.families[family])
+            .enumerate()
+            .filter(|(_, from)| from.rows > 0)
+            .map(|(source, from)| {
+                (Stored::new(&mut c, source * schema.families.len() + family, layout, from), from.rows)
+            })
+            .collect();
+        let shape = Shape::new(extent.chunks, extent.len);
+        let planes = match layout.key {
+            Some(_) => merged(&mut c, layout, &inputs, shape),
+            None => appended(&mut c, layout, &inputs, shape),
+        };
+        outputs.push((shape, planes));
+        families.push(family);
+    }
+    Merge { graph: c.finish(&outputs), sizes, families }
+}
+
+/// The first so many rows of each input, end to end.
+fn appended(c: &mut Circuit, layout: &Layout, inputs: &[(Stored<'_>, usize)], to: Shape) -> Vec<Wire> {
+    let pieces =
+        inputs.iter().enumerate().flat_map(|(i, (input, rows))| Route::rows_of(i, input.shape, 0..*rows));
+    let route = Route::packed(inputs.iter().map(|(input, _)| input.shape).collect(), pieces, to);
+    let sources = |plane: usize| inputs.iter().map(|(input, _)| input.planes[plane]).collect::<Vec<_>>();
+    (0..layout.planes).map(|plane| c.route(&route, &sources(plane))).collect()
+}
+
+/// Every plane costs a gate in every comparator. So the tags travel as a rank in the key, and what
+/// can be derived does not travel at all.
+fn merged(c: &mut Circuit, layout: &Layout, inputs: &[(Stored<'_>, usize)], to: Shape) -> Vec<Wire> {
+    let years = [&layout.key, &layout.order].into_iter().flatten().filter_map(|field| field.year.clone());
+    let payload: Vec<usize> = years.flat_map(|year| year.planes).chain(layout.payload.clone()).collect();
+    let rows = |(input, _): &(Stored<'_>, usize)| Rows {
+        shape: input.shape,
+        key: input.sort_key(c),
+        payload: input.wires(payload.iter().copied()),
+    };
+    let tables: Vec<Rows> = inputs.iter().map(rows).collect();
+    let runs: Vec<(&Rows, usize)> =
+        tables.iter().zip(inputs).map(|(table, input)| (table, input.1)).collect();
+    let result = merge(c, &runs, to);
+
+    let (&is_padding, key) = result.key.split_last().expect("the key ends in the padding flag");
+    let is_from_input = c.rows_below(to, inputs.iter().map(|input| input.1).sum());
+    let key = word::mask(c, is_from_input, key);
+    let (rank, sorted) = key.split_at(rank_bits(layout));
+    let tags = word::one_hot(c, !is_padding, rank, layout.tables.len());
+
+    let mut planes = vec![Wire::ZERO; layout.planes];
+    let places = layout.tables.iter().map(|table| table.tag).chain(sort_planes(layout)).chain(payload);
+    places.zip([&tags, sorted, &result.payload].concat()).for_each(|(plane, wire)| planes[plane] = wire);
+    derive(c, layout, to, is_padding, &mut planes);
+    planes
+}
+
+/// Fills in the planes that a timeline has and a batch does not.
+fn derive(c: &mut Circuit, layout: &Layout, shape: Shape, is_padding: Wire, planes: &mut [Wire]) {
+    let is_row_zero = c.rows_below(shape, 1);
+    let mut is_first = c.or(is_row_zero, is_padding);
+    for (field, flag) in [(&layout.key, layout.first_of_key), (&layout.order, layout.first_of_order)] {
+        let Some(flag) = flag else { continue };
+        let own: Vec<Wire> = field.iter().flat_map(Field::sort_planes).map(|plane| planes[plane]).collect();
+        let previous: Vec<Wire> = own.iter().map(|&wire| c.shift_rows(shape, wire, 1)).collect();
+        let is_same = equal(c, &own, &previous);
+        is_first = c.or(is_first, !is_same);
+        planes[flag] = is_first;
+    }
+}
