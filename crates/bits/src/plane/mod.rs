@@ -1,0 +1,253 @@
+//! A vector of bits, and the operations on it that cost no gate.
+
+mod blocks;
+mod moves;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+use std::mem::MaybeUninit;
+use std::ops::{BitAnd, BitXor, Not};
+use std::sync::Arc;
+
+use bytemuck::{cast_slice, cast_slice_mut};
+
+use crate::kernels::{PAGE_LINES, add_to};
+use crate::simd::{Isa, Line, Vector, dispatch};
+
+/// One bit of every row of a chunk. Immutable, and cheap to clone.
+///
+/// Bit `i` is bit `i % 64` of word `i / 64`. The unused bits of the last line are zero.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Plane {
+    lines: Arc<[Line]>,
+    len: usize,
+}
+
+/// Shows the length alone: a plane may hold a share.
+impl fmt::Debug for Plane {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Plane({} bits)", self.len)
+    }
+}
+
+/// Making planes. Every constructor drops the bits past `len`.
+impl Plane {
+    /// `len` copies of `bit`.
+    pub fn filled(len: usize, bit: bool) -> Plane {
+        dispatch!(Isa::best(), V => Plane::from_line_fn(len, #[inline(always)] |_| V::splat(all(bit)).line()))
+    }
+
+    /// `len` zeros.
+    pub fn zeros(len: usize) -> Plane {
+        Plane::filled(len, false)
+    }
+
+    /// The plane whose bit `i` is `bit(i)`.
+    pub fn from_fn(len: usize, mut bit: impl FnMut(usize) -> bool) -> Plane {
+        Plane::from_word_fn(len, |w| {
+            (0..(len - 64 * w).min(64)).fold(0, |word, b| word | u64::from(bit(64 * w + b)) << b)
+        })
+    }
+
+    /// The plane whose word `w` is `word(w)`, asked for in order.
+    #[inline(always)]
+    pub fn from_word_fn(len: usize, mut word: impl FnMut(usize) -> u64) -> Plane {
+        Plane::from_pages(
+            len,
+            #[inline(always)]
+            |first, lines| {
+                for (place, w) in cast_slice_mut(lines).iter_mut().zip(8 * first..len.div_ceil(64)) {
+                    *place = word(w);
+                }
+            },
+        )
+    }
+
+    /// The first `len` bits of `words`.
+    pub fn from_words(len: usize, words: &[u64]) -> Plane {
+        Plane::copied(len, cast_slice(&words[..len.div_ceil(64)]))
+    }
+
+    /// The inverse of [`Plane::as_bytes`], or `None` if `bytes` has the wrong length.
+    pub fn from_bytes(len: usize, bytes: &[u8]) -> Option<Plane> {
+        (bytes.len() == len.div_ceil(8)).then(|| Plane::copied(len, bytes))
+    }
+
+    /// Lets `fill(first, lines)` write each page in turn: zeroed lines, of which the first is line
+    /// number `first`. A page stays in the fastest cache however many times `fill` passes over it.
+    #[inline(always)]
+    pub fn from_pages(len: usize, mut fill: impl FnMut(usize, &mut [Line])) -> Plane {
+        #[expect(unsafe_code)]
+        // SAFETY: the pages cover all the lines.
+        unsafe {
+            Plane::allocate(
+                len,
+                #[inline(always)]
+                |lines| {
+                    for (page, lines) in lines.chunks_mut(PAGE_LINES).enumerate() {
+                        fill(page * PAGE_LINES, lines.write_copy_of_slice(&ZERO_PAGE[..lines.len()]));
+                    }
+                },
+            )
+        }
+    }
+
+    #[inline(always)]
+    fn from_line_fn(len: usize, mut line: impl FnMut(usize) -> Line) -> Plane {
+        #[expect(unsafe_code)]
+        // SAFETY: the loop writes every line.
+        unsafe {
+            Plane::allocate(
+                len,
+                #[inline(always)]
+                |lines| {
+                    for (index, place) in lines.iter_mut().enumerate() {
+                        place.write(line(index));
+                    }
+                },
+            )
+        }
+    }
+
+    fn copied(len: usize, bytes: &[u8]) -> Plane {
+        let (whole, rest) = bytes.as_chunks::<64>();
+        let mut last = [0; 64];
+        last[..rest.len()].copy_from_slice(rest);
+        dispatch!(Isa::best(), V => Plane::from_line_fn(len, #[inline(always)] |i| {
+            V::load(&bytemuck::cast(*whole.get(i).unwrap_or(&last))).line()
+        }))
+    }
+
+    /// Planes are made at the speed of memory, so their lines are not cleared first.
+    ///
+    /// # Safety
+    /// `write` must initialise every line.
+    #[expect(unsafe_code)]
+    #[inline(always)]
+    unsafe fn allocate(len: usize, write: impl FnOnce(&mut [MaybeUninit<Line>])) -> Plane {
+        let mut lines = Arc::new_uninit_slice(len.div_ceil(Line::BITS));
+        let unique = Arc::get_mut(&mut lines).expect("a new allocation has one owner");
+        write(unique);
+        // SAFETY: the caller's promise, both times.
+        unsafe {
+            Line::clear_from(unique.assume_init_mut(), len);
+            Plane { lines: lines.assume_init(), len }
+        }
+    }
+}
+
+static ZERO_PAGE: [Line; PAGE_LINES] = [Line::ZERO; PAGE_LINES];
+
+/// Reading planes.
+impl Plane {
+    /// The number of bits.
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// Whether there are no bits.
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// The bits, 512 to a line.
+    #[inline]
+    pub fn lines(&self) -> &[Line] {
+        &self.lines
+    }
+
+    /// The bits, 64 to a word.
+    #[inline]
+    pub fn words(&self) -> &[u64] {
+        &cast_slice(&self.lines)[..self.len.div_ceil(64)]
+    }
+
+    /// The bits in `len().div_ceil(8)` bytes, least significant first.
+    pub fn as_bytes(&self) -> &[u8] {
+        &cast_slice(&self.lines)[..self.len.div_ceil(8)]
+    }
+
+    /// A copy of [`Plane::as_bytes`].
+    pub fn to_bytes(&self) -> Vec<u8> {
+        self.as_bytes().to_vec()
+    }
+
+    /// Bit `index`.
+    #[inline]
+    pub fn get(&self, index: usize) -> bool {
+        assert!(index < self.len);
+        self.lines[index / Line::BITS].0[index / 64 % 8] >> (index % 64) & 1 == 1
+    }
+}
+
+/// Lets a message own a plane instead of a copy of it.
+impl AsRef<[u8]> for Plane {
+    fn as_ref(&self) -> &[u8] {
+        self.as_bytes()
+    }
+}
+
+/// 64 copies of `bit`.
+#[inline(always)]
+pub(crate) fn all(bit: bool) -> u64 {
+    u64::from(bit).wrapping_neg()
+}
+
+/// The plane whose every line is `$line`, in terms of the same line of each operand.
+macro_rules! linewise {
+    ($first:ident $(, $other:ident)*; $vector:ident => $line:expr) => {{
+        let len = $first.len;
+        $(assert_eq!($other.len, len);)*
+        let ($first, $($other),*) = ($first.lines(), $($other.lines()),*);
+        dispatch!(Isa::best(), $vector => Plane::from_line_fn(len, #[inline(always)] |i| {
+            let ($first, $($other),*) = ($vector::load(&$first[i]), $($vector::load(&$other[i])),*);
+            $line.line()
+        }))
+    }};
+}
+
+impl Plane {
+    /// The XOR of one or more planes of equal length.
+    pub fn xor_all(planes: &[&Plane]) -> Plane {
+        match *planes {
+            [a] => a.clone(),
+            [a, b] => a ^ b,
+            [a, b, c] => linewise!(a, b, c; V => a ^ b ^ c),
+            [a, b, c, d] => linewise!(a, b, c, d; V => a ^ b ^ c ^ d),
+            _ => {
+                assert!(planes.iter().all(|plane| plane.len == planes[0].len));
+                Plane::from_pages(planes[0].len, |first, sum| {
+                    planes.iter().for_each(|plane| add_to(Isa::best(), sum, &plane.lines[first..]));
+                })
+            }
+        }
+    }
+}
+
+impl BitXor for &Plane {
+    type Output = Plane;
+
+    fn bitxor(self, b: &Plane) -> Plane {
+        let a = self;
+        linewise!(a, b; V => a ^ b)
+    }
+}
+
+impl BitAnd for &Plane {
+    type Output = Plane;
+
+    fn bitand(self, b: &Plane) -> Plane {
+        let a = self;
+        linewise!(a, b; V => a & b)
+    }
+}
+
+impl Not for &Plane {
+    type Output = Plane;
+
+    fn not(self) -> Plane {
+        let a = self;
+        linewise!(a; V => a ^ V::splat(!0))
+    }
+}

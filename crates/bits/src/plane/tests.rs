@@ -1,0 +1,87 @@
+//! Every operation against its definition bit by bit, on every instruction set of this processor.
+
+use proptest::prelude::*;
+
+use super::*;
+use crate::Prg;
+
+fn random(stream: u64, len: usize) -> Plane {
+    Plane::from_pages(len, |first, lines| Prg::new(&[3; 16]).fill(stream, first as u64, lines))
+}
+
+/// Equality covers the unused bits too, so this also checks that they are zero.
+#[track_caller]
+fn check(operation: impl Fn() -> Plane, len: usize, bit: impl FnMut(usize) -> bool) {
+    let expected = Plane::from_fn(len, bit);
+    for isa in Isa::available() {
+        assert!(isa.as_best(&operation) == expected, "{isa:?}");
+    }
+}
+
+fn lens() -> impl Strategy<Value = usize> {
+    prop_oneof![0..70usize, 0..2000usize, (0..17u32).prop_map(|log| 1 << log), 32000..34000usize]
+}
+
+fn blocks() -> impl Strategy<Value = usize> {
+    prop_oneof![1..10usize, (0..12u32).prop_map(|log| 1 << log), Just(192), Just(1536)]
+}
+
+proptest! {
+    #[test]
+    fn bitwise_operations(len in lens(), count in 1..7u64) {
+        let planes: Vec<Plane> = (0..count).map(|stream| random(stream, len)).collect();
+        let (a, b) = (&planes[0], &random(9, len));
+        check(|| Plane::xor_all(&planes.iter().collect::<Vec<_>>()), len, |i| planes.iter().fold(false, |sum, p| sum ^ p.get(i)));
+        check(|| a & b, len, |i| a.get(i) & b.get(i));
+        check(|| !a, len, |i| !a.get(i));
+        check(|| Plane::filled(len, true), len, |_| true);
+    }
+
+    #[test]
+    fn bytes_and_words_round_trip(len in lens()) {
+        let plane = random(0, len);
+        check(|| Plane::from_bytes(len, plane.as_bytes()).unwrap(), len, |i| plane.get(i));
+        check(|| Plane::from_words(len, plane.words()), len, |i| plane.get(i));
+        check(|| Plane::from_bytes(len, &vec![0xFF; len.div_ceil(8)]).unwrap(), len, |_| true);
+        prop_assert!(Plane::from_bytes(len + 8, plane.as_bytes()).is_none());
+    }
+
+    #[test]
+    fn slices(before in lens(), len in lens(), after in 0..600usize) {
+        let plane = random(0, before + len + after);
+        check(|| plane.slice(before, len), len, |i| plane.get(before + i));
+    }
+
+    #[test]
+    fn concatenations(parts in prop::collection::vec((lens(), any::<bool>()), 0..6)) {
+        let parts: Vec<_> = parts.into_iter().zip(0..).map(|((len, flip), s)| (random(s, len), flip)).collect();
+        let bits: Vec<bool> = parts.iter().flat_map(|(p, flip)| (0..p.len()).map(move |i| p.get(i) ^ flip)).collect();
+        check(|| Plane::concat_flipped(parts.iter().map(|(p, flip)| (p, *flip))), bits.len(), |i| bits[i]);
+    }
+
+    #[test]
+    fn reversals_and_prefix_sums(len in lens()) {
+        let (plane, mut sum) = (random(0, len), false);
+        check(|| plane.reverse(), len, |i| plane.get(len - 1 - i));
+        check(|| plane.prefix_xor(), len, |i| { sum ^= plane.get(i); sum });
+    }
+
+    #[test]
+    fn zips_and_unzips(block in blocks(), bits in lens()) {
+        let half = bits.div_ceil(block) * block;
+        let sides = [random(0, half), random(1, half)];
+        let zipped = || Plane::zip(&sides[0], &sides[1], block);
+        check(zipped, 2 * half, |i| sides[i / block % 2].get(i / (2 * block) * block + i % block));
+        for odd in [false, true] {
+            check(|| zipped().unzip(block, odd), half, |i| sides[usize::from(odd)].get(i));
+        }
+    }
+
+    #[test]
+    fn repetitions_and_parities(block in blocks(), len in 0..40usize) {
+        let (short, long) = (random(0, len), random(1, len * block));
+        check(|| short.spread(block), len * block, |i| short.get(i / block));
+        check(|| short.tile(block), len * block, |i| short.get(i % len));
+        check(|| long.parity(block), len, |i| (0..block).fold(false, |sum, j| sum ^ long.get(i * block + j)));
+    }
+}
