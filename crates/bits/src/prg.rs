@@ -3,6 +3,7 @@
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
 use aes::{Aes128, Block};
 
+use crate::Plane;
 use crate::simd::{Isa, Line, Vector, dispatch};
 
 /// Lines encrypted at a time: few enough that their counters are still in the first-level cache.
@@ -24,6 +25,11 @@ impl Prg {
             let (blocks, _) = Block::slice_as_chunks_mut(bytemuck::cast_slice_mut(batch));
             self.0.encrypt_blocks(blocks);
         }
+    }
+
+    /// The first `len` bits of stream number `stream`.
+    pub fn plane(&self, stream: u64, len: usize) -> Plane {
+        Plane::from_pages(len, |first, lines| self.fill(stream, first as u64, lines))
     }
 
     /// The first `count` lines of stream number `stream`.

@@ -6,7 +6,7 @@ use super::*;
 use crate::Prg;
 
 fn random(stream: u64, len: usize) -> Plane {
-    Plane::from_pages(len, |first, lines| Prg::new(&[3; 16]).fill(stream, first as u64, lines))
+    Prg::new(&[3; 16]).plane(stream, len)
 }
 
 /// Equality covers the unused bits too, so this also checks that they are zero.

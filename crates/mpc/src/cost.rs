@@ -1,0 +1,161 @@
+//! The gate interface as a counter: what a program will cost, before any data is read.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::mem::take;
+
+use trefoil_bits::Plane;
+use trefoil_bits::kernels::PAGE_BITS;
+use trefoil_gates::{Factor, Gates, Linear, Program};
+
+use crate::gate::is_packed;
+use crate::proof::{PROOF_LANES, Plan, SEGMENT_PAGES};
+use crate::session::SETUP_BYTES;
+
+/// What one attempt at a program costs each party.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cost {
+    /// Exactly the bytes handed to the link: the handshake, the gates and the proofs.
+    pub bytes: u64,
+    /// The part of `bytes` that is proofs.
+    pub proof_bytes: u64,
+    /// Rounds of gates, of one flight each. The handshake is one flight more.
+    pub rounds: u32,
+    /// The flights from the end of the gates to the last verdict.
+    pub proof_flights: u32,
+    /// Segments, each with its own proof.
+    pub proofs: u32,
+    /// A bound on the memory of live values, messages not yet read and gates not yet proved.
+    pub peak_memory_bytes: u64,
+}
+
+/// The cost of one attempt at `program`.
+pub fn cost(program: &Program) -> Cost {
+    let mut counter = Counter::default();
+    let lens = program.input_lens();
+    // Inputs get the lowest ids.
+    counter.values = lens.len();
+    let Ok(_) = program.run(&mut counter, 0, |id| Ok::<_, Infallible>(Value { id, len: lens[id] }));
+    counter.close_segment();
+
+    let Counter { cost, mut segment_memory, round_memory, .. } = counter;
+    segment_memory.sort_unstable();
+    let proofs_memory: u64 = segment_memory.iter().rev().take(PROOF_LANES + 1).sum();
+    Cost {
+        bytes: 2 * SETUP_BYTES + cost.bytes + cost.proof_bytes,
+        // With no gates there is still the peers' word that they ran the same attempt.
+        proof_flights: cost.proof_flights.max(1),
+        peak_memory_bytes: 2 * bytes(program.peak_bits()) + round_memory + proofs_memory,
+        ..cost
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Value {
+    id: usize,
+    len: usize,
+}
+
+struct Gate {
+    len: usize,
+    factors: Vec<Value>,
+}
+
+/// The planes that some gates keep alive.
+#[derive(Default)]
+struct Held {
+    factors: BTreeSet<Value>,
+    message_bytes: u64,
+}
+
+impl Held {
+    fn add(&mut self, gate: &Gate) {
+        self.factors.extend(&gate.factors);
+        self.message_bytes += bytes(gate.len);
+    }
+
+    fn bytes(&self) -> u64 {
+        self.message_bytes + self.factors.iter().map(|factor| 2 * bytes(factor.len)).sum::<u64>()
+    }
+}
+
+/// Follows `Protocol` step by step.
+#[derive(Default)]
+struct Counter {
+    cost: Cost,
+    values: usize,
+    round: Vec<Gate>,
+    packed_len: usize,
+    result_lens: Vec<usize>,
+    round_memory: u64,
+    segment: Held,
+    segment_pages: usize,
+    segment_memory: Vec<u64>,
+}
+
+impl Counter {
+    fn value(&mut self, len: usize) -> Value {
+        self.values += 1;
+        Value { id: self.values, len }
+    }
+
+    fn close_segment(&mut self) {
+        if self.segment_pages > 0 {
+            let plan = Plan::new(take(&mut self.segment_pages));
+            self.cost.proofs += 1;
+            self.cost.proof_bytes += plan.bytes();
+            self.cost.proof_flights = plan.flights();
+            self.segment_memory.push(take(&mut self.segment).bytes() + plan.memory_bytes());
+        }
+    }
+}
+
+impl Gates for Counter {
+    type Value = Value;
+    type Error = Infallible;
+
+    fn public(&mut self, plane: Plane) -> Value {
+        self.value(plane.len())
+    }
+
+    fn linear(&mut self, op: Linear, operands: &[&Value]) -> Value {
+        self.value(op.result_len(&operands.iter().map(|operand| operand.len).collect::<Vec<_>>()))
+    }
+
+    fn multiply(&mut self, products: &[[Factor<'_, Value>; 2]]) -> Result<(), Infallible> {
+        let len = products[0][0].value.len;
+        self.result_lens.push(len);
+        if is_packed(len) {
+            self.packed_len += len * products.len();
+        } else {
+            self.round
+                .push(Gate { len, factors: products.as_flattened().iter().map(|f| *f.value).collect() });
+        }
+        Ok(())
+    }
+
+    fn finish_round(&mut self) -> Result<Vec<Value>, Infallible> {
+        let len = take(&mut self.packed_len);
+        if len > 0 {
+            let factors = vec![self.value(len), self.value(len)];
+            self.round.push(Gate { len, factors });
+        }
+        let mut held = Held::default();
+        for gate in take(&mut self.round) {
+            self.cost.bytes += bytes(gate.len);
+            held.add(&gate);
+            self.segment.add(&gate);
+            self.segment_pages += gate.len.div_ceil(PAGE_BITS) * gate.factors.len() / 2;
+            if self.segment_pages >= SEGMENT_PAGES {
+                self.close_segment();
+            }
+        }
+        self.round_memory = self.round_memory.max(held.bytes());
+        self.cost.rounds += 1;
+        Ok(take(&mut self.result_lens).into_iter().map(|len| self.value(len)).collect())
+    }
+}
+
+fn bytes(bits: usize) -> u64 {
+    bits.div_ceil(8) as u64
+}

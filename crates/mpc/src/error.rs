@@ -1,0 +1,39 @@
+//! Why an attempt fails.
+
+use crate::Party;
+
+/// Why an attempt failed at this party.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// Final: the job must end, and no task of it may be tried again.
+    #[error("tampering detected: {0}")]
+    Tampering(#[from] Tampering),
+    /// The task may be tried again. A cheat can pose as this, so tries must be counted.
+    #[error(transparent)]
+    Link(#[from] LinkError),
+    /// A peer was given another task or other inputs. Nothing was learnt; it counts as a broken link does.
+    #[error("{0} is running a different attempt")]
+    Disagreement(Party),
+}
+
+/// A message could not be sent or received, or the attempt was cancelled.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct LinkError(pub String);
+
+/// A check failed. The party named need not be the one at fault: a verifier can lie too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Tampering {
+    /// This party rejected the proof of the party named.
+    #[error("the proof of {0}'s gates is false")]
+    FalseProof(Party),
+    /// The party named rejected the proof that it checks.
+    #[error("{0} rejected a proof")]
+    Rejected(Party),
+    /// The party named sent a message that the protocol has no place for.
+    #[error("{0} sent a message of the wrong length")]
+    Malformed(Party),
+    /// The two holders of this share gave different copies of it.
+    #[error("the two copies of share {0} differ")]
+    SharesDiffer(usize),
+}

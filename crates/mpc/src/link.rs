@@ -1,0 +1,96 @@
+//! Messages between the three workers of one attempt.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use trefoil_bits::{Element, Plane};
+
+use crate::{Error, LinkError, Party, Peer, Tampering};
+
+/// The number of lanes: one for the gates, and one for each proof that can be under way at once.
+pub const LANES: usize = 4;
+/// No message is longer.
+pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
+
+/// Private, authenticated channels to the two other workers of one attempt.
+///
+/// Each lane keeps its own order, and several threads use different lanes at once. Whoever owns the
+/// link must cancel it when the attempt ends in an error: threads of the attempt may still be waiting.
+pub trait Link: Send + Sync {
+    /// Queues a message. It must not wait for the peer to call `recv`.
+    fn send(&self, to: Peer, lane: u8, message: Bytes) -> Result<(), LinkError>;
+
+    /// Waits for the next message. It must fail once the peer is lost or the attempt is cancelled.
+    fn recv(&self, from: Peer, lane: u8) -> Result<Bytes, LinkError>;
+}
+
+/// One lane of a link. Both ends know the length of every message beforehand, and it is checked.
+#[derive(Clone)]
+pub(crate) struct Lane {
+    pub party: Party,
+    link: Arc<dyn Link>,
+    number: u8,
+    sent_bytes: Arc<AtomicU64>,
+}
+
+impl Lane {
+    /// The lane of the handshake, the gates and openings.
+    pub fn first(party: Party, link: Arc<dyn Link>) -> Lane {
+        Lane { party, link, number: 0, sent_bytes: Arc::default() }
+    }
+
+    /// Another lane of the same link.
+    pub fn sibling(&self, number: usize) -> Lane {
+        assert!(number < LANES);
+        Lane { number: number as u8, ..self.clone() }
+    }
+
+    /// The bytes sent so far, on all lanes.
+    pub fn sent_bytes(&self) -> u64 {
+        self.sent_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn send(&self, to: Peer, bytes: impl AsRef<[u8]> + Send + 'static) -> Result<(), Error> {
+        let mut rest = Bytes::from_owner(bytes);
+        self.sent_bytes.fetch_add(rest.len() as u64, Ordering::Relaxed);
+        while !rest.is_empty() {
+            self.link.send(to, self.number, rest.split_to(rest.len().min(MAX_MESSAGE_BYTES)))?;
+        }
+        Ok(())
+    }
+
+    pub fn send_elements(&self, to: Peer, elements: &[Element]) -> Result<(), Error> {
+        self.send(to, bytemuck::cast_slice::<Element, u8>(elements).to_vec())
+    }
+
+    fn recv(&self, from: Peer, len: usize) -> Result<Bytes, Error> {
+        let piece = |start: usize| {
+            let message = self.link.recv(from, self.number)?;
+            if message.len() != (len - start).min(MAX_MESSAGE_BYTES) {
+                return Err(Error::from(Tampering::Malformed(self.party.peer(from))));
+            }
+            Ok(message)
+        };
+        let mut pieces = (0..len).step_by(MAX_MESSAGE_BYTES).map(piece).collect::<Result<Vec<_>, _>>()?;
+        Ok(if pieces.len() == 1 { pieces.remove(0) } else { pieces.concat().into() })
+    }
+
+    pub fn recv_array<const N: usize>(&self, from: Peer) -> Result<[u8; N], Error> {
+        Ok(self.recv(from, N)?[..].try_into().expect("the length was checked"))
+    }
+
+    pub fn recv_plane(&self, from: Peer, len: usize) -> Result<Plane, Error> {
+        Ok(Plane::from_bytes(len, &self.recv(from, len.div_ceil(8))?).expect("the length was checked"))
+    }
+
+    pub fn recv_elements(&self, from: Peer, count: usize) -> Result<Vec<Element>, Error> {
+        Ok(self
+            .recv(from, 8 * count)?
+            .as_chunks()
+            .0
+            .iter()
+            .map(|&e| Element(u64::from_le_bytes(e)))
+            .collect())
+    }
+}

@@ -1,0 +1,243 @@
+//! The protocol against plain bits, against its own cost model, and against cheats.
+
+use std::sync::{Arc, Mutex};
+
+use trefoil_bits::{Isa, Plane, Prg};
+use trefoil_gates::{Circuit, Graph, Shape, Wire, plain};
+use trefoil_mpc::testing::{Envelope, Outcome, World};
+use trefoil_mpc::{Error, Handshake, Party, Shared, Tampering, cost, open, reconstruct, split};
+
+/// Two rounds of gates and sums of products, with complemented factors, on planes of each length.
+struct Case {
+    lens: Vec<usize>,
+    graph: Graph,
+}
+
+impl Case {
+    fn new(lens: &[usize]) -> Case {
+        let mut c = Circuit::new();
+        let group = |(dataset, &len)| {
+            let shape = Shape::new(1, len);
+            let [x, y, z, w]: [Wire; 4] = std::array::from_fn(|plane| c.stored(dataset, plane, shape));
+            let (plain, flipped) = (c.and(x, y), c.and(!z, !w));
+            let sum = c.dot(&[(x, !z), (!y, w), (y, z)]);
+            (shape, vec![c.dot(&[(plain, sum), (!flipped, x)]), !sum])
+        };
+        let outputs: Vec<_> = lens.iter().enumerate().map(group).collect();
+        Case { lens: lens.to_vec(), graph: c.finish(&outputs) }
+    }
+
+    fn stored(&self, dataset: usize, plane: usize) -> Plane {
+        Prg::new(&[dataset as u8; 16]).plane(plane as u64, self.lens[dataset])
+    }
+
+    fn check(&self, world: &World) {
+        let stored = |dataset, plane, _| self.stored(dataset, plane);
+        assert_eq!(world.evaluate(&self.graph, stored), Ok(plain::evaluate(&self.graph, stored)));
+    }
+
+    /// Runs the one task, after `alter` has had its way with each party's shares of each input.
+    fn attempt_on(
+        &self,
+        world: &World,
+        alter: impl Fn(Party, usize, Shared) -> Shared + Sync,
+    ) -> [Outcome; 3] {
+        let program = &self.graph.stages[0].program;
+        let random = |(index, &len)| split(&Prg::new(&[9; 16]).plane(index as u64, len));
+        let inputs: Vec<_> = program.input_lens().iter().enumerate().map(random).collect();
+        world.attempt(program, 0, |party, index| alter(party, index, inputs[index][party.index()].clone()))
+    }
+
+    fn attempt(&self, world: &World) -> [Outcome; 3] {
+        self.attempt_on(world, |_, _, shared| shared)
+    }
+
+    /// Every message of an honest attempt, in a fixed order.
+    fn messages(&self) -> Vec<(Envelope, Vec<u8>)> {
+        let seen = Arc::new(Mutex::new(Vec::new()));
+        let log = seen.clone();
+        let world =
+            World::with_hook(move |envelope, bytes| log.lock().unwrap().push((envelope, bytes.clone())));
+        assert!(self.attempt(&world).iter().all(Result::is_ok));
+        let mut seen = seen.lock().unwrap().clone();
+        seen.sort();
+        seen
+    }
+}
+
+/// Lengths that make a packed gate, a gate with a partial page, and a proof of two rounds.
+const SMALL: &[usize] = &[1, 77, 40_001];
+/// One segment whose proof has three rounds.
+const MEDIUM: &[usize] = &[5, 1_300_000];
+/// More segments than lanes, and messages that have to be cut.
+const LARGE: &[usize] = &[100, 9_000_001, 1 << 23, 1 << 22];
+
+fn flip(plane: &Plane, bit: usize) -> Plane {
+    plane ^ &Plane::from_fn(plane.len(), |i| i == bit)
+}
+
+fn is_tampering(outcome: &Outcome) -> bool {
+    matches!(outcome, Err(Error::Tampering(_)))
+}
+
+#[test]
+fn shares_compute_what_plain_bits_do() {
+    for len in [1, 2, 63, 64, 513, 32_767, 32_768, 32_769, 65_530, 100_000] {
+        Case::new(&[len]).check(&World::default());
+    }
+    for lens in [SMALL, MEDIUM, LARGE] {
+        Case::new(lens).check(&World::default());
+    }
+}
+
+#[test]
+fn parties_on_different_instruction_sets_agree() {
+    let isas = Isa::available();
+    for first in 0..3 {
+        let mut world = World::default();
+        world.isas = [0, 1, 2].map(|party| isas[(first + party) % isas.len()]);
+        Case::new(SMALL).check(&world);
+        Case::new(MEDIUM).check(&world);
+    }
+}
+
+#[test]
+fn the_counter_predicts_every_byte() {
+    for (lens, proofs, flights) in [(&[3][..], 1, 5), (SMALL, 1, 5), (MEDIUM, 1, 7), (LARGE, 4, 7)] {
+        let case = Case::new(lens);
+        let cost = cost(&case.graph.stages[0].program);
+        assert_eq!((cost.rounds, cost.proofs, cost.proof_flights), (2, proofs, flights));
+        for outcome in case.attempt(&World::default()) {
+            assert_eq!(outcome.unwrap().1.sent_bytes(), cost.bytes);
+        }
+    }
+}
+
+#[test]
+fn no_message_repeats_between_attempts() {
+    let case = Case::new(SMALL);
+    for ((envelope, first), (_, second)) in case.messages().into_iter().zip(case.messages()) {
+        let is_verdict = first.len() == 1;
+        assert!(first.len() == second.len() && (is_verdict || first != second), "{envelope:?}");
+    }
+}
+
+/// Every message of every party in turn, with a bit flipped at its start, middle or end, or cut short.
+#[test]
+fn every_altered_message_is_caught() {
+    for case in [Case::new(SMALL), Case::new(MEDIUM)] {
+        for (target, bytes) in case.messages() {
+            for place in [Some(0), Some(bytes.len() / 2), Some(bytes.len() - 1), None] {
+                let outcomes = case.attempt(&World::with_hook(move |envelope, bytes| match place {
+                    _ if envelope != target => {}
+                    Some(place) => bytes[place] ^= 1,
+                    None => bytes.truncate(bytes.len() - 1),
+                }));
+                let honest = || {
+                    Party::ALL.into_iter().filter(|&party| party != target.from).map(|p| &outcomes[p.index()])
+                };
+                assert!(outcomes[target.to.index()].is_err(), "{target:?} at {place:?}");
+                // A false nonce or id cannot be told from a scheduler's mistake, and gains nothing.
+                let is_setup = target.lane == 0 && target.index < 2;
+                assert!(is_setup || honest().any(is_tampering), "{target:?} at {place:?}");
+                // Only a false verdict can leave one honest party satisfied, and then the gates were right.
+                assert!(bytes.len() == 1 || honest().all(Result::is_err), "{target:?} at {place:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_wrong_gate_is_caught_in_any_segment() {
+    let case = Case::new(LARGE);
+    let gates = case.messages().into_iter().map(|(envelope, _)| envelope);
+    let gates: Vec<_> = gates.filter(|e| e.lane == 0 && e.index >= 2 && e.from == Party::One).collect();
+    for &target in gates.iter().step_by(2) {
+        let outcomes =
+            case.attempt(&World::with_hook(move |envelope, bytes| bytes[0] ^= u8::from(envelope == target)));
+        assert!(outcomes.iter().all(Result::is_err) && outcomes.iter().any(is_tampering), "{target:?}");
+    }
+}
+
+/// Errors that would cancel if any two bits had the same weight: in one word, tile, lane, page or gate.
+#[test]
+fn pairs_of_wrong_bits_do_not_cancel() {
+    let case = Case::new(MEDIUM);
+    let alter = |gates: [usize; 2], bits: [usize; 2]| {
+        let outcomes = case.attempt(&World::with_hook(move |envelope, bytes| {
+            for (gate, bit) in gates.into_iter().zip(bits) {
+                if envelope == (Envelope { from: Party::Two, to: Party::One, lane: 0, index: 2 + gate }) {
+                    bytes[bit / 8] ^= 1 << (bit % 8);
+                }
+            }
+        }));
+        assert_eq!(outcomes[1].as_ref().err(), Some(&Tampering::FalseProof(Party::Two).into()));
+    };
+    (0..20).for_each(|log| alter([0, 0], [0, 1 << log]));
+    alter([0, 1], [0, 0]);
+}
+
+#[test]
+fn an_altered_stored_share_is_caught() {
+    let case = Case::new(&[40_001]);
+    for (cheat, side) in Party::ALL.into_iter().flat_map(|party| [(party, 0), (party, 1)]) {
+        let outcomes = case.attempt_on(&World::default(), |party, index, shared| {
+            let mut shares = shared.shares().map(Plane::clone);
+            if (party, index) == (cheat, 0) {
+                shares[side] = !&shares[side];
+            }
+            Shared::new(shares)
+        });
+        assert!(outcomes.iter().all(Result::is_err) && outcomes.iter().any(is_tampering));
+    }
+}
+
+#[test]
+fn parties_on_different_tasks_disagree_even_with_no_gates() {
+    let mut c = Circuit::new();
+    let wire = c.stored(0, 0, Shape::new(1, 8));
+    let no_gates = c.finish(&[(Shape::new(1, 8), vec![wire])]);
+    for graph in [no_gates, Case::new(&[8]).graph] {
+        let outcomes = World::default().each_party(|party, link| {
+            let session = Handshake::exchange(party, link)?.start(&[u8::from(party == Party::Two)])?;
+            let input = |_| Ok::<_, Error>(Shared::public(Plane::zeros(8)));
+            session.run(&graph.stages[0].program, 0, input)?.1.finish().map(|_| ())
+        });
+        assert!(
+            outcomes.iter().all(|outcome| matches!(outcome, Err(Error::Disagreement(_) | Error::Link(_))))
+        );
+    }
+}
+
+#[test]
+fn only_a_shares_two_holders_have_its_salt() {
+    let start = |party, link| Handshake::exchange(party, link)?.start(b"").map(|s| (s.id(), s.salts()));
+    let [a, b, c] = World::default().each_party(start).map(Result::unwrap);
+    assert_eq!([a.0, b.0], [b.0, c.0]);
+    assert_eq!([a.1[1], b.1[1], c.1[1]], [b.1[0], c.1[0], a.1[0]]);
+    assert!(a.1[0] != b.1[0] && b.1[0] != c.1[0] && c.1[0] != a.1[0]);
+}
+
+#[test]
+fn opening_compares_both_copies_of_the_missing_share() {
+    let secret = Prg::new(&[1; 16]).plane(0, 100);
+    for cheat in [None, Some(0), Some(1), Some(2)] {
+        let mut held = split(&secret);
+        if let Some(cheat) = cheat {
+            held[cheat] = Shared::new(held[cheat].shares().map(|share| flip(share, 99)));
+        }
+        assert_eq!(reconstruct(held.each_ref()).ok(), cheat.is_none().then(|| secret.clone()));
+
+        let tokens = Case::new(&[1]).attempt(&World::default()).map(|outcome| outcome.unwrap().1);
+        let opened =
+            World::default().each_party(|party, _| open(&tokens[party.index()], &held[party.index()]));
+        for (party, opened) in opened.into_iter().enumerate().filter(|&(party, _)| Some(party) != cheat) {
+            let expected = if cheat.is_none() {
+                Ok(secret.clone())
+            } else {
+                Err(Tampering::SharesDiffer((party + 2) % 3).into())
+            };
+            assert_eq!(opened, expected);
+        }
+    }
+}
