@@ -1,1 +1,4 @@
 //! What hospitals and researchers run: upload and query.
+
+pub mod files;
+pub mod synth;

@@ -1,0 +1,154 @@
+//! CSV with a header line, as PostgreSQL and DuckDB write it.
+//!
+//! An empty field is NULL, and `""` is the empty string. Readers of whole records cannot tell these
+//! apart, so this one goes field by field and looks at the raw bytes too.
+
+use std::io::{self, BufRead};
+
+use csv_core::{ReadFieldResult, Reader};
+use trefoil_schema::Datum;
+
+use super::{Problem, Sink, whole_file};
+
+/// A quote that is never closed must not pull a whole file into memory.
+const LONGEST_RECORD_BYTES: usize = 1 << 24;
+
+pub(super) fn read(input: impl BufRead, sink: &mut Sink<'_, '_>) -> Result<(), Problem> {
+    let mut records =
+        Records { input, reader: Reader::new(), line: 1, after_return: false, record: Record::default() };
+    let header = records.next().map_err(|error| sink.unreadable(error))?;
+    if header.ends.is_empty() {
+        return Err(whole_file(
+            sink.file,
+            "it is empty; even a file with no rows needs a header line".to_owned(),
+        ));
+    }
+    let names: Result<Vec<&str>, _> =
+        header.fields().map(|field| str::from_utf8(field.unwrap_or_default())).collect();
+    let columns =
+        sink.match_header(&names.map_err(|_| sink.unreadable("it is neither Parquet nor UTF-8 text"))?)?;
+
+    let mut values = vec![Datum::Null; columns.len()];
+    loop {
+        let record = records.next().map_err(|error| sink.unreadable(error))?;
+        // With one column, a blank line is how a NULL is written. Otherwise it means nothing.
+        if columns.len() == 1 {
+            let mut blank_lines = record.line - record.blank_lines..record.line;
+            blank_lines.try_for_each(|line| sink.row(Some(line), &[Datum::Null]))?;
+        }
+        if record.ends.is_empty() {
+            return Ok(());
+        }
+        match parse(record, &columns, sink, &mut values) {
+            Ok(()) => sink.row(Some(record.line), &values)?,
+            Err((column, message)) => sink.malformed_row(record.line, column, message)?,
+        }
+    }
+}
+
+/// Text that does not spell a value of its column's type is passed on as text, to be refused there.
+fn parse(
+    record: &Record,
+    columns: &[usize],
+    sink: &Sink<'_, '_>,
+    values: &mut [Datum],
+) -> Result<(), (Option<usize>, String)> {
+    if record.has_bad_quotes {
+        return Err((None, "a field starts with a quote but does not end with one".to_owned()));
+    }
+    if record.ends.len() != columns.len() {
+        return Err((
+            None,
+            format!("it has {} fields, but the header has {}", record.ends.len(), columns.len()),
+        ));
+    }
+    for (field, &column) in record.fields().zip(columns) {
+        let text =
+            field.map(str::from_utf8).transpose().map_err(|_| (Some(column), "must be UTF-8".to_owned()))?;
+        let datum = |text: &str| {
+            sink.table.columns[column].ty.parse(text).unwrap_or_else(|| Datum::Text(text.into()))
+        };
+        values[column] = text.map_or(Datum::Null, datum);
+    }
+    Ok(())
+}
+
+/// One record; at the end of the file, one with no fields.
+#[derive(Default)]
+struct Record {
+    /// The fields end to end, with their quoting undone.
+    bytes: Vec<u8>,
+    /// Where each field ends, and whether it was quoted.
+    ends: Vec<(usize, bool)>,
+    has_bad_quotes: bool,
+    line: u64,
+    /// How many blank lines came just before it.
+    blank_lines: u64,
+}
+
+impl Record {
+    /// `None` is NULL.
+    fn fields(&self) -> impl Iterator<Item = Option<&[u8]>> {
+        self.ends.iter().scan(0, |start, &(end, is_quoted)| {
+            let field = &self.bytes[std::mem::replace(start, end)..end];
+            Some((is_quoted || !field.is_empty()).then_some(field))
+        })
+    }
+}
+
+struct Records<R> {
+    input: R,
+    reader: Reader,
+    line: u64,
+    /// Whether the last byte was a carriage return, so that a line feed now ends no further line.
+    after_return: bool,
+    record: Record,
+}
+
+impl<R: BufRead> Records<R> {
+    fn next(&mut self) -> io::Result<&Record> {
+        self.record.bytes.clear();
+        self.record.ends.clear();
+        self.record.has_bad_quotes = false;
+        let line_before = self.line;
+        while let Some(&byte @ (b'\r' | b'\n')) = self.input.fill_buf()?.first() {
+            self.line += u64::from(byte == b'\r' || !self.after_return);
+            self.after_return = byte == b'\r';
+            self.input.consume(1);
+        }
+        (self.record.line, self.record.blank_lines) = (self.line, self.line - line_before);
+        while !self.read_field()? {}
+        Ok(&self.record)
+    }
+
+    /// Returns whether the record has ended.
+    fn read_field(&mut self) -> io::Result<bool> {
+        let (mut output, mut first, mut quotes, mut tail) = ([0; 128], None, 0_usize, [0; 2]);
+        loop {
+            let input = self.input.fill_buf()?;
+            let (result, read, written) = self.reader.read_field(input, &mut output);
+            for &byte in &input[..read] {
+                (first, tail) = (first.or(Some(byte)), [tail[1], byte]);
+                quotes += usize::from(byte == b'"');
+                self.line += u64::from(byte == b'\r' || byte == b'\n' && !self.after_return);
+                self.after_return = byte == b'\r';
+            }
+            self.input.consume(read);
+            self.record.bytes.extend_from_slice(&output[..written]);
+            match result {
+                ReadFieldResult::End => return Ok(true),
+                ReadFieldResult::Field { record_end } => {
+                    // The last byte read is the separator, unless the file has ended.
+                    let is_closed = quotes.is_multiple_of(2) && tail[usize::from(read == 0)] == b'"';
+                    self.record.has_bad_quotes |= first == Some(b'"') && !is_closed;
+                    self.record.ends.push((self.record.bytes.len(), first == Some(b'"')));
+                    return Ok(record_end);
+                }
+                _ if self.record.bytes.len() > LONGEST_RECORD_BYTES => {
+                    return Err(io::Error::other(format!("the row on line {} never ends", self.record.line)));
+                }
+                ReadFieldResult::InputEmpty | ReadFieldResult::OutputFull => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,151 @@
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use arrow_array::{ArrayRef, BinaryArray, Float64Array, RecordBatch, StringArray, TimestampNanosecondArray};
+use tempfile::TempDir;
+use trefoil_ingest::{Batch, BatchBuilder};
+use trefoil_schema::{Datum, Schema};
+
+use super::{check_files, read_batch};
+use crate::synth::{Format, Population, SCHEMA};
+
+const DDL: &str =
+    "CREATE TABLE t (n SMALLINT CHECK (n < 10), s VARCHAR(4), d DATE); CREATE TABLE one (n INT)";
+
+/// One file for one table of [`DDL`].
+struct Upload {
+    schema: Schema,
+    folder: TempDir,
+    files: Vec<(String, PathBuf)>,
+}
+
+impl Upload {
+    fn new(table: &str, content: &[u8]) -> Upload {
+        let folder = TempDir::new().unwrap();
+        let file = folder.path().join("f");
+        std::fs::write(&file, content).unwrap();
+        Upload { schema: Schema::parse(DDL, 1).unwrap(), folder, files: vec![(table.to_owned(), file)] }
+    }
+
+    fn parquet(columns: [(&str, ArrayRef); 3]) -> Upload {
+        let batch = RecordBatch::try_from_iter(columns).unwrap();
+        let mut writer = ::parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+        writer.write(&batch).unwrap();
+        Upload::new("t", &writer.into_inner().unwrap())
+    }
+
+    fn assert_holds(&self, table: usize, rows: &[&[Datum]]) {
+        let mut builder = BatchBuilder::new(&self.schema, 1);
+        rows.iter().for_each(|row| builder.push(table, row).unwrap());
+        assert_same(&read_batch(&self.schema, 1, &self.files).unwrap(), &builder.finish().unwrap());
+    }
+
+    fn problems(&self) -> Vec<String> {
+        let mut problems = Vec::new();
+        check_files(&self.schema, 1, &self.files, |problem| problems.push(problem.to_string()));
+        let refusal = read_batch(&self.schema, 1, &self.files).err().map(|error| error.to_string());
+        assert_eq!(refusal.as_ref(), problems.first());
+        let folder = format!("{}/", self.folder.path().display());
+        problems.iter().map(|problem| problem.replace(&folder, "")).collect()
+    }
+}
+
+fn assert_same(a: &Batch, b: &Batch) {
+    assert_eq!((&a.rows, &a.sizes, &a.planes), (&b.rows, &b.sizes, &b.planes));
+}
+
+fn text(text: &str) -> Datum {
+    Datum::Text(text.to_owned())
+}
+
+#[test]
+fn csv_tells_null_from_the_empty_string() {
+    let upload =
+        Upload::new("T", "\u{feff}d,\"S\",n\r\n,\"\",1\r\n\r\n1970-01-02,,\n,\"a\"\"\n,\",\"-3\"".as_bytes());
+    upload.assert_holds(
+        0,
+        &[
+            &[Datum::Integer(1), text(""), Datum::Null],
+            &[Datum::Null, Datum::Null, Datum::Date(1)],
+            &[Datum::Integer(-3), text("a\"\n,"), Datum::Null],
+        ],
+    );
+}
+
+#[test]
+fn a_blank_line_is_a_null_if_there_is_one_column() {
+    Upload::new("one", b"n\r\n\r\n7\r\n\n")
+        .assert_holds(1, &[&[Datum::Null], &[Datum::Integer(7)], &[Datum::Null]]);
+    Upload::new("one", b"n\r\n").assert_holds(1, &[]);
+    Upload::new("one", b"n").assert_holds(1, &[]);
+}
+
+#[test]
+fn every_bad_row_is_named() {
+    let upload =
+        Upload::new("t", b"n,s,d\n1,\"a\nb\",\n10,hello,2023-02-29\n1,a\n1.5,\xff,\n1,\"a\"b,\n1,a,\"");
+    assert_eq!(
+        upload.problems(),
+        [
+            "f, row 2 (line 4), column n: must be between -32768 and 9, but found 10",
+            "f, row 2 (line 4), column s: must be at most 4 bytes long, with no zero byte, but found 'hello'",
+            "f, row 2 (line 4), column d: must be of type DATE, but found '2023-02-29'",
+            "f, row 3 (line 5): it has 2 fields, but the header has 3",
+            "f, row 4 (line 6), column s: must be UTF-8",
+            "f, row 5 (line 7): a field starts with a quote but does not end with one",
+            "f, row 6 (line 8): a field starts with a quote but does not end with one",
+        ]
+    );
+}
+
+#[test]
+fn a_bad_file_is_refused_whole() {
+    for (table, content, reason) in [
+        ("t", &b""[..], "needs a header line"),
+        ("t", b"n,s\n", "lacks the column d"),
+        ("t", b"n,s,d,x\n", "unknown column 'x'"),
+        ("t", b"n,s,N\n", "column N twice"),
+        ("t", b"PAR1 and no more", "cannot be read"),
+        ("u", b"n\n", "no table u; the tables are t, one"),
+    ] {
+        let problems = Upload::new(table, content).problems();
+        assert!(problems.len() == 1 && problems[0].contains(reason), "{problems:?}");
+    }
+}
+
+#[test]
+fn parquet_values_convert_only_without_loss() {
+    let upload = |n: f64, nanos: i64, s: ArrayRef| {
+        let (n, d) = (Float64Array::from(vec![n]), TimestampNanosecondArray::from(vec![nanos]));
+        Upload::parquet([("s", s), ("n", Arc::new(n)), ("d", Arc::new(d))])
+    };
+    let string: ArrayRef = Arc::new(StringArray::from(vec![""]));
+    upload(3.0, 86_400_000_000_000, string.clone())
+        .assert_holds(0, &[&[Datum::Integer(3), text(""), Datum::Date(1)]]);
+    assert_eq!(
+        upload(3.5, 1000, string).problems(),
+        [
+            "f, row 1, column n: must be of type SMALLINT, but found 3.5",
+            "f, row 1, column d: must be of type DATE, but found 1970-01-01 00:00:00.000001",
+        ]
+    );
+    let problems = upload(3.0, 0, Arc::new(BinaryArray::from(vec![&b"a"[..]]))).problems();
+    assert_eq!(problems, ["f, column s: must be of type VARCHAR(4), but the file has Binary"]);
+}
+
+#[test]
+fn synthetic_hospitals_read_the_same_from_both_formats() {
+    let population = Population { encounters: 30_000, hospitals: 3, nights: 1, seed: 1 };
+    let (schema, folder) = (Schema::parse(SCHEMA, 3).unwrap(), TempDir::new().unwrap());
+    let [csv, parquet] =
+        [Format::Csv, Format::Parquet].map(|format| population.write(folder.path(), format).unwrap());
+    let mut encounters = 0;
+    for (csv, parquet) in csv.iter().zip(&parquet) {
+        let batch = read_batch(&schema, csv.hospital, &csv.files).unwrap();
+        assert_same(&batch, &read_batch(&schema, parquet.hospital, &parquet.files).unwrap());
+        encounters += batch.rows[1];
+    }
+    assert_eq!(encounters, 30_000);
+    let error = read_batch(&schema, 2, &csv[0].files).err().unwrap().to_string();
+    assert!(error.contains("column hospital_id: must be 2"), "{error}");
+}
