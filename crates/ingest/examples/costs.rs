@@ -1,0 +1,56 @@
+//! Prints what a first load and a night cost, stage by stage, without running them.
+//!
+//!     cargo run --release -p trefoil-ingest --example costs -- 60000000
+
+use std::time::Instant;
+
+use trefoil_gates::Graph;
+use trefoil_ingest::{check_graph, merge_graph, padded};
+use trefoil_schema::{Schema, Sizes};
+
+const HOSPITALS: u32 = 18;
+const NIGHTLY_SHARE: f64 = 0.004 / 7.0;
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let encounters: f64 = std::env::args().nth(1).ok_or("give the number of encounters")?.parse()?;
+    let schema = Schema::parse(include_str!("../../../workload/schema.sql"), HOSPITALS)?;
+    let (history, night) = (batches(&schema, encounters), batches(&schema, encounters * NIGHTLY_SHARE));
+
+    report("check of the largest batch", || check_graph(&schema, 1, &history[0]));
+    let loaded = merge_graph(&schema, &Sizes::empty(&schema), &history).sizes;
+    println!("timeline: {:?}", loaded.families[0]);
+    report("first load", || merge_graph(&schema, &Sizes::empty(&schema), &history).graph);
+    report("night", || merge_graph(&schema, &loaded, &night).graph);
+    report("one nightly batch", || merge_graph(&schema, &loaded, &night[17..]).graph);
+    Ok(())
+}
+
+/// Hospitals of the sizes that `workload/generate.sql` gives them.
+fn batches(schema: &Schema, encounters: f64) -> Vec<Sizes> {
+    let share_up_to = |hospital: u32| (f64::from(hospital) / f64::from(HOSPITALS)).powf(1.0 / 1.5);
+    let batch = |hospital: u32| {
+        let own = encounters * (share_up_to(hospital) - share_up_to(hospital - 1));
+        Sizes::new(schema, [0.1, 1.0, 0.15].map(|share| padded((own * share) as usize)).to_vec())
+    };
+    (1..=HOSPITALS).map(batch).collect()
+}
+
+fn report(name: &str, compile: impl Fn() -> Graph) {
+    let start = Instant::now();
+    let graph = compile();
+    let (seconds, cost) = (start.elapsed().as_secs_f64(), graph.cost());
+    println!(
+        "{name}: {:.2} G gates, {} rounds, compiled in {seconds:.2} s",
+        cost.gates as f64 / 1e9,
+        cost.rounds
+    );
+    println!("  tasks  rounds  M gates a task  peak MB a task  output MB   (a party's two shares)");
+    for stage in &graph.stages {
+        let (tasks, rounds, gates) =
+            (stage.chunks, stage.program.rounds(), stage.program.gates() / 1_000_000);
+        let megabytes = |bits: usize| 2 * bits / 8_000_000;
+        let peak = megabytes(stage.program.peak_bits());
+        let output = megabytes(tasks * stage.program.output_lens().iter().sum::<usize>());
+        println!("  {tasks:5}  {rounds:6}  {gates:14}  {peak:14}  {output:9}");
+    }
+}

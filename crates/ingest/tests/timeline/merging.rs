@@ -1,0 +1,121 @@
+//! Merges against the reference timeline, and the reference against the rows that went in.
+
+use trefoil_bits::Plane;
+use trefoil_gates::plain::evaluate;
+use trefoil_ingest::{Batch, BatchBuilder, Timeline, merge_graph};
+use trefoil_schema::{Schema, Sizes};
+
+use crate::decode::{self, Row};
+use crate::{HOSPITALS, Tables, random_batch, schemas};
+
+/// A snapshot, with the chunks of each plane joined.
+struct Snapshot {
+    sizes: Sizes,
+    families: Vec<Vec<Plane>>,
+}
+
+impl Snapshot {
+    fn merge(&mut self, schema: &Schema, batches: &[Batch]) {
+        let merge =
+            merge_graph(schema, &self.sizes, &batches.iter().map(|b| b.sizes.clone()).collect::<Vec<_>>());
+        let read = |dataset: usize, plane: usize, chunk: usize| {
+            let (source, family) = (dataset / self.families.len(), dataset % self.families.len());
+            let len = self.sizes.families[family].len;
+            match source {
+                0 => self.families[family][plane].slice(chunk * len, len),
+                _ => batches[source - 1].planes[family][chunk][plane].clone(),
+            }
+        };
+        for (planes, &family) in evaluate(&merge.graph, read).into_iter().zip(&merge.families) {
+            self.families[family] = planes;
+        }
+        self.sizes = merge.sizes;
+    }
+
+    fn reference(schema: &Schema, tables: &Tables) -> Snapshot {
+        let timeline = Timeline::from_rows(schema, tables, 3, 1 << 10).unwrap();
+        let family = |family: usize| {
+            let planes = 0..schema.families[family].layout.planes;
+            let chunk = |chunk| planes.clone().map(|plane| timeline.plane(family, plane, chunk)).collect();
+            decode::joined(&(0..timeline.sizes.families[family].chunks).map(chunk).collect::<Vec<_>>())
+        };
+        Snapshot { families: (0..schema.families.len()).map(family).collect(), sizes: timeline.sizes.clone() }
+    }
+
+    fn assert_holds(&self, schema: &Schema, tables: &Tables) {
+        let mut found = vec![Vec::new(); tables.len()];
+        for ((family, planes), extent) in schema.families.iter().zip(&self.families).zip(&self.sizes.families)
+        {
+            let layout = &family.layout;
+            let rows = decode::rows(schema, layout, planes).expect("every bit stands for something");
+            assert_eq!(rows.len(), extent.chunks * extent.len);
+            assert!(rows[extent.rows..].iter().all(Option::is_none));
+            assert!(layout.key.is_none() || decode::is_in_order(&rows));
+            for (place, row) in rows.iter().enumerate() {
+                let pair = row.as_ref().zip(rows[..place].last().and_then(Option::as_ref));
+                let is_same_key = pair.is_some_and(|(a, b)| a.key == b.key);
+                assert!(layout.first_of_key.is_none_or(|plane| planes[plane].get(place) != is_same_key));
+                let is_same = |plane: usize| planes[plane].get(place) == planes[plane].get(place - 1);
+                let is_same_order =
+                    is_same_key && layout.order.iter().flat_map(|f| f.sort_planes()).all(is_same);
+                assert!(layout.first_of_order.is_none_or(|plane| planes[plane].get(place) != is_same_order));
+            }
+            rows.into_iter().flatten().for_each(|Row { table, values, .. }| found[table].push(values));
+        }
+        let mut expected = tables.clone();
+        expected.iter_mut().chain(&mut found).for_each(|rows| rows.sort());
+        assert!(found == expected, "the rows differ");
+    }
+}
+
+#[test]
+fn loads_and_nights_add_up() {
+    let nights: [&[&[usize]]; 5] = [
+        &[&[0, 0, 5, 0, 0, 0]],
+        &[&[40], &[0], &[1, 0], &[300, 7], &[16]],
+        &[&[0]],
+        &[&[9000, 3000], &[4000, 11_000, 0]],
+        &[&[2], &[3]],
+    ];
+    for (schema, mut rng) in schemas() {
+        let mut snapshot =
+            Snapshot { sizes: Sizes::empty(&schema), families: vec![Vec::new(); schema.families.len()] };
+        let mut all: Tables = vec![Vec::new(); schema.tables.len()];
+        for night in nights {
+            let mut batches = Vec::new();
+            for (counts, hospital) in night.iter().zip((1..=HOSPITALS).cycle()) {
+                let (tables, batch) = random_batch(&mut rng, &schema, hospital, counts);
+                all.iter_mut().zip(tables).for_each(|(all, rows)| all.extend(rows));
+                batches.push(batch);
+            }
+            snapshot.merge(&schema, &batches);
+            snapshot.assert_holds(&schema, &all);
+            Snapshot::reference(&schema, &all).assert_holds(&schema, &all);
+        }
+    }
+}
+
+#[test]
+fn a_night_merges_into_a_timeline_of_many_tasks() {
+    let [(schema, mut rng), _] = schemas();
+    let mut snapshot = Snapshot { sizes: Sizes::empty(&schema), families: vec![Vec::new()] };
+    let mut all: Tables = vec![Vec::new(); 3];
+    for counts in [[1000, 2000, 140_000], [10, 100, 100]] {
+        let (tables, batch) = random_batch(&mut rng, &schema, 1, &counts);
+        all.iter_mut().zip(tables).for_each(|(all, rows)| all.extend(rows));
+        snapshot.merge(&schema, &[batch]);
+    }
+    snapshot.assert_holds(&schema, &all);
+}
+
+#[test]
+fn the_order_of_the_rows_leaves_no_trace() {
+    for (schema, mut rng) in schemas() {
+        let (tables, batch) = random_batch(&mut rng, &schema, 1, &[500]);
+        let mut builder = BatchBuilder::new(&schema, 1);
+        for (table, rows) in tables.iter().enumerate().rev() {
+            rows.iter().rev().for_each(|row| builder.push(table, row).unwrap());
+        }
+        assert_eq!(builder.finish().unwrap().planes, batch.planes);
+    }
+}
