@@ -51,8 +51,13 @@ pub fn holders_of(share: usize) -> [usize; 2] {
 pub enum Folder {
     /// The raw shares from one try at uploading a batch.
     Upload(Digest),
-    /// The timelines that were merged for the snapshot of this number.
-    Timelines(u64),
+    /// The timelines from one merge.
+    Timelines {
+        /// The number of the snapshot that they were made for.
+        snapshot: u64,
+        /// Tells apart the merges that were begun for that snapshot.
+        nonce: u64,
+    },
 }
 
 impl Folder {
@@ -63,7 +68,10 @@ impl Folder {
     pub(crate) fn parse(path: &str) -> Option<Self> {
         match path.split_once('/')? {
             (Self::UPLOADS, id) => Digest::parse(id).map(Self::Upload),
-            (Self::TIMELINES, number) => number.parse().ok().map(Self::Timelines),
+            (Self::TIMELINES, name) => {
+                let (snapshot, nonce) = name.split_once('-')?;
+                Some(Self::Timelines { snapshot: snapshot.parse().ok()?, nonce: nonce.parse().ok()? })
+            }
             _ => None,
         }
     }
@@ -73,7 +81,7 @@ impl fmt::Display for Folder {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Upload(id) => write!(f, "{}/{id}", Self::UPLOADS),
-            Self::Timelines(number) => write!(f, "{}/{number}", Self::TIMELINES),
+            Self::Timelines { snapshot, nonce } => write!(f, "{}/{snapshot}-{nonce}", Self::TIMELINES),
         }
     }
 }

@@ -96,6 +96,7 @@ impl Log {
 
     /// Answers a peer that has the entries up to `number`.
     pub async fn excerpt(&self, number: u64) -> Result<Excerpt, StoreError> {
+        drop(self.settled().await?);
         self.term.confirm().await?;
         let history = self.history();
         let entries = history.after(number).take(ENTRIES_PER_EXCERPT).cloned().collect();

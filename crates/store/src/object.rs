@@ -60,9 +60,9 @@ impl Object {
         bytes.resize(size.header_bytes(), 0);
         for (index, plane) in planes.iter().enumerate() {
             assert_eq!(plane.len(), size.rows, "the planes of a chunk are equally long");
-            let plane = plane.to_bytes();
-            bytes[hash_range(index)].copy_from_slice(blake3::hash(&plane).as_bytes());
-            bytes.extend_from_slice(&plane);
+            let plane = plane.as_ref();
+            bytes[hash_range(index)].copy_from_slice(blake3::hash(plane).as_bytes());
+            bytes.extend_from_slice(plane);
         }
         Self { commitment: commit(&bytes[..size.header_bytes()]), size, bytes: bytes.into() }
     }

@@ -3,18 +3,26 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trefoil_wire::{PrivateKey, PublicKey, Signature};
+use trefoil_wire::{PrivateKey, PublicKey, Signature, WireError};
 
-use crate::{Batch, BatchName, Digest, Fate, ObjectId, encode};
+use crate::{Batch, BatchName, Digest, Fate, LogError, ObjectId, StoreError, encode};
 
 /// The most bytes of an object in one message.
 pub const PART_BYTES: usize = 4 << 20;
 /// The most objects that one connection may have partly sent.
 pub const OBJECTS_IN_FLIGHT: usize = 2;
 /// The longest name of a batch.
-pub const NAME_BYTES: usize = 200;
+const NAME_BYTES: usize = 200;
 
 const RECEIPT_CONTEXT: &str = "trefoil receipt";
+
+/// Checks the name that a hospital gives a batch.
+pub fn check_name(name: &str) -> Result<(), Failure> {
+    if name.is_empty() || name.len() > NAME_BYTES || name.contains(char::is_control) {
+        return Err(Failure::Refused(format!("a batch's name is 1 to {NAME_BYTES} bytes of printable text")));
+    }
+    Ok(())
+}
 
 /// From a hospital.
 #[derive(Serialize, Deserialize)]
@@ -69,6 +77,40 @@ pub enum Failure {
     /// A party has cheated.
     #[error("tampering detected: {0}")]
     Tampered(String),
+}
+
+impl Failure {
+    /// The same failure, saying which party it came from.
+    pub fn at(mut self, party: usize) -> Self {
+        let (Self::Refused(why) | Self::Unavailable(why) | Self::Tampered(why)) = &mut self;
+        why.insert_str(0, &format!("party {party}: "));
+        self
+    }
+}
+
+impl From<WireError> for Failure {
+    fn from(error: WireError) -> Self {
+        if error.is_transient() {
+            Self::Unavailable(error.to_string())
+        } else {
+            Self::Refused(error.to_string())
+        }
+    }
+}
+
+impl From<StoreError> for Failure {
+    fn from(error: StoreError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+impl From<LogError> for Failure {
+    fn from(error: LogError) -> Self {
+        match error {
+            LogError::Store(_) | LogError::Refused(_) => Self::Unavailable(error.to_string()),
+            LogError::Forged | LogError::Forked(_) => Self::Tampered(error.to_string()),
+        }
+    }
 }
 
 /// A party's word on one batch.

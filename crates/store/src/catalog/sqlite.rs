@@ -12,10 +12,22 @@ use crate::StoreError;
 const FILE: &str = "catalog.db";
 const LOCK_PATIENCE: Duration = Duration::from_secs(5);
 
-pub(super) struct Sqlite(Arc<Mutex<Connection>>);
+/// Two connections, so that no read waits while a write waits for the disk.
+pub(super) struct Sqlite {
+    reader: Handle,
+    writer: Handle,
+}
+
+struct Handle(Arc<Mutex<Connection>>);
 
 impl Sqlite {
     pub(super) async fn open(folder: PathBuf) -> Result<Self, StoreError> {
+        Ok(Self { writer: Handle::open(folder.clone()).await?, reader: Handle::open(folder).await? })
+    }
+}
+
+impl Handle {
+    async fn open(folder: PathBuf) -> Result<Self, StoreError> {
         let opening = tokio::task::spawn_blocking(move || open_or_replace(&folder));
         Ok(Self(Arc::new(Mutex::new(opening.await.map_err(StoreError::catalog)??))))
     }
@@ -81,37 +93,41 @@ fn owned(cells: &[Cell<'_>]) -> Vec<(String, Option<Vec<u8>>)> {
 impl Catalog for Sqlite {
     async fn list(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>, StoreError> {
         let range = [prefix.to_owned(), format!("{prefix}{}", char::MAX)];
-        self.with(move |connection| {
-            connection
-                .prepare("SELECT key, value FROM cells WHERE key >= ? AND key < ? ORDER BY key")?
-                .query_map(range, |row| Ok((row.get(0)?, row.get(1)?)))?
-                .collect()
-        })
-        .await
+        self.reader
+            .with(move |connection| {
+                connection
+                    .prepare("SELECT key, value FROM cells WHERE key >= ? AND key < ? ORDER BY key")?
+                    .query_map(range, |row| Ok((row.get(0)?, row.get(1)?)))?
+                    .collect()
+            })
+            .await
     }
 
     async fn get(&self, key: &str) -> Result<Option<Vec<u8>>, StoreError> {
         let key = key.to_owned();
-        self.with(move |connection| get(connection, &key)).await
+        self.reader.with(move |connection| get(connection, &key)).await
     }
 
     async fn swap(&self, expected: &[Cell<'_>], writes: &[Cell<'_>]) -> Result<bool, StoreError> {
         let (expected, writes) = (owned(expected), owned(writes));
-        self.with(move |connection| {
-            let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-            for (key, value) in expected {
-                if get(&transaction, &key)? != value {
-                    return Ok(false);
+        self.writer
+            .with(move |connection| {
+                let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+                for (key, value) in expected {
+                    if get(&transaction, &key)? != value {
+                        return Ok(false);
+                    }
                 }
-            }
-            for (key, value) in writes {
-                match value {
-                    Some(value) => transaction.execute("REPLACE INTO cells VALUES (?, ?)", (key, value))?,
-                    None => transaction.execute("DELETE FROM cells WHERE key = ?", [key])?,
-                };
-            }
-            transaction.commit().map(|()| true)
-        })
-        .await
+                for (key, value) in writes {
+                    match value {
+                        Some(value) => {
+                            transaction.execute("REPLACE INTO cells VALUES (?, ?)", (key, value))?
+                        }
+                        None => transaction.execute("DELETE FROM cells WHERE key = ?", [key])?,
+                    };
+                }
+                transaction.commit().map(|()| true)
+            })
+            .await
     }
 }

@@ -1,0 +1,144 @@
+//! A hospital's conversation with one party.
+
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt};
+use tokio::time::{Instant, sleep};
+use trefoil_store::upload::{Failure, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Reply, Request, SignedReceipt};
+use trefoil_store::{Object, ObjectId};
+use trefoil_wire::{Endpoint, Party, PublicKey, Service, rpc};
+
+use super::sharing::SharedBatch;
+
+/// How long a party may be out of reach before the hospital gives up. It covers a restart.
+const PATIENCE: Duration = Duration::from_secs(15);
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Enough for one part at 1 Mbit/s.
+const PART_TIMEOUT: Duration = Duration::from_secs(90);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const ANNOUNCE_PERIOD: Duration = Duration::from_millis(500);
+
+pub(super) struct Conversation {
+    party: Party,
+    key: PublicKey,
+    client: rpc::Client<Request, Result<Reply, Failure>>,
+}
+
+impl Conversation {
+    pub(super) fn new(endpoint: &Endpoint, party: Party) -> Self {
+        let key = endpoint.network().parties[party].signing_key;
+        Self { party, key, client: rpc::Client::coordinator(endpoint, party, Service::Storage) }
+    }
+
+    /// Keeps saying that a batch is on its way. It is only a hint, so failures do not matter.
+    pub(super) async fn keep_announcing(&self) -> std::convert::Infallible {
+        loop {
+            let _ = self.call(&Request::Announce, CALL_TIMEOUT).await;
+            sleep(ANNOUNCE_PERIOD).await;
+        }
+    }
+
+    /// Offers the batch, sends what the party lacks, and waits for its receipt.
+    pub(super) async fn submit(
+        &self,
+        shared: &SharedBatch,
+        on_sent: &(impl Fn(usize) + Sync),
+    ) -> Result<SignedReceipt, Failure> {
+        let request = Request::Submit(shared.batch.clone());
+        let step = || async {
+            match self.call(&request, CALL_TIMEOUT).await? {
+                Reply::Missing(missing) => self.send_all(shared, missing, on_sent).await.map(|()| None),
+                reply => self.receipt_in(reply),
+            }
+        };
+        self.persist(step).await
+    }
+
+    /// Asks for a batch to be withdrawn, and waits for the receipt.
+    pub(super) async fn withdraw(&self, name: &str) -> Result<SignedReceipt, Failure> {
+        let request = Request::Withdraw(name.to_owned());
+        self.persist(|| async { self.receipt_in(self.call(&request, CALL_TIMEOUT).await?) }).await
+    }
+
+    /// The party's receipts for all of the hospital's batches.
+    pub(super) async fn list(&self) -> Result<Vec<SignedReceipt>, Failure> {
+        let mut all: Vec<SignedReceipt> = Vec::new();
+        loop {
+            let request = Request::List(all.last().map(|last| last.receipt.name.name.clone()));
+            match self.persist(|| async { self.call(&request, CALL_TIMEOUT).await.map(Some) }).await? {
+                Reply::Receipts(page) if page.is_empty() => return Ok(all),
+                Reply::Receipts(page) if page.iter().all(|one| one.is_signed_by(&self.key)) => {
+                    all.extend(page)
+                }
+                _ => return Err(self.cheated("sent a list that it had not signed")),
+            }
+        }
+    }
+
+    /// Repeats `step` until it has a result, or has been unavailable for too long.
+    async fn persist<T, F>(&self, step: impl Fn() -> F) -> Result<T, Failure>
+    where
+        F: Future<Output = Result<Option<T>, Failure>>,
+    {
+        let mut last_success = Instant::now();
+        loop {
+            match step().await {
+                Ok(Some(result)) => return Ok(result),
+                Ok(None) => last_success = Instant::now(),
+                Err(Failure::Unavailable(_)) if last_success.elapsed() < PATIENCE => sleep(RETRY_PAUSE).await,
+                Err(failure) => return Err(failure),
+            }
+        }
+    }
+
+    async fn send_all(
+        &self,
+        shared: &SharedBatch,
+        missing: Vec<ObjectId>,
+        on_sent: &(impl Fn(usize) + Sync),
+    ) -> Result<(), Failure> {
+        let send = |id: ObjectId| async move {
+            let object = shared.object_for(self.party, &id.commitment);
+            self.send(
+                id,
+                object.ok_or_else(|| self.cheated("asked for a share that is not its own"))?,
+                on_sent,
+            )
+            .await
+        };
+        futures::stream::iter(missing).map(Ok).try_for_each_concurrent(OBJECTS_IN_FLIGHT, send).await
+    }
+
+    async fn send(
+        &self,
+        id: ObjectId,
+        object: &Object,
+        on_sent: &(impl Fn(usize) + Sync),
+    ) -> Result<(), Failure> {
+        let whole = object.bytes();
+        for offset in (0..whole.len()).step_by(PART_BYTES) {
+            let end = whole.len().min(offset + PART_BYTES);
+            let part = Part { object: id, offset, bytes: whole.slice(offset..end), last: end == whole.len() };
+            self.call(&Request::Put(part), PART_TIMEOUT).await?;
+            on_sent(end - offset);
+        }
+        Ok(())
+    }
+
+    fn receipt_in(&self, reply: Reply) -> Result<Option<SignedReceipt>, Failure> {
+        match reply {
+            Reply::Noted => Ok(None),
+            Reply::Done(receipt) if receipt.is_signed_by(&self.key) => Ok(Some(*receipt)),
+            _ => Err(self.cheated("sent something other than a signed receipt")),
+        }
+    }
+
+    async fn call(&self, request: &Request, timeout: Duration) -> Result<Reply, Failure> {
+        let reply = self.client.call(request, timeout).await.map_err(Failure::from).flatten();
+        reply.map_err(|failure| failure.at(self.party))
+    }
+
+    fn cheated(&self, how: &str) -> Failure {
+        Failure::Tampered(format!("party {} {how}", self.party))
+    }
+}

@@ -1,0 +1,109 @@
+//! Deleting what nobody needs any more.
+//!
+//! Nothing is deleted because this party's catalog, which may be old, lacks it. Each pass begins with
+//! fresh word from both other parties, and goes by entries that all three have stored.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tokio::time::Instant;
+use trefoil_store::upload::Failure;
+use trefoil_store::{Commitment, Dataset, Folder, StoreError};
+
+use super::Ledger;
+
+/// How often to look for leftovers when no snapshot has been replaced.
+const SWEEP_PERIOD: Duration = Duration::from_secs(30);
+/// How long an upload that is in no snapshot is kept after anybody last showed an interest in it.
+const UPLOAD_GRACE: Duration = Duration::from_secs(300);
+
+/// What some parties have just said about their logs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Agreement {
+    /// All of them have stored the snapshot with this number.
+    pub(super) stored: u64,
+    /// No query at any of them reads, or will read, an older one than this.
+    pub(super) oldest_in_use: u64,
+}
+
+/// The objects to keep, by folder.
+type Keep = BTreeMap<Folder, BTreeSet<Commitment>>;
+
+#[derive(Default)]
+pub(super) struct Collector {
+    last_sweep: Option<(Agreement, Instant)>,
+    /// Uploads that neither the log nor the intake knows, and since when.
+    unclaimed: BTreeMap<Folder, Instant>,
+}
+
+impl Collector {
+    /// While a party is silent, it may be completing a snapshot that claims these uploads.
+    pub(super) fn distrust_clock(&mut self) {
+        self.unclaimed.clear();
+    }
+
+    pub(super) async fn collect(&mut self, ledger: &Ledger, agreed: Agreement) -> Result<(), Failure> {
+        if self.last_sweep.is_some_and(|(last, at)| last == agreed && at.elapsed() < SWEEP_PERIOD) {
+            return Ok(());
+        }
+        let newest = ledger.pin_newest().await?;
+        if !ledger.missing(&newest.timelines).await?.is_empty() {
+            ledger.damage_found.notify_one();
+            return Err(Failure::Unavailable(
+                "nothing is deleted while the newest timeline is incomplete".into(),
+            ));
+        }
+        let is_settled = |wish: &super::intake::Wish| wish.is_settled_in(&ledger.log.history());
+        ledger.intake.forget(is_settled, UPLOAD_GRACE).await?;
+
+        let folders = ledger.parts.shares.folders().await?;
+        let keep = ledger.objects_to_keep(agreed.oldest_in_use);
+        let withdrawn = ledger.withdrawn_folders();
+        self.unclaimed.retain(|folder, _| !keep.contains_key(folder) && folders.contains(folder));
+        for folder in folders {
+            let may_delete = match folder {
+                Folder::Timelines { snapshot, .. } => snapshot <= agreed.stored,
+                Folder::Upload(_) if keep.contains_key(&folder) => false,
+                Folder::Upload(_) => withdrawn.contains(&folder) || self.has_long_been_unclaimed(folder),
+            };
+            if may_delete {
+                ledger.parts.shares.retain(folder, keep.get(&folder).unwrap_or(&BTreeSet::new())).await?;
+            }
+        }
+        self.last_sweep = Some((agreed, Instant::now()));
+        Ok(())
+    }
+
+    fn has_long_been_unclaimed(&mut self, folder: Folder) -> bool {
+        self.unclaimed.entry(folder).or_insert_with(Instant::now).elapsed() > UPLOAD_GRACE
+    }
+}
+
+impl Ledger {
+    /// Deletes an upload that has come to nothing, at once: it may be what filled the disk.
+    pub(super) async fn discard(&self, folder: Folder) -> Result<(), StoreError> {
+        let keep = self.objects_to_keep(0).remove(&folder);
+        self.parts.shares.retain(folder, &keep.unwrap_or_default()).await
+    }
+
+    fn objects_to_keep(&self, oldest_in_use: u64) -> Keep {
+        let mut keep = Keep::new();
+        let mut add = |dataset: &Dataset| {
+            let objects = dataset.objects_of_party(self.party).map(|(_, id)| id.commitment);
+            keep.entry(dataset.folder).or_default().extend(objects);
+        };
+        // A batch moves from the intake to the log, so in this order none is missed.
+        self.intake.datasets().iter().for_each(&mut add);
+        self.log.history().datasets_since(oldest_in_use).for_each(add);
+        keep
+    }
+
+    fn withdrawn_folders(&self) -> BTreeSet<Folder> {
+        let history = self.log.history();
+        history
+            .batches()
+            .filter(|(_, fate)| fate.withdrawn.is_some())
+            .map(|(batch, _)| batch.folder())
+            .collect()
+    }
+}

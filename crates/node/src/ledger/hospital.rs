@@ -1,0 +1,221 @@
+//! A coordinator's side of the conversation with a hospital.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use trefoil_schema::{Schema, Sizes};
+use trefoil_store::upload::{
+    Failure, OBJECTS_IN_FLIGHT, Part, Receipt, Reply, Request, SignedReceipt, check_name,
+};
+use trefoil_store::{Batch, BatchName, ChunkSize, Digest, Fate, History, Object, ObjectId, StoreError};
+
+use super::intake::{Stage, Wish};
+use super::{Ledger, POLL, blocking};
+
+const RECEIPTS_PER_PAGE: usize = 1000;
+
+/// One connection from a hospital, whose number comes from its certificate.
+pub(super) struct Visit {
+    ledger: Arc<Ledger>,
+    hospital: u32,
+    connection: u64,
+    transfer: Mutex<Option<Transfer>>,
+}
+
+/// The objects that this party has asked the hospital for.
+struct Transfer {
+    wish: Digest,
+    wanted: HashSet<ObjectId>,
+    begun: HashMap<ObjectId, Vec<u8>>,
+}
+
+impl Drop for Visit {
+    fn drop(&mut self) {
+        self.ledger.intake.announce(self.connection, false);
+    }
+}
+
+impl Visit {
+    pub(super) fn new(ledger: Arc<Ledger>, hospital: u32) -> Self {
+        static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
+        Self {
+            ledger,
+            hospital,
+            connection: CONNECTIONS.fetch_add(1, Ordering::Relaxed),
+            transfer: Mutex::new(None),
+        }
+    }
+
+    pub(super) async fn answer(self: Arc<Self>, request: Request) -> Result<Reply, Failure> {
+        match request {
+            Request::Announce => {
+                self.ledger.intake.announce(self.connection, self.transfer.lock().is_none());
+                Ok(Reply::Noted)
+            }
+            Request::Submit(batch) => self.submit(Arc::new(batch)).await,
+            Request::Put(part) => self.put(part).await.map(|()| Reply::Noted),
+            Request::Withdraw(name) => self.withdraw(BatchName { hospital: self.hospital, name }).await,
+            Request::List(after) => self.list(after).await,
+        }
+    }
+
+    async fn submit(&self, batch: Arc<Batch>) -> Result<Reply, Failure> {
+        let ledger = &self.ledger;
+        if batch.name.hospital != self.hospital {
+            return Err(Failure::Refused(format!("hospital {} can upload only as itself", self.hospital)));
+        }
+        check_name(&batch.name.name)?;
+        sizes_of(&ledger.parts.schema, &batch)?;
+        ledger.await_caught_up().await?;
+        let wish = Wish::Add(batch.clone());
+        let is_settled = wish.is_settled_in(&ledger.log.history());
+        let is_arriving =
+            !is_settled && ledger.intake.enter(wish.clone(), Stage::Arriving)? == Stage::Arriving;
+        ledger.intake.announce(self.connection, false);
+        if is_arriving {
+            let missing = self.lacking(&batch).await?;
+            let wanted = missing.iter().copied().collect();
+            *self.transfer.lock() = Some(Transfer { wish: wish.digest(), wanted, begun: HashMap::new() });
+            if !missing.is_empty() {
+                return Ok(Reply::Missing(missing));
+            }
+            ledger.intake.advance(&wish.digest(), |stage| *stage == Stage::Arriving, Stage::Arrived);
+        }
+        self.await_outcome(&wish).await
+    }
+
+    /// The objects of a batch that this party should hold and does not.
+    async fn lacking(&self, batch: &Batch) -> Result<Vec<ObjectId>, StoreError> {
+        let mut lacking = Vec::new();
+        let objects: Vec<_> =
+            batch.datasets.iter().flat_map(|set| set.objects_of_party(self.ledger.party)).collect();
+        for (_, id) in objects {
+            // The planes were checked before the object was written; the header says that it is this one.
+            match self.ledger.parts.shares.read(&id, &[]).await {
+                Ok(_) => {}
+                Err(StoreError::Damaged(_)) => lacking.push(id),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(lacking)
+    }
+
+    async fn put(&self, part: Part) -> Result<(), Failure> {
+        let id = part.object;
+        let Some((wish, bytes)) = self.assemble(part)? else { return Ok(()) };
+        let object = blocking(move || Object::verify(id.commitment, id.size, bytes)).await?;
+        let object = object.ok_or_else(|| Failure::Refused(format!("{id} does not match its commitment")))?;
+        if let Err(error) = self.ledger.parts.shares.put(id.folder, &object).await {
+            tracing::warn!(%error, "cannot store an upload");
+            if self.ledger.intake.drop_if_arriving(&wish) {
+                self.ledger.discard(id.folder).await?;
+            }
+            return Err(error.into());
+        }
+        Ok(())
+    }
+
+    /// Adds a part to its object, and returns the object's bytes if it was the last.
+    fn assemble(&self, part: Part) -> Result<Option<(Digest, Bytes)>, Failure> {
+        let unexpected = || Failure::Unavailable("that part was not expected; submit the batch again".into());
+        let mut transfer = self.transfer.lock();
+        let transfer =
+            transfer.as_mut().filter(|it| it.wanted.contains(&part.object)).ok_or_else(unexpected)?;
+        self.ledger.intake.touch(&transfer.wish).ok_or_else(unexpected)?;
+        let mut bytes = transfer.begun.remove(&part.object).unwrap_or_default();
+        let fits =
+            part.offset == bytes.len() && bytes.len() + part.bytes.len() <= part.object.size.object_bytes();
+        if !fits || transfer.begun.len() >= OBJECTS_IN_FLIGHT {
+            return Err(unexpected());
+        }
+        bytes.extend_from_slice(&part.bytes);
+        if part.last {
+            transfer.wanted.remove(&part.object);
+            return Ok(Some((transfer.wish, bytes.into())));
+        }
+        transfer.begun.insert(part.object, bytes);
+        Ok(None)
+    }
+
+    async fn withdraw(&self, name: BatchName) -> Result<Reply, Failure> {
+        let ledger = &self.ledger;
+        check_name(&name.name)?;
+        ledger.await_caught_up().await?;
+        if ledger.log.history().batch(&name).is_none() {
+            return Err(Failure::Refused(format!("there is no {name}")));
+        }
+        let wish = Wish::Withdraw(name);
+        if !wish.is_settled_in(&ledger.log.history()) {
+            ledger.intake.enter(wish.clone(), Stage::Passed)?;
+        }
+        self.await_outcome(&wish).await
+    }
+
+    /// Waits a moment for a wish to be settled or to fail.
+    async fn await_outcome(&self, wish: &Wish) -> Result<Reply, Failure> {
+        let (mut history, digest) = (self.ledger.log.subscribe(), wish.digest());
+        let settled = async { history.wait_for(|history| wish.is_settled_in(history)).await.map(drop) };
+        tokio::select! {
+            biased;
+            _ = settled => self.receipt(wish.name()).await,
+            failure = self.ledger.intake.await_failure(&digest) => Err(failure),
+            () = tokio::time::sleep(POLL) => Ok(Reply::Noted),
+        }
+    }
+
+    /// This party's word that it has stored the snapshot, and holds its shares of it.
+    async fn receipt(&self, name: &BatchName) -> Result<Reply, Failure> {
+        let ledger = &self.ledger;
+        let newest = ledger.pin_newest().await?;
+        let (receipt, mut datasets) = {
+            let history = ledger.log.history();
+            let (batch, fate) = history.batch(name).expect("a settled wish's batch is in the log");
+            let raw = if fate.withdrawn.is_none() { batch.datasets.clone() } else { Vec::new() };
+            (self.signed(&history, batch, fate), raw)
+        };
+        datasets.extend_from_slice(&newest.timelines);
+        if !ledger.restore(&datasets).await? {
+            return Err(Failure::Unavailable("some of its shares are lost".into()));
+        }
+        Ok(Reply::Done(Box::new(receipt)))
+    }
+
+    async fn list(&self, after: Option<String>) -> Result<Reply, Failure> {
+        self.ledger.await_restored().await?;
+        let history = self.ledger.log.history();
+        let wanted = |name: &BatchName| name.hospital == self.hospital && Some(&name.name) > after.as_ref();
+        let page = history.batches().filter(|(batch, _)| wanted(&batch.name)).take(RECEIPTS_PER_PAGE);
+        Ok(Reply::Receipts(page.map(|(batch, fate)| self.signed(&history, batch, fate)).collect()))
+    }
+
+    fn signed(&self, history: &History, batch: &Batch, fate: Fate) -> SignedReceipt {
+        let receipt = Receipt {
+            name: batch.name.clone(),
+            content: batch.content,
+            table_rows: batch.table_rows.clone(),
+            time_s: history.snapshot(fate.added.number).map_or(0, |snapshot| snapshot.time_s),
+            fate,
+        };
+        SignedReceipt::new(receipt, &self.ledger.parts.signing_key)
+    }
+}
+
+/// A batch's sizes, if its datasets are just what the schema makes of its padded row counts.
+pub(super) fn sizes_of(schema: &Schema, batch: &Batch) -> Result<Sizes, Failure> {
+    let sizes = trefoil_ingest::batch_sizes(schema, &batch.table_rows);
+    let sizes = sizes.map_err(|error| Failure::Refused(error.to_string()))?;
+    let expected = schema.families.iter().zip(&sizes.families).map(|(family, extent)| {
+        (batch.folder(), ChunkSize { planes: family.layout.batch_planes, rows: extent.len }, extent.chunks)
+    });
+    if !batch.datasets.iter().map(|dataset| (dataset.folder, dataset.size, dataset.chunks.len())).eq(expected)
+    {
+        return Err(Failure::Refused(format!(
+            "the shares of {} do not fit the network's schema",
+            batch.name
+        )));
+    }
+    Ok(sizes)
+}

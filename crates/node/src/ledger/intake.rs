@@ -1,0 +1,219 @@
+//! What hospitals have asked this party for, and is not in a snapshot yet.
+//!
+//! Only the batches that have passed their check are kept in the catalog. For the rest the hospital
+//! is the memory: it asks again every second.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+use trefoil_store::catalog::Term;
+use trefoil_store::upload::Failure;
+use trefoil_store::{Batch, BatchName, Dataset, Digest, History, StoreError, decode, encode};
+
+use super::POLL;
+
+const PREFIX: &str = "passed/";
+const WISHES_PER_HOSPITAL: usize = 64;
+
+/// What a hospital wants.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Wish {
+    Add(Arc<Batch>),
+    Withdraw(BatchName),
+}
+
+impl Wish {
+    /// Covers all the commitments of a batch. Parties that agree on it hold matching copies.
+    pub(super) fn digest(&self) -> Digest {
+        Digest::of("trefoil wish", self)
+    }
+
+    pub(super) fn name(&self) -> &BatchName {
+        match self {
+            Self::Add(batch) => &batch.name,
+            Self::Withdraw(name) => name,
+        }
+    }
+
+    /// Whether there is nothing left to do: it has been done, or the name has gone to another batch.
+    pub(super) fn is_settled_in(&self, history: &History) -> bool {
+        let found = history.batch(self.name());
+        match self {
+            Self::Add(_) => found.is_some(),
+            Self::Withdraw(_) => found.is_none_or(|(_, fate)| fate.withdrawn.is_some()),
+        }
+    }
+}
+
+/// How far a wish has come at this party.
+#[derive(Clone, PartialEq)]
+pub(super) enum Stage {
+    /// Some of its objects are still to come.
+    Arriving,
+    /// Its objects are on the disk.
+    Arrived,
+    /// It may be merged, for all this party cares.
+    Passed,
+    /// Known to the proposer only: it has passed at all three, at this time.
+    Admitted(Instant),
+    /// This try is over.
+    Failed(Failure),
+}
+
+pub(super) struct Waiting {
+    pub(super) wish: Wish,
+    pub(super) stage: Stage,
+    /// When its hospital, or a merge, last showed an interest.
+    pub(super) touched: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct Wishes {
+    pub(super) waiting: BTreeMap<Digest, Waiting>,
+    /// The connections whose hospitals are preparing a batch, and when they last said so.
+    pub(super) announced: BTreeMap<u64, Instant>,
+}
+
+pub(super) struct Intake {
+    term: Arc<Term>,
+    wishes: watch::Sender<Wishes>,
+}
+
+impl Intake {
+    pub(super) async fn open(term: Arc<Term>) -> Result<Self, StoreError> {
+        let cells = term.catalog().list(PREFIX).await?;
+        // The key holds the wish's digest, so damage cannot turn one batch into another.
+        let sound =
+            |(key, bytes): &(String, Vec<u8>)| decode(bytes).filter(|it: &Wish| *key == key_of(&it.digest()));
+        let passed =
+            |wish: Wish| (wish.digest(), Waiting { wish, stage: Stage::Passed, touched: Instant::now() });
+        let wishes =
+            Wishes { waiting: cells.iter().filter_map(sound).map(passed).collect(), ..Wishes::default() };
+        Ok(Self { term, wishes: watch::Sender::new(wishes) })
+    }
+
+    /// Tells of each new wish, stage and departure.
+    pub(super) fn subscribe(&self) -> watch::Receiver<Wishes> {
+        self.wishes.subscribe()
+    }
+
+    /// Takes in a wish at `stage`, unless it is known. Returns the stage that it is at.
+    pub(super) fn enter(&self, wish: Wish, stage: Stage) -> Result<Stage, Failure> {
+        let (digest, hospital) = (wish.digest(), wish.name().hospital);
+        self.wishes.send_if_modified(|wishes| {
+            let theirs = wishes.waiting.values().filter(|other| other.wish.name().hospital == hospital);
+            let is_new = !wishes.waiting.contains_key(&digest) && theirs.count() < WISHES_PER_HOSPITAL;
+            if is_new {
+                wishes.waiting.insert(digest, Waiting { wish, stage, touched: Instant::now() });
+            }
+            is_new
+        });
+        let full = || Failure::Unavailable(format!("hospital {hospital} has too many uploads under way"));
+        self.touch(&digest).map(|(_, stage)| stage).ok_or_else(full)
+    }
+
+    pub(super) fn look_up(&self, digest: &Digest) -> Option<(Wish, Stage)> {
+        self.wishes.borrow().waiting.get(digest).map(|waiting| (waiting.wish.clone(), waiting.stage.clone()))
+    }
+
+    /// Looks a wish up, and keeps it from being forgotten.
+    pub(super) fn touch(&self, digest: &Digest) -> Option<(Wish, Stage)> {
+        self.wishes.send_if_modified(|wishes| {
+            wishes.waiting.entry(*digest).and_modify(|waiting| waiting.touched = Instant::now());
+            false
+        });
+        self.look_up(digest)
+    }
+
+    /// Moves a wish to stage `to`, if it is at a stage that `from` accepts.
+    pub(super) fn advance(&self, digest: &Digest, from: impl Fn(&Stage) -> bool, to: Stage) {
+        self.wishes.send_if_modified(|wishes| {
+            let waiting = wishes.waiting.get_mut(digest).filter(|waiting| from(&waiting.stage));
+            waiting.map(|waiting| waiting.stage = to).is_some()
+        });
+    }
+
+    /// Remembers durably that a batch has passed its check, so that a merge survives a restart.
+    pub(super) async fn pass(&self, wish: &Wish) -> Result<(), StoreError> {
+        let digest = wish.digest();
+        self.term.write(&[(&key_of(&digest), Some(&encode(wish)))]).await?;
+        self.advance(&digest, |stage| *stage == Stage::Arrived, Stage::Passed);
+        Ok(())
+    }
+
+    pub(super) fn fail(&self, digest: &Digest, failure: Failure) {
+        self.advance(digest, |stage| !matches!(stage, Stage::Failed(_)), Stage::Failed(failure));
+    }
+
+    /// Drops a batch that has not arrived in full, and returns whether it did.
+    pub(super) fn drop_if_arriving(&self, digest: &Digest) -> bool {
+        self.wishes.send_if_modified(|wishes| {
+            let is_arriving = wishes.waiting.get(digest).is_some_and(|it| it.stage == Stage::Arriving);
+            is_arriving && wishes.waiting.remove(digest).is_some()
+        })
+    }
+
+    /// Waits a moment for all of a wish's objects to be here.
+    pub(super) async fn await_arrival(&self, digest: &Digest) -> Option<()> {
+        let arrived =
+            |wishes: &Wishes| wishes.waiting.get(digest).is_some_and(|it| it.stage != Stage::Arriving);
+        timeout(POLL, self.subscribe().wait_for(arrived)).await.ok().map(drop)
+    }
+
+    /// Waits for a wish to fail, which it may never do.
+    pub(super) async fn await_failure(&self, digest: &Digest) -> Failure {
+        let mut wishes = self.subscribe();
+        loop {
+            if let Some(Stage::Failed(failure)) =
+                wishes.borrow_and_update().waiting.get(digest).map(|it| &it.stage)
+            {
+                return failure.clone();
+            }
+            wishes.changed().await.expect("the intake outlives this call");
+        }
+    }
+
+    /// Notes that the hospital on a connection is preparing a batch, or is no longer.
+    pub(super) fn announce(&self, connection: u64, preparing: bool) {
+        self.wishes.send_if_modified(|wishes| match preparing {
+            true => wishes.announced.insert(connection, Instant::now()).is_none(),
+            false => wishes.announced.remove(&connection).is_some(),
+        });
+    }
+
+    /// The raw shares of the batches that may yet be merged.
+    pub(super) fn datasets(&self) -> Vec<Dataset> {
+        let wishes = self.wishes.borrow();
+        let datasets = wishes.waiting.values().filter_map(|waiting| match (&waiting.wish, &waiting.stage) {
+            (Wish::Withdraw(_), _) | (_, Stage::Failed(Failure::Refused(_))) => None,
+            (Wish::Add(batch), _) => Some(batch.datasets.clone()),
+        });
+        datasets.flatten().collect()
+    }
+
+    /// Drops the wishes that are settled, or in which nobody has shown an interest for `grace`.
+    pub(super) async fn forget(
+        &self,
+        is_settled: impl Fn(&Wish) -> bool,
+        grace: Duration,
+    ) -> Result<(), StoreError> {
+        let all: Vec<_> =
+            self.wishes.borrow().waiting.values().map(|it| (it.wish.clone(), it.touched)).collect();
+        for (wish, touched) in all {
+            if is_settled(&wish) || touched.elapsed() > grace {
+                let digest = wish.digest();
+                self.term.write(&[(&key_of(&digest), None)]).await?;
+                self.wishes.send_if_modified(|wishes| wishes.waiting.remove(&digest).is_some());
+            }
+        }
+        Ok(())
+    }
+}
+
+fn key_of(digest: &Digest) -> String {
+    format!("{PREFIX}{digest}")
+}

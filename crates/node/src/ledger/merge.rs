@@ -1,0 +1,203 @@
+//! Making the next snapshot: what each party checks, computes and signs for itself.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use serde::{Deserialize, Serialize};
+use trefoil_schema::Sizes;
+use trefoil_store::upload::Failure;
+use trefoil_store::{
+    Batch, Change, ChunkSize, Commitment, Dataset, Digest, Folder, Position, Snapshot, shares_of,
+};
+use trefoil_wire::{Party, Signature};
+
+use super::intake::{Stage, Wish};
+use super::pins::no_rows;
+use super::{Ledger, Pinned, blocking};
+use crate::jobs::{Class, Delivery, JobSpec, Outcome, Sink};
+
+/// The proposer's word to make a snapshot. It names the wishes, but cannot make any up.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct MergeOrder {
+    pub(super) parent: Position,
+    pub(super) wishes: Vec<Digest>,
+    pub(super) time_s: u64,
+    pub(super) nonce: u64,
+}
+
+impl MergeOrder {
+    fn label(&self) -> Digest {
+        Digest::of("trefoil merge", self)
+    }
+
+    fn folder(&self) -> Folder {
+        // From the label, so that no two orders share a folder whatever the proposer picks.
+        let nonce = u64::from_le_bytes(*self.label().0.first_chunk().expect("a digest is long enough"));
+        Folder::Timelines { snapshot: self.parent.number.saturating_add(1), nonce }
+    }
+}
+
+/// For each new timeline and each of its chunks, the commitments to one party's two shares.
+pub(super) type OwnCommitments = Vec<Vec<[Commitment; 2]>>;
+/// Likewise, to all three shares.
+pub(super) type AllCommitments = Vec<Vec<[Commitment; 3]>>;
+
+/// A merge that has ended here: a snapshot that lacks only the commitments to the third shares.
+pub(super) struct Draft {
+    /// The new timelines have no chunks yet.
+    snapshot: Snapshot,
+    /// The families that have a new timeline.
+    families: Vec<usize>,
+    own: OwnCommitments,
+    signed: AtomicBool,
+}
+
+impl Draft {
+    /// The snapshot with these commitments, if those to this party's shares are what it computed.
+    /// Every share has an honest holder, so three signatures vouch for all of them.
+    fn complete(&self, party: Party, commitments: AllCommitments) -> Option<Snapshot> {
+        let own = |chunks: &Vec<[Commitment; 3]>| -> Vec<_> {
+            chunks.iter().map(|chunk| shares_of(party).map(|share| chunk[share])).collect()
+        };
+        if commitments.iter().map(own).collect::<Vec<_>>() != self.own {
+            return None;
+        }
+        let mut snapshot = self.snapshot.clone();
+        for (&family, chunks) in self.families.iter().zip(commitments) {
+            snapshot.timelines[family].chunks = chunks;
+        }
+        Some(snapshot)
+    }
+}
+
+/// What a merge reads.
+struct Sources {
+    old: Sizes,
+    batches: Vec<Sizes>,
+    /// The old timelines, then each batch's datasets.
+    datasets: Vec<Dataset>,
+}
+
+impl Ledger {
+    pub(super) async fn poll_merge(
+        self: &Arc<Self>,
+        order: MergeOrder,
+        round: u64,
+    ) -> Result<Option<OwnCommitments>, Failure> {
+        order.wishes.iter().for_each(|wish| drop(self.intake.touch(wish)));
+        let draft = self.merges.poll(order.label(), round, self.clone().merge(order)).await?;
+        Ok(draft.map(|draft| draft.own.clone()))
+    }
+
+    async fn merge(self: Arc<Self>, order: MergeOrder) -> Result<Arc<Draft>, Failure> {
+        let parent = self.pin(order.parent.number).await?;
+        let change = self.change_for(&order)?;
+        let Sources { old, batches, datasets } = self.sources(&parent, &change);
+        let schema = self.parts.schema.clone();
+        let mut timelines = datasets[..schema.families.len()].to_vec();
+        let merge = blocking(move || trefoil_ingest::merge_graph(&schema, &old, &batches)).await?;
+        for &family in &merge.families {
+            let planes = self.parts.schema.families[family].layout.planes;
+            let size = ChunkSize { planes, rows: merge.sizes.families[family].len };
+            timelines[family] = Dataset { folder: order.folder(), size, chunks: Vec::new() };
+        }
+        let (graph, sink) = (merge.graph, Sink::Store(order.folder()));
+        let job = JobSpec { label: order.label(), graph, datasets, sink, class: Class::Background };
+        let own = if merge.families.is_empty() {
+            Vec::new()
+        } else {
+            commitments_in(self.parts.jobs.run(job).await?)
+        };
+        let table_rows = merge.sizes.table_rows;
+        let snapshot = Snapshot { parent: order.parent, time_s: order.time_s, change, table_rows, timelines };
+        Ok(Arc::new(Draft { snapshot, families: merge.families, own, signed: AtomicBool::new(false) }))
+    }
+
+    /// What an order asks for, if hospitals have asked this party for the same and it is still to do.
+    fn change_for(&self, order: &MergeOrder) -> Result<Change, Failure> {
+        let stale = |why: &str| Err(Failure::Unavailable(format!("a merge was proposed {why}")));
+        let (mut change, mut names) = (Change::default(), BTreeSet::new());
+        let wishes: Vec<_> = order.wishes.iter().map(|digest| self.intake.look_up(digest)).collect();
+        let history = self.log.history();
+        if history.head() != order.parent {
+            return stale("on another snapshot than the newest");
+        }
+        for wish in wishes {
+            let Some((wish, Stage::Passed | Stage::Admitted(_))) = wish else {
+                return stale("with a batch or a withdrawal that has not passed here");
+            };
+            if wish.is_settled_in(&history) || !names.insert(wish.name().clone()) {
+                return stale("that would use a batch's name twice");
+            }
+            match wish {
+                Wish::Add(batch) => change.added.push(Batch::clone(&batch)),
+                Wish::Withdraw(name) => change.withdrawn.push(name),
+            }
+        }
+        if names.is_empty() { stale("that changes nothing") } else { Ok(change) }
+    }
+
+    /// The rows of one batch cannot be picked out of a timeline, so a withdrawal merges the others anew.
+    fn sources(&self, parent: &Pinned, change: &Change) -> Sources {
+        let (schema, history) = (&self.parts.schema, self.log.history());
+        let (old, mut datasets, mut batches) = if change.withdrawn.is_empty() {
+            (parent.sizes.clone(), parent.timelines.clone(), Vec::new())
+        } else {
+            let kept = history.live_batches().filter(|batch| !change.withdrawn.contains(&batch.name));
+            (Sizes::empty(schema), vec![no_rows(); schema.families.len()], kept.collect())
+        };
+        batches.extend(&change.added);
+        datasets.extend(batches.iter().flat_map(|batch| batch.datasets.iter().cloned()));
+        let batches = batches.iter().map(|batch| Sizes::new(schema, batch.table_rows.clone())).collect();
+        Sources { old, batches, datasets }
+    }
+
+    /// The snapshot of a merge that has ended here, once this party holds all of it durably.
+    pub(super) async fn vouch_for(
+        self: &Arc<Self>,
+        order: &MergeOrder,
+        commitments: AllCommitments,
+    ) -> Result<Snapshot, Failure> {
+        let unavailable = |why: &str| Failure::Unavailable(why.into());
+        let draft =
+            self.merges.result(&order.label()).ok_or_else(|| unavailable("that merge has not ended here"))?;
+        let snapshot = draft.complete(self.party, commitments);
+        let snapshot =
+            snapshot.ok_or_else(|| unavailable("the proposal lists other shares than were merged here"))?;
+        draft.signed.store(true, Ordering::SeqCst);
+        self.await_restored().await?;
+        let raw = snapshot.change.added.iter().flat_map(|batch| &batch.datasets);
+        if !self.restore(&raw.chain(&snapshot.timelines).cloned().collect::<Vec<_>>()).await? {
+            return Err(unavailable("some shares of the proposed snapshot are lost"));
+        }
+        Ok(snapshot)
+    }
+
+    pub(super) async fn sign(
+        self: &Arc<Self>,
+        order: &MergeOrder,
+        commitments: AllCommitments,
+    ) -> Result<Signature, Failure> {
+        Ok(self.log.sign(&self.vouch_for(order, commitments).await?).await?)
+    }
+
+    /// Frees the disk of a merge that has failed. What may have been signed stays until its number
+    /// is taken, since a signature cannot be called back.
+    pub(super) async fn abandon(&self, order: &MergeOrder) -> Result<(), Failure> {
+        let was_signed =
+            self.merges.result(&order.label()).is_some_and(|it| it.signed.load(Ordering::SeqCst));
+        if self.merges.stop(&order.label()) && !was_signed {
+            self.discard(order.folder()).await?;
+        }
+        Ok(())
+    }
+}
+
+fn commitments_in(outcome: Outcome) -> OwnCommitments {
+    let stored = |delivery| match delivery {
+        Delivery::Stored(commitments) => commitments,
+        Delivery::Shares(_) => unreachable!("a merge's outputs are stored"),
+    };
+    outcome.groups.into_iter().map(|chunks| chunks.into_iter().map(stored).collect()).collect()
+}

@@ -1,0 +1,169 @@
+//! A coordinator's care of its party's data: uploads, merges, the snapshot log, repair and deletion.
+//!
+//! A batch passes through the files in this order:
+//!
+//! 1. `hospital` takes its shares, and `intake` keeps it while it waits;
+//! 2. `check` has the three parties test it, and open the one bit of their verdict;
+//! 3. `merge` makes the new timelines, and signs the snapshot that lists them;
+//! 4. `sync` brings the complete entry to the other parties, and `hospital` gives the receipt.
+//!
+//! One party, in `proposer`, says when each step is taken. It is trusted with nothing else: every
+//! party works each step out from what the hospital itself sent it. Meanwhile `mend` makes good what
+//! the disks lose, and `collect` deletes what has been replaced.
+
+mod check;
+mod collect;
+mod hospital;
+mod intake;
+mod mend;
+mod merge;
+mod parties;
+mod pins;
+mod proposer;
+mod running;
+mod sync;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{Notify, Semaphore, watch};
+use trefoil_schema::Schema;
+use trefoil_store::catalog::Term;
+use trefoil_store::commit::PROPOSER;
+use trefoil_store::upload::Failure;
+use trefoil_store::{Log, Shares, StoreError};
+use trefoil_wire::{Channel, Endpoint, Party, PrivateKey, Role, rpc};
+
+pub use pins::Pinned;
+
+use crate::jobs::{JobError, Jobs};
+use intake::Intake;
+use parties::Parties;
+use pins::Pins;
+use running::Running;
+
+/// How long a question is held open for its answer, before the asker is told to ask again.
+const POLL: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// How long a request waits for this party to catch up after a start.
+const START_PATIENCE: Duration = Duration::from_secs(8);
+
+/// What a ledger is made from.
+pub struct Parts {
+    /// The coordinator's identity.
+    pub endpoint: Endpoint,
+    /// Its time in charge.
+    pub term: Arc<Term>,
+    /// The party's share objects.
+    pub shares: Shares,
+    /// The network's tables.
+    pub schema: Arc<Schema>,
+    /// Signs snapshots and receipts.
+    pub signing_key: PrivateKey,
+    /// Runs the checks and the merges.
+    pub jobs: Jobs,
+}
+
+/// One party's data, for one run of its coordinator.
+pub struct Ledger {
+    parts: Parts,
+    party: Party,
+    parties: Parties,
+    log: Log,
+    pins: Pins,
+    intake: Intake,
+    checks: Running<check::BitShares>,
+    verdicts: Running<()>,
+    merges: Running<Arc<merge::Draft>>,
+    /// Whether the log has been compared with both peers' since the start.
+    caught_up: watch::Sender<bool>,
+    /// Whether the objects that the log lists have been looked for, and fetched if missing.
+    restored: watch::Sender<bool>,
+    mending: mend::Mending,
+    /// Bounds the memory of objects on their way to a peer.
+    lending: Semaphore,
+    damage_found: Notify,
+}
+
+impl Ledger {
+    /// Reads what the catalog has. Nothing is signed or answered until [`Ledger::run`] has caught up.
+    pub async fn open(parts: Parts) -> Result<Arc<Self>, StoreError> {
+        let party = parts.endpoint.party();
+        let keys = parts.endpoint.network().parties.each_ref().map(|party| party.signing_key);
+        Ok(Arc::new(Self {
+            party,
+            parties: Parties::new(&parts.endpoint),
+            log: Log::open(parts.term.clone(), party, parts.signing_key.clone(), keys).await?,
+            pins: Pins::default(),
+            intake: Intake::open(parts.term.clone()).await?,
+            checks: Running::default(),
+            verdicts: Running::default(),
+            merges: Running::default(),
+            caught_up: watch::Sender::new(false),
+            restored: watch::Sender::new(false),
+            mending: mend::Mending::default(),
+            lending: Semaphore::new(mend::OBJECTS_AT_ONCE),
+            damage_found: Notify::new(),
+            parts,
+        }))
+    }
+
+    /// Does the work that nobody asks for, until it is dropped.
+    pub async fn run(self: &Arc<Self>) -> Infallible {
+        self.catch_up().await;
+        tokio::select! {
+            never = self.keep_level_and_collect() => never,
+            never = self.restore_and_scrub() => never,
+            never = self.admit_wishes(), if self.party == PROPOSER => never,
+            never = self.propose_snapshots(), if self.party == PROPOSER => never,
+        }
+    }
+
+    /// Answers a hospital or another party's coordinator until it hangs up.
+    pub async fn serve(self: Arc<Self>, channel: Channel) {
+        match channel.peer.role {
+            Role::Hospital(number) if self.parts.endpoint.network().hospitals.contains(&number) => {
+                let visit = Arc::new(hospital::Visit::new(self, number));
+                rpc::serve(channel, |request| visit.clone().answer(request)).await;
+            }
+            Role::Coordinator => {
+                let asker = channel.peer.party;
+                rpc::serve(channel, |request| self.clone().answer(asker, request)).await;
+            }
+            _ => channel.refuse("only member hospitals may upload".into()).await,
+        }
+    }
+
+    /// Whether this party has compared its log with both others' since it started.
+    pub fn is_caught_up(&self) -> bool {
+        *self.caught_up.borrow()
+    }
+
+    async fn await_caught_up(&self) -> Result<(), Failure> {
+        await_flag(&self.caught_up, "it has not yet heard from both other parties since it started").await
+    }
+
+    async fn await_restored(&self) -> Result<(), Failure> {
+        await_flag(&self.restored, "it is still comparing its data with the other parties'").await
+    }
+}
+
+async fn await_flag(flag: &watch::Sender<bool>, otherwise: &str) -> Result<(), Failure> {
+    let raised = tokio::time::timeout(START_PATIENCE, flag.subscribe().wait_for(|&up| up)).await.is_ok();
+    if raised { Ok(()) } else { Err(Failure::Unavailable(otherwise.into())) }
+}
+
+/// Runs work that keeps a processor busy away from the threads that serve the network.
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Failure> {
+    tokio::task::spawn_blocking(work).await.map_err(|error| Failure::Unavailable(error.to_string()))
+}
+
+impl From<JobError> for Failure {
+    fn from(error: JobError) -> Self {
+        match error {
+            JobError::Unavailable(why) => Self::Unavailable(why),
+            JobError::Tampered(why) => Self::Tampered(why),
+        }
+    }
+}

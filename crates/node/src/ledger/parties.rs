@@ -1,0 +1,133 @@
+//! What the three coordinators say to each other.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join3};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use trefoil_store::commit::PROPOSER;
+use trefoil_store::upload::Failure;
+use trefoil_store::{Commitment, Digest, ObjectId, decode, encode};
+use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError, rpc};
+
+use super::check::CheckOrder;
+use super::merge::MergeOrder;
+use super::{Ledger, RETRY_PAUSE};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Enough for a part of an object on a slow, busy link.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Each may be repeated. Those that take long answer `None` until they are done. A `round` changes
+/// when the work is to be tried again.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Request {
+    /// The log's entries after this number.
+    Log(u64),
+    /// Part of an object that both parties hold.
+    Fetch { object: ObjectId, offset: usize },
+    /// Run the check of a batch, and give the shares of its bit.
+    Check { order: CheckOrder, round: u64 },
+    /// From the proposer: has the hospital's wish with this digest arrived in full?
+    Holds(Digest),
+    /// From the proposer: open the bit of a check, and remember it.
+    Judge { order: CheckOrder, round: u64 },
+    /// From the proposer: merge, and give the commitments.
+    Merge { order: MergeOrder, round: u64 },
+    /// From the proposer: sign the snapshot of that merge, with these commitments.
+    Sign { order: MergeOrder, commitments: Vec<Vec<[Commitment; 3]>> },
+    /// From the proposer: that merge will never be signed.
+    Abandon(MergeOrder),
+    /// From the proposer: there is a new entry to fetch.
+    Learn,
+}
+
+/// The encoding of whatever the request's handler returns.
+type Reply = Result<Bytes, Failure>;
+
+pub(super) struct Parties {
+    clients: [rpc::Client<Request, Reply>; PARTIES],
+    /// Objects go on connections of their own, so that nothing urgent queues behind them.
+    bulk_clients: [rpc::Client<Request, Reply>; PARTIES],
+}
+
+impl Parties {
+    pub(super) fn new(endpoint: &Endpoint) -> Self {
+        let clients =
+            || std::array::from_fn(|party| rpc::Client::coordinator(endpoint, party, Service::Storage));
+        Self { clients: clients(), bulk_clients: clients() }
+    }
+}
+
+impl Ledger {
+    pub(super) fn answer(self: Arc<Self>, asker: Party, request: Request) -> BoxFuture<'static, Reply> {
+        fn reply(answer: Result<impl Serialize, Failure>) -> Reply {
+            answer.map(|answer| encode(&answer).into())
+        }
+        let answer = async move {
+            match request {
+                Request::Log(number) => reply(self.standing(number).await),
+                Request::Fetch { object, offset } => reply(self.lend(asker, object, offset).await),
+                Request::Check { order, round } => reply(self.poll_check(order, round).await),
+                _ if asker != PROPOSER => Err(Failure::Refused("only the proposer may ask for that".into())),
+                Request::Holds(wish) => reply(Ok(self.intake.await_arrival(&wish).await)),
+                Request::Judge { order, round } => reply(self.poll_verdict(order, round).await),
+                Request::Merge { order, round } => reply(self.poll_merge(order, round).await),
+                Request::Sign { order, commitments } => reply(self.sign(&order, commitments).await),
+                Request::Abandon(order) => reply(self.abandon(&order).await),
+                Request::Learn => reply(self.fetch_log(PROPOSER).await.map(drop)),
+            }
+        };
+        answer.boxed()
+    }
+
+    /// Asks one party, which may be this one. The outer error means that it could not be reached.
+    async fn reach<T: DeserializeOwned>(
+        self: &Arc<Self>,
+        party: Party,
+        request: &Request,
+    ) -> Result<Result<T, Failure>, WireError> {
+        let reply = match request {
+            _ if party == self.party => self.clone().answer(party, request.clone()).await,
+            Request::Fetch { .. } => self.parties.bulk_clients[party].call(request, FETCH_TIMEOUT).await?,
+            _ => self.parties.clients[party].call(request, CALL_TIMEOUT).await?,
+        };
+        let malformed = || Failure::Unavailable("it sent a malformed reply".into());
+        Ok(reply.and_then(|bytes| decode(&bytes).ok_or_else(malformed)).map_err(|failure| failure.at(party)))
+    }
+
+    /// Asks one party once.
+    pub(super) async fn ask<T: DeserializeOwned>(
+        self: &Arc<Self>,
+        party: Party,
+        request: &Request,
+    ) -> Result<T, Failure> {
+        self.reach(party, request).await.map_err(|error| Failure::Unavailable(error.to_string()).at(party))?
+    }
+
+    /// Asks all three until each is done or one has failed. A party that is out of reach is waited
+    /// for: nothing can be done without it, and hospitals notice its absence for themselves.
+    pub(super) async fn poll_all<T: DeserializeOwned>(
+        self: &Arc<Self>,
+        request: &Request,
+    ) -> Result<[T; PARTIES], Failure> {
+        let poll = |party| async move {
+            loop {
+                match self.reach(party, request).await.map(Result::transpose) {
+                    Ok(Some(ending)) => return ending,
+                    Ok(None) => {}
+                    Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
+                }
+            }
+        };
+        try_join3(poll(0), poll(1), poll(2)).await.map(Into::into)
+    }
+
+    /// The other two parties.
+    pub(super) fn peers(&self) -> [Party; 2] {
+        [(self.party + 1) % PARTIES, (self.party + 2) % PARTIES]
+    }
+}

@@ -1,0 +1,81 @@
+//! Snapshots that queries are reading, and that must not be deleted under them.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use trefoil_schema::Sizes;
+use trefoil_store::upload::Failure;
+use trefoil_store::{ChunkSize, Dataset, Folder, History, Position};
+
+use super::Ledger;
+
+/// A snapshot. No party deletes it, or any later one, while this lives.
+#[derive(Clone)]
+pub struct Pinned {
+    /// Its number and digest.
+    pub position: Position,
+    /// Its public sizes.
+    pub sizes: Sizes,
+    /// The timeline of each family.
+    pub timelines: Vec<Dataset>,
+    _pin: Arc<()>,
+}
+
+#[derive(Default)]
+pub(super) struct Pins(Mutex<BTreeMap<u64, Weak<()>>>);
+
+impl Pins {
+    fn pin(&self, number: u64) -> Arc<()> {
+        let mut pins = self.0.lock();
+        let pin = pins.get(&number).and_then(Weak::upgrade).unwrap_or_default();
+        pins.insert(number, Arc::downgrade(&pin));
+        pin
+    }
+}
+
+impl Ledger {
+    /// Pins the newest snapshot that this party has. Another party may have a newer one.
+    pub async fn pin_newest(&self) -> Result<Pinned, Failure> {
+        self.await_caught_up().await?;
+        let history = self.log.history();
+        Ok(self.pin_in(&history, history.head()))
+    }
+
+    /// Pins the snapshot with this number, which the caller knows to be pinned somewhere or newest.
+    pub async fn pin(self: &Arc<Self>, number: u64) -> Result<Pinned, Failure> {
+        self.await_caught_up().await?;
+        if self.log.history().head().number < number {
+            self.level_with_peers().await?;
+        }
+        let history = self.log.history();
+        let position = history.position(number);
+        let position =
+            position.ok_or_else(|| Failure::Unavailable(format!("there is no snapshot {number}")))?;
+        Ok(self.pin_in(&history, position))
+    }
+
+    /// The oldest snapshot that a query at this party reads, or can still come to read.
+    pub(super) fn oldest_in_use(&self) -> u64 {
+        // The head cannot move while it is borrowed, so no pin can slip in below the answer.
+        let history = self.log.history();
+        let mut pins = self.pins.0.lock();
+        pins.retain(|_, pin| pin.strong_count() > 0);
+        pins.keys().next().copied().unwrap_or(history.head().number)
+    }
+
+    fn pin_in(&self, history: &History, position: Position) -> Pinned {
+        let schema = &self.parts.schema;
+        let (sizes, timelines) = match history.snapshot(position.number) {
+            Some(snapshot) => (Sizes::new(schema, snapshot.table_rows.clone()), snapshot.timelines.clone()),
+            None => (Sizes::empty(schema), vec![no_rows(); schema.families.len()]),
+        };
+        Pinned { position, sizes, timelines, _pin: self.pins.pin(position.number) }
+    }
+}
+
+/// The timeline of a family that has no rows.
+pub(super) fn no_rows() -> Dataset {
+    let folder = Folder::Timelines { snapshot: 0, nonce: 0 };
+    Dataset { folder, size: ChunkSize { planes: 0, rows: 0 }, chunks: Vec::new() }
+}

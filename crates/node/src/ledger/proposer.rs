@@ -1,0 +1,218 @@
+//! The party that says when: it has each batch checked, gathers those that come close together into
+//! one merge, and leads the commit.
+
+use std::collections::{BTreeMap, HashMap};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use futures::future::{join, join_all, try_join};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+use trefoil_store::upload::Failure;
+use trefoil_store::{Digest, decode, encode};
+use trefoil_wire::{PARTIES, random_bytes};
+
+use super::check::CheckOrder;
+use super::intake::{Stage, Wish, Wishes};
+use super::merge::{AllCommitments, MergeOrder, OwnCommitments};
+use super::parties::Request;
+use super::{Ledger, POLL};
+
+/// The merge under way, kept so that a successor can carry it on.
+const ORDER_KEY: &str = "merge/order";
+/// A merge rewrites the whole timeline, so it waits for uploads that are under way, but only so long.
+const LONGEST_GATHERING: Duration = Duration::from_secs(60);
+/// An upload whose hospital has been silent for this long is not waited for.
+const SILENCE: Duration = Duration::from_secs(5);
+/// Keeps a log entry well under etcd's limit on a value.
+const WISHES_PER_MERGE: usize = 128;
+/// How often a check or a merge is tried before its hospitals are told to come back later.
+const TRIES: u32 = 4;
+
+impl Ledger {
+    /// Has each wish that arrives checked at all three parties, many at once.
+    pub(super) async fn admit_wishes(self: &Arc<Self>) -> Infallible {
+        let (mut wishes, mut tasks, mut admitting) =
+            (self.intake.subscribe(), JoinSet::new(), HashMap::new());
+        loop {
+            let due: BTreeMap<Digest, Wish> = (wishes.borrow_and_update().waiting.iter())
+                .filter(|(_, waiting)| matches!(waiting.stage, Stage::Arrived | Stage::Passed))
+                .map(|(digest, waiting)| (*digest, waiting.wish.clone()))
+                .collect();
+            admitting
+                .extract_if(|digest, _| !due.contains_key(digest))
+                .for_each(|(_, task): (_, tokio::task::AbortHandle)| task.abort());
+            for (digest, wish) in due {
+                admitting.entry(digest).or_insert_with(|| tasks.spawn(self.clone().admit(wish)));
+            }
+            while tasks.try_join_next().is_some() {}
+            wishes.changed().await.expect("the intake outlives this call");
+        }
+    }
+
+    async fn admit(self: Arc<Self>, wish: Wish) {
+        let order = CheckOrder { wish: wish.digest(), nonce: random_number() };
+        let admitted = self.persevere("a batch's check", || async {
+            self.poll_all::<()>(&Request::Holds(order.wish)).await?;
+            if let Wish::Add(_) = wish {
+                self.poll_all::<()>(&Request::Judge { order, round: random_number() }).await?;
+            }
+            Ok(())
+        });
+        match admitted.await {
+            Ok(()) => {
+                self.intake.advance(&order.wish, |it| *it == Stage::Passed, Stage::Admitted(Instant::now()))
+            }
+            Err(failure) => self.intake.fail(&order.wish, failure),
+        }
+    }
+
+    /// Makes one snapshot after another, for as long as hospitals ask for any.
+    pub(super) async fn propose_snapshots(self: &Arc<Self>) -> Infallible {
+        let mut interrupted = self.interrupted_order().await;
+        loop {
+            let order = match interrupted.take() {
+                Some(order) => order,
+                None => self.gather().await,
+            };
+            let began = Instant::now();
+            match self.persevere("a merge", || self.commit(&order)).await {
+                Ok(()) => {
+                    let (snapshot, wishes) = (self.log.history().head().number, order.wishes.len());
+                    tracing::info!(
+                        snapshot,
+                        wishes,
+                        seconds = began.elapsed().as_secs_f32(),
+                        "made a snapshot"
+                    );
+                    // Only a hint: the followers also ask every second.
+                    let (ledger, [first, second]) = (self.clone(), self.peers());
+                    tokio::spawn(async move {
+                        join(
+                            ledger.ask::<()>(first, &Request::Learn),
+                            ledger.ask::<()>(second, &Request::Learn),
+                        )
+                        .await
+                    });
+                }
+                Err(failure) => self.give_up(order, failure).await,
+            }
+        }
+    }
+
+    async fn interrupted_order(&self) -> Option<MergeOrder> {
+        let order: MergeOrder = decode(&self.parts.term.catalog().get(ORDER_KEY).await.ok()??)?;
+        let is_known = order.wishes.iter().all(|wish| self.intake.look_up(wish).is_some());
+        (is_known && order.parent == self.log.history().head()).then_some(order)
+    }
+
+    /// Waits until there is something to merge, and nothing more is about to come.
+    async fn gather(&self) -> MergeOrder {
+        let mut wishes = self.intake.subscribe();
+        let wishes = loop {
+            let (admitted, more_to_come) = {
+                let wishes = wishes.borrow_and_update();
+                (admitted(&wishes), is_more_to_come(&wishes))
+            };
+            let mut by_name = BTreeMap::new();
+            for (since, digest, wish) in admitted {
+                if by_name.len() < WISHES_PER_MERGE && !wish.is_settled_in(&self.log.history()) {
+                    by_name.entry(wish.name().clone()).or_insert((since, digest));
+                }
+            }
+            let waited = by_name.values().map(|(since, _)| since.elapsed()).max();
+            if waited.is_some_and(|waited| !more_to_come || waited > LONGEST_GATHERING) {
+                break by_name.into_values().map(|(_, digest)| digest).collect();
+            }
+            let _ = timeout(POLL, wishes.changed()).await;
+        };
+        let time_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
+        MergeOrder { parent: self.log.history().head(), wishes, time_s, nonce: random_number() }
+    }
+
+    /// One try at the merge and at both phases of the commit.
+    async fn commit(self: &Arc<Self>, order: &MergeOrder) -> Result<(), Failure> {
+        if self.log.history().head() != order.parent {
+            // An earlier try, or an earlier coordinator, got further than it knew.
+            return Ok(());
+        }
+        self.parts.term.write(&[(ORDER_KEY, Some(&encode(order)))]).await?;
+        let own = self.poll_all(&Request::Merge { order: order.clone(), round: random_number() }).await?;
+        let commitments = assemble(&own).ok_or_else(|| {
+            Failure::Unavailable("two holders of a share have merged different things".into())
+        })?;
+        let request = Request::Sign { order: order.clone(), commitments: commitments.clone() };
+        let [first, second] = self.peers();
+        let signatures = try_join(self.ask(first, &request), self.ask(second, &request));
+        let (snapshot, signatures) = try_join(self.vouch_for(order, commitments), signatures).await?;
+        Ok(self.log.complete(snapshot, signatures.into()).await?)
+    }
+
+    async fn give_up(self: &Arc<Self>, order: MergeOrder, failure: Failure) {
+        tracing::error!(%failure, "gave up a merge");
+        // Whatever a party said, the batches are not at fault.
+        let failure = match failure {
+            Failure::Refused(why) => Failure::Unavailable(why),
+            other => other,
+        };
+        order.wishes.iter().for_each(|wish| self.intake.fail(wish, failure.clone()));
+        let request = Request::Abandon(order);
+        join_all((0..PARTIES).map(|party| self.ask::<()>(party, &request))).await;
+        if let Err(error) = self.parts.term.write(&[(ORDER_KEY, None)]).await {
+            tracing::warn!(%error, "cannot forget the merge that was given up");
+        }
+    }
+
+    /// Tries again after a crash or a timeout, and after nothing else. A try counts only once all
+    /// three parties are back, so an outage alone never costs the work done so far.
+    async fn persevere<F>(self: &Arc<Self>, what: &str, attempt: impl Fn() -> F) -> Result<(), Failure>
+    where
+        F: Future<Output = Result<(), Failure>>,
+    {
+        for tries in 1..TRIES {
+            match attempt().await {
+                Err(Failure::Unavailable(why)) => {
+                    tracing::warn!(why, tries, "{what} failed, and is tried again")
+                }
+                ending => return ending,
+            }
+            sleep(POLL / 4 * tries).await;
+            self.catch_up().await;
+        }
+        attempt().await
+    }
+}
+
+/// The wishes that have passed at all three parties, oldest first.
+fn admitted(wishes: &Wishes) -> Vec<(Instant, Digest, Wish)> {
+    let admitted = wishes.waiting.iter().filter_map(|(digest, waiting)| match waiting.stage {
+        Stage::Admitted(since) => Some((since, *digest, waiting.wish.clone())),
+        _ => None,
+    });
+    let mut admitted: Vec<_> = admitted.collect();
+    admitted.sort_by_key(|(since, ..)| *since);
+    admitted
+}
+
+fn is_more_to_come(wishes: &Wishes) -> bool {
+    let under_way =
+        wishes.waiting.values().filter(|it| !matches!(it.stage, Stage::Admitted(_) | Stage::Failed(_)));
+    under_way.map(|it| &it.touched).chain(wishes.announced.values()).any(|heard| heard.elapsed() < SILENCE)
+}
+
+/// All the commitments, if the two holders of each share agree.
+fn assemble(own: &[OwnCommitments; PARTIES]) -> Option<AllCommitments> {
+    let side = |party: usize, which: usize| -> Vec<Vec<_>> {
+        own[party].iter().map(|chunks| chunks.iter().map(|pair| pair[which]).collect()).collect()
+    };
+    let agree = (0..PARTIES).all(|party| side(party, 1) == side((party + 1) % PARTIES, 0));
+    let timeline = |(ours, theirs): (&Vec<[_; 2]>, &Vec<[_; 2]>)| {
+        ours.iter().zip(theirs).map(|(ours, theirs)| [ours[0], ours[1], theirs[1]]).collect()
+    };
+    agree.then(|| own[0].iter().zip(&own[1]).map(timeline).collect())
+}
+
+fn random_number() -> u64 {
+    u64::from_le_bytes(random_bytes())
+}

@@ -1,0 +1,130 @@
+//! Long work that is asked for again and again, and done once.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, timeout};
+use trefoil_store::Digest;
+use trefoil_store::upload::Failure;
+
+use super::POLL;
+
+/// Work that nobody has asked about for this long is stopped. It covers a restart of the asker.
+const NEGLECT: Duration = Duration::from_secs(60);
+
+type Ending<T> = Option<Result<T, Failure>>;
+
+struct Slot<T> {
+    round: u64,
+    asked: Instant,
+    ending: watch::Receiver<Ending<T>>,
+    task: AbortHandle,
+}
+
+impl<T> Slot<T> {
+    /// A failed proof is final.
+    fn may_run_again(&self) -> bool {
+        match &*self.ending.borrow() {
+            None => self.task.is_finished(),
+            Some(ending) => !matches!(ending, Err(Failure::Tampered(_))),
+        }
+    }
+}
+
+impl<T> Drop for Slot<T> {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+/// Pieces of work by name. They outlive the connections that ask for them.
+pub(super) struct Running<T>(Mutex<HashMap<Digest, Slot<T>>>);
+
+impl<T> Default for Running<T> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<T: Clone + Send + Sync + 'static> Running<T> {
+    /// Begins `work` unless it is under way, and waits a moment for its end.
+    ///
+    /// Work that ended in another `round` is begun again, even if it went well here: it failed at
+    /// another party, which cannot run it alone.
+    pub(super) async fn poll(
+        &self,
+        name: Digest,
+        round: u64,
+        work: impl Future<Output = Result<T, Failure>> + Send + 'static,
+    ) -> Result<Option<T>, Failure> {
+        let mut ending = self.join(name, round, work);
+        match timeout(POLL, ending.wait_for(Option::is_some)).await {
+            Ok(Ok(ending)) => ending.clone().transpose(),
+            Ok(Err(_)) => Err(Failure::Unavailable("the work was stopped".into())),
+            Err(_) => Ok(None),
+        }
+    }
+
+    fn join(
+        &self,
+        name: Digest,
+        round: u64,
+        work: impl Future<Output = Result<T, Failure>> + Send + 'static,
+    ) -> watch::Receiver<Ending<T>> {
+        let mut slots = self.0.lock();
+        if slots.get(&name).is_some_and(|slot| slot.round != round && slot.may_run_again()) {
+            slots.remove(&name);
+        }
+        let slot = slots.entry(name).or_insert_with(|| {
+            let (end, ending) = watch::channel(None);
+            let task = tokio::spawn(async move { drop(end.send(Some(work.await))) }).abort_handle();
+            Slot { round, asked: Instant::now(), ending, task }
+        });
+        (slot.round, slot.asked) = (round, Instant::now());
+        slot.ending.clone()
+    }
+
+    /// The result of work that has ended well.
+    pub(super) fn result(&self, name: &Digest) -> Option<T> {
+        self.0.lock().get(name)?.ending.borrow().clone()?.ok()
+    }
+
+    /// Stops and forgets one piece of work. Returns whether there was one.
+    pub(super) fn stop(&self, name: &Digest) -> bool {
+        self.0.lock().remove(name).is_some()
+    }
+
+    pub(super) fn stop_neglected(&self) {
+        self.0.lock().retain(|_, slot| slot.asked.elapsed() < NEGLECT);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NAME: Digest = Digest([1; 32]);
+
+    #[tokio::test(start_paused = true)]
+    async fn work_is_done_once_a_round_and_not_interrupted_by_the_next() {
+        let running = Running::default();
+        let slow = async {
+            tokio::time::sleep(POLL * 3 / 2).await;
+            Ok("first")
+        };
+        assert_eq!(running.poll(NAME, 0, slow).await, Ok(None));
+        assert_eq!(running.poll(NAME, 1, async { Ok("second") }).await, Ok(Some("first")));
+        assert_eq!(running.poll(NAME, 1, async { Ok("second") }).await, Ok(Some("first")));
+        assert_eq!(running.poll(NAME, 2, async { Ok("third") }).await, Ok(Some("third")));
+    }
+
+    #[tokio::test]
+    async fn a_failed_proof_is_not_tried_again() {
+        let (running, failed) = (Running::default(), Failure::Tampered("a proof".into()));
+        assert_eq!(running.poll(NAME, 0, std::future::ready(Err(failed.clone()))).await, Err(failed.clone()));
+        assert_eq!(running.poll(NAME, 1, async { Ok(()) }).await, Err(failed));
+    }
+}
