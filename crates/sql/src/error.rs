@@ -1,6 +1,11 @@
 //! Why a query is refused, and where.
 
+use std::fmt::Display;
 use std::ops::Range;
+
+use datafusion_common::DataFusionError;
+use datafusion_sql::sqlparser::parser::ParserError;
+use datafusion_sql::sqlparser::tokenizer::{Location, Span};
 
 /// A query that is wrong, or that uses something unsupported.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -12,4 +17,73 @@ pub struct SqlError {
     pub span: Option<Range<usize>>,
     /// How to mend it.
     pub help: Option<String>,
+}
+
+impl SqlError {
+    pub(crate) fn new(message: impl Into<String>) -> SqlError {
+        SqlError { message: message.into(), span: None, help: None }
+    }
+
+    pub(crate) fn unsupported(what: impl Display) -> SqlError {
+        SqlError::new(format!("{what} is not supported"))
+    }
+
+    pub(crate) fn too_complex() -> SqlError {
+        SqlError::new("the query is too long, or nests too deeply").help("split it into several queries")
+    }
+
+    pub(crate) fn help(self, help: impl Into<String>) -> SqlError {
+        SqlError { help: Some(help.into()), ..self }
+    }
+
+    /// Marks a place in the query's `text`, unless a more precise one is marked already.
+    pub(crate) fn at(self, span: Span, text: &str) -> SqlError {
+        let place = || Some(offset(span.start, text)?..offset(span.end, text)?);
+        SqlError { span: self.span.clone().or_else(place), ..self }
+    }
+
+    /// The same, for a place that DataFusion has kept.
+    pub(crate) fn near(self, span: Option<datafusion_common::Span>, text: &str) -> SqlError {
+        let location = |at: datafusion_common::Location| Location::new(at.line, at.column);
+        self.at(span.map_or(Span::empty(), |span| Span::new(location(span.start), location(span.end))), text)
+    }
+
+    /// The parser gives its place only in words.
+    pub(crate) fn from_parser(error: ParserError, text: &str) -> SqlError {
+        let (ParserError::TokenizerError(message) | ParserError::ParserError(message)) = error else {
+            return SqlError::too_complex();
+        };
+        let (message, place) = message.rsplit_once(" at Line: ").unwrap_or((&message, ""));
+        let start = place
+            .split_once(", Column: ")
+            .and_then(|(line, column)| offset(Location::new(line.parse().ok()?, column.parse().ok()?), text));
+        let start = start.unwrap_or_else(|| text.trim_end().len());
+        let word = text[start..].split(char::is_whitespace).next().unwrap_or_default();
+        SqlError {
+            span: Some(start..start + word.len()),
+            ..SqlError::new(format!("syntax error: {message}"))
+        }
+    }
+
+    pub(crate) fn from_planner(error: &DataFusionError, text: &str) -> SqlError {
+        let error = error.iter().next().unwrap_or(error);
+        let span = error.diagnostic().and_then(|diagnostic| diagnostic.span);
+        let message = error.find_root().message();
+        // These two quote the respelled query, which the researcher has never seen.
+        let message = if message.contains("must appear in the GROUP BY") {
+            "this column must appear in GROUP BY, or be used in an aggregate function"
+        } else if message.contains("must appear in select list") {
+            "with SELECT DISTINCT, ORDER BY may use only what is selected"
+        } else {
+            &message
+        };
+        SqlError::new(message).near(span, text)
+    }
+}
+
+/// The byte at a line and a column, which count characters from 1.
+fn offset(location: Location, text: &str) -> Option<usize> {
+    let (line, column) = (location.line.checked_sub(1)?, location.column.checked_sub(1)?);
+    let start: usize = text.split_inclusive('\n').take(line as usize).map(str::len).sum();
+    Some(text[start..].char_indices().nth(column as usize).map_or(text.len(), |(at, _)| start + at))
 }

@@ -1,11 +1,38 @@
 //! SQL text to a typed relational tree.
+//!
+//! [`parse`] takes a query through four steps:
+//!
+//! 1. `respell` checks the syntax tree against what is supported, and spells it out in a form that
+//!    DataFusion plans with PostgreSQL's meaning.
+//! 2. DataFusion, told about the tables by `catalog`, makes a logical plan.
+//! 3. `convert` types that plan, making a [`Rel`]; `decorrelate` turns its subqueries into joins.
+//! 4. `normalize` brings the tree to one form, however the query was spelled.
+//!
+//! Every party does this for itself, so the result depends on the schema and the text alone.
 
-mod calendar;
+mod catalog;
+mod convert;
+mod decorrelate;
 mod error;
+mod normalize;
+mod properties;
+mod respell;
 mod tree;
 
+use datafusion_sql::sqlparser::{ast, dialect::PostgreSqlDialect, parser::Parser, tokenizer};
+use trefoil_schema::Schema;
+
 pub use error::SqlError;
+pub use normalize::{normalize, simplify};
 pub use tree::*;
+
+/// Room for a code list of tens of thousands of entries.
+const MAX_TOKENS: usize = 100_000;
+/// How deep queries, and expressions, may nest. The planners recurse on both.
+const MAX_DEPTH: usize = 200;
+/// A chain such as `a OR b OR ...` is a tree as deep as it is long, until it is flattened. Stack pages that
+/// are not touched cost nothing.
+const STACK_BYTES: usize = 256 << 20;
 
 /// A query, in normal form.
 #[derive(Clone, Debug)]
@@ -27,4 +54,45 @@ pub struct Field {
     pub column: ColumnId,
     /// Whether this date is to SQL a timestamp (a date plus an interval is), and so prints with `00:00:00`.
     pub timestamp: bool,
+}
+
+/// Reads one query, and brings it to normal form (see [`normalize()`]).
+pub fn parse(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().stack_size(STACK_BYTES);
+        let parsing = thread.spawn_scoped(scope, || parse_here(schema, text));
+        let parsing =
+            parsing.map_err(|error| SqlError::new(format!("cannot start to read the query: {error}")))?;
+        parsing
+            .join()
+            .unwrap_or_else(|_| Err(SqlError::new("a fault in Trefoil stopped it reading this query")))
+    })
+}
+
+fn parse_here(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
+    let mut query = syntax_tree(text)?;
+    let names = respell::respell(&mut query, schema, text)?;
+    let plan = catalog::plan(query, schema).map_err(|error| SqlError::from_planner(&error, text))?;
+    let Statement { rel, fields, mut ids } = convert::convert(&plan, names, schema, text)?;
+    let rel = normalize(rel, &fields.iter().map(|field| field.column).collect(), schema, &mut ids);
+    Ok(Statement { rel, fields, ids })
+}
+
+fn syntax_tree(text: &str) -> Result<ast::Query, SqlError> {
+    let dialect = PostgreSqlDialect {};
+    let tokens = tokenizer::Tokenizer::new(&dialect, text).tokenize_with_location();
+    let tokens = tokens.map_err(|error| SqlError::from_parser(error.into(), text))?;
+    if tokens.iter().filter(|token| !matches!(token.token, tokenizer::Token::Whitespace(_))).count()
+        > MAX_TOKENS
+    {
+        return Err(SqlError::too_complex());
+    }
+    let mut parser = Parser::new(&dialect).with_recursion_limit(MAX_DEPTH).with_tokens_with_locations(tokens);
+    let first = parser.peek_token().span;
+    let statements = parser.parse_statements().map_err(|error| SqlError::from_parser(error, text))?;
+    match <[ast::Statement; 1]>::try_from(statements) {
+        Ok([ast::Statement::Query(query)]) => Ok(*query),
+        Ok(_) => Err(SqlError::unsupported("a statement other than SELECT").at(first, text)),
+        Err(all) => Err(SqlError::new(format!("expected one query, but found {}", all.len()))),
+    }
 }

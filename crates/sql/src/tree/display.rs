@@ -2,8 +2,9 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use trefoil_schema::Datum;
+
 use super::*;
-use crate::calendar;
 
 fn list<T: Display>(items: impl IntoIterator<Item = T>, separator: &str) -> String {
     items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(separator)
@@ -35,14 +36,11 @@ impl Constant {
             (Constant::Null, _) => "NULL".to_owned(),
             (Constant::Text(text), _) => text.clone(),
             (Constant::Number(value), Type::Boolean) => (*value != 0).to_string(),
-            (Constant::Number(days), Type::Date) => match calendar::date(*days) {
-                Some(date) => date.to_string(),
-                None => format!("day {days}"),
-            },
-            (Constant::Number(units), Type::Decimal { scale: scale @ 1.. }) => {
-                let digits = format!("{:01$}", units.unsigned_abs(), usize::from(scale) + 1);
-                let (whole, fraction) = digits.split_at(digits.len() - usize::from(scale));
-                format!("{}{whole}.{fraction}", if *units < 0 { "-" } else { "" })
+            (&Constant::Number(day), Type::Date) if let Ok(day) = day.try_into() => {
+                Datum::Date(day).to_string()
+            }
+            (&Constant::Number(units), Type::Decimal { scale }) => {
+                Datum::Decimal { units, scale }.to_string()
             }
             (Constant::Number(value), _) => value.to_string(),
         }

@@ -100,6 +100,20 @@ impl Rel {
         self.project(columns)
     }
 
+    /// A column that holds `value`, added to this relation unless it is one already.
+    pub fn materialize(&mut self, value: Scalar, ids: &mut ColumnIds) -> ColumnId {
+        value.as_column().filter(|id| self.columns().contains(id)).unwrap_or_else(|| {
+            let id = ids.fresh(value.ty());
+            *self = self.take().extend(vec![(id, value)]);
+            id
+        })
+    }
+
+    /// Moves the relation out, leaving one with no rows.
+    pub fn take(&mut self) -> Rel {
+        std::mem::replace(self, Rel::Values { columns: Vec::new(), rows: Vec::new() })
+    }
+
     /// See [`Rel::Join`].
     pub fn join(self, kind: JoinKind, right: Rel, on: Scalar) -> Rel {
         Rel::Join { kind, left: Box::new(self), right: Box::new(right), on }
@@ -227,7 +241,7 @@ impl Rel {
             Rel::UnionAll { inputs, .. } => inputs.iter_mut().collect(),
         };
         for input in inputs {
-            *input = change(std::mem::replace(input, Rel::Values { columns: Vec::new(), rows: Vec::new() }));
+            *input = change(input.take());
         }
         self
     }
@@ -247,8 +261,7 @@ impl Rel {
     /// The tree with the columns in `names` renamed, wherever they are made or read.
     pub fn rename(self, names: &BTreeMap<ColumnId, ColumnId>) -> Rel {
         self.rewrite(&mut |node| {
-            let mut node =
-                node.map_scalars(&mut |x| x.substitute(&|id| names.get(&id).map(|&new| new.into())));
+            let mut node = node.map_scalars(&mut |x| x.rename(names));
             for id in node.ids_mut() {
                 *id = *names.get(id).unwrap_or(id);
             }

@@ -1,5 +1,7 @@
 //! Expressions over the columns of one row, with SQL's three-valued logic.
 
+use std::collections::BTreeMap;
+
 use super::{ColumnId, ColumnSet, Constant, Type};
 
 /// An expression. Unless a variant says otherwise, a NULL operand makes it NULL.
@@ -317,6 +319,32 @@ impl Scalar {
             Scalar::Column(id) => replacement(id).unwrap_or(self),
             _ => self.map_children(&mut |child| child.substitute(replacement)),
         }
+    }
+
+    /// The expression with the columns in `names` renamed.
+    pub fn rename(self, names: &BTreeMap<ColumnId, ColumnId>) -> Scalar {
+        self.substitute(&|id| names.get(&id).map(|&new| new.into()))
+    }
+
+    /// The expression with the columns that a projection defines replaced by their definitions.
+    pub fn inline(self, definitions: &[(ColumnId, Scalar)]) -> Scalar {
+        self.substitute(&|id| definitions.iter().find(|(defined, _)| *defined == id).map(|(_, x)| x.clone()))
+    }
+
+    /// Whether [`Scalar::inline`] gives an expression of modest size. Inlining a chain of definitions
+    /// such as `b = a + a` would otherwise double it at each link.
+    pub fn inlines_cheaply(&self, definitions: &[(ColumnId, Scalar)]) -> bool {
+        let mut added = 0;
+        self.walk(&mut |node| {
+            let definition = definitions.iter().find(|(id, _)| node.as_column() == Some(*id));
+            added += definition.map_or(0, |(_, x)| x.size() - 1);
+        });
+        added <= 256
+    }
+
+    /// The number of nodes.
+    pub fn size(&self) -> usize {
+        1 + self.children().into_iter().map(Scalar::size).sum::<usize>()
     }
 }
 

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use crate::SqlError;
+
 /// The type of an expression. Widths are no part of it: they follow from public ranges.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Type {
@@ -77,8 +79,8 @@ impl ColumnIds {
         ColumnId { number: self.next, ty }
     }
 
-    /// How many ids have been given out: a measure of the query's size.
-    pub fn count(&self) -> usize {
-        self.next as usize
+    /// Refuses a query that has grown beyond reason, as nested subqueries can by being copied.
+    pub(crate) fn check_budget(&self) -> Result<(), SqlError> {
+        if self.next > 20_000 { Err(SqlError::too_complex()) } else { Ok(()) }
     }
 }

@@ -1,0 +1,68 @@
+//! What each operator and function means. Numbers, dates and text have files of their own.
+
+use super::typed::{compare, comparison, exactly, unify};
+use super::*;
+
+pub(super) fn call(name: &str, arguments: Vec<Typed>) -> Result<Typed> {
+    let conditions = |terms: Vec<Typed>| {
+        terms.into_iter().map(|term| term.expect(Type::Boolean)).collect::<Result<Vec<_>>>()
+    };
+    let scalar = match name {
+        "same" => return exactly(arguments).map(|[value]| value),
+        "and" => Scalar::all(conditions(arguments)?),
+        "or" => Scalar::any(conditions(arguments)?),
+        "not" => !Scalar::all(conditions(arguments)?),
+        "is null" => exactly(arguments).map(|[value]| value.scalar.is_null())?,
+        "between" => {
+            let [value, low, high] = exactly(arguments)?;
+            Scalar::all([compare(Comparison::Ge, value.clone(), low)?, compare(Comparison::Le, value, high)?])
+        }
+        "in" => in_list(arguments)?,
+        "as boolean" => match exactly(arguments)? {
+            [value] if value.kind == Kind::Plain && value.scalar.ty() == Type::Integer => {
+                value.scalar.cast(Type::Boolean)
+            }
+            [value] => value.expect(Type::Boolean)?,
+        },
+        "coalesce" => return choice(Function::Coalesce, arguments),
+        "least" => return choice(Function::Least, arguments),
+        "greatest" => return choice(Function::Greatest, arguments),
+        "nullif" => {
+            let [value, other] = exactly(arguments)?;
+            let Typed { scalar, kind } = value.like(&other)?;
+            let kind = if kind == Kind::Literal { Kind::Plain } else { kind };
+            let same = compare(Comparison::Eq, Typed { scalar: scalar.clone(), kind }, other)?;
+            return Ok(Typed { scalar: same.choose(Scalar::null(scalar.ty()), scalar), kind });
+        }
+        _ if let Some(how) = comparison(name) => exactly(arguments).and_then(|[a, b]| compare(how, a, b))?,
+        _ if dates::handles(name, &arguments) => return dates::call(name, arguments),
+        _ if text::NAMES.contains(&name) => text::call(name, arguments)?,
+        _ => numbers::call(name, arguments)?,
+    };
+    Ok(scalar.into())
+}
+
+fn choice(function: Function, arguments: Vec<Typed>) -> Result<Typed> {
+    if arguments.is_empty() {
+        return Err(SqlError::new("expected at least one argument"));
+    }
+    let (choices, kind) = unify(arguments)?;
+    Ok(Typed { scalar: Scalar::Call(function, choices), kind })
+}
+
+/// The first argument is the one tested. Simplifying gathers the equalities with constants into a list.
+fn in_list(arguments: Vec<Typed>) -> Result<Scalar> {
+    let (mut choices, _) = unify(arguments)?;
+    let tested = choices.remove(0);
+    let (mut constants, mut terms) = (Vec::new(), Vec::new());
+    for choice in choices.into_iter().map(simplify) {
+        match choice {
+            Scalar::Literal(value, _) if value != Constant::Null => constants.push(value),
+            other => terms.push(tested.clone().compare(Comparison::Eq, other)),
+        }
+    }
+    constants.sort();
+    constants.dedup();
+    terms.extend((!constants.is_empty()).then(|| Scalar::InList(Box::new(tested), constants)));
+    Ok(Scalar::any(terms))
+}

@@ -1,0 +1,144 @@
+//! The few kinds of expression that a respelled query has: columns, literals and calls.
+
+use datafusion_common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion_common::{Column, ScalarValue, Span};
+
+use super::typed::{MAX_SCALE, compare, unify};
+use super::*;
+
+/// The most nodes in one expression, some of whose operands have been copied.
+const MAX_SIZE: usize = 200_000;
+
+impl Converter<'_> {
+    /// The value of `expr` in each row of `input`. Its subqueries are joined to `input`.
+    pub(super) fn expr(&mut self, expr: &Expr, input: &mut Input) -> Result<Typed> {
+        let value = match expr {
+            Expr::Alias(alias) => self.expr(&alias.expr, input),
+            Expr::Column(column) => lookup([&input.row], column),
+            Expr::OuterReferenceColumn(_, column) => lookup(self.outer.iter().rev(), column),
+            Expr::Literal(value, _) => literal(value),
+            Expr::ScalarFunction(call) => match (call.name(), call.args.as_slice()) {
+                (name, [Expr::Exists(body), _digest, operands @ ..]) => {
+                    self.subquery(name, &body.subquery.subquery, operands, input, false)
+                }
+                ("case", arguments) => self.case(None, arguments, input),
+                ("case of", [operand, arguments @ ..]) => {
+                    self.expr(operand, input).and_then(|operand| self.case(Some(operand), arguments, input))
+                }
+                (name, arguments) => {
+                    self.exprs(arguments, input).and_then(|arguments| calls::call(name, arguments))
+                }
+            },
+            Expr::AggregateFunction(_) | Expr::WindowFunction(_) => {
+                Err(SqlError::new("an aggregate or a window function cannot stand here"))
+            }
+            other => Err(SqlError::unsupported(other.variant_name())),
+        };
+        match value {
+            Ok(value) if value.scalar.size() > MAX_SIZE => Err(SqlError::too_complex()),
+            value => value.map_err(|error| self.locate(error, expr)),
+        }
+    }
+
+    pub(super) fn exprs(&mut self, exprs: &[Expr], input: &mut Input) -> Result<Vec<Typed>> {
+        exprs.iter().map(|expr| self.expr(expr, input)).collect()
+    }
+
+    /// An expression of which it only matters whether it is true.
+    pub(super) fn condition(&mut self, expr: &Expr, input: &mut Input) -> Result<Scalar> {
+        let value = match expr {
+            Expr::ScalarFunction(call)
+                if let [Expr::Exists(body), _digest, operands @ ..] = call.args.as_slice() =>
+            {
+                self.subquery(call.name(), &body.subquery.subquery, operands, input, true)
+            }
+            _ => self.expr(expr, input),
+        };
+        value
+            .and_then(|value| value.expect(Type::Boolean))
+            .map(simplify)
+            .map_err(|error| self.locate(error, expr))
+    }
+
+    /// `arguments` are `when, then, when, then, ..., otherwise`.
+    fn case(&mut self, operand: Option<Typed>, arguments: &[Expr], input: &mut Input) -> Result<Typed> {
+        let (outer_guards, mut conditions, mut values) = (self.guards.len(), Vec::new(), Vec::new());
+        for branch in arguments.chunks(2) {
+            let [when, then] = branch else {
+                values.push(self.expr(&branch[0], input)?);
+                break;
+            };
+            let when = match &operand {
+                Some(operand) => compare(Comparison::Eq, operand.clone(), self.expr(when, input)?)?,
+                None => self.condition(when, input)?,
+            };
+            self.guards.push(when.clone());
+            values.push(self.expr(then, input)?);
+            self.guards.pop();
+            self.guards.push(when.clone().choose(Scalar::FALSE, Scalar::TRUE));
+            conditions.push(when);
+        }
+        self.guards.truncate(outer_guards);
+        let (mut values, kind) = unify(values)?;
+        let otherwise = Box::new(values.pop().expect("a respelled CASE has an ELSE"));
+        Ok(Typed {
+            scalar: Scalar::Case { branches: conditions.into_iter().zip(values).collect(), otherwise },
+            kind,
+        })
+    }
+
+    /// Marks the literal in `expr` that the error quotes, or else the stretch that holds its columns.
+    pub(super) fn locate(&self, mut error: SqlError, expr: &Expr) -> SqlError {
+        let mut spans = Vec::new();
+        let visit = expr.apply(|node| {
+            match node {
+                Expr::Column(column) => spans.extend(column.spans().iter().copied()),
+                Expr::Literal(ScalarValue::Utf8(Some(literal)), _) if error.span.is_none() => {
+                    let quoted = format!("'{literal}'");
+                    let start = self.text.find(&quoted).filter(|_| error.message.contains(&quoted));
+                    error.span = start.map(|start| start..start + quoted.len());
+                }
+                _ => {}
+            }
+            Ok(TreeNodeRecursion::Continue)
+        });
+        error.near(visit.ok().and_then(|_| Span::union_iter(spans)), self.text)
+    }
+}
+
+fn lookup<'r>(rows: impl IntoIterator<Item = &'r Row>, column: &Column) -> Result<Typed> {
+    let found = rows.into_iter().find_map(|row| row.values.get(row.names.maybe_index_of_column(column)?));
+    found
+        .cloned()
+        .ok_or_else(|| SqlError::new("a subquery reads a column that its enclosing query has not grouped by"))
+}
+
+fn literal(value: &ScalarValue) -> Result<Typed> {
+    Ok(match *value {
+        ScalarValue::Null => Typed { scalar: Scalar::null(Type::Text), kind: Kind::Null },
+        ScalarValue::Boolean(Some(value)) => Scalar::boolean(value).into(),
+        ScalarValue::Int64(Some(value)) => Scalar::integer(value.into()).into(),
+        ScalarValue::UInt64(Some(value)) => Scalar::integer(value.into()).into(),
+        ScalarValue::Decimal128(Some(units), _, scale) if scale <= MAX_SCALE as i8 => {
+            let zeros = u32::from(scale.min(0).unsigned_abs());
+            let units = 10_i128.checked_pow(zeros).and_then(|factor| units.checked_mul(factor));
+            let units = units.ok_or_else(|| SqlError::unsupported("a number this large"))?;
+            Scalar::Literal(Constant::Number(units), Type::Decimal { scale: scale.max(0) as u8 }).into()
+        }
+        ScalarValue::Utf8(Some(ref text)) if !text.contains('\0') => {
+            Typed { scalar: Scalar::Literal(Constant::Text(text.clone()), Type::Text), kind: Kind::Literal }
+        }
+        _ => return Err(SqlError::unsupported(format!("the literal {value}"))),
+    })
+}
+
+pub(super) fn conjuncts(expr: &Expr) -> Vec<&Expr> {
+    match expr {
+        Expr::ScalarFunction(call) if call.name() == "and" => call.args.iter().flat_map(conjuncts).collect(),
+        _ => vec![expr],
+    }
+}
+
+pub(super) fn has_subquery(expr: &Expr) -> bool {
+    expr.exists(|node| Ok(matches!(node, Expr::Exists(_)))).unwrap_or(true)
+}

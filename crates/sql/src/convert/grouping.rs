@@ -1,0 +1,165 @@
+//! GROUP BY, and the aggregate functions.
+
+use datafusion_expr::GroupingSet;
+
+use super::typed::exactly;
+use super::*;
+
+/// Each grouping set reads the input once more.
+const MAX_GROUPING_SETS: usize = 64;
+
+/// What a call among the aggregates comes to.
+enum Call {
+    Aggregate(Aggregate, Kind),
+    /// `GROUPING(...)` of the keys in these places.
+    Grouping(Vec<usize>),
+}
+
+impl Converter<'_> {
+    pub(super) fn aggregate(&mut self, node: &df::Aggregate) -> Result<(Rel, Vec<Typed>)> {
+        let mut input = self.plan(&node.input)?;
+        let (keys, sets) = match node.group_expr.as_slice() {
+            [Expr::GroupingSet(all @ GroupingSet::GroupingSets(sets))] => (all.distinct_expr(), Some(sets)),
+            keys => (keys.iter().collect(), None),
+        };
+        let mut values: Vec<Typed> =
+            keys.iter().map(|key| self.expr(key, &mut input)).collect::<Result<_>>()?;
+        self.keys(&mut input.rel, &mut values);
+        let calls = node
+            .aggr_expr
+            .iter()
+            .map(|call| self.call(call, &keys, &mut input).map_err(|e| self.locate(e, call)));
+        let calls: Vec<Call> = calls.collect::<Result<_>>()?;
+        let Some(sets) = sets else {
+            return Ok(self.group(input.rel, values, &vec![true; keys.len()], &calls));
+        };
+        if sets.len() > MAX_GROUPING_SETS {
+            return Err(SqlError::unsupported(format!("more than {MAX_GROUPING_SETS} grouping sets")));
+        }
+
+        let mut branches = Vec::new();
+        for set in sets {
+            let present: Vec<bool> = keys.iter().map(|key| set.contains(key)).collect();
+            let (rel, values) = self.group(input.rel.clone(), values.clone(), &present, &calls);
+            let (rel, names) = rel.duplicate(&mut self.ids);
+            branches.push((
+                rel,
+                values.into_iter().map(|x| Typed { scalar: x.scalar.rename(&names), ..x }).collect(),
+            ));
+            self.ids.check_budget()?;
+        }
+        let (rel, mut values) = self.union_of(branches)?;
+        // DataFusion has a column of its own here, which nothing reads.
+        values.insert(keys.len(), Scalar::null(Type::Integer).into());
+        Ok((rel, values))
+    }
+
+    /// Groups by the `keys` that are `present`. The others come out as NULL.
+    fn group(
+        &mut self,
+        input: Rel,
+        mut values: Vec<Typed>,
+        present: &[bool],
+        calls: &[Call],
+    ) -> (Rel, Vec<Typed>) {
+        let (mut keys, mut aggregates) = (Vec::new(), Vec::new());
+        for (value, &present) in values.iter_mut().zip(present) {
+            match value.scalar.as_column().filter(|_| present) {
+                Some(key) if !keys.contains(&key) => keys.push(key),
+                Some(_) => {}
+                None => value.scalar = Scalar::null(value.scalar.ty()),
+            }
+        }
+        for call in calls {
+            values.push(match call {
+                Call::Grouping(places) => Scalar::integer(
+                    places.iter().fold(0, |bits, &place| 2 * bits + i128::from(!present[place])),
+                )
+                .into(),
+                Call::Aggregate(aggregate, kind) => {
+                    let id = self.ids.fresh(aggregate.ty());
+                    aggregates.push((id, aggregate.clone()));
+                    Typed { scalar: id.into(), kind: *kind }
+                }
+            });
+        }
+        (unordered(input).aggregate(keys, aggregates), values)
+    }
+
+    fn call(&mut self, expr: &Expr, keys: &[&Expr], input: &mut Input) -> Result<Call> {
+        let Expr::AggregateFunction(call) = expr else { return Err(SqlError::unsupported("this aggregate")) };
+        let (name, call) = (call.func.name(), &call.params);
+        if name == "grouping" {
+            let places: Option<Vec<_>> =
+                call.args.iter().map(|x| keys.iter().position(|key| *key == x)).collect();
+            let places = places.filter(|places| (1..32).contains(&places.len()));
+            return places
+                .map(Call::Grouping)
+                .ok_or_else(|| SqlError::new("GROUPING takes keys of the GROUP BY"));
+        }
+        let (aggregate, kind) =
+            self.aggregate_call(name, &call.args, call.distinct, call.filter.as_deref(), input)?;
+        let read: ColumnSet = aggregate.scalars().into_iter().flat_map(Scalar::columns).collect();
+        if !read.is_empty() && read.is_disjoint(&input.rel.columns()) {
+            return Err(SqlError::unsupported(
+                "an aggregate, inside a subquery, of the enclosing query's columns",
+            ));
+        }
+        Ok(Call::Aggregate(aggregate, kind))
+    }
+
+    pub(super) fn aggregate_call(
+        &mut self,
+        name: &str,
+        arguments: &[Expr],
+        distinct: bool,
+        filter: Option<&Expr>,
+        input: &mut Input,
+    ) -> Result<(Aggregate, Kind)> {
+        let filter = filter.map_or(Ok(Scalar::TRUE), |filter| self.condition(filter, input))?;
+        let (function, Typed { scalar: argument, kind }) = function(name, self.exprs(arguments, input)?)?;
+        let distinct = distinct && !matches!(function, AggregateFunction::Min | AggregateFunction::Max);
+        let kind = if matches!(kind, Kind::Null | Kind::Literal) { Kind::Plain } else { kind };
+        Ok((Aggregate { function, argument, distinct, filter }, kind))
+    }
+}
+
+/// The function, and its argument with the kind of its result.
+fn function(name: &str, arguments: Vec<Typed>) -> Result<(AggregateFunction, Typed)> {
+    use AggregateFunction::*;
+    if name.starts_with("percentile_") {
+        let [fraction, value, descending] = exactly(arguments)?;
+        let (fraction, descending) = (self::fraction(fraction)?, descending.scalar == Scalar::TRUE);
+        if name == "percentile_disc" {
+            return Ok((PercentileDisc { fraction, descending }, value));
+        }
+        let numerator =
+            if descending { fraction.denominator - fraction.numerator } else { fraction.numerator };
+        return Ok((PercentileCont { fraction: Fraction { numerator, ..fraction } }, value.number()?.into()));
+    }
+    let [value] = exactly(arguments)?;
+    let function = match name {
+        "count" => return Ok((Count, value.scalar.into())),
+        "min" => return Ok((Min, value)),
+        "max" => return Ok((Max, value)),
+        "bool_and" | "every" => return Ok((Min, value.expect(Type::Boolean)?.into())),
+        "bool_or" => return Ok((Max, value.expect(Type::Boolean)?.into())),
+        "sum" => Sum,
+        "avg" => Avg,
+        "median" => PercentileCont { fraction: Fraction { numerator: 1, denominator: 2 } },
+        "var_pop" | "var_samp" | "variance" => Variance { sample: name != "var_pop" },
+        "stddev_pop" | "stddev_samp" | "stddev" => Stddev { sample: name != "stddev_pop" },
+        _ => return Err(SqlError::unsupported(format!("{name} here"))),
+    };
+    Ok((function, value.number()?.into()))
+}
+
+fn fraction(value: Typed) -> Result<Fraction> {
+    let value = simplify(value.number()?);
+    let exact = || {
+        let denominator = 10_u64.checked_pow(value.ty().scale()?.into())?;
+        let numerator = value.as_number()?.try_into().ok().filter(|&numerator| numerator <= denominator)?;
+        Some(Fraction { numerator, denominator })
+    };
+    exact().ok_or_else(|| SqlError::new("a percentile must be a constant from 0 to 1"))
+}

@@ -1,0 +1,107 @@
+//! VALUES, UNION, INTERSECT and EXCEPT.
+
+use std::sync::Arc;
+
+use super::typed::unify;
+use super::*;
+
+impl Converter<'_> {
+    pub(super) fn values(&mut self, rows: &[Vec<Expr>]) -> Result<(Rel, Vec<Typed>)> {
+        let row = Row { names: datafusion_common::DFSchema::empty().into(), values: Vec::new() };
+        let mut nothing = Input { rel: Rel::one_row(), row };
+        let (mut columns, mut values, mut constants) = (Vec::new(), Vec::new(), vec![Vec::new(); rows.len()]);
+        for place in 0..rows.first().map_or(0, Vec::len) {
+            let cells = rows.iter().map(|row| self.expr(&row[place], &mut nothing)).collect::<Result<_>>()?;
+            let (cells, kind) = unify(cells)?;
+            let column = self.ids.fresh(cells[0].ty());
+            for (row, cell) in constants.iter_mut().zip(cells) {
+                let Scalar::Literal(value, _) = simplify(cell) else {
+                    return Err(SqlError::unsupported("anything but exact constants in VALUES"));
+                };
+                row.push(value);
+            }
+            columns.push(column);
+            values.push(column_of(column, kind));
+        }
+        Ok((Rel::Values { columns, rows: constants }, values))
+    }
+
+    pub(super) fn union(&mut self, inputs: &[Arc<LogicalPlan>]) -> Result<(Rel, Vec<Typed>)> {
+        fn operands(plan: &LogicalPlan) -> Vec<&LogicalPlan> {
+            match plan {
+                LogicalPlan::Union(union) => union.inputs.iter().flat_map(|input| operands(input)).collect(),
+                _ => vec![plan],
+            }
+        }
+        let inputs = inputs
+            .iter()
+            .flat_map(|input| operands(input))
+            .map(|input| self.plan(input).map(Input::into_parts));
+        let inputs = inputs.collect::<Result<_>>()?;
+        self.union_of(inputs)
+    }
+
+    pub(super) fn union_of(&mut self, inputs: Vec<(Rel, Vec<Typed>)>) -> Result<(Rel, Vec<Typed>)> {
+        let (inputs, sources) = self.align(inputs)?;
+        let (mut columns, mut values) = (Vec::new(), Vec::new());
+        for (sources, kind) in sources {
+            let column = self.ids.fresh(sources[0].ty());
+            columns.push((column, sources));
+            values.push(column_of(column, kind));
+        }
+        Ok((Rel::UnionAll { inputs, columns }, values))
+    }
+
+    /// Gives the inputs' first columns one type, their second columns another, and so on.
+    fn align(&mut self, inputs: Vec<(Rel, Vec<Typed>)>) -> Result<(Vec<Rel>, Vec<Aligned>)> {
+        let (mut rels, rows): (Vec<_>, Vec<_>) =
+            inputs.into_iter().map(|(rel, row)| (unordered(rel), row)).unzip();
+        let mut columns = Vec::new();
+        for place in 0..rows[0].len() {
+            let (values, kind) = unify(rows.iter().map(|row: &Vec<Typed>| row[place].clone()).collect())?;
+            columns.push((
+                rels.iter_mut().zip(values).map(|(rel, value)| self.output(rel, value)).collect(),
+                kind,
+            ));
+        }
+        Ok((rels, columns))
+    }
+
+    /// DataFusion plans these as a semi or an anti join, which is right only without ALL. It shows that
+    /// there was no ALL by making the left side distinct; and if that side is so anyway, ALL changes nothing.
+    pub(super) fn intersect_or_except(&mut self, join: &df::Join) -> Result<(Rel, Vec<Typed>)> {
+        let (left, distinct) = match &*join.left {
+            LogicalPlan::Distinct(df::Distinct::All(input)) => (&**input, true),
+            other => (other, false),
+        };
+        let sides = vec![self.plan(left)?.into_parts(), self.plan(&join.right)?.into_parts()];
+        let (mut sides, mut columns) = self.align(sides)?;
+        let values = columns.iter().map(|(pair, kind)| column_of(pair[0], *kind)).collect();
+        let keys = |side: usize| {
+            columns.iter().map(|(pair, _)| pair[side]).collect::<ColumnSet>().into_iter().collect()
+        };
+        let keys: [Vec<ColumnId>; 2] = [keys(0), keys(1)];
+        if !distinct {
+            // The nth copy of a row on the left meets the nth copy on the right.
+            let numbers = [(); 2].map(|()| self.ids.fresh(Type::Integer));
+            for ((side, partition), number) in sides.iter_mut().zip(keys.clone()).zip(numbers) {
+                let functions = vec![(number, WindowFunction::RowNumber)];
+                *side = Rel::Window { input: Box::new(side.take()), partition, order: Vec::new(), functions };
+            }
+            columns.push((numbers.to_vec(), Kind::Plain));
+        }
+        let same = columns
+            .iter()
+            .map(|(pair, _)| Scalar::from(pair[0]).compare(Comparison::NotDistinct, pair[1].into()));
+        let kind = if join.join_type == JoinType::LeftSemi { JoinKind::Semi } else { JoinKind::Anti };
+        let rel = sides[0].take().join(kind, sides[1].take(), Scalar::all(same));
+        Ok((if distinct { rel.aggregate(keys[0].clone(), Vec::new()) } else { rel }, values))
+    }
+}
+
+/// One column of each input, and their common kind.
+type Aligned = (Vec<ColumnId>, Kind);
+
+fn column_of(column: ColumnId, kind: Kind) -> Typed {
+    Typed { scalar: if kind == Kind::Null { Scalar::null(column.ty()) } else { column.into() }, kind }
+}

@@ -1,0 +1,120 @@
+//! Functions of text.
+
+use super::typed::exactly;
+use super::*;
+
+/// The calls that this file handles.
+pub(super) const NAMES: &[&str] = &[
+    "as text",
+    "btrim",
+    "char_length",
+    "character_length",
+    "concat",
+    "ends_with",
+    "ilike",
+    "left",
+    "length",
+    "like",
+    "lower",
+    "ltrim",
+    "right",
+    "rtrim",
+    "starts_with",
+    "substr",
+    "substring",
+    "upper",
+    "||",
+];
+
+pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
+    let empty = || Scalar::Literal(Constant::Text(String::new()), Type::Text);
+    if matches!(name, "||" | "concat") {
+        // CONCAT skips a NULL, where || gives one.
+        let or_empty = |text| {
+            if name == "concat" { Scalar::Call(Function::Coalesce, vec![text, empty()]) } else { text }
+        };
+        let texts: Vec<_> =
+            arguments.into_iter().map(|value| to_text(value).map(or_empty)).collect::<Result<_>>()?;
+        return Ok(texts
+            .into_iter()
+            .reduce(|a, b| Scalar::Call(Function::Concat, vec![a, b]))
+            .unwrap_or_else(empty));
+    }
+    let rest = arguments.split_off(arguments.len().min(1));
+    let [first] = exactly(arguments)?;
+    let text = if name == "as text" { to_text(first)? } else { first.expect(Type::Text)? };
+    let function = match (name, rest.as_slice()) {
+        ("as text", []) => return Ok(text),
+        ("like" | "ilike", [pattern, _]) if pattern.kind == Kind::Null => {
+            return Ok(Scalar::null(Type::Boolean));
+        }
+        ("like", [pattern, escape]) => return like(text, &constant(pattern)?, &constant(escape)?),
+        ("ilike", [pattern, escape]) => {
+            let (pattern, escape) =
+                (constant(pattern)?.to_ascii_lowercase(), constant(escape)?.to_ascii_lowercase());
+            return like(Scalar::Call(Function::Lower, vec![text]), &pattern, &escape);
+        }
+        ("starts_with" | "ends_with", [part]) => {
+            let mut pattern: Vec<_> = constant(part)?.bytes().map(Pattern::Byte).collect();
+            pattern.insert(if name == "ends_with" { 0 } else { pattern.len() }, Pattern::AnyMany);
+            return Ok(Scalar::Like(Box::new(text), pattern));
+        }
+        ("length" | "char_length" | "character_length", []) => Function::Length,
+        ("upper", []) => Function::Upper,
+        ("lower", []) => Function::Lower,
+        ("btrim" | "ltrim" | "rtrim", []) => {
+            Function::Trim { leading: name != "rtrim", trailing: name != "ltrim" }
+        }
+        ("left" | "as text", [count]) => {
+            Function::Substring { skip: 0, take: Some(count.clone().constant()?) }
+        }
+        ("right", [count]) => Function::Right(count.clone().constant()?),
+        ("substring" | "substr", [from, count @ ..]) if count.len() <= 1 => {
+            // Positions before the first count toward the length, though nothing is there.
+            let from: i32 = from.clone().constant()?;
+            let count: Option<u32> = count.first().map(|count| count.clone().constant()).transpose()?;
+            let before = from.min(1).abs_diff(1);
+            Function::Substring {
+                skip: from.max(1).abs_diff(1),
+                take: count.map(|count| count.saturating_sub(before)),
+            }
+        }
+        _ => return Err(SqlError::unsupported(format!("{name} with {} arguments", rest.len() + 1))),
+    };
+    Ok(Scalar::Call(function, vec![text]))
+}
+
+fn to_text(value: Typed) -> Result<Scalar> {
+    match value.kind {
+        Kind::Plain | Kind::Null | Kind::Literal if value.scalar.ty() != Type::Double => {
+            Ok(value.scalar.cast(Type::Text))
+        }
+        _ => Err(SqlError::unsupported(format!("making text of a {}", value.type_name()))),
+    }
+}
+
+fn constant(value: &Typed) -> Result<String> {
+    match simplify(value.clone().expect(Type::Text)?) {
+        Scalar::Literal(Constant::Text(text), _) => Ok(text),
+        _ => Err(SqlError::unsupported("a pattern that is not constant")),
+    }
+}
+
+fn like(text: Scalar, pattern: &str, escape: &str) -> Result<Scalar> {
+    if escape.len() > 1 {
+        return Err(SqlError::new(format!("the escape '{escape}' is more than one character")));
+    }
+    let (mut bytes, mut elements) = (pattern.bytes(), Vec::new());
+    while let Some(byte) = bytes.next() {
+        elements.push(match byte {
+            _ if escape.as_bytes() == [byte] => Pattern::Byte(
+                bytes.next().ok_or_else(|| SqlError::new(format!("'{pattern}' ends in its escape")))?,
+            ),
+            b'%' if elements.last() == Some(&Pattern::AnyMany) => continue,
+            b'%' => Pattern::AnyMany,
+            b'_' => Pattern::AnyOne,
+            _ => Pattern::Byte(byte),
+        });
+    }
+    Ok(Scalar::Like(Box::new(text), elements))
+}

@@ -1,0 +1,171 @@
+//! Window functions.
+
+use datafusion_common::ScalarValue;
+use datafusion_expr::expr::WindowFunctionParams;
+use datafusion_expr::{WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition};
+
+use super::typed::{exactly, unify};
+use super::*;
+use Arithmetic::{Add, Divide, Multiply, Remainder, Subtract};
+
+/// The functions of one partition and order.
+struct Over {
+    partition: Vec<ColumnId>,
+    order: Vec<SortKey>,
+    functions: Vec<(ColumnId, WindowFunction)>,
+}
+
+impl Converter<'_> {
+    pub(super) fn window(&mut self, node: &df::Window) -> Result<(Rel, Vec<Typed>)> {
+        let mut input = self.plan(&node.input)?;
+        let mut values = input.row.values.clone();
+        let mut windows: Vec<(&WindowFunctionParams, Over)> = Vec::new();
+        for expr in &node.window_expr {
+            let Expr::WindowFunction(call) = expr else { return Err(SqlError::unsupported("this window")) };
+            let ours = &call.params;
+            let same = |theirs: &WindowFunctionParams| {
+                (&theirs.partition_by, &theirs.order_by) == (&ours.partition_by, &ours.order_by)
+            };
+            let place = windows.iter().position(|(theirs, _)| same(theirs)).unwrap_or(windows.len());
+            if place == windows.len() {
+                let mut keys = self.exprs(&ours.partition_by, &mut input)?;
+                let partition = self.keys(&mut input.rel, &mut keys);
+                let order = self.sort_keys(&ours.order_by, &mut input)?;
+                windows.push((ours, Over { partition, order, functions: Vec::new() }));
+            }
+            let value = self.window_call(&call.fun, ours, &mut windows[place].1, &mut input);
+            values.push(value.map_err(|error| self.locate(error, expr))?);
+        }
+        let mut rel = unordered(input.rel);
+        for (_, Over { partition, order, functions }) in windows {
+            rel = Rel::Window { input: Box::new(rel), partition, order, functions };
+        }
+        self.materialize(&mut rel, &mut values);
+        Ok((rel, values))
+    }
+
+    fn window_call(
+        &mut self,
+        function: &WindowFunctionDefinition,
+        call: &WindowFunctionParams,
+        over: &mut Over,
+        input: &mut Input,
+    ) -> Result<Typed> {
+        let (name, frame) = (function.name(), frame(&call.window_frame, &over.order)?);
+        let (function, kind) = if let WindowFunctionDefinition::AggregateUDF(_) = function {
+            let (aggregate, kind) =
+                self.aggregate_call(name, &call.args, call.distinct, call.filter.as_deref(), input)?;
+            (WindowFunction::Aggregate(aggregate, frame), kind)
+        } else {
+            let arguments = self.exprs(&call.args, input)?;
+            match name {
+                "lag" | "lead" => shift(if name == "lag" { -1 } else { 1 }, arguments)?,
+                "first_value" => {
+                    exactly(arguments).map(|[x]| (WindowFunction::FirstValue(x.scalar, frame), x.kind))?
+                }
+                "last_value" => {
+                    exactly(arguments).map(|[x]| (WindowFunction::LastValue(x.scalar, frame), x.kind))?
+                }
+                _ => {
+                    return ranking(name, arguments, &mut |function| over.add(function, &mut self.ids))
+                        .map(Typed::from);
+                }
+            }
+        };
+        let kind = if matches!(kind, Kind::Null | Kind::Literal) { Kind::Plain } else { kind };
+        match function {
+            WindowFunction::Shift { argument, offset: 0, .. } => Ok(Typed { scalar: argument, kind }),
+            function => Ok(Typed { scalar: over.add(function, &mut self.ids), kind }),
+        }
+    }
+}
+
+impl Over {
+    fn add(&mut self, function: WindowFunction, ids: &mut ColumnIds) -> Scalar {
+        let id = ids.fresh(function.ty());
+        self.functions.push((id, function));
+        id.into()
+    }
+}
+
+fn shift(direction: i64, arguments: Vec<Typed>) -> Result<(WindowFunction, Kind)> {
+    let null = Typed { scalar: Scalar::null(Type::Text), kind: Kind::Null };
+    let defaults = [Scalar::integer(1).into(), null].into_iter().skip(arguments.len().wrapping_sub(1));
+    let [value, offset, default] = exactly(arguments.into_iter().chain(defaults).collect())?;
+    let offset = direction * i64::from(offset.constant::<i32>()?);
+    let (mut both, kind) = unify(vec![value, default])?;
+    Ok((WindowFunction::Shift { argument: both.remove(0), offset, default: both.remove(0) }, kind))
+}
+
+/// The functions of a row's place alone. `over` computes a basic one.
+fn ranking(
+    name: &str,
+    arguments: Vec<Typed>,
+    over: &mut dyn FnMut(WindowFunction) -> Scalar,
+) -> Result<Scalar> {
+    let count = |frame| WindowFunction::Aggregate(Aggregate::count_rows(), frame);
+    let plus = |value: Scalar, more| value.arithmetic(Add, Scalar::integer(more));
+    let at_least_one = |value| Scalar::Call(Function::Greatest, vec![value, Scalar::integer(1)]);
+    let ratio =
+        |part: Scalar, whole| part.cast(Type::Decimal { scale: 0 }).arithmetic(Divide, at_least_one(whole));
+    if name == "ntile" {
+        let [tiles] = exactly(arguments)?;
+        let tiles = Scalar::integer(tiles.constant::<u32>()?.into());
+        // The first `rows % tiles` tiles have one row more than the others.
+        let (before, rows) = (plus(over(WindowFunction::RowNumber), -1), over(count(Frame::WHOLE)));
+        let (size, large) =
+            (rows.clone().arithmetic(Divide, tiles.clone()), rows.arithmetic(Remainder, tiles));
+        let in_large =
+            before.clone().compare(Comparison::Lt, large.clone().arithmetic(Multiply, plus(size.clone(), 1)));
+        let early = before.clone().arithmetic(Divide, plus(size.clone(), 1));
+        let late = before.arithmetic(Subtract, large).arithmetic(Divide, at_least_one(size));
+        return Ok(plus(in_large.choose(early, late), 1));
+    }
+    let [] = exactly(arguments)?;
+    Ok(match name {
+        "row_number" => over(WindowFunction::RowNumber),
+        "rank" => over(WindowFunction::Rank),
+        "dense_rank" => over(WindowFunction::DenseRank),
+        "percent_rank" => ratio(plus(over(WindowFunction::Rank), -1), plus(over(count(Frame::WHOLE)), -1)),
+        _ => {
+            let so_far = Frame { unit: FrameUnit::Range, start: Bound::Unbounded, end: Bound::Offset(0) };
+            ratio(over(count(so_far)), over(count(Frame::WHOLE)))
+        }
+    })
+}
+
+fn frame(frame: &df::WindowFrame, order: &[SortKey]) -> Result<Frame> {
+    let unit = match frame.units {
+        WindowFrameUnits::Rows => FrameUnit::Rows,
+        WindowFrameUnits::Range => FrameUnit::Range,
+        WindowFrameUnits::Groups => return Err(SqlError::unsupported("a GROUPS frame")),
+    };
+    let end = |bound: &WindowFrameBound| match bound {
+        _ if bound.is_unbounded() => Ok(Bound::Unbounded),
+        // Without an order, all rows are peers.
+        WindowFrameBound::CurrentRow if unit == FrameUnit::Range && order.is_empty() => Ok(Bound::Unbounded),
+        WindowFrameBound::CurrentRow => Ok(Bound::Offset(0)),
+        WindowFrameBound::Preceding(distance) => offset(distance, order).map(|offset| Bound::Offset(-offset)),
+        WindowFrameBound::Following(distance) => offset(distance, order).map(Bound::Offset),
+    };
+    let frame = Frame { unit, start: end(&frame.start_bound)?, end: end(&frame.end_bound)? };
+    Ok(if (frame.start, frame.end) == (Bound::Unbounded, Bound::Unbounded) { Frame::WHOLE } else { frame })
+}
+
+/// A frame's offset, in rows or in units of the order key.
+fn offset(distance: &ScalarValue, order: &[SortKey]) -> Result<i64> {
+    let units = match (distance, order) {
+        (ScalarValue::UInt64(rows), _) => rows.map(i128::from),
+        (ScalarValue::Utf8(Some(text)), [key]) if key.column.ty() == Type::Date => {
+            let interval = dates::parse_interval(text)?;
+            interval.scalar.as_number().filter(|_| interval.kind == Kind::Interval { months: 0 })
+        }
+        (ScalarValue::Utf8(Some(text)), [key]) => key.column.ty().scale().and_then(|scale| {
+            let ty = schema::Type::Decimal { precision: 38, scale };
+            ty.ordinal(&ty.parse(text)?)
+        }),
+        _ => None,
+    };
+    let units = units.and_then(|units| i64::try_from(units).ok()).filter(|&units| units >= 0);
+    units.ok_or_else(|| SqlError::unsupported(format!("a frame that reaches '{distance}' in this order")))
+}

@@ -1,0 +1,165 @@
+//! Turns a subquery that reads columns of the enclosing query into an ordinary join.
+//!
+//! Most subqueries only compare with outer columns, and those conditions are lifted into the join
+//! (`lift`). Any other is computed once for each distinct value of the outer columns (`domain`).
+
+mod domain;
+mod lift;
+
+use crate::*;
+
+/// `left` joined with `right`, which may read the columns of `left`, and is evaluated for each of its rows.
+pub(crate) fn apply(
+    left: Rel,
+    kind: JoinKind,
+    right: Rel,
+    on: Scalar,
+    ids: &mut ColumnIds,
+) -> Result<Rel, SqlError> {
+    ids.check_budget()?;
+    let outer = &right.free_columns() & &left.columns();
+    if outer.is_empty() {
+        return Ok(left.join(kind, right, on));
+    }
+    if kind == JoinKind::Full {
+        return Err(SqlError::unsupported("a FULL JOIN that reads columns of an enclosing query"));
+    }
+    let asks_only_existence = matches!(kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_));
+    let Peeled { core, on, outputs } = peel(right, on, asks_only_existence);
+    let kind = match kind {
+        JoinKind::Group(mut aggregates) => {
+            let scalars = aggregates.iter_mut().flat_map(|(_, aggregate)| aggregate.scalars_mut());
+            scalars.for_each(|scalar| *scalar = scalar.clone().inline(&outputs));
+            JoinKind::Group(aggregates)
+        }
+        other => other,
+    };
+    match core {
+        Rel::Aggregate { input, keys, aggregates }
+            if keys.is_empty() && !matches!(kind, JoinKind::Group(_)) =>
+        {
+            // These ids may be outputs, which are NULL where `on` fails, so the group join gets others.
+            let names = aggregates.iter().map(|(id, _)| (*id, ids.fresh(id.ty()))).collect();
+            let rename = |x: Scalar| x.rename(&names);
+            let aggregates = aggregates.into_iter().map(|(id, aggregate)| (names[&id], aggregate)).collect();
+            let grouped = apply(left, JoinKind::Group(aggregates), *input, Scalar::TRUE, ids)?;
+            Ok(beside_one_row(grouped, kind, rename(on), outputs.into_iter().map(|(id, x)| (id, rename(x)))))
+        }
+        Rel::UnionAll { inputs, columns } if asks_only_existence => {
+            let (mut left, mut marks) = (left, Vec::new());
+            for (place, input) in inputs.into_iter().enumerate() {
+                let names = columns.iter().map(|(id, sources)| (*id, sources[place])).collect();
+                let mark = ids.fresh(Type::Boolean);
+                left = apply(left, JoinKind::Mark(mark), input, on.clone().rename(&names), ids)?;
+                marks.push(mark.into());
+            }
+            Ok(beside_one_row(left, kind, Scalar::any(marks), []))
+        }
+        core => {
+            let (right, link) = match lift::lift(core.clone(), &outer, ids) {
+                Some((right, terms)) => (right, Scalar::all(terms)),
+                None => domain::for_each_value(&left, core, &outer, ids)?,
+            };
+            Ok(join_and_compute(left, kind, right, Scalar::all([link, on]), outputs, ids))
+        }
+    }
+}
+
+/// A subquery, less the filters and projections on top of it, which the join can do instead.
+struct Peeled {
+    core: Rel,
+    on: Scalar,
+    /// The subquery's columns, in terms of the core's.
+    outputs: Vec<(ColumnId, Scalar)>,
+}
+
+fn peel(mut core: Rel, mut on: Scalar, asks_only_existence: bool) -> Peeled {
+    let mut outputs: Vec<(ColumnId, Scalar)> = core.columns().into_iter().map(|id| (id, id.into())).collect();
+    loop {
+        core = match core {
+            Rel::Filter { input, predicate } => {
+                on = Scalar::all([predicate, on]);
+                *input
+            }
+            Rel::Project { input, columns }
+                if outputs.iter().map(|(_, x)| x).chain([&on]).all(|x| x.inlines_cheaply(&columns)) =>
+            {
+                on = on.inline(&columns);
+                outputs = outputs.into_iter().map(|(id, x)| (id, x.inline(&columns))).collect();
+                *input
+            }
+            Rel::Aggregate { input, keys, aggregates }
+                if asks_only_existence && !keys.is_empty() && aggregates.is_empty() =>
+            {
+                *input
+            }
+            Rel::Sort { input, offset: 0, limit: Some(1..), .. }
+                if asks_only_existence && on == Scalar::TRUE =>
+            {
+                *input
+            }
+            core => return Peeled { core, on, outputs },
+        }
+    }
+}
+
+/// What a join gives when each left row has one candidate, whose columns `rows` holds already.
+fn beside_one_row(
+    rows: Rel,
+    kind: JoinKind,
+    on: Scalar,
+    outputs: impl IntoIterator<Item = (ColumnId, Scalar)>,
+) -> Rel {
+    let matched = || on.clone().choose(Scalar::TRUE, Scalar::FALSE);
+    match kind {
+        JoinKind::Semi => rows.filter(on),
+        JoinKind::Anti => rows.filter(!matched()),
+        JoinKind::Mark(mark) => rows.extend(vec![(mark, matched())]),
+        JoinKind::Inner => rows.filter(on).extend(outputs.into_iter().collect()),
+        _ => {
+            let if_matched = |(id, x): (ColumnId, _)| (id, on.clone().choose(x, Scalar::null(id.ty())));
+            rows.extend(outputs.into_iter().map(if_matched).collect())
+        }
+    }
+}
+
+/// Joins, and then computes the subquery's `outputs`, if the join is one that keeps them.
+fn join_and_compute(
+    left: Rel,
+    kind: JoinKind,
+    mut right: Rel,
+    on: Scalar,
+    mut outputs: Vec<(ColumnId, Scalar)>,
+    ids: &mut ColumnIds,
+) -> Rel {
+    outputs.retain(|(id, value)| kind.keeps_right_columns() && value.as_column() != Some(*id));
+    if kind != JoinKind::Inner && !outputs.is_empty() {
+        // A left row with no match must get NULLs, even from an expression that makes something of NULLs.
+        let matched = right.materialize(Scalar::TRUE, ids);
+        for (id, value) in &mut outputs {
+            *value = Scalar::from(matched).choose(value.clone(), Scalar::null(id.ty()));
+        }
+    }
+    left.join(kind, right, on).extend(outputs)
+}
+
+/// The rows of each partition that ORDER BY, OFFSET and LIMIT would keep of it.
+pub(crate) fn limit_each(
+    input: Rel,
+    partition: Vec<ColumnId>,
+    order: Vec<SortKey>,
+    (offset, limit): (u64, Option<u64>),
+    ids: &mut ColumnIds,
+) -> Rel {
+    let number = ids.fresh(Type::Integer);
+    let functions = vec![(number, WindowFunction::RowNumber)];
+    let bound = |how, value: i128| Scalar::from(number).compare(how, Scalar::integer(value));
+    let bounds = match (i128::from(offset), limit) {
+        (offset, Some(1)) => vec![bound(Comparison::Eq, offset + 1)],
+        (offset, limit) => {
+            let end = limit.map(|limit| bound(Comparison::Le, offset + i128::from(limit)));
+            (offset > 0).then(|| bound(Comparison::Gt, offset)).into_iter().chain(end).collect()
+        }
+    };
+    Rel::Window { input: Box::new(input), partition, order, functions }.filter(Scalar::all(bounds))
+}

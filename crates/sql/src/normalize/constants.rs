@@ -1,0 +1,100 @@
+//! Computes what depends on no column. What would fail or overflow here is left for the circuit.
+
+use trefoil_schema::calendar::{civil, day_of};
+
+use crate::{Arithmetic, Comparison, Constant, DatePart, Function, Scalar, Type};
+
+/// The value of a node whose operands are all literals other than NULL.
+pub(super) fn evaluate(node: &Scalar) -> Option<Constant> {
+    let operands = node.children().into_iter().map(|child| match child {
+        Scalar::Literal(value, _) if *value != Constant::Null => Some(value),
+        _ => None,
+    });
+    let operands: Vec<&Constant> = operands.collect::<Option<_>>()?;
+    let truth = |value: bool| Some(Constant::Number(value.into()));
+    match (node, operands.as_slice()) {
+        (Scalar::Compare(how, ..), [left, right]) => truth(holds(*how, left.cmp(right))),
+        (Scalar::InList(_, list), [value]) => truth(list.binary_search(value).is_ok()),
+        (Scalar::Cast(from, Type::Text), [value]) => Some(Constant::Text(value.to_text(from.ty()))),
+        (Scalar::Call(Function::Least, _), _) => operands.into_iter().min().cloned(),
+        (Scalar::Call(Function::Greatest, _), _) => operands.into_iter().max().cloned(),
+        (Scalar::Call(Function::Concat, _), [Constant::Text(a), Constant::Text(b)]) => {
+            Some(Constant::Text(format!("{a}{b}")))
+        }
+        (Scalar::Call(Function::Upper, _), [Constant::Text(a)]) => {
+            Some(Constant::Text(a.to_ascii_uppercase()))
+        }
+        (Scalar::Call(Function::Lower, _), [Constant::Text(a)]) => {
+            Some(Constant::Text(a.to_ascii_lowercase()))
+        }
+        _ if node.ty() == Type::Double => None,
+        _ => number(node).map(Constant::Number),
+    }
+}
+
+fn holds(comparison: Comparison, order: std::cmp::Ordering) -> bool {
+    match comparison {
+        Comparison::Eq | Comparison::NotDistinct => order.is_eq(),
+        Comparison::Ne => order.is_ne(),
+        Comparison::Lt => order.is_lt(),
+        Comparison::Le => order.is_le(),
+        Comparison::Gt => order.is_gt(),
+        Comparison::Ge => order.is_ge(),
+    }
+}
+
+fn number(node: &Scalar) -> Option<i128> {
+    let operands: Vec<i128> = node.children().into_iter().map(Scalar::as_number).collect::<Option<_>>()?;
+    match (node, operands.as_slice()) {
+        (Scalar::Arithmetic(operator, ..), &[left, right]) => match operator {
+            Arithmetic::Add => left.checked_add(right),
+            Arithmetic::Subtract => left.checked_sub(right),
+            Arithmetic::Multiply => left.checked_mul(right),
+            Arithmetic::Divide => left.checked_div(right),
+            Arithmetic::Remainder => left.checked_rem(right),
+        },
+        (Scalar::Cast(_, Type::Boolean), &[value]) => Some((value != 0).into()),
+        (Scalar::Cast(from, to), &[value]) => rescale(value, from.ty().scale().unwrap_or(0), to.scale()?),
+        (Scalar::Call(Function::Abs, _), &[value]) => value.checked_abs(),
+        (Scalar::Call(Function::Floor, of), &[value]) => {
+            Some(value.div_euclid(10_i128.checked_pow(of[0].ty().scale()?.into())?))
+        }
+        (Scalar::Call(Function::MakeDate, _), &[year @ 1..=9999, month, day]) => {
+            day_of(year as i32, month.try_into().ok()?, day.try_into().ok()?).map(i128::from)
+        }
+        (Scalar::Call(function, _), &[day]) => of_date(*function, day.try_into().ok()?).map(i128::from),
+        _ => None,
+    }
+}
+
+/// Changes the digits after the point, rounding half away from zero.
+fn rescale(units: i128, from: u8, to: u8) -> Option<i128> {
+    let factor = 10_i128.checked_pow(from.abs_diff(to).into())?;
+    if from <= to {
+        units.checked_mul(factor)
+    } else {
+        Some(units.checked_add(units.signum() * (factor / 2))? / factor)
+    }
+}
+
+fn of_date(function: Function, date: i32) -> Option<i32> {
+    let (year, month, day) = civil(date)?;
+    match function {
+        Function::Extract(DatePart::Year) => Some(year),
+        Function::Extract(DatePart::Quarter) => Some(month.div_ceil(3) as i32),
+        Function::Extract(DatePart::Month) => Some(month as i32),
+        Function::Extract(DatePart::Day) => Some(day as i32),
+        // Day 0 was a Thursday.
+        Function::Extract(DatePart::DayOfWeek) => Some((date + 4).rem_euclid(7)),
+        Function::Extract(DatePart::DayOfYear) => Some(date - day_of(year, 1, 1)? + 1),
+        Function::DateTrunc(DatePart::Year) => day_of(year, 1, 1),
+        Function::DateTrunc(DatePart::Quarter) => day_of(year, month - (month - 1) % 3, 1),
+        Function::DateTrunc(DatePart::Month) => day_of(year, month, 1),
+        Function::AddMonths(more) => {
+            let months = (year * 12 + month as i32 - 1).checked_add(more)?;
+            let (year, month) = (months.div_euclid(12), months.rem_euclid(12) as u32 + 1);
+            (1..=day).rev().find_map(|day| day_of(year, month, day))
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,36 @@
+//! A group join on equalities alone is a GROUP BY of the right side, and a left join.
+
+use crate::{AggregateFunction, ColumnIds, Comparison, Function, JoinKind, Rel, Scalar};
+
+pub(super) fn lower(node: Rel, ids: &mut ColumnIds) -> Rel {
+    let Rel::Join { kind: JoinKind::Group(aggregates), left, right, on } = &node else { return node };
+    let theirs = right.columns();
+    let keyed =
+        |term: &Scalar| term.columns().is_disjoint(&theirs) || term.as_equality_with(&theirs).is_some();
+    let mut arguments = aggregates.iter().flat_map(|(_, aggregate)| aggregate.scalars());
+    if !on.conjuncts().iter().all(keyed) || !arguments.all(|argument| argument.reads_only(&theirs)) {
+        return node;
+    }
+
+    let (mut right, mut keys, mut terms) = ((**right).clone(), Vec::new(), Vec::new());
+    for term in on.conjuncts() {
+        terms.push(match term.as_equality_with(&theirs) {
+            None => term.clone(),
+            Some((ours, key)) => {
+                let key = right.materialize(key.clone(), ids);
+                if !keys.contains(&key) {
+                    keys.push(key);
+                }
+                ours.clone().compare(Comparison::Eq, key.into())
+            }
+        });
+    }
+
+    // A left row with no match gets NULL from the join, where its count must be 0.
+    let (mut aggregates, mut counts) = (aggregates.clone(), Vec::new());
+    for (id, _) in aggregates.iter_mut().filter(|(_, a)| a.function == AggregateFunction::Count) {
+        let wanted = std::mem::replace(id, ids.fresh(id.ty()));
+        counts.push((wanted, Scalar::Call(Function::Coalesce, vec![(*id).into(), Scalar::integer(0)])));
+    }
+    left.clone().join(JoinKind::Left, right.aggregate(keys, aggregates), Scalar::all(terms)).extend(counts)
+}

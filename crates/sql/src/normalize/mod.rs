@@ -1,0 +1,52 @@
+//! Rewrites that bring a query to one form, however it was spelled. A file holds one rule.
+
+mod aggregates;
+mod constants;
+mod group_joins;
+mod joins;
+mod logic;
+mod nulls;
+mod prune;
+mod push_down;
+mod simplify;
+
+pub use simplify::simplify;
+
+use trefoil_schema::Schema;
+
+use crate::{ColumnIds, ColumnSet, Rel};
+
+/// One rule's work can make more for another, but rarely more than twice over.
+const MAX_PASSES: usize = 6;
+
+/// Brings `rel`, of which only the columns `wanted` are read, to normal form:
+///
+/// - expressions are simplified (see [`simplify`]), and tests for NULLs that cannot occur are gone;
+/// - each condition is as low in the tree as it can be, and is part of a join's `on` if it reads both sides;
+/// - each join is of the simplest kind that gives the same rows;
+/// - nothing is computed that nothing reads, and no projection merely passes columns through.
+pub fn normalize(mut rel: Rel, wanted: &ColumnSet, schema: &Schema, ids: &mut ColumnIds) -> Rel {
+    rel = settle(rel, wanted, schema, ids);
+    // Last, because the other rules see more in a group join than in what it becomes.
+    let lowered = rel.clone().rewrite(&mut |node| group_joins::lower(node, ids));
+    if lowered != rel {
+        rel = settle(lowered, wanted, schema, ids);
+    }
+    rel.rewrite(&mut push_down::guard_errors)
+}
+
+fn settle(mut rel: Rel, wanted: &ColumnSet, schema: &Schema, ids: &mut ColumnIds) -> Rel {
+    for _ in 0..MAX_PASSES {
+        let before = rel.clone();
+        rel = rel.rewrite(&mut |node| {
+            let node = simplify::node(nulls::resolve(node, schema));
+            joins::simplify(aggregates::simplify(node), ids)
+        });
+        rel = push_down::push_down(rel, Vec::new(), schema);
+        rel = prune::prune(rel, wanted);
+        if rel == before {
+            break;
+        }
+    }
+    rel
+}

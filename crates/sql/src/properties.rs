@@ -1,0 +1,163 @@
+//! What is known about a tree without seeing any data.
+
+use trefoil_schema::Schema;
+
+use crate::*;
+
+impl Scalar {
+    /// Whether this is never NULL, given that the columns `not_null` never are.
+    pub fn never_null(&self, not_null: &ColumnSet) -> bool {
+        let never = |x: &Scalar| x.never_null(not_null);
+        match self {
+            Scalar::Column(id) => not_null.contains(id),
+            Scalar::Literal(value, _) => *value != Constant::Null,
+            Scalar::IsNull(_) | Scalar::Compare(Comparison::NotDistinct, ..) => true,
+            Scalar::Call(Function::Coalesce | Function::Least | Function::Greatest, all) => {
+                all.iter().any(never)
+            }
+            Scalar::Case { branches, otherwise } => never(otherwise) && branches.iter().all(|b| never(&b.1)),
+            _ => self.children().into_iter().all(never),
+        }
+    }
+
+    /// Whether a NULL in any operand makes this node NULL.
+    pub(crate) fn is_strict(&self) -> bool {
+        !matches!(
+            self,
+            Scalar::And(_)
+                | Scalar::Or(_)
+                | Scalar::IsNull(_)
+                | Scalar::Case { .. }
+                | Scalar::Compare(Comparison::NotDistinct, ..)
+                | Scalar::Call(Function::Coalesce | Function::Least | Function::Greatest, _)
+        )
+    }
+
+    /// The columns in which a NULL makes the whole expression NULL.
+    fn strict_columns(&self) -> ColumnSet {
+        match self {
+            Scalar::Column(id) => ColumnSet::from([*id]),
+            _ if self.is_strict() => self.children().into_iter().flat_map(Scalar::strict_columns).collect(),
+            _ => ColumnSet::new(),
+        }
+    }
+
+    /// The columns that cannot be NULL in a row of which this condition is true.
+    pub fn null_rejected(&self) -> ColumnSet {
+        match self {
+            Scalar::And(terms) => terms.iter().flat_map(Scalar::null_rejected).collect(),
+            Scalar::Or(terms) => {
+                terms.iter().map(Scalar::null_rejected).reduce(|a, b| &a & &b).unwrap_or_default()
+            }
+            Scalar::Not(inner) if let Scalar::IsNull(tested) = &**inner => tested.strict_columns(),
+            _ => self.strict_columns(),
+        }
+    }
+
+    /// Whether some row could make this expression raise an error, such as a division by zero.
+    pub fn can_fail(&self) -> bool {
+        let here = match self {
+            Scalar::Arithmetic(Arithmetic::Divide | Arithmetic::Remainder, _, divisor) => {
+                divisor.as_number().is_none_or(|divisor| divisor == 0)
+            }
+            Scalar::Call(function, _) => matches!(function, Function::Sqrt | Function::MakeDate),
+            _ => false,
+        };
+        here || self.children().into_iter().any(Scalar::can_fail)
+    }
+
+    /// If this is `a = b`, where `b` reads some of `columns` and nothing else, and `a` none of them: `(a, b)`.
+    pub fn as_equality_with(&self, columns: &ColumnSet) -> Option<(&Scalar, &Scalar)> {
+        let Scalar::Compare(Comparison::Eq, left, right) = self else { return None };
+        [(&**left, &**right), (&**right, &**left)].into_iter().find(|(a, b)| {
+            let read = b.columns();
+            !read.is_empty() && read.is_subset(columns) && a.columns().is_disjoint(columns)
+        })
+    }
+}
+
+impl Rel {
+    /// The output columns that are never NULL.
+    pub fn not_null(&self, schema: &Schema) -> ColumnSet {
+        let mut known: ColumnSet = match self {
+            Rel::Scan { table, columns } => {
+                let declared = &schema.tables[*table].columns;
+                columns.iter().filter(|(_, place)| !declared[*place].nullable).map(|(id, _)| *id).collect()
+            }
+            Rel::Values { columns, rows } => {
+                let filled = |place: &usize| rows.iter().all(|row| row[*place] != Constant::Null);
+                (0..columns.len()).filter(filled).map(|place| columns[place]).collect()
+            }
+            Rel::Join { kind: JoinKind::Full, .. } => ColumnSet::new(),
+            Rel::Join { kind: JoinKind::Inner, .. } | Rel::UnionAll { .. } => self.inputs_not_null(schema),
+            _ => self.inputs()[0].not_null(schema),
+        };
+        let counts = |a: &Aggregate| a.function == AggregateFunction::Count;
+        let more: Vec<ColumnId> = match self {
+            Rel::Filter { predicate: condition, .. }
+            | Rel::Join { kind: JoinKind::Inner | JoinKind::Semi, on: condition, .. } => {
+                condition.null_rejected().into_iter().collect()
+            }
+            Rel::Project { columns, .. } => chosen(columns, |value| value.never_null(&known)),
+            Rel::Join { kind: JoinKind::Mark(mark), .. } => vec![*mark],
+            Rel::Join { kind: JoinKind::Group(aggregates), .. } => chosen(aggregates, counts),
+            Rel::Aggregate { keys, aggregates, .. } => chosen(aggregates, |aggregate| {
+                use AggregateFunction::*;
+                // A group has a row, though the lone group of an aggregate without keys may not.
+                let fed = !keys.is_empty() && aggregate.filter == Scalar::TRUE;
+                let total = matches!(aggregate.function, Sum | Avg | Min | Max);
+                counts(aggregate) || fed && total && aggregate.argument.never_null(&known)
+            }),
+            Rel::Window { functions, .. } => chosen(functions, |function| match function {
+                WindowFunction::Aggregate(aggregate, _) => counts(aggregate),
+                other => other.scalars().is_empty(),
+            }),
+            Rel::UnionAll { columns, .. } => {
+                chosen(columns, |sources| sources.iter().all(|id| known.contains(id)))
+            }
+            _ => Vec::new(),
+        };
+        known.extend(more);
+        known
+    }
+
+    /// The columns of all inputs that are never NULL as this node reads them.
+    pub(crate) fn inputs_not_null(&self, schema: &Schema) -> ColumnSet {
+        self.inputs().into_iter().flat_map(|input| input.not_null(schema)).collect()
+    }
+
+    /// Whether no two rows agree on all of `columns`. With no columns: whether there is one row at most.
+    pub fn is_unique_on(&self, columns: &ColumnSet) -> bool {
+        match self {
+            Rel::Aggregate { keys, .. } if keys.iter().all(|key| columns.contains(key)) => true,
+            Rel::Sort { limit: Some(0 | 1), .. } => true,
+            Rel::Values { rows, .. } => rows.len() <= 1,
+            Rel::Scan { .. } | Rel::UnionAll { .. } | Rel::Join { kind: JoinKind::Full, .. } => false,
+            Rel::Join { kind: JoinKind::Inner | JoinKind::Left, left, right, on } => {
+                left.is_unique_on(columns) && right.matches_once(on)
+            }
+            _ => self.inputs()[0].is_unique_on(columns),
+        }
+    }
+
+    /// Whether a row of a join's other side can match one row of this side at most.
+    pub fn matches_once(&self, on: &Scalar) -> bool {
+        let columns = self.columns();
+        let pinned = on.conjuncts().iter().filter_map(|term| term.as_equality_with(&columns)?.1.as_column());
+        self.is_unique_on(&pinned.collect())
+    }
+
+    /// The columns that the tree reads but does not make: those of an enclosing query.
+    pub(crate) fn free_columns(&self) -> ColumnSet {
+        let (mut read, mut made) = (ColumnSet::new(), ColumnSet::new());
+        self.walk(&mut |node| {
+            read.extend(node.columns_read());
+            made.extend(node.columns_made());
+        });
+        &read - &made
+    }
+}
+
+fn chosen<T>(columns: &[(ColumnId, T)], test: impl Fn(&T) -> bool) -> Vec<ColumnId> {
+    columns.iter().filter(|(_, definition)| test(definition)).map(|(id, _)| *id).collect()
+}

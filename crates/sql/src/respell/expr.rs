@@ -1,0 +1,278 @@
+//! Writes every operator as a call. `convert::calls` gives the calls their meaning.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use super::*;
+
+/// `name(arguments)`.
+pub(super) fn call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
+    let args = arguments.into_iter().map(|argument| FunctionArg::Unnamed(argument.into())).collect();
+    Expr::Function(Function {
+        name: ObjectName::from(vec![quoted(name, Span::empty())]),
+        uses_odbc_syntax: false,
+        parameters: FunctionArguments::None,
+        args: FunctionArguments::List(FunctionArgumentList {
+            duplicate_treatment: None,
+            args,
+            clauses: Vec::new(),
+        }),
+        within_group: Vec::new(),
+        filter: None,
+        null_treatment: None,
+        over: None,
+    })
+}
+
+fn text(text: impl ToString) -> Expr {
+    Expr::value(Value::SingleQuotedString(text.to_string()))
+}
+
+fn number(number: impl ToString) -> Expr {
+    Expr::value(Value::Number(number.to_string(), false))
+}
+
+fn not_if(negated: bool, expr: Expr) -> Expr {
+    if negated { call("not", [expr]) } else { expr }
+}
+
+/// The heading that PostgreSQL gives a column with no alias.
+pub(super) fn heading(expr: &Expr) -> String {
+    match expr {
+        Expr::Identifier(name) => fold(name),
+        Expr::CompoundIdentifier(parts) => parts.last().map(fold).unwrap_or_default(),
+        Expr::Function(function) => {
+            function.name.0.iter().rev().find_map(|x| x.as_ident()).map(fold).unwrap_or_default()
+        }
+        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => heading(inner),
+        Expr::Case { .. } => "case".to_owned(),
+        Expr::Exists { .. } => "exists".to_owned(),
+        Expr::Extract { .. } => "extract".to_owned(),
+        Expr::Substring { .. } => "substring".to_owned(),
+        Expr::Floor { .. } => "floor".to_owned(),
+        Expr::Ceil { .. } => "ceil".to_owned(),
+        _ => "?column?".to_owned(),
+    }
+}
+
+impl Respeller<'_> {
+    pub(super) fn expr(&mut self, expr: Expr) -> Result<Expr> {
+        self.nested(|this| this.node(expr))
+    }
+
+    /// Respells an expression that is about to be overwritten.
+    pub(super) fn take_expr(&mut self, expr: &mut Expr) -> Result<Expr> {
+        self.expr(std::mem::replace(expr, Expr::value(Value::Null)))
+    }
+
+    /// Respells expressions where they stand.
+    pub(super) fn exprs<'e>(&mut self, exprs: impl IntoIterator<Item = &'e mut Expr>) -> Result<()> {
+        exprs.into_iter().try_for_each(|expr| self.take_expr(expr).map(|respelled| *expr = respelled))
+    }
+
+    /// A call of operands that are not yet respelled.
+    fn call(&mut self, name: &str, operands: impl IntoIterator<Item = Expr>) -> Result<Expr> {
+        Ok(call(name, operands.into_iter().map(|operand| self.expr(operand)).collect::<Result<Vec<_>>>()?))
+    }
+
+    fn node(&mut self, expr: Expr) -> Result<Expr> {
+        match expr {
+            Expr::Identifier(name) => self.column(&[name]),
+            Expr::CompoundIdentifier(parts) => self.column(&parts),
+            Expr::Value(ValueWithSpan { value: Value::Placeholder(_), span }) => {
+                self.refuse("a parameter", span)
+            }
+            Expr::Value(_) => Ok(expr),
+            Expr::Nested(inner) => self.expr(*inner),
+            Expr::Function(function) => self.function(function),
+            Expr::UnaryOp { op: UnaryOperator::Not, expr } => self.call("not", [*expr]),
+            Expr::UnaryOp { op: UnaryOperator::Minus, expr } => self.call("negate", [*expr]),
+            Expr::UnaryOp { op: UnaryOperator::Plus, expr } => self.expr(*expr),
+            Expr::BinaryOp { left, op, right } => self.binary(*left, op, *right),
+            Expr::Case { operand, conditions, else_result, .. } => {
+                let name = if operand.is_some() { "case of" } else { "case" };
+                let branches = conditions.into_iter().flat_map(|branch| [branch.condition, branch.result]);
+                let otherwise = else_result.map_or(Expr::value(Value::Null), |otherwise| *otherwise);
+                self.call(
+                    name,
+                    operand.map(|operand| *operand).into_iter().chain(branches).chain([otherwise]),
+                )
+            }
+            Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None } => {
+                self.cast(*expr, data_type)
+            }
+            Expr::TypedString(literal) => self.cast(Expr::Value(literal.value), literal.data_type),
+            Expr::Interval(Interval { value, leading_field, last_field: None, .. }) => {
+                self.call("interval", [*value].into_iter().chain(leading_field.map(text)))
+            }
+            Expr::Extract { field, expr, .. } => {
+                self.call("date_part", [text(field.to_string().trim_matches('\'')), *expr])
+            }
+            Expr::Floor { expr, field: CeilFloorKind::DateTimeField(DateTimeField::NoDateTime) } => {
+                self.call("floor", [*expr])
+            }
+            Expr::Ceil { expr, field: CeilFloorKind::DateTimeField(DateTimeField::NoDateTime) } => {
+                self.call("ceil", [*expr])
+            }
+            Expr::Substring { expr, substring_from, substring_for, .. } => {
+                let from = substring_from.map_or(number(1), |from| *from);
+                self.call("substring", [*expr, from].into_iter().chain(substring_for.map(|length| *length)))
+            }
+            Expr::Trim { expr, trim_where, trim_what: None, trim_characters: None } => match trim_where {
+                Some(TrimWhereField::Leading) => self.call("ltrim", [*expr]),
+                Some(TrimWhereField::Trailing) => self.call("rtrim", [*expr]),
+                _ => self.call("btrim", [*expr]),
+            },
+            Expr::Subquery(query) => self.subquery("scalar", *query, Vec::new()),
+            other => self.predicate(other),
+        }
+    }
+
+    fn predicate(&mut self, expr: Expr) -> Result<Expr> {
+        let truth = |value| Expr::value(Value::Boolean(value));
+        let (negated, positive) = match expr {
+            Expr::IsNull(x) | Expr::IsUnknown(x) => (false, self.call("is null", [*x])),
+            Expr::IsNotNull(x) | Expr::IsNotUnknown(x) => (true, self.call("is null", [*x])),
+            Expr::IsTrue(x) => (false, self.call("is", [*x, truth(true)])),
+            Expr::IsNotTrue(x) => (true, self.call("is", [*x, truth(true)])),
+            Expr::IsFalse(x) => (false, self.call("is", [*x, truth(false)])),
+            Expr::IsNotFalse(x) => (true, self.call("is", [*x, truth(false)])),
+            Expr::IsNotDistinctFrom(a, b) => (false, self.call("is", [*a, *b])),
+            Expr::IsDistinctFrom(a, b) => (true, self.call("is", [*a, *b])),
+            Expr::Between { expr, negated, low, high } => {
+                (negated, self.call("between", [*expr, *low, *high]))
+            }
+            Expr::InList { expr, list, negated } => (negated, self.in_list(*expr, list)),
+            Expr::Like { negated, any: false, expr, pattern, escape_char } => {
+                (negated, self.call("like", [*expr, *pattern, escape_char.map_or(text('\\'), |x| *x)]))
+            }
+            Expr::ILike { negated, any: false, expr, pattern, escape_char } => {
+                (negated, self.call("ilike", [*expr, *pattern, escape_char.map_or(text('\\'), |x| *x)]))
+            }
+            Expr::Exists { subquery, negated } => (negated, self.subquery("exists", *subquery, Vec::new())),
+            Expr::InSubquery { expr, subquery, negated } => {
+                (negated, self.subquery("any =", *subquery, row(*expr)))
+            }
+            Expr::AnyOp { left, compare_op, right, .. } => (false, self.any(*left, &compare_op, *right)),
+            Expr::AllOp { left, compare_op, right } => (true, self.any(*left, &opposite(compare_op), *right)),
+            other => return self.refuse(describe(&other), other.span()),
+        };
+        Ok(not_if(negated, positive?))
+    }
+
+    fn binary(&mut self, mut left: Expr, op: BinaryOperator, right: Expr) -> Result<Expr> {
+        use BinaryOperator::*;
+        match op {
+            // A chain is flattened in a loop, because it may be thousands long.
+            And | Or => {
+                let mut terms = vec![right];
+                while matches!(&left, Expr::BinaryOp { op: inner, .. } if *inner == op) {
+                    let Expr::BinaryOp { left: rest, right, .. } = left else { unreachable!("just matched") };
+                    terms.push(*right);
+                    left = *rest;
+                }
+                self.call(
+                    if op == And { "and" } else { "or" },
+                    [left].into_iter().chain(terms.into_iter().rev()),
+                )
+            }
+            Eq | NotEq if matches!(left, Expr::Tuple(_)) => {
+                Ok(not_if(op == NotEq, self.in_list(left, vec![right])?))
+            }
+            Plus | Minus | Multiply | Divide | Modulo | StringConcat | Eq | NotEq | Lt | LtEq | Gt | GtEq => {
+                self.call(&op.to_string(), [left, right])
+            }
+            _ => self.refuse(format!("the operator {op}"), left.span().union(&right.span())),
+        }
+    }
+
+    fn in_list(&mut self, tested: Expr, list: Vec<Expr>) -> Result<Expr> {
+        let Expr::Tuple(members) = &tested else { return self.call("in", [tested].into_iter().chain(list)) };
+        let mut choices = Vec::new();
+        for choice in list.into_iter().map(row) {
+            if choice.len() != members.len() {
+                return self.reject("these rows have different numbers of columns", tested.span());
+            }
+            let pairs =
+                members.iter().cloned().zip(choice).map(|(ours, theirs)| self.call("=", [ours, theirs]));
+            choices.push(call("and", pairs.collect::<Result<Vec<_>>>()?));
+        }
+        Ok(call("or", choices))
+    }
+
+    fn any(&mut self, left: Expr, op: &BinaryOperator, right: Expr) -> Result<Expr> {
+        match right {
+            Expr::Subquery(query) => self.subquery(&format!("any {op}"), *query, row(left)),
+            Expr::Array(array) if *op == BinaryOperator::Eq => self.in_list(left, array.elem),
+            other => self.refuse("ANY or ALL of anything but a subquery", other.span()),
+        }
+    }
+
+    /// DataFusion plans every subquery as the body of an EXISTS. It would print them all alike, but for the
+    /// digest.
+    fn subquery(&mut self, name: &str, mut query: Query, operands: Vec<Expr>) -> Result<Expr> {
+        let width = self.query(&mut query)?.len();
+        if name != "exists" && width != operands.len().max(1) {
+            let message = format!("this subquery has {width} columns, where {} fit", operands.len().max(1));
+            return self.reject(message, query.span());
+        }
+        let mut digest = DefaultHasher::new();
+        query.hash(&mut digest);
+        let mut arguments =
+            vec![Expr::Exists { subquery: Box::new(query), negated: false }, text(digest.finish())];
+        for operand in operands {
+            arguments.push(self.expr(operand)?);
+        }
+        Ok(call(name, arguments))
+    }
+
+    fn cast(&mut self, value: Expr, to: DataType) -> Result<Expr> {
+        use DataType::*;
+        let (name, parameter) = match &to {
+            SmallInt(_) | Int(_) | Integer(_) | BigInt(_) | Int2(_) | Int4(_) | Int8(_) => {
+                ("as integer", None)
+            }
+            Numeric(digits) | Decimal(digits) | Dec(digits) => match digits {
+                ExactNumberInfo::None => ("as numeric", None),
+                ExactNumberInfo::Precision(_) => ("as numeric", Some(number(0))),
+                ExactNumberInfo::PrecisionAndScale(_, scale) => ("as numeric", Some(number(scale))),
+            },
+            Double(_) | DoublePrecision | Float(_) | Float4 | Float8 | Real => ("as double", None),
+            Varchar(Some(CharacterLength::IntegerLength { length, .. }))
+            | CharacterVarying(Some(CharacterLength::IntegerLength { length, .. })) => {
+                ("as text", Some(number(length)))
+            }
+            Text | Varchar(None) | CharacterVarying(None) => ("as text", None),
+            Bool | Boolean => ("as boolean", None),
+            Date => ("date", None),
+            Timestamp(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => ("as timestamp", None),
+            Interval { fields: None, .. } => ("interval", None),
+            _ => return self.refuse(format!("the type {to}"), value.span()),
+        };
+        self.call(name, [value].into_iter().chain(parameter))
+    }
+}
+
+/// The members of `(a, b)`, or a lone value.
+fn row(expr: Expr) -> Vec<Expr> {
+    if let Expr::Tuple(members) = expr { members } else { vec![expr] }
+}
+
+/// `x < ALL (...)` is `NOT x >= ANY (...)`.
+fn opposite(op: BinaryOperator) -> BinaryOperator {
+    use BinaryOperator::*;
+    let pairs = [(Eq, NotEq), (Lt, GtEq), (Gt, LtEq)];
+    let mut both_ways = pairs.into_iter().flat_map(|(a, b)| [(a.clone(), b.clone()), (b, a)]);
+    both_ways.find(|(this, _)| *this == op).map_or(op, |(_, other)| other)
+}
+
+fn describe(expr: &Expr) -> String {
+    match expr {
+        Expr::SimilarTo { .. } => "SIMILAR TO".to_owned(),
+        Expr::Array(_) => "an array".to_owned(),
+        Expr::Tuple(_) => "a row value here".to_owned(),
+        Expr::AtTimeZone { .. } => "AT TIME ZONE".to_owned(),
+        Expr::Collate { .. } => "COLLATE".to_owned(),
+        Expr::Position { .. } => "POSITION".to_owned(),
+        other => format!("`{:.60}`", other.to_string()),
+    }
+}

@@ -1,0 +1,148 @@
+//! Which column a name means.
+
+use super::*;
+
+/// The names that one SELECT brings in.
+#[derive(Default)]
+pub(super) struct Scope {
+    pub(super) columns: Vec<Visible>,
+    /// The select list, once it is read. Later clauses may use its aliases.
+    pub(super) items: Vec<Item>,
+}
+
+/// A column of a FROM clause.
+#[derive(Clone)]
+pub(super) struct Visible {
+    /// `None` for the column that USING makes of two.
+    pub(super) table: Option<String>,
+    pub(super) name: String,
+    /// The qualified columns that DataFusion knows; the value is the first of them that is not NULL.
+    pub(super) sources: Vec<[String; 2]>,
+    /// Whether USING has merged it, so that it can only be named with its table.
+    pub(super) merged: bool,
+}
+
+impl Scope {
+    pub(super) fn has_column(&self, name: &str) -> bool {
+        self.columns.iter().any(|column| column.name == name)
+    }
+}
+
+impl Visible {
+    pub(super) fn expr(&self, span: Span) -> Expr {
+        let source =
+            |parts: &[String; 2]| Expr::CompoundIdentifier(parts.iter().map(|x| quoted(x, span)).collect());
+        match self.sources.as_slice() {
+            [only] => source(only),
+            several => call("coalesce", several.iter().map(source)),
+        }
+    }
+
+    fn is_in(&self, table: Option<&str>) -> bool {
+        if table.is_some() { self.table.as_deref() == table } else { !self.merged }
+    }
+}
+
+/// A name as PostgreSQL reads it: in lower case, unless it is quoted.
+pub(super) fn fold(ident: &Ident) -> String {
+    if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_lowercase() }
+}
+
+pub(super) fn quoted(name: &str, span: Span) -> Ident {
+    Ident::with_quote_and_span('"', span, name)
+}
+
+/// Adds to an error the known name that is closest to a wrong one, if any is close.
+pub(super) fn suggest<'n>(
+    error: SqlError,
+    wrong: &str,
+    known: impl IntoIterator<Item = &'n str>,
+) -> SqlError {
+    let distance = |name: &str| datafusion_common::utils::datafusion_strsim::levenshtein(wrong, name);
+    let closest = known.into_iter().map(|name| (distance(name), name)).min();
+    match closest.filter(|(distance, _)| *distance <= wrong.len().div_ceil(3)) {
+        Some((_, name)) => error.help(format!("did you mean {name}?")),
+        None => error,
+    }
+}
+
+impl Respeller<'_> {
+    pub(super) fn scope(&mut self) -> &mut Scope {
+        self.scopes.last_mut().expect("a SELECT is being read")
+    }
+
+    /// The column that `name` or `table.name` means, in the innermost query that has it.
+    pub(super) fn column(&mut self, parts: &[Ident]) -> Result<Expr> {
+        let span = Span::union_iter(parts.iter().map(|part| part.span));
+        let (table, name) = match parts {
+            [name] => (None, fold(name)),
+            [.., table, name] => (Some(fold(table)), fold(name)),
+            [] => unreachable!("a name has a part"),
+        };
+        let mut known = Vec::new();
+        for scope in self.scopes.iter().rev() {
+            let visible = scope.columns.iter().filter(|column| column.is_in(table.as_deref()));
+            match visible.clone().filter(|column| column.name == name).collect::<Vec<_>>()[..] {
+                [column] => return Ok(column.expr(span)),
+                [] => known.extend(visible.map(|column| column.name.as_str())),
+                _ => {
+                    let error = SqlError::new(format!("more than one table here has a column {name}"));
+                    return Err(error.help(format!("write it as table.{name}")).at(span, self.text));
+                }
+            }
+            if table.is_some() && !known.is_empty() {
+                break;
+            }
+        }
+        let mut items = self.scopes.last().into_iter().flat_map(|scope| &scope.items);
+        match (items.find(|item| item.name == name).cloned(), table) {
+            (Some(item), None) => self.copy(&item),
+            (_, Some(table)) if known.is_empty() => {
+                self.reject(format!("there is no table {table} here"), span)
+            }
+            _ => Err(suggest(SqlError::new(format!("there is no column {name} here")), &name, known)
+                .at(span, self.text)),
+        }
+    }
+
+    /// The columns of `*` or `table.*`.
+    pub(super) fn star(
+        &mut self,
+        table: Option<&ObjectName>,
+        options: &WildcardAdditionalOptions,
+    ) -> Result<Vec<Item>> {
+        let span = options.wildcard_token.0.span;
+        if !options.to_string().is_empty() {
+            return self.refuse(format!("*{options}"), span);
+        }
+        let table = table.map(|table| self.simple_name(table)).transpose()?;
+        let columns = self.scope().columns.iter().filter(|column| column.is_in(table.as_deref()));
+        let items: Vec<_> =
+            columns.map(|c| Item { name: c.name.clone(), expr: c.expr(span), weight: 1 }).collect();
+        self.add_weight(items.len())?;
+        if items.is_empty() { self.reject("no table here goes with this *", span) } else { Ok(items) }
+    }
+
+    /// The name of a table or a function, which may be in one of PostgreSQL's default schemas.
+    pub(super) fn simple_name(&self, name: &ObjectName) -> Result<String> {
+        let parts: Vec<String> = name.0.iter().filter_map(|part| part.as_ident().map(fold)).collect();
+        match parts.as_slice() {
+            [only] => Ok(only.clone()),
+            [schema, last] if ["public", "pg_catalog"].contains(&schema.as_str()) => Ok(last.clone()),
+            _ => self.reject(format!("there is no {name}"), name.span()),
+        }
+    }
+
+    /// `columns`, the first of them under the names that an alias such as `t(a, b)` gives.
+    pub(super) fn renamed(
+        &self,
+        mut columns: Vec<String>,
+        names: &[TableAliasColumnDef],
+    ) -> Result<Vec<String>> {
+        if let Some(extra) = names.get(columns.len()) {
+            return self.reject(format!("the table has only {} columns", columns.len()), extra.name.span);
+        }
+        columns.iter_mut().zip(names).for_each(|(column, new)| *column = fold(&new.name));
+        Ok(columns)
+    }
+}
