@@ -24,13 +24,13 @@ pub fn less(c: &mut Circuit, a: &[Wire], b: &[Wire]) -> Wire {
 /// `a < b`, or `if_equal` where they are equal.
 pub fn less_or(c: &mut Circuit, a: &[Wire], b: &[Wire], if_equal: Wire) -> Wire {
     let (width, rows) = (a.len().max(b.len()), rows(c, a.iter().chain(b).copied()));
-    let price_at = |depth: usize| price(rows * carry_gates(width, depth) as u64, depth as u64);
+    let price_at = |depth: usize| price(rows * (2 * width - depth) as u64, depth as u64);
     let depth = (least_depth(width)..=width).min_by_key(|&depth| price_at(depth)).unwrap_or(0);
     carry_out(c, &borrow_pairs(a, b), if_equal, depth)
 }
 
 /// `a < b` in at most `depth` rounds, or as few as can be. From one gate a bit, when `depth` is the
-/// width, to about two and a half.
+/// width, to nearly two.
 pub fn less_within(c: &mut Circuit, a: &[Wire], b: &[Wire], depth: usize) -> Wire {
     let pairs = borrow_pairs(a, b);
     carry_out(c, &pairs, Wire::ZERO, depth.max(least_depth(pairs.len())))
@@ -67,32 +67,28 @@ fn least_depth(width: usize) -> usize {
     bits_for(width as u128)
 }
 
-/// How many of `width` bits go to the high block, if a ripple would be deeper than `depth`.
-fn high_width(width: usize, depth: usize) -> usize {
-    let most_low = 1usize.checked_shl(depth as u32 - 1).map_or(usize::MAX, |room| room - 1);
-    width.saturating_sub(most_low).max(depth.min(width + 1 - depth))
-}
-
-fn carry_gates(width: usize, depth: usize) -> usize {
-    if width <= depth {
-        return width;
-    }
-    let high = high_width(width, depth);
-    carry_gates(width - high, depth - 1) + carry_gates(high, depth) + high
-}
-
-/// The carry out of adding the pairs. A high block makes a carry or passes one on, never both.
+/// The carry out of adding the pairs, in `2 * pairs.len() - depth` gates. Each round takes the carry
+/// past one block of pairs, as large as could be summed up in the rounds before.
 fn carry_out(c: &mut Circuit, pairs: &[(Wire, Wire)], carry_in: Wire, depth: usize) -> Wire {
     if pairs.len() <= depth {
         return ripple(c, pairs, carry_in);
     }
-    let (low, high) = pairs.split_at(pairs.len() - high_width(pairs.len(), depth));
+    let most_high = 1usize.checked_shl(depth as u32 - 1).unwrap_or(usize::MAX);
+    let (low, high) = pairs.split_at(pairs.len().saturating_sub(most_high).max(depth - 1));
     let from_low = carry_out(c, low, carry_in, depth - 1);
-    let made = carry_out(c, high, Wire::ZERO, depth);
-    let differences: Vec<Wire> = high.iter().map(|&(a, b)| c.xor(a, b)).collect();
-    let passes = all(c, &differences);
-    let passed = c.and(passes, from_low);
-    c.xor(made, passed)
+    let (passes, otherwise) = sum_up(c, high);
+    c.mux(passes, from_low, otherwise)
+}
+
+/// Whether a block passes a carry on, and if not, its own carry: the highest two equal bits decide.
+fn sum_up(c: &mut Circuit, pairs: &[(Wire, Wire)]) -> (Wire, Wire) {
+    if let &[(a, b)] = pairs {
+        // Either bit would do. The lesser is the constant, if there is one.
+        return (c.xor(a, b), a.min(b));
+    }
+    let (low, high) = pairs.split_at(pairs.len() / 2);
+    let ((low_passes, from_low), (high_passes, from_high)) = (sum_up(c, low), sum_up(c, high));
+    (c.and(high_passes, low_passes), c.mux(high_passes, from_low, from_high))
 }
 
 /// One gate a bit. Against a run of equal constant bits the chain is one AND or OR, and so a tree.

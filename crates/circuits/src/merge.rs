@@ -42,7 +42,7 @@ pub(crate) fn merge_tiled(c: &mut Circuit, runs: &[(&Rows, usize)], to: Shape, t
 
 /// Merges the shortest runs first, in pairs, side by side.
 pub(crate) fn merge_all(c: &mut Circuit, pool: &mut Pool, mut runs: Vec<Run>, tiler: Tiler<'_>) -> Run {
-    /// Merges side by side share one program, which fits the largest. So they must be alike.
+    /// A run that is much longer than the others waits, so that its rows pass through fewer merges.
     const MOST_UNEVEN: usize = 4;
     runs.retain(|run| run.len() > 0);
     while runs.len() > 1 {
@@ -51,12 +51,62 @@ pub(crate) fn merge_all(c: &mut Circuit, pool: &mut Pool, mut runs: Vec<Run>, ti
         let waiting = runs.split_off(alike / 2 * 2);
         let mut merges: Vec<Merge> = runs.as_chunks().0.iter().map(Merge::new).collect();
         let tiling = tiler(merges.iter().map(|merge| merge.run.len()).sum(), pool.width());
-        for pass in Pass::plan(&merges, tiling).iter().rev() {
-            pass.run(c, pool, &mut merges, tiling);
-        }
+        merge_side_by_side(c, pool, &mut merges, tiling);
         runs = merges.into_iter().map(|merge| merge.run).chain(waiting).collect();
     }
     runs.pop().unwrap_or_default()
+}
+
+fn merge_side_by_side(c: &mut Circuit, pool: &mut Pool, merges: &mut [Merge], tiling: Tiling) {
+    let (mut windowed, mut columns) = (Vec::new(), 1);
+    let (mut most_lines, mut height) = (tiling.rows, tiling.rows);
+    while Pass::whole(merges, columns).kept.len() > most_lines {
+        let pass = Pass::windowed(merges, columns, height);
+        (columns, most_lines, height) =
+            (2 * pass.stride * columns, tiling.stretches, 8.max(tiling.stretches / 4));
+        windowed.push(pass);
+    }
+    if windowed.is_empty() {
+        return Pass::whole(merges, columns).run(c, pool, merges, tiling);
+    }
+    read_store_once(c, pool, merges, columns, tiling);
+    // A task of the first pass is as high as its merge, so only merges of nearly one size share it.
+    let size_class = |merge: &Merge| (merge.run.len() as u128).pow(3).ilog2();
+    for alike in merges.chunk_by_mut(|a, b| size_class(a) == size_class(b)) {
+        Pass::whole(alike, columns).run(c, pool, alike, tiling);
+    }
+    windowed.iter().rev().for_each(|pass| pass.run(c, pool, merges, tiling));
+}
+
+/// Each task of the first pass takes a little from very many chunks, but a stored plane can only be
+/// read and verified whole. So the stored rows that it needs are first copied out, in order.
+fn read_store_once(c: &mut Circuit, pool: &mut Pool, merges: &mut [Merge], columns: usize, tiling: Tiling) {
+    let is_stored = |table: &Lanes| table.shape.chunks > 1 && table.wires.iter().any(|&w| c.is_stored(w));
+    let stored: Vec<bool> = pool.tables.iter().map(is_stored).collect();
+    let (mut stretches, mut copied) = (Vec::new(), 0);
+    for merge in merges {
+        for line in merge.lines(columns) {
+            let places = merge.places(line, columns, &(0..columns.min(merge.short)));
+            let mut at = places.start;
+            for stretch in merge.run.read(places) {
+                let end = at + stretch.len() as isize;
+                if matches!(stretch, Stretch::Real { table, .. } if stored[table]) {
+                    merge.run.moved(at..end, stored.len(), copied);
+                    copied += stretch.len();
+                    stretches.push(stretch);
+                }
+                at = end;
+            }
+        }
+    }
+    if copied > 0 {
+        // However little is copied, each task should read no more than a chunk or two.
+        let chunks_read =
+            stored.iter().zip(&pool.tables).map(|(&is, table)| usize::from(is) * table.shape.chunks);
+        let len = tiling.rows.min(copied.div_ceil(chunks_read.sum()).next_multiple_of(64));
+        let copy = pool.load(c, &stretches, Shape::new(copied.div_ceil(len), len));
+        pool.add(copy.map(len, |wire| if c.is_stored(wire) { c.cut(wire) } else { wire }));
+    }
 }
 
 /// Two runs end to end, being merged in place.
@@ -104,27 +154,21 @@ struct Tile {
 }
 
 impl Pass {
-    /// The passes, from the last to the first.
-    fn plan(merges: &[Merge], tiling: Tiling) -> Vec<Pass> {
-        let long = merges.iter().map(|merge| merge.long).max().unwrap_or(0);
+    /// The first layers, on whole columns.
+    fn whole(merges: &[Merge], columns: usize) -> Pass {
+        let long = merges.iter().map(|merge| merge.long).max().unwrap_or(0).div_ceil(columns);
         let short = merges.iter().map(|merge| merge.short).max().unwrap_or(0);
-        let (mut passes, mut columns, mut height) = (Vec::new(), 1, tiling.rows);
-        while long.div_ceil(columns) + short.div_ceil(columns) > height {
-            // The margins, one stride at each end, are worked twice: a few per cent of the gates.
-            let (stride, end) = (height / 8, height as isize);
-            passes.push(Pass { columns, stride, read: -end / 8..end + end / 8, kept: 0..end, short });
-            (columns, height) = (2 * stride * columns, tiling.stretches);
-        }
-        let all = -(long.div_ceil(columns) as isize)..short.div_ceil(columns) as isize;
-        let stride = long.div_ceil(columns).next_power_of_two();
-        passes.push(Pass { columns, stride, read: all.clone(), kept: all, short });
-        passes
+        let all = -(long as isize)..short.div_ceil(columns) as isize;
+        Pass { columns, stride: long.next_power_of_two(), read: all.clone(), kept: all, short }
+    }
+
+    /// Later layers, on windows. The margins, a stride at each end, are worked twice.
+    fn windowed(merges: &[Merge], columns: usize, height: usize) -> Pass {
+        let (stride, end) = (height / 8, height as isize);
+        Pass { stride, read: -end / 8..end + end / 8, kept: 0..end, ..Pass::whole(merges, columns) }
     }
 
     fn run(&self, c: &mut Circuit, pool: &mut Pool, merges: &mut [Merge], tiling: Tiling) {
-        if self.columns > 1 {
-            self.read_store_once(c, pool, merges, tiling);
-        }
         let width = self.strip_width(tiling);
         let tiles = self.tiles(merges, width);
         let mut stretches = Vec::new();
@@ -179,34 +223,6 @@ impl Pass {
             }
         }
         tiles
-    }
-
-    /// Each task of this pass takes a little from very many chunks, but a stored plane can only be
-    /// read and verified whole. So the stored rows that it needs are first copied out, in order.
-    fn read_store_once(&self, c: &mut Circuit, pool: &mut Pool, merges: &mut [Merge], tiling: Tiling) {
-        let is_stored = |table: &Lanes| table.shape.chunks > 1 && table.wires.iter().any(|&w| c.is_stored(w));
-        let stored: Vec<bool> = pool.tables.iter().map(is_stored).collect();
-        let (mut stretches, mut copied) = (Vec::new(), 0);
-        for merge in merges {
-            for line in merge.lines(self.columns) {
-                let places = merge.places(line, self.columns, &(0..self.columns.min(merge.short)));
-                let mut at = places.start;
-                for stretch in merge.run.read(places) {
-                    let end = at + stretch.len() as isize;
-                    if matches!(stretch, Stretch::Real { table, .. } if stored[table]) {
-                        merge.run.moved(at..end, stored.len(), copied);
-                        copied += stretch.len();
-                        stretches.push(stretch);
-                    }
-                    at = end;
-                }
-            }
-        }
-        if copied > 0 {
-            let len = tiling.rows.min(copied);
-            let copy = pool.load(c, &stretches, Shape::new(copied.div_ceil(len), len));
-            pool.add(copy.map(len, |wire| if c.is_stored(wire) { c.cut(wire) } else { wire }));
-        }
     }
 
     /// The program of a task, whose lines have `width` rows. Each layer drops the part of the

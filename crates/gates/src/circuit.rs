@@ -201,9 +201,9 @@ impl Circuit {
         self.nodes[wire.node()].is_public
     }
 
-    /// Whether the wire is a plane of the store, or its complement.
+    /// Whether the wire is a plane of the store, just as it is there.
     pub fn is_stored(&self, wire: Wire) -> bool {
-        matches!(self.nodes[wire.node()].definition.op, Op::Stored { .. })
+        !wire.is_inverted() && matches!(self.nodes[wire.node()].definition.op, Op::Stored { .. })
     }
 
     /// The earliest round in which the wire can be ready.

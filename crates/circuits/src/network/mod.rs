@@ -72,18 +72,10 @@ impl Lanes {
 /// One layer of comparators: what to XOR into both `low` and `high`, so that each row of `low` has
 /// the lesser key. Equal keys stay where they are, which the stand-in rows of [`runs`] rely on.
 pub(crate) fn exchange(c: &mut Circuit, low: &Lanes, high: &Lanes) -> Lanes {
-    let swap = less_within(c, high.key(), low.key(), comparator_depth(low));
+    // A network is hundreds of comparators deep, so each is as shallow as can be.
+    let swap = less_within(c, high.key(), low.key(), 0);
     let difference = low.xor(c, high);
     difference.map(low.shape.len, |wire| c.and(swap, wire))
-}
-
-/// A network is hundreds of comparators deep, so they are trees. In a large task, which computes
-/// for longer than it waits, a few more rounds are worth the gates that they save.
-fn comparator_depth(low: &Lanes) -> usize {
-    const BUSY_GATES: usize = 1 << 25;
-    let least = word::bits_for(low.key_bits as u128);
-    let is_busy = low.shape.len * (low.wires.len() + 2 * low.key_bits) >= BUSY_GATES;
-    if is_busy { least.max((2 * low.key_bits).isqrt()) } else { least }
 }
 
 /// How a table is cut into tasks. Both numbers are powers of two, and at least 8.
@@ -91,7 +83,7 @@ fn comparator_depth(low: &Lanes) -> usize {
 pub(crate) struct Tiling {
     /// About the number of rows in a task.
     pub rows: usize,
-    /// About the most separate stretches of the table that one task reads.
+    /// The most separate stretches of the table that one task reads.
     pub stretches: usize,
 }
 
@@ -103,7 +95,7 @@ impl Tiling {
         const TASK_BITS: Range<usize> = 3 << 23..3 << 26;
         let most_rows = |bits: usize| 1 << (bits / width.max(16)).max(8).ilog2();
         let rows = (rows / TASKS).next_power_of_two();
-        Tiling { rows: rows.clamp(most_rows(TASK_BITS.start), most_rows(TASK_BITS.end)), stretches: 512 }
+        Tiling { rows: rows.clamp(most_rows(TASK_BITS.start), most_rows(TASK_BITS.end)), stretches: 1024 }
     }
 }
 

@@ -140,16 +140,35 @@ impl Pool {
             }
         }
 
-        let shape_of =
-            |source: &Option<usize>| source.map_or(Shape::single(most_greatest), |t| self.tables[t].shape);
-        let route = Route::packed(sources.iter().map(shape_of).collect(), pieces, shape);
         let key_bits = self.tables[0].key_bits;
-        let routed = |lane: usize| {
-            let wire = |source: &Option<usize>| {
-                source.map_or(Wire::constant(lane < key_bits), |table| self.tables[table].wires[lane])
-            };
-            c.route(&route, &sources.iter().map(wire).collect::<Vec<_>>())
+        let stand_ins = Lanes {
+            shape: Shape::single(most_greatest),
+            wires: (0..self.width()).map(|lane| Wire::constant(lane < key_bits)).collect(),
+            key_bits,
         };
-        Lanes { shape, wires: (0..self.width()).map(routed).collect(), key_bits }
+        let sources: Vec<&Lanes> =
+            sources.iter().map(|source| source.map_or(&stand_ins, |t| &self.tables[t])).collect();
+        Lanes { shape, wires: route_together(c, &sources, pieces, shape, self.width()), key_bits }
     }
+}
+
+/// Routes every lane. Some may be ready stages before others, and gates would start on those at once
+/// and split a pass in two. So each also names the last wire to be ready as a source, and reads none of it.
+fn route_together(
+    c: &mut Circuit,
+    sources: &[&Lanes],
+    pieces: Vec<Piece>,
+    to: Shape,
+    lanes: usize,
+) -> Vec<Wire> {
+    let wires = sources.iter().flat_map(|source| source.wires.iter().map(|&wire| (wire, source.shape)));
+    let computed = wires.filter(|&(wire, _)| !c.is_public(wire) && !c.is_stored(wire));
+    let last = computed.max_by_key(|&(wire, _)| c.depth(wire));
+    let shapes = sources.iter().map(|source| source.shape).chain(last.map(|last| last.1));
+    let route = Route::packed(shapes.collect(), pieces, to);
+    let routed = |lane: usize| {
+        let own = sources.iter().map(|source| source.wires[lane]);
+        c.route(&route, &own.chain(last.map(|last| last.0)).collect::<Vec<_>>())
+    };
+    (0..lanes).map(routed).collect()
 }
