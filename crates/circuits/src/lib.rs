@@ -8,6 +8,7 @@ mod butterfly;
 pub mod compact;
 pub mod compare;
 pub mod expand;
+pub mod histogram;
 pub mod merge;
 mod network;
 pub mod reduce;

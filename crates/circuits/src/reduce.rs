@@ -19,15 +19,34 @@ pub type Combine<'a> = &'a dyn Fn(&mut Circuit, &[Wire], &[Wire]) -> Vec<Wire>;
 ///
 /// Takes a gate for each input bit, and `log2(rows)` rounds and one addition.
 pub fn sum_rows(c: &mut Circuit, shape: Shape, groups: &[Vec<Wire>]) -> Vec<Wire> {
+    let [a, b] = sum_rows_unresolved(c, shape, groups);
+    add(c, &a, &b, a.len())
+}
+
+/// Two numbers that add up to [`sum_rows`], and are as wide.
+pub(crate) fn sum_rows_unresolved(c: &mut Circuit, shape: Shape, groups: &[Vec<Wire>]) -> [Vec<Wire>; 2] {
     let widest = groups.iter().map(Vec::len).max().unwrap_or(0);
     if widest == 0 || shape.rows() == 0 {
-        return Vec::new();
+        return [Vec::new(), Vec::new()];
     }
-    let width = if widest == 1 {
-        bits_for(shape.rows() as u128)
-    } else {
-        widest + bits_for(shape.rows() as u128 - 1)
-    };
+    let width = sum_width(widest, shape.rows());
+    let halves = sum_in_chunks(c, shape, groups, width);
+    sum_across_chunks(c, shape.with_len(groups.len()), halves)
+}
+
+/// The bits that hold a sum of `rows` numbers of `width` bits.
+pub(crate) fn sum_width(width: usize, rows: usize) -> usize {
+    if width == 1 { bits_for(rows as u128) } else { width + bits_for(rows as u128 - 1) }
+}
+
+/// Two numbers, with a row for each group in every chunk, that add up to its sum in that chunk.
+pub(crate) fn sum_in_chunks(
+    c: &mut Circuit,
+    shape: Shape,
+    groups: &[Vec<Wire>],
+    width: usize,
+) -> [Vec<Wire>; 2] {
+    let widest = groups.iter().map(Vec::len).max().unwrap_or(0);
     let counter = |group: &Vec<Wire>| Counter::new(shape, 1, resize(group, widest));
     let mut counters: Vec<Counter> = groups.iter().map(counter).collect();
     for counter in &mut counters {
@@ -35,13 +54,26 @@ pub fn sum_rows(c: &mut Circuit, shape: Shape, groups: &[Vec<Wire>]) -> Vec<Wire
             counter.halve(c);
         }
     }
-    let mut halves = Counter::packed(c, &counters).finish(c, width);
-    if shape.chunks > 1 {
-        let lanes = Shape::new(shape.chunks, groups.len());
-        let (shape, planes) = gather_lanes(c, lanes, &halves);
-        halves = Counter::new(shape, groups.len(), planes).finish(c, width);
+    Counter::packed(c, &counters).finish(c, width)
+}
+
+/// Two numbers in one chunk that add up to the sum of both `halves` over all chunks of `lanes`.
+pub(crate) fn sum_across_chunks(c: &mut Circuit, lanes: Shape, halves: [Vec<Wire>; 2]) -> [Vec<Wire>; 2] {
+    if lanes.chunks == 1 {
+        return halves;
     }
-    add(c, &halves[0], &halves[1], width)
+    let width = halves[0].len();
+    let numbers = if halves[1].iter().all(|&bit| bit == Wire::ZERO) { &halves[..1] } else { &halves[..] };
+    let (shape, planes) = gather_lanes(c, lanes, numbers);
+    Counter::new(shape, lanes.len, planes).finish(c, width)
+}
+
+/// One step of counting a plane: each chunk's lowest bit of the count, and half as many bits that
+/// weigh twice as much. The first is linear in the plane, and the second quadratic.
+pub(crate) fn halve_plane(c: &mut Circuit, shape: Shape, plane: Wire) -> (Wire, Wire) {
+    let mut counter = Counter::new(shape, 1, vec![plane]);
+    counter.halve(c);
+    (counter.running[0], counter.planes[1])
 }
 
 /// The number of rows in which each flag is set.

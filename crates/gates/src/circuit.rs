@@ -206,6 +206,37 @@ impl Circuit {
         !wire.is_inverted() && matches!(self.nodes[wire.node()].definition.op, Op::Stored { .. })
     }
 
+    /// The bits of a public wire, in one chunk of `len` rows; `None` if it is secret.
+    /// `known` remembers the nodes worked out so far, for the next call on the same chunk.
+    fn public_plane(&self, wire: Wire, len: usize, known: &mut FxHashMap<usize, Plane>) -> Option<Plane> {
+        if let Some(bit) = wire.as_constant() {
+            return Some(Plane::filled(len, bit));
+        }
+        let mut pending = vec![wire.node()];
+        while let Some(&node) = pending.last() {
+            let Definition { op, operands, shape } = &self.nodes[node].definition;
+            if let Some(operand) = operands.iter().find(|operand| !known.contains_key(&operand.node())) {
+                self.nodes[node].is_public.then(|| pending.push(operand.node()))?;
+                continue;
+            }
+            let plane = match op {
+                Op::Public(pattern) => pattern.plane(0, shape.len),
+                Op::Linear(op) => op.apply(&operands.iter().map(|w| &known[&w.node()]).collect::<Vec<_>>()),
+                Op::Stored { .. } | Op::Dot | Op::Route(_) => return None,
+            };
+            known.insert(node, plane);
+            pending.pop();
+        }
+        let plane = &known[&wire.node()];
+        Some(if wire.is_inverted() { !plane } else { plane.clone() })
+    }
+
+    /// The first chunk, of `len` rows, of each wire; `None` unless all of them are public.
+    pub fn public_planes(&self, wires: &[Wire], len: usize) -> Option<Vec<Plane>> {
+        let mut known = FxHashMap::default();
+        wires.iter().map(|&wire| self.public_plane(wire, len, &mut known)).collect()
+    }
+
     /// The earliest round in which the wire can be ready.
     pub fn depth(&self, wire: Wire) -> u32 {
         self.nodes[wire.node()].depth

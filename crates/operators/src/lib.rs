@@ -1,1 +1,22 @@
 //! SQL values and relational operators as circuits.
+//!
+//! A [`Value`] is a secret column with a public domain, and a [`Table`] is columns with a secret flag
+//! for the rows that are really there. Operators turn tables into tables by adding gates to a
+//! circuit. What they build depends on domains and shapes alone, never on the data.
+
+mod aggregate;
+mod expression;
+mod faults;
+mod lookup;
+mod number;
+mod result;
+mod table;
+mod value;
+
+pub use aggregate::{Fold, Grouping, Part, Partial, aggregate_small};
+pub use expression::can_fail;
+pub use faults::Faults;
+pub use number::{Number, Sum};
+pub use result::{DataError, Finished, Heading, Kind, Page, ResultLayout, Rows, finish, first_rows};
+pub use table::Table;
+pub use value::{Listing, Value};

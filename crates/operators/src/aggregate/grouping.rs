@@ -1,0 +1,127 @@
+//! Groups whose keys have few possibilities. Every possible group gets a row, so nothing is sorted.
+
+use trefoil_circuits::histogram::{Total, sums_by_class};
+use trefoil_circuits::reduce::reduce_rows;
+use trefoil_circuits::{compare, word};
+use trefoil_gates::{Circuit, Shape, Wire};
+use trefoil_sql::{Constant, Type};
+
+use super::{Fold, Part, Partial};
+use crate::Value;
+use crate::number::{Number, Sum};
+
+/// The most groups. Beyond them a sort is cheaper, whatever the aggregates are.
+const MOST_GROUPS: usize = 1 << 13;
+
+/// The group of each row, as a number. Groups are in the order of their keys, NULL last.
+#[derive(Clone, Debug)]
+pub struct Grouping {
+    code: Vec<Wire>,
+    size: usize,
+    keys: Vec<(Type, Vec<Constant>)>,
+}
+
+impl Grouping {
+    /// The most groups that the keys can make, if those are few.
+    pub fn size_of(keys: &[Value]) -> Option<usize> {
+        keys.iter()
+            .try_fold(1, |size, key| Some(size * key.domain_size()?).filter(|&size| size <= MOST_GROUPS))
+    }
+
+    /// `None` if the keys have too many possibilities. No keys make one group.
+    pub fn new(c: &mut Circuit, keys: &[Value]) -> Option<Grouping> {
+        Grouping::size_of(keys)?;
+        let (mut code, mut size, mut listed) = (Sum::default(), 1, Vec::new());
+        for key in keys.iter().rev() {
+            let listing = key.listing(c)?;
+            code = code.plus(&Number::new(&listing.code, 0, listing.entries.len() - 1), size);
+            size *= listing.entries.len();
+            listed.insert(0, (key.ty(), listing.entries));
+        }
+        Some(Grouping { code: code.finish(c).bits, size, keys: listed })
+    }
+
+    /// The number of groups.
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
+    /// The shape of a table with a row for each group.
+    pub fn shape(&self) -> Shape {
+        Shape::single(self.size)
+    }
+
+    /// Each row's group.
+    pub fn code(&self) -> &[Wire] {
+        &self.code
+    }
+
+    /// The keys, as public columns with a row for each group.
+    pub fn keys(&self, c: &mut Circuit) -> Vec<Value> {
+        let mut stride = self.size;
+        let key = |(ty, entries): &(Type, Vec<Constant>)| {
+            stride /= entries.len();
+            let rows: Vec<Constant> =
+                (0..self.size).map(|row| entries[row / stride % entries.len()].clone()).collect();
+            Value::public(c, *ty, &rows)
+        };
+        self.keys.iter().map(key).collect()
+    }
+
+    /// For each group, the valid rows that are in it.
+    pub fn one_hot(&self, c: &mut Circuit, valid: Wire) -> Vec<Wire> {
+        word::one_hot(c, valid, &self.code, self.size)
+    }
+
+    /// Folds the valid rows of `shape` into a row for each group. Also says which groups have a row.
+    pub fn fold(
+        &self,
+        c: &mut Circuit,
+        shape: Shape,
+        valid: Wire,
+        partials: &[Partial],
+    ) -> (Wire, Vec<Partial>) {
+        let is_counted = |part: &Part| part.fold == Fold::Sum || part.bits.len() == 1;
+        let counted = partials.iter().flat_map(|partial| &partial.parts).filter(|part| is_counted(part));
+        let mut numbers: Vec<Vec<Wire>> = counted.map(|part| part.masked(c, Wire::ONE)).collect();
+        numbers.push(vec![Wire::ONE]);
+        let mut totals = sums_by_class(c, shape, valid, &self.code, self.size, &numbers).into_iter();
+        let mut next = || totals.next().expect("each number has a total");
+        let mut total = |part: &Part| match part.fold {
+            Fold::Sum => next().bits,
+            Fold::Max if is_counted(part) => vec![next().is_nonzero],
+            Fold::Max => self.maxima(c, shape, valid, part),
+        };
+        let folded = partials
+            .iter()
+            .map(|partial| partial.with_totals(partial.parts.iter().map(&mut total).collect()));
+        let folded = folded.collect();
+        let Total { is_nonzero, .. } = next();
+        (is_nonzero, folded)
+    }
+
+    fn maxima(&self, c: &mut Circuit, shape: Shape, valid: Wire, part: &Part) -> Vec<Wire> {
+        let valid = c.and(valid, part.when);
+        let groups: Vec<_> =
+            self.one_hot(c, valid).into_iter().map(|rows| word::mask(c, rows, &part.bits)).collect();
+        reduce_rows(c, shape, &groups, &|c, a, b| {
+            let is_less = compare::less(c, a, b);
+            word::mux(c, is_less, b, a)
+        })
+    }
+
+    /// In each row of `shape`, its own group's row of `number`.
+    pub fn broadcast(&self, c: &mut Circuit, shape: Shape, number: &[Wire]) -> Vec<Wire> {
+        let flags = self.one_hot(c, Wire::ONE);
+        let broadcast = |&bit: &Wire| {
+            let copies = c.replicate(bit, shape.with_len(self.size));
+            let term = |(group, &flag): (usize, &Wire)| {
+                let own = c.slice(copies, group, 1);
+                (flag, c.spread(own, shape.len))
+            };
+            let terms: Vec<_> = flags.iter().enumerate().map(term).collect();
+            c.dot(&terms)
+        };
+        number.iter().map(broadcast).collect()
+    }
+}

@@ -1,0 +1,112 @@
+//! Percentiles without a sort: the wanted value is found a digit at a time, from the top.
+//!
+//! Each pass counts the rows that still agree with it by group and next digit, and picks the digit
+//! in which the wanted rank falls.
+
+use num_bigint::BigInt;
+use trefoil_circuits::add::add_all;
+use trefoil_circuits::histogram::{gates_per_row, sums_by_class};
+use trefoil_circuits::tradeoff::price;
+use trefoil_circuits::{compare, word};
+use trefoil_gates::{Circuit, Shape, Wire};
+use trefoil_sql::{AggregateFunction, Fraction};
+
+use super::Grouping;
+use crate::Value;
+use crate::number::{Digits, Number, Ratio, Sum};
+
+/// About what one pass takes: to count, to add up, to pick, and to tell the rows.
+const ROUNDS_PER_PASS: u64 = 65;
+const MOST_DIGIT_BITS: usize = 5;
+
+/// The rows that a percentile is taken over.
+pub(super) struct Sample<'a> {
+    pub grouping: &'a Grouping,
+    pub shape: Shape,
+    pub valid: Wire,
+    /// How many times each row counts.
+    pub weight: &'a [Wire],
+}
+
+/// The bits in a digit, and the gates a row for all passes.
+pub(super) fn cheapest_digit(shape: Shape, groups: usize, width: usize) -> (usize, usize) {
+    let gates = |bits: usize| width.div_ceil(bits) * (gates_per_row(groups << bits, 0) + groups * bits);
+    let cost = |bits: usize| {
+        price((gates(bits) * shape.rows()) as u64, width.div_ceil(bits) as u64 * ROUNDS_PER_PASS)
+    };
+    let bits = (1..=MOST_DIGIT_BITS).filter(|bits| groups << bits <= 1 << 11).min_by_key(|&bits| cost(bits));
+    (bits.unwrap_or(1), gates(bits.unwrap_or(1)))
+}
+
+impl Sample<'_> {
+    /// A percentile of `argument`, which is not NULL in the valid rows.
+    pub fn percentile(&self, c: &mut Circuit, function: AggregateFunction, argument: &Value) -> Value {
+        let grouping = self.grouping;
+        let weight = [self.weight.to_vec()];
+        let total =
+            sums_by_class(c, self.shape, self.valid, grouping.code(), grouping.size(), &weight).remove(0);
+        let count = Number::unsigned(&total.bits);
+        let value = match function {
+            AggregateFunction::PercentileDisc {
+                fraction: Fraction { numerator, denominator },
+                descending,
+            } => {
+                let rank = count.scaled(c, numerator).offset(-i8::from(numerator > 0)).over(c, denominator);
+                self.ranked(c, argument, &rank, descending)
+            }
+            AggregateFunction::PercentileCont { fraction } => {
+                self.interpolated(c, argument, &count, fraction)
+            }
+            _ => unreachable!("{function:?} is not a percentile"),
+        };
+        value.with_null(!total.is_nonzero)
+    }
+
+    fn interpolated(&self, c: &mut Circuit, argument: &Value, count: &Number, fraction: Fraction) -> Value {
+        let place = count.offset(-1).scaled(c, fraction.numerator);
+        let [below, above] = [0, fraction.denominator - 1].map(|rounding| {
+            let rank = place.offset(rounding).over(c, fraction.denominator);
+            self.ranked(c, argument, &rank, false).ratio(c)
+        });
+        let (part, step) =
+            (place.modulo(c, fraction.denominator), above.numerator.minus(c, &below.numerator));
+        let sum =
+            Sum::default().plus(&below.numerator, fraction.denominator).plus_product(c, &step, &part, 1);
+        let whole = below.denominator.scaled(c, BigInt::from(fraction.denominator));
+        Value::double(Ratio::new(sum.finish(c), whole).bounded(below.low, below.high))
+    }
+
+    /// In each group, the value that has `rank` rows before it.
+    fn ranked(&self, c: &mut Circuit, argument: &Value, rank: &Number, descending: bool) -> Value {
+        let (bits, kind) = argument.ordered(c);
+        let flip = |bits: &[Wire]| bits.iter().map(|bit| bit.inverted_if(descending)).collect::<Vec<_>>();
+        let (mut rank, mut agrees, mut found) = (rank.binary(c), self.valid, Vec::new());
+        let groups = self.grouping.size();
+        for digit in flip(&bits).rchunks(cheapest_digit(self.shape, groups, bits.len()).0) {
+            let (code, weight) = ([digit, self.grouping.code()].concat(), [self.weight.to_vec()]);
+            let counts =
+                sums_by_class(c, self.shape, agrees, &code, groups << digit.len(), &weight).remove(0).bits;
+            let digits = Digits::new(c, self.grouping.shape(), digit.len());
+            let before = counts_before(c, &digits, &counts);
+            let chosen;
+            (chosen, rank) = digits.greatest_that_fits(c, &rank, &before, counts.len());
+            let wanted = self.grouping.broadcast(c, self.shape, &chosen);
+            let same = compare::equal(c, digit, &wanted);
+            agrees = c.and(agrees, same);
+            found = [chosen, found].concat();
+        }
+        kind.with_wires(&[flip(&found), vec![Wire::ZERO]].concat())
+    }
+}
+
+/// In each lane, the sum of `counts` in the lanes of smaller digits.
+fn counts_before(c: &mut Circuit, digits: &Digits, counts: &[Wire]) -> Vec<Wire> {
+    let lanes = 1 << digits.values.len();
+    let shifted = |by: usize| {
+        let has_source = c.each_chunk(digits.shape, |lane| lane % lanes >= by);
+        let moved: Vec<Wire> = counts.iter().map(|&bit| c.shift(digits.shape, bit, by as isize)).collect();
+        word::mask(c, has_source, &moved)
+    };
+    let terms: Vec<Vec<Wire>> = (1..lanes).map(shifted).collect();
+    add_all(c, &terms, counts.len())
+}

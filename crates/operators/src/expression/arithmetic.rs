@@ -1,0 +1,113 @@
+//! Arithmetic and casts. Whether the result is NULL is the caller's business.
+
+use num_bigint::BigInt;
+use num_traits::{One, Zero};
+use trefoil_gates::{Circuit, Wire};
+use trefoil_sql::{Arithmetic, Type};
+
+use super::Evaluator;
+use crate::Value;
+use crate::number::{Number, Ratio};
+use crate::value::Set;
+
+/// Repeated squaring doubles a range's width each time. Past this it is cut, and checked instead.
+const MOST_BITS: usize = 384;
+
+impl Evaluator<'_> {
+    pub(super) fn arithmetic(&mut self, operator: Arithmetic, left: &Value, right: &Value) -> Value {
+        let ty = operator.result(left.ty(), right.ty());
+        if ty == Type::Double {
+            let (left, right) = (left.ratio(self.c), right.ratio(self.c));
+            let ratio = self.on_ratios(operator, &left, &right);
+            return Value::double(
+                Ratio::new(self.limited(ratio.numerator), ratio.denominator).bounded(ratio.low, ratio.high),
+            );
+        }
+        let (a, b) = (left.number(self.c), right.number(self.c));
+        if let (Arithmetic::Add | Arithmetic::Subtract, Some(step)) = (operator, b.as_constant()) {
+            let step = if operator == Arithmetic::Add { step.clone() } else { -step };
+            let (low, high) = left.extremes(&a);
+            return Value::exact(ty, a.offset(step.clone()))
+                .restricted(&Set::between(low + &step, high + step));
+        }
+        let number = match operator {
+            Arithmetic::Add => a.plus(self.c, &b),
+            Arithmetic::Subtract => a.minus(self.c, &b),
+            Arithmetic::Multiply => a.times(self.c, &b),
+            Arithmetic::Divide | Arithmetic::Remainder => self.divide(operator, &a, &b),
+        };
+        Value::exact(ty, self.limited(number))
+    }
+
+    fn on_ratios(&mut self, operator: Arithmetic, left: &Ratio, right: &Ratio) -> Ratio {
+        match operator {
+            Arithmetic::Add => left.plus(self.c, right, 1),
+            Arithmetic::Subtract => left.plus(self.c, right, -1),
+            Arithmetic::Multiply => left.times(self.c, right),
+            Arithmetic::Divide => {
+                self.check_divisor(&right.numerator);
+                let inverse = right.inverse(self.c);
+                left.times(self.c, &inverse)
+            }
+            Arithmetic::Remainder => unreachable!("only exact numbers have a remainder"),
+        }
+    }
+
+    /// The quotient is cut toward zero, so the remainder has the dividend's sign.
+    fn divide(&mut self, operator: Arithmetic, dividend: &Number, divisor: &Number) -> Number {
+        self.check_divisor(divisor);
+        let (negative, dividend) = dividend.sign_and_size(self.c);
+        let (flips, divisor) = divisor.sign_and_size(self.c);
+        let (quotient, remainder) = dividend.divided(self.c, &divisor);
+        if operator == Arithmetic::Remainder {
+            return remainder.negated_if(self.c, negative);
+        }
+        let negative = self.c.xor(negative, flips);
+        quotient.negated_if(self.c, negative)
+    }
+
+    fn check_divisor(&mut self, divisor: &Number) {
+        let is_zero = divisor.equals(self.c, &Number::constant(0));
+        self.raise("division by zero", is_zero);
+    }
+
+    pub(super) fn square_root(&mut self, value: &Value) -> Value {
+        let ratio = value.ratio(self.c);
+        let negative = ratio.numerator.is_below(self.c, &BigInt::zero());
+        self.raise("cannot take square root of a negative number", negative);
+        Value::double(ratio.square_root(self.c))
+    }
+
+    fn limited(&mut self, number: Number) -> Number {
+        let most = BigInt::one() << MOST_BITS;
+        let (number, is_inside) = clamped(self.c, &number, -&most, most);
+        self.raise("a number is out of range", !is_inside);
+        number
+    }
+}
+
+/// The number in the rows where it lies from `low` to `high`, and those rows.
+pub(super) fn clamped(c: &mut Circuit, number: &Number, low: BigInt, high: BigInt) -> (Number, Wire) {
+    let (is_low, is_not_high) = (number.is_below(c, &low), number.is_below(c, &(&high + 1)));
+    let [low, high] = [&number.low, &number.high].map(|end| end.clamp(&low, &high).clone());
+    (number.within(c, low, high), c.xor(is_not_high, is_low))
+}
+
+pub(super) fn absolute(c: &mut Circuit, value: &Value) -> Value {
+    if value.ty() != Type::Double {
+        return Value::exact(value.ty(), value.number(c).sign_and_size(c).1);
+    }
+    let Ratio { numerator, denominator, low, high } = value.ratio(c);
+    Value::double(
+        Ratio::new(numerator.sign_and_size(c).1, denominator).bounded(BigInt::zero(), high.max(-low)),
+    )
+}
+
+/// To any type but text.
+pub(super) fn cast(c: &mut Circuit, value: &Value, ty: Type) -> Value {
+    match ty {
+        Type::Boolean => Value::boolean(!value.ratio(c).numerator.equals(c, &Number::constant(0))),
+        Type::Double => Value::double(value.ratio(c)),
+        _ => Value::exact(ty, value.ratio(c).round(c, ty.scale().unwrap_or(0))),
+    }
+}

@@ -1,0 +1,99 @@
+//! An expression of values with few possibilities is a public table.
+//!
+//! The table is found by building the expression's own circuit on public wires, with a row for each
+//! possibility. Those need no gates, so the planner can read the result.
+
+use std::collections::BTreeMap;
+
+use num_bigint::BigInt;
+use trefoil_gates::{Circuit, Wire};
+use trefoil_sql::{Arithmetic, Constant, DatePart, Function, Scalar, Type};
+
+use super::Evaluator;
+use crate::value::numbers_of;
+use crate::{Grouping, Value, lookup};
+
+/// The most possibilities that are tried.
+const MOST_ROWS: usize = 1 << 12;
+
+/// A table of numbers that changes more often than this costs more than arithmetic does.
+const MOST_RUNS: usize = 64;
+
+/// An expression's result for each possibility of its operands.
+struct Tabulation {
+    results: Vec<Constant>,
+    faults: Vec<(&'static str, Vec<BigInt>)>,
+}
+
+impl Evaluator<'_> {
+    /// An expression of one column, if it is better looked up than worked out.
+    pub(super) fn tabulated(&mut self, scalar: &Scalar) -> Option<Value> {
+        let is_free = match scalar {
+            Scalar::Column(_) | Scalar::IsNull(_) | Scalar::Not(_) => true,
+            Scalar::Call(Function::Extract(DatePart::Year), _) => true,
+            Scalar::Arithmetic(Arithmetic::Add | Arithmetic::Subtract, _, right) => {
+                right.as_number().is_some()
+            }
+            _ => false,
+        };
+        let columns = scalar.columns();
+        let id = *columns.first().filter(|_| !is_free && columns.len() == 1)?;
+        self.look_up(scalar.ty(), &[self.columns[&id].clone()], |c, operands| {
+            let columns = BTreeMap::from([(id, operands[0].clone())]);
+            let mut evaluator = Evaluator { c, columns: &columns, raised: Vec::new(), is_tabulating: true };
+            (evaluator.value(scalar), evaluator.raised)
+        })
+    }
+
+    /// The top operation of `scalar`, if it takes or makes a text and its operands have few possibilities.
+    pub(super) fn tabulated_text(&mut self, scalar: &Scalar, operands: &[Value]) -> Option<Value> {
+        if matches!(scalar, Scalar::Compare(..))
+            || scalar.ty() != Type::Text && operands[0].ty() != Type::Text
+        {
+            return None;
+        }
+        let columns = self.columns;
+        self.look_up(scalar.ty(), operands, |c, operands| {
+            let mut evaluator = Evaluator { c, columns, raised: Vec::new(), is_tabulating: true };
+            (evaluator.apply(scalar, operands), evaluator.raised)
+        })
+    }
+
+    fn look_up(
+        &mut self,
+        ty: Type,
+        operands: &[Value],
+        work: impl FnOnce(&mut Circuit, &[Value]) -> (Value, super::Raised),
+    ) -> Option<Value> {
+        if self.is_tabulating || ty == Type::Double || Grouping::size_of(operands)? > MOST_ROWS {
+            return None;
+        }
+        let grouping = Grouping::new(self.c, operands)?;
+        let Tabulation { results, faults } = tabulate(&grouping, work)?;
+        let has_text = ty == Type::Text || operands[0].ty() == Type::Text;
+        if !has_text && results.chunk_by(|a, b| a == b).count() > MOST_RUNS {
+            return None;
+        }
+        for (message, rows) in faults {
+            let rows = lookup::list(self.c, grouping.code(), rows.into_iter(), 1)[0];
+            self.raise(message, rows);
+        }
+        Some(Value::from_constants(ty, &results, |outputs, width| {
+            lookup::list(self.c, grouping.code(), outputs.iter().cloned(), width)
+        }))
+    }
+}
+
+fn tabulate(
+    grouping: &Grouping,
+    work: impl FnOnce(&mut Circuit, &[Value]) -> (Value, super::Raised),
+) -> Option<Tabulation> {
+    let (mut clear, rows) = (Circuit::new(), grouping.size());
+    let operands = grouping.keys(&mut clear);
+    let (result, raised) = work(&mut clear, &operands);
+    let fault = |(message, wire): (&'static str, Wire)| {
+        Some((message, numbers_of(&clear.public_planes(&[wire], rows)?, 0..rows)))
+    };
+    let faults = raised.into_iter().map(fault).collect::<Option<_>>()?;
+    Some(Tabulation { results: result.constants(&clear, rows)?, faults })
+}

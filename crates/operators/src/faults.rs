@@ -1,0 +1,39 @@
+//! Errors that depend on the data. They stay secret until the researcher opens the result.
+
+use std::collections::BTreeMap;
+
+use trefoil_circuits::reduce::any_row;
+use trefoil_circuits::word;
+use trefoil_gates::{Circuit, Shape, Wire};
+
+/// The errors that a query can end in, each with the rows that raise it.
+#[derive(Clone, Debug, Default)]
+pub struct Faults(BTreeMap<String, BTreeMap<Shape, Vec<Wire>>>);
+
+impl Faults {
+    /// Fails the query with `message` if any of `rows` is set. Rows that do not count must be clear.
+    pub fn raise(&mut self, shape: Shape, rows: Wire, message: &str) {
+        if rows != Wire::ZERO {
+            self.0.entry(message.to_owned()).or_default().entry(shape).or_default().push(rows);
+        }
+    }
+
+    /// Whether the query cannot fail.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Each message, and one row that says whether it was raised.
+    pub(crate) fn flags(&self, c: &mut Circuit) -> Vec<(String, Wire)> {
+        let mut flags = Vec::new();
+        for (message, shapes) in &self.0 {
+            let in_shape = |(&shape, wires): (&Shape, &Vec<Wire>)| {
+                let rows = word::any(c, wires);
+                any_row(c, shape, &[rows])
+            };
+            let raised: Vec<Wire> = shapes.iter().map(in_shape).collect();
+            flags.push((message.clone(), word::any(c, &raised)));
+        }
+        flags
+    }
+}

@@ -1,0 +1,153 @@
+//! SQL's inexact numbers, as exact fractions.
+//!
+//! A division costs ten times a multiplication, so it is put off: comparing an average with a
+//! constant never divides, and a whole formula divides once, to as many digits as its user wants.
+
+use num_bigint::BigInt;
+use num_integer::Integer;
+use num_traits::{One, Zero};
+use trefoil_gates::{Circuit, Wire};
+
+use super::{Number, Sum, power_of_ten};
+
+/// The digits after the point of a fraction that has to be divided before the end of the query.
+const WORKING_DIGITS: u8 = 20;
+
+/// The digits after the point of a fraction in a result.
+const SHOWN_DIGITS: u8 = 15;
+
+/// A longer denominator is divided out, or a chain of operations would double it at each step.
+const MOST_DENOMINATOR_BITS: u64 = 160;
+
+/// A fraction from `low` to `high`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Ratio {
+    pub numerator: Number,
+    /// Positive in every row that counts, whatever its range says.
+    pub denominator: Number,
+    pub low: BigInt,
+    pub high: BigInt,
+}
+
+impl Ratio {
+    pub fn new(numerator: Number, denominator: Number) -> Ratio {
+        let (least, most) = denominator.positive_range();
+        let low = numerator.low.div_floor(&least).min(numerator.low.div_floor(&most));
+        let high = numerator.high.div_ceil(&least).max(numerator.high.div_ceil(&most));
+        Ratio { numerator, denominator, low, high }
+    }
+
+    /// `units / 10^scale`.
+    pub fn decimal(units: Number, scale: u8) -> Ratio {
+        Ratio::new(units, Number::constant(power_of_ten(scale)))
+    }
+
+    /// The same fraction, known to lie from `low` to `high`. Its quotient then has fewer digits.
+    pub fn bounded(self, low: BigInt, high: BigInt) -> Ratio {
+        let low = low.clamp(self.low.clone(), self.high.clone());
+        Ratio { high: high.clamp(low.clone(), self.high.clone()), low, ..self }
+    }
+
+    /// `self + other * sign`.
+    pub fn plus(&self, c: &mut Circuit, other: &Ratio, sign: i8) -> Ratio {
+        let (numerator, [ours, _]) = self.over_common_denominator(c, other, sign);
+        let ends = [&other.low * sign, &other.high * sign];
+        let (low, high) = (&self.low + (&ends[0]).min(&ends[1]), &self.high + (&ends[0]).max(&ends[1]));
+        Ratio::new(numerator.finish(c), self.denominator.times(c, &ours)).bounded(low, high).shortened(c)
+    }
+
+    /// A numerator of `self + other * sign`, and what each side was multiplied by.
+    fn over_common_denominator(&self, c: &mut Circuit, other: &Ratio, sign: i8) -> (Sum, [Number; 2]) {
+        let factors = match (self.denominator.as_constant(), other.denominator.as_constant()) {
+            (Some(ours), Some(theirs)) if !ours.is_zero() && !theirs.is_zero() => {
+                [theirs, ours].map(|factor| Number::constant(factor / ours.gcd(theirs)))
+            }
+            _ if self.denominator == other.denominator => [1, 1].map(Number::constant),
+            _ => [other.denominator.clone(), self.denominator.clone()],
+        };
+        let sum = Sum::default().plus_product(c, &self.numerator, &factors[0], 1);
+        (sum.plus_product(c, &other.numerator, &factors[1], sign), factors)
+    }
+
+    pub fn times(&self, c: &mut Circuit, other: &Ratio) -> Ratio {
+        let mut corners = [
+            &self.low * &other.low,
+            &self.low * &other.high,
+            &self.high * &other.low,
+            &self.high * &other.high,
+        ];
+        corners.sort();
+        let [low, _, _, high] = corners;
+        Ratio::new(self.numerator.times(c, &other.numerator), self.denominator.times(c, &other.denominator))
+            .bounded(low, high)
+            .shortened(c)
+    }
+
+    /// `1 / self`, where `self` is not zero.
+    pub fn inverse(&self, c: &mut Circuit) -> Ratio {
+        let (negative, size) = self.numerator.sign_and_size(c);
+        Ratio::new(self.denominator.negated_if(c, negative), size)
+    }
+
+    pub fn is_less(&self, c: &mut Circuit, other: &Ratio) -> Wire {
+        self.over_common_denominator(c, other, -1).0.is_negative(c)
+    }
+
+    pub fn equals(&self, c: &mut Circuit, other: &Ratio) -> Wire {
+        self.over_common_denominator(c, other, -1).0.finish(c).equals(c, &Number::constant(0))
+    }
+
+    /// `floor(self * 10^digits)`.
+    pub fn floor(&self, c: &mut Circuit, digits: u8) -> Number {
+        let unit = power_of_ten(digits);
+        let scaled = Sum::default().plus(&self.numerator, unit.clone());
+        scaled.over(c, &self.denominator, &self.low * &unit, &self.high * unit)
+    }
+
+    /// `self * 10^digits` to the nearest whole number, with halves going away from zero.
+    pub fn round(&self, c: &mut Circuit, digits: u8) -> Number {
+        let unit = power_of_ten(digits);
+        let (least, most) = self.denominator.positive_range();
+        let common = if least == most { unit.gcd(&most) } else { BigInt::one() };
+        if least == most && common == most {
+            return self.numerator.scaled(c, unit / common);
+        }
+        let denominator =
+            if least == most { Number::constant(most / &common) } else { self.denominator.clone() };
+        let negative = Number::unsigned(&[self.numerator.is_below(c, &BigInt::zero())]);
+        let doubled = Sum::of(&denominator).plus(&self.numerator, &unit / common * 2).plus(&negative, -1);
+        let twice = denominator.scaled(c, 2);
+        doubled.over(c, &twice, &self.low * &unit, &self.high * unit)
+    }
+
+    /// Nearly the same fraction over a public denominator, so that numerators add and compare.
+    pub fn settled(&self, c: &mut Circuit) -> Ratio {
+        if self.denominator.as_constant().is_some() { self.clone() } else { self.divided_out(c) }
+    }
+
+    /// The fraction as it is shown: units, and the digits after their point.
+    pub fn shown(&self, c: &mut Circuit) -> (Number, u8) {
+        let is_exact = |digits: &u8| {
+            self.denominator.as_constant().is_some_and(|whole| power_of_ten(*digits).is_multiple_of(whole))
+        };
+        let digits = (0..SHOWN_DIGITS).find(is_exact).unwrap_or(SHOWN_DIGITS);
+        (self.round(c, digits), digits)
+    }
+
+    /// The root, to the digits that are shown, where the fraction is not negative.
+    pub fn square_root(&self, c: &mut Circuit) -> Ratio {
+        Ratio::decimal(self.floor(c, 2 * SHOWN_DIGITS).square_root(c), SHOWN_DIGITS)
+    }
+
+    fn shortened(self, c: &mut Circuit) -> Ratio {
+        if self.denominator.high.bits() > MOST_DENOMINATOR_BITS { self.divided_out(c) } else { self }
+    }
+
+    fn divided_out(&self, c: &mut Circuit) -> Ratio {
+        let unit = power_of_ten(WORKING_DIGITS);
+        Ratio::decimal(
+            self.round(c, WORKING_DIGITS).within(c, &self.low * &unit, &self.high * unit),
+            WORKING_DIGITS,
+        )
+    }
+}

@@ -1,0 +1,195 @@
+//! Reading a result, in the researcher's client.
+
+use std::cmp::Ordering;
+
+use num_bigint::BigInt;
+use num_integer::Integer;
+use num_traits::{ToPrimitive, Zero};
+use serde::{Deserialize, Serialize};
+use trefoil_bits::Plane;
+use trefoil_schema::Datum;
+use trefoil_schema::calendar::MICROS_PER_DAY;
+use trefoil_sql::{Field, Type};
+
+use crate::value::{Clear, Encoding, numbers_of};
+
+/// What the planes of a result mean. It is public.
+///
+/// They are a flag for each fault, the rows that are real, and then for each column its bits and
+/// the rows in which it is not NULL.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResultLayout {
+    pub(super) rows: usize,
+    pub(super) faults: Vec<String>,
+    pub(super) columns: Vec<ColumnLayout>,
+    /// The order that is left to the client.
+    pub(super) order: Vec<Direction>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ColumnLayout {
+    pub heading: Heading,
+    pub width: usize,
+    pub encoding: Encoding,
+    /// The digits after a double's point.
+    pub digits: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Direction {
+    pub column: usize,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+/// The name and the type of a column of an answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heading {
+    pub name: String,
+    pub kind: Kind,
+}
+
+/// The type of a column of an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    Boolean,
+    /// A [`Datum::Integer`], or beyond 64 bits a [`Datum::Decimal`] of scale 0.
+    Integer,
+    Decimal {
+        scale: u8,
+    },
+    /// A [`Datum::Decimal`] with at most 15 digits after the point, and no zero at their end.
+    Double,
+    Date,
+    Timestamp,
+    Text,
+}
+
+/// An answer in the clear.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rows {
+    pub columns: Vec<Heading>,
+    pub rows: Vec<Vec<Datum>>,
+}
+
+/// Why a result holds no answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DataError {
+    /// The data made the query fail.
+    #[error("{0}")]
+    Fault(String),
+    #[error("a value of the column \"{0}\" is out of range for its type")]
+    OutOfRange(String),
+    #[error("the result does not have the planes that its query makes")]
+    Malformed,
+}
+
+impl Heading {
+    pub(super) fn of(field: &Field) -> Heading {
+        let kind = match field.column.ty() {
+            Type::Boolean => Kind::Boolean,
+            Type::Integer => Kind::Integer,
+            Type::Decimal { scale } => Kind::Decimal { scale },
+            Type::Double => Kind::Double,
+            Type::Date if field.timestamp => Kind::Timestamp,
+            Type::Date => Kind::Date,
+            Type::Text => Kind::Text,
+        };
+        Heading { name: field.name.clone(), kind }
+    }
+}
+
+impl ResultLayout {
+    /// The padded number of rows, which is the length of every plane.
+    pub fn padded_rows(&self) -> usize {
+        self.rows
+    }
+
+    /// The columns of the answer.
+    pub fn headings(&self) -> Vec<Heading> {
+        self.columns.iter().map(|column| column.heading.clone()).collect()
+    }
+
+    /// The messages of the errors that the data could cause.
+    pub fn faults(&self) -> &[String] {
+        &self.faults
+    }
+
+    /// The answer in the opened planes.
+    pub fn decode(&self, planes: &[Plane]) -> Result<Rows, DataError> {
+        let expected =
+            self.faults.len() + 1 + self.columns.iter().map(|column| column.width + 1).sum::<usize>();
+        if planes.len() != expected || planes.iter().any(|plane| plane.len() != self.rows) {
+            return Err(DataError::Malformed);
+        }
+        let (flags, planes) = planes.split_at(self.faults.len());
+        if let Some(raised) = flags.iter().position(|flag| flag.get(0)) {
+            return Err(DataError::Fault(self.faults[raised].clone()));
+        }
+        let mut rows = self.cells(planes)?;
+        rows.sort_by(|a, b| {
+            self.order.iter().fold(Ordering::Equal, |so_far, key| so_far.then_with(|| key.compare(a, b)))
+        });
+        let row = |cells: Vec<Option<Clear>>| {
+            self.columns.iter().zip(cells).map(|(column, cell)| column.datum(cell)).collect()
+        };
+        Ok(Rows { columns: self.headings(), rows: rows.into_iter().map(row).collect::<Result<_, _>>()? })
+    }
+
+    fn cells(&self, planes: &[Plane]) -> Result<Vec<Vec<Option<Clear>>>, DataError> {
+        let real: Vec<usize> = (0..self.rows).filter(|&row| planes[0].get(row)).collect();
+        let (mut rows, mut start) = (vec![Vec::new(); real.len()], 1);
+        for column in &self.columns {
+            let (bits, is_known) = (&planes[start..start + column.width], &planes[start + column.width]);
+            for ((cells, &row), code) in
+                rows.iter_mut().zip(&real).zip(numbers_of(bits, real.iter().copied()))
+            {
+                let cell =
+                    is_known.get(row).then(|| column.encoding.decode(&code).ok_or(DataError::Malformed));
+                cells.push(cell.transpose()?);
+            }
+            start += column.width + 1;
+        }
+        Ok(rows)
+    }
+}
+
+impl Direction {
+    fn compare(&self, a: &[Option<Clear>], b: &[Option<Clear>]) -> Ordering {
+        let (a, b) = (&a[self.column], &b[self.column]);
+        let is_reversed = if a.is_some() && b.is_some() { self.descending } else { !self.nulls_first };
+        if is_reversed { b.cmp(a) } else { a.cmp(b) }
+    }
+}
+
+impl ColumnLayout {
+    fn datum(&self, cell: Option<Clear>) -> Result<Datum, DataError> {
+        match cell {
+            None => Ok(Datum::Null),
+            Some(Clear::Text(text)) => Ok(Datum::Text(text)),
+            Some(Clear::Number(number)) => {
+                self.number(number).ok_or_else(|| DataError::OutOfRange(self.heading.name.clone()))
+            }
+        }
+    }
+
+    fn number(&self, mut units: BigInt) -> Option<Datum> {
+        Some(match self.heading.kind {
+            Kind::Boolean => Datum::Boolean(!units.is_zero()),
+            Kind::Integer => {
+                units.to_i64().map_or(Datum::Decimal { units: units.to_i128()?, scale: 0 }, Datum::Integer)
+            }
+            Kind::Decimal { scale } => Datum::Decimal { units: units.to_i128()?, scale },
+            Kind::Double => {
+                let (mut scale, ten) = (self.digits, BigInt::from(10));
+                while scale > 0 && (units.is_multiple_of(&ten) || units.to_i128().is_none()) {
+                    (units, scale) = (units / &ten, scale - 1);
+                }
+                Datum::Decimal { units: units.to_i128()?, scale }
+            }
+            Kind::Date => Datum::Date(units.to_i32()?),
+            Kind::Timestamp => Datum::Timestamp((units * MICROS_PER_DAY).to_i64()?),
+            Kind::Text => return None,
+        })
+    }
+}

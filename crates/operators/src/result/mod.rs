@@ -1,0 +1,104 @@
+//! The end of a query: planes that hold its answer and nothing else.
+//!
+//! Padding rows are zero, and so is whatever lies under a NULL. A fraction is divided out. The place
+//! of a row follows from what the researcher may see. A fault zeroes everything but its own flag.
+
+mod layout;
+mod order;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trefoil_circuits::word;
+use trefoil_gates::{Circuit, Shape, Wire};
+use trefoil_sql::{ColumnId, Field, SortKey, Type};
+
+use crate::number::Ratio;
+use crate::value::{Encoding, numbers_of};
+use crate::{Faults, Table, Value};
+use layout::{ColumnLayout, Direction};
+pub use layout::{DataError, Heading, Kind, ResultLayout, Rows};
+pub use order::{Page, first_rows};
+
+/// A query's one group of outputs, which has one chunk, and how to read it.
+#[derive(Clone, Debug)]
+pub struct Finished {
+    pub shape: Shape,
+    pub wires: Vec<Wire>,
+    pub layout: ResultLayout,
+}
+
+/// Makes the result that shows `fields` of the rows of `table` that are on `page`.
+pub fn finish(c: &mut Circuit, faults: &Faults, table: &Table, fields: &[Field], page: Page<'_>) -> Finished {
+    let shown: BTreeSet<ColumnId> = fields.iter().map(|field| field.column).collect();
+    let (table, digits) = divided_out(c, table, &shown, page.keys);
+    let direction = |key: &SortKey| {
+        let column = fields.iter().position(|field| field.column == key.column)?;
+        Some(Direction { column, descending: key.descending, nulls_first: key.nulls_first })
+    };
+    let client_order: Option<Vec<Direction>> = page.keys.iter().map(direction).collect();
+    let telling = telling_columns(c, &table, &shown);
+    let is_whole = page.places(table.shape.rows()) == (0..table.shape.rows());
+    let (table, order) = match (client_order, telling) {
+        (Some(order), Some(_)) if is_whole => (table, order),
+        (_, telling) => {
+            // Rows that tie must not keep their places, which would tell where they came from.
+            let ascending = |column| SortKey { column, descending: false, nulls_first: false };
+            let keys = page.keys.iter().copied().chain(telling.unwrap_or(shown).into_iter().map(ascending));
+            (first_rows(c, &table, Page { keys: &keys.collect::<Vec<_>>(), ..page }), Vec::new())
+        }
+    };
+
+    let shape = Shape::single(table.shape.rows());
+    let (messages, flags): (Vec<String>, Vec<Wire>) = faults.flags(c).into_iter().unzip();
+    let has_failed = word::any(c, &flags);
+    let (valid, has_failed) = (c.gather(table.shape, table.valid), c.spread(has_failed, shape.len));
+    let valid = c.and(valid, !has_failed);
+    let mut wires: Vec<Wire> = flags.iter().map(|&flag| c.spread(flag, shape.len)).chain([valid]).collect();
+    let mut columns = Vec::new();
+    for field in fields {
+        let value = table.columns[&field.column].map_wires(|wire| c.gather(table.shape, wire));
+        let (bits, is_known) = (value.ordered(c).0, c.and(valid, !value.null));
+        wires.extend(word::mask(c, is_known, &bits));
+        wires.push(is_known);
+        let (heading, digits) = (Heading::of(field), digits.get(&field.column).copied().unwrap_or(0));
+        columns.push(ColumnLayout { heading, width: bits.len(), encoding: Encoding::of(&value), digits });
+    }
+    Finished { shape, wires, layout: ResultLayout { rows: shape.len, faults: messages, columns, order } }
+}
+
+/// The columns that are shown or sorted by, with doubles cut to the digits that are shown, and
+/// the number of those digits.
+fn divided_out(
+    c: &mut Circuit,
+    table: &Table,
+    shown: &BTreeSet<ColumnId>,
+    keys: &[SortKey],
+) -> (Table, BTreeMap<ColumnId, u8>) {
+    let (mut columns, mut all_digits) = (BTreeMap::new(), BTreeMap::new());
+    for id in shown.iter().copied().chain(keys.iter().map(|key| key.column)) {
+        let mut value = table.columns[&id].without_help();
+        if id.ty() == Type::Double {
+            let (units, digits) = value.ratio(c).shown(c);
+            value = Value::double(Ratio::decimal(units, digits)).with_null(value.null);
+            all_digits.insert(id, digits);
+        }
+        columns.insert(id, value);
+    }
+    (Table { columns, ..*table }, all_digits)
+}
+
+/// The shown columns that are public, if they tell every row from every other, as the keys of small
+/// groups do. A row's place then says nothing that the row itself does not.
+fn telling_columns(c: &Circuit, table: &Table, shown: &BTreeSet<ColumnId>) -> Option<BTreeSet<ColumnId>> {
+    let rows = table.shape.rows();
+    let (mut public, mut planes) = (BTreeSet::new(), Vec::new());
+    for id in shown.iter().filter(|_| table.shape.chunks == 1) {
+        let Some(mut own) = c.public_planes(&table.columns[id].wires(), rows) else { continue };
+        let null = own.pop()?;
+        planes.extend(own.iter().map(|plane| plane & &!&null));
+        planes.push(null);
+        public.insert(*id);
+    }
+    let has_room = word::bits_for(rows as u128 - 1) <= planes.len();
+    (has_room && numbers_of(&planes, 0..rows).iter().collect::<BTreeSet<_>>().len() == rows).then_some(public)
+}

@@ -1,0 +1,169 @@
+//! Values with few possibilities, which can be listed.
+
+use std::sync::Arc;
+
+use num_bigint::BigInt;
+use num_traits::ToPrimitive;
+use trefoil_circuits::word;
+use trefoil_gates::{Circuit, Wire};
+use trefoil_sql::{Constant, Type};
+
+use super::{Form, Set, Value};
+use crate::lookup;
+use crate::number::Number;
+
+/// No domain with more values than this is listed.
+const MOST_LISTED: usize = 1 << 16;
+
+/// A value as a place in a list.
+#[derive(Clone, Debug)]
+pub struct Listing {
+    /// The place, in as few bits as the list needs.
+    pub code: Vec<Wire>,
+    /// Ascending, and then NULL if the value can be NULL. Never empty.
+    pub entries: Vec<Constant>,
+}
+
+impl Value {
+    /// The same value in the rows where it is known to be in `set`, and so not NULL.
+    pub(crate) fn restricted(&self, set: &Set) -> Value {
+        let sets: Vec<Set> = self.possible.as_deref().into_iter().chain([set]).cloned().collect();
+        Value {
+            null: Wire::ZERO,
+            possible: Some(Arc::new(Set::shared_by(&sets, sets.len()))),
+            ..self.clone()
+        }
+    }
+
+    /// The least and the greatest of what a constraint or a filter has left of an exact number.
+    pub(crate) fn extremes(&self, number: &Number) -> (BigInt, BigInt) {
+        let ranges = self.ranges(number);
+        match (ranges.first(), ranges.last()) {
+            (Some(first), Some(last)) => (&number.low + &first.0, &number.low + &last.1 - 1),
+            _ => (number.low.clone(), number.low.clone()),
+        }
+    }
+
+    /// The possible values of the bits of `number`, each range without its end.
+    fn ranges(&self, number: &Number) -> Vec<(BigInt, BigInt)> {
+        let mut flips = match &self.possible {
+            Some(set) => set.flips_among_numbers(&number.low, &number.high),
+            None => vec![BigInt::ZERO],
+        };
+        flips.push(number.span() + 1);
+        flips.chunks_exact(2).map(|range| (range[0].clone(), range[1].clone())).collect()
+    }
+
+    /// The possible values but NULL, if they are few: at least one, and each with its bits.
+    pub(crate) fn possibilities(&self) -> Option<Vec<(BigInt, Constant)>> {
+        match &self.form {
+            Form::Exact { number, .. } => {
+                let mut ranges = self.ranges(number);
+                if ranges.is_empty() {
+                    ranges.push((BigInt::ZERO, 1.into()));
+                }
+                let count: BigInt = ranges.iter().map(|(start, end)| end - start).sum();
+                count.to_usize().filter(|&count| count <= MOST_LISTED)?;
+                let (low, _) = number.low.to_i128().zip(number.span().to_i128())?;
+                number.high.to_i128()?;
+                let codes = ranges.iter().filter_map(|(start, end)| Some(start.to_i128()?..end.to_i128()?));
+                Some(codes.flatten().map(|code| (code.into(), Constant::Number(low + code))).collect())
+            }
+            Form::Dictionary { entries, .. } => {
+                let all = entries.iter().enumerate().map(|(code, entry)| (code.into(), entry.clone()));
+                let is_possible =
+                    |entry: &Constant| self.possible.as_ref().is_none_or(|set| set.contains(entry));
+                let left: Vec<_> = all.clone().filter(|(_, entry)| is_possible(entry)).collect();
+                Some(if left.is_empty() { all.take(1).collect() } else { left })
+            }
+            Form::Bytes(bits) => {
+                let texts = self.possible.as_ref()?.texts()?;
+                let fitting = texts.into_iter().filter(|text| 8 * text.len() <= bits.len());
+                let coded = |text: String| {
+                    (super::set::padded(text.as_bytes(), bits.len() / 8), Constant::Text(text))
+                };
+                Some(fitting.map(coded).collect::<Vec<_>>())
+                    .filter(|texts| (1..=MOST_LISTED).contains(&texts.len()))
+            }
+            Form::Ratio(_) => None,
+        }
+    }
+
+    /// The number of entries in the value's [`Listing`], if it has one.
+    pub fn domain_size(&self) -> Option<usize> {
+        if self.null == Wire::ONE {
+            return Some(1);
+        }
+        Some(self.possibilities()?.len() + usize::from(self.null != Wire::ZERO))
+    }
+
+    /// The value as a place in a list, if it has few possibilities.
+    pub fn listing(&self, c: &mut Circuit) -> Option<Listing> {
+        if self.null == Wire::ONE {
+            return Some(Listing { code: Vec::new(), entries: vec![Constant::Null] });
+        }
+        let (mut codes, mut entries): (Vec<BigInt>, Vec<Constant>) =
+            self.possibilities()?.into_iter().unzip();
+        let (bits, _) = self.ordered(c);
+        let (first, span) = (codes[0].clone(), &codes[codes.len() - 1] - &codes[0]);
+        // A few holes cost less as groups that stay empty than closing them would.
+        if let (Form::Exact { number, .. }, Some(span)) = (&self.form, span.to_usize())
+            && span < codes.len() + codes.len() / 8
+        {
+            codes = (0..=span).map(|step| &first + step).collect();
+            entries = codes
+                .iter()
+                .map(|code| Some(Constant::Number((code + &number.low).to_i128()?)))
+                .collect::<Option<_>>()?;
+        }
+        let mut code = if span < BigInt::from(codes.len()) {
+            Number::new(&bits, 0, &first + &span).within(c, first.clone(), first + span).bits
+        } else {
+            let rows: Vec<_> = codes.into_iter().zip((0_usize..).map(BigInt::from)).collect();
+            lookup::table(c, &bits, &rows, word::bits_for(rows.len() as u128 - 1))
+        };
+        if self.null != Wire::ZERO {
+            let width = word::bits_for(entries.len() as u128);
+            let is_zeroed = self.is_zeroed() && bits.starts_with(&code);
+            let known = if is_zeroed { code } else { word::mask(c, !self.null, &code) };
+            let last = word::mask(c, self.null, &word::constant(entries.len() as u128, width));
+            code = word::xor(c, &known, &last);
+            entries.push(Constant::Null);
+        }
+        Some(Listing { code, entries })
+    }
+
+    /// A public column, with these constants in the rows of one chunk.
+    pub fn public(c: &mut Circuit, ty: Type, rows: &[Constant]) -> Value {
+        let shape = trefoil_gates::Shape::single(rows.len());
+        Value::from_constants(ty, rows, |outputs, width| {
+            (0..width as u64).map(|place| c.each_chunk(shape, |row| outputs[row].bit(place))).collect()
+        })
+    }
+
+    /// A value that is one of `constants`. Given the number that stands for each, and their width,
+    /// `choose` makes the wires of the right one.
+    pub(crate) fn from_constants(
+        ty: Type,
+        constants: &[Constant],
+        choose: impl FnOnce(&[BigInt], usize) -> Vec<Wire>,
+    ) -> Value {
+        let mut entries: Vec<Constant> =
+            constants.iter().filter(|&x| *x != Constant::Null).cloned().collect();
+        entries.sort();
+        entries.dedup();
+        let blank = match (entries.first(), entries.last()) {
+            (Some(&Constant::Number(low)), Some(&Constant::Number(high)))
+                if high.abs_diff(low) < entries.len() as u128 =>
+            {
+                Value::exact(ty, Number::new(&[], low, high))
+            }
+            (Some(_), _) => Value::dictionary(ty, &[], entries.as_slice().into()),
+            (None, _) => return Value::constant(&Constant::Null, ty),
+        };
+        let width = blank.wires().len();
+        let number = |constant| BigInt::from(entries.binary_search(constant).unwrap_or(1 << (width - 1)));
+        let numbers: Vec<BigInt> = constants.iter().map(number).collect();
+        blank.with_wires(&choose(&numbers, width)).known_zeroed()
+    }
+}
