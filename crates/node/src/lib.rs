@@ -1,9 +1,65 @@
 //! The coordinator, the scheduler and the worker.
 
 mod config;
+mod coordinator;
 pub mod dev;
 pub mod jobs;
+mod outline;
+mod scheduler;
 mod status;
+mod tether;
+mod worker;
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
 
 pub use config::{Config, CoordinatorConfig, Duty, WorkerConfig};
 pub use status::{Status, WorkerStatus};
+use trefoil_store::StoreError;
+use trefoil_wire::{Endpoint, WireError};
+
+/// Why a node has stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    /// Its address is taken, or is not this machine's.
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    /// Its credentials cannot be used.
+    #[error(transparent)]
+    Wire(#[from] WireError),
+    /// Its store or catalog cannot be opened.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// It was a coordinator, and may be started again as a standby.
+    #[error("another coordinator has taken over")]
+    Replaced,
+}
+
+/// Runs a node, on a multi-threaded runtime, until it fails or this future is dropped.
+pub async fn run(config: Config) -> Result<(), NodeError> {
+    let endpoint = Endpoint::node(&config.network, &config.credential, config.shaping)?;
+    match &config.duty {
+        Duty::Coordinator(own) => coordinator::run(&config, own, endpoint).await,
+        Duty::Worker(own) => worker::run(&config, own, endpoint).await,
+    }
+}
+
+/// Binds `address`, and tells which port that gave.
+fn listen(address: SocketAddr) -> Result<(TcpListener, SocketAddr), NodeError> {
+    let bind = || {
+        use socket2::{Domain, Socket, Type};
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.bind(&address.into())?;
+        // After a restart everyone dials at once, and a dial that finds the queue full waits a second.
+        socket.listen(4096)?;
+        let listener = TcpListener::from(socket);
+        listener.local_addr().map(|bound| (listener, bound))
+    };
+    bind().map_err(|error| NodeError::Listen(address, error))
+}
+
+fn asynchronous(listener: TcpListener) -> Result<tokio::net::TcpListener, WireError> {
+    listener.set_nonblocking(true)?;
+    Ok(tokio::net::TcpListener::from_std(listener)?)
+}

@@ -28,6 +28,11 @@ impl Scratch {
         Ok(())
     }
 
+    /// Reads a whole file.
+    pub async fn get(&self, job: &str, name: &str) -> Result<Bytes, StoreError> {
+        Ok(self.0.objects.get(&path(job, name)).await?.bytes().await?)
+    }
+
     /// Reads parts of a file.
     pub async fn get_ranges(
         &self,

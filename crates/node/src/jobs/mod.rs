@@ -1,5 +1,149 @@
 //! A coordinator's part in running jobs.
+//!
+//! All three coordinators open the same job, each from a plan that it compiled itself. The scheduler's orders are
+//! then checked against that plan and passed to the party's workers, and their news goes back to the scheduler.
+//! Outputs come only from this party's own workers, never on the scheduler's word.
 
+mod desk;
+mod job;
 mod spec;
 
-pub use spec::{Class, Delivery, JobError, JobId, JobSpec, Outcome, Packed, Sink, Traffic};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use trefoil_store::{Scratch, StoreError};
+use trefoil_wire::{Channel, Endpoint, Service};
+
+use self::desk::Desk;
+pub(crate) use self::job::View;
+pub use self::spec::{Class, Delivery, JobError, JobId, JobSpec, Outcome, Packed, Sink, Traffic};
+use crate::Status;
+use crate::outline::Outline;
+use crate::scheduler::{Order, SCHEDULING_PARTY};
+use crate::tether::{Heard, REDIAL, Tether};
+use crate::worker::{self, News, checkpoint};
+
+/// How long a new coordinator waits for the workers to bring what they have, before it opens a job.
+const WORKERS_RETURN: Duration = REDIAL.saturating_mul(6);
+/// Scratch files are deleted once their job has not been open for one to two such periods.
+const SWEEP_PERIOD: Duration = Duration::from_secs(300);
+
+/// A job as its coordinator gives it to the party's workers.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Plan {
+    pub spec: JobSpec,
+    pub outline: Arc<Outline>,
+}
+
+/// A job that is ready to be opened. Making one takes time in proportion to its circuit.
+pub(crate) struct Prepared {
+    pub id: JobId,
+    plan: Arc<Plan>,
+    encoded: bytes::Bytes,
+}
+
+impl Prepared {
+    pub fn new(spec: JobSpec) -> Self {
+        let id = spec.id();
+        let plan = Arc::new(Plan { outline: Arc::new(Outline::of(&spec.graph)), spec });
+        Self { id, encoded: trefoil_store::encode(&plan).into(), plan }
+    }
+}
+
+/// Runs jobs. Clones share one state.
+#[derive(Clone)]
+pub struct Jobs {
+    desk: Arc<Mutex<Desk>>,
+    scratch: Scratch,
+    started: Instant,
+}
+
+impl Jobs {
+    pub(crate) fn new(endpoint: &Endpoint, store: &str) -> Result<Self, StoreError> {
+        let scratch = Scratch::open(store)?;
+        let desk = Arc::new(Mutex::new(Desk::new(endpoint.party(), scratch.clone())));
+        Ok(Self { desk, scratch, started: Instant::now() })
+    }
+
+    /// Runs a job, which the other two coordinators must run as well, until it is settled at all three parties.
+    ///
+    /// A background job stays open for a minute after this has returned or been dropped. Running it again, even on
+    /// a new coordinator, carries on from its finished tasks.
+    pub async fn run(&self, spec: JobSpec) -> Result<Outcome, JobError> {
+        let prepared = tokio::task::spawn_blocking(|| Prepared::new(spec)).await;
+        let prepared = prepared.map_err(|error| JobError::Unavailable(error.to_string()))?;
+        let mut view = self.open(&prepared).await?;
+        let ended = view.wait_for(|view| view.ended.is_some()).await.ok().and_then(|view| view.ended.clone());
+        ended.unwrap_or_else(|| Err(JobError::Unavailable("the coordinator is stopping".into())))
+    }
+
+    /// Opens a job, or joins it if it is open. It is closed when nobody watches it any more.
+    pub(crate) async fn open(&self, job: &Prepared) -> Result<watch::Receiver<View>, JobError> {
+        if let Some(wait) = WORKERS_RETURN.checked_sub(self.started.elapsed()) {
+            tokio::time::sleep(wait).await;
+        }
+        // A query is spared the look into the store, unless an earlier coordinator may have begun it.
+        let resumed = job.plan.spec.class == Class::Background || self.desk.lock().is_orphan(job.id);
+        let records = if resumed { checkpoint::recover(&self.scratch, job.id).await } else { Vec::new() };
+        self.desk.lock().open(job, records)
+    }
+
+    pub(crate) fn plan(&self, job: JobId) -> Option<Arc<Plan>> {
+        self.desk.lock().plan(job)
+    }
+
+    pub(crate) fn status(&self) -> Status {
+        self.desk.lock().status()
+    }
+
+    /// Listens to one of the party's workers until it hangs up.
+    pub(crate) async fn serve_worker(&self, mut channel: Channel) {
+        let Ok(News::Hello(hello)) = channel.receiver.recv().await else { return };
+        let (worker, session) = (hello.id, self.desk.lock().welcome(hello, channel.sender));
+        while let Ok(news) = channel.receiver.recv().await {
+            self.desk.lock().hear(worker, session, news);
+        }
+        self.desk.lock().part(worker, session);
+    }
+
+    /// Takes the scheduler's orders, watches the workers, and tidies up, for ever.
+    pub(crate) async fn attend(&self, endpoint: &Endpoint) {
+        let take_orders = async {
+            let mut tether = Tether::new(endpoint, SCHEDULING_PARTY, Service::Schedule);
+            loop {
+                match tether.next::<Vec<Order>>().await {
+                    Heard::Connected(scheduler) => self.desk.lock().introduce(scheduler),
+                    Heard::Message(orders) => self.desk.lock().obey(orders),
+                }
+            }
+        };
+        let watch = async {
+            loop {
+                tokio::time::sleep(worker::HEARTBEAT / 2).await;
+                self.desk.lock().tick();
+            }
+        };
+        tokio::join!(take_orders, watch, self.sweep_scratch());
+    }
+
+    /// Deletes what the jobs of crashed coordinators left behind.
+    async fn sweep_scratch(&self) {
+        let mut unclaimed = Vec::new();
+        loop {
+            let found = self.scratch.jobs().await.unwrap_or_default();
+            let open = self.desk.lock().job_names();
+            let (old, new): (Vec<_>, _) =
+                found.into_iter().filter(|job| !open.contains(job)).partition(|job| unclaimed.contains(job));
+            for job in old {
+                if let Err(error) = self.scratch.delete_job(&job).await {
+                    tracing::warn!(job, %error, "cannot delete scratch files");
+                }
+            }
+            unclaimed = new;
+            tokio::time::sleep(SWEEP_PERIOD).await;
+        }
+    }
+}

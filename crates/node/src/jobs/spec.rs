@@ -70,7 +70,7 @@ impl Packed {
         let (mut lens, mut bytes) = (Vec::new(), Vec::new());
         for plane in planes {
             lens.push(plane.len());
-            bytes.extend_from_slice(&plane.to_bytes());
+            bytes.extend_from_slice(plane.as_ref());
         }
         Self { lens, bytes: bytes.into() }
     }
@@ -84,6 +84,7 @@ impl Packed {
 }
 
 /// A job's outputs. All that they depend on has been verified by this party.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Outcome {
     /// For each group of the graph's outputs, for each chunk.
     pub groups: Vec<Vec<Delivery>>,

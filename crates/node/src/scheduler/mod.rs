@@ -1,0 +1,188 @@
+//! Decides which three workers run which task, and when.
+//!
+//! One party's coordinator runs the scheduler, and the others trust it for speed alone. It is a state machine with
+//! no clock, socket or randomness of its own: [`Report`]s go in and [`Order`]s come out, so a simulation can drive
+//! the real thing from a seed. It keeps nothing that the three coordinators cannot tell it again.
+//!
+//! There is no code for recovery as such. After any news, [`job`] works out afresh which tasks lack a healthy
+//! attempt and which attempts are of no more use, and [`fleet`] finds room for the former.
+
+mod fleet;
+mod job;
+mod messages;
+pub mod service;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use trefoil_wire::{PARTIES, Party};
+
+use self::fleet::{Fleet, Need};
+use self::job::Job;
+pub use self::messages::{
+    AttemptName, Capacity, Member, Opened, Order, Placement, Progress, Report, WorkerId,
+};
+use crate::jobs::{Class, JobId};
+use crate::outline::{Outline, TaskIndex};
+
+/// The party whose coordinator runs the scheduler.
+pub const SCHEDULING_PARTY: Party = 0;
+
+/// Time since the scheduler started.
+type Time = Duration;
+
+/// A job that is expected to take longer than this checkpoints every task.
+const LONG_JOB: Duration = Duration::from_secs(15);
+/// How many stages ahead of the gates an attempt may be placed. It then meets its peers while it waits, and a
+/// stage boundary costs no flight between parties.
+const STAGES_AHEAD: u32 = 4;
+
+pub struct Scheduler {
+    connected: [bool; PARTIES],
+    fleet: Fleet,
+    jobs: BTreeMap<JobId, Job>,
+    next_serial: u64,
+    /// For all three parties.
+    orders: Vec<Order>,
+}
+
+impl Scheduler {
+    /// Attempts are numbered from `first_serial`, which should be far from that of any earlier scheduler.
+    pub fn new(first_serial: u64) -> Self {
+        let (fleet, jobs) = Default::default();
+        Self { connected: [false; PARTIES], fleet, jobs, next_serial: first_serial, orders: Vec::new() }
+    }
+
+    /// Learns a job's outline from its own party, which then reports the job opened like the other two.
+    pub fn describe(&mut self, id: JobId, outline: Arc<Outline>, class: Class, now: Time) {
+        if self.jobs.get(&id).is_some_and(|job| job.class().is_some()) {
+            return;
+        }
+        // Jobs are served by the time at which they would end if alone, as if each researcher's ran one after
+        // another. So cheap ones pass dear ones, researchers share fairly, and none waits for ever.
+        let own_jobs = self.jobs.values().filter(|job| job.class() == Some(&class) && !job.finished);
+        let start = own_jobs.map(|job| job.due).fold(now, Time::max);
+        let due = start + self.fleet.time_for(outline.work());
+        self.jobs.entry(id).or_default().describe(outline, class, due);
+    }
+
+    pub fn report(&mut self, party: Party, report: Report, now: Time) {
+        match report {
+            Report::Hello { members, jobs } => {
+                self.connected[party] = true;
+                self.fleet.replace(party, &members);
+                self.jobs.values_mut().for_each(|job| job.open[party] = false);
+                jobs.into_iter().for_each(|opened| self.report(party, Report::Opened(opened), now));
+            }
+            Report::Heartbeat => {}
+            Report::Member(member) => self.fleet.update(party, member),
+            Report::Gone(worker) => self.fleet.remove(party, worker),
+            Report::Opened(opened) => {
+                self.jobs.entry(opened.job).or_default().open_at(party, opened.attempts)
+            }
+            Report::Closed(id) => {
+                if let Some(job) = self.jobs.get_mut(&id) {
+                    self.orders.extend(job.close_at(party).map(|name| Order::Drop(id, name)));
+                }
+            }
+            Report::Progress(id, name, progress) => {
+                self.jobs.entry(id).and_modify(|job| job.advance(party, name, progress, now));
+            }
+            Report::Failed(id, name) => _ = self.jobs.entry(id).and_modify(|job| job.fail(name)),
+        }
+    }
+
+    /// The connection to a party's coordinator has ended. Attempts carry on; nothing new is placed.
+    pub fn disconnect(&mut self, party: Party) {
+        self.connected[party] = false;
+    }
+
+    /// Whether all three parties are connected, and each has a worker.
+    fn is_ready(&self) -> bool {
+        self.connected == [true; PARTIES] && self.fleet.is_manned()
+    }
+
+    /// Tells the parties which jobs are worth waiting for.
+    pub fn heartbeat(&self) -> Order {
+        let active = self.jobs.iter().filter(|(_, job)| job.is_open_everywhere()).map(|(&id, _)| id);
+        Order::Heartbeat { active: self.is_ready().then(|| active.collect()) }
+    }
+
+    /// What all three parties should do now. Call it after each burst of reports, and now and then.
+    pub fn orders(&mut self, now: Time) -> Vec<Order> {
+        let ready = self.is_ready();
+        self.jobs.retain(|_, job| job.open.contains(&true));
+        self.fleet.begin_pass(now);
+        let mut queue = Vec::new();
+        for (&id, job) in &mut self.jobs {
+            if ready && job.is_open_everywhere() && !job.finished {
+                let review = job.review(&mut self.fleet, now);
+                self.orders.extend(review.dropped.into_iter().map(|name| Order::Drop(id, name)));
+                self.orders.extend(review.winners.map(|winners| Order::Finish(id, winners)));
+                queue.push((job.due, id, review.missing));
+            }
+            job.charge(id, &mut self.fleet);
+        }
+        queue.sort_unstable_by_key(|&(due, id, _)| (due, id));
+        // Once a job has to wait for room, later ones of its kind wait behind it.
+        let mut waiting = [false; 2];
+        for (_, id, missing) in queue {
+            let waiting = &mut waiting[usize::from(self.jobs[&id].is_background())];
+            // A job that has begun may hold the very memory that is waited for, so it may always go on.
+            if !*waiting || self.jobs[&id].has_begun() {
+                *waiting |= !(self.admit(id) && self.place(id, missing, now));
+            }
+        }
+        std::mem::take(&mut self.orders)
+    }
+
+    /// Settles where a job keeps its outputs, and returns whether there is room for them.
+    fn admit(&mut self, id: JobId) -> bool {
+        let (job, room_bytes) = (&self.jobs[&id], self.fleet.memory_bytes() / 2);
+        if job.checkpoint.is_some() {
+            return true;
+        }
+        let share_bytes = if job.is_background() { room_bytes / 4 } else { room_bytes };
+        let checkpoint =
+            job.peak_output_bytes > share_bytes || self.fleet.time_for(job.outline().work()) > LONG_JOB;
+        let in_memory = self.jobs.values().filter(|job| job.checkpoint == Some(false) && !job.finished);
+        let promised_bytes: u64 = in_memory.map(|job| job.peak_output_bytes).sum();
+        let admitted = checkpoint || promised_bytes + job.peak_output_bytes <= room_bytes;
+        self.jobs.entry(id).and_modify(|job| job.checkpoint = admitted.then_some(checkpoint));
+        admitted
+    }
+
+    /// Places what it can of the `missing` tasks. Returns whether there was room for all whose inputs are ready.
+    fn place(&mut self, id: JobId, missing: Vec<TaskIndex>, now: Time) -> bool {
+        let job = self.jobs.get_mut(&id).expect("the job was just reviewed");
+        let outline = job.outline().clone();
+        let (mut all_fitted, mut full_stage) = (true, None);
+        for task in missing {
+            let stage = outline.tasks[task].stage;
+            let Some((inputs, ahead)) = job.inputs_for(task, now) else { continue };
+            if ahead > STAGES_AHEAD || full_stage.is_some_and(|full| full == stage || ahead > 0) {
+                continue;
+            }
+            let need = Need {
+                stage: (id, stage),
+                chunk: outline.task(task).chunk,
+                chunks: outline.stages[stage].tasks.len(),
+                bytes: outline.stages[stage].cost.working_bytes,
+                background: job.is_background(),
+                early: ahead > 0,
+                avoid: job.workers_to_avoid(task),
+            };
+            let Some(workers) = self.fleet.reserve(&need) else {
+                (all_fitted, full_stage) = (all_fitted && need.early, Some(stage));
+                continue;
+            };
+            let name = AttemptName { task, serial: self.next_serial };
+            self.next_serial += 1;
+            let placement = Placement { name, workers, inputs, checkpoint: job.checkpoint == Some(true) };
+            job.add(placement.clone(), ahead, now);
+            self.orders.push(Order::Place(id, placement));
+        }
+        all_fitted
+    }
+}

@@ -1,0 +1,105 @@
+//! Gives the [`Scheduler`] a clock, and connections to the three coordinators.
+
+use std::time::{Duration, Instant};
+
+use tokio::sync::mpsc;
+use trefoil_wire::{Channel, PARTIES, Party, Sender, random_bytes};
+
+use super::{Report, SCHEDULING_PARTY, Scheduler};
+use crate::jobs::Jobs;
+use crate::tether::COORDINATOR_HEARTBEAT;
+
+/// How often lateness is looked for when nothing happens.
+const TICK: Duration = Duration::from_millis(25);
+/// A coordinator that says nothing for this long is taken to be gone.
+const SILENCE: Duration = Duration::from_secs(5);
+const MAX_EVENTS: usize = 1 << 16;
+
+struct Event {
+    party: Party,
+    connection: u64,
+    sender: Sender,
+    /// `None` when the connection has ended.
+    report: Option<Report>,
+}
+
+/// The way in for coordinators' connections.
+#[derive(Clone)]
+pub struct Door(mpsc::Sender<Event>);
+
+impl Door {
+    /// Passes on one coordinator's reports until it hangs up.
+    pub async fn serve(&self, mut channel: Channel) {
+        let (party, connection) = (channel.peer.party, u64::from_le_bytes(random_bytes()));
+        loop {
+            let report = channel.receiver.recv_within(SILENCE).await.ok();
+            let last = report.is_none();
+            if self.0.send(Event { party, connection, sender: channel.sender.clone(), report }).await.is_err()
+                || last
+            {
+                return;
+            }
+        }
+    }
+}
+
+/// The scheduler's door, and the future that runs it. Outlines come from `jobs`, which is its own party's.
+pub fn start(jobs: Jobs) -> (Door, impl Future<Output = ()>) {
+    let (door, events) = mpsc::channel(MAX_EVENTS);
+    let scheduler = Scheduler::new(u64::from_le_bytes(random_bytes()) >> 1);
+    (
+        Door(door),
+        Service { scheduler, jobs, started: Instant::now(), parties: Default::default() }.run(events),
+    )
+}
+
+struct Service {
+    scheduler: Scheduler,
+    jobs: Jobs,
+    started: Instant,
+    parties: [Option<(u64, Sender)>; PARTIES],
+}
+
+impl Service {
+    async fn run(mut self, mut events: mpsc::Receiver<Event>) {
+        let (mut burst, mut last_heartbeat) = (Vec::new(), Instant::now());
+        while tokio::time::timeout(TICK, events.recv_many(&mut burst, MAX_EVENTS)).await != Ok(0) {
+            burst.drain(..).for_each(|event| self.hear(event));
+            let mut orders = self.scheduler.orders(self.started.elapsed());
+            if last_heartbeat.elapsed() >= COORDINATOR_HEARTBEAT {
+                orders.push(self.scheduler.heartbeat());
+                last_heartbeat = Instant::now();
+            }
+            // The far parties first.
+            for (_, sender) in self.parties.iter().rev().flatten().filter(|_| !orders.is_empty()) {
+                sender.post(&orders);
+            }
+        }
+    }
+
+    fn hear(&mut self, Event { party, connection, sender, report }: Event) {
+        let current = &mut self.parties[party];
+        if matches!(report, Some(Report::Hello { .. })) {
+            *current = Some((connection, sender));
+        } else if current.as_ref().is_none_or(|&(newest, _)| newest != connection) {
+            // It has been replaced. If its coordinator is still in charge, it will dial again.
+            return sender.close();
+        }
+        let Some(report) = report else {
+            *current = None;
+            return self.scheduler.disconnect(party);
+        };
+        let now = self.started.elapsed();
+        let opened = match &report {
+            Report::Hello { jobs, .. } => jobs.as_slice(),
+            Report::Opened(opened) => std::slice::from_ref(opened),
+            _ => &[],
+        };
+        for opened in opened.iter().filter(|_| party == SCHEDULING_PARTY) {
+            if let Some(plan) = self.jobs.plan(opened.job) {
+                self.scheduler.describe(opened.job, plan.outline.clone(), plan.spec.class.clone(), now);
+            }
+        }
+        self.scheduler.report(party, report, now);
+    }
+}

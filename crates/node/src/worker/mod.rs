@@ -1,0 +1,212 @@
+//! A worker: runs attempts, and keeps their outputs until they are read. It has nothing that cannot be made again.
+
+mod attempt;
+mod cache;
+pub mod checkpoint;
+mod fetch;
+mod inputs;
+mod link;
+mod messages;
+mod settled;
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+use trefoil_store::Scratch;
+use trefoil_wire::mesh::Mesh;
+use trefoil_wire::{Endpoint, Sender, Service};
+
+use self::attempt::Attempt;
+use self::cache::StoredPlanes;
+use self::fetch::Siblings;
+pub use self::messages::{
+    Assignment, AttemptState, Command, Fault, Hello, Lineage, News, Settlement, Source,
+};
+use crate::jobs::{JobId, Plan};
+use crate::scheduler::{AttemptName, Capacity};
+use crate::tether::{Heard, Tether};
+use crate::{Config, NodeError, WorkerConfig};
+
+/// How often a worker tells its coordinator that it is alive.
+pub const HEARTBEAT: Duration = Duration::from_millis(20);
+/// A worker that has had no coordinator for this long forgets its jobs.
+const ORPHANED: Duration = Duration::from_secs(120);
+/// One part in this many of a worker's memory is for the cache of stored planes.
+const CACHE_PART: u64 = 3;
+
+struct Worker {
+    endpoint: Endpoint,
+    runtime: Handle,
+    mesh: Mesh,
+    fetch_address: SocketAddr,
+    capacity: Capacity,
+    stored: StoredPlanes,
+    scratch: Scratch,
+    siblings: Siblings,
+    holdings: Mutex<Holdings>,
+    /// Notified whenever an attempt is added.
+    started: Notify,
+}
+
+#[derive(Default)]
+struct Holdings {
+    /// Under the same lock as the attempts, so that no news falls between a hello and what follows it.
+    coordinator: Option<Sender>,
+    last_heard: Option<Instant>,
+    jobs: HashMap<JobId, Arc<EncodedPlan>>,
+    attempts: HashMap<(JobId, AttemptName), Arc<Attempt>>,
+}
+
+/// A plan, decoded by whichever thread needs it first.
+struct EncodedPlan {
+    bytes: Bytes,
+    decoded: OnceLock<Plan>,
+}
+
+impl EncodedPlan {
+    fn get(&self) -> &Plan {
+        self.decoded
+            .get_or_init(|| trefoil_store::decode(&self.bytes).expect("our own coordinator encoded it"))
+    }
+}
+
+/// Runs a worker for ever.
+pub async fn run(config: &Config, own: &WorkerConfig, endpoint: Endpoint) -> Result<(), NodeError> {
+    let (gates, gate_address) = crate::listen(SocketAddr::new(own.host, own.gate_port))?;
+    let (fetches, fetch_address) = crate::listen(SocketAddr::new(own.host, own.fetch_port))?;
+    let memory_bytes = own.memory_mib.saturating_mul(1 << 20);
+    let cache_bytes = memory_bytes / CACHE_PART;
+    let worker = Arc::new(Worker {
+        runtime: Handle::current(),
+        mesh: Mesh::start(&endpoint, gates, gate_address)?,
+        fetch_address,
+        capacity: Capacity {
+            cores: own.cores.try_into().unwrap_or(u32::MAX),
+            memory_bytes: memory_bytes - cache_bytes,
+        },
+        stored: StoredPlanes::open(&config.store, &endpoint, cache_bytes)?,
+        scratch: Scratch::open(&config.store)?,
+        siblings: Siblings::new(&endpoint),
+        holdings: Mutex::default(),
+        started: Notify::new(),
+        endpoint,
+    });
+    tracing::info!(%gate_address, %fetch_address, "worker started");
+    let _stop = StopAttempts(worker.clone());
+    let fetches = crate::asynchronous(fetches)?;
+    tokio::join!(worker.take_commands(), worker.beat(), fetch::serve(&worker, fetches));
+    Ok(())
+}
+
+/// Ends the attempts' threads when the worker's future is dropped.
+struct StopAttempts(Arc<Worker>);
+
+impl Drop for StopAttempts {
+    fn drop(&mut self) {
+        let mut holdings = self.0.holdings.lock();
+        holdings.coordinator = None;
+        holdings.end(|_| true);
+    }
+}
+
+impl Holdings {
+    fn end(&mut self, which: impl Fn(&JobId) -> bool) {
+        self.jobs.retain(|job, _| !which(job));
+        self.attempts.extract_if(|(job, _), _| which(job)).for_each(|(_, attempt)| attempt.cancel());
+    }
+
+    fn tell(&self, news: &News) {
+        if let Some(coordinator) = &self.coordinator {
+            coordinator.post(news);
+        }
+    }
+}
+
+impl Worker {
+    async fn take_commands(self: &Arc<Self>) {
+        let mut tether = Tether::new(&self.endpoint, self.endpoint.party(), Service::Work);
+        loop {
+            match tether.next().await {
+                Heard::Connected(coordinator) => self.introduce(coordinator),
+                Heard::Message(command) => self.obey(command),
+            }
+        }
+    }
+
+    async fn beat(&self) {
+        loop {
+            tokio::time::sleep(HEARTBEAT).await;
+            let mut holdings = self.holdings.lock();
+            holdings.tell(&News::Heartbeat);
+            if holdings.last_heard.take_if(|heard| heard.elapsed() > ORPHANED).is_some() {
+                holdings.end(|_| true);
+                holdings.coordinator.take().inspect(Sender::close);
+            }
+        }
+    }
+
+    fn introduce(&self, coordinator: Sender) {
+        let mut holdings = self.holdings.lock();
+        let attempts =
+            holdings.attempts.iter().map(|(&(job, _), held)| (job, held.placement.clone(), held.state()));
+        coordinator.post(&News::Hello(Hello {
+            id: self.mesh.address(),
+            fetch_address: self.fetch_address,
+            capacity: self.capacity,
+            jobs: holdings.jobs.keys().copied().collect(),
+            attempts: attempts.collect(),
+        }));
+        holdings.coordinator = Some(coordinator);
+    }
+
+    fn obey(self: &Arc<Self>, command: Command) {
+        let mut holdings = self.holdings.lock();
+        holdings.last_heard = Some(Instant::now());
+        match command {
+            Command::Heartbeat => {}
+            Command::Job(job, bytes) => {
+                let plan = Arc::new(EncodedPlan { bytes, decoded: OnceLock::new() });
+                holdings.jobs.insert(job, plan.clone());
+                // It is decoded while the parties agree to start.
+                tokio::task::spawn_blocking(move || _ = plan.get());
+            }
+            Command::Start(job, assignment) => {
+                let Some(plan) = holdings.jobs.get(&job).cloned() else { return };
+                let attempt = Arc::new(Attempt::new(job, assignment.placement.clone()));
+                holdings.attempts.insert((job, assignment.placement.name), attempt.clone());
+                drop(holdings);
+                self.started.notify_waiters();
+                attempt::spawn(self.clone(), attempt, plan, assignment);
+            }
+            Command::Drop(job, name) => {
+                if let Some(attempt) = holdings.attempts.remove(&(job, name)) {
+                    attempt.cancel();
+                    // For the count of wasted bytes.
+                    holdings.tell(&attempt.news(AttemptState::Failed(Fault::broken("dropped"))));
+                }
+            }
+            Command::End(job) => holdings.end(|other| *other == job),
+        }
+    }
+
+    /// Records an attempt's new state, and tells the coordinator.
+    fn report(&self, attempt: &Attempt, state: AttemptState) {
+        let mut holdings = self.holdings.lock();
+        let key = (attempt.job, attempt.placement.name);
+        let held = holdings.attempts.get(&key).is_some_and(|held| std::ptr::eq(&**held, attempt));
+        // A failed proof counts even if the scheduler has dropped the attempt, which a cheat would do.
+        if held || matches!(state, AttemptState::Failed(Fault::Tampered(_))) {
+            holdings.tell(&attempt.news(state.clone()));
+        }
+        if held && attempt.placement.checkpoint && matches!(state, AttemptState::Settled(_)) {
+            holdings.attempts.remove(&key);
+        }
+        attempt.set_state(state);
+    }
+}
