@@ -1,35 +1,83 @@
 //! A coordinator: takes its party's uploads and queries. It keeps nothing that the catalog or the workers lack.
 
-use trefoil_wire::{Channel, Endpoint, Service};
+use std::sync::Arc;
+use std::time::Duration;
+
+use trefoil_schema::Schema;
+use trefoil_store::catalog::{self, Term};
+use trefoil_store::{ObjectId, Shares};
+use trefoil_wire::{Channel, Endpoint, Service, rpc};
 
 use crate::jobs::Jobs;
+use crate::ledger::{Ledger, Parts};
+use crate::scheduler::service::Door;
 use crate::scheduler::{self, SCHEDULING_PARTY};
-use crate::{Config, CoordinatorConfig, NodeError};
+use crate::{Config, CoordinatorConfig, NodeError, Status};
 
-/// Runs a coordinator until another has taken its place.
+/// How long a standby waits for a sign of life before it takes over.
+const ELECTION_PATIENCE: Duration = Duration::from_millis(1500);
+
+struct Coordinator {
+    jobs: Jobs,
+    ledger: Arc<Ledger>,
+    /// In the party that schedules.
+    scheduler: Option<Door>,
+}
+
+/// Waits to be elected, and then runs a coordinator until another has taken its place.
 pub async fn run(config: &Config, own: &CoordinatorConfig, endpoint: Endpoint) -> Result<(), NodeError> {
-    let jobs = Jobs::new(&endpoint, &config.store)?;
-    let listener = crate::asynchronous(crate::listen(own.listen)?.0)?;
-    tracing::info!(address = %own.listen, "in charge");
+    let hospitals = config.network.hospitals.iter().copied().max().unwrap_or(0);
+    let schema = Schema::parse(&config.network.schema, hospitals);
+    let schema = Arc::new(schema.map_err(|error| NodeError::Schema(error.to_string()))?);
+    let (shares, catalog) = (Shares::open(&config.store)?, catalog::open(&own.catalog).await?);
+    let term = Arc::new(Term::win(catalog, &own.name, ELECTION_PATIENCE).await);
 
-    let (door, schedule) = scheduler::service::start(jobs.clone());
-    let schedules = endpoint.party() == SCHEDULING_PARTY;
-    let served = jobs.clone();
-    let serve = move |service, channel: Channel| {
-        let (jobs, door) = (served.clone(), door.clone());
-        async move {
-            match service {
-                Service::Status => channel.sender.post(&jobs.status()),
-                Service::Work => jobs.serve_worker(channel).await,
-                Service::Schedule if schedules => door.serve(channel).await,
-                _ => channel.refuse(format!("no {service:?} service here")).await,
-            }
-        }
+    let serve = async {
+        let jobs = Jobs::new(&endpoint, &config.store)?;
+        let (endpoint, term, signing_key) = (endpoint.clone(), term.clone(), own.signing_key.clone());
+        let parts =
+            Parts { endpoint: endpoint.clone(), term, shares, schema, signing_key, jobs: jobs.clone() };
+        let ledger = Ledger::open(parts).await?;
+        // Only the coordinator in charge listens, which is how everyone finds it.
+        let listener = crate::asynchronous(crate::listen(own.listen)?.0)?;
+        tracing::info!(address = %own.listen, "in charge");
+
+        let (door, schedule) = scheduler::service::start(jobs.clone());
+        let scheduler = (endpoint.party() == SCHEDULING_PARTY).then_some(door);
+        let coordinator = Arc::new(Coordinator { jobs: jobs.clone(), ledger: ledger.clone(), scheduler });
+        let listen =
+            endpoint.listen(listener, move |service, channel| coordinator.clone().serve(service, channel));
+        tokio::join!(listen, jobs.attend(&endpoint), schedule, ledger.run());
+        Ok(())
     };
     tokio::select! {
-        () = endpoint.listen(listener, serve) => {}
-        () = jobs.attend(&endpoint) => {}
-        () = schedule, if schedules => {}
+        () = term.hold() => Err(NodeError::Replaced),
+        stopped = serve => stopped,
     }
-    Err(NodeError::Replaced)
+}
+
+impl Coordinator {
+    async fn serve(self: Arc<Self>, service: Service, channel: Channel) {
+        match (service, &self.scheduler) {
+            (Service::Status, _) => channel.sender.post(&self.status()),
+            (Service::Storage, _) => self.ledger.clone().serve(channel).await,
+            (Service::Work, _) => self.jobs.serve_worker(channel).await,
+            (Service::Mend, _) => {
+                let mend = |object: ObjectId| {
+                    let ledger = self.ledger.clone();
+                    async move { ledger.mend(object).await }
+                };
+                rpc::serve(channel, mend).await;
+            }
+            (Service::Schedule, Some(scheduler)) => scheduler.serve(channel).await,
+            (Service::Schedule | Service::Fetch | Service::Query, _) => {
+                channel.refuse(format!("no {service:?} service here")).await
+            }
+        }
+    }
+
+    fn status(&self) -> Status {
+        let status = self.jobs.status();
+        Status { ready: status.ready && self.ledger.is_caught_up(), ..status }
+    }
 }

@@ -4,10 +4,10 @@ mod config;
 mod coordinator;
 pub mod dev;
 pub mod jobs;
+pub mod ledger;
 mod outline;
 mod scheduler;
 mod status;
-mod tether;
 mod worker;
 
 use std::io;
@@ -30,6 +30,9 @@ pub enum NodeError {
     /// Its store or catalog cannot be opened.
     #[error(transparent)]
     Store(#[from] StoreError),
+    /// The network file's schema does not parse.
+    #[error("bad schema: {0}")]
+    Schema(String),
     /// It was a coordinator, and may be started again as a standby.
     #[error("another coordinator has taken over")]
     Replaced,

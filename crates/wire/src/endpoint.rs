@@ -36,6 +36,8 @@ pub enum Service {
     Schedule,
     /// A worker fetches outputs from another of its party.
     Fetch,
+    /// A worker asks its own coordinator to mend a damaged object.
+    Mend,
 }
 
 impl Service {
@@ -44,7 +46,7 @@ impl Service {
             Self::Status => true,
             Self::Query => matches!(peer.role, Role::Researcher(_)),
             Self::Storage => matches!(peer.role, Role::Hospital(_) | Role::Coordinator),
-            Self::Work | Self::Fetch => peer.role == Role::Worker && peer.party == own_party,
+            Self::Work | Self::Fetch | Self::Mend => peer.role == Role::Worker && peer.party == own_party,
             Self::Schedule => peer.role == Role::Coordinator,
         }
     }

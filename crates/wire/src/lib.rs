@@ -17,6 +17,7 @@ pub mod rpc;
 mod shaping;
 #[cfg(test)]
 mod testing;
+pub mod tether;
 mod tls;
 
 pub use channel::{Channel, Receiver, Sender};

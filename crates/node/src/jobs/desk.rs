@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 use trefoil_store::Scratch;
+use trefoil_wire::tether::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{Party, Sender};
 
 use super::job::{Job, LINGER, View};
 use super::{JobError, JobId, Plan, Prepared};
 use crate::scheduler::{AttemptName, Member, Order, Placement, Progress, Report, WorkerId};
-use crate::tether::COORDINATOR_HEARTBEAT;
 use crate::worker::checkpoint::{self, Record};
 use crate::worker::{AttemptState, Command, Fault, Hello, News};
 use crate::{Status, WorkerStatus};

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use trefoil_store::{Scratch, StoreError};
+use trefoil_wire::tether::{Heard, REDIAL, Tether};
 use trefoil_wire::{Channel, Endpoint, Service};
 
 use self::desk::Desk;
@@ -23,7 +24,6 @@ pub use self::spec::{Class, Delivery, JobError, JobId, JobSpec, Outcome, Packed,
 use crate::Status;
 use crate::outline::Outline;
 use crate::scheduler::{Order, SCHEDULING_PARTY};
-use crate::tether::{Heard, REDIAL, Tether};
 use crate::worker::{self, News, checkpoint};
 
 /// How long a new coordinator waits for the workers to bring what they have, before it opens a job.
@@ -114,7 +114,7 @@ impl Jobs {
         let take_orders = async {
             let mut tether = Tether::new(endpoint, SCHEDULING_PARTY, Service::Schedule);
             loop {
-                match tether.next::<Vec<Order>>().await {
+                match tether.next_patiently::<Vec<Order>>().await {
                     Heard::Connected(scheduler) => self.desk.lock().introduce(scheduler),
                     Heard::Message(orders) => self.desk.lock().obey(orders),
                 }

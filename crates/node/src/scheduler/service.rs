@@ -3,11 +3,11 @@
 use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc;
+use trefoil_wire::tether::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{Channel, PARTIES, Party, Sender, random_bytes};
 
 use super::{Report, SCHEDULING_PARTY, Scheduler};
 use crate::jobs::Jobs;
-use crate::tether::COORDINATOR_HEARTBEAT;
 
 /// How often lateness is looked for when nothing happens.
 const TICK: Duration = Duration::from_millis(25);

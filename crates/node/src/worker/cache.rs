@@ -1,29 +1,37 @@
 //! The stored planes that queries have read lately, checked against their commitments and kept in memory.
 
 use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
 use futures::future::try_join;
 use parking_lot::Mutex;
 use trefoil_bits::Plane;
 use trefoil_mpc::Shared;
+use trefoil_store::upload::Failure;
 use trefoil_store::{ObjectId, Shares, StoreError};
-use trefoil_wire::Endpoint;
+use trefoil_wire::{Endpoint, Service, rpc};
 
 use super::Fault;
 
 /// What a kept plane costs beside its bits.
 const ENTRY_BYTES: u64 = 512;
+const MEND_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct StoredPlanes {
     shares: Shares,
+    coordinator: rpc::Client<ObjectId, Result<(), Failure>>,
     cache: Mutex<Cache>,
 }
 
 impl StoredPlanes {
-    pub fn open(store: &str, _endpoint: &Endpoint, capacity_bytes: u64) -> Result<Self, StoreError> {
+    pub fn open(store: &str, endpoint: &Endpoint, capacity_bytes: u64) -> Result<Self, StoreError> {
         let (shares, cache) =
             (Shares::open(store)?, Mutex::new(Cache { capacity_bytes, ..Cache::default() }));
-        Ok(Self { shares, cache })
+        Ok(Self {
+            shares,
+            coordinator: rpc::Client::coordinator(endpoint, endpoint.party(), Service::Mend),
+            cache,
+        })
     }
 
     pub fn shares(&self) -> &Shares {
@@ -50,7 +58,7 @@ impl StoredPlanes {
         let missing: Vec<_> =
             planes.iter().zip(&found).filter(|(_, hit)| hit.is_none()).map(|(&p, _)| p).collect();
         if !missing.is_empty() {
-            let read = self.shares.read(&object, &missing).await.map_err(Fault::broken)?;
+            let read = self.read_or_mend(object, &missing).await?;
             if keep {
                 let mut cache = self.cache.lock();
                 missing.iter().zip(&read).for_each(|(&plane, bits)| cache.put((object, plane), bits.clone()));
@@ -62,6 +70,19 @@ impl StoredPlanes {
                 .for_each(|(slot, bits)| *slot = Some(bits));
         }
         Ok(found.into_iter().flatten().collect())
+    }
+
+    /// Reads from the store. A damaged object is first fetched again from the share's other holder.
+    async fn read_or_mend(&self, object: ObjectId, planes: &[usize]) -> Result<Vec<Plane>, Fault> {
+        match self.shares.read(&object, planes).await {
+            Err(StoreError::Damaged(_)) => {
+                let mended = self.coordinator.call(&object, MEND_TIMEOUT).await;
+                mended.map_err(Fault::broken)?.map_err(Fault::broken)?;
+                self.shares.read(&object, planes).await
+            }
+            read => read,
+        }
+        .map_err(Fault::broken)
     }
 }
 

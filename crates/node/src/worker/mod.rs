@@ -20,6 +20,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use trefoil_store::Scratch;
 use trefoil_wire::mesh::Mesh;
+use trefoil_wire::tether::{Heard, Tether};
 use trefoil_wire::{Endpoint, Sender, Service};
 
 use self::attempt::Attempt;
@@ -30,7 +31,6 @@ pub use self::messages::{
 };
 use crate::jobs::{JobId, Plan};
 use crate::scheduler::{AttemptName, Capacity};
-use crate::tether::{Heard, Tether};
 use crate::{Config, NodeError, WorkerConfig};
 
 /// How often a worker tells its coordinator that it is alive.
@@ -132,7 +132,7 @@ impl Worker {
     async fn take_commands(self: &Arc<Self>) {
         let mut tether = Tether::new(&self.endpoint, self.endpoint.party(), Service::Work);
         loop {
-            match tether.next().await {
+            match tether.next_patiently().await {
                 Heard::Connected(coordinator) => self.introduce(coordinator),
                 Heard::Message(command) => self.obey(command),
             }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
-use trefoil_wire::{Channel, Endpoint, Party, Sender, Service};
+
+use crate::{Channel, Endpoint, Party, Sender, Service, WireError};
 
 /// How often a coordinator speaks on a tether when it has nothing to say.
 pub const COORDINATOR_HEARTBEAT: Duration = Duration::from_millis(100);
@@ -14,12 +15,15 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The pause between two dials.
 pub const REDIAL: Duration = Duration::from_millis(25);
 
+/// What has happened on a tether.
 pub enum Heard<T> {
     /// There is a new connection, on which the caller must introduce itself. Nothing more comes from the old.
     Connected(Sender),
+    /// The coordinator's next message.
     Message(T),
 }
 
+/// Dials again whenever the coordinator hangs up or falls silent.
 pub struct Tether {
     endpoint: Endpoint,
     party: Party,
@@ -30,43 +34,54 @@ pub struct Tether {
 }
 
 impl Tether {
+    /// A tether that has yet to dial.
     pub fn new(endpoint: &Endpoint, party: Party, service: Service) -> Self {
         Self { endpoint: endpoint.clone(), party, service, current: None, replaced: None }
     }
 
-    /// Waits for a message, and dials for as long as none comes.
-    pub async fn next<T: DeserializeOwned>(&mut self) -> Heard<T> {
+    /// Waits for a message, and dials for as long as none comes. It fails only if we are refused.
+    pub async fn next<T: DeserializeOwned>(&mut self) -> Result<Heard<T>, WireError> {
         let (endpoint, party, service) = (&self.endpoint, self.party, self.service);
-        let dial = async || loop {
-            match timeout(DIAL_TIMEOUT, endpoint.connect_coordinator(party, service)).await {
-                Ok(Ok(channel)) => return channel,
-                Ok(Err(error)) if !error.is_transient() => {
-                    tracing::error!(party, %error, "cannot join the coordinator");
-                    sleep(DIAL_TIMEOUT).await;
+        let dial_after = async |mut pause: Duration| {
+            loop {
+                if !pause.is_zero() {
+                    sleep(pause).await;
                 }
-                _ => sleep(REDIAL).await,
+                match timeout(DIAL_TIMEOUT, endpoint.connect_coordinator(party, service)).await {
+                    Ok(Ok(channel)) => return Ok(channel),
+                    Ok(Err(error)) if !error.is_transient() => return Err(error),
+                    _ => pause = REDIAL,
+                }
             }
         };
         let channel = match &mut self.current {
-            None => dial().await,
+            None => dial_after(Duration::ZERO).await?,
             Some(current) => tokio::select! {
                 biased;
                 message = current.receiver.recv() => match message {
                     Ok(message) => {
                         self.replaced = None;
-                        return Heard::Message(message);
+                        return Ok(Heard::Message(message));
                     }
-                    Err(error) => {
-                        tracing::warn!(party, %error, "lost the coordinator");
-                        sleep(if error.is_transient() { REDIAL } else { DIAL_TIMEOUT }).await;
-                        dial().await
-                    }
+                    Err(error) if error.is_transient() => dial_after(REDIAL).await?,
+                    Err(error) => return Err(error),
                 },
-                channel = async { sleep(SILENCE).await; dial().await } => channel,
+                channel = dial_after(SILENCE) => channel?,
             },
         };
         let sender = channel.sender.clone();
         self.replaced = self.current.replace(channel);
-        Heard::Connected(sender)
+        Ok(Heard::Connected(sender))
+    }
+
+    /// Like [`Tether::next`], for a node: a refusal is logged and waited out, since an operator can mend its cause.
+    pub async fn next_patiently<T: DeserializeOwned>(&mut self) -> Heard<T> {
+        loop {
+            match self.next().await {
+                Ok(heard) => return heard,
+                Err(error) => tracing::error!(party = self.party, %error, "cannot join the coordinator"),
+            }
+            sleep(DIAL_TIMEOUT).await;
+        }
     }
 }
