@@ -19,6 +19,7 @@ mod opening;
 mod party;
 mod proof;
 mod protocol;
+mod reshare;
 mod session;
 mod shared;
 #[cfg(feature = "testing")]
@@ -30,5 +31,6 @@ pub use link::{LANES, Link, MAX_MESSAGE_BYTES};
 pub use opening::{open, reconstruct};
 pub use party::{Party, Peer};
 pub use proof::MAX_ATTEMPTS;
+pub use reshare::reshare;
 pub use session::{AttemptId, Handshake, Proving, Session, Verified};
 pub use shared::{Shared, split};

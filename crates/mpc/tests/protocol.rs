@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use trefoil_bits::{Isa, Plane, Prg};
 use trefoil_gates::{Circuit, Graph, Shape, Wire, plain};
 use trefoil_mpc::testing::{Envelope, Outcome, World};
-use trefoil_mpc::{Error, Handshake, Party, Shared, Tampering, cost, open, reconstruct, split};
+use trefoil_mpc::{Error, Handshake, Party, Shared, Tampering, cost, open, reconstruct, reshare, split};
 
 /// Two rounds of gates and sums of products, with complemented factors, on planes of each length.
 struct Case {
@@ -238,6 +238,36 @@ fn opening_compares_both_copies_of_the_missing_share() {
                 Err(Tampering::SharesDiffer((party + 2) % 3).into())
             };
             assert_eq!(opened, expected);
+        }
+    }
+}
+
+#[test]
+fn resharing_keeps_the_secret_or_stops_an_honest_party() {
+    let (secret, seeds) = (Prg::new(&[1; 16]).plane(0, 100), [2, 3, 4].map(|key| Prg::new(&[key; 16])));
+    // The cheat alters its copy of one share, and so every message that it computes from that.
+    let cheats = (0..6).map(|choice| Some((choice / 2, choice % 2))).chain([None]);
+    for (cheat, written_out) in cheats.flat_map(|cheat| [0, 1, 2].map(|share| (cheat, share))) {
+        let mut held = split(&secret);
+        if let Some((party, side)) = cheat {
+            let mut shares = held[party].shares().map(Plane::clone);
+            shares[side] = flip(&shares[side], 99);
+            held[party] = Shared::new(shares);
+        }
+        let tokens = Case::new(&[1]).attempt(&World::default()).map(|outcome| outcome.unwrap().1);
+        let results = World::default().each_party(|party, _| {
+            let i = party.index();
+            reshare(&tokens[i], &[&held[i]], [&seeds[i], &seeds[(i + 1) % 3]], written_out)
+        });
+        let is_honest = |party: &usize| cheat.is_none_or(|(cheat, _)| cheat != *party);
+        if (0..3).filter(is_honest).any(|party| matches!(results[party], Err(Error::Tampering(_)))) {
+            assert!(cheat.is_some());
+            continue;
+        }
+        assert_eq!(results[(written_out + 1) % 3], Ok(None));
+        let [a, b] = [1, 2].map(|step| seeds[(written_out + step) % 3].plane(0, 100));
+        for holder in [written_out, (written_out + 2) % 3].into_iter().filter(is_honest) {
+            assert_eq!(results[holder], Ok(Some(vec![Plane::xor_all(&[&secret, &a, &b])])));
         }
     }
 }

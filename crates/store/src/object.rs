@@ -12,12 +12,13 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use trefoil_bits::Plane;
+use trefoil_bits::{Plane, Prg};
 
 use crate::{ChunkSize, Commitment, Digest};
 
 const MAGIC: &[u8; 8] = b"trefoil1";
 const HASH_BYTES: usize = 32;
+const SEED_BYTES: usize = 16;
 /// Magic, planes and rows.
 const PREAMBLE_BYTES: usize = 24;
 /// The preamble, the form and the salt.
@@ -31,15 +32,12 @@ pub type Salt = [u8; 32];
 
 /// A secret that stands for a whole chunk of pseudorandom planes.
 #[derive(Clone, zeroize::ZeroizeOnDrop)]
-pub struct Seed(pub [u8; 32]);
+pub struct Seed(pub [u8; SEED_BYTES]);
 
 impl Seed {
-    /// Plane number `index` of the chunk.
-    pub fn plane(&self, index: usize, rows: usize) -> Plane {
-        let mut bytes = vec![0; rows.div_ceil(8)];
-        let mut stream = blake3::Hasher::new_keyed(&self.0);
-        stream.update(&(index as u64).to_le_bytes()).finalize_xof().fill(&mut bytes);
-        Plane::from_bytes(rows, &bytes).expect("sized for these rows")
+    /// The generator whose stream number `i` is plane number `i` of the chunk.
+    pub fn planes(&self) -> Prg {
+        Prg::new(&self.0)
     }
 }
 
@@ -114,7 +112,7 @@ impl Header {
     pub(crate) fn verify(commitment: Commitment, size: ChunkSize, prefix: &Bytes) -> Option<Self> {
         let length = match *prefix.get(PREAMBLE_BYTES)? {
             FORM_PLANES => size.header_bytes(),
-            FORM_SEED => FIXED_BYTES + HASH_BYTES,
+            FORM_SEED => FIXED_BYTES + SEED_BYTES,
             _ => return None,
         };
         let header = prefix.get(..length)?;
@@ -178,8 +176,9 @@ mod tests {
     const SIZE: ChunkSize = ChunkSize { planes: 3, rows: 70 };
 
     fn both_forms(salt: &Salt) -> [Object; 2] {
-        let seed = Seed([7; 32]);
-        let planes: Vec<_> = (0..SIZE.planes).map(|index| seed.plane(index, SIZE.rows)).collect();
+        let seed = Seed([7; SEED_BYTES]);
+        let planes: Vec<_> =
+            (0..SIZE.planes).map(|index| seed.planes().plane(index as u64, SIZE.rows)).collect();
         [Object::from_planes(salt, &planes), Object::from_seed(salt, &seed, SIZE)]
     }
 
@@ -196,6 +195,12 @@ mod tests {
                 assert!(!sound(object.bytes[..at].to_vec()), "cut at {at}");
             }
         }
+    }
+
+    #[test]
+    fn what_is_on_disk_keeps_its_meaning() {
+        let commitments = both_forms(&[1; 32]).map(|object| format!("{:?}", object.commitment));
+        assert_eq!(commitments, ["9286a8834072", "6956c0eb80e4"]);
     }
 
     #[test]

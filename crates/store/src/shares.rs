@@ -44,8 +44,11 @@ impl Shares {
             Header::verify(id.commitment, id.size, &prefix).ok_or_else(|| StoreError::damaged(id))?;
         let wanted = planes.to_vec();
         if let Some(seed) = header.seed() {
-            let expand = move |id: ObjectId| wanted.iter().map(|&p| seed.plane(p, id.size.rows)).collect();
-            return check(*id, move |id| Some(expand(id))).await;
+            let (streams, rows) = (seed.planes(), id.size.rows);
+            return check(*id, move |_| {
+                Some(wanted.iter().map(|&p| streams.plane(p as u64, rows)).collect())
+            })
+            .await;
         }
         let bodies = self.bodies(id, planes).await?;
         check(*id, move |_| wanted.iter().zip(bodies).map(|(&p, body)| header.plane(p, &body)).collect())

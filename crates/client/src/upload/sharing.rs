@@ -53,8 +53,9 @@ impl SharedBatch {
 /// Two shares are seeds. Share number `written_out` makes the XOR of the three equal `planes`.
 fn share_chunk(planes: &[Plane], size: ChunkSize, written_out: usize) -> [Object; 3] {
     let seeds = [(); 2].map(|()| Seed(random_bytes()));
-    let masked = planes.iter().enumerate().map(|(index, plane)| {
-        Plane::xor_all(&[plane, &seeds[0].plane(index, size.rows), &seeds[1].plane(index, size.rows)])
+    let [a, b] = seeds.each_ref().map(Seed::planes);
+    let masked = planes.iter().zip(0..).map(|(plane, stream)| {
+        Plane::xor_all(&[plane, &a.plane(stream, size.rows), &b.plane(stream, size.rows)])
     });
     let first = Object::from_planes(&random_bytes(), &masked.collect::<Vec<_>>());
     let [second, third] = seeds.map(|seed| Object::from_seed(&random_bytes(), &seed, size));
