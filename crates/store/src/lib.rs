@@ -9,6 +9,7 @@ mod history;
 mod log;
 mod object;
 mod scratch;
+mod servers;
 mod shares;
 mod snapshot;
 pub mod upload;
@@ -19,6 +20,7 @@ pub use history::{Entry, Fate, History};
 pub use log::{Excerpt, Log, LogError};
 pub use object::{Object, Salt, Seed};
 pub use scratch::Scratch;
+pub use servers::Servers;
 pub use shares::Shares;
 pub use snapshot::{Batch, BatchName, Change, Position, Snapshot};
 

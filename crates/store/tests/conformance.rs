@@ -1,0 +1,249 @@
+//! One suite for both kinds of store and both kinds of catalog. The cluster kinds need `etcd` and
+//! `weed` on the path, and run with `--include-ignored`.
+
+use std::collections::BTreeSet;
+use std::net::TcpListener;
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+use trefoil_bits::Plane;
+use trefoil_store::catalog::{self, Catalog, Term};
+use trefoil_store::{ChunkSize, Digest, Folder, Log, LogError, Object, ObjectId, Scratch, Seed, Servers};
+use trefoil_store::{Shares, Snapshot, StoreError};
+use trefoil_wire::PrivateKey;
+
+const SIZE: ChunkSize = ChunkSize { planes: 40, rows: 1 << 20 };
+const PATIENCE: Duration = Duration::from_millis(300);
+
+#[tokio::test]
+async fn a_folder_is_a_store() {
+    is_a_store(path_of(&TempDir::new().unwrap())).await;
+}
+
+#[tokio::test]
+#[ignore = "needs SeaweedFS"]
+async fn s3_is_a_store() {
+    let (folder, servers) = (TempDir::new().unwrap(), servers());
+    let _server = Server::start(servers.s3(folder.path()));
+    let shares = Shares::open(&servers.store()).unwrap();
+    until_ok(|| shares.folders()).await;
+    is_a_store(&servers.store()).await;
+}
+
+#[tokio::test]
+async fn sqlite_is_a_catalog() {
+    is_a_catalog(path_of(&TempDir::new().unwrap())).await;
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn etcd_is_a_catalog_even_with_a_member_down() {
+    let (folder, servers) = (TempDir::new().unwrap(), servers());
+    let _members = [1, 2].map(|member| Server::start(servers.etcd(member, folder.path())));
+    let catalog = open(&servers.catalog()).await;
+    until_ok(|| catalog.get("anything")).await;
+    is_a_catalog(&servers.catalog()).await;
+}
+
+#[tokio::test]
+async fn a_ruined_catalog_file_gives_way_to_an_empty_one() {
+    let folder = TempDir::new().unwrap();
+    std::fs::write(folder.path().join("catalog.db"), [0x5a; 10_000]).unwrap();
+    assert_eq!(open(path_of(&folder)).await.list("").await.unwrap(), []);
+}
+
+async fn is_a_store(location: &str) {
+    let shares = Shares::open(location).unwrap();
+    let (upload, timelines) = (Folder::Upload(Digest([1; 32])), Folder::Timelines { snapshot: 7, nonce: 8 });
+    let seed = Seed([3; 16]);
+    let planes: Vec<Plane> =
+        (0..SIZE.planes as u64).map(|index| seed.planes().plane(index, SIZE.rows)).collect();
+    let written = shares.put(timelines, &Object::from_planes(&[1; 32], &planes)).await.unwrap();
+    let seeded = shares.put(timelines, &Object::from_seed(&[2; 32], &seed, SIZE)).await.unwrap();
+    let raw = shares.put(upload, &shares.get(&seeded).await.unwrap()).await.unwrap();
+    for id in [written, seeded, raw] {
+        assert!(
+            shares.read(&id, &[39, 0, 7]).await.unwrap() == [39, 0, 7].map(|index| planes[index].clone())
+        );
+        assert!(shares.read(&id, &[]).await.unwrap().is_empty());
+        assert_eq!(shares.get(&id).await.unwrap().commitment(), id.commitment);
+    }
+    assert_eq!(BTreeSet::from_iter(shares.folders().await.unwrap()), [upload, timelines].into());
+    notices_damage(location, &shares, written).await;
+
+    shares.retain(timelines, &[seeded.commitment].into()).await.unwrap();
+    assert_eq!(shares.list(timelines).await.unwrap(), [seeded.commitment].into());
+    shares.retain(upload, &BTreeSet::new()).await.unwrap();
+    assert_eq!(shares.list(upload).await.unwrap(), BTreeSet::new());
+    assert!(matches!(shares.read(&raw, &[0]).await, Err(StoreError::Damaged(_))));
+    has_scratch_space(&Scratch::open(location).unwrap()).await;
+}
+
+async fn notices_damage(location: &str, shares: &Shares, id: ObjectId) {
+    let sound = shares.get(&id).await.unwrap();
+    let mut flipped = sound.bytes().to_vec();
+    *flipped.last_mut().unwrap() ^= 1;
+    let cut = |length: usize| sound.bytes()[..length].to_vec();
+    for bytes in [flipped, cut(sound.bytes().len() - 1), cut(3000), cut(10), cut(0)] {
+        overwrite(location, &id, bytes).await;
+        assert!(matches!(shares.read(&id, &[0, 39]).await, Err(StoreError::Damaged(_))));
+        assert!(matches!(shares.get(&id).await, Err(StoreError::Damaged(_))));
+    }
+    shares.put(id.folder, &sound).await.unwrap();
+    assert!(shares.get(&id).await.is_ok());
+}
+
+async fn overwrite(location: &str, id: &ObjectId, bytes: Vec<u8>) {
+    use object_store::ObjectStoreExt;
+    let Ok(url) = reqwest::Url::parse(location) else {
+        return std::fs::write(format!("{location}/{id}"), bytes).unwrap();
+    };
+    let s3 = object_store::aws::AmazonS3Builder::new()
+        .with_endpoint(url.origin().ascii_serialization())
+        .with_bucket_name(&url.path()[1..])
+        .with_access_key_id(url.username())
+        .with_secret_access_key(url.password().unwrap())
+        .with_allow_http(true);
+    s3.build().unwrap().put(&id.to_string().into(), bytes.into()).await.unwrap();
+}
+
+async fn has_scratch_space(scratch: &Scratch) {
+    for name in ["a", "b"] {
+        scratch.put("job", name, vec!["two ".into(), "parts".into()]).await.unwrap();
+    }
+    assert_eq!(scratch.get_ranges("job", "a", &[2..6, 0..1]).await.unwrap(), ["o pa", "t"]);
+    assert_eq!(scratch.jobs().await.unwrap(), ["job"]);
+    for _ in 0..2 {
+        scratch.delete("job", "a").await.unwrap();
+    }
+    assert_eq!(scratch.list("job").await.unwrap(), ["b"]);
+    scratch.delete_job("job").await.unwrap();
+    assert!(scratch.list("job").await.unwrap().is_empty());
+}
+
+async fn is_a_catalog(location: &str) {
+    swaps_all_or_nothing(&*open(location).await).await;
+    let term = elects_one_and_fences_the_rest(location).await;
+    keeps_a_log_and_mends_it(location, term).await;
+}
+
+async fn swaps_all_or_nothing(catalog: &dyn Catalog) {
+    let (one, two) = (Some(&b"1"[..]), Some(&b"2"[..]));
+    assert!(catalog.swap(&[("k/a", None)], &[("k/b", two), ("k/a", one), ("l", one)]).await.unwrap());
+    for wrong in [("k/a", None), ("k/a", two), ("k/c", one)] {
+        assert!(!catalog.swap(&[("k/b", two), wrong], &[("k/b", None)]).await.unwrap());
+    }
+    assert_eq!(catalog.list("k/").await.unwrap(), [("k/a".into(), b"1".into()), ("k/b".into(), b"2".into())]);
+    assert!(catalog.swap(&[("k/a", one)], &[("k/b", None)]).await.unwrap());
+    assert_eq!(catalog.get("k/b").await.unwrap(), None);
+
+    let keys: Vec<_> = (0..600).map(|number| format!("many/{number:03}")).collect();
+    for some in keys.chunks(100) {
+        catalog.swap(&[], &some.iter().map(|key| (&key[..], one)).collect::<Vec<_>>()).await.unwrap();
+    }
+    assert!(catalog.list("many/").await.unwrap().into_iter().map(|(key, _)| key).eq(keys));
+}
+
+async fn elects_one_and_fences_the_rest(location: &str) -> Arc<Term> {
+    let (never, write) = (Duration::from_secs(3600), [("fenced", Some(&b"1"[..]))]);
+    let first = Term::win(open(location).await, "a", never).await;
+    assert!(timeout(PATIENCE, Term::win(open(location).await, "b", never)).await.is_err());
+    first.write(&write).await.unwrap();
+
+    let restarted = Term::win(open(location).await, "a", never).await;
+    let standby = Term::win(open(location).await, "b", PATIENCE).await;
+    for old in [first, restarted] {
+        assert!(matches!(old.write(&write).await, Err(StoreError::Fenced)));
+        assert!(matches!(old.confirm().await, Err(StoreError::Fenced)));
+    }
+    standby.write(&write).await.unwrap();
+    Arc::new(standby)
+}
+
+/// The catalog under test is the proposer's. It commits two entries, and then has the first damaged.
+async fn keeps_a_log_and_mends_it(location: &str, term: Arc<Term>) {
+    let keys = [(); 3].map(|()| PrivateKey::generate());
+    let log = |party: usize, term| {
+        Log::open(term, party, keys[party].clone(), keys.each_ref().map(PrivateKey::public))
+    };
+    let folders = [(); 2].map(|()| TempDir::new().unwrap());
+    let mut logs = vec![log(0, term.clone()).await.unwrap()];
+    for (party, folder) in (1..).zip(&folders) {
+        logs.push(
+            log(party, Term::win(open(path_of(folder)).await, "a", PATIENCE).await.into()).await.unwrap(),
+        );
+    }
+    assert!(matches!(logs[1].sign(&Snapshot::default()).await, Err(LogError::Refused(_))));
+    for _ in 0..2 {
+        exchange(&logs).await;
+        let snapshot = Snapshot { parent: logs[0].history().head(), ..Snapshot::default() };
+        let [first, second] =
+            [logs[1].sign(&snapshot).await.unwrap(), logs[2].sign(&snapshot).await.unwrap()];
+        let forged = logs[0].complete(snapshot.clone(), [first.clone(), first.clone()]).await;
+        assert!(matches!(forged, Err(LogError::Forged)));
+        logs[0].complete(snapshot, [first, second]).await.unwrap();
+    }
+    exchange(&logs).await;
+    let head = logs[2].history().head();
+    assert_eq!((head.number, log(0, term.clone()).await.unwrap().history().head()), (2, head));
+
+    let (key, mut bytes) = open(location).await.list("log/").await.unwrap().remove(0);
+    *bytes.last_mut().unwrap() ^= 1;
+    term.write(&[(&key, Some(&bytes))]).await.unwrap();
+    logs[0] = log(0, term.clone()).await.unwrap();
+    assert_eq!(logs[0].history().head().number, 0);
+    exchange(&logs).await;
+    assert_eq!(log(0, term).await.unwrap().history().head(), head);
+}
+
+async fn exchange(logs: &[Log]) {
+    for (party, peer) in [(0, 1), (0, 2), (1, 0), (2, 0), (1, 2), (2, 1)] {
+        let (number, ticket) = logs[party].begin_fetch().await.unwrap();
+        assert!(logs[party].absorb(peer, ticket, logs[peer].excerpt(number).await.unwrap()).await.unwrap());
+    }
+}
+
+async fn open(location: &str) -> Arc<dyn Catalog> {
+    catalog::open(location).await.unwrap()
+}
+
+fn path_of(folder: &TempDir) -> &str {
+    folder.path().to_str().unwrap()
+}
+
+fn servers() -> Servers {
+    let mut taken = Vec::new();
+    let free_port = || {
+        taken.push(TcpListener::bind("127.0.0.1:0")?);
+        taken[taken.len() - 1].local_addr().map(|address| address.port())
+    };
+    Servers::new(free_port).unwrap()
+}
+
+async fn until_ok<T, F: Future<Output = Result<T, StoreError>>>(attempt: impl Fn() -> F) {
+    let retrying = async {
+        while attempt().await.is_err() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(Duration::from_secs(120), retrying).await.expect("the server did not start");
+}
+
+struct Server(Child);
+
+impl Server {
+    fn start(mut command: Command) -> Self {
+        Self(
+            command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().expect("the server is not installed"),
+        )
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
