@@ -94,19 +94,24 @@ impl Sorter<'_> {
     fn sort_chunks(&self, c: &mut Circuit, mut rows: Lanes) -> Lanes {
         let (mut gap, mut gates) = (rows.shape.len.next_power_of_two() / 2, 0);
         while gap > 0 {
-            let row_gates = 2 * rows.key_bits + rows.wires.len();
-            if rows.shape.chunks == 1 && rows.shape.len.pow(2).saturating_mul(row_gates) <= self.ranking_gates
-            {
+            if rows.shape.chunks == 1 && self.is_cheap_to_rank(&rows) {
                 return by_rank(c, &rows, self.count.min(rows.shape.len));
             }
             if gates > MOST_TASK_GATES {
                 (rows, gates) = (rows.map(rows.shape.len, |wire| c.cut(wire)), 0);
             }
-            gates += rows.shape.len / 2 * row_gates * bits_for((rows.shape.len / gap) as u128);
+            let layer_gates = rows.shape.len / 2 * (2 * rows.key_bits + rows.wires.len());
+            gates += layer_gates * bits_for((rows.shape.len / gap) as u128);
             rows = merge_interleaved(c, &rows, gap).resized(c, rows.shape.len.min(self.count * gap));
             gap /= 2;
         }
         rows
+    }
+
+    fn is_cheap_to_rank(&self, rows: &Lanes) -> bool {
+        let len = rows.shape.len;
+        let gates_for_each_row = len * 2 * rows.key_bits + self.count.min(len) * rows.wires.len();
+        len.saturating_mul(gates_for_each_row) <= self.ranking_gates
     }
 }
 
