@@ -146,11 +146,14 @@ fn gather(
     [0, 1, 2].map(|party| Shared::concat(&pieces.iter().map(|piece| &piece[party]).collect::<Vec<_>>()))
 }
 
-/// One lane in one direction. Each message comes with the time at which it is due.
+/// A message, and the time at which it is due.
+type InFlight = (Instant, Bytes);
+
+/// One lane in one direction.
 struct Pipe {
     /// `None` once either end has hung up. The number counts the messages sent.
-    sender: Mutex<Option<(Sender<(Instant, Bytes)>, usize)>>,
-    receiver: Mutex<Receiver<(Instant, Bytes)>>,
+    sender: Mutex<Option<(Sender<InFlight>, usize)>>,
+    receiver: Mutex<Receiver<InFlight>>,
 }
 
 impl Default for Pipe {
