@@ -69,7 +69,12 @@ fn reduce(product: u128) -> Element {
 /// Multiplies eight pairs of elements.
 #[inline(always)]
 pub(crate) fn mul_lanes<V: Vector>(a: V, b: V) -> V {
-    let [even, odd] = a.clmul(b);
+    reduce_lanes(a.clmul(b))
+}
+
+/// Reduces the products of the even and of the odd lanes, or sums of them, to eight elements.
+#[inline(always)]
+pub(crate) fn reduce_lanes<V: Vector>([even, odd]: [V; 2]) -> V {
     let [low, high] = even.interleave::<8>(odd);
     let folded = high ^ high.shr(60) ^ high.shr(61);
     // X^4 + X^3 + X + 1 = (X + 1)(X^3 + 1)

@@ -1,5 +1,6 @@
 //! Replicated shares: a secret is the XOR of three shares, of which each party holds two.
 
+use smallvec::SmallVec;
 use trefoil_bits::{Plane, Prg};
 use trefoil_gates::Linear;
 
@@ -52,7 +53,8 @@ impl Shared {
     }
 
     pub(crate) fn linear(op: Linear, operands: &[&Shared]) -> Shared {
-        let apply = |side: usize| op.apply(&operands.iter().map(|x| x.shares()[side]).collect::<Vec<_>>());
+        let apply =
+            |side: usize| op.apply(&operands.iter().map(|x| x.shares()[side]).collect::<SmallVec<[_; 8]>>());
         Shared::new([0, 1].map(apply))
     }
 }

@@ -162,7 +162,11 @@ fn a_wrong_gate_is_caught_in_any_segment() {
 /// Errors that would cancel if any two bits had the same weight: in one word, tile, lane, page or gate.
 #[test]
 fn pairs_of_wrong_bits_do_not_cancel() {
-    let case = Case::new(MEDIUM);
+    // One round only: later gates on the wrong bits would give the cheat away by themselves.
+    let (mut c, shape) = (Circuit::new(), Shape::new(1, 1 << 22));
+    let [x, y, z] = [0, 1, 2].map(|plane| c.stored(0, plane, shape));
+    let gates = vec![c.and(x, y), c.dot(&[(x, z), (!z, y)])];
+    let case = Case { lens: vec![shape.len], graph: c.finish(&[(shape, gates)]) };
     let alter = |gates: [usize; 2], bits: [usize; 2]| {
         let outcomes = case.attempt(&World::with_hook(move |envelope, bytes| {
             for (gate, bit) in gates.into_iter().zip(bits) {
@@ -173,7 +177,7 @@ fn pairs_of_wrong_bits_do_not_cancel() {
         }));
         assert_eq!(outcomes[1].as_ref().err(), Some(&Tampering::FalseProof(Party::Two).into()));
     };
-    (0..20).for_each(|log| alter([0, 0], [0, 1 << log]));
+    (0..22).for_each(|log| alter([log % 2; 2], [0, 1 << log]));
     alter([0, 1], [0, 0]);
 }
 

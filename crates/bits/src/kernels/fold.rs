@@ -1,7 +1,7 @@
 //! Random linear combinations: of bits into field elements, and of field elements into fewer.
 
 use super::{PAGE_LINES, Page};
-use crate::field::{Element, mul_lanes};
+use crate::field::{Element, mul_lanes, reduce_lanes};
 use crate::simd::{ByteMap, Isa, Line, Vector, dispatch, prefetch};
 
 /// The weights `rho[p / 8] X^(8 (p % 8))` of a page's 64 byte places `p`, in the order of [`Fold`].
@@ -88,10 +88,11 @@ fn fold_lines<V: Vector>(lines: &[Line], maps: &[ByteMap]) -> [V; 8] {
 /// The sum of `lines[i] * coefficients[i]`, lane by lane, up to the end of the shorter of the two.
 pub fn combine(isa: Isa, lines: &[Line], coefficients: &[Element]) -> Line {
     dispatch!(isa, V => {
-        let mut sum = V::splat(0);
+        let mut sums = [V::splat(0); 2];
         for (line, coefficient) in lines.iter().zip(coefficients) {
-            sum = sum ^ mul_lanes(V::load(line), V::splat(coefficient.0));
+            let [even, odd] = V::load(line).clmul(V::splat(coefficient.0));
+            sums = [sums[0] ^ even, sums[1] ^ odd];
         }
-        sum.line()
+        reduce_lanes(sums).line()
     })
 }

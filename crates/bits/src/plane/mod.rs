@@ -6,6 +6,7 @@ mod moves;
 mod tests;
 
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::mem::MaybeUninit;
 use std::ops::{BitAnd, BitXor, Not};
 use std::sync::Arc;
@@ -18,10 +19,26 @@ use crate::simd::{Isa, Line, Vector, dispatch};
 /// One bit of every row of a chunk. Immutable, and cheap to clone.
 ///
 /// Bit `i` is bit `i % 64` of word `i / 64`. The unused bits of the last line are zero.
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(Clone)]
 pub struct Plane {
-    lines: Arc<[Line]>,
+    /// The plane is the lines from number `first` on. Slices may share the memory of a longer plane.
+    memory: Arc<[Line]>,
+    first: usize,
     len: usize,
+}
+
+impl PartialEq for Plane {
+    fn eq(&self, other: &Plane) -> bool {
+        self.len == other.len && self.words() == other.words()
+    }
+}
+
+impl Eq for Plane {}
+
+impl Hash for Plane {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.words(), self.len).hash(state);
+    }
 }
 
 /// Shows the length alone: a plane may hold a share.
@@ -132,7 +149,7 @@ impl Plane {
         // SAFETY: the caller's promise, both times.
         unsafe {
             Line::clear_from(unique.assume_init_mut(), len);
-            Plane { lines: lines.assume_init(), len }
+            Plane { memory: lines.assume_init(), first: 0, len }
         }
     }
 }
@@ -154,18 +171,18 @@ impl Plane {
     /// The bits, 512 to a line.
     #[inline]
     pub fn lines(&self) -> &[Line] {
-        &self.lines
+        &self.memory[self.first..][..self.len.div_ceil(Line::BITS)]
     }
 
     /// The bits, 64 to a word.
     #[inline]
     pub fn words(&self) -> &[u64] {
-        &cast_slice(&self.lines)[..self.len.div_ceil(64)]
+        &cast_slice(self.lines())[..self.len.div_ceil(64)]
     }
 
     /// The bits in `len().div_ceil(8)` bytes, least significant first.
     pub fn as_bytes(&self) -> &[u8] {
-        &cast_slice(&self.lines)[..self.len.div_ceil(8)]
+        &cast_slice(self.lines())[..self.len.div_ceil(8)]
     }
 
     /// A copy of [`Plane::as_bytes`].
@@ -177,7 +194,7 @@ impl Plane {
     #[inline]
     pub fn get(&self, index: usize) -> bool {
         assert!(index < self.len);
-        self.lines[index / Line::BITS].0[index / 64 % 8] >> (index % 64) & 1 == 1
+        self.memory[self.first + index / Line::BITS].0[index / 64 % 8] >> (index % 64) & 1 == 1
     }
 }
 
@@ -218,7 +235,7 @@ impl Plane {
             _ => {
                 assert!(planes.iter().all(|plane| plane.len == planes[0].len));
                 Plane::from_pages(planes[0].len, |first, sum| {
-                    planes.iter().for_each(|plane| add_to(Isa::best(), sum, &plane.lines[first..]));
+                    planes.iter().for_each(|plane| add_to(Isa::best(), sum, &plane.lines()[first..]));
                 })
             }
         }

@@ -12,6 +12,10 @@ impl Plane {
         if len == self.len {
             return self.clone();
         }
+        // Whole lines need no copy. A short slice gets one anyway, or it would keep a long plane alive.
+        if (start | len).is_multiple_of(Line::BITS) && len / Line::BITS >= self.memory.len().div_ceil(4) {
+            return Plane { memory: self.memory.clone(), first: self.first + start / Line::BITS, len };
+        }
         let words = self.words();
         dispatch!(Isa::best(), V => Plane::from_line_fn(len, #[inline(always)] |i| {
             line_at::<V>(words, start + i * Line::BITS).line()

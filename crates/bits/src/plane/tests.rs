@@ -9,12 +9,13 @@ fn random(stream: u64, len: usize) -> Plane {
     Prg::new(&[3; 16]).plane(stream, len)
 }
 
-/// Equality covers the unused bits too, so this also checks that they are zero.
+/// Compares whole lines, so this also checks that the unused bits are zero.
 #[track_caller]
 fn check(operation: impl Fn() -> Plane, len: usize, bit: impl FnMut(usize) -> bool) {
     let expected = Plane::from_fn(len, bit);
     for isa in Isa::available() {
-        assert!(isa.as_best(&operation) == expected, "{isa:?}");
+        let plane = isa.as_best(&operation);
+        assert!(plane.len() == len && plane.lines() == expected.lines(), "{isa:?}");
     }
 }
 
@@ -50,6 +51,13 @@ proptest! {
     fn slices(before in lens(), len in lens(), after in 0..600usize) {
         let plane = random(0, before + len + after);
         check(|| plane.slice(before, len), len, |i| plane.get(before + i));
+    }
+
+    #[test]
+    fn slices_of_whole_lines(before in 0..4usize, len in 0..8usize) {
+        let (before, len) = (before * Line::BITS, len * Line::BITS);
+        let plane = random(0, 2 * before + len + 1);
+        check(|| plane.slice(before, before + len).slice(before, len), len, |i| plane.get(2 * before + i));
     }
 
     #[test]

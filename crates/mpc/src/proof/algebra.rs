@@ -120,3 +120,24 @@ pub(super) fn pad(
     let history = [seed, bytemuck::cast_slice(&challenges.concat())].concat();
     key.elements(Purpose::Pads, segment, &history, len)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_false_seed_or_challenge_changes_the_whole_pad() {
+        let key = Key::new(&[0; 32], [&[1; 32], &[2; 32]]);
+        let of = |seed: u8, challenge: u64| pad(&key, 0, &[seed; 16], &[vec![Element(challenge); 6]], 26);
+        for other in [of(1, 5), of(0, 4)] {
+            assert!(of(0, 5).iter().all(|element| !other.contains(element)));
+        }
+    }
+
+    #[test]
+    fn grid_coefficients_interpolate_a_quadratic() {
+        let [a, b, c, x] = [3, 0xBEEF << 40, 77, u64::MAX - 9].map(Element);
+        let grid = [c, a + b + c, a];
+        assert_eq!(Element::dot(&grid_coefficients(&[x]), &grid), a * x * x + b * x + c);
+    }
+}

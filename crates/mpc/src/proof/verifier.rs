@@ -50,9 +50,9 @@ impl<'a> Verifier<'a> {
         };
         let seed = hidden.bytes(Purpose::Weights, segment);
         let challenge = |(round, vars): (usize, usize)| {
-            // A zero in the last challenge would remove the masks.
-            let elements = hidden.elements(Purpose::Challenges, segment, &[round as u8], vars);
-            elements.into_iter().map(|element| Element(element.0.max(1))).collect()
+            // A zero in the last challenge would remove the masks. Five zeros are beyond any search for keys.
+            let elements = hidden.elements(Purpose::Challenges, segment, &[round as u8], vars + 4);
+            elements.into_iter().filter(|&element| element != Element::ZERO).take(vars).collect()
         };
         let challenges: Vec<Vec<Element>> = plan.rounds().into_iter().enumerate().map(challenge).collect();
         Verifier {
