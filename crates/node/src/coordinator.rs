@@ -10,6 +10,7 @@ use trefoil_wire::{Channel, Endpoint, Service, rpc};
 
 use crate::jobs::Jobs;
 use crate::ledger::{Ledger, Parts};
+use crate::query::Queries;
 use crate::scheduler::service::Door;
 use crate::scheduler::{self, SCHEDULING_PARTY};
 use crate::{Config, CoordinatorConfig, NodeError, Status};
@@ -20,6 +21,7 @@ const ELECTION_PATIENCE: Duration = Duration::from_millis(1500);
 struct Coordinator {
     jobs: Jobs,
     ledger: Arc<Ledger>,
+    queries: Queries,
     /// In the party that schedules.
     scheduler: Option<Door>,
 }
@@ -35,8 +37,14 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, endpoint: Endpoint) -
     let serve = async {
         let jobs = Jobs::new(&endpoint, &config.store)?;
         let (endpoint, term, signing_key) = (endpoint.clone(), term.clone(), own.signing_key.clone());
-        let parts =
-            Parts { endpoint: endpoint.clone(), term, shares, schema, signing_key, jobs: jobs.clone() };
+        let parts = Parts {
+            endpoint: endpoint.clone(),
+            term,
+            shares,
+            schema: schema.clone(),
+            signing_key,
+            jobs: jobs.clone(),
+        };
         let ledger = Ledger::open(parts).await?;
         // Only the coordinator in charge listens, which is how everyone finds it.
         let listener = crate::asynchronous(crate::listen(own.listen)?.0)?;
@@ -44,7 +52,9 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, endpoint: Endpoint) -
 
         let (door, schedule) = scheduler::service::start(jobs.clone());
         let scheduler = (endpoint.party() == SCHEDULING_PARTY).then_some(door);
-        let coordinator = Arc::new(Coordinator { jobs: jobs.clone(), ledger: ledger.clone(), scheduler });
+        let queries = Queries::new(jobs.clone(), ledger.clone(), schema, config.network.policy);
+        let coordinator =
+            Arc::new(Coordinator { jobs: jobs.clone(), ledger: ledger.clone(), queries, scheduler });
         let listen =
             endpoint.listen(listener, move |service, channel| coordinator.clone().serve(service, channel));
         tokio::join!(listen, jobs.attend(&endpoint), schedule, ledger.run());
@@ -60,6 +70,7 @@ impl Coordinator {
     async fn serve(self: Arc<Self>, service: Service, channel: Channel) {
         match (service, &self.scheduler) {
             (Service::Status, _) => channel.sender.post(&self.status()),
+            (Service::Query, _) => self.queries.serve(channel).await,
             (Service::Storage, _) => self.ledger.clone().serve(channel).await,
             (Service::Work, _) => self.jobs.serve_worker(channel).await,
             (Service::Mend, _) => {
@@ -70,7 +81,7 @@ impl Coordinator {
                 rpc::serve(channel, mend).await;
             }
             (Service::Schedule, Some(scheduler)) => scheduler.serve(channel).await,
-            (Service::Schedule | Service::Fetch | Service::Query, _) => {
+            (Service::Schedule | Service::Fetch, _) => {
                 channel.refuse(format!("no {service:?} service here")).await
             }
         }

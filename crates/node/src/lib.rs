@@ -6,6 +6,7 @@ pub mod dev;
 pub mod jobs;
 pub mod ledger;
 mod outline;
+pub mod query;
 mod scheduler;
 mod status;
 mod worker;

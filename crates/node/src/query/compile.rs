@@ -1,0 +1,48 @@
+//! From a query's text to this party's own plan for it.
+
+use tokio::sync::oneshot;
+use trefoil_operators::ResultLayout;
+use trefoil_store::Digest;
+use trefoil_store::upload::Failure;
+
+use super::{Queries, Query, Refusal};
+use crate::jobs::{Class, JobSpec, Prepared, Sink};
+use crate::ledger::Pinned;
+
+/// Planners recurse over the query. Only the pages that are touched take memory.
+const STACK_BYTES: usize = 256 << 20;
+
+impl Queries {
+    /// Compiles on a thread of its own, where a panic harms no other query.
+    pub(super) async fn compile(
+        &self,
+        query: &Query,
+        snapshot: &Pinned,
+    ) -> Result<(Prepared, ResultLayout), Refusal> {
+        let turn = self.compilers.clone().acquire_owned().await;
+        let (schema, policy, sql) = (self.schema.clone(), self.policy, query.request.sql.clone());
+        let (sizes, datasets) = (snapshot.sizes.clone(), snapshot.timelines.clone());
+        let label = Digest::of("trefoil query on a snapshot", &(query.label, snapshot.position));
+        let class = Class::Query(query.researcher.clone());
+        let compile = move || {
+            let _turn = turn;
+            let (graph, layout) = plan(&schema, &sizes, &sql, policy)?;
+            Ok((Prepared::new(JobSpec { label, graph, datasets, sink: Sink::Return, class }), layout))
+        };
+
+        let (done, compiled) = oneshot::channel();
+        let thread = std::thread::Builder::new().name("compile".into()).stack_size(STACK_BYTES);
+        thread.spawn(|| _ = done.send(compile())).map_err(|error| Failure::Unavailable(error.to_string()))?;
+        let bug = "the planner failed on this query; please report it, and try another spelling";
+        compiled.await.map_err(|_| Failure::Refused(bug.into()))?
+    }
+}
+
+fn plan(
+    _: &trefoil_schema::Schema,
+    _: &trefoil_schema::Sizes,
+    _: &str,
+    _: trefoil_wire::Policy,
+) -> Result<(trefoil_gates::Graph, ResultLayout), Refusal> {
+    Err(Failure::Refused("this version has no planner".into()).into())
+}

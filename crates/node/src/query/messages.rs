@@ -1,0 +1,96 @@
+//! What a researcher's client and a coordinator say to each other.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use trefoil_operators::ResultLayout;
+use trefoil_store::upload::Failure;
+use trefoil_store::{Digest, Position};
+use trefoil_wire::{PrivateKey, PublicKey, Signature};
+
+use crate::jobs::{JobId, Outcome};
+
+const SIGNING_CONTEXT: &str = "trefoil query";
+
+/// A query, as it goes to all three parties.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    /// Drawn by the client. Sending the same request again attaches to the query that is running.
+    pub nonce: Digest,
+    /// The text.
+    pub sql: String,
+    /// A party runs it on its newest snapshot, after catching up to this number if it is behind.
+    pub least_snapshot: u64,
+}
+
+impl Request {
+    /// The researcher's signature, which a party can show to others.
+    pub fn sign(&self, key: &PrivateKey) -> Signature {
+        key.sign(SIGNING_CONTEXT, &trefoil_store::encode(self))
+    }
+
+    pub(super) fn is_signed(&self, key: &PublicKey, signature: &Signature) -> bool {
+        key.verifies(SIGNING_CONTEXT, &trefoil_store::encode(self), signature)
+    }
+}
+
+/// From the client.
+#[derive(Serialize, Deserialize)]
+pub enum Ask {
+    /// First on each connection.
+    Submit(Request, Signature),
+    /// The client has its answer, or wants none, and will not attach again.
+    Leave,
+}
+
+/// From a coordinator.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Reply {
+    /// Sent ten times a second, as a sign of life too.
+    Progress(Progress),
+    /// The query runs once all three parties have admitted it alike.
+    Admitted(Admission),
+    /// This party's shares of the result. If attempts raced there may be several, of which the client needs the
+    /// one that all three parties have.
+    Shares(Outcome),
+    /// There will be no result.
+    Refused(Refusal),
+}
+
+/// How far a query has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The tasks that are verified.
+    pub done: usize,
+    /// All tasks, or 0 while the query is compiled.
+    pub total: usize,
+}
+
+/// What one party has made of a request.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admission {
+    /// The snapshot that it reads.
+    pub snapshot: Position,
+    /// Covers the researcher, the request, the snapshot and the plan.
+    pub job: JobId,
+    /// How to read the result.
+    pub layout: ResultLayout,
+}
+
+/// Why a party gives no result.
+#[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
+pub enum Refusal {
+    /// The text is wrong, is not supported, or is against the policy.
+    #[error("{message}")]
+    Sql {
+        /// What is wrong.
+        message: String,
+        /// The bytes of the text that are at fault.
+        span: Option<Range<usize>>,
+        /// How to mend it.
+        help: Option<String>,
+    },
+    /// Anything else.
+    #[error(transparent)]
+    Failed(#[from] Failure),
+}

@@ -1,0 +1,172 @@
+//! A researcher's query at one coordinator: pin a snapshot, compile, run the job, and hand over the shares.
+
+mod compile;
+mod messages;
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{OnceCell, Semaphore, watch};
+use trefoil_schema::Schema;
+use trefoil_store::Digest;
+use trefoil_store::upload::Failure;
+use trefoil_wire::tether::COORDINATOR_HEARTBEAT;
+use trefoil_wire::{Channel, Policy, Role, Sender};
+
+pub use self::messages::{Admission, Ask, Progress, Refusal, Reply, Request};
+use crate::jobs::{Jobs, View};
+use crate::ledger::{Ledger, Pinned};
+
+/// The most queries that run or wait, of all researchers and of one. More are refused as unavailable.
+const MAX_QUERIES: usize = 512;
+const MAX_QUERIES_EACH: usize = 128;
+/// How long a query runs on without its client, who may attach again.
+const LINGER: Duration = Duration::from_secs(10);
+const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The queries at one coordinator.
+pub(crate) struct Queries {
+    jobs: Jobs,
+    ledger: Arc<Ledger>,
+    schema: Arc<Schema>,
+    policy: Policy,
+    /// Bounds the threads and the memory of compiling.
+    compilers: Arc<Semaphore>,
+    by_label: Mutex<HashMap<Digest, Weak<Query>>>,
+}
+
+/// It is cancelled when the last connection that is attached to it lets go.
+struct Query {
+    /// Covers the researcher and the request.
+    label: Digest,
+    researcher: String,
+    request: Request,
+    started: OnceCell<Result<Started, Refusal>>,
+}
+
+struct Started {
+    admission: Admission,
+    view: watch::Receiver<View>,
+    _snapshot: Pinned,
+}
+
+impl Queries {
+    pub fn new(jobs: Jobs, ledger: Arc<Ledger>, schema: Arc<Schema>, policy: Policy) -> Self {
+        let compilers = Arc::new(Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from)));
+        Self { jobs, ledger, schema, policy, compilers, by_label: Mutex::default() }
+    }
+
+    /// Serves one query to one client.
+    pub async fn serve(&self, mut channel: Channel) {
+        let Role::Researcher(researcher) = channel.peer.role.clone() else { return };
+        let Ok(Ask::Submit(request, signature)) = channel.receiver.recv_within(SUBMIT_TIMEOUT).await else {
+            return;
+        };
+        if !request.is_signed(&channel.peer_key, &signature) {
+            return channel.refuse("the query's signature is false".into()).await;
+        }
+        let query = match self.attach(researcher, request) {
+            Ok(query) => query,
+            Err(failure) => return channel.sender.post(&Reply::Refused(failure.into())),
+        };
+        let heartbeat = async {
+            loop {
+                tokio::time::sleep(COORDINATOR_HEARTBEAT).await;
+                channel.sender.post(&Reply::Progress(query.progress()));
+            }
+        };
+        let refusal = tokio::select! {
+            refusal = self.answer(&query, &channel.sender) => refusal,
+            never = heartbeat => never,
+            asked = channel.receiver.recv::<Ask>() => {
+                if asked.is_err() {
+                    tokio::time::sleep(LINGER).await;
+                }
+                return;
+            }
+        };
+        channel.sender.post(&Reply::Refused(refusal));
+    }
+
+    /// Finds the query, or adds it.
+    fn attach(&self, researcher: String, request: Request) -> Result<Arc<Query>, Failure> {
+        let label = Digest::of("trefoil query", &(&researcher, &request));
+        let mut by_label = self.by_label.lock();
+        by_label.retain(|_, query| query.strong_count() > 0);
+        if let Some(query) = by_label.get(&label).and_then(Weak::upgrade) {
+            return Ok(query);
+        }
+        let open: Vec<_> =
+            by_label.values().filter_map(Weak::upgrade).filter(|query| !query.has_ended()).collect();
+        let own = open.iter().filter(|query| query.researcher == researcher).count();
+        if open.len() >= MAX_QUERIES || own >= MAX_QUERIES_EACH {
+            return Err(Failure::Unavailable(format!(
+                "{} queries are waiting, {own} of them yours",
+                open.len()
+            )));
+        }
+        tracing::info!(researcher, query = ?label, sql = request.sql, "asked");
+        let query = Arc::new(Query { label, researcher, request, started: OnceCell::new() });
+        by_label.insert(label, Arc::downgrade(&query));
+        Ok(query)
+    }
+
+    /// Tells the client all that there is to tell. Returns only if there will be no result.
+    async fn answer(&self, query: &Query, client: &Sender) -> Refusal {
+        let started = match query.started.get_or_init(|| self.start(query)).await {
+            Ok(started) => started,
+            Err(refusal) => return refusal.clone(),
+        };
+        client.post(&Reply::Admitted(started.admission.clone()));
+        let (mut view, mut sent) = (started.view.clone(), 0);
+        loop {
+            let (new, error) = {
+                let view = view.borrow_and_update();
+                (view.candidates[sent..].to_vec(), view.ended.clone().and_then(Result::err))
+            };
+            if let Some(error) = error {
+                return Failure::from(error).into();
+            }
+            sent += new.len();
+            for outcome in new {
+                if let Err(error) = client.send(&Reply::Shares(outcome)).await {
+                    return Failure::Unavailable(format!("the result cannot be sent: {error}")).into();
+                }
+            }
+            if view.changed().await.is_err() {
+                return Failure::Unavailable("the coordinator is stopping".into()).into();
+            }
+        }
+    }
+
+    async fn start(&self, query: &Query) -> Result<Started, Refusal> {
+        let mut snapshot = self.ledger.pin_newest().await?;
+        if snapshot.position.number < query.request.least_snapshot {
+            snapshot = self.ledger.pin(query.request.least_snapshot).await?;
+        }
+        let (job, layout) = self.compile(query, &snapshot).await?;
+        let view = self.jobs.open(&job).await.map_err(Failure::from)?;
+        Ok(Started {
+            admission: Admission { snapshot: snapshot.position, job: job.id, layout },
+            view,
+            _snapshot: snapshot,
+        })
+    }
+}
+
+impl Query {
+    fn view(&self) -> Option<watch::Ref<'_, View>> {
+        Some(self.started.get()?.as_ref().ok()?.view.borrow())
+    }
+
+    fn progress(&self) -> Progress {
+        let (done, total) = self.view().map_or((0, 0), |view| view.tasks);
+        Progress { done, total }
+    }
+
+    fn has_ended(&self) -> bool {
+        self.view().is_some_and(|view| view.ended.is_some())
+    }
+}
