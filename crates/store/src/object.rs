@@ -35,6 +35,11 @@ pub type Salt = [u8; 32];
 pub struct Seed(pub [u8; SEED_BYTES]);
 
 impl Seed {
+    /// A seed that just the holders of `secret` know.
+    pub fn derive(secret: &[u8; 32]) -> Self {
+        Self(*blake3::derive_key("trefoil share seed", secret).first_chunk().expect("a key is longer"))
+    }
+
     /// The generator whose stream number `i` is plane number `i` of the chunk.
     pub fn planes(&self) -> Prg {
         Prg::new(&self.0)

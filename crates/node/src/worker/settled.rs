@@ -1,15 +1,19 @@
 //! The one way by which a job's outputs leave a worker.
 
-use trefoil_bits::Plane;
-use trefoil_mpc::{AttemptId, Shared, Verified};
-use trefoil_store::{Commitment, Folder, Object, Salt};
+use trefoil_gates::Outputs;
+use trefoil_mpc::{AttemptId, Shared, Verified, reshare};
+use trefoil_store::{ChunkSize, Commitment, Digest, Folder, Object, Salt, Seed, shares_of};
+use trefoil_wire::PARTIES;
 
 use super::attempt::Run;
 use super::{Fault, Lineage, Settlement};
 use crate::jobs::{Delivery, Packed, Sink};
 
 /// This party has verified an attempt, and every attempt that it depends on.
-pub struct Settled(Lineage);
+pub struct Settled {
+    lineage: Lineage,
+    own: Verified,
+}
 
 impl Settled {
     /// From the attempt's own proofs, and the word of this party's workers on the attempts that it `read`.
@@ -29,34 +33,56 @@ impl Settled {
             .iter()
             .zip(&tasks[task].inputs)
             .filter(|&(_, &input)| tasks[input].first_reader == Some(task));
-        Ok(Self(Lineage {
+        let lineage = Lineage {
             id: own.id(),
             sent_bytes: own.sent_bytes() + counted.map(|(input, _)| input.sent_bytes).sum::<u64>(),
             flights: inputs.iter().map(|input| input.flights).fold(flights, u32::max),
-        }))
+        };
+        Ok(Self { lineage, own })
     }
 
     /// Does with those of the attempt's `outputs` that are the job's what its sink says.
     pub fn deliver(self, run: &Run, outputs: &[Shared], salts: [Salt; 2]) -> Result<Settlement, Fault> {
-        let stage = run.plan.outline.tasks[run.attempt.placement.name.task].stage;
-        let groups = run.plan.spec.graph.outputs.iter().filter(|group| group.stage == stage);
-        let deliver = |indices: &[usize]| {
-            let share = |side: usize| indices.iter().map(move |&index| outputs[index].shares()[side]);
+        let task = run.plan.outline.task(run.attempt.placement.name.task);
+        let groups = run.plan.spec.graph.outputs.iter().enumerate();
+        let deliver = |(number, group): (usize, &Outputs)| {
+            let planes: Vec<&Shared> = group.indices.iter().map(|&index| &outputs[index]).collect();
             Ok(match run.plan.spec.sink {
-                Sink::Return => Delivery::Shares([0, 1].map(|side| Packed::new(share(side)))),
+                Sink::Return => {
+                    Delivery::Shares([0, 1].map(|side| Packed::new(planes.iter().map(|x| x.shares()[side]))))
+                }
                 Sink::Store(folder) => {
-                    let put = |side: usize| store(run, folder, &salts[side], share(side).cloned().collect());
-                    Delivery::Stored([put(0)?, put(1)?])
+                    let salts = salts.map(|salt| Digest::of("trefoil stored group", &(salt, number)).0);
+                    let [first, second] = self.objects(run, &planes, salts, task.chunk % PARTIES)?;
+                    Delivery::Stored([store(run, folder, first)?, store(run, folder, second)?])
                 }
             })
         };
-        let deliveries = groups.map(|group| deliver(&group.indices)).collect::<Result<_, Fault>>()?;
-        Ok(Settlement { lineage: self.0, deliveries })
+        let deliveries = groups.filter(|(_, group)| group.stage == task.stage).map(deliver);
+        Ok(Settlement { lineage: self.lineage, deliveries: deliveries.collect::<Result<_, Fault>>()? })
+    }
+
+    /// This party's two objects for a chunk. Only share number `written_out` takes room on a disk.
+    fn objects(
+        &self,
+        run: &Run,
+        planes: &[&Shared],
+        salts: [Salt; 2],
+        written_out: usize,
+    ) -> Result<[Object; 2], Fault> {
+        let seeds = salts.each_ref().map(Seed::derive);
+        let written = reshare(&self.own, planes, seeds.each_ref().map(Seed::planes).each_ref(), written_out)?;
+        let size = ChunkSize { planes: planes.len(), rows: planes.first().map_or(0, |plane| plane.len()) };
+        let shares = shares_of(run.worker.endpoint.party());
+        Ok([0, 1].map(|side| match &written {
+            Some(planes) if shares[side] == written_out => Object::from_planes(&salts[side], planes),
+            _ => Object::from_seed(&salts[side], &seeds[side], size),
+        }))
     }
 }
 
-fn store(run: &Run, folder: Folder, salt: &Salt, planes: Vec<Plane>) -> Result<Commitment, Fault> {
-    let (object, worker) = (Object::from_planes(salt, &planes), run.worker.clone());
+fn store(run: &Run, folder: Folder, object: Object) -> Result<Commitment, Fault> {
+    let worker = run.worker.clone();
     let put = async move { worker.stored.shares().put(folder, &object).await.map_err(Fault::broken) };
     Ok(run.wait(run.spawn(put))?.commitment)
 }
