@@ -1,0 +1,115 @@
+//! Tables in the order of some keys: sorting one, and merging two so that their matches are neighbours.
+
+use trefoil_circuits::merge::merge;
+use trefoil_circuits::scan::{Direction, latest};
+use trefoil_circuits::sort::{Rows, sort};
+use trefoil_circuits::word;
+use trefoil_gates::{Circuit, Shape, Wire};
+
+use crate::Table;
+use crate::segments::Segments;
+
+/// A table in which all rows, valid or not, ascend by `keys`.
+#[derive(Clone, Debug)]
+pub struct Ordered {
+    pub table: Table,
+    /// Unsigned numbers; the first counts most.
+    pub keys: Vec<Vec<Wire>>,
+}
+
+/// The rows of two tables in one order. Each side's columns mean something in its own rows.
+pub struct Merged {
+    /// The side whose rows come first among equal keys.
+    pub earlier: Table,
+    pub later: Table,
+    pub keys: Vec<Vec<Wire>>,
+}
+
+impl Ordered {
+    /// Sorts `table`. Rows that are not valid lie anywhere, which saves a bit of the key.
+    pub fn sort(c: &mut Circuit, table: &Table, keys: &[Vec<Wire>]) -> Ordered {
+        let payload = [vec![table.valid], table.payload()].concat();
+        let sorted = sort(c, &Rows { shape: table.shape, key: joined(keys), payload: payload.clone() });
+        let table = table.rewired(table.shape, sorted.payload[0], &payload, &sorted.payload);
+        Ordered { table, keys: split(&sorted.key, keys) }
+    }
+
+    /// A table whose valid rows already ascend. Each other row takes the keys of the last valid one.
+    pub fn already(c: &mut Circuit, table: &Table, keys: &[Vec<Wire>]) -> Ordered {
+        let key = joined(keys);
+        let secret: Vec<Wire> = key.iter().copied().filter(|bit| bit.as_constant().is_none()).collect();
+        let own = word::mask(c, table.valid, &secret);
+        let filled = latest(c, table.shape, Direction::Forward, table.valid, &own).through;
+        let mut bits = filled.iter();
+        let fill = |&bit: &Wire| {
+            if bit.as_constant().is_some() { bit } else { *bits.next().expect("it was scanned") }
+        };
+        let key: Vec<Wire> = key.iter().map(fill).collect();
+        Ordered { table: table.rewired(table.shape, table.valid, &secret, &filled), keys: split(&key, keys) }
+    }
+
+    /// The runs of rows that agree in the first `depth` keys.
+    pub fn runs(&self, c: &mut Circuit, depth: usize) -> Segments {
+        Segments::of_equal(c, self.table.shape, &joined(&self.keys[..depth]))
+    }
+
+    /// Merges two tables with equally wide keys into the shape `to`, which holds both.
+    pub fn merge(c: &mut Circuit, earlier: &Ordered, later: &Ordered, to: Shape) -> Merged {
+        let sides = [earlier, later];
+        let payloads = sides.map(|side| {
+            let key = joined(&side.keys);
+            let own = side
+                .table
+                .payload()
+                .into_iter()
+                .filter(|&wire| !key.contains(&wire) && !key.contains(&!wire));
+            [side.table.valid].into_iter().chain(own).collect::<Vec<_>>()
+        });
+        let runs = [0, 1].map(|side| {
+            let mut payload = payloads.clone();
+            payload[1 - side].fill(Wire::ZERO);
+            let key = [vec![Wire::constant(side == 1)], joined(&sides[side].keys)].concat();
+            Rows { shape: sides[side].table.shape, key, payload: payload.concat() }
+        });
+        let merged = merge(c, &runs.each_ref().map(|run| (run, run.shape.rows())), to);
+        let moved: [&[Wire]; 2] = merged.payload.split_at(payloads[0].len()).into();
+        // A bit that is the same constant on both sides stays one, also in the rows left over.
+        let settled = |place: usize| match runs.each_ref().map(|run| run.key[place]) {
+            [a, b] if a == b && a.as_constant().is_some() => a,
+            _ => merged.key[place],
+        };
+        let key: Vec<Wire> = (1..merged.key.len()).map(settled).collect();
+        let [earlier_rows, later_rows] = [0, 1].map(|side| {
+            let (old, new) = ([&payloads[side], &runs[side].key[1..]].concat(), [moved[side], &key].concat());
+            sides[side].table.rewired(to, moved[side][0], &old, &new)
+        });
+        Merged { earlier: earlier_rows, later: later_rows, keys: split(&key, &earlier.keys) }
+    }
+}
+
+impl Merged {
+    /// Gives each row the columns of the last valid row of `earlier` that has the same first `depth`
+    /// keys. The table is valid where there is one.
+    pub fn carry(&self, c: &mut Circuit, depth: usize) -> Table {
+        let (source, shape) = (&self.earlier, self.earlier.shape);
+        let shared = joined(&self.keys[..depth]);
+        let own =
+            source.payload().into_iter().filter(|&wire| !shared.contains(&wire) && !shared.contains(&!wire));
+        let payload: Vec<Wire> = [source.valid].into_iter().chain(own).collect();
+        let first = Segments::of_equal(c, shape, &shared).first;
+        let stop = c.or(first, source.valid);
+        let carried = latest(c, shape, Direction::Forward, stop, &payload).through;
+        source.rewired(shape, carried[0], &payload, &carried)
+    }
+}
+
+/// Several keys as one number.
+fn joined(keys: &[Vec<Wire>]) -> Vec<Wire> {
+    keys.iter().rev().flatten().copied().collect()
+}
+
+/// The inverse of [`joined`], for keys as wide as `like`.
+fn split(mut key: &[Wire], like: &[Vec<Wire>]) -> Vec<Vec<Wire>> {
+    let mut take = |width: usize| key.split_off(key.len() - width..).expect("the widths add up").to_vec();
+    like.iter().map(|part| take(part.len())).collect()
+}

@@ -1,0 +1,99 @@
+//! Folds over groups whose rows lie together, where nobody knows where a group begins.
+//!
+//! A secret bit marks each segment's first row. Rows that do not count may lie anywhere.
+
+mod fold;
+
+use trefoil_circuits::scan::{self, Direction, Scanned};
+use trefoil_circuits::word;
+use trefoil_gates::{Circuit, Shape, Wire};
+
+pub use fold::Op;
+
+/// A table's rows, cut into runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Segments {
+    pub shape: Shape,
+    /// Set in the first row of each segment. Row 0 may leave it clear.
+    pub first: Wire,
+}
+
+impl Segments {
+    /// Segments of rows in which `key` is the same.
+    pub fn of_equal(c: &mut Circuit, shape: Shape, key: &[Wire]) -> Segments {
+        Segments { shape, first: Wire::ZERO }.split_by(c, key)
+    }
+
+    /// These segments, cut again wherever `key` changes.
+    pub fn split_by(self, c: &mut Circuit, key: &[Wire]) -> Segments {
+        let is_same = |&wire: &Wire| {
+            let previous =
+                if wire.as_constant().is_some() { wire } else { c.shift_rows(self.shape, wire, 1) };
+            !c.xor(wire, previous)
+        };
+        let stays: Vec<Wire> = key.iter().map(is_same).chain([!self.first]).collect();
+        Segments { shape: self.shape, first: !word::all(c, &stays) }
+    }
+
+    /// The row of each segment at which a scan enters it.
+    pub fn entry(self, c: &mut Circuit, direction: Direction) -> Wire {
+        match direction {
+            Direction::Forward => self.first,
+            Direction::Backward => !c.shift_rows(self.shape, !self.first, -1),
+        }
+    }
+
+    /// The fold of the rows of the segment that a scan has met so far.
+    pub fn so_far(self, c: &mut Circuit, direction: Direction, op: Op, bits: &[Wire]) -> Scanned {
+        if bits.iter().all(|&wire| wire == Wire::ZERO) {
+            return Scanned { before: bits.to_vec(), through: bits.to_vec() };
+        }
+        if op == Op::nearest(direction) || (op == Op::Max && bits.len() == 1) {
+            let any = self.any_so_far(c, direction, bits[0]);
+            let nearest = scan::latest(c, self.shape, direction, bits[0], &bits[1..]);
+            return Scanned {
+                before: [any.before, nearest.before].concat(),
+                through: [any.through, nearest.through].concat(),
+            };
+        }
+        let entry = self.entry(c, direction);
+        let scanned = scan::scan(c, self.shape, direction, &[&[entry], bits].concat(), &|c, met, next| {
+            let kept = op.mask(c, !next[0], &met[1..]);
+            [vec![c.or(met[0], next[0])], op.combine_along(c, direction, &kept, &next[1..])].concat()
+        });
+        Scanned { before: op.mask(c, !entry, &scanned.before[1..]), through: scanned.through[1..].to_vec() }
+    }
+
+    /// Whether a scan has met `flag` in the segment so far.
+    fn any_so_far(self, c: &mut Circuit, direction: Direction, flag: Wire) -> Scanned {
+        if direction == Direction::Forward {
+            return scan::any_so_far(c, self.shape, direction, self.first, flag);
+        }
+        // A first row keeps its flag from the rows before it. So no row need know that it is a last one.
+        let stop = c.or(self.first, flag);
+        let passed = c.xor(stop, self.first);
+        let before = scan::latest(c, self.shape, direction, stop, &[passed]).before;
+        Scanned { through: vec![c.or(before[0], flag)], before }
+    }
+
+    /// The fold of the whole segment, in each of its rows.
+    pub fn whole(self, c: &mut Circuit, op: Op, bits: &[Wire]) -> Vec<Wire> {
+        let so_far = self.so_far(c, Direction::Forward, op, bits).through;
+        let to_come = self.so_far(c, Direction::Backward, op, bits).before;
+        op.combine(c, &so_far, &to_come)
+    }
+
+    /// In each row, the `bits` of the row at which a scan enters its segment.
+    pub fn spread(self, c: &mut Circuit, direction: Direction, bits: &[Wire]) -> Vec<Wire> {
+        let entry = self.entry(c, direction);
+        let is_first_row = c.rows_below(self.shape, 1);
+        let entry = if direction == Direction::Forward { c.or(entry, is_first_row) } else { entry };
+        scan::latest(c, self.shape, direction, entry, bits).through
+    }
+
+    /// Set in the first row of each segment, as a scan meets them, that has `flag`.
+    pub fn first_with(self, c: &mut Circuit, direction: Direction, flag: Wire) -> Wire {
+        let met = self.so_far(c, direction, Op::Max, &[flag]).before[0];
+        c.and(flag, !met)
+    }
+}

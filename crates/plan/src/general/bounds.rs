@@ -1,0 +1,103 @@
+//! The public sizes of tables between operators.
+
+use trefoil_gates::Shape;
+use trefoil_operators::Table;
+use trefoil_schema::{Extent, Sizes};
+use trefoil_sql::{JoinKind, Rel};
+
+use super::{General, Side};
+
+/// A join may always make this many pairs, which take a few seconds.
+const LEAST_JOIN_ROWS: usize = 1 << 20;
+
+/// What steers the operators that sort. Only `join_rows` can change a query's outcome.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SortOptions {
+    /// The most pairs that a join may list. By default, half as many again as its inputs have rows,
+    /// and at least 2^20.
+    pub join_rows: Option<usize>,
+    /// Up to this many pairs of rows are all compared, which takes fewer rounds than sorting.
+    pub few_pairs: usize,
+    /// Whether groups with few possible keys are counted without a sort.
+    pub counts_small_groups: bool,
+    /// The most rows in a chunk, a power of two.
+    pub chunk_len: usize,
+}
+
+impl Default for SortOptions {
+    fn default() -> SortOptions {
+        SortOptions { join_rows: None, few_pairs: 1 << 16, counts_small_groups: true, chunk_len: 1 << 20 }
+    }
+}
+
+impl General<'_> {
+    pub(super) fn side<'r>(&self, rel: &'r Rel, table: Table) -> Side<'r> {
+        let mut stored_rows = 0;
+        rel.walk(&mut |node| {
+            if let Rel::Scan { .. } | Rel::Values { .. } = node {
+                stored_rows += most_rows(node, self.sizes);
+            }
+        });
+        Side {
+            rows: most_rows(rel, self.sizes).clamp(1, table.shape.rows()),
+            stored_rows,
+            table,
+            rel: Some(rel),
+        }
+    }
+
+    /// The result of `rel`, in no more rows than it can have.
+    pub fn tightened(&mut self, rel: &Rel, table: Table) -> Table {
+        let Side { table, rows, .. } = self.side(rel, table);
+        self.tighten(table, rows)
+    }
+
+    /// How many pairs a join may list. An input that has had such room already does not get more by
+    /// it, or the bound would grow with every join.
+    pub(super) fn room(&self, left: &Side<'_>, right: &Side<'_>) -> usize {
+        let inputs = left.rows.min(left.stored_rows) + right.rows.min(right.stored_rows);
+        let usual = (inputs + inputs / 2).max(LEAST_JOIN_ROWS);
+        self.options.join_rows.unwrap_or(usual).clamp(1, left.rows.saturating_mul(right.rows))
+    }
+
+    /// A shape with room for `rows`, whose chunks are a power of two long.
+    pub(super) fn shape_for(&self, rows: usize) -> Shape {
+        let len = Extent::usual_len(rows).min(self.options.chunk_len).min(rows.next_power_of_two());
+        Shape::new(rows.div_ceil(len).max(1), len)
+    }
+
+    /// Compacts a table with at most `rows` valid rows, if that makes it much smaller. For each row,
+    /// compacting costs less than a tenth of sorting.
+    pub(super) fn tighten(&mut self, table: Table, rows: usize) -> Table {
+        let to = self.shape_for(rows);
+        if to.rows() < table.shape.rows() - table.shape.rows() / 10 {
+            table.compact(self.c, to)
+        } else {
+            table
+        }
+    }
+}
+
+/// A bound on the rows of `rel` that holds whatever the data.
+fn most_rows(rel: &Rel, sizes: &Sizes) -> usize {
+    let inputs: Vec<usize> = rel.inputs().into_iter().map(|input| most_rows(input, sizes)).collect();
+    match rel {
+        Rel::Scan { table, .. } => sizes.table_rows[*table],
+        Rel::Values { rows, .. } => rows.len(),
+        Rel::Aggregate { keys, .. } if keys.is_empty() => 1,
+        Rel::Sort { limit: Some(limit), .. } => inputs[0].min(usize::try_from(*limit).unwrap_or(usize::MAX)),
+        Rel::UnionAll { .. } => inputs.into_iter().fold(0, usize::saturating_add),
+        Rel::Join { kind: kind @ (JoinKind::Inner | JoinKind::Left | JoinKind::Full), left, right, on } => {
+            let [ours, theirs] = [inputs[0], inputs[1]];
+            let pairs = match (right.matches_once(on), left.matches_once(on)) {
+                (true, _) if *kind == JoinKind::Left => return ours,
+                (true, true) => ours.min(theirs),
+                (true, false) => ours,
+                (false, true) => theirs,
+                (false, false) => ours.saturating_mul(theirs),
+            };
+            if *kind == JoinKind::Inner { pairs } else { pairs.saturating_add(ours).saturating_add(theirs) }
+        }
+        _ => inputs[0],
+    }
+}

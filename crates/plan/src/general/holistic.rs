@@ -1,0 +1,124 @@
+//! DISTINCT aggregates and percentiles, which have to see a group's values in order.
+//!
+//! The rows are sorted by the keys and the argument. Each then learns whether it repeats a value, and
+//! its place among the group's values, and plain aggregates with filters do the rest.
+
+use trefoil_circuits::scan::Direction;
+use trefoil_circuits::word::{bits_for, resize};
+use trefoil_operators::segments::Op;
+use trefoil_operators::{Table, Value};
+use trefoil_sql::{Aggregate, AggregateFunction, Arithmetic, ColumnId, Comparison, Fraction, Scalar, Type};
+
+use super::keys::ascending;
+use super::{General, Side, is_holistic, unsigned};
+
+/// Where a row's value stands in its group.
+struct Place {
+    value: Scalar,
+    /// How many values come before it, and after.
+    below: Scalar,
+    above: Scalar,
+}
+
+impl General<'_> {
+    /// Each aggregate is of a column, and has no filter.
+    pub(super) fn aggregate_holistic(
+        &mut self,
+        mut input: Side<'_>,
+        keys: &[ColumnId],
+        aggregates: Vec<(ColumnId, Aggregate)>,
+    ) -> Table {
+        let (mut holistic, mut plain): (Vec<_>, Vec<_>) =
+            aggregates.into_iter().partition(|(_, it)| is_holistic(it));
+        holistic.sort_by_key(|(_, aggregate)| aggregate.argument.as_column());
+        let mut results = Vec::new();
+        for (id, aggregate) in holistic {
+            let place = self.place_values(&mut input, keys, &aggregate);
+            let mut add = |function, argument: &Scalar, filter| {
+                let aggregate = Aggregate { filter, ..Aggregate::new(function, argument.clone()) };
+                plain.push((self.ids.fresh(aggregate.ty()), aggregate));
+                Scalar::from(plain[plain.len() - 1].0)
+            };
+            let result = match aggregate.function {
+                AggregateFunction::PercentileDisc { fraction, descending } => {
+                    place.nearest(fraction, descending, &mut add)
+                }
+                AggregateFunction::PercentileCont { fraction } => place.interpolated(fraction, &mut add),
+                other => add(other, &place.value, Scalar::TRUE),
+            };
+            results.push((id, result));
+        }
+        let mut table = self.aggregate(input, keys, &plain);
+        table.columns.extend(table.project(self.c, self.faults, &results).columns);
+        table
+    }
+
+    /// Sorts `input` by the keys and the aggregate's argument, and gives it the columns of a [`Place`].
+    fn place_values(&mut self, input: &mut Side<'_>, keys: &[ColumnId], aggregate: &Aggregate) -> Place {
+        let argument = aggregate.argument.as_column().expect("the argument is a column");
+        let order = [self.orders.arrange(&input.table, keys), vec![ascending(argument)]].concat();
+        let sorted = self.order(input, &order);
+        let groups = sorted.runs(self.c, keys.len());
+        let mut value = sorted.table.columns[&argument].clone();
+        if aggregate.distinct {
+            let peers = sorted.runs(self.c, order.len());
+            let is_repeated =
+                peers.so_far(self.c, Direction::Forward, Op::Max, &[sorted.table.valid]).before[0];
+            value = value.or_null(self.c, is_repeated);
+        }
+        let counted = resize(&[self.c.and(sorted.table.valid, !value.null)], bits_for(input.rows as u128));
+        let [below, above] = [Direction::Forward, Direction::Backward]
+            .map(|direction| unsigned(&groups.so_far(self.c, direction, Op::Sum, &counted).before));
+        input.table = sorted.table;
+        let [value, below, above] = [value, below, above].map(|value: Value| {
+            let id = self.ids.fresh(value.ty());
+            input.table.columns.insert(id, value);
+            Scalar::from(id)
+        });
+        Place { value, below, above }
+    }
+}
+
+/// Asks for `function(argument) FILTER (WHERE filter)`, and gives its column.
+type Add<'a> = &'a mut dyn FnMut(AggregateFunction, &Scalar, Scalar) -> Scalar;
+
+impl Place {
+    /// The first value whose place, from 1, is at least `fraction` of the count.
+    fn nearest(&self, fraction: Fraction, descending: bool, add: Add<'_>) -> Scalar {
+        let from_one = |count: Scalar| count.arithmetic(Arithmetic::Add, Scalar::integer(1));
+        let (first, before) = match descending {
+            false => (AggregateFunction::Min, &self.below),
+            true => (AggregateFunction::Max, &self.above),
+        };
+        let wanted = times(from_one(self.others()), fraction.numerator);
+        add(
+            first,
+            &self.value,
+            times(from_one(before.clone()), fraction.denominator).compare(Comparison::Ge, wanted),
+        )
+    }
+
+    /// The point between the two values whose places, from 0, are nearest to `fraction` of the last.
+    fn interpolated(&self, fraction: Fraction, add: Add<'_>) -> Scalar {
+        let (wanted, own) =
+            (times(self.others(), fraction.numerator), times(self.below.clone(), fraction.denominator));
+        let denominator = Scalar::integer(fraction.denominator.into());
+        let [low, high] =
+            [(AggregateFunction::Max, Comparison::Le), (AggregateFunction::Min, Comparison::Ge)]
+                .map(|(function, how)| add(function, &self.value, own.clone().compare(how, wanted.clone())));
+        let excess = wanted.arithmetic(Arithmetic::Remainder, denominator.clone());
+        let excess = add(AggregateFunction::Max, &excess, !self.value.clone().is_null());
+        let rise =
+            high.arithmetic(Arithmetic::Subtract, low.clone()).arithmetic(Arithmetic::Multiply, excess);
+        low.cast(Type::Double)
+            .arithmetic(Arithmetic::Add, rise.cast(Type::Double).arithmetic(Arithmetic::Divide, denominator))
+    }
+
+    fn others(&self) -> Scalar {
+        self.below.clone().arithmetic(Arithmetic::Add, self.above.clone())
+    }
+}
+
+fn times(number: Scalar, factor: u64) -> Scalar {
+    number.arithmetic(Arithmetic::Multiply, Scalar::integer(factor.into()))
+}

@@ -1,0 +1,112 @@
+//! Joins: which way each one is done.
+//!
+//! | when | how | rows |
+//! | --- | --- | --- |
+//! | few pairs | every pair | all pairs |
+//! | one side is unique on the keys | sort, merge, carry it to the other | both sides |
+//! | only a summary of the matches is wanted | sort, merge, running totals | both sides |
+//! | otherwise | count the matches, and repeat rows that often | a public bound |
+
+use trefoil_operators::{Table, Value};
+use trefoil_sql::{ColumnSet, Comparison, Constant, JoinKind, Scalar};
+
+use super::condition::Condition;
+use super::{General, Side, is_holistic};
+
+impl General<'_> {
+    pub(super) fn join<'r>(
+        &mut self,
+        kind: &JoinKind,
+        mut left: Side<'r>,
+        mut right: Side<'r>,
+        on: &Scalar,
+    ) -> Table {
+        match kind {
+            JoinKind::Full => return self.full_join(left, right, on),
+            JoinKind::Group(aggregates) if aggregates.iter().any(|(_, aggregate)| is_holistic(aggregate)) => {
+                return self.group_by_row(left, right, on, aggregates);
+            }
+            _ => {}
+        }
+        if *kind == JoinKind::Inner && left.rows < right.rows && self.are_few_pairs(&left, &right) {
+            std::mem::swap(&mut left, &mut right);
+        }
+        let terms = self.filter_sides(kind, &mut left, &mut right, on);
+        let by_right = Condition::new(&terms, &right.columns());
+        let by_left = Condition::new(&terms, &left.columns());
+        if right.rows == 1 || self.are_few_pairs(&left, &right) {
+            let pairs = self.all_pairs(&left, &right);
+            return self.settle(kind, pairs, &Scalar::all(terms));
+        }
+        let (pairs, residual) = if right.is_unique_on(&by_right.keys) {
+            (self.look_up(right, left, &by_right.keys), by_right.residual())
+        } else if *kind == JoinKind::Inner && left.is_unique_on(&by_left.keys) {
+            (self.look_up(left, right, &by_left.keys), by_left.residual())
+        } else if let Some(table) = self.summarised_join(kind, &left, &right, by_right.clone()) {
+            return table;
+        } else if left.is_unique_on(&by_left.keys) {
+            (self.fan_out(left, right, &by_left.keys), by_left.residual())
+        } else if left.rows.saturating_mul(right.rows) <= self.room(&left, &right) {
+            (self.all_pairs(&left, &right), Scalar::all(terms))
+        } else if *kind == JoinKind::Inner && left.table.payload().len() < right.table.payload().len() {
+            self.multiply(right, left, by_right)
+        } else {
+            self.multiply(left, right, by_left)
+        };
+        self.settle(kind, pairs, &residual)
+    }
+
+    fn are_few_pairs(&self, left: &Side<'_>, right: &Side<'_>) -> bool {
+        left.rows.min(right.rows) == 1 || left.rows.saturating_mul(right.rows) <= self.options.few_pairs
+    }
+
+    /// Drops the rows that cannot match and need not be kept. Returns the terms that are left.
+    fn filter_sides(
+        &mut self,
+        kind: &JoinKind,
+        left: &mut Side<'_>,
+        right: &mut Side<'_>,
+        on: &Scalar,
+    ) -> Vec<Scalar> {
+        let mut terms = Vec::new();
+        for term in on.conjuncts() {
+            if term.can_fail() {
+                terms.push(term.clone());
+            } else if term.reads_only(&right.columns()) {
+                right.table = right.table.filter(self.c, self.faults, term);
+            } else if !term.reads_only(&left.columns()) {
+                terms.push(term.clone());
+            } else if matches!(kind, JoinKind::Inner | JoinKind::Semi) {
+                left.table = left.table.filter(self.c, self.faults, term);
+            } else {
+                // As a key, it keeps the row from all matches.
+                terms.push(term.clone().compare(Comparison::Eq, Scalar::TRUE));
+            }
+        }
+        // A sort takes NULL for a value like any other.
+        for key in
+            Condition::new(&terms, &right.columns()).keys.iter().filter(|key| key.how == Comparison::Eq)
+        {
+            let null = right.table.evaluate(self.c, self.faults, &key.source).null;
+            right.table.valid = self.c.and(right.table.valid, !null);
+        }
+        terms
+    }
+
+    fn full_join(&mut self, left: Side<'_>, right: Side<'_>, on: &Scalar) -> Table {
+        let columns = &left.columns() | &right.columns();
+        let kept = self.join(&JoinKind::Left, left.clone(), right.clone(), on);
+        let unmatched = self.join(&JoinKind::Anti, right.clone(), left, on);
+        let parts = [(kept, &columns), (unmatched, &right.columns())]
+            .map(|(table, own)| widened(table, own, &columns));
+        self.append(&parts)
+    }
+}
+
+/// The table with its `own` columns, and NULL in the others of `all`.
+fn widened(table: Table, own: &ColumnSet, all: &ColumnSet) -> Table {
+    let value = |id| {
+        if own.contains(id) { table.columns[id].clone() } else { Value::constant(&Constant::Null, id.ty()) }
+    };
+    Table { columns: all.iter().map(|id| (*id, value(id))).collect(), ..table }
+}

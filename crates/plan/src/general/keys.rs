@@ -1,0 +1,133 @@
+//! Sorting tables by columns, unless they are known to be in that order.
+
+use trefoil_gates::Wire;
+use trefoil_operators::{Ordered, Table, Value};
+use trefoil_sql::{ColumnId, Scalar, SortKey, Type};
+
+use super::{General, Side};
+
+/// The orders that valid rows are known to have, each a list of columns that ascend with NULLs last.
+///
+/// A column is known by its wires. So an order outlives filters, projections and adding constants,
+/// and is forgotten when rows move.
+#[derive(Default)]
+pub struct Orders(Vec<Vec<Vec<Wire>>>);
+
+impl Orders {
+    pub fn note(&mut self, table: &Table, keys: &[SortKey]) {
+        let plain = keys.iter().take_while(|key| **key == ascending(key.column));
+        self.0.push(plain.map_while(|key| name(&table.columns[&key.column])).collect());
+    }
+
+    pub fn has(&self, values: &[Value]) -> bool {
+        let names: Option<Vec<_>> = values.iter().map(name).collect();
+        names.is_some_and(|names| names.is_empty() || self.0.iter().any(|order| order.starts_with(&names)))
+    }
+
+    /// `columns` as keys, arranged to agree with a known order if there is one.
+    pub fn arrange(&self, table: &Table, columns: &[ColumnId]) -> Vec<SortKey> {
+        let places_in = |order: &Vec<Vec<Wire>>| {
+            let place = |id: &ColumnId| {
+                let name = name(&table.columns[id])?;
+                Some((order.iter().take(columns.len()).position(|known| *known == name)?, *id))
+            };
+            columns.iter().map(place).collect::<Option<Vec<_>>>()
+        };
+        let mut places =
+            self.0.iter().find_map(places_in).unwrap_or_else(|| (0..).zip(columns.to_vec()).collect());
+        places.sort_unstable();
+        places.into_iter().map(|(_, id)| ascending(id)).collect()
+    }
+}
+
+/// A double has none: `x` and `1 / x` have the same wires.
+fn name(value: &Value) -> Option<Vec<Wire>> {
+    (value.ty() != Type::Double).then(|| value.without_help().wires())
+}
+
+pub fn ascending(column: ColumnId) -> SortKey {
+    SortKey { column, descending: false, nulls_first: false }
+}
+
+/// One side of a join, with the keys to sort it by.
+pub struct Keyed<'a> {
+    pub side: Side<'a>,
+    pub keys: Vec<SortKey>,
+    /// The keys before they were brought to the other side's encoding.
+    originals: Vec<Value>,
+}
+
+impl Keyed<'_> {
+    pub fn new(side: Side<'_>) -> Keyed<'_> {
+        Keyed { side, keys: Vec::new(), originals: Vec::new() }
+    }
+}
+
+impl General<'_> {
+    /// Sorts by `keys`, and leaves their columns on the wires of the keys.
+    pub(super) fn order(&mut self, side: &Side<'_>, keys: &[SortKey]) -> Ordered {
+        let values: Vec<Value> = keys.iter().map(|key| side.table.columns[&key.column].clone()).collect();
+        let is_sorted = keys.iter().all(|key| *key == ascending(key.column)) && self.orders.has(&values);
+        self.order_unless(is_sorted, side, keys)
+    }
+
+    pub(super) fn order_keyed(&mut self, keyed: &Keyed<'_>) -> Ordered {
+        let is_sorted = keyed.keys.iter().all(|key| !key.descending) && self.orders.has(&keyed.originals);
+        self.order_unless(is_sorted, &keyed.side, &keyed.keys)
+    }
+
+    pub(super) fn order_unless(&mut self, is_sorted: bool, side: &Side<'_>, keys: &[SortKey]) -> Ordered {
+        let mut table = side.table.clone();
+        table.columns.values_mut().for_each(|value| *value = value.without_help());
+        let mut table = self.tighten(table, side.rows);
+        let mut bits = Vec::new();
+        for &SortKey { column, descending, nulls_first } in keys {
+            let value = &table.columns[&column];
+            let key = value.sort_key(self.c, descending, nulls_first);
+            let value = value.with_sort_key(self.c, &key, descending, nulls_first);
+            table.columns.insert(column, value);
+            bits.push(key);
+        }
+        let ordered = if is_sorted {
+            Ordered::already(self.c, &table, &bits)
+        } else {
+            Ordered::sort(self.c, &table, &bits)
+        };
+        self.orders.note(&ordered.table, keys);
+        ordered
+    }
+
+    /// Gives both sides one more key, in a common encoding. The probe gets a choice of several.
+    pub(super) fn add_key<'r>(
+        &mut self,
+        (source, value): (&mut Keyed<'r>, &Scalar),
+        (probe, choices): (&mut Keyed<'r>, &[&Scalar]),
+        descending: bool,
+    ) -> Vec<(SortKey, Value)> {
+        let mut originals = vec![source.side.table.evaluate(self.c, self.faults, value)];
+        originals.extend(choices.iter().map(|choice| probe.side.table.evaluate(self.c, self.faults, choice)));
+        let bare: Vec<Value> = originals.iter().map(Value::without_help).collect();
+        let mut keys = Vec::new();
+        for (at, unified) in Value::unify(self.c, &bare).into_iter().enumerate() {
+            let (keyed, scalar) =
+                if at == 0 { (&mut *source, value) } else { (&mut *probe, choices[at - 1]) };
+            // A column becomes its own key, so that it does not move twice. A double would be rounded.
+            let is_free =
+                |id: &ColumnId| id.ty() != Type::Double && keyed.keys.iter().all(|key| key.column != *id);
+            let column = scalar.as_column().filter(is_free).unwrap_or_else(|| self.ids.fresh(scalar.ty()));
+            keyed.side.table.columns.insert(column, unified);
+            let key = (SortKey { column, descending, nulls_first: false }, originals[at].clone());
+            if at <= 1 {
+                keyed.keys.push(key.0);
+                keyed.originals.push(key.1.clone());
+            }
+            keys.push(key);
+        }
+        keys.split_off(1)
+    }
+}
+
+/// Whether rows in the order of one value are in the order of the other.
+pub fn agree(a: &Value, b: &Value) -> bool {
+    name(a).is_some() && name(a) == name(b)
+}

@@ -1,0 +1,119 @@
+//! The way to answer any query: by sorting. It is what the timeline's scans fall back to.
+//!
+//! Every table has a public size, worked out from the stored sizes, the domains and the query alone.
+//! Nothing is taken to be unique unless the query makes it so. Only where a join has to list pairs
+//! of rows is there a bound that the data can pass, and passing it is an error.
+
+mod bounds;
+mod condition;
+mod frames;
+mod group;
+mod holistic;
+mod join;
+mod keys;
+mod pairs;
+mod summary;
+mod window;
+
+use trefoil_gates::{Circuit, Wire};
+use trefoil_operators::{Faults, Number, Page, Table, Value, first_rows};
+use trefoil_schema::{Schema, Sizes};
+use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnIds, ColumnSet, Rel, Type};
+
+pub use bounds::SortOptions;
+use condition::Term;
+pub(crate) use keys::Orders;
+
+/// Builds the circuits of operators that sort.
+pub(crate) struct General<'a> {
+    pub c: &'a mut Circuit,
+    pub faults: &'a mut Faults,
+    pub ids: &'a mut ColumnIds,
+    pub orders: &'a mut Orders,
+    pub schema: &'a Schema,
+    pub sizes: &'a Sizes,
+    pub options: &'a SortOptions,
+}
+
+/// An operator's input, and what is publicly known of it.
+#[derive(Clone)]
+struct Side<'a> {
+    table: Table,
+    /// A bound on the valid rows, at least 1.
+    rows: usize,
+    /// The rows of the stored tables that it comes from.
+    stored_rows: usize,
+    /// What the table is the result of, if it is part of the query.
+    rel: Option<&'a Rel>,
+}
+
+impl Side<'_> {
+    fn of(table: Table) -> Side<'static> {
+        Side { rows: table.shape.rows(), stored_rows: table.shape.rows(), table, rel: None }
+    }
+
+    fn columns(&self) -> ColumnSet {
+        self.table.columns.keys().copied().collect()
+    }
+
+    /// Whether no two rows agree on this side's half of the `keys`.
+    fn is_unique_on(&self, keys: &[Term]) -> bool {
+        let columns = keys.iter().filter_map(|key| key.source.as_column()).collect();
+        self.rel.is_some_and(|rel| rel.is_unique_on(&columns))
+    }
+}
+
+impl General<'_> {
+    /// The rows of `node`, given those of its inputs.
+    pub fn lower(&mut self, node: &Rel, inputs: Vec<Table>) -> Table {
+        let side = |(rel, table)| self.side(rel, table);
+        let mut sides = node.inputs().into_iter().zip(inputs).map(side).collect::<Vec<_>>().into_iter();
+        let mut input = || sides.next().expect("each input has been lowered");
+        let mut table = match node {
+            Rel::Scan { table, columns } => Table::stored(self.c, self.schema, self.sizes, *table, columns),
+            Rel::Values { columns, rows } => Table::literal(self.c, columns, rows),
+            Rel::Filter { predicate, .. } => input().table.filter(self.c, self.faults, predicate),
+            Rel::Project { columns, .. } => input().table.project(self.c, self.faults, columns),
+            Rel::Join { kind, on, .. } => self.join(kind, input(), input(), on),
+            Rel::Aggregate { keys, aggregates, .. } => self.aggregate(input(), keys, aggregates),
+            Rel::Window { partition, order, functions, .. } => {
+                self.window(input(), partition, order, functions)
+            }
+            Rel::UnionAll { columns, .. } => self.union_all(sides.collect(), columns),
+            Rel::Sort { offset: 0, limit: None, .. } => input().table,
+            &Rel::Sort { ref keys, offset, limit, .. } => {
+                let Side { table, rows, .. } = input();
+                let table = self.tighten(table, rows);
+                first_rows(self.c, &table, Page { keys, offset, limit })
+            }
+        };
+        let columns = node.columns();
+        table.columns.retain(|id, _| columns.contains(id));
+        table
+    }
+
+    fn union_all(&mut self, inputs: Vec<Side<'_>>, columns: &[(ColumnId, Vec<ColumnId>)]) -> Table {
+        let renamed = |(at, Side { table, .. }): (usize, Side<'_>)| {
+            let columns =
+                columns.iter().map(|(id, sources)| (*id, table.columns[&sources[at]].clone())).collect();
+            Table { columns, ..table }
+        };
+        self.append(&inputs.into_iter().enumerate().map(renamed).collect::<Vec<_>>())
+    }
+
+    fn append(&mut self, tables: &[Table]) -> Table {
+        let shape = self.shape_for(tables.iter().map(|table| table.shape.rows()).sum());
+        Table::append(self.c, tables, shape)
+    }
+}
+
+/// Whether the aggregate cannot be put together from those of parts of the rows.
+fn is_holistic(aggregate: &Aggregate) -> bool {
+    use AggregateFunction::{PercentileCont, PercentileDisc};
+    aggregate.distinct || matches!(aggregate.function, PercentileDisc { .. } | PercentileCont { .. })
+}
+
+/// The integer that `bits` spell.
+fn unsigned(bits: &[Wire]) -> Value {
+    Value::exact(Type::Integer, Number::unsigned(bits))
+}

@@ -1,0 +1,219 @@
+//! Laying out the pairs of rows that may match, and making a join's result of them.
+
+use trefoil_circuits::add::{add, subtract};
+use trefoil_circuits::compact::prefix_sum;
+use trefoil_circuits::scan::Direction;
+use trefoil_circuits::word::bits_for;
+use trefoil_gates::{Shape, Wire};
+use trefoil_operators::segments::{Op, Segments};
+use trefoil_operators::{Ordered, Table, Value};
+use trefoil_sql::{Aggregate, ColumnSet, JoinKind, Scalar, SortKey, Type};
+
+use super::condition::{Condition, Term};
+use super::group::so_far;
+use super::keys::Keyed;
+use super::{General, Side};
+
+/// A run of rows for each left row, in which its candidates stand beside it.
+pub struct Pairs {
+    /// The columns of both sides. The valid rows are the candidates.
+    table: Table,
+    /// Set in the first row of each run.
+    first: Wire,
+    /// The first rows that stand for a valid left row. They need not be candidates.
+    heads: Wire,
+    right_columns: ColumnSet,
+    left_rows: usize,
+    /// A bound on the candidates.
+    rows: usize,
+    /// The left columns that the rows are in order of.
+    order: Vec<SortKey>,
+}
+
+impl General<'_> {
+    /// Every right row beside every left row.
+    pub(super) fn all_pairs(&mut self, left: &Side<'_>, right: &Side<'_>) -> Pairs {
+        let copies = right.rows.next_power_of_two();
+        let (ours, len) = match copies {
+            1 => (left.table.clone(), left.table.shape.len),
+            _ => (self.tighten(left.table.clone(), left.rows), self.shape_for(left.rows * copies).len),
+        };
+        let theirs = match right.table.shape.rows() > copies {
+            true => right.table.compact(self.c, Shape::single(copies)),
+            false => right.table.clone(),
+        };
+        let (mut table, theirs) = ours.product(self.c, &theirs, copies, len);
+        let first = self.c.each_chunk(table.shape, |place| place % copies == 0);
+        let heads = self.c.and(first, table.valid);
+        table.valid = self.c.and(table.valid, theirs.valid);
+        table.columns.extend(theirs.columns);
+        let rows = left.rows * right.rows;
+        Pairs {
+            table,
+            first,
+            heads,
+            right_columns: right.columns(),
+            left_rows: left.rows,
+            rows,
+            order: Vec::new(),
+        }
+    }
+
+    /// Each row of `probe` is a run, with the one row of `source` that has its keys.
+    pub(super) fn look_up<'r>(&mut self, source: Side<'r>, probe: Side<'r>, keys: &[Term]) -> Pairs {
+        let (right_columns, rows) = (source.columns(), probe.rows);
+        let (source, probe) = self.keyed(source, probe, keys);
+        let (sorted_source, sorted_probe) = (self.order_keyed(&source), self.order_keyed(&probe));
+        let (_, probes, table) = self.carry(&sorted_source, &sorted_probe, keys.len());
+        Pairs {
+            table,
+            first: Wire::ONE,
+            heads: probes,
+            right_columns,
+            left_rows: rows,
+            rows,
+            order: probe.keys,
+        }
+    }
+
+    /// Each row of `probe`, beside the one row of `source` that has its keys, or beside NULLs.
+    pub(super) fn left_look_up<'r>(&mut self, source: Side<'r>, probe: Side<'r>, keys: &[Term]) -> Table {
+        let pairs = self.look_up(source, probe, keys);
+        self.settle(&JoinKind::Left, pairs, &Scalar::TRUE)
+    }
+
+    /// Each row of `source`, which is unique on the keys, heads the rows of `probe` that have them.
+    pub(super) fn fan_out<'r>(&mut self, source: Side<'r>, probe: Side<'r>, keys: &[Term]) -> Pairs {
+        let (right_columns, left_rows, rows) = (probe.columns(), source.rows, probe.rows);
+        let (source, probe) = self.keyed(source, probe, keys);
+        let (sorted_source, sorted_probe) = (self.order_keyed(&source), self.order_keyed(&probe));
+        let (heads, _, table) = self.carry(&sorted_source, &sorted_probe, keys.len());
+        Pairs { table, first: heads, heads, right_columns, left_rows, rows, order: source.keys }
+    }
+
+    /// Each row of `source` heads a copy of each row of `probe` that matches it in the keys, and in a
+    /// band if there is one. Also returns what is left of the condition.
+    ///
+    /// A probe's matches are neighbours in the sorted source. So the probe is repeated once for each,
+    /// and each copy is sorted to the rank of its own.
+    pub(super) fn multiply<'r>(
+        &mut self,
+        source: Side<'r>,
+        probe: Side<'r>,
+        mut condition: Condition,
+    ) -> (Pairs, Scalar) {
+        let (right_columns, left_rows, room) = (probe.columns(), source.rows, self.room(&source, &probe));
+        let (count, start) = (self.ids.fresh(Type::Integer), self.ids.fresh(Type::Integer));
+        let band = condition.take_band();
+        let counted =
+            self.summarise(source, probe, &condition.keys, band, &[(count, Aggregate::count_rows())]);
+        let (sorted_source, mut probes) = (counted.source, counted.probes);
+
+        let width = bits_for(left_rows as u128);
+        let matches = probes.columns[&count].number(self.c).binary(self.c);
+        let first_rank = subtract(self.c, &counted.end_rank, &matches, width);
+        probes.columns.insert(start, super::unsigned(&first_rank));
+        let copies = probes.repeat(self.c, &matches, self.shape_for(room));
+        self.faults.raise(Shape::single(1), copies.overflow, &overflow_message(copies.table.shape.rows()));
+
+        let mut table = copies.table;
+        let first_rank = table.columns[&start].number(self.c).bits;
+        table.columns.retain(|id, _| right_columns.contains(id));
+        let wanted = add(self.c, &first_rank, &copies.copy, width);
+        let sorted_copies = Ordered::sort(self.c, &table, &[wanted]);
+        let ranks = prefix_sum(self.c, sorted_source.table.shape, &[sorted_source.table.valid], width).before;
+        let ranked = Ordered { table: sorted_source.table, keys: vec![ranks] };
+        let (heads, _, mut table) = self.carry(&ranked, &sorted_copies, 0);
+        // A key that is a column on both sides need not travel with the copies.
+        for key in &condition.keys {
+            if let (Some(ours), Some(theirs)) = (key.source.as_column(), key.probe.as_column()) {
+                table.columns.insert(theirs, table.columns[&ours].clone());
+            }
+        }
+        let rows = sorted_copies.table.shape.rows();
+        let pairs =
+            Pairs { table, first: heads, heads, right_columns, left_rows, rows, order: counted.source_keys };
+        (pairs, condition.residual())
+    }
+
+    pub(super) fn keyed<'r>(
+        &mut self,
+        source: Side<'r>,
+        probe: Side<'r>,
+        keys: &[Term],
+    ) -> (Keyed<'r>, Keyed<'r>) {
+        let (mut source, mut probe) = (Keyed::new(source), Keyed::new(probe));
+        for key in keys {
+            self.add_key((&mut source, &key.source), (&mut probe, &[&key.probe]), false);
+        }
+        (source, probe)
+    }
+
+    /// Merges two tables. Returns which rows are the source's, which are the probe's, and the probes
+    /// that follow a row of the source with the same first `depth` keys, beside that row.
+    fn carry(&mut self, source: &Ordered, probe: &Ordered, depth: usize) -> (Wire, Wire, Table) {
+        let to = self.shape_for(source.table.shape.rows() + probe.table.shape.rows());
+        let merged = Ordered::merge(self.c, source, probe, to);
+        let mut table = merged.carry(self.c, depth);
+        table.valid = self.c.and(table.valid, merged.later.valid);
+        table.columns.extend(merged.later.columns);
+        (merged.earlier.valid, merged.later.valid, table)
+    }
+
+    /// The join's result, once `residual` has said which candidates match.
+    pub(super) fn settle(&mut self, kind: &JoinKind, pairs: Pairs, residual: &Scalar) -> Table {
+        let Pairs { table: candidates, first, heads, right_columns, left_rows, rows, order } = pairs;
+        let (shape, matches) = (candidates.shape, candidates.filter(self.c, self.faults, residual));
+        let runs = Segments { shape, first };
+        let later = runs.so_far(self.c, Direction::Backward, Op::Max, &[matches.valid]);
+        let has_match = later.through[0];
+        let unmatched = self.c.and(heads, !has_match);
+
+        let mut table = Table { valid: heads, ..candidates };
+        match kind {
+            JoinKind::Inner => table = matches,
+            JoinKind::Left | JoinKind::Single => {
+                table.valid = self.c.xor(matches.valid, unmatched);
+                for id in right_columns {
+                    table.columns.insert(id, table.columns[&id].or_null(self.c, !matches.valid));
+                }
+                if *kind == JoinKind::Single {
+                    let second = self.c.and(matches.valid, later.before[0]);
+                    self.faults.raise(
+                        shape,
+                        second,
+                        "more than one row returned by a subquery used as an expression",
+                    );
+                }
+            }
+            JoinKind::Semi => table.valid = self.c.xor(heads, unmatched),
+            JoinKind::Anti => table.valid = unmatched,
+            JoinKind::Mark(mark) => table.columns.extend([(*mark, Value::boolean(has_match))]),
+            JoinKind::Group(aggregates) => {
+                let per_run = if first == Wire::ONE { 1 } else { rows };
+                for (id, aggregate) in aggregates {
+                    let partial = self.partial(&matches, aggregate);
+                    let total = so_far(self.c, runs, Direction::Backward, per_run, &partial);
+                    table.columns.insert(*id, partial.with_totals(total).finish(self.c));
+                }
+            }
+            JoinKind::Full => unreachable!("a full join is a left join and an anti join"),
+        }
+        let rows = match kind {
+            JoinKind::Inner => rows,
+            JoinKind::Left if first != Wire::ONE => rows + left_rows,
+            _ => left_rows,
+        };
+        let table = self.tighten(table, rows);
+        self.orders.note(&table, &order);
+        table
+    }
+}
+
+fn overflow_message(room: usize) -> String {
+    format!(
+        "a join has more than {room} pairs of rows, the public bound that it was given; \
+         to raise it, put a line such as `SET join_rows = {};` before the query",
+        4 * room
+    )
+}

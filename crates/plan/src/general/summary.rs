@@ -1,0 +1,212 @@
+//! Joins that ask only for aggregates of a row's matches, and so never list the pairs.
+//!
+//! Both sides are sorted by the keys and, where there is a band, by its value and its end. Merged,
+//! each probe follows all its matches, and a running total over the source has its answer. A band
+//! with two ends is the difference of two such totals.
+
+use trefoil_circuits::add::subtract;
+use trefoil_circuits::compact::prefix_sum;
+use trefoil_circuits::compare::less;
+use trefoil_circuits::scan::Direction;
+use trefoil_circuits::word::{self, bits_for};
+use trefoil_gates::{Circuit, Wire};
+use trefoil_operators::segments::Segments;
+use trefoil_operators::{Fold, Merged, Ordered, Part, Partial, Table, Value};
+use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, Comparison, JoinKind, Scalar, SortKey, Type};
+
+use super::condition::{Band, Condition, Term};
+use super::group::so_far;
+use super::keys::agree;
+use super::{General, Side, unsigned};
+
+/// What [`General::summarise`] found.
+pub struct Summary {
+    /// The probes, with the aggregates of their matches.
+    pub probes: Table,
+    /// For each probe, how many rows of `source` come before the end of its matches.
+    pub end_rank: Vec<Wire>,
+    pub source: Ordered,
+    pub source_keys: Vec<SortKey>,
+}
+
+/// What both ends of a band have in common.
+struct Sweep<'a> {
+    source: &'a Ordered,
+    /// How many of its keys are equalities.
+    depth: usize,
+    aggregates: &'a [(ColumnId, Aggregate)],
+    probe_rows: usize,
+    /// Whether the band has two ends.
+    is_subtracted: bool,
+}
+
+/// The probes at one end of their bands.
+struct End {
+    probes: Table,
+    partials: Vec<Partial>,
+    /// The columns that hold each part of each partial, totalled up to this end.
+    totals: Vec<Vec<ColumnId>>,
+    /// The column that holds the number of source rows before this end.
+    rank: ColumnId,
+}
+
+impl General<'_> {
+    /// The join, if it can be done by [`General::summarise`].
+    pub(super) fn summarised_join(
+        &mut self,
+        kind: &JoinKind,
+        left: &Side<'_>,
+        right: &Side<'_>,
+        mut on: Condition,
+    ) -> Option<Table> {
+        let (band, aggregates, exists) = match kind {
+            JoinKind::Group(aggregates) => (on.take_band(), aggregates.clone(), Scalar::TRUE),
+            JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_) => {
+                let band = if on.bounds.len() > 1 { on.take_open_band() } else { None };
+                let (aggregates, exists) = self.extremes(on.bounds.pop());
+                (band, aggregates, exists)
+            }
+            _ => return None,
+        };
+        let has_two_ends = band.as_ref().is_some_and(|band| band.near.is_some());
+        let can_total = |(_, aggregate): &(ColumnId, Aggregate)| {
+            let is_extreme = matches!(aggregate.function, AggregateFunction::Min | AggregateFunction::Max);
+            // An argument that can fail must not meet the rows that match nothing.
+            aggregate.scalars().iter().all(|scalar| scalar.reads_only(&right.columns()) && !scalar.can_fail())
+                && !(has_two_ends && is_extreme && aggregate.ty() != Type::Boolean)
+        };
+        if on.residual() != Scalar::TRUE || !aggregates.iter().all(can_total) {
+            return None;
+        }
+        let mut table = self.summarise(right.clone(), left.clone(), &on.keys, band, &aggregates).probes;
+        let exists = table.predicate(self.c, self.faults, &exists);
+        match kind {
+            JoinKind::Semi => table.valid = self.c.and(table.valid, exists),
+            JoinKind::Anti => table.valid = self.c.and(table.valid, !exists),
+            JoinKind::Mark(mark) => table.columns.extend([(*mark, Value::boolean(exists))]),
+            _ => {}
+        }
+        Some(table)
+    }
+
+    /// Some row meets a bound just if the least or the greatest does. Returns those, and the test.
+    fn extremes(&mut self, bound: Option<Term>) -> (Vec<(ColumnId, Aggregate)>, Scalar) {
+        let bound = bound.unwrap_or(Term { source: Scalar::TRUE, how: Comparison::Ge, probe: Scalar::TRUE });
+        let (mut aggregates, mut tests) = (Vec::new(), Vec::new());
+        for (function, is_useless) in [
+            (AggregateFunction::Min, bound.is_lower_bound()),
+            (AggregateFunction::Max, bound.is_upper_bound()),
+        ] {
+            if !is_useless {
+                let id = self.ids.fresh(bound.source.ty());
+                aggregates.push((id, Aggregate::new(function, bound.source.clone())));
+                tests.push(Scalar::from(id).compare(bound.how, bound.probe.clone()));
+            }
+        }
+        (aggregates, Scalar::any(tests))
+    }
+
+    /// Gives each row of `probe` the aggregates of the rows of `source` that have its keys and lie in
+    /// its band. One side must have no valid row whose key is NULL and must not match.
+    pub(super) fn summarise<'r>(
+        &mut self,
+        mut source: Side<'r>,
+        probe: Side<'r>,
+        keys: &[Term],
+        band: Option<Band>,
+        aggregates: &[(ColumnId, Aggregate)],
+    ) -> Summary {
+        let aggregates = self.with_arguments(&mut source.table, aggregates);
+        let (mut source, mut probe) = self.keyed(source, probe, keys);
+        let ends: Vec<&Term> = band.iter().flat_map(|band| band.near.iter().chain([&band.far])).collect();
+        let mut limits = Vec::new();
+        if let Some(Band { far, .. }) = &band {
+            let choices: Vec<&Scalar> = ends.iter().map(|end| &end.probe).collect();
+            limits = self.add_key((&mut source, &far.source), (&mut probe, &choices), far.is_lower_bound());
+        }
+        let (sorted, mut probes) = (self.order_keyed(&source), self.order_keyed(&probe));
+        let sweep = Sweep {
+            source: &sorted,
+            depth: keys.len(),
+            aggregates: &aggregates,
+            probe_rows: probe.side.rows,
+            is_subtracted: ends.len() == 2,
+        };
+        let mut near = None;
+        if let ([near_end, _], [(_, near_limit), (far_key, far_limit)]) = (&ends[..], &limits[..]) {
+            let end = self.total_up_to(&sweep, &probes, near_end.is_strict());
+            probe.keys[keys.len()] = *far_key;
+            probes =
+                self.order_unless(agree(near_limit, far_limit), &Side::of(end.probes.clone()), &probe.keys);
+            near = Some(end);
+        }
+        let far = self.total_up_to(&sweep, &probes, ends.last().is_none_or(|far| !far.is_strict()));
+        let nulls: Vec<Wire> = limits.iter().map(|(key, _)| far.probes.columns[&key.column].null).collect();
+        let values = between(self.c, near.as_ref(), &far, &nulls);
+        let (end_rank, mut probes) = (far.bits(self.c, far.rank), far.probes);
+        probes.columns.extend(aggregates.iter().map(|(id, _)| *id).zip(values));
+        self.orders.note(&probes, &probe.keys);
+        Summary { probes, end_rank, source: sorted, source_keys: source.keys }
+    }
+
+    /// Totals the source's rows that have a probe's keys and come before it, or also tie with it.
+    fn total_up_to(&mut self, sweep: &Sweep<'_>, probes: &Ordered, takes_ties: bool) -> End {
+        let source_rows = sweep.source.table.shape.rows();
+        let shape = self.shape_for(source_rows + probes.table.shape.rows());
+        let (earlier, later) = if takes_ties { (sweep.source, probes) } else { (probes, sweep.source) };
+        let Merged { earlier, later, keys } = Ordered::merge(self.c, earlier, later, shape);
+        let (source, mut probes) = if takes_ties { (earlier, later) } else { (later, earlier) };
+        let runs = Segments::of_equal(self.c, shape, &keys[..sweep.depth].concat());
+
+        let rank = self.ids.fresh(Type::Integer);
+        let ranks = prefix_sum(self.c, shape, &[source.valid], bits_for(source_rows as u128)).before;
+        probes.columns.insert(rank, unsigned(&ranks));
+        let (mut partials, mut totals) = (Vec::new(), Vec::new());
+        for (_, aggregate) in sweep.aggregates {
+            let partial = self.partial(&source, aggregate);
+            let mut folded = partial.clone();
+            if sweep.is_subtracted {
+                // A flag cannot be subtracted, but a count can.
+                folded.parts.iter_mut().for_each(|part| part.fold = Fold::Sum);
+            }
+            let parts = so_far(self.c, runs, Direction::Forward, source_rows, &folded);
+            let ids: Vec<ColumnId> = parts.iter().map(|_| self.ids.fresh(Type::Integer)).collect();
+            probes.columns.extend(ids.iter().zip(&parts).map(|(&id, bits)| (id, unsigned(bits))));
+            partials.push(partial);
+            totals.push(ids);
+        }
+        End { probes: self.tighten(probes, sweep.probe_rows), partials, totals, rank }
+    }
+}
+
+impl End {
+    fn bits(&self, c: &mut Circuit, column: ColumnId) -> Vec<Wire> {
+        self.probes.columns[&column].number(c).bits
+    }
+}
+
+/// The aggregates of the rows between two ends. The probes of `far` have brought the totals of `near`
+/// along. There are no such rows where any of `nulls` is set.
+fn between(c: &mut Circuit, near: Option<&End>, far: &End, nulls: &[Wire]) -> Vec<Value> {
+    let mut has_rows = !word::any(c, nulls);
+    if let Some(near) = near {
+        let (start, end) = (far.bits(c, near.rank), far.bits(c, far.rank));
+        let is_ordered = less(c, &start, &end);
+        has_rows = c.and(has_rows, is_ordered);
+    }
+    let value = |(at, partial): (usize, &Partial)| {
+        let total = |(place, part): (usize, &Part)| {
+            let mut total = far.bits(c, far.totals[at][place]);
+            if let Some(near) = near {
+                let before = far.bits(c, near.totals[at][place]);
+                total = subtract(c, &total, &before, total.len());
+            }
+            if part.fold == Fold::Max && near.is_some() {
+                total = vec![word::any(c, &total)];
+            }
+            word::mask(c, has_rows, &total)
+        };
+        partial.with_totals(partial.parts.iter().enumerate().map(total).collect()).finish(c)
+    };
+    far.partials.iter().enumerate().map(value).collect()
+}

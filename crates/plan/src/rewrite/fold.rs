@@ -1,0 +1,140 @@
+//! Folding a leaf of a block into the one other leaf that it hangs on to.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use trefoil_sql::{
+    Aggregate, AggregateFunction, ColumnId, ColumnIds, ColumnSet, Function, JoinKind, Rel, Scalar, Type,
+};
+
+use super::block::{Block, member};
+use super::estimate::Estimates;
+use super::measure::{Measures, Partials};
+
+/// Folds one leaf away, if any can be.
+pub fn fold_one(
+    block: &mut Block,
+    measures: &mut Measures,
+    ids: &mut ColumnIds,
+    estimates: &Estimates,
+) -> bool {
+    if let Some(at) = (0..block.leaves.len()).find(|&at| is_optional_ear(block, at, measures)) {
+        fold_optional(block, at, measures, ids);
+        return true;
+    }
+    let leaves = 0..block.leaves.len();
+    let pairs = leaves.clone().flat_map(|leaf| leaves.clone().map(move |parent| (parent, leaf)));
+    let ears = pairs.filter_map(|(parent, leaf)| Ear::find(block, measures, parent, leaf));
+    let rows = |at: usize| estimates.rows(&block.leaves[at]);
+    let Some(ear) = ears.min_by_key(|ear| (ear.effort, Reverse(rows(ear.leaf)), rows(ear.parent))) else {
+        return false;
+    };
+    ear.fold(block, measures, ids);
+    true
+}
+
+/// A leaf of which nothing is needed but what it means for the rows of `parent`.
+struct Ear {
+    parent: usize,
+    leaf: usize,
+    /// The parent's column for each of the leaf's that is equal to one.
+    equals: BTreeMap<ColumnId, ColumnId>,
+    /// How much must be computed from pairs of rows: in measures, and in conditions.
+    effort: (usize, usize),
+}
+
+impl Ear {
+    fn find(block: &Block, measures: &Measures, parent: usize, leaf: usize) -> Option<Ear> {
+        let (own, parents) = (block.leaves[leaf].columns(), block.leaves[parent].columns());
+        let mut equals = BTreeMap::new();
+        for class in block.classes.iter().filter(|class| !class.is_disjoint(&own) && !class.is_subset(&own)) {
+            let equal = member(class, &parents)?;
+            equals.extend(class.intersection(&own).map(|&id| (id, equal)));
+        }
+        let private: ColumnSet = own.iter().copied().filter(|id| !equals.contains_key(id)).collect();
+        let both = &own | &parents;
+        let conditions: Vec<&Scalar> = block.conditions.iter().filter(|term| reads(term, &private)).collect();
+        let aggregates = measures.reading(&private)?;
+        let hangs_on = leaf != parent
+            && !block.computed.values().any(|value| reads(value, &private))
+            && conditions.iter().all(|term| term.reads_only(&both))
+            && aggregates.iter().flat_map(|aggregate| aggregate.scalars()).all(|it| it.reads_only(&both));
+        let of_pairs = aggregates.iter().filter(|aggregate| !aggregate.argument.reads_only(&own)).count();
+        // A leaf with no tie to this parent waits for one that it has a tie to.
+        let untied = usize::from(equals.is_empty());
+        hangs_on.then_some(Ear { parent, leaf, equals, effort: (of_pairs, conditions.len() + untied) })
+    }
+
+    fn fold(self, block: &mut Block, measures: &mut Measures, ids: &mut ColumnIds) {
+        let own = block.leaves[self.leaf].columns();
+        if block.leaves[self.leaf].is_unique_on(&self.equals.keys().copied().collect()) {
+            return block.join(self.parent, self.leaf);
+        }
+        let private: ColumnSet = own.iter().copied().filter(|id| !self.equals.contains_key(id)).collect();
+        // What stays above reads the parent. What goes below, with the leaf, is left alone.
+        let above =
+            block.conditions.iter_mut().chain(block.computed.values_mut()).chain(measures.scalars_mut());
+        for scalar in above.filter(|scalar| !reads(scalar, &private)) {
+            *scalar = scalar.clone().substitute(&|id| self.equals.get(&id).map(|&equal| equal.into()));
+        }
+        let (parent, leaf, on) = block.take(self.parent, self.leaf);
+        block.classes.iter_mut().for_each(|class| *class = &*class - &own);
+
+        let mut partials = Partials { list: Vec::new(), ids };
+        measures.fold(&own, &mut partials);
+        block.leaves.push(if partials.list.is_empty() {
+            parent.join(JoinKind::Semi, leaf, on)
+        } else {
+            let matched = partials.add(Aggregate::new(AggregateFunction::Max, Scalar::TRUE));
+            parent.join(JoinKind::Group(partials.list), leaf, on).filter(!Scalar::from(matched).is_null())
+        });
+    }
+}
+
+/// Whether a leaf is a left join whose right side is read only by aggregates that skip its NULL row.
+fn is_optional_ear(block: &Block, at: usize, measures: &Measures) -> bool {
+    let Rel::Join { kind: JoinKind::Left, right, .. } = &block.leaves[at] else { return false };
+    let (own, both) = (right.columns(), block.leaves[at].columns());
+    let skips_null_row = |aggregate: &&Aggregate| {
+        is_null_without(&aggregate.argument, &own)
+            && aggregate.scalars().iter().all(|it| it.reads_only(&both))
+    };
+    !block.conditions.iter().chain(block.computed.values()).any(|scalar| reads(scalar, &own))
+        && block.classes.iter().all(|class| class.is_disjoint(&own))
+        && measures.reading(&own).is_some_and(|aggregates| aggregates.iter().all(skips_null_row))
+}
+
+fn fold_optional(block: &mut Block, at: usize, measures: &mut Measures, ids: &mut ColumnIds) {
+    let Rel::Join { left, right, on, .. } = block.leaves.remove(at) else {
+        unreachable!("it is a left join")
+    };
+    let mut partials = Partials { list: Vec::new(), ids };
+    let weight = measures.fold(&right.columns(), &mut partials).pop();
+    let mut folded = *left;
+    if !partials.list.is_empty() {
+        folded = folded.join(JoinKind::Group(partials.list), *right, on);
+    }
+    if let Some(matches) = weight {
+        // A row with no match still counts once.
+        let rows = ids.fresh(Type::Integer);
+        folded = folded
+            .extend(vec![(rows, Scalar::Call(Function::Greatest, vec![matches.into(), Scalar::integer(1)]))]);
+        measures.replace_weight(matches, rows);
+    }
+    block.leaves.insert(at, folded);
+}
+
+fn reads(scalar: &Scalar, columns: &ColumnSet) -> bool {
+    !scalar.columns().is_disjoint(columns)
+}
+
+/// Whether `scalar` is sure to be NULL where all of `columns` are.
+fn is_null_without(scalar: &Scalar, columns: &ColumnSet) -> bool {
+    match scalar {
+        Scalar::Column(id) => columns.contains(id),
+        Scalar::Arithmetic(..) | Scalar::Cast(..) => {
+            scalar.children().into_iter().any(|child| is_null_without(child, columns))
+        }
+        _ => false,
+    }
+}

@@ -1,0 +1,60 @@
+//! `SET name = value;` before a query. It is part of the text, so the researcher signs it too.
+
+use crate::{Options, PlanError};
+
+/// No table with more rows could be held.
+const MOST_JOIN_ROWS: usize = 1 << 34;
+
+/// The options that `text` asks for, and the text with its settings blanked, so that places stay.
+pub fn take(text: &str, options: &Options) -> Result<(String, Options), PlanError> {
+    let (mut options, mut query) = (options.clone(), text.to_owned());
+    loop {
+        let start = text.len() - skip_comments(&query).len();
+        let Some((statement, _)) = query[start..].split_once(';') else { break };
+        let Some((verb, setting)) = statement.split_once(char::is_whitespace) else { break };
+        if !verb.eq_ignore_ascii_case("set") {
+            break;
+        }
+        let span = start..start + statement.len() + 1;
+        let rows = join_rows(setting).ok_or_else(|| PlanError {
+            message: "this setting is not understood".to_owned(),
+            span: Some(span.clone()),
+            help: Some(format!("the one setting is `SET join_rows = N;`, with N from 1 to {MOST_JOIN_ROWS}")),
+        })?;
+        options.sort.join_rows = Some(rows);
+        let blank = |byte: u8| if byte == b'\n' { '\n' } else { ' ' };
+        query.replace_range(span.clone(), &text[span].bytes().map(blank).collect::<String>());
+    }
+    Ok((query, options))
+}
+
+fn join_rows(setting: &str) -> Option<usize> {
+    let (name, value) = setting.split_once('=')?;
+    let rows = value.trim().parse().ok()?;
+    (name.trim().eq_ignore_ascii_case("join_rows") && (1..=MOST_JOIN_ROWS).contains(&rows)).then_some(rows)
+}
+
+fn skip_comments(mut text: &str) -> &str {
+    while text.trim_start().starts_with("--") {
+        text = text.trim_start().split_once('\n').map_or("", |(_, rest)| rest);
+    }
+    text.trim_start()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_setting_is_read_and_blanked() {
+        let (text, options) = take("-- pairs\nset JOIN_ROWS=77;\nSELECT 1;", &Options::default()).unwrap();
+        assert_eq!(options.sort.join_rows, Some(77));
+        assert_eq!(text, format!("-- pairs\n{}\nSELECT 1;", " ".repeat(17)));
+    }
+
+    #[test]
+    fn an_unknown_setting_is_marked() {
+        let error = take(" SET join_rows = 0; SELECT 1", &Options::default()).unwrap_err();
+        assert_eq!(error.span, Some(1..19));
+    }
+}
