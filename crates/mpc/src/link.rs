@@ -51,6 +51,7 @@ impl Lane {
         self.sent_bytes.load(Ordering::Relaxed)
     }
 
+    /// Sends `bytes` in as many messages as they need: none if there are none.
     pub fn send(&self, to: Peer, bytes: impl AsRef<[u8]> + Send + 'static) -> Result<(), Error> {
         let mut rest = Bytes::from_owner(bytes);
         self.sent_bytes.fetch_add(rest.len() as u64, Ordering::Relaxed);
@@ -62,6 +63,14 @@ impl Lane {
 
     pub fn send_elements(&self, to: Peer, elements: &[Element]) -> Result<(), Error> {
         self.send(to, bytemuck::cast_slice::<Element, u8>(elements).to_vec())
+    }
+
+    /// Sends several planes as one message.
+    pub fn send_planes(&self, to: Peer, planes: &[&Plane]) -> Result<(), Error> {
+        match planes {
+            [only] => self.send(to, (*only).clone()),
+            _ => self.send(to, planes.iter().map(|plane| plane.as_bytes()).collect::<Vec<_>>().concat()),
+        }
     }
 
     fn recv(&self, from: Peer, len: usize) -> Result<Bytes, Error> {
@@ -81,7 +90,14 @@ impl Lane {
     }
 
     pub fn recv_plane(&self, from: Peer, len: usize) -> Result<Plane, Error> {
-        Ok(Plane::from_bytes(len, &self.recv(from, len.div_ceil(8))?).expect("the length was checked"))
+        Ok(self.recv_planes(from, &[len])?.remove(0))
+    }
+
+    /// Receives what [`Lane::send_planes`] sent.
+    pub fn recv_planes(&self, from: Peer, lens: &[usize]) -> Result<Vec<Plane>, Error> {
+        let mut bytes = self.recv(from, lens.iter().map(|len| len.div_ceil(8)).sum())?;
+        let plane = |&len: &usize| Plane::from_bytes(len, &bytes.split_to(len.div_ceil(8)));
+        Ok(lens.iter().map(plane).collect::<Option<_>>().expect("the length was checked"))
     }
 
     pub fn recv_elements(&self, from: Peer, count: usize) -> Result<Vec<Element>, Error> {

@@ -12,6 +12,12 @@ use crate::link::Lane;
 use crate::proof::Proofs;
 use crate::{AttemptId, Error, Peer, Shared};
 
+/// Gates share a message until it has this many bits. Every message costs system calls and wakes two threads.
+const MESSAGE_BITS: usize = 1 << 20;
+
+/// Gates that share a message, with this party's share of each.
+type Batch = Vec<(Gate, Plane)>;
+
 /// Where the result of one call of `multiply` will be.
 enum Place {
     /// In the round's next gate.
@@ -26,9 +32,10 @@ pub(crate) struct Protocol {
     lane: Lane,
     isa: Isa,
     is_confirmed: bool,
-    gates_sent: u64,
-    /// The present round's gates with this party's share of each, and its products that wait to be packed.
-    sent: Vec<(Gate, Plane)>,
+    gates_made: u64,
+    /// The present round's gates, and its products that wait to be packed.
+    sent: Vec<Batch>,
+    unsent: Batch,
     short: Vec<Product>,
     places: Vec<Place>,
     proofs: Proofs,
@@ -38,8 +45,20 @@ impl Protocol {
     pub fn new(id: AttemptId, lane: Lane, keys: Keys, isa: Isa) -> Protocol {
         let keys = Arc::new(keys);
         let proofs = Proofs::new(lane.clone(), keys.clone(), isa);
-        let (sent, short, places) = Default::default();
-        Protocol { id, keys, lane, isa, is_confirmed: false, gates_sent: 0, sent, short, places, proofs }
+        let (sent, unsent, short, places) = Default::default();
+        Protocol {
+            id,
+            keys,
+            lane,
+            isa,
+            is_confirmed: false,
+            gates_made: 0,
+            sent,
+            unsent,
+            short,
+            places,
+            proofs,
+        }
     }
 
     /// Returns once every gate is verified.
@@ -61,26 +80,37 @@ impl Protocol {
         Ok(())
     }
 
-    fn send(&mut self, products: Vec<Product>) -> Result<(), Error> {
-        let gate = Gate { number: self.gates_sent, products };
-        self.gates_sent += 1;
+    fn add_gate(&mut self, products: Vec<Product>) -> Result<(), Error> {
+        let gate = Gate { number: self.gates_made, products };
+        self.gates_made += 1;
         let share = gate.share(self.isa, &self.keys);
-        self.lane.send(Peer::Previous, share.clone())?;
-        self.sent.push((gate, share));
+        self.unsent.push((gate, share));
+        let unsent_bits: usize = self.unsent.iter().map(|(gate, _)| gate.len()).sum();
+        if unsent_bits >= MESSAGE_BITS { self.flush() } else { Ok(()) }
+    }
+
+    fn flush(&mut self) -> Result<(), Error> {
+        self.lane
+            .send_planes(Peer::Previous, &self.unsent.iter().map(|(_, share)| share).collect::<Vec<_>>())?;
+        self.sent.push(take(&mut self.unsent));
         Ok(())
     }
 
     fn exchange(&mut self) -> Result<Vec<Shared>, Error> {
         let short = take(&mut self.short);
         if !short.is_empty() {
-            self.send(vec![Product::pack(&short)])?;
+            self.add_gate(vec![Product::pack(&short)])?;
         }
+        self.flush()?;
         self.confirm()?;
-        let mut results = Vec::with_capacity(self.sent.len());
-        for (gate, share) in take(&mut self.sent) {
-            let received = self.lane.recv_plane(Peer::Next, gate.len())?;
-            self.proofs.record(gate, received.clone())?;
-            results.push(Shared::new([share, received]));
+        let mut results = Vec::new();
+        for batch in take(&mut self.sent) {
+            let lens: Vec<usize> = batch.iter().map(|(gate, _)| gate.len()).collect();
+            for ((gate, share), received) in batch.into_iter().zip(self.lane.recv_planes(Peer::Next, &lens)?)
+            {
+                self.proofs.record(gate, received.clone())?;
+                results.push(Shared::new([share, received]));
+            }
         }
         self.proofs.poll()?;
         Ok(match results.pop_if(|_| !short.is_empty()) {
@@ -130,7 +160,7 @@ impl Gates for Protocol {
             return Ok(());
         }
         self.places.push(Place::Alone);
-        self.send(products.iter().map(Product::new).collect()).map_err(|error| self.proofs.gravest(error))
+        self.add_gate(products.iter().map(Product::new).collect()).map_err(|error| self.proofs.gravest(error))
     }
 
     fn finish_round(&mut self) -> Result<Vec<Shared>, Error> {
