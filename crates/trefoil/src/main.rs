@@ -1,3 +1,85 @@
-//! The `trefoil` command.
+//! The `trefoil` command. Results go to standard output; progress and errors go to standard error.
 
-fn main() {}
+mod demo;
+mod dev;
+mod failure;
+mod files;
+mod hospital;
+mod output;
+mod progress;
+mod query;
+mod serve;
+mod synth;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use failure::{Blame, Failure};
+
+/// Planes are made and dropped by the million, and the system's allocator returns each to the kernel.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// SQL over many hospitals' records, computed on secret shares by three parties.
+#[derive(Parser)]
+#[command(
+    name = "trefoil",
+    version,
+    after_help = "Exit codes: 0 done; 2 bad input or refused; 3 unavailable, try again; 4 tampering detected."
+)]
+enum Command {
+    /// Ask a query
+    Query(query::Arguments),
+    /// Upload a hospital's batch, all or nothing
+    Upload(hospital::Upload),
+    /// List a hospital's batches
+    Batches(hospital::Batches),
+    /// Take a batch out of all later snapshots, and erase its shares
+    Withdraw(hospital::Withdraw),
+    /// Run one coordinator or worker
+    Node(serve::Arguments),
+    /// Run a whole network on this machine
+    #[command(subcommand)]
+    Dev(dev::Command),
+    /// Write the files of synthetic hospitals
+    Synth(synth::Arguments),
+    /// Start a network, load 18 hospitals, answer a query, check the answer, and clean up
+    Demo(demo::Arguments),
+}
+
+impl Command {
+    async fn run(self) -> Result<(), Failure> {
+        match self {
+            Command::Query(arguments) => query::run(arguments).await,
+            Command::Upload(arguments) => hospital::upload(arguments).await,
+            Command::Batches(arguments) => hospital::batches(arguments).await,
+            Command::Withdraw(arguments) => hospital::withdraw(arguments).await,
+            Command::Node(arguments) => serve::run(arguments).await,
+            Command::Dev(command) => dev::run(command).await,
+            Command::Synth(arguments) => synth::run(arguments),
+            Command::Demo(arguments) => demo::run(arguments).await,
+        }
+    }
+
+    /// A node needs every core. A client mostly waits, and should start fast.
+    fn runtime(&self) -> Result<tokio::runtime::Runtime, Failure> {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        if !matches!(self, Command::Node(_) | Command::Demo(_)) {
+            builder.worker_threads(2);
+        }
+        builder.enable_all().build().or_unavailable("starting threads")
+    }
+}
+
+fn main() -> ExitCode {
+    // Scripts search messages, so they are never broken into lines.
+    _ = miette::set_hook(Box::new(|_| Box::new(miette::MietteHandlerOpts::new().wrap_lines(false).build())));
+    let command = Command::parse();
+    let outcome = command.runtime().and_then(|runtime| {
+        let outcome = runtime.block_on(command.run());
+        runtime.shutdown_background();
+        outcome
+    });
+    outcome.map_or_else(Failure::report, |()| ExitCode::SUCCESS)
+}

@@ -1,0 +1,93 @@
+//! Background processes that outlive the command that started them.
+//!
+//! A process holds a lock on its pid file for as long as it lives, so neither a stale file nor a
+//! reused pid can be mistaken for it.
+
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+/// The files that track one process.
+#[derive(Clone, Debug)]
+pub struct Process {
+    pub pid_file: PathBuf,
+    pub log_file: PathBuf,
+}
+
+impl Process {
+    /// Its pid, if it is running or paused.
+    pub fn pid(&self) -> io::Result<Option<u32>> {
+        let file = match File::open(&self.pid_file) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            file => file?,
+        };
+        match file.try_lock_shared() {
+            Ok(()) => Ok(None),
+            Err(TryLockError::WouldBlock) => Ok(io::read_to_string(file)?.trim().parse().ok()),
+            Err(TryLockError::Error(error)) => Err(error),
+        }
+    }
+
+    /// Runs `command` in the background unless the process is there already, and says which it was.
+    pub fn start(&self, mut command: Command) -> io::Result<bool> {
+        for file in [&self.pid_file, &self.log_file] {
+            file.parent().map(fs::create_dir_all).transpose()?;
+        }
+        let mut lock =
+            OpenOptions::new().create(true).truncate(false).write(true).read(true).open(&self.pid_file)?;
+        match lock.try_lock() {
+            Ok(()) => lock.set_len(0)?,
+            Err(TryLockError::WouldBlock) => return Ok(false),
+            Err(TryLockError::Error(error)) => return Err(error),
+        }
+        let log = OpenOptions::new().create(true).append(true).open(&self.log_file)?;
+        // The child inherits the lock as its standard input. Its own group keeps Ctrl-C from it.
+        let mut child =
+            command.stdin(lock.try_clone()?).stdout(log.try_clone()?).stderr(log).process_group(0).spawn()?;
+        writeln!(lock, "{}", child.id())?;
+        std::thread::spawn(move || child.wait());
+        Ok(true)
+    }
+
+    /// Sends `signal`, and says whether the process was there.
+    pub fn signal(&self, signal: Signal) -> io::Result<bool> {
+        let pid = self.pid()?.and_then(|pid| Pid::from_raw(pid.try_into().ok()?));
+        Ok(pid.is_some_and(|pid| kill_process(pid, signal).is_ok()))
+    }
+
+    /// The last lines that it wrote.
+    pub fn last_words(&self) -> String {
+        let log = fs::read_to_string(&self.log_file).unwrap_or_default();
+        let lines: Vec<&str> = log.lines().collect();
+        lines[lines.len().saturating_sub(5)..].join("\n")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_process_is_started_once_and_known_to_be_gone() {
+        let folder = tempfile::tempdir().unwrap();
+        let process =
+            Process { pid_file: folder.path().join("run/pid"), log_file: folder.path().join("log") };
+        let sleep = || {
+            let mut command = Command::new("sleep");
+            command.arg("600");
+            command
+        };
+        assert_eq!(process.pid().unwrap(), None);
+        assert!(process.start(sleep()).unwrap());
+        assert!(!process.start(sleep()).unwrap());
+        assert!(process.signal(Signal::KILL).unwrap());
+        while process.pid().unwrap().is_some() {
+            std::thread::yield_now();
+        }
+        assert!(!process.signal(Signal::KILL).unwrap());
+    }
+}

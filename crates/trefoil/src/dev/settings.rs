@@ -1,0 +1,188 @@
+//! The options of `dev up`, and what is kept of them for the next time.
+
+use std::num::NonZero;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use trefoil_node::Config;
+use trefoil_node::dev::DevNetwork;
+use trefoil_schema::Schema;
+use trefoil_wire::{PARTIES, Policy, Role, Shaping};
+
+use super::folder::{Folder, Member};
+use crate::failure::{Blame, Failure};
+use crate::files;
+
+/// Ports are set aside for a standby whether or not it runs, since the network file cannot change.
+const COORDINATORS: usize = 2;
+const MOST_MEMORY_MIB: u64 = 12 << 10;
+
+/// An option that is left out keeps the value that it had last time.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Options {
+    /// The tables, as CREATE TABLE and CREATE INDEX statements [default: the Tidewater schema]
+    #[arg(long, value_name = "FILE")]
+    pub schema: Option<PathBuf>,
+    /// Workers in each party, or three numbers such as 4,2,3 [default: 2]
+    #[arg(long, value_name = "N", value_delimiter = ',', value_parser = clap::value_parser!(u16).range(1..=1000))]
+    pub workers: Vec<u16>,
+    /// Member hospitals [default: 18]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1000))]
+    pub hospitals: Option<u32>,
+    /// Delay of all traffic between parties, each way [default: 0]
+    #[arg(long, value_name = "MS", value_parser = not_negative)]
+    pub delay_ms: Option<f64>,
+    /// Cap on the traffic from one party to another; 0 for none [default: 0]
+    #[arg(long, value_name = "MBIT/S", value_parser = not_negative)]
+    pub bandwidth_mbit: Option<f64>,
+    /// Memory for each party's workers together [default: a quarter of the machine's, at most 12288]
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(64..))]
+    pub memory_mib: Option<u64>,
+    /// Give each party a second coordinator, which takes over if the first fails
+    #[arg(long)]
+    pub standby: bool,
+    /// The disclosure policy [default: guarded]
+    #[arg(long)]
+    pub policy: Option<PolicyName>,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum PolicyName {
+    /// Only aggregates over at least 11 patients leave
+    Guarded,
+    /// Any query is answered, for benchmarks
+    Open,
+}
+
+impl From<PolicyName> for Policy {
+    fn from(name: PolicyName) -> Policy {
+        match name {
+            PolicyName::Guarded => Policy::Guarded { min_cell: 11 },
+            PolicyName::Open => Policy::Open,
+        }
+    }
+}
+
+fn not_negative(text: &str) -> Result<f64, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|value| (0.0..1e7).contains(value))
+        .ok_or("expected a number that is not negative")
+}
+
+/// All that makes a local network the same one when it starts again.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Settings {
+    pub workers: [usize; PARTIES],
+    delay_ms: f64,
+    bandwidth_mbit: f64,
+    memory_mib: Option<u64>,
+    standby: bool,
+    keys: DevNetwork,
+}
+
+impl Settings {
+    /// Reads the settings in `folder`, or makes a new network there, and applies `options`.
+    pub fn establish(folder: &Folder, options: &Options) -> Result<Settings, Failure> {
+        let schema = options.schema.as_deref().map(files::read_text).transpose()?;
+        let old = if folder.state().exists() {
+            files::read_toml(&folder.state())?
+        } else {
+            Settings::generate(schema.as_deref().unwrap_or(trefoil_client::synth::SCHEMA), options)?
+        };
+        let network = &old.keys.network;
+        let changes = [
+            ("--schema", schema.is_some_and(|schema| schema != network.schema)),
+            ("--hospitals", options.hospitals.is_some_and(|count| count as usize != network.hospitals.len())),
+            ("--policy", options.policy.is_some_and(|policy| Policy::from(policy) != network.policy)),
+        ];
+        if let Some((option, _)) = changes.iter().find(|(_, changed)| *changed) {
+            let dir = folder.0.display();
+            let advice = "leave the option out, or choose a new --dir";
+            return Err(Failure::bad_input(format!(
+                "the network in {dir} was made with another {option}; {advice}"
+            )));
+        }
+        let settings = Settings {
+            workers: match options.workers[..] {
+                [] => old.workers,
+                [each] => [each.into(); PARTIES],
+                [a, b, c] => [a, b, c].map(usize::from),
+                _ => {
+                    return Err(Failure::bad_input(
+                        "--workers takes one number, or one for each of the three parties",
+                    ));
+                }
+            },
+            delay_ms: options.delay_ms.unwrap_or(old.delay_ms),
+            bandwidth_mbit: options.bandwidth_mbit.unwrap_or(old.bandwidth_mbit),
+            memory_mib: options.memory_mib.or(old.memory_mib),
+            standby: options.standby || old.standby,
+            keys: old.keys,
+        };
+        files::write_toml(&folder.state(), &settings)?;
+        settings.write_profiles(folder)?;
+        Ok(settings)
+    }
+
+    fn generate(schema: &str, options: &Options) -> Result<Settings, Failure> {
+        let hospitals = options.hospitals.unwrap_or(18);
+        Schema::parse(schema, hospitals).or_bad_input("the schema")?;
+        let policy = options.policy.unwrap_or(PolicyName::Guarded).into();
+        let keys = DevNetwork::generate(schema.to_owned(), hospitals, policy, COORDINATORS)?;
+        Ok(Settings {
+            workers: [2; PARTIES],
+            delay_ms: 0.0,
+            bandwidth_mbit: 0.0,
+            memory_mib: None,
+            standby: false,
+            keys,
+        })
+    }
+
+    /// A hospital's key recognises its earlier batches, so a profile that exists is never replaced.
+    fn write_profiles(&self, folder: &Folder) -> Result<(), Failure> {
+        let hospitals =
+            self.keys.network.hospitals.iter().map(|&k| (format!("hospital-{k}"), Role::Hospital(k)));
+        for (name, role) in
+            hospitals.chain([("researcher".to_owned(), Role::Researcher("researcher".to_owned()))])
+        {
+            if !folder.profile(&name).exists() {
+                files::write_toml(&folder.profile(&name), &self.keys.profile(role)?)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The nodes that should be running.
+    pub fn nodes(&self) -> Vec<Member> {
+        let of_party = |party: usize| {
+            let counts = [("coordinator", 1 + usize::from(self.standby)), ("worker", self.workers[party])];
+            counts
+                .into_iter()
+                .flat_map(move |(role, count)| (0..count).map(move |i| Member::new(party, role, i)))
+        };
+        (0..PARTIES).flat_map(of_party).collect()
+    }
+
+    /// A node's configuration. The workers share out the machine, and their party's bandwidth.
+    pub fn config(&self, folder: &Folder, node: &Member) -> Result<Config, Failure> {
+        let (party_dir, workers) = (folder.party(node.party), self.workers[node.party]);
+        let (config, sharers) = if node.role == "worker" {
+            let cores = std::thread::available_parallelism().map_or(1, NonZero::get) / (PARTIES * workers);
+            let memory_mib = self.memory_mib.unwrap_or_else(default_memory_mib) / workers as u64;
+            (self.keys.worker(node.party, cores.max(2), memory_mib, &party_dir)?, workers)
+        } else {
+            (self.keys.coordinator(node.party, node.index, &party_dir)?, 1)
+        };
+        let bandwidth_mbit = (self.bandwidth_mbit > 0.0).then_some(self.bandwidth_mbit / sharers as f64);
+        Ok(Config { shaping: Shaping { delay_ms: self.delay_ms, bandwidth_mbit }, ..config })
+    }
+}
+
+fn default_memory_mib() -> u64 {
+    let mut system = sysinfo::System::new();
+    system.refresh_memory();
+    let bytes = system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory);
+    (bytes >> 22).min(MOST_MEMORY_MIB)
+}

@@ -1,0 +1,128 @@
+//! A hospital's commands: `upload`, `batches` and `withdraw`.
+
+use std::path::PathBuf;
+
+use trefoil_client::files::check_files;
+use trefoil_client::upload::{self, Acknowledgment, Progress};
+use trefoil_schema::{Datum, Schema};
+use trefoil_wire::{Profile, Role};
+
+use crate::failure::{Blame, Failure};
+use crate::files::ProfileOption;
+use crate::output::grid;
+use crate::progress::Line;
+
+#[derive(clap::Args)]
+pub struct Upload {
+    #[command(flatten)]
+    profile: ProfileOption,
+    /// The batch's name. Repeating it with the same rows adds nothing
+    #[arg(long, value_name = "NAME", required_unless_present = "check")]
+    batch: Option<String>,
+    /// Report every problem in the files, and send nothing
+    #[arg(long)]
+    check: bool,
+    /// Write the acknowledgment, signed by the three parties, to this file
+    #[arg(long, value_name = "FILE", conflicts_with = "check")]
+    receipt: Option<PathBuf>,
+    /// Parquet files, or CSV files with a header line
+    #[arg(value_name = "TABLE=FILE", required = true, value_parser = table_and_file)]
+    files: Vec<(String, PathBuf)>,
+}
+
+#[derive(clap::Args)]
+pub struct Batches {
+    #[command(flatten)]
+    profile: ProfileOption,
+    /// As JSON, with the parties' signatures
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Withdraw {
+    #[command(flatten)]
+    profile: ProfileOption,
+    /// The batch's name
+    #[arg(long, value_name = "NAME")]
+    batch: String,
+}
+
+fn table_and_file(text: &str) -> Result<(String, PathBuf), &'static str> {
+    let (table, file) =
+        text.split_once('=').ok_or("expected TABLE=FILE, such as encounters=encounters.csv")?;
+    Ok((table.to_owned(), file.into()))
+}
+
+pub async fn upload(arguments: Upload) -> Result<(), Failure> {
+    let profile = arguments.profile.load()?;
+    let Some(name) = arguments.batch.filter(|_| !arguments.check) else {
+        return check(&profile, &arguments.files);
+    };
+    let line = Line::new("Starting");
+    let show = |progress| match progress {
+        Progress::Preparing => line.waiting("Checking and sharing the rows"),
+        Progress::Sending { sent_bytes, total_bytes } => {
+            line.advancing("Sending shares", sent_bytes, total_bytes)
+        }
+        Progress::Merging => line.waiting("The parties are checking and merging the batch"),
+    };
+    let acknowledgment = upload::upload(&profile, &name, &arguments.files, show).await?;
+    drop(line);
+    println!("All three parties hold {name}, since snapshot {}.", acknowledgment.receipt.fate.added.number);
+    if let Some(path) = arguments.receipt {
+        std::fs::write(&path, json(&acknowledgment) + "\n").or_bad_input(path.display())?;
+    }
+    Ok(())
+}
+
+fn check(profile: &Profile, files: &[(String, PathBuf)]) -> Result<(), Failure> {
+    let Role::Hospital(hospital) = profile.role else {
+        return Err(Failure::bad_input("this is not a hospital's profile"));
+    };
+    let network = &profile.network;
+    let schema = Schema::parse(&network.schema, network.hospitals.last().copied().unwrap_or(0))
+        .or_bad_input("the schema")?;
+    let mut problems = 0u64;
+    let good_rows = check_files(&schema, hospital, files, |problem| {
+        problems += 1;
+        println!("{problem}");
+    });
+    if problems > 0 {
+        return Err(Failure::bad_input(format!("problems found: {problems}; good rows: {good_rows}")));
+    }
+    println!("All {good_rows} rows are good.");
+    Ok(())
+}
+
+pub async fn batches(arguments: Batches) -> Result<(), Failure> {
+    let batches = upload::list_batches(&arguments.profile.load()?).await?;
+    let row = |Acknowledgment { receipt, .. }: &Acknowledgment| {
+        vec![
+            receipt.name.name.clone(),
+            Datum::Timestamp(receipt.time_s as i64 * 1_000_000).to_string(),
+            receipt.table_rows.iter().sum::<usize>().to_string(),
+            receipt.fate.added.number.to_string(),
+            receipt.fate.withdrawn.map(|snapshot| snapshot.number.to_string()).unwrap_or_default(),
+        ]
+    };
+    let headings = ["batch", "time (UTC)", "padded rows", "added in", "withdrawn in"];
+    println!(
+        "{}",
+        if arguments.json { json(&batches) } else { grid(headings, batches.iter().map(row)).to_string() }
+    );
+    Ok(())
+}
+
+pub async fn withdraw(arguments: Withdraw) -> Result<(), Failure> {
+    let profile = arguments.profile.load()?;
+    let line = Line::new("The parties are rebuilding the timeline");
+    upload::withdraw(&profile, &arguments.batch).await?;
+    drop(line);
+    println!("{} is withdrawn.", arguments.batch);
+    Ok(())
+}
+
+fn json(value: &impl serde::Serialize) -> String {
+    serde_json::to_string_pretty(value).expect("an acknowledgment has a JSON form")
+}
