@@ -133,7 +133,11 @@ mod tests {
     #[test]
     fn the_plane_unused_for_longest_gives_way() {
         let size = ChunkSize { planes: 3, rows: 8 };
-        let object = ObjectId { folder: Folder::Timelines(1), commitment: Default::default(), size };
+        let object = ObjectId {
+            folder: Folder::Timelines { snapshot: 1, nonce: 0 },
+            commitment: Default::default(),
+            size,
+        };
         let mut cache = Cache { capacity_bytes: 2 * (ENTRY_BYTES + 1), ..Cache::default() };
         for plane in [0, 1, 0, 2] {
             cache.put((object, plane), Plane::zeros(8));

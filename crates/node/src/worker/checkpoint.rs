@@ -3,17 +3,15 @@
 //! It is two files: the outputs, and then a record that holds their hashes. Neither waits for the disk. One that
 //! is missing or damaged is noticed by its reader, and made again. The hashes never leave the party.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
-use trefoil_bits::Plane;
 use trefoil_mpc::Shared;
 use trefoil_store::{Scratch, StoreError};
 
 use super::attempt::Run;
-use super::inputs::{Fetched, Span, cut, planes_of};
+use super::inputs::{Fetched, Span};
+use super::stripes::Stripes;
 use super::{Fault, Lineage, Settlement};
 use crate::jobs::JobId;
 use crate::scheduler::{AttemptName, Placement};
@@ -25,7 +23,7 @@ const RECORD: &str = ".record";
 pub struct Record {
     pub placement: Placement,
     pub settlement: Settlement,
-    /// Of the two shares of each output in turn.
+    /// Of each of the outputs' [`Stripes`].
     hashes: Vec<[u8; 32]>,
 }
 
@@ -41,7 +39,7 @@ async fn record(scratch: &Scratch, job: JobId, file: &str) -> Result<Record, Str
 }
 
 pub(super) fn write(run: &Run, settlement: &Settlement, outputs: &[Shared]) -> Result<(), Fault> {
-    let parts: Vec<_> = outputs.iter().flat_map(Shared::shares).cloned().map(Bytes::from_owner).collect();
+    let parts = Stripes::new(&outputs.iter().map(Shared::len).collect::<Vec<_>>()).write(outputs);
     let (placement, job) = (run.attempt.placement.clone(), run.attempt.job.to_string());
     let (name, scratch) = (placement.name, run.worker.scratch.clone());
     let hashes = parts.iter().map(|part| blake3::hash(part).into()).collect();
@@ -56,10 +54,8 @@ pub(super) fn write(run: &Run, settlement: &Settlement, outputs: &[Shared]) -> R
 pub(super) async fn read(run: &Run<'_>, name: AttemptName, spans: &[Span]) -> Result<Fetched, Fault> {
     let lost = move |why: String| Fault::InputLost(name, why);
     let lens = run.plan.spec.graph.stages[run.plan.outline.tasks[name.task].stage].program.output_lens();
-    let places = places(lens);
-    let wanted: Vec<_> =
-        planes_of(spans).into_iter().flat_map(|output| [2 * output, 2 * output + 1]).collect();
-    let ranges: Vec<_> = wanted.iter().map(|&part| places[part].clone()).collect();
+    let layout = Stripes::new(lens);
+    let (wanted, ranges): (Vec<_>, Vec<_>) = layout.holding(spans).into_iter().unzip();
     let (scratch, job) = (run.worker.scratch.clone(), run.attempt.job);
     let (record, parts) = run
         .spawn(async move {
@@ -69,20 +65,13 @@ pub(super) async fn read(run: &Run<'_>, name: AttemptName, spans: &[Span]) -> Re
         })
         .await?;
 
-    let check = |(part, bytes): (usize, Bytes)| {
-        Plane::from_bytes(lens[part / 2], &bytes).filter(|_| blake3::hash(&bytes) == record.hashes[part])
+    let check = |(stripe, bytes): (usize, Bytes)| {
+        record.hashes.get(stripe).is_some_and(|hash| blake3::hash(&bytes) == *hash).then_some((stripe, bytes))
     };
-    let planes = wanted.into_iter().zip(parts).map(check).collect::<Option<Vec<_>>>();
-    let planes = planes.ok_or_else(|| lost("the checkpoint is damaged".into()))?;
-    let whole: Vec<_> = planes.as_chunks().0.iter().cloned().map(Shared::new).collect();
+    let stripes = wanted.into_iter().zip(parts).map(check).collect::<Option<_>>();
+    let stripes = stripes.ok_or_else(|| lost("the checkpoint is damaged".into()))?;
     let Lineage { id, flights, .. } = record.settlement.lineage;
-    Ok(Fetched { id, flights, spans: cut(spans, &whole) })
-}
-
-/// Where each share of each output lies in the file.
-fn places(lens: &[usize]) -> Vec<Range<u64>> {
-    let sizes = lens.iter().flat_map(|len| [len.div_ceil(8) as u64; 2]);
-    sizes.scan(0, |end, size| Some(std::mem::replace(end, *end + size)..*end)).collect()
+    Ok(Fetched { id, flights, spans: layout.read(&stripes, spans) })
 }
 
 pub(super) async fn lineage(scratch: &Scratch, job: JobId, name: AttemptName) -> Result<Lineage, Fault> {

@@ -21,7 +21,7 @@ pub struct Span {
 }
 
 /// The planes that `spans` lie in, ascending.
-pub fn planes_of(spans: &[Span]) -> Vec<usize> {
+fn planes_of(spans: &[Span]) -> Vec<usize> {
     let mut planes: Vec<_> = spans.iter().map(|span| span.plane).collect();
     planes.sort_unstable();
     planes.dedup();
@@ -29,7 +29,7 @@ pub fn planes_of(spans: &[Span]) -> Vec<usize> {
 }
 
 /// Cuts `spans` out of the `whole` planes, which are those of [`planes_of`].
-pub fn cut(spans: &[Span], whole: &[Shared]) -> Vec<Shared> {
+fn cut(spans: &[Span], whole: &[Shared]) -> Vec<Shared> {
     let planes = planes_of(spans);
     let one =
         |span: &Span| whole[planes.partition_point(|&plane| plane < span.plane)].slice(span.start, span.len);

@@ -8,6 +8,7 @@ mod inputs;
 mod link;
 mod messages;
 mod settled;
+mod stripes;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
