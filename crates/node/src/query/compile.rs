@@ -1,9 +1,12 @@
 //! From a query's text to this party's own plan for it.
 
 use tokio::sync::oneshot;
-use trefoil_operators::ResultLayout;
+use trefoil_gates::Graph;
+use trefoil_plan::{Options, PlanError, ResultLayout};
+use trefoil_schema::{Schema, Sizes};
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
+use trefoil_wire::Policy;
 
 use super::{Queries, Query, Refusal};
 use crate::jobs::{Class, JobSpec, Prepared, Sink};
@@ -38,11 +41,8 @@ impl Queries {
     }
 }
 
-fn plan(
-    _: &trefoil_schema::Schema,
-    _: &trefoil_schema::Sizes,
-    _: &str,
-    _: trefoil_wire::Policy,
-) -> Result<(trefoil_gates::Graph, ResultLayout), Refusal> {
-    Err(Failure::Refused("this version has no planner".into()).into())
+fn plan(schema: &Schema, sizes: &Sizes, sql: &str, _: Policy) -> Result<(Graph, ResultLayout), Refusal> {
+    let query = trefoil_plan::compile(schema, sizes, sql, &Options::default());
+    let query = query.map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })?;
+    Ok((query.graph, query.result))
 }
