@@ -1,8 +1,8 @@
 //! Comparing unsigned numbers. Constant bits fold, so the same functions compare with constants.
 
-use trefoil_gates::{Circuit, Wire};
+use trefoil_gates::{Circuit, Cost, Wire};
 
-use crate::tradeoff::{price, rows};
+use crate::tradeoff::{price, price_of, rows};
 use crate::word::{self, all, any, bits_for, constant, majority, pairs};
 
 /// `a == b`.
@@ -24,9 +24,27 @@ pub fn less(c: &mut Circuit, a: &[Wire], b: &[Wire]) -> Wire {
 /// `a < b`, or `if_equal` where they are equal.
 pub fn less_or(c: &mut Circuit, a: &[Wire], b: &[Wire], if_equal: Wire) -> Wire {
     let (width, rows) = (a.len().max(b.len()), rows(c, a.iter().chain(b).copied()));
-    let price_at = |depth: usize| price(rows * (2 * width - depth) as u64, depth as u64);
-    let depth = (least_depth(width)..=width).min_by_key(|&depth| price_at(depth)).unwrap_or(0);
-    carry_out(c, &borrow_pairs(a, b), if_equal, depth)
+    let depth = tree_depth(width, rows);
+    // A tree has two products a bit to prove, and a ripple one.
+    let tree = Cost {
+        gates: rows * carry_gates(width, depth) as u64,
+        products: 2 * rows * width as u64,
+        rounds: depth as u32,
+    };
+    let is_rippled = price(rows * width as u64, width as u64) <= price_of(tree);
+    carry_out(c, &borrow_pairs(a, b), if_equal, if is_rippled { width } else { depth })
+}
+
+/// `a < b` in a few more rounds than the fewest, and only if they pay. For hundreds in a row.
+pub fn less_shallow(c: &mut Circuit, a: &[Wire], b: &[Wire]) -> Wire {
+    let depth = tree_depth(a.len().max(b.len()), rows(c, a.iter().chain(b).copied()));
+    less_within(c, a, b, depth)
+}
+
+/// The best depth for a tree. Past three times the least, it saves next to nothing.
+fn tree_depth(width: usize, rows: u64) -> usize {
+    let price_at = |&depth: &usize| price(rows * carry_gates(width, depth) as u64, depth as u64);
+    (least_depth(width)..=width.min(3 * least_depth(width))).min_by_key(price_at).unwrap_or(0)
 }
 
 /// `a < b` in at most `depth` rounds, or as few as can be. From one gate a bit, when `depth` is the
@@ -67,28 +85,57 @@ fn least_depth(width: usize) -> usize {
     bits_for(width as u128)
 }
 
-/// The carry out of adding the pairs, in `2 * pairs.len() - depth` gates. Each round takes the carry
-/// past one block of pairs, as large as could be summed up in the rounds before.
-fn carry_out(c: &mut Circuit, pairs: &[(Wire, Wire)], carry_in: Wire, depth: usize) -> Wire {
+/// The widest blocks of `places` places that leave enough of `depth` to pair them off.
+fn block_width(places: usize, depth: usize) -> usize {
+    let fits = |&block: &usize| block - 1 + least_depth(places.div_ceil(block) - 1) <= depth;
+    (2..=places).take_while(fits).last().unwrap_or(2)
+}
+
+/// About the gates that [`carry_out`] takes.
+fn carry_gates(width: usize, depth: usize) -> usize {
+    if width <= depth {
+        return width;
+    }
+    let block = block_width(width + 1, depth);
+    width + carry_gates(width / block, depth + 1 - block)
+}
+
+/// The carry out of adding the pairs: the bit of the highest pair that does not pass a carry on.
+fn carry_out(c: &mut Circuit, pairs: &[(Wire, Wire)], carry_in: Wire, mut depth: usize) -> Wire {
     if pairs.len() <= depth {
         return ripple(c, pairs, carry_in);
     }
-    let most_high = 1usize.checked_shl(depth as u32 - 1).unwrap_or(usize::MAX);
-    let (low, high) = pairs.split_at(pairs.len().saturating_sub(most_high).max(depth - 1));
-    let from_low = carry_out(c, low, carry_in, depth - 1);
-    let (passes, otherwise) = sum_up(c, high);
-    c.mux(passes, from_low, otherwise)
+    // Where the two bits are equal either will do, and the lesser wire may be a constant.
+    let mut places = vec![Place { passes: Wire::ZERO, carry: carry_in }];
+    places.extend(pairs.iter().map(|&(a, b)| Place { passes: c.xor(a, b), carry: a.min(b) }));
+    while places.len() > 1 {
+        let block = block_width(places.len(), depth);
+        places = places.rchunks(block).rev().map(|block| Place::of_block(c, block)).collect();
+        depth -= block - 1;
+    }
+    places[0].carry
 }
 
-/// Whether a block passes a carry on, and if not, its own carry: the highest two equal bits decide.
-fn sum_up(c: &mut Circuit, pairs: &[(Wire, Wire)]) -> (Wire, Wire) {
-    if let &[(a, b)] = pairs {
-        // Either bit would do. The lesser is the constant, if there is one.
-        return (c.xor(a, b), a.min(b));
+/// Some neighbouring bits of a sum: whether they pass a carry on, and if not, the one they give.
+#[derive(Clone, Copy)]
+struct Place {
+    passes: Wire,
+    carry: Wire,
+}
+
+impl Place {
+    /// One gate for each of `places`, in one round less than there are: a chain of ANDs finds how far
+    /// down a carry is passed, and one sum of products picks the carry there.
+    fn of_block(c: &mut Circuit, places: &[Place]) -> Place {
+        let top = places[places.len() - 1];
+        let (mut passes, mut changes) = (top.passes, Vec::new());
+        for pair in places.windows(2).rev() {
+            changes.push((passes, c.xor(pair[0].carry, pair[1].carry)));
+            passes = c.and(passes, pair[0].passes);
+        }
+        let change = c.dot(&changes);
+        Place { passes, carry: c.xor(top.carry, change) }
     }
-    let (low, high) = pairs.split_at(pairs.len() / 2);
-    let ((low_passes, from_low), (high_passes, from_high)) = (sum_up(c, low), sum_up(c, high));
-    (c.and(high_passes, low_passes), c.mux(high_passes, from_low, from_high))
 }
 
 /// One gate a bit. Against a run of equal constant bits the chain is one AND or OR, and so a tree.

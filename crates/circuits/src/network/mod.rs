@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use trefoil_gates::{Circuit, Shape, Wire};
 
-use crate::compare::less_within;
+use crate::compare::less_shallow;
 use crate::sort::Rows;
 use crate::word;
 
@@ -72,8 +72,7 @@ impl Lanes {
 /// One layer of comparators: what to XOR into both `low` and `high`, so that each row of `low` has
 /// the lesser key. Equal keys stay where they are, which the stand-in rows of [`runs`] rely on.
 pub(crate) fn exchange(c: &mut Circuit, low: &Lanes, high: &Lanes) -> Lanes {
-    // A network is hundreds of comparators deep, so each is as shallow as can be.
-    let swap = less_within(c, high.key(), low.key(), 0);
+    let swap = less_shallow(c, high.key(), low.key());
     let difference = low.xor(c, high);
     difference.map(low.shape.len, |wire| c.and(swap, wire))
 }

@@ -96,7 +96,9 @@ fn is_optional_ear(block: &Block, at: usize, measures: &Measures) -> bool {
     let Rel::Join { kind: JoinKind::Left, right, .. } = &block.leaves[at] else { return false };
     let (own, both) = (right.columns(), block.leaves[at].columns());
     let skips_null_row = |aggregate: &&Aggregate| {
-        is_null_without(&aggregate.argument, &own)
+        !Scalar::all([aggregate.filter.clone(), !aggregate.argument.clone().is_null()])
+            .null_rejected()
+            .is_disjoint(&own)
             && aggregate.scalars().iter().all(|it| it.reads_only(&both))
     };
     !block.conditions.iter().chain(block.computed.values()).any(|scalar| reads(scalar, &own))
@@ -126,15 +128,4 @@ fn fold_optional(block: &mut Block, at: usize, measures: &mut Measures, ids: &mu
 
 fn reads(scalar: &Scalar, columns: &ColumnSet) -> bool {
     !scalar.columns().is_disjoint(columns)
-}
-
-/// Whether `scalar` is sure to be NULL where all of `columns` are.
-fn is_null_without(scalar: &Scalar, columns: &ColumnSet) -> bool {
-    match scalar {
-        Scalar::Column(id) => columns.contains(id),
-        Scalar::Arithmetic(..) | Scalar::Cast(..) => {
-            scalar.children().into_iter().any(|child| is_null_without(child, columns))
-        }
-        _ => false,
-    }
 }
