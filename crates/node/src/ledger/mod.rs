@@ -22,6 +22,8 @@ mod pins;
 mod proposer;
 mod running;
 mod sync;
+#[cfg(test)]
+mod tests;
 
 use std::convert::Infallible;
 use std::sync::Arc;

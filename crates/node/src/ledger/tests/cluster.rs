@@ -1,0 +1,156 @@
+//! Three real parties in one process, and a judge who may look into all their disks.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+use trefoil_bits::Plane;
+use trefoil_client::upload::{Acknowledgment, Failure, upload};
+use trefoil_schema::Schema;
+use trefoil_store::{Dataset, Entry, Folder, Shares, Snapshot, catalog, decode};
+use trefoil_wire::{PARTIES, Party, Policy, Profile, Role};
+
+use crate::Config;
+use crate::dev::DevNetwork;
+
+pub const HOSPITALS: u32 = 4;
+const SCHEMA: &str = "
+    CREATE TABLE visits (person INT NOT NULL CHECK (person BETWEEN 0 AND 1000), hospital_id INT NOT NULL);
+    CREATE INDEX ON visits (person);
+    CREATE TABLE notes (note INT NOT NULL CHECK (note BETWEEN 0 AND 1000));";
+
+/// A node on a runtime of its own, so that dropping it stops all its tasks at once, like a crash.
+pub struct Node(Option<Runtime>);
+
+impl Node {
+    fn start(config: Config) -> Self {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        runtime.spawn(crate::run(config));
+        Self(Some(runtime))
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        let runtime = self.0.take();
+        std::thread::spawn(move || drop(runtime)).join().unwrap();
+    }
+}
+
+pub struct Cluster {
+    nodes: parking_lot::Mutex<BTreeMap<(Party, &'static str), Node>>,
+    pub keys: DevNetwork,
+    pub schema: Schema,
+    pub hospitals: BTreeMap<u32, Profile>,
+    folder: TempDir,
+}
+
+impl Cluster {
+    pub fn start() -> Self {
+        let keys = DevNetwork::generate(SCHEMA.into(), HOSPITALS, Policy::Open, 2).unwrap();
+        let hospitals = (1..=HOSPITALS).map(|k| (k, keys.profile(Role::Hospital(k)).unwrap())).collect();
+        let (schema, folder) = (Schema::parse(SCHEMA, HOSPITALS).unwrap(), TempDir::new().unwrap());
+        let cluster = Self { nodes: Default::default(), keys, schema, hospitals, folder };
+        (0..PARTIES).for_each(|party| cluster.start_party(party));
+        cluster
+    }
+
+    pub fn start_party(&self, party: Party) {
+        self.start_node(party, "coordinator");
+        self.start_node(party, "worker");
+    }
+
+    pub fn start_node(&self, party: Party, role: &'static str) {
+        let config = match role {
+            "worker" => self.keys.worker(party, 2, 256, &self.path(party, "")),
+            _ => self.keys.coordinator(party, usize::from(role == "standby"), &self.path(party, "")),
+        };
+        self.nodes.lock().insert((party, role), Node::start(config.unwrap()));
+    }
+
+    pub fn kill_node(&self, party: Party, role: &'static str) {
+        self.nodes.lock().remove(&(party, role));
+    }
+
+    pub fn kill_party(&self, party: Party) {
+        self.nodes.lock().retain(|&(owner, _), _| owner != party);
+    }
+
+    pub fn path(&self, party: Party, inside: &str) -> PathBuf {
+        self.folder.path().join(format!("party-{party}")).join(inside)
+    }
+
+    pub fn shares(&self, party: Party) -> Shares {
+        Shares::open(self.path(party, "store").to_str().unwrap()).unwrap()
+    }
+
+    /// Uploads a visit and a note for each of `people`.
+    pub async fn upload(&self, hospital: u32, name: &str, people: &[u64]) -> Result<Acknowledgment, Failure> {
+        let folder = TempDir::new().unwrap();
+        let file = |table: &str, header: &str, suffix: String| {
+            let rows: String = people.iter().map(|person| format!("{person}{suffix}\n")).collect();
+            fs::write(folder.path().join(format!("{table}.csv")), format!("{header}\n{rows}")).unwrap();
+            (table.to_owned(), folder.path().join(format!("{table}.csv")))
+        };
+        let files = [file("visits", "person,hospital_id", format!(",{hospital}")), file("notes", "note", "".into())];
+        upload(&self.hospitals[&hospital], name, &files, drop).await
+    }
+
+    /// The newest snapshot in a party's catalog.
+    pub async fn newest(&self, party: Party) -> Snapshot {
+        let catalog = catalog::open(self.path(party, "catalog").to_str().unwrap()).await.unwrap();
+        let (_, bytes) = catalog.list("log/").await.unwrap().pop().expect("the log is empty");
+        Snapshot::clone(&decode::<Entry>(&bytes).unwrap().snapshot)
+    }
+
+    /// Checks that all three parties have one newest snapshot, hold all of it, and that it has just `people`.
+    pub async fn assert_holds(&self, people: &[u64]) {
+        let snapshot = self.newest(0).await;
+        assert_eq!([&self.newest(1).await, &self.newest(2).await], [&snapshot; 2]);
+        assert_eq!(self.first_column(0, &snapshot.timelines[0]).await, people, "visits are in order");
+        let mut notes = self.first_column(1, &snapshot.timelines[1]).await;
+        notes.sort();
+        assert_eq!(notes, people);
+    }
+
+    async fn first_column(&self, table: usize, timeline: &Dataset) -> Vec<u64> {
+        let layout = self.schema.table_layout(table);
+        let wanted: Vec<usize> = layout.columns[0].value.clone().chain([layout.tag]).collect();
+        let mut values = Vec::new();
+        for chunk in 0..timeline.chunks.len() {
+            let mut planes = vec![Plane::zeros(timeline.size.rows); wanted.len()];
+            for share in 0..PARTIES {
+                let id = timeline.object(chunk, share);
+                self.shares((share + 2) % PARTIES).get(&id).await.unwrap();
+                let read = self.shares(share).read(&id, &wanted).await.unwrap();
+                planes = planes.iter().zip(&read).map(|(sum, share)| Plane::xor_all(&[sum, share])).collect();
+            }
+            let tag = planes.pop().unwrap();
+            let value = |row| planes.iter().rev().fold(0, |value, plane| 2 * value + u64::from(plane.get(row)));
+            values.extend((0..tag.len()).filter(|&row| tag.get(row)).map(value));
+        }
+        values
+    }
+
+    /// Waits until every party's store has just these folders.
+    pub async fn await_folders(&self, mut expected: Vec<Folder>) {
+        expected.sort();
+        expected.dedup();
+        for party in 0..PARTIES {
+            let folders = async || self.shares(party).folders().await.map(|mut all| (all.sort(), all).1);
+            eventually(async || folders().await.is_ok_and(|folders| folders == expected)).await;
+        }
+    }
+}
+
+pub async fn eventually(condition: impl AsyncFn() -> bool) {
+    let waiting = async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), waiting).await.expect("it never came about");
+}

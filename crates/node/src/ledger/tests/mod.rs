@@ -1,0 +1,222 @@
+//! The ledger of three real parties, under honest and cheating callers and failing disks.
+
+mod cluster;
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use trefoil_bits::Plane;
+use trefoil_client::upload::{list_batches, withdraw};
+use trefoil_store::upload::{self, Failure, Part, Reply};
+use trefoil_store::{Batch, BatchName, ChunkSize, Dataset, Digest, Object, decode, shares_of};
+use trefoil_wire::{Endpoint, PARTIES, Service, rpc};
+
+use super::parties::Request;
+use cluster::{Cluster, HOSPITALS, eventually};
+
+const LONG: Duration = Duration::from_secs(60);
+
+#[tokio::test]
+async fn a_name_is_added_once_and_replaced_timelines_go() {
+    let cluster = Cluster::start();
+    let people: Vec<Vec<u64>> = (1..=HOSPITALS).map(|k| (0..90).map(|i| i * u64::from(k)).collect()).collect();
+    let uploads = (1..).zip(&people).map(|(hospital, people)| cluster.upload(hospital, "first", people));
+    let acknowledged = try_join_all(uploads).await.unwrap();
+    let again = cluster.upload(1, "first", &people[0]).await.unwrap();
+    assert_eq!(again.receipt, acknowledged[0].receipt);
+    assert!(matches!(cluster.upload(1, "first", &[5]).await, Err(Failure::Refused(_))));
+    cluster.upload(1, "empty", &[]).await.unwrap();
+    cluster.upload(1, "second", &[1000]).await.unwrap();
+
+    let mut all = [people.concat(), vec![1000]].concat();
+    all.sort();
+    cluster.assert_holds(&all).await;
+    let listed = list_batches(&cluster.hospitals[&1]).await.unwrap();
+    assert!(listed.iter().map(|batch| &batch.receipt.name.name).eq(["first", "empty", "second"]));
+    for party in 0..PARTIES {
+        eventually(async || fs::read_dir(cluster.path(party, "store/timelines")).unwrap().count() == 1).await;
+    }
+}
+
+#[tokio::test]
+async fn a_withdrawn_batch_is_gone_from_the_snapshot_and_the_disks() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "kept", &[1, 3]).await.unwrap();
+    let kept = cluster.newest(0).await.change.added[0].folder();
+    cluster.upload(2, "taken", &[2, 4]).await.unwrap();
+    assert!(matches!(withdraw(&cluster.hospitals[&1], "taken").await, Err(Failure::Refused(_))));
+    for _ in 0..2 {
+        withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+    }
+    cluster.assert_holds(&[1, 3]).await;
+    cluster.await_folders(vec![kept, cluster.newest(0).await.timelines[0].folder]).await;
+    assert!(matches!(cluster.upload(2, "taken", &[2, 4]).await, Err(Failure::Refused(_))));
+
+    withdraw(&cluster.hospitals[&1], "kept").await.unwrap();
+    cluster.await_folders(Vec::new()).await;
+    cluster.upload(1, "anew", &[7]).await.unwrap();
+    cluster.assert_holds(&[7]).await;
+}
+
+#[tokio::test]
+async fn a_cheating_hospital_is_refused_alone() {
+    let cluster = Cluster::start();
+    let (as_itself, as_another, honest) =
+        tokio::join!(send_ones(&cluster, 1, 1), send_ones(&cluster, 1, 2), cluster.upload(2, "x", &[9]));
+    assert!(matches!(as_itself, Failure::Refused(why) if why.contains("breaks the schema's rules")));
+    assert!(matches!(as_another, Failure::Refused(why) if why.contains("only as itself")));
+    honest.unwrap();
+    cluster.assert_holds(&[9]).await;
+    let snapshot = cluster.newest(0).await;
+    cluster.await_folders(vec![snapshot.change.added[0].folder(), snapshot.timelines[0].folder]).await;
+}
+
+/// Uploads well-formed shares of a batch in which every bit is set, and returns how that ends.
+async fn send_ones(cluster: &Cluster, sender: u32, hospital: u32) -> Failure {
+    let (name, nonce) = (BatchName { hospital, name: "x".into() }, Digest::default());
+    let sizes = trefoil_ingest::batch_sizes(&cluster.schema, &[16, 16]).unwrap();
+    let (mut objects, mut datasets) = (Vec::new(), Vec::new());
+    for (family, extent) in cluster.schema.families.iter().zip(&sizes.families) {
+        let size = ChunkSize { planes: family.layout.batch_planes, rows: extent.len };
+        let ones = vec![Plane::filled(size.rows, true); size.planes];
+        let shares = [0, 1, 2].map(|salt| Object::from_planes(&[salt; 32], &ones));
+        let chunks = vec![shares.each_ref().map(Object::commitment)];
+        datasets.push(Dataset { folder: name.folder(&nonce), size, chunks });
+        objects.extend(shares);
+    }
+    let submit = upload::Request::Submit(Batch { name, content: nonce, nonce, table_rows: sizes.table_rows, datasets });
+    let endpoint = Endpoint::client(&cluster.hospitals[&sender]).unwrap();
+    let converse = async |party| -> Result<(), Failure> {
+        let client = rpc::Client::<_, Result<Reply, Failure>>::coordinator(&endpoint, party, Service::Storage);
+        loop {
+            let Ok(reply) = client.call(&submit, LONG).await else { continue };
+            let Reply::Missing(missing) = reply? else { continue };
+            for object in missing {
+                let bytes = objects.iter().find(|it| it.commitment() == object.commitment).unwrap().bytes().clone();
+                client.call(&upload::Request::Put(Part { object, offset: 0, bytes, last: true }), LONG).await??;
+            }
+        }
+    };
+    try_join_all((0..PARTIES).map(converse)).await.unwrap_err()
+}
+
+#[tokio::test]
+async fn no_party_is_lent_the_third_share() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let snapshot = cluster.newest(0).await;
+    for (asker, holder) in (0..PARTIES).flat_map(|asker| [1, 2].map(|step| (asker, (asker + step) % PARTIES))) {
+        let config = cluster.keys.coordinator(asker, 0, Path::new("")).unwrap();
+        let endpoint = Endpoint::node(&config.network, &config.credential, config.shaping).unwrap();
+        let client = rpc::Client::<_, Result<Bytes, Failure>>::coordinator(&endpoint, holder, Service::Storage);
+        for dataset in snapshot.timelines.iter().chain(&snapshot.change.added[0].datasets) {
+            for (share, object) in dataset.objects_of_party(holder) {
+                let reply = client.call(&Request::Fetch { object, offset: 0 }, LONG).await.unwrap();
+                let lent = reply.ok().and_then(|bytes| decode::<Option<Bytes>>(&bytes).unwrap());
+                assert_eq!(lent.is_some(), shares_of(asker).contains(&share));
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_party_that_has_lost_everything_is_rebuilt() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1, 2]).await.unwrap();
+    for party in 0..PARTIES {
+        cluster.kill_party(party);
+        fs::remove_dir_all(cluster.path(party, "")).unwrap();
+        cluster.start_party(party);
+        cluster.upload(1, "first", &[1, 2]).await.unwrap();
+        cluster.assert_holds(&[1, 2]).await;
+    }
+    cluster.upload(2, "second", &[3]).await.unwrap();
+    withdraw(&cluster.hospitals[&2], "second").await.unwrap();
+    cluster.assert_holds(&[1, 2]).await;
+}
+
+#[tokio::test]
+async fn an_old_catalog_catches_up_and_deletes_nothing() {
+    let cluster = Cluster::start();
+    let mut people = vec![0];
+    cluster.upload(1, "0", &people).await.unwrap();
+    for party in 0..PARTIES {
+        let (catalog, old) = (cluster.path(party, "catalog"), cluster.path(party, "old"));
+        cluster.kill_party(party);
+        fs::create_dir(&old).unwrap();
+        files_under(&catalog).iter().for_each(|it| _ = fs::copy(it, old.join(it.file_name().unwrap())).unwrap());
+        for goes_back in [true, false] {
+            cluster.start_party(party);
+            let person = people.len() as u64;
+            cluster.upload(1, &person.to_string(), &[person]).await.unwrap();
+            people.push(person);
+            if goes_back {
+                cluster.kill_party(party);
+                fs::remove_dir_all(&catalog).and_then(|()| fs::rename(&old, &catalog)).unwrap();
+            }
+        }
+        cluster.assert_holds(&people).await;
+    }
+}
+
+#[tokio::test]
+async fn damage_is_mended_when_read_and_the_rest_by_the_scrub() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1, 2]).await.unwrap();
+    let raw = cluster.newest(0).await.change.added[0].clone();
+    cluster.kill_party(1);
+    for file in files_under(&cluster.path(1, "store")) {
+        fs::write(&file, fs::read(&file).unwrap().iter().map(|byte| byte ^ 0x10).collect::<Vec<_>>()).unwrap();
+    }
+    cluster.start_party(1);
+    cluster.upload(1, "second", &[3]).await.unwrap();
+    cluster.assert_holds(&[1, 2, 3]).await;
+    for (_, id) in raw.datasets.iter().flat_map(|dataset| dataset.objects_of_party(1)) {
+        eventually(async || cluster.shares(1).get(&id).await.is_ok()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_store_that_takes_nothing_refuses_uploads_and_harms_nothing() {
+    let refuses_and_recovers = async |blocked: &str| {
+        let cluster = Cluster::start();
+        fs::create_dir_all(cluster.path(2, "store")).unwrap();
+        fs::write(cluster.path(2, blocked), "a file where a folder has to go").unwrap();
+        assert!(matches!(cluster.upload(1, "first", &[1]).await, Err(Failure::Unavailable(_))));
+        fs::remove_file(cluster.path(2, blocked)).unwrap();
+        cluster.upload(1, "first", &[1]).await.unwrap();
+        cluster.assert_holds(&[1]).await;
+    };
+    tokio::join!(refuses_and_recovers("store/uploads"), refuses_and_recovers("store/timelines"));
+}
+
+#[tokio::test]
+async fn a_standby_carries_on_the_merge_that_was_under_way() {
+    for party in 0..PARTIES {
+        let cluster = Cluster::start();
+        cluster.upload(1, "first", &[1]).await.unwrap();
+        cluster.start_node(party, "standby");
+        let catalog = trefoil_store::catalog::open(cluster.path(0, "catalog").to_str().unwrap()).await.unwrap();
+        let order = async || catalog.get("merge/order").await.unwrap();
+        let earlier = order().await;
+        let fail_over = async {
+            eventually(async || order().await != earlier).await;
+            cluster.kill_node(party, "coordinator");
+            order().await
+        };
+        let (uploaded, interrupted) = tokio::join!(cluster.upload(2, "second", &[2]), fail_over);
+        uploaded.unwrap();
+        assert_eq!(order().await, interrupted);
+        cluster.assert_holds(&[1, 2]).await;
+    }
+}
+
+fn files_under(path: &Path) -> Vec<std::path::PathBuf> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flat_map(|entry| files_under(&entry.unwrap().path())).collect(),
+        Err(_) => vec![path.to_owned()],
+    }
+}
