@@ -27,7 +27,8 @@ pub struct Node(Option<Runtime>);
 
 impl Node {
     fn start(config: Config) -> Self {
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         runtime.spawn(crate::run(config));
         Self(Some(runtime))
     }
@@ -95,7 +96,8 @@ impl Cluster {
             fs::write(folder.path().join(format!("{table}.csv")), format!("{header}\n{rows}")).unwrap();
             (table.to_owned(), folder.path().join(format!("{table}.csv")))
         };
-        let files = [file("visits", "person,hospital_id", format!(",{hospital}")), file("notes", "note", "".into())];
+        let files =
+            [file("visits", "person,hospital_id", format!(",{hospital}")), file("notes", "note", "".into())];
         upload(&self.hospitals[&hospital], name, &files, drop).await
     }
 
@@ -129,7 +131,8 @@ impl Cluster {
                 planes = planes.iter().zip(&read).map(|(sum, share)| Plane::xor_all(&[sum, share])).collect();
             }
             let tag = planes.pop().unwrap();
-            let value = |row| planes.iter().rev().fold(0, |value, plane| 2 * value + u64::from(plane.get(row)));
+            let value =
+                |row| planes.iter().rev().fold(0, |value, plane| 2 * value + u64::from(plane.get(row)));
             values.extend((0..tag.len()).filter(|&row| tag.get(row)).map(value));
         }
         values

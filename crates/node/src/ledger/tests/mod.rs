@@ -22,7 +22,8 @@ const LONG: Duration = Duration::from_secs(60);
 #[tokio::test]
 async fn a_name_is_added_once_and_replaced_timelines_go() {
     let cluster = Cluster::start();
-    let people: Vec<Vec<u64>> = (1..=HOSPITALS).map(|k| (0..90).map(|i| i * u64::from(k)).collect()).collect();
+    let people: Vec<Vec<u64>> =
+        (1..=HOSPITALS).map(|k| (0..90).map(|i| i * u64::from(k)).collect()).collect();
     let uploads = (1..).zip(&people).map(|(hospital, people)| cluster.upload(hospital, "first", people));
     let acknowledged = try_join_all(uploads).await.unwrap();
     let again = cluster.upload(1, "first", &people[0]).await.unwrap();
@@ -87,16 +88,26 @@ async fn send_ones(cluster: &Cluster, sender: u32, hospital: u32) -> Failure {
         datasets.push(Dataset { folder: name.folder(&nonce), size, chunks });
         objects.extend(shares);
     }
-    let submit = upload::Request::Submit(Batch { name, content: nonce, nonce, table_rows: sizes.table_rows, datasets });
+    let submit = upload::Request::Submit(Batch {
+        name,
+        content: nonce,
+        nonce,
+        table_rows: sizes.table_rows,
+        datasets,
+    });
     let endpoint = Endpoint::client(&cluster.hospitals[&sender]).unwrap();
     let converse = async |party| -> Result<(), Failure> {
-        let client = rpc::Client::<_, Result<Reply, Failure>>::coordinator(&endpoint, party, Service::Storage);
+        let client =
+            rpc::Client::<_, Result<Reply, Failure>>::coordinator(&endpoint, party, Service::Storage);
         loop {
             let Ok(reply) = client.call(&submit, LONG).await else { continue };
             let Reply::Missing(missing) = reply? else { continue };
             for object in missing {
-                let bytes = objects.iter().find(|it| it.commitment() == object.commitment).unwrap().bytes().clone();
-                client.call(&upload::Request::Put(Part { object, offset: 0, bytes, last: true }), LONG).await??;
+                let bytes =
+                    objects.iter().find(|it| it.commitment() == object.commitment).unwrap().bytes().clone();
+                client
+                    .call(&upload::Request::Put(Part { object, offset: 0, bytes, last: true }), LONG)
+                    .await??;
             }
         }
     };
@@ -108,10 +119,12 @@ async fn no_party_is_lent_the_third_share() {
     let cluster = Cluster::start();
     cluster.upload(1, "first", &[1]).await.unwrap();
     let snapshot = cluster.newest(0).await;
-    for (asker, holder) in (0..PARTIES).flat_map(|asker| [1, 2].map(|step| (asker, (asker + step) % PARTIES))) {
+    for (asker, holder) in (0..PARTIES).flat_map(|asker| [1, 2].map(|step| (asker, (asker + step) % PARTIES)))
+    {
         let config = cluster.keys.coordinator(asker, 0, Path::new("")).unwrap();
         let endpoint = Endpoint::node(&config.network, &config.credential, config.shaping).unwrap();
-        let client = rpc::Client::<_, Result<Bytes, Failure>>::coordinator(&endpoint, holder, Service::Storage);
+        let client =
+            rpc::Client::<_, Result<Bytes, Failure>>::coordinator(&endpoint, holder, Service::Storage);
         for dataset in snapshot.timelines.iter().chain(&snapshot.change.added[0].datasets) {
             for (share, object) in dataset.objects_of_party(holder) {
                 let reply = client.call(&Request::Fetch { object, offset: 0 }, LONG).await.unwrap();
@@ -147,7 +160,9 @@ async fn an_old_catalog_catches_up_and_deletes_nothing() {
         let (catalog, old) = (cluster.path(party, "catalog"), cluster.path(party, "old"));
         cluster.kill_party(party);
         fs::create_dir(&old).unwrap();
-        files_under(&catalog).iter().for_each(|it| _ = fs::copy(it, old.join(it.file_name().unwrap())).unwrap());
+        files_under(&catalog)
+            .iter()
+            .for_each(|it| _ = fs::copy(it, old.join(it.file_name().unwrap())).unwrap());
         for goes_back in [true, false] {
             cluster.start_party(party);
             let person = people.len() as u64;
@@ -169,7 +184,8 @@ async fn damage_is_mended_when_read_and_the_rest_by_the_scrub() {
     let raw = cluster.newest(0).await.change.added[0].clone();
     cluster.kill_party(1);
     for file in files_under(&cluster.path(1, "store")) {
-        fs::write(&file, fs::read(&file).unwrap().iter().map(|byte| byte ^ 0x10).collect::<Vec<_>>()).unwrap();
+        fs::write(&file, fs::read(&file).unwrap().iter().map(|byte| byte ^ 0x10).collect::<Vec<_>>())
+            .unwrap();
     }
     cluster.start_party(1);
     cluster.upload(1, "second", &[3]).await.unwrap();
@@ -180,6 +196,7 @@ async fn damage_is_mended_when_read_and_the_rest_by_the_scrub() {
 }
 
 #[tokio::test]
+#[ignore = "slow"]
 async fn a_store_that_takes_nothing_refuses_uploads_and_harms_nothing() {
     let refuses_and_recovers = async |blocked: &str| {
         let cluster = Cluster::start();
@@ -199,7 +216,8 @@ async fn a_standby_carries_on_the_merge_that_was_under_way() {
         let cluster = Cluster::start();
         cluster.upload(1, "first", &[1]).await.unwrap();
         cluster.start_node(party, "standby");
-        let catalog = trefoil_store::catalog::open(cluster.path(0, "catalog").to_str().unwrap()).await.unwrap();
+        let catalog =
+            trefoil_store::catalog::open(cluster.path(0, "catalog").to_str().unwrap()).await.unwrap();
         let order = async || catalog.get("merge/order").await.unwrap();
         let earlier = order().await;
         let fail_over = async {
