@@ -9,6 +9,7 @@ pub mod compact;
 pub mod compare;
 pub mod expand;
 pub mod histogram;
+pub mod maximum;
 pub mod merge;
 mod network;
 pub mod reduce;

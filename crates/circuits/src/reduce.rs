@@ -196,7 +196,7 @@ fn pack<'a>(c: &mut Circuit, shape: Shape, groups: impl Iterator<Item = &'a [Wir
 
 /// Takes `numbers` with a row for each lane in every chunk, and brings them to one chunk in which a
 /// lane holds all its numbers. Returns the shape of one lane, and a plane for each place.
-fn gather_lanes(c: &mut Circuit, lanes: Shape, numbers: &[Vec<Wire>]) -> (Shape, Vec<Wire>) {
+pub(crate) fn gather_lanes(c: &mut Circuit, lanes: Shape, numbers: &[Vec<Wire>]) -> (Shape, Vec<Wire>) {
     let width = numbers[0].len();
     let parts: Vec<_> = numbers.iter().flatten().map(|&wire| (wire, lanes.len)).collect();
     let joined = c.concat(lanes.chunks, &parts);

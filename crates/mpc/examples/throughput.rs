@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use trefoil_bits::{Isa, Prg};
 use trefoil_circuits::scan::{self, Direction};
-use trefoil_circuits::{compare, reduce, sort};
+use trefoil_circuits::{compare, histogram, reduce, sort};
 use trefoil_gates::{Circuit, Graph, Shape, Wire};
 use trefoil_mpc::testing::World;
 use trefoil_mpc::{Shared, cost, split};
@@ -17,7 +17,7 @@ use trefoil_mpc::{Shared, cost, split};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const CIRCUITS: [&str; 5] = ["compare", "scan", "count", "dot", "sort"];
+const CIRCUITS: [&str; 7] = ["compare", "scan", "count", "classes", "sums", "dot", "sort"];
 const SHAPE: Shape = Shape { chunks: 75, len: 1 << 20 };
 /// Each circuit runs until every party has proved about this many products for each attempt at once.
 const PRODUCTS: u64 = 1 << 30;
@@ -33,6 +33,12 @@ fn circuit(name: &str) -> Graph {
         }
         "scan" => (shape, scan::latest(&mut c, shape, Direction::Forward, planes[0], &planes[1..33]).through),
         "count" => (Shape::single(planes.len()), reduce::count_rows(&mut c, shape, &planes)),
+        "classes" | "sums" => {
+            let (classes, number) = if name == "sums" { (5, &planes[16..58]) } else { (530, &[Wire::ONE][..]) };
+            let code = &planes[1..][..trefoil_circuits::word::bits_for(classes as u128 - 1)];
+            let totals = histogram::sums_by_class(&mut c, shape, planes[0], code, classes, &[number.to_vec()]);
+            (Shape::single(classes), totals[0].bits.clone())
+        }
         "dot" => {
             let terms = |by: usize| (0..16).map(|i| (planes[i], planes[16 + by + i])).collect::<Vec<_>>();
             (shape, (0..8).map(|by| c.dot(&terms(by))).collect())

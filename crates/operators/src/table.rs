@@ -66,11 +66,16 @@ impl Table {
     /// The rows in which a condition is true. What it says of a column narrows that column's domain.
     pub fn filter(&self, c: &mut Circuit, faults: &mut Faults, condition: &Scalar) -> Table {
         let kept = self.predicate(c, faults, condition);
+        Table { valid: c.and(self.valid, kept), ..self.assuming(condition) }
+    }
+
+    /// The same rows, with the narrower domains that follow if `condition` is true in all of them.
+    pub fn assuming(&self, condition: &Scalar) -> Table {
         let mut columns = self.columns.clone();
         for (id, set) in restrictions(condition) {
             columns.entry(id).and_modify(|value| *value = value.restricted(&set));
         }
-        Table { shape: self.shape, valid: c.and(self.valid, kept), columns }
+        Table { columns, ..*self }
     }
 
     /// The same rows with exactly these columns.

@@ -1,8 +1,8 @@
 //! Groups whose keys have few possibilities. Every possible group gets a row, so nothing is sorted.
 
 use trefoil_circuits::histogram::{Total, sums_by_class};
-use trefoil_circuits::reduce::reduce_rows;
-use trefoil_circuits::{compare, word};
+use trefoil_circuits::maximum::maxima_by_class;
+use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_sql::{Constant, Type};
 
@@ -90,7 +90,10 @@ impl Grouping {
         let mut total = |part: &Part| match part.fold {
             Fold::Sum => next().bits,
             Fold::Max if is_counted(part) => vec![next().is_nonzero],
-            Fold::Max => self.maxima(c, shape, valid, part),
+            Fold::Max => {
+                let valid = c.and(valid, part.when);
+                maxima_by_class(c, shape, valid, &self.code, self.size, &part.bits)
+            }
         };
         let folded = partials
             .iter()
@@ -98,16 +101,6 @@ impl Grouping {
         let folded = folded.collect();
         let Total { is_nonzero, .. } = next();
         (is_nonzero, folded)
-    }
-
-    fn maxima(&self, c: &mut Circuit, shape: Shape, valid: Wire, part: &Part) -> Vec<Wire> {
-        let valid = c.and(valid, part.when);
-        let groups: Vec<_> =
-            self.one_hot(c, valid).into_iter().map(|rows| word::mask(c, rows, &part.bits)).collect();
-        reduce_rows(c, shape, &groups, &|c, a, b| {
-            let is_less = compare::less(c, a, b);
-            word::mux(c, is_less, b, a)
-        })
     }
 
     /// In each row of `shape`, its own group's row of `number`.

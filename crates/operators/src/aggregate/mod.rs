@@ -97,7 +97,7 @@ impl Rows<'_> {
                 .count()
         };
         let (summed, compared) = (planes(Fold::Sum), planes(Fold::Max));
-        let gates = gates_per_row(groups, summed) + 3 * groups * compared;
+        let gates = gates_per_row(groups, summed) + (4 + groups * 3 / 2) * compared;
         groups == 1
             || groups * (1 + summed + compared) <= MOST_COUNTERS
                 && gates <= self.gates_to_sort(groups, summed + compared)

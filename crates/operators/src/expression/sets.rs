@@ -2,7 +2,8 @@
 //!
 //! `x >= 5 AND x <= 9`, `x IN (..) OR x > 100` and `x LIKE 'E04%'` are each one test of `x`.
 
-use trefoil_sql::{ColumnId, Pattern, Scalar, Type};
+use trefoil_schema::calendar::day_of;
+use trefoil_sql::{ColumnId, DatePart, Function, Pattern, Scalar, Type};
 
 use crate::value::Set;
 
@@ -53,7 +54,12 @@ pub(crate) fn restrictions(condition: &Scalar) -> Vec<(ColumnId, Set)> {
         Scalar::Not(inner) if matches!(**inner, Scalar::IsNull(_)) => {
             Some((inner.children()[0].as_column()?, Set::listed([]).complement()))
         }
-        _ => test(term).and_then(|(operand, set)| Some((operand.as_column()?, set))),
+        _ => match test(term)? {
+            (Scalar::Call(Function::Extract(DatePart::Year), date), years) => {
+                Some((date[0].as_column()?, years.renumbered(|year| day_of(year.try_into().ok()?, 1, 1))?))
+            }
+            (operand, set) => Some((operand.as_column()?, set)),
+        },
     };
     condition.conjuncts().iter().filter_map(restriction).collect()
 }

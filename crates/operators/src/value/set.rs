@@ -75,6 +75,15 @@ impl Set {
         Set(vec![Point::Bytes(prefix.to_vec()), Point::Bytes([most, &[last.saturating_add(1)]].concat())])
     }
 
+    /// The same ranges in finer units. `first` gives the first of those in each of the old ones.
+    pub fn renumbered(&self, first: impl Fn(&BigInt) -> Option<i32>) -> Option<Set> {
+        let point = |point: &Point| match point {
+            Point::Number(number) => Some(Point::Number(first(number)?.into())),
+            other => Some(other.clone()),
+        };
+        self.0.iter().map(point).collect::<Option<_>>().map(Set)
+    }
+
     pub fn complement(&self) -> Set {
         match self.0.split_first() {
             Some((Point::Start, rest)) => Set(rest.to_vec()),

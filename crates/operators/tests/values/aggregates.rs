@@ -1,0 +1,166 @@
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use num_bigint::BigInt;
+use num_rational::BigRational;
+use num_traits::ToPrimitive;
+use rand::prelude::*;
+use trefoil_operators::{Page, aggregate_small};
+use trefoil_sql::{Aggregate, AggregateFunction, Arithmetic, ColumnId, Fraction, Scalar, SortKey, Type};
+
+use crate::expressions::{compare, select};
+use crate::plain::{Cell, Row, Stop, evaluate, holds, square_root};
+use crate::random::{NUMBERS, TYPES};
+use crate::world::{World, for_each_world};
+
+fn random_aggregate(world: &mut World) -> Aggregate {
+    use AggregateFunction::*;
+    let (sample, denominator) = (world.random.random(), world.pick(&[2, 4, 100]));
+    let fraction = Fraction { numerator: world.random.random_range(0..=denominator), denominator };
+    let rare = world.pick(&[Variance { sample }, Stddev { sample }, PercentileCont { fraction }]);
+    let function = world.pick(&[
+        Count,
+        Count,
+        Sum,
+        Sum,
+        Avg,
+        Min,
+        Max,
+        rare,
+        PercentileDisc { fraction, descending: sample },
+    ]);
+    let ty = world.pick(if matches!(function, Count | Min | Max | PercentileDisc { .. }) {
+        &TYPES[..]
+    } else {
+        &NUMBERS
+    });
+    let depth = usize::from(world.random.random_ratio(1, 4));
+    Aggregate {
+        function,
+        argument: world.expression(ty, depth),
+        distinct: matches!(function, Count | Sum | Avg) && world.random.random_ratio(1, 4),
+        filter: if world.random.random_ratio(1, 3) { world.filter() } else { Scalar::TRUE },
+    }
+}
+
+fn plain_aggregate(aggregate: &Aggregate, rows: &[&Row]) -> Result<Cell, Stop> {
+    use AggregateFunction::*;
+    let mut values = Vec::new();
+    for row in rows {
+        if holds(&aggregate.filter, row)? {
+            values.push(evaluate(&aggregate.argument, row)?);
+        }
+    }
+    values.retain(|value| *value != Cell::Null);
+    values.sort();
+    if aggregate.distinct {
+        values.dedup();
+    }
+    let whole = |count: usize| BigRational::from(BigInt::from(count));
+    let share = |fraction: Fraction, of| {
+        whole(of) * BigInt::from(fraction.numerator) / BigInt::from(fraction.denominator)
+    };
+    let (count, sum) = (values.len(), || values.iter().map(Cell::number).sum::<BigRational>());
+    Ok(match aggregate.function {
+        Count => Cell::whole(count),
+        Variance { sample: true } | Stddev { sample: true } if count == 1 => Cell::Null,
+        _ if count == 0 => Cell::Null,
+        Min => values[0].clone(),
+        Max => values[count - 1].clone(),
+        Sum => Cell::Number(sum()),
+        Avg => Cell::Number(sum() / whole(count)),
+        Variance { sample } | Stddev { sample } => {
+            let squares = values.iter().map(|value| (value.number() - sum() / whole(count)).pow(2));
+            let variance = squares.sum::<BigRational>() / whole(count - usize::from(sample));
+            Cell::Number(if matches!(aggregate.function, Stddev { .. }) {
+                square_root(&variance)
+            } else {
+                variance
+            })
+        }
+        PercentileDisc { fraction, descending } => {
+            let rank = share(fraction, count).ceil().to_usize().unwrap().max(1);
+            values[if descending { count - rank } else { rank - 1 }].clone()
+        }
+        PercentileCont { fraction } => {
+            let place = share(fraction, count - 1);
+            let [below, above] =
+                [place.floor(), place.ceil()].map(|at| values[at.to_usize().unwrap()].number());
+            Cell::Number(below + (above - below) * place.fract())
+        }
+    })
+}
+
+fn plain_groups(
+    rows: &[Row],
+    keys: &[ColumnId],
+    aggregates: &[(ColumnId, Aggregate)],
+    weight: ColumnId,
+) -> Result<Vec<Vec<Cell>>, Stop> {
+    let mut groups: BTreeMap<Vec<Cell>, Vec<&Row>> =
+        keys.is_empty().then(Default::default).into_iter().collect();
+    for row in rows {
+        let group = groups.entry(keys.iter().map(|key| row[key].clone()).collect()).or_default();
+        group.extend(std::iter::repeat_n(row, row[&weight].number().to_usize().unwrap()));
+    }
+    let row = |(keys, rows): (Vec<Cell>, Vec<&Row>)| {
+        keys.into_iter()
+            .map(Ok)
+            .chain(aggregates.iter().map(|(_, aggregate)| plain_aggregate(aggregate, &rows)))
+            .collect()
+    };
+    groups.into_iter().map(row).collect()
+}
+
+/// Whether the keys had few enough possibilities.
+fn check_random_query(world: &mut World) -> bool {
+    let mut columns: Vec<(ColumnId, Scalar)> = world.columns.iter().map(|&id| (id, id.into())).collect();
+    let mut keys = Vec::new();
+    for _ in 0..world.random.random_range(0..3) {
+        let (name, ty) =
+            (world.pick(&["tiny", "sparse", "kind", "flag", "rate", "year"]), world.pick(&TYPES));
+        let key =
+            if world.random.random_ratio(1, 3) { world.expression(ty, 1) } else { world.column(name).into() };
+        keys.push(world.ids.fresh(key.ty()));
+        columns.push((keys[keys.len() - 1], key));
+    }
+    let by_id = Scalar::from(world.columns[0]).arithmetic(Arithmetic::Remainder, Scalar::integer(3));
+    let weight = world.ids.fresh(Type::Integer);
+    columns.push((
+        weight,
+        world.pick(&[
+            by_id.arithmetic(Arithmetic::Add, Scalar::integer(1)),
+            Scalar::integer(1),
+            Scalar::integer(1),
+        ]),
+    ));
+    let aggregates: Vec<Aggregate> =
+        (0..world.random.random_range(1..4)).map(|_| random_aggregate(world)).collect();
+    let aggregates: Vec<_> =
+        aggregates.into_iter().map(|aggregate| (world.ids.fresh(aggregate.ty()), aggregate)).collect();
+    let filter = world.filter();
+
+    let shown: Vec<ColumnId> = keys.iter().copied().chain(aggregates.iter().map(|(id, _)| *id)).collect();
+    let order: Vec<SortKey> =
+        keys.iter().map(|&column| SortKey { column, descending: false, nulls_first: false }).collect();
+    let answer = world.answer(&shown, Page { keys: &order, ..Page::default() }, |c, faults, table| {
+        let table = table.filter(c, faults, &filter).project(c, faults, &columns);
+        let weight = table.columns[&weight].number(c).binary(c);
+        aggregate_small(c, faults, &table, &keys, &aggregates, &weight)
+    });
+    let Some(answer) = answer else { return false };
+    let expected =
+        select(world, &filter, &columns).and_then(|rows| plain_groups(&rows, &keys, &aggregates, weight));
+    compare(answer, expected, &shown, &(&columns[world.columns.len()..], &aggregates, &filter));
+    true
+}
+
+#[test]
+fn random_aggregates_have_their_plain_values() {
+    let (tried, answered) = (AtomicUsize::new(0), AtomicUsize::new(0));
+    for_each_world(200, |world| {
+        tried.fetch_add(1, Ordering::Relaxed);
+        answered.fetch_add(check_random_query(world).into(), Ordering::Relaxed);
+    });
+    assert!(2 * answered.into_inner() >= tried.into_inner(), "most of these need no sort");
+}
