@@ -105,6 +105,7 @@ impl Converter<'_> {
             LogicalPlan::Limit(limit) => self.limit(limit)?,
             other => return Err(SqlError::unsupported(other.display())),
         };
+        assert_eq!(values.len(), plan.schema().fields().len(), "a name for each value of {}", plan.display());
         Ok(Input { rel, row: Row { names: plan.schema().clone(), values } })
     }
 

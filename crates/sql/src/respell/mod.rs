@@ -12,6 +12,8 @@ mod from;
 mod function;
 mod scope;
 
+use std::collections::HashSet;
+
 use datafusion_sql::sqlparser::ast::*;
 use datafusion_sql::sqlparser::tokenizer::Span;
 use trefoil_schema::Schema;
@@ -224,7 +226,7 @@ impl Respeller<'_> {
                 other => keys.push(other),
             }
         }
-        for key in keys {
+        for key in keys.iter_mut() {
             match key {
                 Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => {
                     sets.iter_mut().flatten().try_for_each(|key| self.group_key(key))?;
@@ -233,6 +235,9 @@ impl Respeller<'_> {
                 _ => self.group_key(key)?,
             }
         }
+        // DataFusion would keep a repeated key but make one column of it. Repeated sets do repeat rows.
+        let mut seen = HashSet::new();
+        keys.retain(|key| matches!(key, Expr::GroupingSets(_)) || seen.insert(key.clone()));
         Ok(())
     }
 

@@ -1,0 +1,21 @@
+//! Differential tests of everything from SQL text to the decoded answer.
+//!
+//! A query is compiled to its circuit and run on plain bits, which takes milliseconds and needs no parties.
+//! DuckDB, given the same rows, says what is right. See docs/sql.md for the `judge` command.
+
+mod choices;
+mod data;
+mod duckdb;
+mod generate;
+mod plain;
+mod trial;
+
+pub use choices::Choices;
+pub use data::{Data, SCHEMA};
+pub use duckdb::{Answer, DuckDb, show};
+pub use generate::{Class, query};
+pub use plain::{Plain, Run};
+pub use trial::{Court, Failure, Summary, Verdict, trials};
+
+/// An answer as text, with `None` for NULL.
+pub type Rows = Vec<Vec<Option<String>>>;
