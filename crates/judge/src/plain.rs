@@ -2,7 +2,7 @@
 
 use anyhow::{Result, anyhow};
 use trefoil_ingest::Timeline;
-use trefoil_plan::Options;
+use trefoil_plan::{Options, SortOptions};
 use trefoil_schema::{Datum, Schema};
 
 use crate::{Data, Rows};
@@ -11,6 +11,7 @@ use crate::{Data, Rows};
 pub struct Plain {
     schema: Schema,
     timeline: Timeline,
+    options: Options,
 }
 
 /// What a query gave.
@@ -24,15 +25,33 @@ impl Plain {
     /// Stores `data` as the parties would.
     pub fn new(schema: &Schema, data: &Data) -> Result<Plain> {
         let timeline = Timeline::from_rows(schema, &data.tables, data.padding, data.chunk_len);
-        Ok(Plain {
-            schema: schema.clone(),
-            timeline: timeline.map_err(|violation| anyhow!("{violation:?}"))?,
+        let timeline = timeline.map_err(|violation| anyhow!("{violation:?}"))?;
+        // Small tables would otherwise be joined by comparing all pairs, and never meet the rules for large ones.
+        let few_pairs = if data.padding == 0 { SortOptions::default().few_pairs } else { 0 };
+        let sort = SortOptions {
+            few_pairs,
+            chunk_len: 8 * data.chunk_len,
+            join_rows: Some(1 << 11),
+            ..Default::default()
+        };
+        Ok(Plain { schema: schema.clone(), timeline, options: Options { sort, ..Default::default() } })
+    }
+
+    /// Compiles `sql`, runs its circuit, and decodes the result. Like a researcher, it raises the bound on
+    /// a join's rows if it is told to.
+    pub fn run(&self, sql: &str) -> Result<Run> {
+        self.run_with(sql, &self.options).or_else(|error| {
+            if !error.to_string().contains("SET join_rows") || sql.contains("join_rows") {
+                return Err(error);
+            }
+            let mut options = self.options.clone();
+            options.sort = SortOptions { join_rows: None, chunk_len: 1 << 20, ..options.sort };
+            self.run_with(sql, &options)
         })
     }
 
-    /// Compiles `sql`, runs its circuit, and decodes the result.
-    pub fn run(&self, sql: &str) -> Result<Run> {
-        let query = trefoil_plan::compile(&self.schema, &self.timeline.sizes, sql, &Options::default())?;
+    fn run_with(&self, sql: &str, options: &Options) -> Result<Run> {
+        let query = trefoil_plan::compile(&self.schema, &self.timeline.sizes, sql, options)?;
         let stored = |family, plane, chunk| self.timeline.plane(family, plane, chunk);
         let answer = query.result.decode(&trefoil_gates::plain::evaluate(&query.graph, stored)[0])?;
         let cell = |datum: Datum| (datum != Datum::Null).then(|| datum.to_string());
