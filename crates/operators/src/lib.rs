@@ -5,6 +5,7 @@
 //! circuit. What they build depends on domains and shapes alone, never on the data.
 
 mod aggregate;
+pub mod dated;
 mod expression;
 mod faults;
 mod lookup;

@@ -3,12 +3,21 @@
 //! A secret bit marks each segment's first row. Rows that do not count may lie anywhere.
 
 mod fold;
+mod frames;
+mod values;
+mod windows;
 
+use trefoil_circuits::compare::less_than_constant;
 use trefoil_circuits::scan::{self, Direction, Scanned};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 
 pub use fold::Op;
+pub use values::{Reach, aggregate, count_to, one_row};
+pub use windows::Partitions;
+
+/// Up to this width, the greatest number is found by an OR for each value, in a fifth of the rounds.
+const MOST_UNARY_BITS: usize = 3;
 
 /// A table's rows, cut into runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +65,9 @@ impl Segments {
                 through: [any.through, nearest.through].concat(),
             };
         }
+        if op == Op::Max && bits.len() <= MOST_UNARY_BITS {
+            return self.greatest_in_unary(c, direction, bits);
+        }
         let entry = self.entry(c, direction);
         let scanned = scan::scan(c, self.shape, direction, &[&[entry], bits].concat(), &|c, met, next| {
             let kept = op.mask(c, !next[0], &met[1..]);
@@ -74,6 +86,20 @@ impl Segments {
         let passed = c.xor(stop, self.first);
         let before = scan::latest(c, self.shape, direction, stop, &[passed]).before;
         Scanned { through: vec![c.or(before[0], flag)], before }
+    }
+
+    fn greatest_in_unary(self, c: &mut Circuit, direction: Direction, bits: &[Wire]) -> Scanned {
+        let mut greatest = [word::resize(&[], bits.len()), word::resize(&[], bits.len())];
+        for step in 1..1 << bits.len() {
+            let is_reached = !less_than_constant(c, bits, step);
+            let Scanned { before, through } = self.any_so_far(c, direction, is_reached);
+            for (greatest, is_reached) in greatest.iter_mut().zip([before, through]) {
+                let change = word::mask(c, is_reached[0], &word::constant(step ^ (step - 1), bits.len()));
+                *greatest = word::xor(c, greatest, &change);
+            }
+        }
+        let [before, through] = greatest;
+        Scanned { before, through }
     }
 
     /// The fold of the whole segment, in each of its rows.

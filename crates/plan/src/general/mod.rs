@@ -101,7 +101,20 @@ impl General<'_> {
         self.append(&inputs.into_iter().enumerate().map(renamed).collect::<Vec<_>>())
     }
 
-    fn append(&mut self, tables: &[Table]) -> Table {
+    /// GROUP BY, on a table with at most `most_rows` valid rows that is no part of the query's tree.
+    pub fn aggregate_table(
+        &mut self,
+        table: Table,
+        most_rows: usize,
+        keys: &[ColumnId],
+        aggregates: &[(ColumnId, Aggregate)],
+    ) -> Table {
+        let side = Side { rows: most_rows.clamp(1, table.shape.rows()), ..Side::of(table) };
+        self.aggregate(side, keys, aggregates)
+    }
+
+    /// The rows of tables that have the same columns.
+    pub fn append(&mut self, tables: &[Table]) -> Table {
         let shape = self.shape_for(tables.iter().map(|table| table.shape.rows()).sum());
         Table::append(self.c, tables, shape)
     }

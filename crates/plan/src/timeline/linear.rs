@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use trefoil_operators::dated::Interval;
 use trefoil_sql::{Arithmetic, Comparison, Constant, Function, Scalar, Type};
 
 /// A sum of terms with whole coefficients. A term that cancels stays, since it may still be NULL.
@@ -116,4 +117,26 @@ pub(crate) fn days_of(scalar: Scalar) -> Scalar {
         }
         _ => scalar,
     }
+}
+
+/// What `a - b` must be for `condition` to be true, if the condition says nothing else.
+pub(super) fn difference(condition: &Scalar, a: &Scalar, b: &Scalar) -> Option<Interval> {
+    Linear::inequalities(condition)?.iter().try_fold(Interval::ALL, |interval, slack| {
+        let bound = match slack.as_difference()? {
+            pair if pair == (a, b) => Interval { low: Some(-slack.constant), high: None },
+            pair if pair == (b, a) => Interval { low: None, high: Some(slack.constant) },
+            _ => return None,
+        };
+        Some(interval.and(bound))
+    })
+}
+
+/// The conditions that `a - b` lies in `interval`.
+pub(super) fn difference_in(interval: Interval, a: &Scalar, b: &Scalar) -> Vec<Scalar> {
+    let difference = a.clone().arithmetic(Arithmetic::Subtract, b.clone());
+    let bounds = [(Comparison::Ge, interval.low), (Comparison::Le, interval.high)];
+    bounds
+        .into_iter()
+        .filter_map(|(how, bound)| Some(difference.clone().compare(how, Scalar::integer(bound?))))
+        .collect()
 }

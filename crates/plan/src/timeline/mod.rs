@@ -1,1 +1,91 @@
+//! Queries whose joins are all on the key, answered by scans along the timeline.
+//!
+//! The work has two halves. First the relational tree is put in a normal form ([`form`]), in which a
+//! join is just several row variables of one key, and a subquery is a fold over some of them. That
+//! takes no decisions: [`translate`], [`joins`], [`groups`], [`algebra`]. Then the values that the
+//! result needs are turned into gates, each at the rows where it is wanted ([`evaluate`]). There a fold
+//! is rewritten until scans can do it ([`folds`], [`ties`], [`split`]), and where there are several
+//! ways, each is built and counted, and the cheapest kept.
+//!
+//! No rule takes a key to be unique. Where none applies the answer is [`NoRule`], and the caller sorts.
+
+mod algebra;
+mod describe;
+mod evaluate;
+mod folds;
+mod form;
+mod groups;
+mod joins;
+mod layers;
 pub mod linear;
+mod output;
+mod parts;
+mod scalars;
+mod sharpen;
+mod split;
+mod ties;
+mod translate;
+mod windows;
+
+use std::collections::BTreeMap;
+
+use trefoil_operators::dated::Timeline;
+use trefoil_operators::{Table, Value};
+use trefoil_sql::{ColumnId, ColumnSet, Rel};
+
+use crate::lower::Lowering;
+use form::{Form, Row};
+
+/// The query has a shape that scans cannot do.
+struct NoRule;
+
+type Planned<T> = Result<T, NoRule>;
+
+/// The planning of one relation on one family's timeline.
+struct Planner<'a, 'b> {
+    lowering: &'a mut Lowering<'b>,
+    family: usize,
+    timeline: Timeline,
+    form: Form,
+    /// The variable for the first row of each key, once it is needed.
+    head: Option<Row>,
+    /// The columns that have been worked out, and at which rows.
+    values: BTreeMap<(ColumnId, Row), Value>,
+    /// The columns of relations with one row, copied to every row of the timeline.
+    globals: Vec<Value>,
+}
+
+/// The rows of `rel`, if scans can make them. Columns other than those `needed` may be NULL.
+pub(crate) fn lower(lowering: &mut Lowering<'_>, rel: &Rel, needed: &ColumnSet) -> Option<Table> {
+    let mut leaf = rel;
+    while let Some(input) = leaf.inputs().into_iter().find(|input| reads_a_table(input)) {
+        leaf = input;
+    }
+    let Rel::Scan { table, .. } = leaf else { return None };
+    let family = lowering.schema.tables[*table].family;
+    let layout = &lowering.schema.families[family].layout;
+    let timeline = Timeline::stored(&mut lowering.circuit, family, layout, lowering.sizes.families[family])?;
+    let [is_key_nullable, is_date_nullable] =
+        [&layout.key, &layout.order].map(|field| field.as_ref().is_some_and(|field| field.null.is_some()));
+    let form = Form::new(lowering.ids.clone(), is_key_nullable, is_date_nullable);
+
+    let faults = lowering.faults.clone();
+    let mut planner = Planner {
+        lowering,
+        family,
+        timeline,
+        form,
+        head: None,
+        values: BTreeMap::new(),
+        globals: Vec::new(),
+    };
+    let table = planner.table(rel, needed).ok();
+    if table.is_none() {
+        lowering.faults = faults;
+    }
+    table
+}
+
+fn reads_a_table(rel: &Rel) -> bool {
+    matches!(rel, Rel::Scan { .. }) || rel.inputs().into_iter().any(reads_a_table)
+}

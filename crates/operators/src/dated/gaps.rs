@@ -1,0 +1,160 @@
+//! Whether any source lies in a target's window, from the days to the nearest one.
+//!
+//! A gap only matters up to the window's end, so only the low bits of the source's date are carried.
+
+use trefoil_circuits::add::subtract;
+use trefoil_circuits::compare::{in_range, less, less_than_constant};
+use trefoil_circuits::scan::{self, Direction};
+use trefoil_circuits::word::{self, bits_for};
+use trefoil_gates::{Circuit, Wire};
+
+use super::{Interval, Side, Timeline, Window};
+use crate::segments::{Op, Segments};
+
+/// Looking at more classes of buckets than this costs more than a merge.
+const MOST_CLASSES: u128 = 32;
+
+impl Timeline {
+    /// Whether any row of `source` lies in each target row's window. If `is_single`, no key has two.
+    pub fn any(&self, c: &mut Circuit, window: Window, source: Wire, is_single: bool) -> Wire {
+        let days = self.clamped(window.days);
+        if days == Interval::ALL || days == (Interval { low: Some(0), high: Some(0) }) {
+            return self.fold(c, window, Op::Max, &[source]).expect("these windows take any fold")[0];
+        }
+        let found: Vec<Wire> =
+            self.sides(window).into_iter().map(|side| self.any_on(c, side, source, is_single)).collect();
+        word::any(c, &found)
+    }
+
+    /// The days to the nearest row of `source` that a scan met before each row of its key.
+    ///
+    /// There is one bit more than `bits`. Where that is set, the gap is no less than `2^bits`, or
+    /// there is no such row, and the other bits mean nothing.
+    pub fn gap(&self, c: &mut Circuit, direction: Direction, source: Wire, bits: usize) -> Vec<Wire> {
+        let own = word::resize(&self.date, bits);
+        let theirs = scan::latest(c, self.keys.shape, direction, source, &own).before;
+        let (later, earlier) =
+            if direction == Direction::Forward { (&own, &theirs) } else { (&theirs, &own) };
+        let mut gap = subtract(c, later, earlier, bits + 1);
+        // Spans of two buckets can be laid in two ways. A source in the row's own bucket shares both
+        // spans with it, and one in the next bucket shares one; that one is near if the low bits wrapped.
+        let [even, odd] = [false, true]
+            .map(|is_odd| self.spans(c, bits, is_odd).so_far(c, direction, Op::Max, &[source]).before[0]);
+        gap[bits] = !word::majority(c, even, odd, gap[bits]);
+        gap
+    }
+
+    /// The rows of a key that lie in two neighbouring buckets of `2^bits` days, the first even or odd.
+    fn spans(&self, c: &mut Circuit, bits: usize, is_odd: bool) -> Segments {
+        let bucket = &self.date[bits.min(self.date.len())..];
+        let span = trefoil_circuits::add::add(c, bucket, &[Wire::constant(is_odd)], bucket.len() + 1);
+        self.keys.split_by(c, &span[1..])
+    }
+
+    fn any_on(&self, c: &mut Circuit, side: Side, source: Wire, is_single: bool) -> Wire {
+        let Side { direction, near, .. } = side;
+        let Some(far) = side.far else {
+            if near <= 1 {
+                return self.fold_from(c, side, Op::Max, &[source])[0];
+            }
+            let farthest = if is_single { source } else { self.keys.first_with(c, direction, source) };
+            let gap = self.gap(c, direction, farthest, bits_for(near - 1));
+            let is_too_near = less_than_constant(c, &gap, near);
+            let any = self.keys.so_far(c, direction, Op::Max, &[source]).before[0];
+            return c.and(any, !is_too_near);
+        };
+        match near {
+            0 if side.sources_lead => self.nearest_in(c, direction, source, 0, far),
+            0 => {
+                let later_that_day = self.days.so_far(c, direction.opposite(), Op::Max, &[source]).through[0];
+                let met = self.nearest_in(c, direction, source, 0, far);
+                c.or(met, later_that_day)
+            }
+            _ if is_single => self.nearest_in(c, direction, source, near, far),
+            1 if side.sources_trail => self.nearest_in(c, direction, source, 0, far),
+            1 => {
+                // A source of the same day would hide the one that counts, so each speaks from its day's end.
+                let that_day = self.days.so_far(c, direction, Op::Max, &[source]).through[0];
+                let day_end = self.days.entry(c, direction.opposite());
+                let days = c.and(that_day, day_end);
+                self.nearest_in(c, direction, days, 0, far)
+            }
+            _ if near <= far - near + 2 => self.any_by_runs(c, direction, source, near, far),
+            _ => self.any_by_classes(c, direction, source, near, far).unwrap_or_else(|| {
+                let met = self.fold_shifted(
+                    c,
+                    direction,
+                    near as i128,
+                    Op::nearest(direction),
+                    &[&[source], &self.date[..]].concat(),
+                );
+                let (later, earlier) = if direction == Direction::Forward {
+                    (&self.date[..], &met[1..])
+                } else {
+                    (&met[1..], &self.date[..])
+                };
+                let gap = subtract(c, later, earlier, self.date.len());
+                let is_near = less_than_constant(c, &gap, far + 1);
+                c.and(met[0], is_near)
+            }),
+        }
+    }
+
+    /// Whether the nearest source that a scan met before the row lies `near..=far` days back.
+    fn nearest_in(&self, c: &mut Circuit, direction: Direction, source: Wire, near: u128, far: u128) -> Wire {
+        let gap = self.gap(c, direction, source, bits_for(far));
+        in_range(c, &gap, near, far)
+    }
+
+    /// Sources no more than the window's width apart cover every day from the first's window to the
+    /// last's. Only just after the start of such a run does the run before decide.
+    fn any_by_runs(
+        &self,
+        c: &mut Circuit,
+        direction: Direction,
+        source: Wire,
+        near: u128,
+        far: u128,
+    ) -> Wire {
+        let gap = self.gap(c, direction, source, bits_for(far));
+        let is_in_reach = less_than_constant(c, &gap, far + 1);
+        let follows_closely = less_than_constant(c, &gap, far - near + 2);
+        let start = c.and(source, !follows_closely);
+
+        let bits = bits_for(near - 1);
+        let since_start = self.gap(c, direction, start, bits);
+        let is_too_near = less_than_constant(c, &since_start, near);
+        // At a start, how many more days the run before covers. It is less than `near`.
+        let days_left = subtract(c, &word::constant(far, bits), &gap[..bits], bits);
+        let before =
+            scan::latest(c, self.keys.shape, direction, start, &[&[is_in_reach], &days_left[..]].concat())
+                .before;
+        let has_ended = less(c, &before[1..], &since_start[..bits]);
+        let is_still_covered = c.and(before[0], !has_ended);
+        c.mux(is_too_near, is_still_covered, is_in_reach)
+    }
+
+    /// A window at least a bucket wide that holds a source holds the first or the last of some bucket.
+    /// Buckets are dealt into so many classes that no two of one class are both in reach.
+    fn any_by_classes(
+        &self,
+        c: &mut Circuit,
+        direction: Direction,
+        source: Wire,
+        near: u128,
+        far: u128,
+    ) -> Option<Wire> {
+        let bucket_bits = (far - near + 1).ilog2() as usize;
+        let classes = (far.div_ceil(1 << bucket_bits) + 1).next_power_of_two();
+        if classes > MOST_CLASSES {
+            return None;
+        }
+        let bucket = &self.date[bucket_bits..];
+        let firsts = self.keys.split_by(c, bucket).first_with(c, direction, source);
+        let class = word::resize(bucket, classes.ilog2() as usize);
+        let sources = [source, firsts].map(|rows| word::one_hot(c, rows, &class, classes as usize)).concat();
+        let found: Vec<Wire> =
+            sources.into_iter().map(|rows| self.nearest_in(c, direction, rows, near, far)).collect();
+        Some(word::any(c, &found))
+    }
+}

@@ -1,0 +1,251 @@
+//! Folds over the rows of a key that lie so many days from another row.
+//!
+//! The rows are those of a timeline: sorted by key, then date, then table. *Source* rows bring values,
+//! and *target* rows receive the folds. What is known of where each sort sits saves scans.
+
+mod gaps;
+mod shifted;
+
+use trefoil_circuits::add::subtract;
+use trefoil_circuits::scan::Direction;
+use trefoil_circuits::word;
+use trefoil_gates::{Circuit, Shape, Wire};
+use trefoil_schema::{Extent, Layout};
+
+use crate::segments::{Op, Segments};
+
+/// The tables in whose rows something can lie, by their ranks in the timeline, counted from 1.
+/// Rank 0 is the first row of a key, whatever its table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Seat {
+    first: usize,
+    last: usize,
+}
+
+impl Seat {
+    /// The first row of each key.
+    pub const HEAD: Seat = Seat { first: 0, last: 0 };
+
+    /// The rows of either.
+    pub fn or(self, other: Seat) -> Seat {
+        Seat { first: self.first.min(other.first), last: self.last.max(other.last) }
+    }
+
+    /// Whether no row is in both.
+    pub fn is_apart_from(self, other: Seat) -> bool {
+        self.first.min(other.first) > 0 && (self.last < other.first || other.last < self.first)
+    }
+}
+
+/// The whole numbers from `low` to `high`, both included. `None` is no bound.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Interval {
+    pub low: Option<i128>,
+    pub high: Option<i128>,
+}
+
+impl Interval {
+    /// All numbers.
+    pub const ALL: Interval = Interval { low: None, high: None };
+
+    /// The numbers in both.
+    pub fn and(self, other: Interval) -> Interval {
+        Interval { low: self.low.max(other.low), high: [self.high, other.high].into_iter().flatten().min() }
+    }
+
+    /// The numbers with their signs changed.
+    pub fn negated(self) -> Interval {
+        Interval { low: self.high.map(|high| -high), high: self.low.map(|low| -low) }
+    }
+
+    /// Whether it holds no number.
+    pub fn is_empty(self) -> bool {
+        self.low.zip(self.high).is_some_and(|(low, high)| low > high)
+    }
+}
+
+/// Which source rows count for a target row: those of its key whose date less its own is in `days`.
+/// Unless that is [`Interval::ALL`], both must have a date.
+#[derive(Clone, Copy, Debug)]
+pub struct Window {
+    pub source: Seat,
+    pub target: Seat,
+    pub days: Interval,
+}
+
+/// The part of a [`Window`] that one scan covers: sources that it meets `near..=far` days before the target.
+#[derive(Clone, Copy, Debug)]
+struct Side {
+    direction: Direction,
+    near: u128,
+    far: Option<u128>,
+    /// Whether the scan meets all of a day's sources before its targets.
+    sources_lead: bool,
+    /// Whether it meets all of them after.
+    sources_trail: bool,
+}
+
+/// One family's timeline.
+#[derive(Clone, Debug)]
+pub struct Timeline {
+    /// The rows of each key.
+    pub keys: Segments,
+    /// The rows of each key and date.
+    pub days: Segments,
+    /// The date, counted from the least that can be stored. With no order column it has no bits.
+    date: Vec<Wire>,
+    /// Set where the date is NULL. Such rows are the last of their key.
+    no_date: Wire,
+    /// The schema's tables, in the order of their ranks.
+    tables: Vec<usize>,
+    /// The tables up to this rank have no date, and so come first in a key.
+    undated: usize,
+}
+
+impl Timeline {
+    /// The timeline in dataset number `family`, if the family has a key.
+    pub fn stored(c: &mut Circuit, family: usize, layout: &Layout, extent: Extent) -> Option<Timeline> {
+        let is_empty = extent.chunks == 0;
+        let shape = if is_empty { Shape::single(1) } else { Shape::new(extent.chunks, extent.len) };
+        let mut plane = |plane| if is_empty { Wire::ZERO } else { c.stored(family, plane, shape) };
+        let keys = Segments { shape, first: plane(layout.first_of_key?) };
+        let order = layout.order.as_ref();
+        let is_undated = |table: &&trefoil_schema::TableLayout| {
+            order.is_none_or(|order| table.columns.iter().all(|field| field != order))
+        };
+        Some(Timeline {
+            keys,
+            days: layout.first_of_order.map_or(keys, |first| Segments { shape, first: plane(first) }),
+            date: order.map_or(Vec::new(), |order| order.value.clone().map(&mut plane).collect()),
+            no_date: order.and_then(|order| order.null).map_or(Wire::ZERO, plane),
+            tables: layout.tables.iter().map(|member| member.table).collect(),
+            undated: layout.tables.iter().take_while(is_undated).count(),
+        })
+    }
+
+    /// The rows of one of the family's tables.
+    pub fn seat_of(&self, table: usize) -> Seat {
+        let rank =
+            1 + self.tables.iter().position(|&member| member == table).expect("a table is in its family");
+        Seat { first: rank, last: rank }
+    }
+
+    /// The fold, at each target row, of the `bits` of the source rows in its window.
+    ///
+    /// `None` if it takes more than scans and a merge: the greatest of a sliding window, say.
+    pub fn fold(&self, c: &mut Circuit, window: Window, op: Op, bits: &[Wire]) -> Option<Vec<Wire>> {
+        let days = self.clamped(window.days);
+        if days == Interval::ALL {
+            return Some(self.fold_key(c, window, op, bits));
+        }
+        if days == (Interval { low: Some(0), high: Some(0) }) {
+            return Some(self.fold_day(c, window, op, bits));
+        }
+        match (days.low, days.high) {
+            (None, Some(high @ 1..)) => {
+                return Some(self.fold_shifted(c, Direction::Forward, -high, op, bits));
+            }
+            (Some(low @ ..0), None) => return Some(self.fold_shifted(c, Direction::Backward, low, op, bits)),
+            _ => {}
+        }
+        let mut total = word::resize(&[], bits.len());
+        for side in self.sides(window) {
+            let mut part = self.fold_from(c, side, op, bits);
+            if let Some(far) = side.far {
+                let beyond =
+                    (op == Op::Sum).then(|| self.fold_from(c, Side { near: far + 1, ..side }, op, bits))?;
+                part = subtract(c, &part, &beyond, bits.len());
+            }
+            total = op.combine(c, &total, &part);
+        }
+        Some(total)
+    }
+
+    fn fold_key(&self, c: &mut Circuit, window: Window, op: Op, bits: &[Wire]) -> Vec<Wire> {
+        let precedes = |a: Seat, b: Seat| a.last < b.first && a.last <= self.undated;
+        match (window.source, window.target) {
+            (_, Seat::HEAD) => self.keys.so_far(c, Direction::Backward, op, bits).through,
+            (source, target) if precedes(source, target) => {
+                self.keys.so_far(c, Direction::Forward, op, bits).through
+            }
+            (source, target) if precedes(target, source) && source.is_apart_from(target) => {
+                self.keys.so_far(c, Direction::Backward, op, bits).before
+            }
+            _ => self.keys.whole(c, op, bits),
+        }
+    }
+
+    fn fold_day(&self, c: &mut Circuit, window: Window, op: Op, bits: &[Wire]) -> Vec<Wire> {
+        match [Direction::Forward, Direction::Backward]
+            .into_iter()
+            .find(|&way| leads(way, window.source, window.target))
+        {
+            Some(direction) => met_by_others(c, self.days, direction, op, bits),
+            None => self.days.whole(c, op, bits),
+        }
+    }
+
+    /// The fold of all sources that lie at least `side.near` days back.
+    fn fold_from(&self, c: &mut Circuit, side: Side, op: Op, bits: &[Wire]) -> Vec<Wire> {
+        let direction = side.direction;
+        match side.near {
+            0 if side.sources_lead => met_by_others(c, self.keys, direction, op, bits),
+            1 if side.sources_trail => met_by_others(c, self.keys, direction, op, bits),
+            0 => {
+                let met = self.keys.so_far(c, direction, op, bits).through;
+                let later_that_day = self.days.so_far(c, direction.opposite(), op, bits).before;
+                op.combine_along(c, direction, &met, &later_that_day)
+            }
+            1 => {
+                let met = self.keys.so_far(c, direction, op, bits).before;
+                self.days.spread(c, direction, &met)
+            }
+            days => self.fold_shifted(c, direction, days as i128, op, bits),
+        }
+    }
+
+    /// The interval without the bounds that no two dates can pass.
+    fn clamped(&self, days: Interval) -> Interval {
+        let span = 1 << self.date.len().min(100);
+        Interval { low: days.low.filter(|&low| low > -span), high: days.high.filter(|&high| high < span) }
+    }
+
+    /// The past and the future part of a window. The target's own day goes with whichever gets it free.
+    fn sides(&self, window: Window) -> Vec<Side> {
+        let Window { source, target, .. } = window;
+        let days = self.clamped(window.days);
+        let has_future = days.high.is_none_or(|high| high > 0);
+        let has_past = days.low.is_none_or(|low| low < 0);
+        let today_is_past = !has_future || (has_past && !leads(Direction::Backward, source, target));
+        let side = |direction: Direction, days: Interval, has_today: bool| {
+            let days = days.and(Interval { low: Some((!has_today).into()), high: None });
+            let near = days.low?.unsigned_abs();
+            (!days.is_empty() && word::bits_for(near) <= self.date.len()).then(|| Side {
+                direction,
+                near,
+                far: days.high.map(i128::unsigned_abs),
+                sources_lead: leads(direction, source, target),
+                sources_trail: leads(direction, target, source),
+            })
+        };
+        let past = side(Direction::Forward, days.negated(), today_is_past);
+        past.into_iter().chain(side(Direction::Backward, days, !today_is_past)).collect()
+    }
+}
+
+/// Whether a scan meets all of a day's rows `a` before any of its rows `b`.
+fn leads(direction: Direction, a: Seat, b: Seat) -> bool {
+    a.is_apart_from(b) && (a < b) == (direction == Direction::Forward)
+}
+
+/// What a scan has met, at rows that take no part themselves. Each direction has its cheaper form.
+fn met_by_others(
+    c: &mut Circuit,
+    segments: Segments,
+    direction: Direction,
+    op: Op,
+    bits: &[Wire],
+) -> Vec<Wire> {
+    let met = segments.so_far(c, direction, op, bits);
+    if direction == Direction::Backward && op != Op::Sum { met.before } else { met.through }
+}

@@ -1,0 +1,64 @@
+//! SQL values through a fold of bits.
+//!
+//! Each function takes some rows, and a [`Reach`] that says which of them come together.
+//! It gives `None` if the reach cannot do the operation.
+
+use trefoil_circuits::word::{self, bits_for};
+use trefoil_gates::{Circuit, Wire};
+use trefoil_sql::Type;
+
+use super::Op;
+use crate::{Fold, Number, Partial, Value};
+
+/// Folds, for each row, the bits of the rows that count for it.
+pub type Reach<'a> = &'a dyn Fn(&mut Circuit, Op, &[Wire]) -> Option<Vec<Wire>>;
+
+/// The state of an aggregate over the `valid` rows in reach, which are no more than `most_rows`.
+pub fn aggregate(
+    c: &mut Circuit,
+    partial: &Partial,
+    valid: Wire,
+    most_rows: usize,
+    reach: Reach<'_>,
+) -> Option<Partial> {
+    let mut totals = Vec::new();
+    for part in &partial.parts {
+        let bits = part.masked(c, valid);
+        totals.push(match part.fold {
+            _ if bits.is_empty() => bits,
+            Fold::Max => reach(c, Op::Max, &bits)?,
+            Fold::Sum => {
+                let more = bits_for(most_rows as u128) - usize::from(bits.len() == 1 && most_rows > 0);
+                reach(c, Op::Sum, &word::resize(&bits, bits.len() + more))?
+            }
+        });
+    }
+    Some(partial.with_totals(totals))
+}
+
+/// The number of rows if that is below `cap`, and otherwise some number that is not.
+pub fn count_to(c: &mut Circuit, when: Wire, cap: u128, reach: Reach<'_>) -> Option<Value> {
+    let op = if cap <= 1 { Op::Max } else { Op::Saturating };
+    let count = reach(c, op, &word::resize(&[when], bits_for(cap.max(1) - 1) + 1))?;
+    Some(Value::exact(Type::Integer, Number::unsigned(&count)))
+}
+
+/// The value in the [`Op::First`] or [`Op::Last`] row, or NULL if there is none.
+pub fn one_row(c: &mut Circuit, value: &Value, when: Wire, op: Op, reach: Reach<'_>) -> Option<Value> {
+    carried(c, value, |c, wires| reach(c, op, &[&[when], wires].concat()))
+}
+
+/// The value after a move that says first whether anything arrived. If not, it is NULL.
+pub(super) fn carried(
+    c: &mut Circuit,
+    value: &Value,
+    carry: impl FnOnce(&mut Circuit, &[Wire]) -> Option<Vec<Wire>>,
+) -> Option<Value> {
+    let secret: Vec<Wire> = value.wires().into_iter().filter(|wire| wire.as_constant().is_none()).collect();
+    let moved = carry(c, &secret)?;
+    let mut arrived = moved[1..].iter();
+    let value = value.map_wires(|wire| {
+        if wire.as_constant().is_some() { wire } else { *arrived.next().expect("each was carried") }
+    });
+    Some(value.or_null(c, !moved[0]))
+}

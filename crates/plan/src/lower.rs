@@ -1,0 +1,104 @@
+//! A relational tree to a circuit: by scans where the timeline's rules apply, and elsewhere by sorting.
+
+use trefoil_gates::{Circuit, Wire};
+use trefoil_operators::{Faults, Table, Value};
+use trefoil_schema::{Schema, Sizes};
+use trefoil_sql::{ColumnIds, ColumnSet, Rel};
+
+use crate::explain::{Step, Steps, describe};
+use crate::general::{General, Orders};
+use crate::{Options, timeline};
+
+/// A join has to sort, and should first be rewritten for that.
+pub(crate) struct NeedsRewriting;
+
+/// The building of one query's circuit.
+pub(crate) struct Lowering<'a> {
+    pub circuit: Circuit,
+    pub faults: Faults,
+    pub ids: ColumnIds,
+    pub steps: Steps,
+    pub schema: &'a Schema,
+    pub sizes: &'a Sizes,
+    options: &'a Options,
+    orders: Orders,
+    /// Whether the joins are in the form that sorting wants.
+    is_rewritten: bool,
+}
+
+impl<'a> Lowering<'a> {
+    /// An empty circuit.
+    pub fn new(
+        schema: &'a Schema,
+        sizes: &'a Sizes,
+        options: &'a Options,
+        ids: ColumnIds,
+        is_rewritten: bool,
+    ) -> Lowering<'a> {
+        let (circuit, faults, steps, orders) = Default::default();
+        Lowering { circuit, faults, ids, steps, schema, sizes, options, orders, is_rewritten }
+    }
+
+    /// The rows of `rel`. Columns other than those `needed` may hold anything.
+    pub fn lower(&mut self, rel: &Rel, needed: &ColumnSet) -> Result<Table, NeedsRewriting> {
+        if self.options.scans && combines_rows(rel) {
+            let step = self.begin(format!("{}, by scans of the timeline", describe(rel, self.schema)));
+            let table = timeline::lower(self, rel, needed);
+            self.end(step, table.iter().flat_map(wires));
+            if let Some(table) = table {
+                return Ok(table);
+            }
+        }
+        if matches!(rel, Rel::Join { .. }) && !self.is_rewritten && !is_summary(rel) {
+            return Err(NeedsRewriting);
+        }
+        let needed = match rel {
+            Rel::Project { .. } | Rel::Aggregate { .. } | Rel::UnionAll { .. } => rel.columns_read(),
+            _ => needed | &rel.columns_read(),
+        };
+        let step = self.begin(describe(rel, self.schema));
+        let inputs: Result<Vec<Table>, _> =
+            rel.inputs().into_iter().map(|input| self.lower(input, &needed)).collect();
+        let table = inputs.map(|inputs| self.general().lower(rel, inputs));
+        self.end(step, table.iter().flat_map(wires));
+        table
+    }
+
+    /// The operators that need no timeline.
+    pub fn general(&mut self) -> General<'_> {
+        let Lowering { circuit: c, faults, ids, orders, schema, sizes, options, .. } = self;
+        General { c, faults, ids, orders, schema, sizes, options: &options.sort }
+    }
+
+    /// Charges the gates made from now on to a new step of the plan.
+    pub fn begin(&mut self, description: String) -> Step {
+        self.steps.begin(&mut self.circuit, description)
+    }
+
+    /// Ends the step, which made `wires`.
+    pub fn end(&mut self, step: Step, wires: impl IntoIterator<Item = Wire>) {
+        self.steps.end(&mut self.circuit, step, wires);
+    }
+}
+
+fn wires(table: &Table) -> impl Iterator<Item = Wire> {
+    table.columns.values().flat_map(Value::wires).chain([table.valid])
+}
+
+/// Whether `rel` is more than work on each row alone, and is not a LIMIT.
+fn combines_rows(rel: &Rel) -> bool {
+    match rel {
+        Rel::Join { .. } | Rel::Aggregate { .. } | Rel::Window { .. } => true,
+        Rel::Filter { input, .. } | Rel::Project { input, .. } => combines_rows(input),
+        Rel::Scan { .. } | Rel::Values { .. } | Rel::UnionAll { .. } | Rel::Sort { .. } => false,
+    }
+}
+
+/// Whether `rel` is made of aggregates and constants alone, so that there is nothing to push into its joins.
+fn is_summary(rel: &Rel) -> bool {
+    match rel {
+        Rel::Aggregate { .. } | Rel::Values { .. } => true,
+        Rel::Scan { .. } => false,
+        _ => rel.inputs().into_iter().all(is_summary),
+    }
+}

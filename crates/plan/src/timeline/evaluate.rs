@@ -1,0 +1,175 @@
+//! The normal form to gates: the value of an expression at some rows of the timeline.
+
+use std::collections::BTreeMap;
+
+use trefoil_circuits::tradeoff::price_of;
+use trefoil_gates::Wire;
+use trefoil_operators::{Table, Value, can_fail};
+use trefoil_schema::{Column, Domain, Encoding};
+use trefoil_sql::{ColumnId, Scalar, Type};
+
+use super::form::{Definition, Row};
+use super::{NoRule, Planned, Planner};
+
+/// A plan that needs more columns than this is no better than a sort.
+const MOST_COLUMNS: usize = 20_000;
+
+/// The rows of a variable that pass a filter, and the columns that have been read there so far.
+pub(super) struct At {
+    pub row: Row,
+    pub table: Table,
+}
+
+impl Planner<'_, '_> {
+    /// The rows `row` for which all of `filter` is true.
+    pub(super) fn at(&mut self, row: Row, filter: &[Scalar]) -> Planned<At> {
+        let terms = self
+            .form
+            .conjuncts([self.form.range(row).member.clone()].into_iter().chain(filter.iter().cloned()));
+        let (risky, safe): (Vec<_>, Vec<_>) = self.sharpen_filter(terms, row).into_iter().partition(can_fail);
+        let mut at = self.anywhere(row);
+        // What can fail comes last, and only for the rows that are left.
+        for condition in [Scalar::all(safe)].into_iter().chain(risky) {
+            self.read_columns(&mut at, &condition)?;
+            at.table = at.table.filter(&mut self.lowering.circuit, &mut self.lowering.faults, &condition);
+        }
+        Ok(at)
+    }
+
+    /// All rows, read as `row`. Only for expressions that cannot fail.
+    pub(super) fn anywhere(&self, row: Row) -> At {
+        At {
+            row,
+            table: Table { shape: self.timeline.keys.shape, valid: Wire::ONE, columns: BTreeMap::new() },
+        }
+    }
+
+    /// The value of an expression that reads no row but that of `at`.
+    pub(super) fn value(&mut self, at: &mut At, scalar: &Scalar) -> Planned<Value> {
+        let scalar = self.sharpen(scalar.clone(), at.row);
+        self.read_columns(at, &scalar)?;
+        Ok(at.table.evaluate(&mut self.lowering.circuit, &mut self.lowering.faults, &scalar))
+    }
+
+    /// The value of an expression in all rows `row`.
+    pub(super) fn value_at(&mut self, row: Row, scalar: &Scalar) -> Planned<Value> {
+        let mut at = if can_fail(scalar) { self.at(row, &[])? } else { self.anywhere(row) };
+        self.value(&mut at, scalar)
+    }
+
+    fn read_columns(&mut self, at: &mut At, scalar: &Scalar) -> Planned<()> {
+        if !self.form.reads_only(scalar, at.row) || self.form.size() > MOST_COLUMNS {
+            return Err(NoRule);
+        }
+        for id in scalar.columns() {
+            if !self.values.contains_key(&(id, at.row)) {
+                let value = self.column(id, at.row)?;
+                self.values.insert((id, at.row), value);
+            }
+            at.table.columns.entry(id).or_insert_with(|| self.values[&(id, at.row)].clone());
+        }
+        Ok(())
+    }
+
+    fn column(&mut self, id: ColumnId, row: Row) -> Planned<Value> {
+        let definition = self.form.definition(id).clone();
+        let Some(description) = self.describe(&definition) else {
+            return self.compute(&definition, id.ty(), row);
+        };
+        let step = self.lowering.begin(description);
+        let value = self.compute(&definition, id.ty(), row);
+        self.lowering.end(step, value.iter().flat_map(Value::wires));
+        value
+    }
+
+    fn compute(&mut self, definition: &Definition, ty: Type, row: Row) -> Planned<Value> {
+        match definition {
+            Definition::Key => Ok(self.shared_column(|table| table.key_column, ty)),
+            Definition::Date(_) => Ok(self.shared_column(|table| table.order_column, ty)),
+            &Definition::Stored { table, column, .. } => {
+                Ok(self.stored(&self.lowering.schema.tables[table].columns[column], table, column, ty))
+            }
+            &Definition::Tag { table, .. } => {
+                Ok(Value::boolean(self.plane(self.lowering.schema.table_layout(table).tag)))
+            }
+            Definition::Head(_) => Ok(Value::boolean(self.timeline.keys.first)),
+            // A condition is a filter, for which there are better rules.
+            Definition::Moved { from, value: Scalar::And(terms), .. }
+                if terms[0] == self.form.range(*from).member =>
+            {
+                Ok(Value::boolean(self.at(*from, terms)?.table.valid))
+            }
+            Definition::Moved { from, value, .. } => self.value_at(*from, value),
+            Definition::Fold(fold) => self.fold(fold, row),
+            Definition::Window(window) => self.window(window),
+            Definition::Gap { window, bits } => self.gap(window, *bits),
+            Definition::Global(number) => Ok(self.globals[*number].clone()),
+        }
+    }
+
+    /// The key or the date, with every value that it has in any table.
+    fn shared_column(&mut self, which: fn(&trefoil_schema::Table) -> Option<usize>, ty: Type) -> Value {
+        let schema = self.lowering.schema;
+        let mut members = schema.families[self.family].layout.tables.iter().map(|member| member.table);
+        let (table, number) =
+            members.find_map(|table| Some((table, which(&schema.tables[table])?))).expect("a scan read it");
+        let column = &schema.tables[table].columns[number];
+        let domain = match &column.encoding {
+            &Encoding::Offset { min, max } => Domain::Range { min, max },
+            Encoding::Dictionary(strings) => Domain::Strings(strings.clone()),
+            &Encoding::Bytes(bytes) => Domain::Text { bytes },
+        };
+        self.stored(&Column { domain, nullable: true, ..column.clone() }, table, number, ty)
+    }
+
+    fn stored(&mut self, column: &Column, table: usize, number: usize, ty: Type) -> Value {
+        let field = &self.lowering.schema.table_layout(table).columns[number];
+        Value::stored(column, field, ty, |plane| self.plane(plane))
+    }
+
+    pub(super) fn plane(&mut self, plane: usize) -> Wire {
+        let is_empty = self.lowering.sizes.families[self.family].chunks == 0;
+        if is_empty {
+            Wire::ZERO
+        } else {
+            self.lowering.circuit.stored(self.family, plane, self.timeline.keys.shape)
+        }
+    }
+
+    /// Builds each option, and keeps the one whose `wires` cost least. The others' gates are never run.
+    pub(super) fn cheapest<O, T>(
+        &mut self,
+        options: Vec<O>,
+        mut build: impl FnMut(&mut Self, O) -> Planned<T>,
+        wires: impl Fn(&T) -> Vec<Wire>,
+    ) -> Planned<T> {
+        let (mark, is_only) = (self.lowering.circuit.mark(), options.len() == 1);
+        let before = (self.lowering.faults.clone(), self.values.clone());
+        let mut best = None;
+        for option in options {
+            let built = build(self, option);
+            let faults = std::mem::replace(&mut self.lowering.faults, before.0.clone());
+            // Values may be shared between options, unless that would lose the faults that they raise.
+            let values = if faults.is_empty() {
+                None
+            } else {
+                Some(std::mem::replace(&mut self.values, before.1.clone()))
+            };
+            let Ok(built) = built else { continue };
+            let price =
+                if is_only { 0 } else { price_of(self.lowering.circuit.cost_since(mark, &wires(&built))) };
+            if best.as_ref().is_none_or(|(least, _)| price < *least) {
+                best = Some((price, (built, faults, values)));
+            }
+        }
+        let (_, (built, faults, values)) = best.ok_or(NoRule)?;
+        self.lowering.faults = faults;
+        self.values.extend(values.into_iter().flatten());
+        Ok(built)
+    }
+
+    /// The cheapest of some ways to write one value.
+    pub(super) fn cheapest_value(&mut self, row: Row, ways: Vec<Scalar>) -> Planned<Value> {
+        self.cheapest(ways, |planner, way| planner.value_at(row, &way), Value::wires)
+    }
+}

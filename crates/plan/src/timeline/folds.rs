@@ -1,0 +1,182 @@
+//! A fold as scans.
+//!
+//! Scans can do a fold over one row whose only tie to the target is a window of days. Any other fold is
+//! rewritten into such: here if it has several rows, and in `ties.rs` if it has other ties.
+
+use trefoil_gates::{Circuit, Wire};
+use trefoil_operators::dated::{self, Interval};
+use trefoil_operators::segments::{self, Op};
+use trefoil_operators::{Partial, Value};
+use trefoil_sql::{Scalar, Type};
+
+use super::form::{Fold, Kind, Row, Select};
+use super::groups::function_of;
+use super::linear::{difference, difference_in};
+use super::scalars::not_null;
+use super::{NoRule, Planned, Planner};
+
+/// A fold over one row, with its conditions sorted by what they read.
+#[derive(Clone, Debug)]
+pub(super) struct Lookup {
+    pub source: Row,
+    pub target: Row,
+    /// The conditions that do not read the target.
+    pub own: Vec<Scalar>,
+    /// The source's date less the target's.
+    pub days: Interval,
+    /// The other conditions.
+    pub ties: Vec<Scalar>,
+    pub kind: Kind,
+    pub argument: Scalar,
+}
+
+impl Planner<'_, '_> {
+    /// The value of a fold at the rows `target`.
+    pub(super) fn fold(&mut self, fold: &Fold, target: Row) -> Planned<Value> {
+        let Some(source) = fold.select.only_row() else { return self.fold_of_many(fold, target) };
+        let lookup = self.lookup(fold, source, target);
+        let mut ways = vec![lookup];
+        // At a pick, its date is the target's own, so a window around it is one scan and not two.
+        if self.form.is_pick(target) && source != target {
+            let filter =
+                fold.select.filter.iter().map(|term| self.form.unpicked(term.clone(), target)).collect();
+            let near =
+                self.lookup(&Fold { select: Select::of(source, filter), ..fold.clone() }, source, target);
+            let is_scan = fold.kind == Kind::Exists && near.ties.is_empty();
+            ways.extend((is_scan && near.days != ways[0].days).then_some(near));
+        }
+        self.cheapest(ways, |planner, lookup| planner.look_up(lookup), Value::wires)
+    }
+
+    fn lookup(&mut self, fold: &Fold, source: Row, target: Row) -> Lookup {
+        let dates = self.form.date(source).zip(self.form.date(target));
+        let (kind, argument) = (fold.kind, fold.argument.clone());
+        let mut lookup =
+            Lookup { source, target, own: Vec::new(), days: Interval::ALL, ties: Vec::new(), kind, argument };
+        for term in fold.select.filter.iter().cloned() {
+            match dates.as_ref().and_then(|(theirs, own)| difference(&term, theirs, own)) {
+                _ if self.form.reads_only(&term, source) => lookup.own.push(term),
+                Some(days) => lookup.days = lookup.days.and(days),
+                None => lookup.ties.push(term),
+            }
+        }
+        lookup
+    }
+
+    /// The combinations of a lookup, with other `days` and `ties`.
+    pub(super) fn select_of(&mut self, lookup: &Lookup, days: Interval, ties: &[Scalar]) -> Select {
+        let dates = self.form.date(lookup.source).zip(self.form.date(lookup.target));
+        let window = dates.map(|(theirs, own)| difference_in(days, &theirs, &own)).unwrap_or_default();
+        Select::of(lookup.source, [&lookup.own, &window, ties].concat())
+    }
+
+    fn look_up(&mut self, lookup: Lookup) -> Planned<Value> {
+        let is_tied = !lookup.ties.is_empty() || !self.form.reads_only(&lookup.argument, lookup.source);
+        if let Some(rewritten) = self.by_nearest(&lookup).filter(|_| !is_tied) {
+            return self.value_at(lookup.target, &rewritten);
+        }
+        if is_tied { self.untie(&lookup) } else { self.scan_for(&lookup) }
+    }
+
+    fn scan_for(&mut self, lookup: &Lookup) -> Planned<Value> {
+        let &Lookup { source, target, days, kind, ref argument, .. } = lookup;
+        let dated =
+            |planner: &mut Self, row| planner.form.date(row).filter(|_| days != Interval::ALL).map(not_null);
+        let own: Vec<Scalar> = lookup.own.iter().cloned().chain(dated(self, source)).collect();
+        let mut sources = self.at(source, &own)?;
+        let argument = self.value(&mut sources, argument)?;
+        let has_date = dated(self, target).map(|has_date| self.value_at(target, &has_date)).transpose()?;
+
+        let (c, timeline, valid) = (&mut self.lowering.circuit, &self.timeline, sources.table.valid);
+        let has_date = has_date.map_or(Wire::ONE, |has_date| has_date.is_true(c));
+        let (range, is_single) = (self.form.range(source), self.form.is_pick(source));
+        let window = dated::Window { source: range.seat, target: self.form.range(target).seat, days };
+        let reach = |c: &mut Circuit, op: Op, bits: &[Wire]| {
+            let folded = match (op, bits) {
+                (Op::Max, &[flag]) => vec![timeline.any(c, window, flag, is_single)],
+                _ => timeline.fold(c, window, op, bits)?,
+            };
+            Some(op.mask(c, has_date, &folded))
+        };
+        let value = match kind {
+            Kind::Exists => reach(c, Op::Max, &[valid]).map(|any| Value::boolean(any[0])),
+            Kind::First => segments::one_row(c, &argument, valid, Op::First, &reach),
+            Kind::Last => segments::one_row(c, &argument, valid, Op::Last, &reach),
+            Kind::CountTo(cap) => segments::count_to(c, valid, cap, &reach),
+            Kind::Total | Kind::Min | Kind::Max => None,
+        };
+        let by_parts = || {
+            let partial = Partial::of_rows(c, function_of(kind), &argument, Wire::ONE)?;
+            let mut value = segments::aggregate(c, &partial, valid, range.most_rows, &reach)?.finish(c);
+            if matches!(kind, Kind::Total | Kind::CountTo(_)) {
+                // The sum of nothing comes out as zero, so nobody need find out whether there was anything.
+                value = value.with_null(Wire::ZERO);
+            }
+            Some(value)
+        };
+        match kind {
+            Kind::First | Kind::Last => value,
+            _ => value.or_else(by_parts),
+        }
+        .ok_or(NoRule)
+    }
+
+    /// Takes one row as the outermost, and folds the others for each of its values.
+    fn fold_of_many(&mut self, fold: &Fold, target: Row) -> Planned<Value> {
+        let Fold { select, kind, argument } = fold;
+        let tied = select
+            .filter
+            .iter()
+            .map(|term| self.form.free(term))
+            .filter(|read| !read.is_subset(&select.rows));
+        let tied: super::form::Rows = tied.flatten().filter(|row| select.rows.contains(row)).collect();
+        let read = &self.form.free(argument) & &select.rows;
+        let roots =
+            [tied, read, select.rows.clone()].into_iter().find(|rows| !rows.is_empty()).unwrap_or_default();
+        let nest = |root| {
+            let (outer, inner) = (Select::of(root, Vec::new()), select.given(root));
+            match *kind {
+                Kind::Exists => {
+                    let inner = self.form.exists(inner);
+                    Scalar::all(self.form.exists(outer.and(inner)))
+                }
+                _ => {
+                    let inner = self.form.fold_all(*kind, argument.ty(), vec![(inner, argument.clone())]);
+                    self.form.fold_all(*kind, argument.ty(), vec![(outer, inner)])
+                }
+            }
+        };
+        let ways = roots.into_iter().map(nest).collect();
+        self.cheapest_value(target, ways).or_else(|NoRule| self.by_cases(fold, target))
+    }
+
+    /// Goes through the values of one row's part in the conditions that tie rows together.
+    pub(super) fn by_cases(&mut self, fold: &Fold, target: Row) -> Planned<Value> {
+        let Fold { select, kind, argument } = fold;
+        let is_window = |term: &Scalar| {
+            let dates: Vec<Scalar> = term.columns().into_iter().map(Scalar::from).collect();
+            matches!(&dates[..], [a, b] if dates.iter().all(|date| self.form.date_of(date).is_some()) && difference(term, a, b).is_some())
+        };
+        let mut ties: Vec<_> = select
+            .filter
+            .iter()
+            .filter(|term| self.form.free(term).len() > 1 && !is_window(term))
+            .cloned()
+            .collect();
+        ties.extend((self.form.free(argument).len() > 1).then(|| argument.clone()));
+        if matches!(kind, Kind::First | Kind::Last) {
+            return Err(NoRule);
+        }
+        let cases = self.cases(&ties, &select.filter)?;
+        let parts =
+            cases.iter().map(|case| (case.narrow(select, &self.form), case.apply(argument))).collect();
+        let ty = if *kind == Kind::Exists { Type::Boolean } else { argument.ty() };
+        let mut whole = self.form.fold_all(*kind, ty, parts);
+        match *kind {
+            Kind::CountTo(cap) => whole = self.capped(whole, cap),
+            Kind::Exists => whole = super::scalars::is_true(whole),
+            _ => {}
+        }
+        self.value_at(target, &whole)
+    }
+}

@@ -1,0 +1,198 @@
+//! GROUP BY the key, alone or beside other columns.
+//!
+//! By the key alone, each aggregate is a fold. Beside other columns, each group is stood for by its
+//! first row, and the aggregates are window functions there.
+
+use std::collections::BTreeMap;
+
+use trefoil_sql::{
+    Aggregate, AggregateFunction, Bound, ColumnId, Comparison, Frame, FrameUnit, Scalar, WindowFunction,
+};
+
+use super::form::{Form, Kind, Select};
+use super::layers::{Layer, Share};
+use super::parts::{Part, Parts};
+use super::scalars::{is_null, not_null, unguarded};
+use super::translate::Branch;
+use super::{NoRule, Planned, Planner};
+
+/// A row and all after it.
+const ONWARD: Frame = Frame { unit: FrameUnit::Rows, start: Bound::Offset(0), end: Bound::Unbounded };
+
+impl Planner<'_, '_> {
+    /// One row for each value of `keys`, of which one must be the key.
+    pub(super) fn group(
+        &mut self,
+        branches: Vec<Branch>,
+        keys: &[ColumnId],
+        aggregates: &[(ColumnId, Aggregate)],
+    ) -> Planned<Vec<Branch>> {
+        if !self.has_key(&branches, keys) {
+            return Err(NoRule);
+        }
+        let parts = self.parts(aggregates)?;
+        self.group_within_key(&branches, keys, &parts)
+    }
+
+    /// The aggregates over all rows of `branches` that have one key. They may read free rows.
+    pub(super) fn aggregates(
+        &mut self,
+        branches: Vec<Branch>,
+        aggregates: &[(ColumnId, Aggregate)],
+    ) -> Planned<Vec<(ColumnId, Scalar)>> {
+        let parts = self.parts(aggregates)?;
+        let shares = self.shares(&branches, &[], &parts)?;
+        let totals = self.fold_parts(&shares, &parts);
+        Ok(results(&parts, totals))
+    }
+
+    fn parts(&mut self, aggregates: &[(ColumnId, Aggregate)]) -> Planned<Parts> {
+        let mut parts = Parts::default();
+        let all_added =
+            aggregates.iter().all(|(id, aggregate)| parts.add(&mut self.lowering.ids, *id, aggregate));
+        all_added.then_some(parts).ok_or(NoRule)
+    }
+
+    fn group_within_key(
+        &mut self,
+        branches: &[Branch],
+        keys: &[ColumnId],
+        parts: &Parts,
+    ) -> Planned<Vec<Branch>> {
+        let shares = self.shares(branches, keys, parts)?;
+        let mut grouped = Vec::new();
+        for shares in apart(shares, |share| &share.keys) {
+            if is_one_group(&self.form, &shares) {
+                grouped.push(self.one_group(&shares, keys, parts));
+                continue;
+            }
+            let mut layers = Vec::new();
+            for share in shares {
+                for share in self.split_keys(share)? {
+                    let root = self.roots(&share)[0];
+                    layers.push(self.layer(&share, root, parts));
+                }
+            }
+            for layers in apart(layers, |layer| &layer.keys) {
+                let layer = self.merge(layers, parts).ok_or(NoRule)?;
+                grouped.push(self.many_groups(layer, keys, parts)?);
+            }
+        }
+        Ok(grouped)
+    }
+
+    /// What the branches bring to each group: first for the plain parts, then for each DISTINCT argument.
+    pub(super) fn shares(
+        &mut self,
+        branches: &[Branch],
+        keys: &[ColumnId],
+        parts: &Parts,
+    ) -> Planned<Vec<Share>> {
+        let mut shares: Vec<_> =
+            branches.iter().map(|branch| self.share(branch, keys, parts, None)).collect();
+        for (id, argument) in &parts.distinct {
+            let mut having = Vec::new();
+            for branch in branches {
+                let (guard, value) = unguarded(branch.read(argument));
+                let conditions = guard.into_iter().chain([not_null(value.clone())]);
+                having.extend(self.restrict(branch.clone().with([(*id, value)]), conditions));
+            }
+            let values = self.group_within_key(&having, &[keys, &[*id]].concat(), &Parts::default())?;
+            shares.extend(values.iter().map(|branch| self.share(branch, keys, parts, Some(*id))));
+        }
+        Ok(shares)
+    }
+
+    fn share(&self, branch: &Branch, keys: &[ColumnId], parts: &Parts, once_for: Option<ColumnId>) -> Share {
+        let key = |&column: &ColumnId| {
+            let value = branch.columns[&column].clone();
+            if self.is_key(branch, &column.into()) { unguarded(value).1 } else { value }
+        };
+        let term = |part: &super::parts::Part| match part.once_for == once_for {
+            true => branch.read(&part.term),
+            false => Scalar::null(part.id.ty()),
+        };
+        Share {
+            select: branch.select.clone(),
+            keys: keys.iter().map(key).collect(),
+            terms: parts.parts.iter().map(term).collect(),
+            is_plain: once_for.is_none(),
+        }
+    }
+
+    /// The one row of each key that has any of the shares.
+    fn one_group(&mut self, shares: &[Share], keys: &[ColumnId], parts: &Parts) -> Branch {
+        let plain =
+            shares.iter().filter(|share| share.is_plain).map(|share| (share.select.clone(), Scalar::TRUE));
+        let any = self.form.fold_all(Kind::Exists, Scalar::TRUE.ty(), plain.collect());
+        let totals = self.fold_parts(shares, parts);
+        let columns =
+            keys.iter().copied().zip(shares[0].keys.clone()).chain(results(parts, totals)).collect();
+        Branch { select: Select::default().and(self.form.conjuncts([any])), columns }
+    }
+
+    fn fold_parts(&mut self, shares: &[Share], parts: &Parts) -> Vec<Scalar> {
+        let fold = |(place, part): (usize, &Part)| {
+            let terms = shares.iter().map(|share| (share.select.clone(), share.terms[place].clone()));
+            self.form.fold_all(part.kind, part.id.ty(), terms.filter(|(_, term)| !is_null(term)).collect())
+        };
+        parts.parts.iter().enumerate().map(fold).collect()
+    }
+
+    /// The first row of each group in a layer.
+    fn many_groups(&mut self, layer: Layer, keys: &[ColumnId], parts: &Parts) -> Planned<Branch> {
+        let Layer { row, filter, keys: values, terms } = layer;
+        // A window is worked out once for all rows, so it cannot differ with a row outside it.
+        if !filter.iter().chain(&values).chain(&terms).all(|scalar| self.form.reads_only(scalar, row)) {
+            return Err(NoRule);
+        }
+        let mut over = |function| self.form.window(row, &filter, values.clone(), Vec::new(), function);
+        let is_first = over(WindowFunction::RowNumber).compare(Comparison::Eq, Scalar::integer(1));
+        let total = |(term, part): (Scalar, &Part)| {
+            over(WindowFunction::Aggregate(Aggregate::new(function_of(part.kind), term), ONWARD))
+        };
+        let totals = terms.into_iter().zip(&parts.parts).map(total).collect();
+        let columns = keys.iter().copied().zip(values).chain(results(parts, totals)).collect();
+        Ok(Branch { select: Select::of(row, filter).and([is_first]), columns })
+    }
+}
+
+/// Whether the shares all go to one group of each key.
+fn is_one_group(form: &Form, shares: &[Share]) -> bool {
+    form.free_in(&shares[0].keys).is_empty() && shares.iter().all(|share| share.keys == shares[0].keys)
+}
+
+/// The aggregate that takes a part.
+pub(super) fn function_of(kind: Kind) -> AggregateFunction {
+    match kind {
+        Kind::Total | Kind::CountTo(_) => AggregateFunction::Sum,
+        Kind::Min => AggregateFunction::Min,
+        Kind::Max | Kind::Exists => AggregateFunction::Max,
+        Kind::First | Kind::Last => unreachable!("no aggregate goes by the order of the rows"),
+    }
+}
+
+/// The aggregates, given the value of each part.
+fn results(parts: &Parts, values: Vec<Scalar>) -> Vec<(ColumnId, Scalar)> {
+    let values: BTreeMap<_, _> = parts.parts.iter().map(|part| part.id).zip(values).collect();
+    parts
+        .results
+        .iter()
+        .map(|(id, result)| (*id, result.clone().substitute(&|part| values.get(&part).cloned())))
+        .collect()
+}
+
+/// Sorts items into lots that can have no group in common, since their keys hold different constants.
+pub(super) fn apart<T>(items: Vec<T>, keys: impl Fn(&T) -> &Vec<Scalar>) -> Vec<Vec<T>> {
+    let is_constant =
+        |&place: &usize| items.iter().all(|item| matches!(keys(item)[place], Scalar::Literal(..)));
+    let constant: Vec<usize> =
+        (0..items.first().map_or(0, |item| keys(item).len())).filter(is_constant).collect();
+    let mut lots: BTreeMap<Vec<Scalar>, Vec<T>> = BTreeMap::new();
+    for item in items {
+        lots.entry(constant.iter().map(|&place| keys(&item)[place].clone()).collect())
+            .or_default()
+            .push(item);
+    }
+    lots.into_values().collect()
+}

@@ -1,0 +1,243 @@
+//! Leaving the timeline: a relation's rows as a table, or their aggregates over all keys.
+
+use trefoil_gates::Wire;
+use trefoil_operators::{Table, Value};
+use trefoil_sql::{Aggregate, ColumnId, ColumnSet, Constant, Rel, Scalar, Type};
+
+use super::form::{Definition, Kind, Select};
+use super::groups::{apart, function_of};
+use super::layers::{Layer, Share};
+use super::parts::Parts;
+use super::scalars::{guarded, is_null, unguarded};
+use super::translate::Branch;
+use super::{NoRule, Planned, Planner};
+
+impl Planner<'_, '_> {
+    /// The rows of `rel`.
+    pub(super) fn table(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Table> {
+        let branches = match rel {
+            Rel::Aggregate { input, keys, aggregates } => {
+                let branches = self.translate(input, &rel.columns_read())?;
+                if !self.has_key(&branches, keys) {
+                    return self.aggregate(&branches, keys, aggregates);
+                }
+                self.group(branches, keys, aggregates)?
+            }
+            _ => self.translate(rel, needed)?,
+        };
+        if branches.iter().any(|branch| branch.select.rows.len() > 1) {
+            return Err(NoRule);
+        }
+        let (columns, parts) = (Vec::from_iter(needed & &rel.columns()), Parts::default());
+        let shares = self.shares(&branches, &columns, &parts)?;
+        let layers = self.cheapest_layers(shares, &columns, &parts)?;
+        let mut table = self.appended(&layers, &columns, &parts)?;
+        for id in rel.columns() {
+            table.columns.entry(id).or_insert_with(|| Value::constant(&Constant::Null, id.ty()));
+        }
+        Ok(table)
+    }
+
+    /// GROUP BY columns other than the key. Each combination of rows is first summed up at one of them.
+    fn aggregate(
+        &mut self,
+        branches: &[Branch],
+        keys: &[ColumnId],
+        aggregates: &[(ColumnId, Aggregate)],
+    ) -> Planned<Table> {
+        let (mut parts, mut whole) = (Parts::default(), Vec::new());
+        for (id, aggregate) in aggregates {
+            let has_parts = !aggregate.distinct
+                || branches.iter().all(|branch| self.is_key_or_null(branch, &aggregate.argument));
+            if !(has_parts && parts.add(&mut self.lowering.ids, *id, aggregate)) {
+                whole.push((*id, aggregate));
+            }
+        }
+        let mut shares = self.shares(branches, keys, &parts)?;
+        let mut columns = keys.to_vec();
+        let mut calls: Vec<_> = parts
+            .parts
+            .iter()
+            .map(|part| (part.id, Aggregate::new(function_of(part.kind), part.id.into())))
+            .collect();
+        for &(id, aggregate) in &whole {
+            let argument = self.lowering.ids.fresh(aggregate.argument.ty());
+            bring_argument(&mut shares, branches, aggregate)?;
+            columns.push(argument);
+            calls.push((
+                id,
+                Aggregate { argument: argument.into(), filter: Scalar::TRUE, ..aggregate.clone() },
+            ));
+        }
+        let is_covered = |(_, value): &(ColumnId, Scalar)| {
+            !self.form.is_key_nullable && branches.iter().all(|branch| self.is_key(branch, value))
+        };
+        if whole.is_empty()
+            && parts.parts.iter().all(|part| part.once_for.is_some())
+            && (keys.is_empty() || parts.distinct.iter().any(is_covered))
+        {
+            shares.retain(|share| !share.is_plain);
+        }
+
+        let layers = self.cheapest_layers(shares, &columns, &parts)?;
+        let layers = self.merged(layers, &parts, whole.is_empty());
+        let mut totals = if layers.len() > 1 && whole.is_empty() {
+            let each = layers.chunks(1).map(|layer| self.totals(layer, keys, &columns, &parts, &calls));
+            let each = each.collect::<Planned<Vec<_>>>()?;
+            let all = self.lowering.general().append(&each);
+            self.group_table(all, usize::MAX, keys, &parts, &calls)
+        } else {
+            self.totals(&layers, keys, &columns, &parts, &calls)?
+        };
+        let results = totals.project(&mut self.lowering.circuit, &mut self.lowering.faults, &parts.results);
+        totals.columns.retain(|id, _| parts.parts.iter().all(|part| part.id != *id));
+        totals.columns.extend(results.columns);
+        Ok(totals)
+    }
+
+    /// Whether `scalar` is the key wherever it is not NULL.
+    pub(super) fn is_key_or_null(&self, branch: &Branch, scalar: &Scalar) -> bool {
+        let (_, value) = unguarded(branch.read(scalar));
+        is_null(&value) || self.form.definition_of(&value) == Some(&Definition::Key)
+    }
+
+    /// Each share, gathered at the row where that costs least.
+    fn cheapest_layers(
+        &mut self,
+        shares: Vec<Share>,
+        columns: &[ColumnId],
+        parts: &Parts,
+    ) -> Planned<Vec<Layer>> {
+        let mut layers = Vec::new();
+        for share in shares {
+            for share in self.split_keys(share)? {
+                let roots = self.roots(&share);
+                if let [root] = roots[..] {
+                    layers.push(self.layer(&share, root, parts));
+                    continue;
+                }
+                let build = |planner: &mut Self, root| {
+                    let layer = planner.layer(&share, root, parts);
+                    Ok((planner.layer_table(&layer, columns, parts)?, layer))
+                };
+                let wires = |(table, _): &(Table, Layer)| {
+                    table
+                        .columns
+                        .values()
+                        .flat_map(|value| value.without_help().wires())
+                        .chain([table.valid])
+                        .collect()
+                };
+                layers.push(self.cheapest(roots, build, wires)?.1);
+            }
+        }
+        Ok(layers)
+    }
+
+    /// Fewer layers with the same aggregates, if `can_merge`.
+    fn merged(&mut self, layers: Vec<Layer>, parts: &Parts, can_merge: bool) -> Vec<Layer> {
+        let merge = |layers: Vec<Layer>| match can_merge.then(|| self.merge(layers.clone(), parts)).flatten()
+        {
+            Some(layer) => vec![layer],
+            None => layers,
+        };
+        apart(layers, |layer| &layer.keys).into_iter().flat_map(merge).collect()
+    }
+
+    fn totals(
+        &mut self,
+        layers: &[Layer],
+        keys: &[ColumnId],
+        columns: &[ColumnId],
+        parts: &Parts,
+        calls: &[(ColumnId, Aggregate)],
+    ) -> Planned<Table> {
+        let table = self.appended(layers, columns, parts)?;
+        let most_rows = layers.iter().map(|layer| self.form.range(layer.row).most_rows).sum();
+        Ok(self.group_table(table, most_rows, keys, parts, calls))
+    }
+
+    fn group_table(
+        &mut self,
+        table: Table,
+        most_rows: usize,
+        keys: &[ColumnId],
+        parts: &Parts,
+        calls: &[(ColumnId, Aggregate)],
+    ) -> Table {
+        let step = self.lowering.begin("total over all keys".to_owned());
+        let mut totals = self.lowering.general().aggregate_table(table, most_rows, keys, calls);
+        // The sum of nothing comes out as zero, so nobody need count whether there was anything.
+        for part in parts.parts.iter().filter(|part| part.kind == Kind::Total) {
+            totals.columns.entry(part.id).and_modify(|total| *total = total.with_null(Wire::ZERO));
+        }
+        self.lowering.end(step, totals.columns.values().flat_map(Value::wires));
+        totals
+    }
+
+    /// The rows of all the layers, with their keys as `columns`.
+    fn appended(&mut self, layers: &[Layer], columns: &[ColumnId], parts: &Parts) -> Planned<Table> {
+        let mut tables = layers
+            .iter()
+            .map(|layer| self.layer_table(layer, columns, parts))
+            .collect::<Planned<Vec<_>>>()?;
+        Ok(match tables.len() {
+            0 => {
+                let columns: Vec<_> =
+                    columns.iter().copied().chain(parts.parts.iter().map(|part| part.id)).collect();
+                Table::literal(&mut self.lowering.circuit, &columns, &[])
+            }
+            1 => tables.remove(0),
+            _ => self.lowering.general().append(&tables),
+        })
+    }
+
+    fn layer_table(&mut self, layer: &Layer, columns: &[ColumnId], parts: &Parts) -> Planned<Table> {
+        let mut at = self.at(layer.row, &layer.filter)?;
+        let ids = columns.iter().copied().chain(parts.parts.iter().map(|part| part.id));
+        let values = ids
+            .zip(layer.keys.iter().chain(&layer.terms))
+            .map(|(id, scalar)| Ok((id, self.value(&mut at, scalar)?)));
+        Ok(Table { columns: values.collect::<Planned<_>>()?, ..at.table })
+    }
+
+    /// A relation of at most one row, as columns that every key sees.
+    pub(super) fn global(&mut self, rel: &Rel) -> Planned<Branch> {
+        let table = self
+            .lowering
+            .lower(rel, &rel.columns())
+            .ok()
+            .filter(|table| table.shape.rows() == 1)
+            .ok_or(NoRule)?;
+        let (c, shape) = (&mut self.lowering.circuit, self.timeline.keys.shape);
+        let table = table.map_wires(shape, |wire| {
+            let copies =
+                if wire.as_constant().is_some() { wire } else { c.replicate(wire, shape.with_len(1)) };
+            c.spread(copies, shape.len)
+        });
+        let mut column = |value: Value, ty: Type| {
+            self.globals.push(value);
+            self.form.define(Definition::Global(self.globals.len() - 1), ty)
+        };
+        let select = Select::default()
+            .and((table.valid != Wire::ONE).then(|| column(Value::boolean(table.valid), Type::Boolean)));
+        Ok(Branch {
+            select,
+            columns: table.columns.into_iter().map(|(id, value)| (id, column(value, id.ty()))).collect(),
+        })
+    }
+}
+
+/// Adds to the shares' keys the argument of an aggregate that has no parts, and so needs the rows themselves.
+fn bring_argument(shares: &mut [Share], branches: &[Branch], aggregate: &Aggregate) -> Planned<()> {
+    if !aggregate.distinct && branches.iter().any(|branch| branch.select.rows.len() > 1) {
+        return Err(NoRule);
+    }
+    let argument = guarded(aggregate.filter.conjuncts().to_vec(), aggregate.argument.clone());
+    for (place, share) in shares.iter_mut().enumerate() {
+        share
+            .keys
+            .push(branches.get(place).map_or(Scalar::null(argument.ty()), |branch| branch.read(&argument)));
+    }
+    Ok(())
+}

@@ -1,0 +1,208 @@
+//! Comparisons that need less than the full values that they compare.
+
+use std::collections::BTreeMap;
+
+use trefoil_circuits::word::bits_for;
+use trefoil_operators::dated::Interval;
+use trefoil_sql::{AggregateFunction, Arithmetic, Comparison, Function, Scalar, Type, WindowFunction};
+
+use super::Planner;
+use super::form::{Definition, Fold, Kind, Row, Select, Window};
+use super::linear::{Linear, difference, difference_in};
+use super::scalars::{is_null, zero};
+
+/// Beyond this, a count that stops saves too little.
+const HIGHEST_CAP: i128 = 1 << 10;
+/// Likewise for the days between two rows.
+const LONGEST_GAP: u128 = 1 << 12;
+
+impl Planner<'_, '_> {
+    /// The same value at the rows `row`.
+    pub(super) fn sharpen(&mut self, scalar: Scalar, row: Row) -> Scalar {
+        let gap_bits = self.gap_bits(std::slice::from_ref(&scalar));
+        self.sharpen_with(scalar, row, gap_bits)
+    }
+
+    /// Conditions that are all true at the same rows `row`.
+    pub(super) fn sharpen_filter(&mut self, terms: Vec<Scalar>, row: Row) -> Vec<Scalar> {
+        let gap_bits = self.gap_bits(&terms);
+        self.near_picks(terms, row).into_iter().map(|term| self.sharpen_with(term, row, gap_bits)).collect()
+    }
+
+    fn sharpen_with(&mut self, scalar: Scalar, row: Row, gap_bits: usize) -> Scalar {
+        if let Some(by_gap) = self.by_gap(&scalar, gap_bits) {
+            return by_gap;
+        }
+        match scalar {
+            Scalar::Compare(how, value, bound)
+                if value.ty() == Type::Integer && bound.as_number().is_some() =>
+            {
+                let is_included = matches!(how, Comparison::Ge | Comparison::Lt);
+                let cap = bound
+                    .as_number()
+                    .filter(|&bound| bound < HIGHEST_CAP)
+                    .map(|bound| bound + i128::from(!is_included));
+                let value = self.sharpen_with(*value, row, gap_bits);
+                let value =
+                    if let Some(cap) = cap { self.capped(value, cap.max(1).unsigned_abs()) } else { value };
+                value.compare(how, *bound)
+            }
+            Scalar::Case { branches, otherwise } => {
+                let branch = |(when, then)| {
+                    let when = self.form.conjuncts([when]);
+                    let when = self
+                        .near_picks(when, row)
+                        .into_iter()
+                        .map(|term| self.sharpen_with(term, row, gap_bits));
+                    (Scalar::all(when.collect::<Vec<_>>()), self.sharpen_with(then, row, gap_bits))
+                };
+                let branches = branches.into_iter().map(branch).collect();
+                Scalar::Case { branches, otherwise: Box::new(self.sharpen_with(*otherwise, row, gap_bits)) }
+            }
+            _ => scalar.map_children(&mut |child| self.sharpen_with(child, row, gap_bits)),
+        }
+    }
+
+    /// An integer that is the same as `scalar` below `cap`, and no less than `cap` elsewhere.
+    pub(super) fn capped(&mut self, scalar: Scalar, cap: u128) -> Scalar {
+        let definition = match scalar {
+            Scalar::Column(id) => self.form.definition(id).clone(),
+            Scalar::Case { branches, otherwise } => {
+                let branches =
+                    branches.into_iter().map(|(when, then)| (when, self.capped(then, cap))).collect();
+                return Scalar::Case { branches, otherwise: Box::new(self.capped(*otherwise, cap)) };
+            }
+            Scalar::Call(Function::Coalesce, _) => {
+                return scalar.map_children(&mut |value| self.capped(value, cap));
+            }
+            Scalar::Arithmetic(Arithmetic::Add | Arithmetic::Multiply, ..) if self.is_count(&scalar) => {
+                return scalar.map_children(&mut |value| self.capped(value, cap));
+            }
+            _ => return scalar,
+        };
+        let definition = match definition {
+            Definition::Fold(Fold { select, kind: Kind::Total, argument })
+                if argument == Scalar::integer(1) =>
+            {
+                if cap == 1 {
+                    return Scalar::all(self.form.exists(select)).choose(argument, zero(Type::Integer));
+                }
+                Definition::Fold(Fold { select, kind: Kind::CountTo(cap), argument })
+            }
+            Definition::Fold(Fold {
+                select,
+                kind: kind @ (Kind::Min | Kind::Max | Kind::First | Kind::Last),
+                argument,
+            }) => Definition::Fold(Fold { select, kind, argument: self.capped(argument, cap) }),
+            Definition::Moved { row, from, value } => {
+                Definition::Moved { row, from, value: self.capped(value, cap) }
+            }
+            Definition::Window(window) if window.cap.is_none() && counts(&window.function) => {
+                Definition::Window(Window { cap: Some(cap), ..window })
+            }
+            _ => return scalar,
+        };
+        self.form.define(definition, Type::Integer)
+    }
+
+    /// Whether an integer is made of counts alone, and so is never negative.
+    fn is_count(&self, scalar: &Scalar) -> bool {
+        match scalar {
+            Scalar::Literal(..) => is_null(scalar) || scalar.as_number() >= Some(0),
+            Scalar::Column(id) => {
+                matches!(self.form.definition(*id), Definition::Fold(fold) if fold.argument == Scalar::integer(1))
+            }
+            Scalar::Case { branches, otherwise } => {
+                branches.iter().all(|(_, then)| self.is_count(then)) && self.is_count(otherwise)
+            }
+            Scalar::Call(Function::Coalesce, _)
+            | Scalar::Arithmetic(Arithmetic::Add | Arithmetic::Multiply, ..) => {
+                scalar.children().into_iter().all(|child| self.is_count(child))
+            }
+            _ => false,
+        }
+    }
+
+    /// The bits of a gap that all the comparisons in `scalars` can share.
+    fn gap_bits(&self, scalars: &[Scalar]) -> usize {
+        let mut longest = 0;
+        for scalar in scalars {
+            scalar.walk(&mut |node| {
+                longest = self.as_gap_test(node).map_or(0, |test| test.reach()).max(longest)
+            });
+        }
+        bits_for(longest)
+    }
+
+    /// A comparison of a row's date with that of its neighbour, as one of the gap between them.
+    fn by_gap(&mut self, scalar: &Scalar, bits: usize) -> Option<Scalar> {
+        let test = self.as_gap_test(scalar)?;
+        let bits = bits.max(bits_for(test.reach()));
+        let gap = self.form.define(Definition::Gap { window: test.window, bits }, Type::Integer);
+        Some(Scalar::all(difference_in(test.days, &gap, &Scalar::integer(0))))
+    }
+
+    fn as_gap_test(&self, scalar: &Scalar) -> Option<GapTest> {
+        let Scalar::Compare(..) = scalar else { return None };
+        let sums = Linear::inequalities(scalar)?;
+        let (a, b) = sums[0].as_difference()?;
+        [(a, b), (b, a)].into_iter().find_map(|(own, other)| {
+            let Definition::Window(window) = self.form.definition_of(other)? else { return None };
+            let is_earlier =
+                self.neighbour_direction(window, own)? == trefoil_circuits::scan::Direction::Forward;
+            let days =
+                if is_earlier { difference(scalar, own, other) } else { difference(scalar, other, own) }?;
+            Some(GapTest { window: window.clone(), days }).filter(|test| test.reach() < LONGEST_GAP)
+        })
+    }
+
+    /// Turns the conditions on the days between `row` and a pick into a window, which carries fewer bits.
+    fn near_picks(&mut self, terms: Vec<Scalar>, row: Row) -> Vec<Scalar> {
+        let Some(own) = self.form.date(row) else { return terms };
+        let mut windows: BTreeMap<Row, Interval> = BTreeMap::new();
+        let mut kept = Vec::new();
+        for term in terms {
+            let picked = term.columns().into_iter().map(Scalar::from).find_map(|column| {
+                let (pick, value) = self.form.as_picked(&column).filter(|(pick, _)| *pick != row)?;
+                self.form.date_of(value).and(Some(pick)).zip(difference(&term, &column, &own))
+            });
+            match picked {
+                Some((pick, days)) => {
+                    *windows.entry(pick).or_default() =
+                        days.and(windows.get(&pick).copied().unwrap_or_default())
+                }
+                None => kept.push(term),
+            }
+        }
+        for (pick, days) in windows {
+            let presence = self.form.range(pick).presence.clone().unwrap_or_default();
+            kept.retain(|term| !presence.contains(term));
+            let theirs = self.form.date(pick).expect("the query has dates");
+            kept.extend(self.form.exists(Select::of(pick, difference_in(days, &theirs, &own))));
+        }
+        kept
+    }
+}
+
+/// That the gap to the row which `window` sees lies in `days`.
+struct GapTest {
+    window: Window,
+    days: Interval,
+}
+
+impl GapTest {
+    /// The longest gap that must be told from all longer ones.
+    fn reach(&self) -> u128 {
+        let bounds = [self.days.low.map(|low| low - 1), self.days.high];
+        bounds.into_iter().flatten().max().unwrap_or(0).max(0).unsigned_abs()
+    }
+}
+
+/// Whether the function counts rows.
+fn counts(function: &WindowFunction) -> bool {
+    match function {
+        WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank => true,
+        WindowFunction::Aggregate(call, _) => call.function == AggregateFunction::Count,
+        _ => false,
+    }
+}

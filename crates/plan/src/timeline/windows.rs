@@ -1,0 +1,167 @@
+//! Window functions on the timeline, whose rows are already in the order of their dates.
+
+use trefoil_circuits::compare::equal;
+use trefoil_circuits::scan::Direction;
+use trefoil_circuits::word;
+use trefoil_gates::{Circuit, Wire};
+use trefoil_operators::segments::{self, Op, Partitions, Segments};
+use trefoil_operators::{Grouping, Number, Value, can_fail};
+use trefoil_sql::{Bound, Scalar, Type, WindowFunction};
+
+use super::evaluate::At;
+use super::form::{Ordering, Row, Window};
+use super::linear::Linear;
+use super::scalars::{is_null, rises_with};
+use super::{NoRule, Planned, Planner};
+
+/// A partition by a column with more values than this takes more scans than a sort is worth.
+const MOST_CLASSES: usize = 1100;
+
+impl Planner<'_, '_> {
+    /// The value of a window function, in the rows that pass its filter.
+    pub(super) fn window(&mut self, window: &Window) -> Planned<Value> {
+        let mut at = self.at(window.row, &window.filter)?;
+        let (mut whole, mut classes) = (self.timeline.keys, Vec::new());
+        for value in &window.partition {
+            match self.periods(whole, value, window.row)? {
+                Some(periods) => whole = periods,
+                None => classes.push(self.value(&mut at, value)?),
+            }
+        }
+        let (peers, direction, tie_breakers) = self.peers(whole, window, &mut at)?;
+        let values = window
+            .function
+            .scalars()
+            .into_iter()
+            .map(|scalar| self.value(&mut at, scalar))
+            .collect::<Planned<Vec<_>>>()?;
+
+        let (c, most_rows) = (&mut self.lowering.circuit, self.form.range(window.row).most_rows);
+        let classes =
+            Grouping::new(c, &classes).filter(|classes| classes.size() <= MOST_CLASSES).ok_or(NoRule)?;
+        let mut results = Vec::new();
+        for valid in classes.one_hot(c, at.table.valid) {
+            let partitions = Partitions { whole, peers, direction, valid, is_dense: false, most_rows };
+            let result = match &tie_breakers {
+                None => partitions.function(c, &window.function, &values, window.cap),
+                Some(key) => by_first_row(c, partitions, key, window, &values),
+            };
+            results.push((valid, result.ok_or(NoRule)?));
+        }
+        let (_, last) = results.pop().expect("there is a class");
+        Ok(if results.is_empty() { last } else { Value::select(c, &results, &last) })
+    }
+
+    /// If `value` only changes with the date, and never back, `segments` cut wherever it does.
+    fn periods(&mut self, segments: Segments, value: &Scalar, row: Row) -> Planned<Option<Segments>> {
+        if self.form.date_of(rises_with(value)) != Some(row) || can_fail(value) {
+            return Ok(None);
+        }
+        if segments == self.timeline.days || self.is_date(value) {
+            return Ok(Some(self.timeline.days));
+        }
+        // Rows that fail the filter lie among the others, so the value has to be right in them too.
+        let value = self.value_at(row, value)?;
+        let key = value.equality_key(&mut self.lowering.circuit);
+        Ok(Some(segments.split_by(&mut self.lowering.circuit, &key)))
+    }
+
+    /// Whether `value` is a row's date, give or take a constant.
+    fn is_date(&self, value: &Scalar) -> bool {
+        let shifted = Linear::of(value).and_then(|sum| sum.as_shifted().map(|(term, _)| term.clone()));
+        self.form.date_of(shifted.as_ref().unwrap_or(value)).is_some()
+    }
+
+    /// The rows that tie as far as the order goes by date, the way it runs, and the key that orders those.
+    fn peers(
+        &mut self,
+        whole: Segments,
+        window: &Window,
+        at: &mut At,
+    ) -> Planned<(Segments, Direction, Option<Vec<Wire>>)> {
+        let (mut peers, mut direction, mut rest) = (whole, Direction::Forward, &window.order[..]);
+        while let [key, later @ ..] = rest
+            && self.direction_of(key).is_some_and(|way| rest.len() == window.order.len() || way == direction)
+            && let Some(periods) = self.periods(peers, &key.value, window.row)?
+        {
+            (peers, direction, rest) = (periods, self.direction_of(key).unwrap_or(direction), later);
+        }
+        let mut wires = Vec::new();
+        for key in rest.iter().rev() {
+            wires.extend(self.value(at, &key.value)?.sort_key(
+                &mut self.lowering.circuit,
+                key.descending,
+                key.nulls_first,
+            ));
+        }
+        wires.retain(|wire| wire.as_constant().is_none());
+        Ok((peers, direction, (!wires.is_empty()).then_some(wires)))
+    }
+
+    /// The way in which the timeline runs through an order by date. It keeps NULL dates last.
+    fn direction_of(&self, key: &Ordering) -> Option<Direction> {
+        let direction = if key.descending { Direction::Backward } else { Direction::Forward };
+        (!self.form.is_date_nullable || key.nulls_first == key.descending).then_some(direction)
+    }
+
+    /// If `window` gives the `date` of the neighbouring row, the way in which a scan brings that.
+    pub(super) fn neighbour_direction(&self, window: &Window, date: &Scalar) -> Option<Direction> {
+        let WindowFunction::Shift { argument, offset: offset @ (1 | -1), default } = &window.function else {
+            return None;
+        };
+        let is_plain = window.partition.is_empty() && is_null(default) && !self.form.is_date_nullable;
+        let direction = match &window.order[..] {
+            [] => Direction::Forward,
+            [key] if key.value == *date => self.direction_of(key)?,
+            _ => return None,
+        };
+        let is_own = argument == date && self.form.date_of(date) == Some(window.row);
+        (is_plain && is_own).then_some(if *offset < 0 { direction } else { direction.opposite() })
+    }
+
+    /// See `Definition::Gap`.
+    pub(super) fn gap(&mut self, window: &Window, bits: usize) -> Planned<Value> {
+        let direction = self
+            .form
+            .date(window.row)
+            .and_then(|date| self.neighbour_direction(window, &date))
+            .ok_or(NoRule)?;
+        let valid = self.at(window.row, &window.filter)?.table.valid;
+        let c = &mut self.lowering.circuit;
+        let gap = Number::unsigned(&self.timeline.gap(c, direction, valid, bits));
+        let has_neighbour = self.timeline.keys.so_far(c, direction, Op::Max, &[valid]).before[0];
+        Ok(Value::exact(Type::Integer, gap).or_null(c, !has_neighbour))
+    }
+}
+
+/// A function that only asks which row comes first, where peers are further ordered by `key`.
+fn by_first_row(
+    c: &mut Circuit,
+    partitions: Partitions,
+    key: &[Wire],
+    window: &Window,
+    values: &[Value],
+) -> Option<Value> {
+    let Partitions { whole, peers, direction, valid, .. } = partitions;
+    let score = word::mask(c, valid, &word::not(key));
+    let best = peers.whole(c, Op::Max, &score);
+    let is_best = equal(c, &score, &best);
+    let is_best = c.and(valid, is_best);
+    let first = whole.first_with(c, direction, is_best);
+    let rank = |is_first: Wire| Value::exact(Type::Integer, Number::new(&[!is_first], 1, 2));
+    let is_capped = window.cap.is_some_and(|cap| cap <= 2);
+    match &window.function {
+        WindowFunction::RowNumber if is_capped => Some(rank(first)),
+        WindowFunction::Rank | WindowFunction::DenseRank if is_capped => {
+            let met = whole.so_far(c, direction, Op::Max, &[valid]).before;
+            let is_late = peers.spread(c, direction, &met)[0];
+            Some(rank(c.and(is_best, !is_late)))
+        }
+        WindowFunction::FirstValue(_, frame)
+            if frame.start == Bound::Unbounded && !matches!(frame.end, Bound::Offset(..0)) =>
+        {
+            segments::one_row(c, &values[0], first, Op::Last, &|c, op, bits| Some(whole.whole(c, op, bits)))
+        }
+        _ => None,
+    }
+}
