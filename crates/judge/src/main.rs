@@ -51,6 +51,10 @@ struct Queries {
 }
 
 fn main() -> Result<ExitCode> {
+    // A panic of the engine is reported as a failure, once; shrinking would print it hundreds of times.
+    if std::env::var_os("JUDGE_PANICS").is_none() {
+        std::panic::set_hook(Box::new(|_| ()));
+    }
     let passed = match Judge::parse() {
         Judge::Random { queries, threads, show, show_sorted } => {
             random(&queries, threads, show, show_sorted)?

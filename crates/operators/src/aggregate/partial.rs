@@ -106,7 +106,13 @@ impl Partial {
 
     /// The state of groups, given the fold of each part. It can be folded again.
     pub fn with_totals(&self, totals: Vec<Vec<Wire>>) -> Partial {
-        let part = |(part, bits): (&Part, Vec<Wire>)| Part { fold: part.fold, bits, when: Wire::ONE };
+        let part = |(part, mut bits): (&Part, Vec<Wire>)| {
+            // A greatest value keeps its encoding, even if the caller has dropped high bits that are zero.
+            if part.fold == Fold::Max {
+                bits.resize(bits.len().max(part.bits.len()), Wire::ZERO);
+            }
+            Part { fold: part.fold, bits, when: Wire::ONE }
+        };
         Partial { parts: self.parts.iter().zip(totals).map(part).collect(), ..self.clone() }
     }
 

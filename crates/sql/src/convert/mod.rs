@@ -97,11 +97,7 @@ impl Converter<'_> {
                 (rel.aggregate(keys, Vec::new()), values)
             }
             LogicalPlan::Distinct(df::Distinct::On(distinct)) => self.distinct_on(distinct)?,
-            LogicalPlan::Sort(sort) => {
-                let mut input = self.plan(&sort.input)?;
-                let keys = self.sort_keys(&sort.expr, &mut input)?;
-                (Rel::Sort { input: Box::new(input.rel), keys, offset: 0, limit: None }, input.row.values)
-            }
+            LogicalPlan::Sort(sort) => self.sort(sort)?,
             LogicalPlan::Limit(limit) => self.limit(limit)?,
             other => return Err(SqlError::unsupported(other.display())),
         };
@@ -164,6 +160,24 @@ impl Converter<'_> {
         self.materialize(rel, values);
         let mut seen = ColumnSet::new();
         values.iter().filter_map(|value| value.scalar.as_column()).filter(|&id| seen.insert(id)).collect()
+    }
+
+    fn sort(&mut self, sort: &df::Sort) -> Result<(Rel, Vec<Typed>)> {
+        // A subquery in ORDER BY may read columns that are not selected.
+        let (mut input, unselected) = match &*sort.input {
+            LogicalPlan::Projection(projection) => {
+                let below = self.plan(&projection.input)?;
+                let unselected = below.row.clone();
+                let (rel, values) = self.project(below, &projection.expr)?;
+                (Input { rel, row: Row { names: projection.schema.clone(), values } }, unselected)
+            }
+            other => self.plan(other).map(|input| {
+                let row = input.row.clone();
+                (input, row)
+            })?,
+        };
+        let keys = self.within(&unselected, |this| this.sort_keys(&sort.expr, &mut input))?;
+        Ok((Rel::Sort { input: Box::new(input.rel), keys, offset: 0, limit: None }, input.row.values))
     }
 
     fn sort_keys(&mut self, order: &[df::SortExpr], input: &mut Input) -> Result<Vec<SortKey>> {

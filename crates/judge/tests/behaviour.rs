@@ -1,0 +1,78 @@
+//! What SQL means here, kept in the sqllogictest files in behaviour/ and run on plain bits.
+
+use std::io::Error;
+use std::path::Path;
+
+use sqllogictest::{DB, DBOutput, DefaultColumnType, Runner};
+use trefoil_judge::{Data, Plain, Rows};
+use trefoil_schema::{Datum, Schema};
+
+/// Takes CREATE and INSERT statements as well as queries.
+#[derive(Default)]
+struct Database {
+    ddl: String,
+    inserts: Vec<(String, Rows)>,
+}
+
+impl Database {
+    fn query(&self, sql: &str) -> anyhow::Result<Rows> {
+        let schema = Schema::parse(&self.ddl, 18)?;
+        let mut tables = vec![Vec::new(); schema.tables.len()];
+        for (name, rows) in &self.inserts {
+            let table = schema.table_number(name).unwrap();
+            for row in rows {
+                let cells = row.iter().zip(&schema.tables[table].columns);
+                let cells = cells
+                    .map(|(cell, column)| cell.as_ref().map_or(Datum::Null, |x| column.ty.parse(x).unwrap()));
+                tables[table].push(cells.collect());
+            }
+        }
+        Ok(Plain::new(&schema, &Data { tables, padding: 1, chunk_len: 8 })?.run(sql)?.rows)
+    }
+}
+
+impl DB for Database {
+    type Error = Error;
+    type ColumnType = DefaultColumnType;
+
+    fn run(&mut self, sql: &str) -> Result<DBOutput<DefaultColumnType>, Error> {
+        if sql.starts_with("CREATE") {
+            self.ddl += &format!("{sql};");
+        } else if let Some((table, values)) =
+            sql.strip_prefix("INSERT INTO ").and_then(|rest| rest.split_once(' '))
+        {
+            self.inserts.push((table.to_owned(), self.query(values).map_err(Error::other)?));
+        } else {
+            let rows = self.query(sql).map_err(Error::other)?;
+            let rows: Vec<Vec<String>> =
+                rows.into_iter().map(|row| row.into_iter().map(show).collect()).collect();
+            return Ok(DBOutput::Rows {
+                types: vec![DefaultColumnType::Any; rows.first().map_or(0, Vec::len)],
+                rows,
+            });
+        }
+        Ok(DBOutput::StatementComplete(0))
+    }
+}
+
+fn show(cell: Option<String>) -> String {
+    match cell {
+        None => "NULL".to_owned(),
+        Some(text) if text.is_empty() => "(empty)".to_owned(),
+        Some(text) => text,
+    }
+}
+
+macro_rules! files {
+    ($($name:ident),*) => {$(
+        #[test]
+        fn $name() {
+            let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(concat!("tests/behaviour/", stringify!($name), ".slt"));
+            if let Err(error) = Runner::new(|| async { Ok::<_, Error>(Database::default()) }).run_file(file) {
+                panic!("{}", error.display(false));
+            }
+        }
+    )*};
+}
+
+files!(aggregates, dates, errors, joins, names, numbers, sets, subqueries, text, windows);

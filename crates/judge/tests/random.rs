@@ -1,0 +1,43 @@
+//! Generated queries, and the workload's, against DuckDB. `judge random` replays and shrinks a failure.
+
+use std::path::Path;
+
+use trefoil_judge::{Class, Court, Data, Verdict, trials};
+
+/// So many queries for each core, so that the test takes about as long on any machine.
+fn check(class: Class, per_core: u64) {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let summary = trials(class, 0..per_core * cores as u64, cores, 1).unwrap();
+    let schema = Court::open().unwrap().schema;
+    println!("{class:?}: {summary}");
+    assert!(summary.failures.is_empty(), "{summary}\n{}", summary.failures[0].report(&schema));
+    assert!(summary.unjudged.len() * 100 <= summary.right, "{summary}: {:?}", summary.unjudged[0]);
+}
+
+#[test]
+fn random_cohort_queries_are_answered_as_duckdb_answers_them() {
+    check(Class::Cohort, 100);
+}
+
+#[test]
+fn random_general_queries_are_answered_as_duckdb_answers_them() {
+    check(Class::General, 30);
+}
+
+#[test]
+fn the_workload_is_answered_as_duckdb_answers_it() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workload/queries");
+    let mut court = Court::open().unwrap();
+    for seed in 0..6 {
+        court.load(&Data::hostile(&court.schema, seed)).unwrap();
+        for file in ["cohort", "general"].iter().flat_map(|class| folder.join(class).read_dir().unwrap()) {
+            let path = file.unwrap().path();
+            let verdict = court.judge(&std::fs::read_to_string(&path).unwrap()).unwrap();
+            assert!(
+                matches!(verdict, Verdict::Right { .. }),
+                "{} on data {seed}: {verdict:?}",
+                path.display()
+            );
+        }
+    }
+}
