@@ -25,6 +25,12 @@ pub enum Origin {
     Output { stage: usize, index: usize },
 }
 
+impl Origin {
+    fn stage(&self) -> Option<usize> {
+        if let Origin::Output { stage, .. } = *self { Some(stage) } else { None }
+    }
+}
+
 /// Where one input of a stage's program comes from.
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub struct Input {
@@ -90,9 +96,13 @@ impl Graph {
 
     /// The tasks whose outputs `task` reads, in order.
     pub fn dependencies(&self, task: Task) -> Vec<Task> {
-        let mut found = BTreeSet::new();
+        let (mut found, mut followed) = (BTreeSet::new(), BTreeSet::new());
         let stage = &self.stages[task.stage];
         for (index, input) in stage.inputs.iter().enumerate() {
+            // The hundreds of planes of a merge all take one long route from the same stages.
+            if !followed.insert((input.route, input.origins.iter().map(Origin::stage).collect::<Vec<_>>())) {
+                continue;
+            }
             for piece in stage.pieces(index, task.chunk) {
                 if let Piece::Range { source, chunk, .. } = piece
                     && let Origin::Output { stage, .. } = input.origins[source]
