@@ -94,20 +94,3 @@ pub fn compress(c: &mut Circuit, mut columns: Vec<Vec<Wire>>) -> [Vec<Wire>; 2] 
     }
     [0, 1].map(|which| columns.iter().map(|column| bit(column, which)).collect())
 }
-
-/// The bits of `a * b`, by column, for [`add_columns`].
-pub fn partial_products(c: &mut Circuit, a: &[Wire], b: &[Wire], width: usize) -> Vec<Vec<Wire>> {
-    let mut columns = vec![Vec::new(); width];
-    for (i, &a) in a.iter().enumerate() {
-        for (column, &b) in columns.iter_mut().skip(i).zip(b) {
-            column.push(c.and(a, b));
-        }
-    }
-    columns
-}
-
-/// `a * b`.
-pub fn multiply(c: &mut Circuit, a: &[Wire], b: &[Wire], width: usize) -> Vec<Wire> {
-    let columns = partial_products(c, a, b, width);
-    add_columns(c, columns)
-}

@@ -46,7 +46,7 @@ proptest! {
     }
 
     #[test]
-    fn sums_and_products((width, a, b) in operands(), copies in 0usize..12) {
+    fn sums((width, a, b) in operands(), copies in 0usize..12) {
         let mut bench = Bench::default();
         let (x, y) = (bench.number(SHAPE, width, &a), bench.number(SHAPE, width, &b));
         let c = &mut bench.circuit;
@@ -55,14 +55,12 @@ proptest! {
             add::add_rippled(c, &x, &y, Wire::ONE, width + 1),
             add::add_parallel(c, &x, &y, Wire::ONE, width + 1),
             add::subtract(c, &x, &y, width),
-            add::multiply(c, &x, &y, 2 * width),
             add::add_all(c, &many, width + 7),
         ];
         let want = [
             each(&a, &b, |a, b| a + b + 1),
             each(&a, &b, |a, b| a + b + 1),
             each(&a, &b, |a, b| a.wrapping_sub(b) & ((1 << width) - 1)),
-            each(&a, &b, |a, b| a * b),
             each(&a, &b, |a, b| (a + b + 5) * copies as u128),
         ];
         prop_assert_eq!(bench.run(&results.map(|wires| (SHAPE, wires))), want);

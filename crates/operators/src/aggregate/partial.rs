@@ -5,7 +5,7 @@
 use num_bigint::BigInt;
 use num_integer::Integer;
 use num_traits::{Signed, Zero};
-use trefoil_circuits::{add, word};
+use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
 use trefoil_sql::{AggregateFunction, Type};
 
@@ -86,7 +86,8 @@ impl Partial {
                     vec![tally(if function == Sum && low.is_zero() { Fold::Max } else { Fold::Sum })];
                 parts.push(sum(bits.clone()));
                 if !matches!(function, Sum | Avg) {
-                    parts.push(sum(add::multiply(c, &bits, &bits, 2 * bits.len())));
+                    let excess = Number::unsigned(&bits);
+                    parts.push(sum(excess.times(c, &excess).binary(c)));
                 }
                 (addend, parts)
             }

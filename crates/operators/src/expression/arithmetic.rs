@@ -97,7 +97,7 @@ pub(super) fn absolute(c: &mut Circuit, value: &Value) -> Value {
     if value.ty() != Type::Double {
         return Value::exact(value.ty(), value.number(c).sign_and_size(c).1);
     }
-    let Ratio { numerator, denominator, low, high } = value.ratio(c);
+    let Ratio { numerator, denominator, low, high, .. } = value.ratio(c);
     Value::double(
         Ratio::new(numerator.sign_and_size(c).1, denominator).bounded(BigInt::zero(), high.max(-low)),
     )

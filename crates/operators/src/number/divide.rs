@@ -6,7 +6,7 @@
 use num_bigint::BigInt;
 use num_integer::Integer;
 use num_traits::{One, Zero};
-use trefoil_circuits::add::{add_all, subtract};
+use trefoil_circuits::add::{add, add_all, add_with_carry, subtract};
 use trefoil_circuits::tradeoff::price;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
@@ -101,6 +101,9 @@ fn long_division(
     width: usize,
 ) -> (Vec<Wire>, Vec<Wire>) {
     let digits = Digits::cheapest(c, &[dividend, divisor].concat(), width, divisor.len());
+    if digits.lanes == 1 {
+        return bitwise_division(c, dividend, divisor, width);
+    }
     let steps = width.div_ceil(digits.bits);
     let spread = digits.spread(c, divisor);
     let multiples = digits.multiples(c, &spread);
@@ -116,6 +119,28 @@ fn long_division(
         quotient = [digit, quotient].concat();
     }
     (quotient, rest)
+}
+
+/// [`long_division`] in one gate for each bit of the divisor and of the quotient. A subtraction that
+/// went too far is not undone: the next step adds the divisor instead.
+fn bitwise_division(
+    c: &mut Circuit,
+    dividend: &[Wire],
+    divisor: &[Wire],
+    width: usize,
+) -> (Vec<Wire>, Vec<Wire>) {
+    let sign = divisor.len();
+    let mut rest = word::resize(dividend.get(width..).unwrap_or_default(), sign + 1);
+    let (mut quotient, mut fits) = (vec![Wire::ZERO; width], Wire::ONE);
+    for place in (0..width).rev() {
+        rest.insert(0, word::bit(dividend, place));
+        let signed = word::xor(c, divisor, &vec![fits; sign + 1]);
+        rest = add_with_carry(c, &rest, &signed, fits, sign + 1);
+        fits = !rest[sign];
+        quotient[place] = fits;
+    }
+    let excess = word::mask(c, !fits, divisor);
+    (quotient, add(c, &rest, &excess, sign))
 }
 
 /// The values that a digit can have, each in a lane of its own beside the others of its row.
@@ -190,5 +215,24 @@ impl Digits {
             word::mask(c, chosen, number).into_iter().map(|bit| c.parity(bit, self.lanes)).collect()
         };
         (pick(&self.values), pick(&left[..width]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_gates::plain::Bench;
+
+    use super::*;
+
+    /// Only tables of millions of rows are divided a bit at a time.
+    #[test]
+    fn bitwise_division_is_exact() {
+        let pairs = || (0..256_u128).flat_map(|dividend| (1..16).map(move |divisor| (dividend, divisor)));
+        let (mut bench, shape) = (Bench::default(), Shape::single(pairs().count()));
+        let dividend = bench.number(shape, 8, &pairs().map(|pair| pair.0).collect::<Vec<_>>());
+        let divisor = bench.number(shape, 4, &pairs().map(|pair| pair.1).collect::<Vec<_>>());
+        let (quotient, remainder) = bitwise_division(&mut bench.circuit, &dividend, &divisor, 8);
+        let (quotients, remainders): (Vec<_>, Vec<_>) = pairs().map(|(a, b)| (a / b, a % b)).unzip();
+        assert_eq!(bench.run(&[(shape, quotient), (shape, remainder)]), [quotients, remainders]);
     }
 }

@@ -161,10 +161,10 @@ impl Number {
     }
 
     /// The same numbers in one range, so that their bits mean the same.
-    pub fn unify(c: &mut Circuit, numbers: &[&Number]) -> Vec<Number> {
+    pub fn unify(c: &mut Circuit, numbers: &[Number]) -> Vec<Number> {
         let low = numbers.iter().map(|number| &number.low).min().cloned().unwrap_or_default();
         let high = numbers.iter().map(|number| &number.high).max().cloned().unwrap_or_default();
-        let rebased = |number: &&Number| number.within(c, low.clone(), number.high.clone());
+        let rebased = |number: &Number| number.within(c, low.clone(), number.high.clone());
         let rebased: Vec<Number> = numbers.iter().map(rebased).collect();
         rebased.iter().map(|number| Number::new(&number.bits, low.clone(), high.clone())).collect()
     }

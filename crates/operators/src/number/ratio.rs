@@ -11,7 +11,7 @@ use trefoil_gates::{Circuit, Wire};
 use super::{Number, Sum, power_of_ten};
 
 /// The digits after the point of a fraction that has to be divided before the end of the query.
-const WORKING_DIGITS: u8 = 20;
+const WORKING_DIGITS: u8 = 18;
 
 /// The digits after the point of a fraction in a result.
 const SHOWN_DIGITS: u8 = 15;
@@ -27,6 +27,8 @@ pub(crate) struct Ratio {
     pub denominator: Number,
     pub low: BigInt,
     pub high: BigInt,
+    /// Whether this may be another fraction divided out, which it then still has to equal.
+    is_rounded: bool,
 }
 
 impl Ratio {
@@ -34,7 +36,7 @@ impl Ratio {
         let (least, most) = denominator.positive_range();
         let low = numerator.low.div_floor(&least).min(numerator.low.div_floor(&most));
         let high = numerator.high.div_ceil(&least).max(numerator.high.div_ceil(&most));
-        Ratio { numerator, denominator, low, high }
+        Ratio { numerator, denominator, low, high, is_rounded: false }
     }
 
     /// `units / 10^scale`.
@@ -48,12 +50,41 @@ impl Ratio {
         Ratio { high: high.clamp(low.clone(), self.high.clone()), low, ..self }
     }
 
+    /// The same fractions in one encoding. Public denominators stay public.
+    pub fn unify(c: &mut Circuit, ratios: &[Ratio]) -> Vec<Ratio> {
+        let public =
+            |ratio: &Ratio| ratio.denominator.as_constant().map(|whole| whole.max(&BigInt::one()).clone());
+        let common = ratios.iter().try_fold(BigInt::one(), |common, ratio| Some(common.lcm(&public(ratio)?)));
+        let parts = |ratio: &Ratio| match common.as_ref().zip(public(ratio)) {
+            Some((common, own)) => {
+                (ratio.numerator.scaled(c, common / own), Number::constant(common.clone()))
+            }
+            None => (ratio.numerator.clone(), ratio.denominator.clone()),
+        };
+        let (numerators, denominators): (Vec<Number>, Vec<Number>) = ratios.iter().map(parts).unzip();
+        let low = ratios.iter().map(|ratio| &ratio.low).min().cloned().unwrap_or_default();
+        let high = ratios.iter().map(|ratio| &ratio.high).max().cloned().unwrap_or_default();
+        let is_rounded = ratios.iter().any(|ratio| ratio.is_rounded);
+        let ratio = |(numerator, denominator)| Ratio {
+            numerator,
+            denominator,
+            low: low.clone(),
+            high: high.clone(),
+            is_rounded,
+        };
+        Number::unify(c, &numerators).into_iter().zip(Number::unify(c, &denominators)).map(ratio).collect()
+    }
+
     /// `self + other * sign`.
     pub fn plus(&self, c: &mut Circuit, other: &Ratio, sign: i8) -> Ratio {
+        self.sum(c, other, sign).shortened(c)
+    }
+
+    fn sum(&self, c: &mut Circuit, other: &Ratio, sign: i8) -> Ratio {
         let (numerator, [ours, _]) = self.over_common_denominator(c, other, sign);
         let ends = [&other.low * sign, &other.high * sign];
         let (low, high) = (&self.low + (&ends[0]).min(&ends[1]), &self.high + (&ends[0]).max(&ends[1]));
-        Ratio::new(numerator.finish(c), self.denominator.times(c, &ours)).bounded(low, high).shortened(c)
+        Ratio::new(numerator.finish(c), self.denominator.times(c, &ours)).bounded(low, high)
     }
 
     /// A numerator of `self + other * sign`, and what each side was multiplied by.
@@ -90,10 +121,16 @@ impl Ratio {
     }
 
     pub fn is_less(&self, c: &mut Circuit, other: &Ratio) -> Wire {
-        self.over_common_denominator(c, other, -1).0.is_negative(c)
+        let last_digit = Ratio::decimal(Number::constant(1), WORKING_DIGITS);
+        let ours = if self.is_rounded || other.is_rounded { &self.sum(c, &last_digit, 1) } else { self };
+        ours.over_common_denominator(c, other, -1).0.is_negative(c)
     }
 
     pub fn equals(&self, c: &mut Circuit, other: &Ratio) -> Wire {
+        if self.is_rounded || other.is_rounded {
+            let (is_less, is_greater) = (self.is_less(c, other), other.is_less(c, self));
+            return !c.xor(is_less, is_greater);
+        }
         self.over_common_denominator(c, other, -1).0.finish(c).equals(c, &Number::constant(0))
     }
 
@@ -145,9 +182,7 @@ impl Ratio {
 
     fn divided_out(&self, c: &mut Circuit) -> Ratio {
         let unit = power_of_ten(WORKING_DIGITS);
-        Ratio::decimal(
-            self.round(c, WORKING_DIGITS).within(c, &self.low * &unit, &self.high * unit),
-            WORKING_DIGITS,
-        )
+        let units = self.round(c, WORKING_DIGITS).within(c, &self.low * &unit, &self.high * unit);
+        Ratio { is_rounded: true, ..Ratio::decimal(units, WORKING_DIGITS) }
     }
 }

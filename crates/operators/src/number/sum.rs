@@ -3,12 +3,16 @@
 use num_bigint::BigInt;
 use num_traits::{One, Signed, Zero};
 use trefoil_circuits::add::add_columns;
+use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
 
 use super::{Number, constant_bits};
 
 /// A range of up to this many values may become the groups of a `GROUP BY`, and is kept exact.
 const MOST_EXACT_SPAN: u32 = 256;
+
+/// Shorter factors are multiplied as at school.
+const LEAST_RECODED_BITS: usize = 7;
 
 /// A number that has not been added up yet: a constant, and bits by their weights.
 #[derive(Clone, Debug, Default)]
@@ -39,14 +43,48 @@ impl Sum {
         let factor = factor.into();
         let corners = [&a.low * &b.low, &a.low * &b.high, &a.high * &b.low, &a.high * &b.high];
         self.widen(corners.map(|corner| corner * &factor));
+        let (a, b) = (a.counted_from_round_number(c, b), b.counted_from_round_number(c, a));
         self.constant += &a.low * &b.low * &factor;
         self.push(&a.bits, 0, &(&b.low * &factor));
         self.push(&b.bits, 0, &(&a.low * &factor));
-        for (place, &bit) in a.bits.iter().enumerate() {
-            let row: Vec<Wire> = b.bits.iter().map(|&other| c.and(bit, other)).collect();
-            self.push(&row, place, &factor);
+        let secret_bits = |number: &Number| number.bits.iter().filter(|&&bit| !c.is_public(bit)).count();
+        if a.bits == b.bits {
+            // In a square, each product of two different bits comes twice.
+            for (place, &bit) in a.bits.iter().enumerate() {
+                self.push(&[bit], 2 * place, &factor);
+                self.push(&word::mask(c, bit, &a.bits[..place]), place + 1, &factor);
+            }
+        } else if secret_bits(&a).min(secret_bits(&b)) >= LEAST_RECODED_BITS {
+            self.push_recoded(c, &a.bits, &b.bits, &factor);
+        } else {
+            for (place, &bit) in a.bits.iter().enumerate() {
+                self.push(&word::mask(c, bit, &b.bits), place, &factor);
+            }
         }
         self
+    }
+
+    /// Adds `a * b * factor` in half the gates, with a digit from -2 to 2 for every two bits of `a`
+    /// (Booth, 1951). A bit of a digit's row is `once * b[i] XOR twice * b[i - 1]`. The two flags are
+    /// never both set, so that is `(once XOR b[i - 1]) * (twice XOR b[i]) XOR b[i] * b[i - 1]`
+    /// (Winograd, 1968), and the last product serves every row.
+    fn push_recoded(&mut self, c: &mut Circuit, a: &[Wire], b: &[Wire], factor: &BigInt) {
+        let neighbours = word::pairs(b, &[&[Wire::ZERO], b].concat());
+        let a = word::resize(&[&[Wire::ZERO], a].concat(), a.len() + 3);
+        for place in (0..a.len() - 2).step_by(2) {
+            let (below, low, negative) = (a[place], a[place + 1], a[place + 2]);
+            let (once, differs) = (c.xor(below, low), c.xor(low, negative));
+            let twice = c.and(!once, differs);
+            let bit = |&(own, lower): &(Wire, Wire)| {
+                let (first, second) = (c.xor(once, lower), c.xor(twice, own));
+                let terms = [c.and(first, second), c.and(own, lower), negative];
+                c.xor_all(&terms)
+            };
+            let row: Vec<Wire> = neighbours.iter().map(bit).collect();
+            self.push(&row, place, factor);
+            self.push(&[negative], place, factor);
+            self.push(&[negative], place + row.len(), &-factor);
+        }
     }
 
     /// The total.
@@ -100,6 +138,19 @@ impl Sum {
                 }
             }
         }
+    }
+}
+
+impl Number {
+    /// The same number, counted from zero or a power of two if that makes it cheaper to multiply by
+    /// `other`: each digit of its offset costs a copy of `other`.
+    fn counted_from_round_number(&self, c: &mut Circuit, other: &Number) -> Number {
+        let saved = signed_digits(&self.low).len().saturating_sub(2) * other.bits.len();
+        if self.bits.len() as u64 + 1 < self.magnitude().bits() || saved <= self.bits.len() {
+            return self.clone();
+        }
+        let round = if self.low.is_negative() { -(BigInt::one() << self.low.bits()) } else { BigInt::zero() };
+        self.within(c, round, self.high.clone())
     }
 }
 

@@ -1,13 +1,15 @@
 //! Values with few possibilities, which can be listed.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use num_bigint::BigInt;
 use num_traits::ToPrimitive;
 use trefoil_circuits::word;
-use trefoil_gates::{Circuit, Wire};
+use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_sql::{Constant, Type};
 
+use super::set::padded;
 use super::{Form, Set, Value};
 use crate::lookup;
 use crate::number::Number;
@@ -54,20 +56,24 @@ impl Value {
         flips.chunks_exact(2).map(|range| (range[0].clone(), range[1].clone())).collect()
     }
 
-    /// The possible values but NULL, if they are few: at least one, and each with its bits.
-    pub(crate) fn possibilities(&self) -> Option<Vec<(BigInt, Constant)>> {
+    /// The bits of an exact number that are listed, if they are few and stand for constants.
+    fn listed_ranges(&self, number: &Number) -> Option<Vec<Range<i128>>> {
+        number.low.to_i128().and(number.high.to_i128())?;
+        let range = |(start, end): &(BigInt, BigInt)| Some(start.to_i128()?..end.to_i128()?);
+        let ranges: Vec<Range<i128>> = self.ranges(number).iter().map(range).collect::<Option<_>>()?;
+        let all = ranges.first().map_or(0, |first| first.start)..ranges.last().map_or(1, |last| last.end);
+        let count: i128 = ranges.iter().map(|range| range.end - range.start).sum();
+        // A few holes cost less as groups that stay empty than closing them would.
+        let is_dense = count == 0 || all.end - all.start - count <= count / 8;
+        (count <= MOST_LISTED as i128).then(|| if is_dense { vec![all] } else { ranges })
+    }
+
+    /// The values but NULL that are listed: at least one, and each with its bits.
+    fn possibilities(&self) -> Option<Vec<(BigInt, Constant)>> {
         match &self.form {
             Form::Exact { number, .. } => {
-                let mut ranges = self.ranges(number);
-                if ranges.is_empty() {
-                    ranges.push((BigInt::ZERO, 1.into()));
-                }
-                let count: BigInt = ranges.iter().map(|(start, end)| end - start).sum();
-                count.to_usize().filter(|&count| count <= MOST_LISTED)?;
-                let (low, _) = number.low.to_i128().zip(number.span().to_i128())?;
-                number.high.to_i128()?;
-                let codes = ranges.iter().filter_map(|(start, end)| Some(start.to_i128()?..end.to_i128()?));
-                Some(codes.flatten().map(|code| (code.into(), Constant::Number(low + code))).collect())
+                let (low, codes) = (number.low.to_i128()?, self.listed_ranges(number)?.into_iter().flatten());
+                Some(codes.map(|code| (code.into(), Constant::Number(low + code))).collect())
             }
             Form::Dictionary { entries, .. } => {
                 let all = entries.iter().enumerate().map(|(code, entry)| (code.into(), entry.clone()));
@@ -77,13 +83,10 @@ impl Value {
                 Some(if left.is_empty() { all.take(1).collect() } else { left })
             }
             Form::Bytes(bits) => {
-                let texts = self.possible.as_ref()?.texts()?;
-                let fitting = texts.into_iter().filter(|text| 8 * text.len() <= bits.len());
-                let coded = |text: String| {
-                    (super::set::padded(text.as_bytes(), bits.len() / 8), Constant::Text(text))
-                };
-                Some(fitting.map(coded).collect::<Vec<_>>())
-                    .filter(|texts| (1..=MOST_LISTED).contains(&texts.len()))
+                let (texts, len) = (self.possible.as_ref()?.texts()?, bits.len() / 8);
+                let coded = |text: String| (padded(text.as_bytes(), len), Constant::Text(text));
+                let fitting: Vec<_> = texts.into_iter().filter(|text| text.len() <= len).map(coded).collect();
+                (1..=MOST_LISTED).contains(&fitting.len()).then_some(fitting)
             }
             Form::Ratio(_) => None,
         }
@@ -91,10 +94,12 @@ impl Value {
 
     /// The number of entries in the value's [`Listing`], if it has one.
     pub fn domain_size(&self) -> Option<usize> {
-        if self.null == Wire::ONE {
-            return Some(1);
-        }
-        Some(self.possibilities()?.len() + usize::from(self.null != Wire::ZERO))
+        let known = match &self.form {
+            _ if self.null == Wire::ONE => 0,
+            Form::Exact { number, .. } => self.listed_ranges(number)?.into_iter().map(Iterator::count).sum(),
+            _ => self.possibilities()?.len(),
+        };
+        Some(known + usize::from(self.null != Wire::ZERO))
     }
 
     /// The value as a place in a list, if it has few possibilities.
@@ -102,20 +107,9 @@ impl Value {
         if self.null == Wire::ONE {
             return Some(Listing { code: Vec::new(), entries: vec![Constant::Null] });
         }
-        let (mut codes, mut entries): (Vec<BigInt>, Vec<Constant>) =
-            self.possibilities()?.into_iter().unzip();
+        let (codes, mut entries): (Vec<BigInt>, Vec<Constant>) = self.possibilities()?.into_iter().unzip();
         let (bits, _) = self.ordered(c);
         let (first, span) = (codes[0].clone(), &codes[codes.len() - 1] - &codes[0]);
-        // A few holes cost less as groups that stay empty than closing them would.
-        if let (Form::Exact { number, .. }, Some(span)) = (&self.form, span.to_usize())
-            && span < codes.len() + codes.len() / 8
-        {
-            codes = (0..=span).map(|step| &first + step).collect();
-            entries = codes
-                .iter()
-                .map(|code| Some(Constant::Number((code + &number.low).to_i128()?)))
-                .collect::<Option<_>>()?;
-        }
         let mut code = if span < BigInt::from(codes.len()) {
             Number::new(&bits, 0, &first + &span).within(c, first.clone(), first + span).bits
         } else {
@@ -135,7 +129,7 @@ impl Value {
 
     /// A public column, with these constants in the rows of one chunk.
     pub fn public(c: &mut Circuit, ty: Type, rows: &[Constant]) -> Value {
-        let shape = trefoil_gates::Shape::single(rows.len());
+        let shape = Shape::single(rows.len());
         Value::from_constants(ty, rows, |outputs, width| {
             (0..width as u64).map(|place| c.each_chunk(shape, |row| outputs[row].bit(place))).collect()
         })

@@ -83,7 +83,10 @@ fn common_forms(c: &mut Circuit, values: &[&Value]) -> Vec<Form> {
                 .map(|bits| Form::Bytes([vec![Wire::ZERO; width - bits.len()], bits].concat()))
                 .collect()
         }
-        Type::Double => common_ratios(c, values),
+        Type::Double => {
+            let ratios: Vec<Ratio> = values.iter().map(|value| value.ratio(c)).collect();
+            Ratio::unify(c, &ratios).into_iter().map(Form::Ratio).collect()
+        }
         _ => common_numbers(c, values),
     }
 }
@@ -101,24 +104,12 @@ fn common_dictionary(c: &mut Circuit, dictionaries: &[(&[Wire], Arc<[Constant]>)
 
 fn common_numbers(c: &mut Circuit, values: &[&Value]) -> Vec<Form> {
     let numbers: Vec<Number> = values.iter().map(|value| value.number(c)).collect();
-    let numbers = Number::unify(c, &numbers.iter().collect::<Vec<_>>());
+    let numbers = Number::unify(c, &numbers);
     let years = values.iter().map(|value| match &value.form {
-        Form::Exact { year, .. } => year.as_ref(),
+        Form::Exact { year, .. } => year.clone(),
         _ => None,
     });
     let years = years.collect::<Option<Vec<_>>>().map(|years| Number::unify(c, &years));
     let mut years = years.into_iter().flatten();
     numbers.into_iter().map(|number| Form::Exact { number, year: years.next() }).collect()
-}
-
-fn common_ratios(c: &mut Circuit, values: &[&Value]) -> Vec<Form> {
-    let ratios: Vec<Ratio> = values.iter().map(|value| value.ratio(c)).collect();
-    let numerators = Number::unify(c, &ratios.iter().map(|ratio| &ratio.numerator).collect::<Vec<_>>());
-    let denominators = Number::unify(c, &ratios.iter().map(|ratio| &ratio.denominator).collect::<Vec<_>>());
-    let low = ratios.iter().map(|ratio| &ratio.low).min().cloned().unwrap_or_default();
-    let high = ratios.iter().map(|ratio| &ratio.high).max().cloned().unwrap_or_default();
-    let form = |(numerator, denominator)| {
-        Form::Ratio(Ratio { numerator, denominator, low: low.clone(), high: high.clone() })
-    };
-    numerators.into_iter().zip(denominators).map(form).collect()
 }

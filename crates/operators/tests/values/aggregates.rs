@@ -6,7 +6,9 @@ use num_rational::BigRational;
 use num_traits::ToPrimitive;
 use rand::prelude::*;
 use trefoil_operators::{Page, aggregate_small};
-use trefoil_sql::{Aggregate, AggregateFunction, Arithmetic, ColumnId, Fraction, Scalar, SortKey, Type};
+use trefoil_sql::{
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, Comparison, Fraction, Scalar, SortKey, Type,
+};
 
 use crate::expressions::{compare, select};
 use crate::plain::{Cell, Row, Stop, evaluate, holds, square_root};
@@ -163,4 +165,25 @@ fn random_aggregates_have_their_plain_values() {
         answered.fetch_add(check_random_query(world).into(), Ordering::Relaxed);
     });
     assert!(2 * answered.into_inner() >= tried.into_inner(), "most of these need no sort");
+}
+
+/// `WHERE x = (SELECT MAX(x) ..)` has to find its row, though the maximum has been divided out.
+#[test]
+fn a_fraction_equals_itself_as_a_maximum() {
+    let mut world = World::new(3);
+    let [most, verdict] = [Type::Double, Type::Boolean].map(|ty| world.ids.fresh(ty));
+    let (id, last) = (world.columns[0], Scalar::integer(world.rows.len() as i128 - 1));
+    let fraction = |of: Scalar| {
+        let divisor = of.clone().arithmetic(Arithmetic::Add, Scalar::integer(8));
+        of.cast(Type::Double).arithmetic(Arithmetic::Divide, divisor)
+    };
+    let aggregates = [(most, Aggregate::new(AggregateFunction::Max, fraction(id.into())))];
+    for (comparison, holds) in [(Comparison::Eq, true), (Comparison::Lt, false), (Comparison::Gt, false)] {
+        let columns = [(verdict, Scalar::from(most).compare(comparison, fraction(last.clone())))];
+        let answer = world.answer(&[verdict], Page::default(), |c, faults, table| {
+            let table = aggregate_small(c, faults, &table, &[], &aggregates, &[trefoil_gates::Wire::ONE])?;
+            Some(table.project(c, faults, &columns))
+        });
+        assert_eq!(answer, Some(Ok(vec![vec![Cell::whole(holds)]])));
+    }
 }

@@ -84,11 +84,15 @@ fn common_queries_keep_to_their_budgets() {
         ("SELECT dx_group, COUNT(*) FROM encounters GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10".into(), 274, 69),
         (by("enc_type", "COUNT(*), SUM(charge)"), 189, 51),
         (by("enc_type", "COUNT(*), SUM(charge), AVG(length_of_stay)"), 253, 104),
+        (by("enc_type", "SUM(charge * provider_id)"), 1231, 111),
+        (by("enc_type", "SUM(patient_id * encounter_id)"), 4007, 180),
+        (by("enc_type", "AVG(charge / length_of_stay)"), 2723, 1662),
+        (by("enc_type", "SUM(CASE WHEN dx_group = 3 THEN charge / 12 ELSE 0 END)"), 270, 88),
         (by("hospital_id", "AVG(charge)"), 463, 126),
-        (by("enc_type", "MAX(charge)"), 363, 199),
-        (by("enc_type", "STDDEV(length_of_stay)"), 325, 218),
+        (by("enc_type", "MAX(charge)"), 363, 209),
+        (by("enc_type", "STDDEV(length_of_stay)"), 295, 217),
         (by("hospital_id", "PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY length_of_stay)"), 544, 320),
-        ("SELECT MIN(admit_date), MAX(admit_date) FROM encounters".into(), 110, 114),
+        ("SELECT MIN(admit_date), MAX(admit_date) FROM encounters".into(), 110, 118),
     ] {
         let (Cost { gates, products, rounds }, size) = cost(&sql);
         let [gates, products] = [gates, products].map(|all| all as f64 / ROWS as f64);
