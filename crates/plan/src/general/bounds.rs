@@ -7,14 +7,16 @@ use trefoil_sql::{JoinKind, Rel};
 
 use super::{General, Side};
 
-/// A join may always make this many pairs, which take a few seconds.
+/// However small its inputs, a join may list as many pairs as take a few seconds to sort: 2^20 narrow
+/// ones, or as many wide ones as have the same bits in all.
 const LEAST_JOIN_ROWS: usize = 1 << 20;
+const NARROW_ROW_BITS: usize = 160;
 
 /// What steers the operators that sort. Only `join_rows` can change a query's outcome.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SortOptions {
     /// The most pairs that a join may list. By default, half as many again as its inputs have rows,
-    /// and at least 2^20.
+    /// and at least 2^20 if they are narrow.
     pub join_rows: Option<usize>,
     /// Up to this many pairs of rows are all compared, which takes fewer rounds than sorting.
     pub few_pairs: usize,
@@ -56,7 +58,8 @@ impl General<'_> {
     /// it, or the bound would grow with every join.
     pub(super) fn room(&self, left: &Side<'_>, right: &Side<'_>) -> usize {
         let inputs = left.rows.min(left.stored_rows) + right.rows.min(right.stored_rows);
-        let usual = (inputs + inputs / 2).max(LEAST_JOIN_ROWS);
+        let row_bits = (left.table.payload().len() + right.table.payload().len()).max(NARROW_ROW_BITS);
+        let usual = (inputs + inputs / 2).max(LEAST_JOIN_ROWS * NARROW_ROW_BITS / row_bits);
         self.options.join_rows.unwrap_or(usual).clamp(1, left.rows.saturating_mul(right.rows))
     }
 
