@@ -8,6 +8,7 @@ mod data;
 mod duckdb;
 mod generate;
 mod plain;
+pub mod tpch;
 mod trial;
 
 pub use choices::Choices;

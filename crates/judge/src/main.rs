@@ -31,6 +31,8 @@ enum Judge {
         #[arg(long, default_value_t = 20)]
         datasets: u64,
     },
+    /// Runs TPC-H on a network of three parties on this machine, and prints each query's seconds and bytes.
+    Tpch(tpch::Benchmark),
     /// Writes random queries as a workload folder, laid out like workload/, to be run on a real network.
     Workload {
         folder: PathBuf,
@@ -65,6 +67,7 @@ fn main() -> Result<ExitCode> {
                 .iter()
                 .try_fold(true, |passed, query| given(&mut court, query, datasets).map(|ok| ok && passed))?
         }
+        Judge::Tpch(benchmark) => benchmark.run()?,
         Judge::Workload { folder, queries } => workload(&folder, &queries).map(|()| true)?,
     };
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })

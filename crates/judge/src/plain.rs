@@ -50,7 +50,8 @@ impl Plain {
         })
     }
 
-    fn run_with(&self, sql: &str, options: &Options) -> Result<Run> {
+    /// Compiles `sql` with these options, runs its circuit, and decodes the result.
+    pub fn run_with(&self, sql: &str, options: &Options) -> Result<Run> {
         let query = trefoil_plan::compile(&self.schema, &self.timeline.sizes, sql, options)?;
         let stored = |family, plane, chunk| self.timeline.plane(family, plane, chunk);
         let answer = query.result.decode(&trefoil_gates::plain::evaluate(&query.graph, stored)[0])?;

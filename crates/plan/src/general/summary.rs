@@ -201,8 +201,9 @@ fn between(c: &mut Circuit, near: Option<&End>, far: &End, nulls: &[Wire]) -> Ve
                 let before = far.bits(c, near.totals[at][place]);
                 total = subtract(c, &total, &before, total.len());
             }
-            if part.fold == Fold::Max && near.is_some() {
-                total = vec![word::any(c, &total)];
+            if part.fold == Fold::Max {
+                let greatest = if near.is_some() { vec![word::any(c, &total)] } else { total };
+                total = word::resize(&greatest, part.bits.len());
             }
             word::mask(c, has_rows, &total)
         };

@@ -1,0 +1,156 @@
+//! TPC-H: its data, its queries, and a run of them on a real network. See bench/tpch/README.md.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use tpchgen::generators::*;
+use trefoil_schema::Schema;
+
+use crate::DuckDb;
+
+/// The tables, with no key and no index.
+pub const SCHEMA: &str = include_str!("../../../bench/tpch/schema.sql");
+
+/// The text of query `number`, from 1 to 22.
+pub fn query(number: usize) -> Result<String> {
+    let path = format!("{}/../../bench/tpch/queries/q{number:02}.sql", env!("CARGO_MANIFEST_DIR"));
+    std::fs::read_to_string(path).with_context(|| format!("there is no query {number}"))
+}
+
+/// The rows of each table of [`SCHEMA`] at a scale factor, each a list of cells.
+pub fn tables(scale: f64) -> [Box<dyn Iterator<Item = Vec<String>>>; 8] {
+    fn cells(
+        rows: impl IntoIterator<Item: ToString, IntoIter: 'static>,
+    ) -> Box<dyn Iterator<Item = Vec<String>>> {
+        Box::new(
+            rows.into_iter().map(|row| row.to_string().split_terminator('|').map(str::to_owned).collect()),
+        )
+    }
+    [
+        cells(RegionGenerator::new(scale, 1, 1)),
+        cells(NationGenerator::new(scale, 1, 1)),
+        cells(PartGenerator::new(scale, 1, 1)),
+        cells(SupplierGenerator::new(scale, 1, 1)),
+        cells(PartSuppGenerator::new(scale, 1, 1)),
+        cells(CustomerGenerator::new(scale, 1, 1)),
+        cells(OrderGenerator::new(scale, 1, 1)),
+        cells(LineItemGenerator::new(scale, 1, 1)),
+    ]
+}
+
+/// Writes a CSV file for each table into `folder`, and loads them into DuckDB. Returns each as `table=file`.
+pub fn write_and_load(folder: &Path, scale: f64, duckdb: &mut DuckDb) -> Result<Vec<String>> {
+    let (mut files, mut script) = (Vec::new(), SCHEMA.to_owned());
+    for (table, rows) in Schema::parse(SCHEMA, 1)?.tables.iter().zip(tables(scale)) {
+        let path = folder.join(format!("{}.csv", table.name));
+        let mut file = BufWriter::new(File::create(&path)?);
+        writeln!(
+            file,
+            "{}",
+            table.columns.iter().map(|column| &column.name[..]).collect::<Vec<_>>().join(",")
+        )?;
+        for row in rows {
+            writeln!(file, "\"{}\"", row.join("\",\""))?;
+        }
+        file.flush()?;
+        script += &format!("COPY {} FROM '{}' (HEADER);\n", table.name, path.display());
+        files.push(format!("{}={}", table.name, path.display()));
+    }
+    duckdb.load(&script)?;
+    Ok(files)
+}
+
+/// How to run the queries on a network of three parties on this machine.
+#[derive(clap::Args)]
+pub struct Benchmark {
+    /// The queries to run, by number. By default, all 22.
+    queries: Vec<usize>,
+    #[arg(long, default_value_t = 0.1)]
+    scale: f64,
+    /// Workers in each party.
+    #[arg(long, default_value_t = 2)]
+    workers: usize,
+    /// The delay between parties, each way.
+    #[arg(long, default_value_t = 0)]
+    delay_ms: u64,
+    #[arg(long, default_value = "target/release/trefoil")]
+    trefoil: PathBuf,
+}
+
+impl Benchmark {
+    /// Prints a line for each query. Returns whether every answer was DuckDB's.
+    pub fn run(&self) -> Result<bool> {
+        let (folder, mut duckdb) = (tempfile::tempdir()?, DuckDb::start()?);
+        let at = |name: &str| folder.path().join(name).display().to_string();
+        let files = write_and_load(folder.path(), self.scale, &mut duckdb)?;
+        std::fs::write(at("schema.sql"), SCHEMA)?;
+        let size =
+            format!("--hospitals 1 --policy open --workers {} --delay-ms {}", self.workers, self.delay_ms);
+        let (network, schema) = (at("network"), at("schema.sql"));
+        self.trefoil(
+            ["dev", "up", "--dir", &network, "--schema", &schema].into_iter().chain(size.split(' ')),
+        )?;
+        let outcome = self.upload_and_ask(&at, &files, &mut duckdb);
+        self.trefoil(["dev", "down", "--dir", &network])?;
+        outcome
+    }
+
+    fn upload_and_ask(
+        &self,
+        at: &dyn Fn(&str) -> String,
+        files: &[String],
+        duckdb: &mut DuckDb,
+    ) -> Result<bool> {
+        let [hospital, researcher] =
+            ["hospital-1", "researcher"].map(|name| at(&format!("network/profiles/{name}.toml")));
+        self.trefoil(
+            ["upload", "--profile", &hospital, "--batch", "all"]
+                .into_iter()
+                .chain(files.iter().map(|file| &file[..])),
+        )?;
+        println!("query  seconds  GB from each party  rounds  answer");
+        let mut all_right = true;
+        for number in (1..=22).filter(|number| self.queries.is_empty() || self.queries.contains(number)) {
+            let (sql, stats, start) = (query(number)?, at("stats.json"), Instant::now());
+            let answer = self.trefoil([
+                "query",
+                "--profile",
+                &researcher,
+                "--format",
+                "csv",
+                "--stats",
+                &stats,
+                "--",
+                &sql,
+            ])?;
+            let seconds = start.elapsed().as_secs_f64();
+            let stats: Stats = serde_json::from_reader(File::open(stats)?)?;
+            std::fs::write(at("answer.csv"), answer)?;
+            let read = format!("FROM read_csv('{}', header = true, all_varchar = true)", at("answer.csv"));
+            let answer = duckdb.run(&read)?.map_err(anyhow::Error::msg)?;
+            let difference = duckdb.run(&sql)?.map_err(anyhow::Error::msg)?.difference(&answer.rows, false);
+            all_right &= difference.is_none();
+            let gigabytes = stats.bytes_sent.into_iter().max().unwrap_or(0) as f64 / 1e9;
+            let verdict = difference.unwrap_or_else(|| "equals DuckDB's".to_owned());
+            println!("{number:5}  {seconds:7.1}  {gigabytes:18.2}  {:6}  {verdict}", stats.rounds);
+        }
+        Ok(all_right)
+    }
+
+    fn trefoil<'a>(&self, arguments: impl IntoIterator<Item = &'a str>) -> Result<Vec<u8>> {
+        let output = Command::new(&self.trefoil).args(arguments).output();
+        let output = output.with_context(|| format!("cannot run {}", self.trefoil.display()))?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(output.stdout)
+    }
+}
+
+#[derive(serde::Deserialize)]
+struct Stats {
+    bytes_sent: [u64; 3],
+    rounds: u64,
+}

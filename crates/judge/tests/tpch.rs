@@ -1,0 +1,65 @@
+//! All 22 TPC-H queries, on plain bits, give DuckDB's answers.
+
+use std::sync::LazyLock;
+
+use trefoil_judge::{Data, DuckDb, Plain, tpch};
+use trefoil_plan::{Options, SortOptions};
+use trefoil_schema::{Column, Schema, Table};
+
+/// 60,000 line items, with which every query has rows.
+const SCALE: f64 = 0.01;
+
+static ENGINE: LazyLock<Plain> = LazyLock::new(|| {
+    let schema = Schema::parse(tpch::SCHEMA, 1).unwrap();
+    let parse = |table: &Table, row: Vec<String>| {
+        let cell = |(column, cell): (&Column, &String)| column.ty.parse(cell).unwrap();
+        table.columns.iter().zip(&row).map(cell).collect()
+    };
+    let tables = schema.tables.iter().zip(tpch::tables(SCALE));
+    let tables = tables.map(|(table, rows)| rows.map(|row| parse(table, row)).collect()).collect();
+    Plain::new(&schema, &Data { tables, padding: 3, chunk_len: 1 << 13 }).unwrap()
+});
+
+fn equals_duckdb(number: usize) {
+    let (folder, mut duckdb) = (tempfile::tempdir().unwrap(), DuckDb::start().unwrap());
+    tpch::write_and_load(folder.path(), SCALE, &mut duckdb).unwrap();
+    let sql = tpch::query(number).unwrap();
+    let wanted = duckdb.run(&sql).unwrap().unwrap();
+    assert!(!wanted.rows.is_empty());
+
+    // No join here has more pairs than there are line items. The default would allow 16 times as many.
+    let sort = SortOptions { join_rows: Some(1 << 16), ..SortOptions::default() };
+    let run = ENGINE.run_with(&sql, &Options { sort, ..Options::default() }).unwrap();
+    assert_eq!(wanted.difference(&run.rows, true), None);
+}
+
+macro_rules! queries {
+    ($($name:ident = $number:literal),*) => {
+        $(#[test] fn $name() { equals_duckdb($number) })*
+    };
+}
+
+queries!(
+    q01 = 1,
+    q02 = 2,
+    q03 = 3,
+    q04 = 4,
+    q05 = 5,
+    q06 = 6,
+    q07 = 7,
+    q08 = 8,
+    q09 = 9,
+    q10 = 10,
+    q11 = 11,
+    q12 = 12,
+    q13 = 13,
+    q14 = 14,
+    q15 = 15,
+    q16 = 16,
+    q17 = 17,
+    q18 = 18,
+    q19 = 19,
+    q20 = 20,
+    q21 = 21,
+    q22 = 22
+);
