@@ -6,6 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use trefoil_store::Servers;
 use trefoil_wire::{
     Authority, Network, PARTIES, Party, PartyInfo, Policy, PrivateKey, Profile, Role, Shaping, WireError,
     random_bytes,
@@ -21,6 +22,8 @@ const PORTS: std::ops::Range<u16> = 10_000..32_000;
 pub struct DevNetwork {
     /// The public part.
     pub network: Network,
+    /// Each party's etcd and S3 server, in place of the embedded catalog and store.
+    pub servers: Option<[Servers; PARTIES]>,
     authorities: [Authority; PARTIES],
     signing_keys: [PrivateKey; PARTIES],
 }
@@ -41,12 +44,20 @@ impl DevNetwork {
                 root: authorities[party].root()?,
                 signing_key: signing_keys[party].public(),
                 coordinators: (0..coordinators)
-                    .map(|_| free_address(&mut taken))
+                    .map(|_| free_address(&mut taken).map(|address| address.to_string()))
                     .collect::<Result<_, _>>()?,
             })
         });
         let network = Network { hospitals: (1..=hospitals).collect(), schema, policy, parties: [a?, b?, c?] };
-        Ok(Self { network, authorities, signing_keys })
+        Ok(Self { network, servers: None, authorities, signing_keys })
+    }
+
+    /// The same network with etcd and S3 servers, on free ports. The caller runs them.
+    pub fn with_servers(self) -> Result<Self, WireError> {
+        let coordinators = self.network.parties.iter().flat_map(|party| &party.coordinators);
+        let mut taken = coordinators.map(TcpListener::bind).collect::<Result<_, _>>()?;
+        let [a, b, c] = [(); PARTIES].map(|()| Servers::new(|| free_address(&mut taken).map(|it| it.port())));
+        Ok(Self { servers: Some([a?, b?, c?]), ..self })
     }
 
     /// A new client's credentials.
@@ -62,7 +73,7 @@ impl DevNetwork {
             name: format!("coordinator-{index}"),
             listen: listen
                 .ok_or_else(|| WireError::Credentials(format!("coordinator {index} has no port")))?,
-            catalog: party_dir.join("catalog").display().to_string(),
+            catalog: self.location(party, Servers::catalog, &party_dir.join("catalog")),
             signing_key: self.signing_keys[party].clone(),
         });
         self.node(party, Role::Coordinator, duty, party_dir)
@@ -81,9 +92,15 @@ impl DevNetwork {
         self.node(party, Role::Worker, duty, party_dir)
     }
 
+    fn location(&self, party: Party, served: fn(&Servers) -> String, embedded: &Path) -> String {
+        self.servers
+            .as_ref()
+            .map_or_else(|| embedded.display().to_string(), |servers| served(&servers[party]))
+    }
+
     fn node(&self, party: Party, role: Role, duty: Duty, party_dir: &Path) -> Result<Config, WireError> {
         Ok(Config {
-            store: party_dir.join("store").display().to_string(),
+            store: self.location(party, Servers::store, &party_dir.join("store")),
             duty,
             credential: self.authorities[party].enrol_node(role)?,
             shaping: Shaping::default(),
@@ -93,11 +110,11 @@ impl DevNetwork {
 }
 
 /// Finds a free port, and holds it in `taken` so that it is not found twice.
-fn free_address(taken: &mut Vec<TcpListener>) -> Result<String, WireError> {
+fn free_address(taken: &mut Vec<TcpListener>) -> Result<SocketAddr, WireError> {
     let any_port = || PORTS.start + u16::from_le_bytes(random_bytes()) % (PORTS.end - PORTS.start);
     let bind = || TcpListener::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, any_port())));
     let listener = (0..100).find_map(|_| bind().ok()).map_or_else(bind, Ok)?;
     let address = listener.local_addr()?;
     taken.push(listener);
-    Ok(address.to_string())
+    Ok(address)
 }

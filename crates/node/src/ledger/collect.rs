@@ -11,6 +11,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Commitment, Dataset, Folder, StoreError};
 
 use super::Ledger;
+use super::intake::Wish;
 
 /// How often to look for leftovers when no snapshot has been replaced.
 const SWEEP_PERIOD: Duration = Duration::from_secs(30);
@@ -53,7 +54,7 @@ impl Collector {
                 "nothing is deleted while the newest timeline is incomplete".into(),
             ));
         }
-        let is_settled = |wish: &super::intake::Wish| wish.is_settled_in(&ledger.log.history());
+        let is_settled = |wish: &Wish| wish.is_settled_in(&ledger.log.history());
         ledger.intake.forget(is_settled, UPLOAD_GRACE).await?;
 
         let folders = ledger.parts.shares.folders().await?;
@@ -67,6 +68,8 @@ impl Collector {
                 Folder::Upload(_) => withdrawn.contains(&folder) || self.has_long_been_unclaimed(folder),
             };
             if may_delete {
+                // This coordinator may have been paused, and replaced, since it made up its mind.
+                ledger.parts.term.confirm().await?;
                 ledger.parts.shares.retain(folder, keep.get(&folder).unwrap_or(&BTreeSet::new())).await?;
             }
         }

@@ -162,7 +162,10 @@ impl Visit {
             biased;
             _ = settled => self.receipt(wish.name()).await,
             failure = self.ledger.intake.await_failure(&digest) => Err(failure),
-            () = tokio::time::sleep(POLL) => Ok(Reply::Noted),
+            () = tokio::time::sleep(POLL) => match self.ledger.parts.jobs.status().ready {
+                true => Ok(Reply::Noted),
+                false => Err(Failure::Unavailable("some party is out of reach, or has no worker".into())),
+            },
         }
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::future::{join, join_all, try_join};
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, decode, encode};
@@ -34,15 +34,13 @@ impl Ledger {
     /// Has each wish that arrives checked at all three parties, many at once.
     pub(super) async fn admit_wishes(self: &Arc<Self>) -> Infallible {
         let (mut wishes, mut tasks, mut admitting) =
-            (self.intake.subscribe(), JoinSet::new(), HashMap::new());
+            (self.intake.subscribe(), JoinSet::new(), HashMap::<Digest, AbortHandle>::new());
         loop {
             let due: BTreeMap<Digest, Wish> = (wishes.borrow_and_update().waiting.iter())
                 .filter(|(_, waiting)| matches!(waiting.stage, Stage::Arrived | Stage::Passed))
                 .map(|(digest, waiting)| (*digest, waiting.wish.clone()))
                 .collect();
-            admitting
-                .extract_if(|digest, _| !due.contains_key(digest))
-                .for_each(|(_, task): (_, tokio::task::AbortHandle)| task.abort());
+            admitting.extract_if(|digest, _| !due.contains_key(digest)).for_each(|(_, task)| task.abort());
             for (digest, wish) in due {
                 admitting.entry(digest).or_insert_with(|| tasks.spawn(self.clone().admit(wish)));
             }

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use rustix::process::Signal;
 use trefoil_node::Status;
+use trefoil_store::Shares;
 use trefoil_wire::{Endpoint, PARTIES, Profile};
 
 pub use folder::Folder;
@@ -119,14 +120,37 @@ fn start(folder: &Folder, settings: &Settings, node: &Member) -> Result<bool, Fa
     if process.pid().or_unavailable(node)?.is_some() {
         return Ok(false);
     }
-    files::write_toml(&folder.config(node), &settings.config(folder, node)?)?;
+    let mut command = command(folder, settings, node)?;
     fs::create_dir_all(folder.own(node)).or_unavailable(node)?;
-    let mut command = std::process::Command::new(std::env::current_exe().or_unavailable(node)?);
-    command.arg("node").arg("--config").arg(folder.config(node)).current_dir(folder.own(node));
-    process.start(command).or_unavailable(node)
+    command.current_dir(folder.own(node));
+    let what = format!("cannot run {} as {node}", command.get_program().display());
+    process.start(command).or_unavailable(what)
+}
+
+fn command(folder: &Folder, settings: &Settings, node: &Member) -> Result<std::process::Command, Failure> {
+    let party = folder.party(node.party);
+    match node.role.as_str() {
+        "etcd" => Ok(settings.servers()[node.party].etcd(node.index, &party.join("catalog"))),
+        "s3" => {
+            fs::create_dir_all(party.join("store")).or_unavailable(node)?;
+            Ok(settings.servers()[node.party].s3(&party.join("store")))
+        }
+        _ => {
+            files::write_toml(&folder.config(node), &settings.config(folder, node)?)?;
+            let mut command = std::process::Command::new(std::env::current_exe().or_unavailable(node)?);
+            command.arg("node").arg("--config").arg(folder.config(node));
+            Ok(command)
+        }
+    }
 }
 
 async fn is_ready(endpoint: &Endpoint, settings: &Settings) -> bool {
+    for servers in settings.servers() {
+        let listing = async { Shares::open(&servers.store())?.folders().await };
+        if !matches!(tokio::time::timeout(STATUS_TIMEOUT, listing).await, Ok(Ok(_))) {
+            return false;
+        }
+    }
     let statuses = join_all((0..PARTIES).map(|party| Status::ask(endpoint, party, STATUS_TIMEOUT))).await;
     statuses.into_iter().zip(settings.workers).all(|(status, workers)| {
         status.is_ok_and(|status| {

@@ -196,18 +196,24 @@ async fn damage_is_mended_when_read_and_the_rest_by_the_scrub() {
 }
 
 #[tokio::test]
-#[ignore = "slow"]
-async fn a_store_that_takes_nothing_refuses_uploads_and_harms_nothing() {
-    let refuses_and_recovers = async |blocked: &str| {
-        let cluster = Cluster::start();
-        fs::create_dir_all(cluster.path(2, "store")).unwrap();
-        fs::write(cluster.path(2, blocked), "a file where a folder has to go").unwrap();
-        assert!(matches!(cluster.upload(1, "first", &[1]).await, Err(Failure::Unavailable(_))));
-        fs::remove_file(cluster.path(2, blocked)).unwrap();
-        cluster.upload(1, "first", &[1]).await.unwrap();
-        cluster.assert_holds(&[1]).await;
-    };
-    tokio::join!(refuses_and_recovers("store/uploads"), refuses_and_recovers("store/timelines"));
+async fn a_store_that_takes_no_upload_harms_nothing() {
+    refuses_and_recovers("store/uploads").await;
+}
+
+#[tokio::test]
+#[ignore = "sits through all the tries of a merge, which takes two minutes"]
+async fn a_store_that_takes_no_timeline_harms_nothing() {
+    refuses_and_recovers("store/timelines").await;
+}
+
+async fn refuses_and_recovers(blocked: &str) {
+    let cluster = Cluster::start();
+    fs::create_dir_all(cluster.path(2, "store")).unwrap();
+    fs::write(cluster.path(2, blocked), "a file where a folder has to go").unwrap();
+    assert!(matches!(cluster.upload(1, "first", &[1]).await, Err(Failure::Unavailable(_))));
+    fs::remove_file(cluster.path(2, blocked)).unwrap();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    cluster.assert_holds(&[1]).await;
 }
 
 #[tokio::test]
