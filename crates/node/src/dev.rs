@@ -18,7 +18,7 @@ use crate::{Config, CoordinatorConfig, Duty, WorkerConfig};
 const PORTS: std::ops::Range<u16> = 10_000..32_000;
 
 /// A network with all its keys. Keep it, to start the same network again.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct DevNetwork {
     /// The public part.
     pub network: Network,
