@@ -1,7 +1,7 @@
 //! A hospital's rows, validated and encoded on its own machine.
 
 use trefoil_bits::Plane;
-use trefoil_schema::{Column, Datum, Encoding, Field, HOSPITAL_COLUMN, Schema, Sizes, calendar};
+use trefoil_schema::{Column, Datum, Encoding, Field, HOSPITAL_COLUMN, Rule, Schema, Sizes, calendar};
 
 use crate::packed::{PackedRows, put};
 use crate::{BadSizes, batch_sizes, padded};
@@ -65,6 +65,14 @@ impl<'a> BatchBuilder<'a> {
             };
             violations.extend(outcome.err().map(|rule| Violation { column: number, rule }));
         }
+        if violations.is_empty() {
+            let broken = self.schema.tables[table].rules.iter().filter(|rule| !rule.allows(values));
+            let violation = |rule: &Rule| Violation {
+                column: rule.column,
+                rule: format!("must keep to CHECK ({})", rule.text),
+            };
+            violations.extend(broken.map(violation));
+        }
         if !violations.is_empty() {
             family.pop();
             return Err(violations);
@@ -117,4 +125,20 @@ fn encode(row: &mut [u64], column: &Column, field: &Field, value: &Datum) -> Res
 
 fn wrong_type(column: &Column) -> String {
     format!("must be of type {}", column.ty)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_row_that_breaks_a_rule_leaves_nothing_behind() {
+        let schema = Schema::parse("CREATE TABLE t (a INT, b INT CHECK (b >= a))", 1).unwrap();
+        let mut builder = BatchBuilder::new(&schema, 1);
+        let refusal = builder.push(0, &[Datum::Integer(2), Datum::Integer(1)]);
+        assert_eq!(refusal, Err(vec![Violation { column: 1, rule: "must keep to CHECK (b >= a)".into() }]));
+        builder.push(0, &[Datum::Null, Datum::Null]).unwrap();
+        let batch = builder.finish().unwrap();
+        assert_eq!(batch.planes[0][0][0], Plane::from_fn(64, |row| row == 0));
+    }
 }

@@ -3,12 +3,24 @@
 use sqlparser::ast::{BinaryOperator, Expr, UnaryOperator, Value};
 
 use crate::ddl::column_number;
-use crate::{Column, Domain, Table};
+use crate::{Column, Domain, Rule, Table};
 
-/// Applies one constraint. One that no domain can express is refused, because a rule that is
-/// declared and not enforced would mislead.
+/// Applies one constraint: to the domains as far as they can express it, and otherwise as a [`Rule`].
+/// One that is neither is refused, because a rule that is declared and not enforced would mislead.
 pub(crate) fn apply(condition: &Expr, table: &mut Table) -> Result<(), String> {
-    narrow(condition, table).map_err(|why| format!("CHECK ({condition}): {why}"))
+    match condition {
+        Expr::Nested(inner) => apply(inner, table),
+        Expr::BinaryOp { left, op: BinaryOperator::And, right } => {
+            apply(left, table).and_then(|()| apply(right, table))
+        }
+        _ => narrow(condition, table)
+            .or_else(|_| {
+                table.columns.iter().try_for_each(inhabited)?;
+                table.rules.push(Rule::parse(condition, table)?);
+                Ok(())
+            })
+            .map_err(|why: String| format!("CHECK ({condition}): {why}")),
+    }
 }
 
 fn narrow(condition: &Expr, table: &mut Table) -> Result<(), String> {
@@ -17,9 +29,11 @@ fn narrow(condition: &Expr, table: &mut Table) -> Result<(), String> {
         Expr::BinaryOp { left, op: BinaryOperator::And, right } => {
             narrow(left, table).and_then(|()| narrow(right, table))
         }
-        Expr::BinaryOp { left, op: BinaryOperator::Or, right } => match &**left {
+        Expr::BinaryOp { left, op: BinaryOperator::Or, right } => match (&**left, &**right) {
             // A NULL passes a CHECK anyway, so `x IS NULL OR rule on x` is just the rule.
-            Expr::IsNull(tested) if subject(right) == Some(tested) => narrow(right, table),
+            (Expr::IsNull(tested), rule) | (rule, Expr::IsNull(tested)) if subject(rule) == Some(tested) => {
+                narrow(rule, table)
+            }
             _ => Err(unsupported()),
         },
         Expr::BinaryOp { left, op, right } if matches!(**right, Expr::Identifier(_)) => {
@@ -36,9 +50,8 @@ fn narrow(condition: &Expr, table: &mut Table) -> Result<(), String> {
     }
 }
 
-fn unsupported() -> String {
-    "a CHECK may only compare a column with constants, by =, <, <=, >, >=, BETWEEN or IN, joined by AND"
-        .to_owned()
+pub(crate) fn unsupported() -> String {
+    "a CHECK may only compare columns with constants or with each other, joined by AND, OR and NOT".to_owned()
 }
 
 /// The one expression that a condition compares with something, if there is just one.
@@ -121,9 +134,6 @@ fn inhabited(column: &Column) -> Result<(), String> {
 }
 
 fn ordinal(constant: &Expr, column: &Column) -> Result<i128, String> {
-    if column.ty.ordinals().is_none() {
-        return Err("text can only be limited to a list, by IN".to_owned());
-    }
     let datum = column.ty.parse(&spelling(constant)?);
     datum
         .and_then(|datum| column.ty.ordinal(&datum))
@@ -131,7 +141,7 @@ fn ordinal(constant: &Expr, column: &Column) -> Result<i128, String> {
 }
 
 /// The text of a literal, to be read as the column's type.
-fn spelling(constant: &Expr) -> Result<String, String> {
+pub(crate) fn spelling(constant: &Expr) -> Result<String, String> {
     match constant {
         Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => spelling(inner),
         Expr::UnaryOp { op: op @ (UnaryOperator::Minus | UnaryOperator::Plus), expr } => {

@@ -61,6 +61,7 @@ fn table(create: &CreateTable, hospitals: u32) -> Result<Table, String> {
     let mut table = Table {
         name: last_name(&create.name),
         columns: Vec::new(),
+        rules: Vec::new(),
         family: 0,
         key_column: None,
         order_column: None,

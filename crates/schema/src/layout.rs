@@ -189,7 +189,7 @@ fn unify(
     Ok(Some(common))
 }
 
-fn same_units(a: Type, b: Type) -> bool {
+pub(crate) fn same_units(a: Type, b: Type) -> bool {
     a == b
         || matches!((a, b), (Type::Text { .. }, Type::Text { .. }))
         || a.scale().is_some_and(|s| b.scale() == Some(s))

@@ -11,12 +11,14 @@ mod column;
 mod datum;
 mod ddl;
 mod layout;
+mod rule;
 mod sizes;
 
 pub use column::{Column, Domain, Encoding, bits_for};
 pub use datum::{Datum, Type};
 pub use ddl::SchemaError;
 pub use layout::{Family, Field, Layout, TableLayout, Year};
+pub use rule::Rule;
 pub use sizes::{Extent, Sizes};
 
 /// The column, in any table, in which a hospital's rows must hold its own number.
@@ -38,6 +40,8 @@ pub struct Table {
     pub name: String,
     /// In the order of the DDL.
     pub columns: Vec<Column>,
+    /// The `CHECK`s that are not in the columns' domains.
+    pub rules: Vec<Rule>,
     /// The number of the family that stores the table.
     pub family: usize,
     /// The column that is the family's key, if the table has an index.

@@ -1,6 +1,6 @@
 //! Schemas as their authors write them, and what is said about the wrong ones.
 
-use trefoil_schema::{Domain, Encoding, Extent, Schema, Sizes};
+use trefoil_schema::{Datum, Domain, Encoding, Extent, Schema, Sizes};
 
 const TIDEWATER: &str = include_str!("../../../workload/schema.sql");
 
@@ -44,8 +44,8 @@ fn a_bad_schema_is_refused_with_the_reason() {
         ("CREATE TABLE t (a TEXT)", "table t: column a: text needs a public width"),
         ("CREATE TABLE t (a REAL)", "use DECIMAL"),
         ("CREATE TABLE t (a INT, A INT)", "declared twice"),
-        ("CREATE TABLE t (a INT, b INT CHECK (a < b))", "with constants"),
-        ("CREATE TABLE t (a INT, b INT CHECK (a IS NULL OR b < 3))", "with constants"),
+        ("CREATE TABLE t (a INT, b DATE CHECK (a < b))", "b is not of type INTEGER"),
+        ("CREATE TABLE t (a INT, b INT CHECK (a + 1 < b))", "with constants"),
         ("CREATE TABLE t (a INT CHECK (a BETWEEN 2 AND 1))", "leaves no value"),
         ("CREATE TABLE t (a DATE CHECK (a > 3))", "3 is not of type DATE"),
         ("CREATE TABLE t (hospital_id INT CHECK (hospital_id < 3))", "has a hospital 3"),
@@ -68,4 +68,24 @@ fn chunks_grow_with_the_data() {
     assert_eq!(extent(100), Extent { rows: 100, chunks: 1, len: 128 });
     assert_eq!(extent(1_300_000), Extent { rows: 1_300_000, chunks: 10, len: 1 << 17 });
     assert_eq!(extent(76_000_000), Extent { rows: 76_000_000, chunks: 73, len: 1 << 20 });
+}
+
+#[test]
+fn other_checks_become_rules_with_the_logic_of_sql() {
+    let ddl =
+        "CREATE TABLE t (a INT, b BIGINT, CHECK (a > 0 AND a <= b), CHECK (a IS NULL OR b NOT IN (5, 6)))";
+    let table = Schema::parse(ddl, 1).unwrap().tables.remove(0);
+    assert_eq!(table.columns[0].domain, Domain::Range { min: 1, max: i32::MAX.into() });
+    assert_eq!(table.columns[1].encoding.bits(), 64);
+    for (row, broken) in [
+        ([Some(1), Some(1)], vec![]),
+        ([Some(2), Some(1)], vec!["a <= b"]),
+        ([Some(2), None], vec![]),
+        ([None, Some(5)], vec![]),
+        ([Some(1), Some(6)], vec!["a IS NULL OR b NOT IN (5, 6)"]),
+    ] {
+        let row = row.map(|value| value.map_or(Datum::Null, Datum::Integer));
+        let found = table.rules.iter().filter(|rule| !rule.allows(&row));
+        assert_eq!(found.map(|rule| rule.text.as_str()).collect::<Vec<_>>(), broken);
+    }
 }

@@ -1,4 +1,4 @@
-//! The job that decides, on shares, whether a batch is one that an honest uploader could have made.
+//! The job that decides, on shares, whether a batch is the proper encoding of some rows of its sender.
 //!
 //! Queries take the promises of [`Layout`](trefoil_schema::Layout) and of each column's domain for
 //! granted. A row that broke one could change what is computed for other hospitals' patients: an
