@@ -35,7 +35,9 @@ impl<'a> Lowering<'a> {
         ids: ColumnIds,
         is_rewritten: bool,
     ) -> Lowering<'a> {
-        let (circuit, faults, steps, orders) = Default::default();
+        let (mut circuit, faults, steps) = Default::default();
+        let orders =
+            if options.scans { Orders::stored(&mut circuit, schema, sizes) } else { Orders::default() };
         Lowering { circuit, faults, ids, steps, schema, sizes, options, orders, is_rewritten }
     }
 

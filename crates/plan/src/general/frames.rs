@@ -30,43 +30,25 @@ impl General<'_> {
         id: ColumnId,
         function: &WindowFunction,
     ) -> Table {
-        let wanted = self.ids.fresh(Type::Integer);
-        let mut end_of = |frame: &Frame, end| {
-            self.aggregate_frame(rows, wanted, &Aggregate::new(end, rows.row_number.into()), *frame)
-        };
-        let (asking, argument, default) = match function {
+        let (argument, frame, end) = match function {
             WindowFunction::Aggregate(aggregate, frame) => {
                 return self.aggregate_frame(rows, id, aggregate, *frame);
             }
-            WindowFunction::FirstValue(argument, frame) => {
-                (end_of(frame, AggregateFunction::Min), argument, None)
-            }
-            WindowFunction::LastValue(argument, frame) => {
-                (end_of(frame, AggregateFunction::Max), argument, None)
-            }
-            WindowFunction::Shift { argument, offset, default } => {
-                let mut asking = rows.table.clone();
-                let place = asking.columns[&rows.row_number].number(self.c).offset(*offset);
-                asking.columns.insert(wanted, Value::exact(Type::Integer, place));
-                (asking, argument, Some(default))
-            }
-            _ => unreachable!("a scan can always rank"),
+            WindowFunction::FirstValue(argument, frame) => (argument, *frame, AggregateFunction::Min),
+            WindowFunction::LastValue(argument, frame) => (argument, *frame, AggregateFunction::Max),
+            _ => unreachable!("only a frame can be out of a scan's reach"),
         };
+        let wanted = self.ids.fresh(Type::Integer);
+        let asking = self.aggregate_frame(rows, wanted, &Aggregate::new(end, rows.row_number.into()), frame);
         let (mut others, names) = self.renamed(&rows.table);
-        let found = self.ids.fresh(argument.ty());
-        others.columns.insert(found, rows.table.evaluate(self.c, self.faults, argument));
+        others.columns.insert(id, rows.table.evaluate(self.c, self.faults, argument));
         let mut keys = same_partition(rows, &names);
         keys.push(Term {
             source: names[&rows.row_number].into(),
             how: Comparison::NotDistinct,
             probe: wanted.into(),
         });
-        let mut table = self.left_look_up(Side::of(others), Side::of(asking), &keys);
-        let is_missing = Scalar::from(names[&rows.row_number]).is_null();
-        let value = default.map_or(found.into(), |default| is_missing.choose(default.clone(), found.into()));
-        table.columns.insert(id, table.evaluate(self.c, self.faults, &value));
-        table.columns.retain(|column, _| *column == id || rows.table.columns.contains_key(column));
-        table
+        self.left_look_up(Side::of(others), Side::of(asking), &keys)
     }
 
     fn aggregate_frame(

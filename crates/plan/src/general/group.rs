@@ -1,10 +1,10 @@
 //! GROUP BY on any keys: sort, and fold each run of equal keys.
 
 use trefoil_circuits::scan::Direction;
-use trefoil_circuits::word::{bits_for, resize};
+use trefoil_circuits::word::bits_for;
 use trefoil_gates::{Circuit, Wire};
-use trefoil_operators::segments::{Op, Segments};
-use trefoil_operators::{Fold, Part, Partial, Table, Value, aggregate_small};
+use trefoil_operators::segments::{self, Segments};
+use trefoil_operators::{Partial, Table, aggregate_small};
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, Comparison, Function, JoinKind, Scalar, Type};
 
 use super::condition::Term;
@@ -36,13 +36,12 @@ impl General<'_> {
         let mut table = sorted.table.clone();
         table.columns.retain(|id, _| keys.contains(id));
         table.valid = runs.first_with(self.c, Direction::Forward, table.valid);
-        let mut folded = Vec::new();
-        for (_, aggregate) in &aggregates {
+        for (id, aggregate) in &aggregates {
             let partial = self.partial(&sorted.table, aggregate);
-            folded.push(partial.with_totals(so_far(self.c, runs, Direction::Backward, input.rows, &partial)));
+            table
+                .columns
+                .insert(*id, so_far(self.c, runs, Direction::Backward, input.rows, &partial).finish(self.c));
         }
-        let values: Vec<Value> = folded.iter().map(|partial| partial.finish(self.c)).collect();
-        table.columns.extend(aggregates.iter().map(|(id, _)| *id).zip(values));
         let table = self.tighten(table, most_groups);
         self.orders.note(&table, &order);
         table
@@ -113,24 +112,15 @@ impl General<'_> {
     }
 }
 
-/// Each part of `partial`, folded over the rows of the run that a scan has met. A run has at most
-/// `most_rows` valid rows.
+/// `partial`, folded over the rows of the run that a scan has met. A run has at most `most_rows` rows
+/// that take part.
 pub fn so_far(
     c: &mut Circuit,
     runs: Segments,
     direction: Direction,
     most_rows: usize,
     partial: &Partial,
-) -> Vec<Vec<Wire>> {
-    let fold = |part: &Part| {
-        let bits = part.masked(c, Wire::ONE);
-        let most =
-            1u128.checked_shl(bits.len() as u32).and_then(|limit| (limit - 1).checked_mul(most_rows as u128));
-        let (op, width) = match part.fold {
-            Fold::Max => (Op::Max, bits.len()),
-            Fold::Sum => (Op::Sum, most.map_or(bits.len() + bits_for(most_rows as u128), bits_for)),
-        };
-        runs.so_far(c, direction, op, &resize(&bits, width)).through
-    };
-    partial.parts.iter().map(fold).collect()
+) -> Partial {
+    let reach = |c: &mut Circuit, op, bits: &[Wire]| Some(runs.so_far(c, direction, op, bits).through);
+    segments::aggregate(c, partial, Wire::ONE, most_rows, &reach).expect("a scan can do every fold")
 }

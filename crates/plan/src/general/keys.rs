@@ -1,8 +1,9 @@
 //! Sorting tables by columns, unless they are known to be in that order.
 
-use trefoil_gates::Wire;
+use trefoil_gates::{Circuit, Wire};
 use trefoil_operators::{Ordered, Table, Value};
-use trefoil_sql::{ColumnId, Scalar, SortKey, Type};
+use trefoil_schema::{Schema, Sizes};
+use trefoil_sql::{ColumnId, ColumnIds, Scalar, SortKey, Type};
 
 use super::{General, Side};
 
@@ -14,6 +15,18 @@ use super::{General, Side};
 pub struct Orders(Vec<Vec<Vec<Wire>>>);
 
 impl Orders {
+    /// The orders in which tables are stored.
+    pub fn stored(c: &mut Circuit, schema: &Schema, sizes: &Sizes) -> Orders {
+        let (mut orders, mut ids) = (Orders::default(), ColumnIds::default());
+        for (number, table) in schema.tables.iter().enumerate() {
+            let indexed = table.key_column.into_iter().chain(table.order_column);
+            let columns: Vec<_> = indexed.map(|column| (ids.fresh(Type::Integer), column)).collect();
+            let keys: Vec<SortKey> = columns.iter().map(|&(id, _)| ascending(id)).collect();
+            orders.note(&Table::stored(c, schema, sizes, number, &columns), &keys);
+        }
+        orders
+    }
+
     pub fn note(&mut self, table: &Table, keys: &[SortKey]) {
         let plain = keys.iter().take_while(|key| **key == ascending(key.column));
         self.0.push(plain.map_while(|key| name(&table.columns[&key.column])).collect());

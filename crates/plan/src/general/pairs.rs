@@ -194,7 +194,7 @@ impl General<'_> {
                 for (id, aggregate) in aggregates {
                     let partial = self.partial(&matches, aggregate);
                     let total = so_far(self.c, runs, Direction::Backward, per_run, &partial);
-                    table.columns.insert(*id, partial.with_totals(total).finish(self.c));
+                    table.columns.insert(*id, total.finish(self.c));
                 }
             }
             JoinKind::Full => unreachable!("a full join is a left join and an anti join"),

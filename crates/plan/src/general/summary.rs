@@ -169,9 +169,9 @@ impl General<'_> {
                 // A flag cannot be subtracted, but a count can.
                 folded.parts.iter_mut().for_each(|part| part.fold = Fold::Sum);
             }
-            let parts = so_far(self.c, runs, Direction::Forward, source_rows, &folded);
+            let parts = so_far(self.c, runs, Direction::Forward, source_rows, &folded).parts;
             let ids: Vec<ColumnId> = parts.iter().map(|_| self.ids.fresh(Type::Integer)).collect();
-            probes.columns.extend(ids.iter().zip(&parts).map(|(&id, bits)| (id, unsigned(bits))));
+            probes.columns.extend(ids.iter().zip(&parts).map(|(&id, part)| (id, unsigned(&part.bits))));
             partials.push(partial);
             totals.push(ids);
         }

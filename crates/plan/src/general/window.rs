@@ -1,13 +1,12 @@
 //! Window functions over any partition: sort by it and by the order, and scan.
 
 use trefoil_circuits::scan::Direction;
-use trefoil_circuits::word::{bits_for, resize};
-use trefoil_operators::Table;
-use trefoil_operators::segments::Op;
-use trefoil_sql::{Arithmetic, ColumnId, Scalar, SortKey, Type, WindowFunction};
+use trefoil_operators::segments::Partitions;
+use trefoil_operators::{Ordered, Table, Value};
+use trefoil_sql::{ColumnId, SortKey, Type, WindowFunction};
 
 use super::frames::Placed;
-use super::{General, Side, unsigned};
+use super::{General, Side};
 
 impl General<'_> {
     pub(super) fn window(
@@ -18,37 +17,58 @@ impl General<'_> {
         functions: &[(ColumnId, WindowFunction)],
     ) -> Table {
         let keys = [&self.orders.arrange(&input.table, partition), order].concat();
+        let [row_number, dense_rank] = [(); 2].map(|()| self.ids.fresh(Type::Integer));
+        let mut pending =
+            vec![(row_number, WindowFunction::RowNumber), (dense_rank, WindowFunction::DenseRank)];
+        pending.extend_from_slice(functions);
+
         let sorted = self.order(&input, &keys);
-        let (whole, peers) = (sorted.runs(self.c, partition.len()), sorted.runs(self.c, keys.len()));
-        let mut table = sorted.table;
-        let firsts = peers.first_with(self.c, Direction::Forward, table.valid);
-        let [row_number, dense_rank, among_peers] =
-            [(whole, table.valid), (whole, firsts), (peers, table.valid)].map(|(runs, flag)| {
-                let count = runs.so_far(
-                    self.c,
-                    Direction::Forward,
-                    Op::Sum,
-                    &resize(&[flag], bits_for(input.rows as u128)),
-                );
-                let id = self.ids.fresh(Type::Integer);
-                table.columns.insert(id, unsigned(&count.through));
-                id
-            });
+        let mut table = self.scan_partitions(sorted, partition.len(), false, &mut pending);
+        if !pending.is_empty() {
+            // Rows that are far apart are in a scan's reach once there are no gaps between them.
+            let dense = table.compact(self.c, self.shape_for(input.rows));
+            let sorted = self.order_unless(true, &Side::of(dense), &keys);
+            table = self.scan_partitions(sorted, partition.len(), true, &mut pending);
+        }
         let mut rows = Placed { table, partition, order, row_number, dense_rank };
-        for (id, function) in functions {
-            let value = match function {
-                WindowFunction::RowNumber => row_number.into(),
-                WindowFunction::DenseRank => dense_rank.into(),
-                WindowFunction::Rank => Scalar::from(row_number)
-                    .arithmetic(Arithmetic::Subtract, among_peers.into())
-                    .arithmetic(Arithmetic::Add, Scalar::integer(1)),
-                _ => {
-                    rows.table = self.frame_by_join(&rows, *id, function);
-                    continue;
-                }
-            };
-            rows.table.columns.insert(*id, rows.table.evaluate(self.c, self.faults, &value));
+        for (id, function) in pending {
+            rows.table = self.frame_by_join(&rows, id, &function);
         }
         rows.table
+    }
+
+    /// The sorted rows, with those of the `pending` functions that scans can do.
+    fn scan_partitions(
+        &mut self,
+        sorted: Ordered,
+        depth: usize,
+        is_dense: bool,
+        pending: &mut Vec<(ColumnId, WindowFunction)>,
+    ) -> Table {
+        let (whole, peers) = (sorted.runs(self.c, depth), sorted.runs(self.c, sorted.keys.len()));
+        let mut table = sorted.table;
+        let (valid, most_rows) = (table.valid, table.shape.rows());
+        let partitions =
+            Partitions { whole, peers, direction: Direction::Forward, valid, is_dense, most_rows };
+        pending.retain(|(id, function)| {
+            let values = self.arguments(&table, function);
+            let value = partitions.function(self.c, function, &values, None);
+            value.map(|value| table.columns.insert(*id, value)).is_none()
+        });
+        table
+    }
+
+    /// The values of [`WindowFunction::scalars`]. A row that a FILTER leaves out raises no fault.
+    fn arguments(&mut self, table: &Table, function: &WindowFunction) -> Vec<Value> {
+        let WindowFunction::Aggregate(aggregate, _) = function else {
+            return function
+                .scalars()
+                .into_iter()
+                .map(|it| table.evaluate(self.c, self.faults, it))
+                .collect();
+        };
+        let taken = table.filter(self.c, self.faults, &aggregate.filter);
+        let argument = taken.evaluate(self.c, self.faults, &aggregate.argument);
+        vec![argument, table.evaluate(self.c, self.faults, &aggregate.filter)]
     }
 }
