@@ -15,7 +15,10 @@ Every bit that stands for nothing must be zero. The test is the same statement: 
 and the circuit must agree with a separate decoder on whether the batch is still good. It is run on the Tidewater
 schema and on one with nullable, text and unlike keys (`ingest/tests/timeline/cheating.rs`).
 
-It costs about 1,450 gates a row and 54 rounds: 16.6 G gates for the largest of 18 hospitals at full size, and for
+The one exception is a `CHECK` that no domain can express, such as one between two columns. Only the uploader
+enforces it, and no circuit knows of it.
+
+It costs about 1,300 gates a row and 62 rounds: 14.7 G gates for the largest of 18 hospitals at full size, and for
 all of them some 7% of what their merge takes. That was not worth tuning.
 
 - **Years** are checked in the cheap direction: look up the stored year's first and last day, and compare. That is

@@ -80,3 +80,26 @@ For the last step of a query, rounds are all that counts. The first 10 rows, wit
 
 At 5 ms a round the network takes 1.4 s for 531 groups, and all pairs 0.1 s. So all pairs are compared up to 2^28
 gates. These figures are from before the comparator's second improvement.
+
+## Where it stands
+
+Counted, with the present comparator, for 18 batches:
+
+| encounters | first load: G gates, rounds | night: G gates, rounds | one nightly batch: G gates, rounds |
+| --- | --- | --- | --- |
+| 1 million | 22, 817 | 3.7, 554 | 2.3, 178 |
+| 4 million | 89, 1,062 | 15, 666 | 9.5, 219 |
+| 15 million | 348, 1,392 | 60, 773 | 42, 247 |
+| 60 million | 1,392, 2,096 | 253, 987 | 183, 353 |
+
+At 60 million the proofs cover 1,674 G products for the load and 304 G for the night. At 10 G a second that is 170 s
+and 30 s (on paper). A task holds 73 MB before its proof, and two stages' outputs, up to 11 GB a party, wait in
+checkpoints at the worst moment. Listing the tasks' inputs took 1 s for the load, and 20 ms once each route was
+followed once and not for each plane.
+
+Run on a cluster of 2 workers a party at 5 ms, with 200,000 encounters, on a machine that had three times as many
+busy threads as cores: the load took 8.5 s, a night 5.6 s and a single small batch 2.1 s. With 200 MB a party, so
+that the merge went through checkpoints, they took 24 s, 6.9 s and 3.5 s, and a query gave the same answer.
+
+Even one small batch rewrites the whole timeline, at 60 to 70% of the gates of a night. A small second timeline that is
+merged in less often would mend that, but every query would have to merge the two.
