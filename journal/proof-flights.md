@@ -8,7 +8,7 @@ gates: 70 ms at 5 ms a flight, in a query whose gates should take about 750.
 
 | change | flights saved | price |
 | --- | --- | --- |
-| One last round of up to 8 variables, with the rest of the vector sent in the clear (masked), in place of several rounds of 4 | 4 at this size | a proof is about 31 KB, not 8 KB |
+| One last round of up to 8 variables, with the rest of the vector sent in the clear (masked), in place of several rounds of 4 | 4 at this size | a full segment's proof is 28 KB, not 8 KB |
 | The masks are one more row of the last round, not a round of their own | 2 | none |
 | Pads depend on the challenges that the prover received, so it echoes nothing and the right verifier opens early | 1 | none |
 | Up to 2^23 products, no round for the tiles | 2 more | eight times the rows in the last round |

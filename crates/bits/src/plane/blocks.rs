@@ -116,18 +116,23 @@ struct Picks(Line);
 
 impl Picks {
     fn unzip(block: usize, odd: bool) -> Picks {
-        let (halves, skip) = (block.div_ceil(32), usize::from(odd && block >= 32));
-        Picks::new(|i| (2 * (i / halves) + skip) * halves + i % halves)
+        let skip = u32::from(odd && block >= 32);
+        Picks::new(block, |group| (2 * group + skip, 0))
     }
 
     /// Makes the low or the high `half` of the zip of two lines.
-    fn zip(block: usize, half: usize) -> Picks {
-        let halves = block.div_ceil(32);
-        Picks::new(|i| 16 * (i / halves % 2) + 8 * half + i / (2 * halves) * halves + i % halves)
+    fn zip(block: usize, half: u32) -> Picks {
+        Picks::new(block, |group| (group / 2, 16 * (group % 2) + 8 * half))
     }
 
-    fn new(source: impl Fn(usize) -> usize) -> Picks {
-        Picks(bytemuck::cast::<[u32; 16], Line>(std::array::from_fn(|i| source(i) as u32)))
+    /// `source(i)` says which block becomes block `i`, counted from which half-word.
+    fn new(block: usize, source: impl Fn(u32) -> (u32, u32)) -> Picks {
+        let log_halves = block.div_ceil(32).ilog2();
+        let pick = |i: u32| {
+            let (group, first) = source(i >> log_halves);
+            first + (group << log_halves) + i % (1 << log_halves)
+        };
+        Picks(bytemuck::cast::<[u32; 16], Line>(std::array::from_fn(|i| pick(i as u32))))
     }
 }
 
