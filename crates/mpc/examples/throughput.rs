@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use trefoil_bits::{Isa, Prg};
 use trefoil_circuits::scan::{self, Direction};
-use trefoil_circuits::{compare, histogram, reduce, sort};
+use trefoil_circuits::{compare, histogram, reduce, sort, word};
 use trefoil_gates::{Circuit, Graph, Shape, Wire};
 use trefoil_mpc::testing::World;
 use trefoil_mpc::{Shared, cost, split};
@@ -17,14 +17,14 @@ use trefoil_mpc::{Shared, cost, split};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const CIRCUITS: [&str; 7] = ["compare", "scan", "count", "classes", "sums", "dot", "sort"];
+const CIRCUITS: [&str; 8] = ["compare", "scan", "count", "classes", "sums", "dot", "sort", "cohort"];
 const SHAPE: Shape = Shape { chunks: 75, len: 1 << 20 };
 /// Each circuit runs until every party has proved about this many products for each attempt at once.
 const PRODUCTS: u64 = 1 << 30;
 
 fn circuit(name: &str) -> Graph {
     let mut c = Circuit::new();
-    let shape = if name == "sort" { Shape::single(SHAPE.len) } else { SHAPE };
+    let shape = if matches!(name, "sort" | "cohort") { Shape::single(SHAPE.len) } else { SHAPE };
     let planes: Vec<Wire> = (0..96).map(|plane| c.stored(0, plane, shape)).collect();
     let outputs = match name {
         "compare" => {
@@ -46,6 +46,14 @@ fn circuit(name: &str) -> Graph {
         "sort" => {
             let rows = sort::Rows { shape, key: planes[..8].to_vec(), payload: planes[8..10].to_vec() };
             (shape, sort::sort(&mut c, &rows).payload)
+        }
+        "cohort" => {
+            let is_event = compare::less(&mut c, &planes[..16], &planes[16..32]);
+            let latest = scan::latest(&mut c, shape, Direction::Forward, is_event, &planes[32..48]).through;
+            let is_near = compare::less(&mut c, &latest, &planes[48..64]);
+            let so_far = scan::any_so_far(&mut c, shape, Direction::Backward, planes[64], is_near).through;
+            let groups = word::mask(&mut c, so_far[0], &planes[65..80]);
+            (Shape::single(groups.len()), reduce::count_rows(&mut c, shape, &groups))
         }
         _ => panic!("the circuits are {CIRCUITS:?}"),
     };

@@ -1,15 +1,14 @@
 //! The gate interface as a counter: what a program will cost, before any data is read.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::mem::take;
 
 use trefoil_bits::Plane;
-use trefoil_bits::kernels::PAGE_BITS;
 use trefoil_gates::{Factor, Gates, Linear, Program};
 
 use crate::gate::is_packed;
-use crate::proof::{PROOF_LANES, Plan, SEGMENT_PAGES};
+use crate::proof::{BACKLOG_PAGES, Cutter, Plan};
 use crate::session::SETUP_BYTES;
 
 /// What one attempt at a program costs each party.
@@ -25,7 +24,7 @@ pub struct Cost {
     pub proof_flights: u32,
     /// Segments, each with its own proof.
     pub proofs: u32,
-    /// A bound on the memory of live values, messages not yet read and gates not yet proved.
+    /// An estimate, on the high side, of the memory of live values, messages not yet read and gates not yet proved.
     pub peak_memory_bytes: u64,
 }
 
@@ -36,11 +35,10 @@ pub fn cost(program: &Program) -> Cost {
     // Inputs get the lowest ids.
     counter.values = lens.len();
     let Ok(_) = program.run(&mut counter, 0, |id| Ok::<_, Infallible>(Value { id, len: lens[id] }));
-    counter.close_segment();
+    let last = counter.cutter.cut();
+    counter.close_segment(last);
 
-    let Counter { cost, mut segment_memory, round_memory, .. } = counter;
-    segment_memory.sort_unstable();
-    let proofs_memory: u64 = segment_memory.iter().rev().take(PROOF_LANES + 1).sum();
+    let Counter { cost, proofs_memory, round_memory, .. } = counter;
     Cost {
         bytes: 2 * SETUP_BYTES + cost.bytes + cost.proof_bytes,
         // With no gates there is still the peers' word that they ran the same attempt.
@@ -89,8 +87,10 @@ struct Counter {
     result_lens: Vec<usize>,
     round_memory: u64,
     segment: Held,
-    segment_pages: usize,
-    segment_memory: Vec<u64>,
+    cutter: Cutter,
+    /// The pages and the memory of the latest segments.
+    backlog: VecDeque<(usize, u64)>,
+    proofs_memory: u64,
 }
 
 impl Counter {
@@ -99,14 +99,18 @@ impl Counter {
         Value { id: self.values, len }
     }
 
-    fn close_segment(&mut self) {
-        if self.segment_pages > 0 {
-            let plan = Plan::new(take(&mut self.segment_pages));
-            self.cost.proofs += 1;
-            self.cost.proof_bytes += plan.bytes();
-            self.cost.proof_flights = plan.flights();
-            self.segment_memory.push(take(&mut self.segment).bytes() + plan.memory_bytes());
+    fn close_segment(&mut self, pages: Option<usize>) {
+        let Some(pages) = pages else { return };
+        let plan = Plan::new(pages);
+        self.cost.proofs += 1;
+        self.cost.proof_bytes += plan.bytes();
+        self.cost.proof_flights = plan.flights();
+        // While this segment filled, the backlog before it was within its bound.
+        while self.backlog.iter().map(|&(pages, _)| pages).sum::<usize>() > BACKLOG_PAGES {
+            self.backlog.pop_front();
         }
+        self.backlog.push_back((pages, take(&mut self.segment).bytes() + plan.memory_bytes()));
+        self.proofs_memory = self.proofs_memory.max(self.backlog.iter().map(|&(_, bytes)| bytes).sum());
     }
 }
 
@@ -145,11 +149,11 @@ impl Gates for Counter {
             self.cost.bytes += bytes(gate.len);
             held.add(&gate);
             self.segment.add(&gate);
-            self.segment_pages += gate.len.div_ceil(PAGE_BITS) * gate.factors.len() / 2;
-            if self.segment_pages >= SEGMENT_PAGES {
-                self.close_segment();
-            }
+            let cut = self.cutter.after_gate(gate.len, gate.factors.len() / 2);
+            self.close_segment(cut);
         }
+        let cut = self.cutter.after_round();
+        self.close_segment(cut);
         self.round_memory = self.round_memory.max(held.bytes());
         self.cost.rounds += 1;
         Ok(take(&mut self.result_lens).into_iter().map(|len| self.value(len)).collect())

@@ -112,7 +112,7 @@ impl Protocol {
                 results.push(Shared::new([share, received]));
             }
         }
-        self.proofs.poll()?;
+        self.proofs.end_round()?;
         Ok(match results.pop_if(|_| !short.is_empty()) {
             Some(packed) => unpack(take(&mut self.places), results, &packed),
             None => {

@@ -1,16 +1,50 @@
-//! The rounds and sizes of a proof, which follow from its number of pages alone.
+//! Where segments end, and the rounds and sizes of their proofs. All follow from the program alone.
+
+use std::mem::take;
 
 use trefoil_bits::Line;
-use trefoil_bits::kernels::{PAGE_LINES, POSITION_VARS, TILE_VARS};
+use trefoil_bits::kernels::{PAGE_BITS, PAGE_LINES, POSITION_VARS, TILE_VARS};
 
 /// A segment is closed once it has this many pages of products: 2^25 products.
-pub(crate) const SEGMENT_PAGES: usize = 1024;
+const SEGMENT_PAGES: usize = 1024;
+/// A round is a lull if the open segment is this many times as large.
+const LULL_RATIO: usize = 64;
 /// Up to this many pages, a proof saves two flights by skipping the round that binds the tiles.
 const SMALL_PAGES: usize = 256;
 /// The soundness bound counts on the upper end.
 const LAST_VARS: std::ops::RangeInclusive<usize> = 3..=8;
 /// The length of the seed of the weights.
 pub(super) const SEED_BYTES: usize = 16;
+
+/// The pages of a gate's products.
+pub(super) fn pages_of(len: usize, products: usize) -> usize {
+    len.div_ceil(PAGE_BITS) * products
+}
+
+/// Decides where segments end. Each method returns the pages of the segment that ends there, if one does.
+#[derive(Default)]
+pub(crate) struct Cutter {
+    open_pages: usize,
+    round_pages: usize,
+}
+
+impl Cutter {
+    pub fn after_gate(&mut self, len: usize, products: usize) -> Option<usize> {
+        self.open_pages += pages_of(len, products);
+        self.round_pages += pages_of(len, products);
+        if self.open_pages >= SEGMENT_PAGES { self.cut() } else { None }
+    }
+
+    /// In a lull, such as the top of a tree, the gates mostly wait for the network: the time to prove.
+    pub fn after_round(&mut self) -> Option<usize> {
+        let is_lull = take(&mut self.round_pages) * LULL_RATIO <= self.open_pages;
+        if is_lull && self.open_pages > SMALL_PAGES { self.cut() } else { None }
+    }
+
+    pub fn cut(&mut self) -> Option<usize> {
+        Some(take(&mut self.open_pages)).filter(|&pages| pages > 0)
+    }
+}
 
 /// A proof binds a word's positions, then (unless it is small) a page's tiles, and then `last_vars`
 /// variables that number the rows in a group.

@@ -5,6 +5,7 @@ use std::array::from_fn;
 use trefoil_bits::kernels::{PAGE_BITS, PAGE_LINES, Page};
 use trefoil_bits::{Line, Plane};
 
+use super::plan::pages_of;
 use crate::gate::{Gate, Product};
 
 /// Gates whose messages have all arrived. It shares their planes with the running program: nothing is copied.
@@ -27,7 +28,7 @@ pub(super) struct GatePage<'a> {
 
 impl Segment {
     pub fn push(&mut self, gate: Gate, received: Plane) {
-        self.pages += gate.len().div_ceil(PAGE_BITS) * gate.products.len();
+        self.pages += pages_of(gate.len(), gate.products.len());
         self.gates.push((gate, received));
     }
 
