@@ -64,6 +64,15 @@ pub enum QueryError {
     Failed(#[from] Failure),
 }
 
+impl From<Refusal> for QueryError {
+    fn from(refusal: Refusal) -> QueryError {
+        match refusal {
+            Refusal::Sql { message, span, help } => QueryError::Sql { message, span, help },
+            Refusal::Failed(failure) => QueryError::Failed(failure),
+        }
+    }
+}
+
 /// Runs a query on a snapshot no older than the newest that any party has. Dropping the future cancels it.
 pub async fn run(
     profile: &Profile,
@@ -131,10 +140,8 @@ async fn follow(
             Reply::Shares(_) => {
                 return Err(Failure::Tampered("it sent too many results".into()).at(party).into());
             }
-            Reply::Refused(Refusal::Sql { message, span, help }) => {
-                return Err(QueryError::Sql { message, span, help });
-            }
             Reply::Refused(Refusal::Failed(failure)) => return Err(failure.at(party).into()),
+            Reply::Refused(refusal) => return Err(refusal.into()),
         }
         if let Some(ending) = conclude(&said)? {
             return Ok(ending);

@@ -9,7 +9,7 @@ use trefoil_store::{ObjectId, Shares};
 use trefoil_wire::{Channel, Endpoint, Service, rpc};
 
 use crate::jobs::Jobs;
-use crate::ledger::{Ledger, Parts};
+use crate::ledger::{Ledger, Parts, Pinned};
 use crate::query::Queries;
 use crate::scheduler::service::Door;
 use crate::scheduler::{self, SCHEDULING_PARTY};
@@ -89,6 +89,8 @@ impl Coordinator {
 
     fn status(&self) -> Status {
         let status = self.jobs.status();
-        Status { ready: status.ready && self.ledger.is_caught_up(), ..status }
+        let Pinned { position, sizes, .. } = self.ledger.newest_known();
+        let ready = status.ready && self.ledger.is_caught_up();
+        Status { ready, snapshot: position.number, table_rows: sizes.table_rows, ..status }
     }
 }

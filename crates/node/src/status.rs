@@ -10,6 +10,10 @@ use trefoil_wire::{Endpoint, Party, Service, WireError};
 pub struct Status {
     /// Whether the scheduler hears from all three parties, and each has a worker.
     pub ready: bool,
+    /// The number of the party's newest snapshot.
+    pub snapshot: u64,
+    /// Each table's padded rows in it.
+    pub table_rows: Vec<usize>,
     /// The party's workers.
     pub workers: Vec<WorkerStatus>,
     /// Queries that run or wait.
@@ -25,6 +29,8 @@ pub struct Status {
 pub struct WorkerStatus {
     /// Where it takes gate traffic.
     pub address: std::net::SocketAddr,
+    /// The processors that it counts on.
+    pub cores: usize,
     /// Whether it has missed heartbeats.
     pub suspected: bool,
     /// The attempts that it runs now.

@@ -2,6 +2,7 @@
 
 mod demo;
 mod dev;
+mod explain;
 mod failure;
 mod files;
 mod hospital;
@@ -31,6 +32,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Ask a query
     Query(query::Arguments),
+    /// Show a query's plan and what it will cost, without running it
+    Explain(explain::Arguments),
     /// Upload a hospital's batch, all or nothing
     Upload(hospital::Upload),
     /// List a hospital's batches
@@ -52,6 +55,7 @@ impl Command {
     async fn run(self) -> Result<(), Failure> {
         match self {
             Command::Query(arguments) => query::run(arguments).await,
+            Command::Explain(arguments) => explain::run(arguments).await,
             Command::Upload(arguments) => hospital::upload(arguments).await,
             Command::Batches(arguments) => hospital::batches(arguments).await,
             Command::Withdraw(arguments) => hospital::withdraw(arguments).await,

@@ -62,7 +62,7 @@ pub async fn ask(profile: &Profile, sql: &str) -> Result<Answer, Failure> {
     }
 }
 
-fn explain_failure(error: QueryError, sql: &str) -> Failure {
+pub fn explain_failure(error: QueryError, sql: &str) -> Failure {
     match error {
         QueryError::Sql { message, span, help } => Failure::in_text(message, help, sql, span),
         QueryError::Data(error) => Failure::bad_input(error),

@@ -146,6 +146,7 @@ impl Desk {
         going.for_each(|entry| *attempts.entry(entry.placement.workers[self.party]).or_default() += 1);
         let worker = |Session { member, .. }: &Session| WorkerStatus {
             address: member.id.socket,
+            cores: member.capacity.cores as usize,
             suspected: member.suspected,
             attempts: attempts.get(&member.id).copied().unwrap_or(0),
         };
@@ -155,6 +156,7 @@ impl Desk {
             queries: running().filter(|job| !job.is_background()).count(),
             background_jobs: running().filter(|job| job.is_background()).count(),
             alarms: self.alarms.iter().map(|(job, why)| format!("job {job:?}: {why}")).collect(),
+            ..Status::default()
         }
     }
 

@@ -38,8 +38,13 @@ impl Ledger {
     /// Pins the newest snapshot that this party has. Another party may have a newer one.
     pub async fn pin_newest(&self) -> Result<Pinned, Failure> {
         self.await_caught_up().await?;
+        Ok(self.newest_known())
+    }
+
+    /// As [`Ledger::pin_newest`], but perhaps from an old disk. Good for a report, and not for an answer.
+    pub(crate) fn newest_known(&self) -> Pinned {
         let history = self.log.history();
-        Ok(self.pin_in(&history, history.head()))
+        self.pin_in(&history, history.head())
     }
 
     /// Pins the snapshot with this number, which the caller knows to be pinned somewhere or newest.

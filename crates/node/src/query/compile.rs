@@ -1,8 +1,7 @@
 //! From a query's text to this party's own plan for it.
 
 use tokio::sync::oneshot;
-use trefoil_gates::Graph;
-use trefoil_plan::{Options, PlanError, ResultLayout};
+use trefoil_plan::{Options, PlanError, Query as Plan, ResultLayout};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
@@ -13,7 +12,7 @@ use crate::jobs::{Class, JobSpec, Prepared, Sink};
 use crate::ledger::Pinned;
 
 /// Planners recurse over the query. Only the pages that are touched take memory.
-const STACK_BYTES: usize = 256 << 20;
+pub(super) const STACK_BYTES: usize = 256 << 20;
 
 impl Queries {
     /// Compiles on a thread of its own, where a panic harms no other query.
@@ -29,7 +28,7 @@ impl Queries {
         let class = Class::Query(query.researcher.clone());
         let compile = move || {
             let _turn = turn;
-            let (graph, layout) = plan(&schema, &sizes, &sql, policy)?;
+            let Plan { graph, result: layout, .. } = plan(&schema, &sizes, &sql, policy)?;
             Ok((Prepared::new(JobSpec { label, graph, datasets, sink: Sink::Return, class }), layout))
         };
 
@@ -41,8 +40,7 @@ impl Queries {
     }
 }
 
-fn plan(schema: &Schema, sizes: &Sizes, sql: &str, _: Policy) -> Result<(Graph, ResultLayout), Refusal> {
+pub(super) fn plan(schema: &Schema, sizes: &Sizes, sql: &str, _: Policy) -> Result<Plan, Refusal> {
     let query = trefoil_plan::compile(schema, sizes, sql, &Options::default());
-    let query = query.map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })?;
-    Ok((query.graph, query.result))
+    query.map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })
 }

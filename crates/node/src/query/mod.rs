@@ -1,6 +1,7 @@
 //! A researcher's query at one coordinator: pin a snapshot, compile, run the job, and hand over the shares.
 
 mod compile;
+mod explain;
 mod messages;
 
 use std::collections::HashMap;
@@ -15,6 +16,7 @@ use trefoil_store::upload::Failure;
 use trefoil_wire::tether::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{Channel, Policy, Role, Sender};
 
+pub use self::explain::Explanation;
 pub use self::messages::{Admission, Ask, Progress, Refusal, Reply, Request};
 use crate::jobs::{Jobs, View};
 use crate::ledger::{Ledger, Pinned};

@@ -19,7 +19,7 @@ use crate::scheduler::{Placement, Progress};
 
 /// From a job's opening, or an input's end, to the first gate of an attempt that is placed only then: a report to
 /// the scheduler, its order, and the handshake.
-const PLACING_FLIGHTS: u32 = 3;
+pub const PLACING_FLIGHTS: u32 = 3;
 /// Queries up to this much work run at the highest priority, and each fourfold lowers it a step.
 const CHEAP_WORK: u64 = 1 << 30;
 

@@ -25,6 +25,7 @@ use trefoil_wire::tether::{Heard, Tether};
 use trefoil_wire::{Endpoint, Sender, Service};
 
 use self::attempt::Attempt;
+pub use self::attempt::PLACING_FLIGHTS;
 use self::cache::StoredPlanes;
 use self::fetch::Siblings;
 pub use self::messages::{

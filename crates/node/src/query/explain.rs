@@ -1,0 +1,78 @@
+//! What a query will cost. It follows from public facts alone, so a client can work it out.
+
+use serde::Serialize;
+use trefoil_plan::{Operator, Query as Plan};
+use trefoil_schema::{Schema, Sizes};
+use trefoil_store::upload::Failure;
+use trefoil_wire::Policy;
+
+use super::Refusal;
+use super::compile::{STACK_BYTES, plan};
+use crate::outline::Outline;
+use crate::worker::PLACING_FLIGHTS;
+
+/// A query's plan, and its cost if no attempt fails.
+#[derive(Clone, Debug, Serialize)]
+pub struct Explanation {
+    /// The operators, each before those that it reads from.
+    pub operators: Vec<Operator>,
+    /// The padded rows of all tables.
+    pub stored_rows: usize,
+    /// How many stages there are.
+    pub stages: usize,
+    /// How many tasks they have together.
+    pub tasks: usize,
+    /// Exactly what each party sends, proofs included.
+    pub bytes_sent: u64,
+    /// Flights between parties on the longest dependent path.
+    pub rounds: u32,
+    /// Roughly, the processor time at each party.
+    pub core_seconds: f64,
+}
+
+impl Explanation {
+    /// Compiles `sql` as the parties would. It blocks for as long as that takes.
+    pub fn of(schema: &Schema, sizes: &Sizes, sql: &str, policy: Policy) -> Result<Explanation, Refusal> {
+        let explain = || {
+            let Plan { graph, operators, .. } = plan(schema, sizes, sql, policy)?;
+            let outline = Outline::of(&graph);
+            let bytes: Vec<u64> =
+                graph.stages.iter().map(|stage| trefoil_mpc::cost(&stage.program).bytes).collect();
+            let needed = || (0..outline.tasks.len()).filter(|&task| outline.is_needed(task));
+            Ok(Explanation {
+                operators,
+                stored_rows: sizes.table_rows.iter().sum(),
+                stages: outline.stages.len(),
+                tasks: needed().count(),
+                bytes_sent: needed().map(|task| bytes[outline.tasks[task].stage]).sum(),
+                rounds: flights(&outline),
+                core_seconds: outline.work() as f64 / 1e9,
+            })
+        };
+        std::thread::scope(|scope| {
+            let thread = std::thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, explain);
+            let thread = thread.map_err(|error| Failure::Unavailable(error.to_string()))?;
+            thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
+    }
+
+    /// The wait on an idle network: the flights, and the processors' or the links' time, whichever is more.
+    pub fn expected_seconds(&self, cores: usize, delay_ms: f64, bandwidth_mbit: Option<f64>) -> f64 {
+        let sending = bandwidth_mbit.map_or(0.0, |mbit| self.bytes_sent as f64 * 8e-6 / mbit);
+        f64::from(self.rounds) * delay_ms / 1e3 + sending.max(self.core_seconds / cores.max(1) as f64)
+    }
+}
+
+/// The longest path, if each task is placed before its inputs are ready, as it is when there is room.
+fn flights(outline: &Outline) -> u32 {
+    let (mut computed_at, mut last_verdict) = (Vec::<u32>::new(), 0);
+    for (index, task) in outline.tasks.iter().enumerate() {
+        let cost = outline.stage_of(index).cost;
+        let ready_at = task.inputs.iter().map(|&input| computed_at[input]).max().unwrap_or(PLACING_FLIGHTS);
+        computed_at.push(ready_at + cost.rounds);
+        if outline.is_needed(index) {
+            last_verdict = last_verdict.max(ready_at + cost.rounds + cost.proof_flights);
+        }
+    }
+    last_verdict
+}
