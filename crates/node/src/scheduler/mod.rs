@@ -11,6 +11,8 @@ mod fleet;
 mod job;
 mod messages;
 pub mod service;
+#[cfg(test)]
+mod simulation;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
