@@ -9,6 +9,8 @@ mod outline;
 pub mod query;
 mod scheduler;
 mod status;
+#[cfg(test)]
+mod testing;
 mod worker;
 
 use std::io;

@@ -11,15 +11,14 @@ use trefoil_wire::tether::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{Party, Sender};
 
 use super::job::{Job, LINGER, View};
+use super::suspicion::Suspicion;
 use super::{JobError, JobId, Plan, Prepared};
 use crate::scheduler::{AttemptName, Member, Order, Placement, Progress, Report, WorkerId};
 use crate::worker::checkpoint::{self, Record};
 use crate::worker::{AttemptState, Command, Fault, Hello, News};
 use crate::{Status, WorkerStatus};
 
-/// A worker that has been silent this long is suspected: its tasks start again elsewhere, and it may still win.
-const SUSPECT_AFTER: Duration = Duration::from_millis(140);
-/// After this long it is dropped, and so are its attempts, which hold memory at the other parties.
+/// A worker that has been silent this long is dropped, and so are its attempts, which hold memory at the other parties.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 /// A longer gap between two ticks means that this process stood still, and silence proves nothing.
 const OWN_STALL: Duration = Duration::from_millis(60);
@@ -45,6 +44,7 @@ pub struct Desk {
     scratch: Scratch,
     workers: HashMap<WorkerId, Session>,
     sessions: u64,
+    suspicion: Suspicion,
     jobs: HashMap<JobId, Job>,
     orphans: HashMap<JobId, Orphan>,
     /// The jobs in which a proof has failed, and how.
@@ -59,13 +59,14 @@ pub struct Desk {
 /// Jobs.
 impl Desk {
     pub fn new(party: Party, scratch: Scratch) -> Self {
-        let (workers, sessions, jobs, orphans, alarms, scheduler, last_ready) = Default::default();
+        let (workers, sessions, suspicion, jobs, orphans, alarms, scheduler, last_ready) = Default::default();
         let (last_tick, last_heartbeat) = (Instant::now(), Instant::now());
         Self {
             party,
             scratch,
             workers,
             sessions,
+            suspicion,
             jobs,
             orphans,
             alarms,
@@ -325,6 +326,7 @@ impl Desk {
         if std::mem::take(&mut session.member.suspected) {
             tracing::info!(worker = %worker.socket, "a suspected worker is back");
             let member = session.member;
+            self.suspicion.was_false(Instant::now());
             self.report(Report::Member(member));
         }
         if let News::Attempt { job: id, name, state, sent_bytes } = news {
@@ -365,17 +367,19 @@ impl Desk {
     pub fn part(&mut self, worker: WorkerId, number: u64) {
         if self.workers.get(&worker).is_some_and(|session| session.number == number) {
             tracing::warn!(worker = %worker.socket, "a worker is gone");
-            self.workers.remove(&worker);
             self.report(Report::Gone(worker));
+            if let Some(session) = self.workers.remove(&worker) {
+                self.command_all(&Command::Forget(session.fetch_address));
+            }
         }
     }
 
     fn watch_workers(&mut self, now: Instant) {
-        let mut suspects = Vec::new();
+        let (patience, mut suspects) = (self.suspicion.patience(now), Vec::new());
         for session in self.workers.values_mut() {
             if now - session.last_heard > GIVE_UP_AFTER {
                 session.sender.close();
-            } else if now - session.last_heard > SUSPECT_AFTER && !session.member.suspected {
+            } else if now - session.last_heard > patience && !session.member.suspected {
                 tracing::warn!(worker = %session.member.id.socket, "a worker is suspected");
                 session.member.suspected = true;
                 suspects.push(session.member);

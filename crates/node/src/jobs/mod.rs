@@ -7,6 +7,9 @@
 mod desk;
 mod job;
 mod spec;
+mod suspicion;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

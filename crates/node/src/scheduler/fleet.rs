@@ -16,7 +16,7 @@ const BACKGROUND_SHARE: f64 = 0.6;
 const EARLY_SHARE: f64 = 0.8;
 /// A worker counts as slow or fast if its tasks take this many times longer or shorter than the others'.
 const NOTABLE_RATIO: f64 = 1.5;
-const MAX_SLOWNESS: f64 = 16.0;
+const MAX_SLOWNESS: f64 = 64.0;
 /// How soon a worker's slowness is forgotten, if nothing confirms it.
 const SLOWNESS_HALF_LIFE: Duration = Duration::from_secs(30);
 const MAX_HOMES: usize = 1 << 20;
@@ -117,8 +117,9 @@ impl Crew {
         let avoided = |worker: &Worker| need.avoid.contains(&worker.member.id);
         let home = self.homes.get(&(need.chunk, need.chunks)).and_then(|home| self.workers.get(home));
         let fair = |worker: &&Worker| {
-            let below_share =
-                worker.attempts_in(&need.stage) < need.chunks as f64 * worker.speed() / self.speed;
+            // A share is rounded up, but a slow worker's down: even one task on it may be the last to end.
+            let share = need.chunks as f64 * worker.speed() / self.speed - (1.0 - 1.0 / worker.slowness);
+            let below_share = worker.attempts_in(&need.stage) < share;
             // Stages of one task would all go to one worker.
             below_share && (need.chunks > 1 || worker.load.attempts[0] < worker.member.capacity.cores)
         };
@@ -234,10 +235,10 @@ impl Fleet {
             }
             for (id, (sum, count)) in totals {
                 let ratio = (sum / count).div_duration_f64(usual);
-                if let Some(worker) =
-                    crew.workers.get_mut(&id).filter(|_| ratio.max(1.0 / ratio) > NOTABLE_RATIO)
-                {
-                    worker.slowness = (worker.slowness * ratio.sqrt()).clamp(1.0, MAX_SLOWNESS);
+                let Some(worker) = crew.workers.get_mut(&id) else { continue };
+                // Noise must not move chunks away from their caches; but a known laggard's share is tuned finely.
+                if worker.slowness > NOTABLE_RATIO || ratio.max(1.0 / ratio) > NOTABLE_RATIO {
+                    worker.slowness = (worker.slowness * ratio).clamp(1.0, MAX_SLOWNESS);
                 }
             }
         }

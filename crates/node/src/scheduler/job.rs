@@ -21,6 +21,9 @@ const LATE_ALONE: Duration = Duration::from_secs(5);
 /// A task that keeps failing waits this long before its third try, and twice as long before each further one.
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// After this many attempts a task is no longer placed early: each new attempt at any input would need another.
+const EARLY_TRIES: u32 = 2;
+const HEDGING_TRIES: u32 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Health {
@@ -78,6 +81,7 @@ impl Attempt {
 struct TaskState {
     /// The healthy attempt that has come furthest.
     best: Option<AttemptName>,
+    tries: u32,
     failures: u32,
     not_before: Time,
     /// The workers of its last attempt that was late, or that failed when others had failed already.
@@ -128,6 +132,8 @@ pub struct Job {
     attempts: BTreeMap<AttemptName, Attempt>,
     tasks: Vec<TaskState>,
     stages: Vec<StageState>,
+    /// Of any one task.
+    most_tries: u32,
 }
 
 impl Job {
@@ -155,7 +161,7 @@ impl Job {
     }
 
     pub fn has_begun(&self) -> bool {
-        !self.attempts.is_empty()
+        self.checkpoint.is_some() || !self.attempts.is_empty()
     }
 
     pub fn open_at(&mut self, party: Party, attempts: Vec<(Placement, Progress)>) {
@@ -198,7 +204,9 @@ impl Job {
         let ready_since = (ahead == 0).then_some(now);
         self.attempts
             .insert(name, Attempt { ahead, ready_since, ..Attempt::new(placement, Some(Progress::Placed)) });
-        self.tasks[name.task].best = Some(name);
+        let state = &mut self.tasks[name.task];
+        (state.best, state.tries) = (Some(name), state.tries + 1);
+        self.most_tries = self.most_tries.max(state.tries);
     }
 
     /// The attempts that a new attempt at `task` would read, and how many stages it would wait; or `None` if it
@@ -213,7 +221,8 @@ impl Job {
             (attempt.is_settled() || !attempt.placement.checkpoint).then_some(name)
         };
         let inputs = self.outline.tasks[task].inputs.iter().map(input).collect::<Option<_>>()?;
-        (self.tasks[task].not_before <= now).then_some((inputs, ahead))
+        let TaskState { not_before, tries, .. } = self.tasks[task];
+        (not_before <= now && (ahead == 0 || tries < EARLY_TRIES)).then_some((inputs, ahead))
     }
 
     pub fn workers_to_avoid(&self, task: TaskIndex) -> Vec<WorkerId> {
@@ -253,13 +262,6 @@ impl Job {
         }
         let (missing, kept) = self.demand();
         let dropped: Vec<_> = self.attempts.extract_if(.., |name, _| !kept.contains(name)).collect();
-        for (name, attempt) in &dropped {
-            if let Some(since) = attempt.ready_since.filter(|_| attempt.late && !attempt.is_settled()) {
-                self.stages[self.outline.tasks[name.task].stage]
-                    .timings
-                    .push((now - since, attempt.placement.workers));
-            }
-        }
         let settled =
             |&task: &TaskIndex| self.tasks[task].best.filter(|best| self.attempts[best].is_settled());
         let winners: Option<Vec<_>> = self.outline.finals.iter().map(settled).collect();
@@ -294,7 +296,8 @@ impl Job {
             || attempt.is_settled()
             || attempt.has_reached(Progress::Running)
                 && inputs().all(|input| input.is_some_and(Attempt::is_settled));
-        let ahead = inputs().flatten().map(Attempt::reader_ahead).max().unwrap_or(0);
+        let ahead = if independent { None } else { inputs().flatten().map(Attempt::reader_ahead).max() };
+        let ahead = ahead.unwrap_or(0);
         let first_late = !attempt.late && self.is_late(attempt, task.stage, fleet, now);
         let mut health = self.own_health(attempt, fleet);
         if !independent {
@@ -313,10 +316,11 @@ impl Job {
             }
         } else if health != Health::Healthy || ahead > 0 {
             // Its time tells nothing of its workers' speed while it waits for something else.
-            attempt.ready_since.take_if(|_| !attempt.late);
+            attempt.ready_since = None;
         } else if first_late {
-            (attempt.late, attempt.health, state.avoid) =
-                (true, Health::Doubtful, Some(attempt.placement.workers));
+            let (workers, since) = (attempt.placement.workers, attempt.ready_since.take().unwrap_or(now));
+            (attempt.late, attempt.health, state.avoid) = (true, Health::Doubtful, Some(workers));
+            self.stages[task.stage].timings.push((now - since, workers));
         } else {
             attempt.ready_since.get_or_insert(now);
         }
@@ -337,11 +341,17 @@ impl Job {
         }
         let of_worker = |(party, &worker)| match fleet.suspects(party, worker) {
             None => Health::Lost,
-            Some(true) => Health::Doubtful,
-            Some(false) => Health::Healthy,
+            Some(true) if self.heeds_suspicion() => Health::Doubtful,
+            Some(_) => Health::Healthy,
         };
         let timely = if attempt.late && !attempt.is_settled() { Health::Doubtful } else { Health::Healthy };
         attempt.placement.workers.iter().enumerate().map(of_worker).fold(timely, Health::min)
+    }
+
+    /// Most suspicions on an overloaded machine are false. So a merge waits to be sure, and a query stops hedging
+    /// before that could use up a task's tries.
+    fn heeds_suspicion(&self) -> bool {
+        !self.is_background() && self.most_tries < HEDGING_TRIES
     }
 
     fn is_late(&self, attempt: &Attempt, stage: usize, fleet: &Fleet, now: Time) -> bool {

@@ -109,7 +109,7 @@ pub fn spawn(worker: Arc<Worker>, attempt: Arc<Attempt>, plan: Arc<EncodedPlan>,
 /// What the attempt's own thread works with.
 pub struct Run<'a> {
     pub worker: &'a Arc<Worker>,
-    pub attempt: &'a Attempt,
+    pub attempt: &'a Arc<Attempt>,
     pub plan: &'a Plan,
     pub assignment: Assignment,
 }
@@ -162,7 +162,7 @@ impl Run<'_> {
     }
 
     fn connect(&self, working_bytes: u64) -> Result<Arc<MeshLink>, Fault> {
-        let Attempt { job, placement, .. } = self.attempt;
+        let Attempt { job, placement, .. } = &**self.attempt;
         let tag = Digest::of("trefoil line", &(job, placement.name)).0;
         let tag = *tag.first_chunk().expect("a digest is longer than a tag");
         // A peer's gates can be two rounds ahead, and a round's messages are smaller than its operands.

@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
 use trefoil_mpc::{AttemptId, Shared};
 use trefoil_wire::{Channel, Endpoint, Peer, Role, Service, rpc};
 
@@ -25,7 +26,6 @@ const START_PATIENCE: Duration = Duration::from_secs(5);
 const BATCH_BITS: usize = 16 << 20;
 /// Fewer bits than this are packed without a change of thread.
 const INLINE_BITS: usize = 1 << 18;
-const MAX_SIBLINGS: usize = 4096;
 
 #[derive(Serialize, Deserialize)]
 struct Request {
@@ -50,27 +50,36 @@ enum Answer {
 /// Connections to the party's other workers.
 pub struct Siblings {
     endpoint: Endpoint,
-    clients: Mutex<HashMap<SocketAddr, Arc<rpc::Client<Request, Answer>>>>,
+    known: Mutex<HashMap<SocketAddr, Arc<Sibling>>>,
+}
+
+struct Sibling {
+    client: rpc::Client<Request, Answer>,
+    forgotten: CancellationToken,
 }
 
 impl Siblings {
     pub fn new(endpoint: &Endpoint) -> Self {
-        Self { endpoint: endpoint.clone(), clients: Mutex::default() }
+        Self { endpoint: endpoint.clone(), known: Mutex::default() }
+    }
+
+    /// Fails all calls to the worker at `address`, which may be paused or cut off and never answer.
+    pub fn forget(&self, address: SocketAddr) {
+        if let Some(sibling) = self.known.lock().remove(&address) {
+            sibling.forgotten.cancel();
+        }
     }
 
     async fn ask(&self, holder: SocketAddr, request: Request) -> Result<Answer, Fault> {
-        let client = {
-            let mut clients = self.clients.lock();
-            if clients.len() >= MAX_SIBLINGS {
-                clients.clear();
-            }
+        let connect = || {
             let peer = Peer { party: self.endpoint.party(), role: Role::Worker };
-            let connect = || rpc::Client::at(&self.endpoint, peer, holder.to_string(), Service::Fetch).into();
-            clients.entry(holder).or_insert_with(connect).clone()
+            let client = rpc::Client::at(&self.endpoint, peer, holder.to_string(), Service::Fetch);
+            Arc::new(Sibling { client, forgotten: CancellationToken::new() })
         };
-        client
-            .call(&request, PATIENCE)
-            .await
+        let sibling = self.known.lock().entry(holder).or_insert_with(connect).clone();
+        let answer = sibling.forgotten.run_until_cancelled(sibling.client.call(&request, PATIENCE)).await;
+        answer
+            .ok_or_else(|| gone(request.name))?
             .map_err(|error| Fault::InputLost(request.name, error.to_string()))
     }
 }

@@ -20,6 +20,8 @@ pub enum Command {
     Drop(JobId, AttemptName),
     /// Drop all of the job.
     End(JobId),
+    /// The worker that took fetches at this address has been given up: stop waiting for it.
+    Forget(SocketAddr),
 }
 
 /// An attempt that the coordinator has checked against its party's plan.

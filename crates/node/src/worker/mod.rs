@@ -18,7 +18,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, mpsc};
+use tokio::task::JoinSet;
 use trefoil_store::Scratch;
 use trefoil_wire::mesh::Mesh;
 use trefoil_wire::tether::{Heard, Tether};
@@ -52,6 +53,8 @@ struct Worker {
     scratch: Scratch,
     siblings: Siblings,
     holdings: Mutex<Holdings>,
+    /// Attempts' threads have a low priority. One that lost its processor while it held a lock would hold up all.
+    reports: mpsc::UnboundedSender<(Arc<Attempt>, AttemptState)>,
     /// Notified whenever an attempt is added.
     started: Notify,
 }
@@ -84,6 +87,7 @@ pub async fn run(config: &Config, own: &WorkerConfig, endpoint: Endpoint) -> Res
     let (fetches, fetch_address) = crate::listen(SocketAddr::new(own.host, own.fetch_port))?;
     let memory_bytes = own.memory_mib.saturating_mul(1 << 20);
     let cache_bytes = memory_bytes / CACHE_PART;
+    let (reports, mut reported) = mpsc::unbounded_channel();
     let worker = Arc::new(Worker {
         runtime: Handle::current(),
         mesh: Mesh::start(&endpoint, gates, gate_address)?,
@@ -96,14 +100,33 @@ pub async fn run(config: &Config, own: &WorkerConfig, endpoint: Endpoint) -> Res
         scratch: Scratch::open(&config.store)?,
         siblings: Siblings::new(&endpoint),
         holdings: Mutex::default(),
+        reports,
         started: Notify::new(),
         endpoint,
     });
     tracing::info!(%gate_address, %fetch_address, "worker started");
     let _stop = StopAttempts(worker.clone());
     let fetches = crate::asynchronous(fetches)?;
-    tokio::join!(worker.take_commands(), worker.beat(), fetch::serve(&worker, fetches));
+    let record = async {
+        while let Some((attempt, state)) = reported.recv().await {
+            worker.record(&attempt, state);
+        }
+    };
+    tokio::join!(
+        worker.take_commands(),
+        worker.forget_when_orphaned(),
+        record,
+        fetch::serve(&worker, fetches)
+    );
     Ok(())
+}
+
+/// Takes no lock, and so says only that the process runs: attempts that are stuck show by being late.
+async fn beat(coordinator: Sender) {
+    loop {
+        tokio::time::sleep(HEARTBEAT).await;
+        coordinator.post(&News::Heartbeat);
+    }
 }
 
 /// Ends the attempts' threads when the worker's future is dropped.
@@ -133,19 +156,23 @@ impl Holdings {
 impl Worker {
     async fn take_commands(self: &Arc<Self>) {
         let mut tether = Tether::new(&self.endpoint, self.endpoint.party(), Service::Work);
+        let mut heartbeat = JoinSet::new();
         loop {
             match tether.next_patiently().await {
-                Heard::Connected(coordinator) => self.introduce(coordinator),
+                Heard::Connected(coordinator) => {
+                    self.introduce(coordinator.clone());
+                    heartbeat.shutdown().await;
+                    heartbeat.spawn(beat(coordinator));
+                }
                 Heard::Message(command) => self.obey(command),
             }
         }
     }
 
-    async fn beat(&self) {
+    async fn forget_when_orphaned(&self) {
         loop {
-            tokio::time::sleep(HEARTBEAT).await;
+            tokio::time::sleep(ORPHANED / 4).await;
             let mut holdings = self.holdings.lock();
-            holdings.tell(&News::Heartbeat);
             if holdings.last_heard.take_if(|heard| heard.elapsed() > ORPHANED).is_some() {
                 holdings.end(|_| true);
                 holdings.coordinator.take().inspect(Sender::close);
@@ -193,12 +220,18 @@ impl Worker {
                     holdings.tell(&attempt.news(AttemptState::Failed(Fault::broken("dropped"))));
                 }
             }
+            Command::Forget(sibling) => self.siblings.forget(sibling),
             Command::End(job) => holdings.end(|other| *other == job),
         }
     }
 
+    fn report(&self, attempt: &Arc<Attempt>, state: AttemptState) {
+        // It fails only when the worker has stopped.
+        _ = self.reports.send((attempt.clone(), state));
+    }
+
     /// Records an attempt's new state, and tells the coordinator.
-    fn report(&self, attempt: &Attempt, state: AttemptState) {
+    fn record(&self, attempt: &Attempt, state: AttemptState) {
         let mut holdings = self.holdings.lock();
         let key = (attempt.job, attempt.placement.name);
         let held = holdings.attempts.get(&key).is_some_and(|held| std::ptr::eq(&**held, attempt));

@@ -3,43 +3,22 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use tempfile::TempDir;
-use tokio::runtime::Runtime;
 use trefoil_bits::Plane;
 use trefoil_client::upload::{Acknowledgment, Failure, upload};
 use trefoil_schema::Schema;
 use trefoil_store::{Dataset, Entry, Folder, Shares, Snapshot, catalog, decode};
 use trefoil_wire::{PARTIES, Party, Policy, Profile, Role};
 
-use crate::Config;
 use crate::dev::DevNetwork;
+use crate::testing::{Node, eventually};
 
 pub const HOSPITALS: u32 = 4;
 const SCHEMA: &str = "
     CREATE TABLE visits (person INT NOT NULL CHECK (person BETWEEN 0 AND 1000), hospital_id INT NOT NULL);
     CREATE INDEX ON visits (person);
     CREATE TABLE notes (note INT NOT NULL CHECK (note BETWEEN 0 AND 1000));";
-
-/// A node on a runtime of its own, so that dropping it stops all its tasks at once, like a crash.
-pub struct Node(Option<Runtime>);
-
-impl Node {
-    fn start(config: Config) -> Self {
-        let runtime =
-            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
-        runtime.spawn(crate::run(config));
-        Self(Some(runtime))
-    }
-}
-
-impl Drop for Node {
-    fn drop(&mut self) {
-        let runtime = self.0.take();
-        std::thread::spawn(move || drop(runtime)).join().unwrap();
-    }
-}
 
 pub struct Cluster {
     nodes: parking_lot::Mutex<BTreeMap<(Party, &'static str), Node>>,
@@ -147,13 +126,4 @@ impl Cluster {
             eventually(async || folders().await.is_ok_and(|folders| folders == expected)).await;
         }
     }
-}
-
-pub async fn eventually(condition: impl AsyncFn() -> bool) {
-    let waiting = async {
-        while !condition().await {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-    };
-    tokio::time::timeout(Duration::from_secs(120), waiting).await.expect("it never came about");
 }

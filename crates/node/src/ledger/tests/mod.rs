@@ -15,7 +15,8 @@ use trefoil_store::{Batch, BatchName, ChunkSize, Dataset, Digest, Object, decode
 use trefoil_wire::{Endpoint, PARTIES, Service, rpc};
 
 use super::parties::Request;
-use cluster::{Cluster, HOSPITALS, eventually};
+use crate::testing::eventually;
+use cluster::{Cluster, HOSPITALS};
 
 const LONG: Duration = Duration::from_secs(60);
 

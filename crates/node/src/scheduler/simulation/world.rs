@@ -246,6 +246,18 @@ impl World {
         (stored || self.running(input).is_some()).then_some(input.progress)
     }
 
+    /// Whether a reader of this input would be told that it is gone.
+    fn is_lost(&self, job: JobId, name: AttemptName) -> bool {
+        let Some(input) = self.attempts.get(&(job, name)) else { return true };
+        let mut holders = input.placement.workers.iter().zip(&self.machines);
+        !input.placement.checkpoint && holders.any(|(id, machines)| !machines.contains_key(id))
+    }
+
+    fn fail(&mut self, job: JobId, name: AttemptName) {
+        self.attempts.remove(&(job, name));
+        self.report_all(Report::Failed(job, name));
+    }
+
     /// Moves every attempt on by one step. A worker's processors are shared among its attempts.
     fn work(&mut self) {
         let (mut busy, mut bytes) = (BTreeMap::<WorkerId, u64>::new(), BTreeMap::<WorkerId, u64>::new());
@@ -275,6 +287,9 @@ impl World {
             STEP.as_nanos() as u64 * cores / busy[id].max(cores) / (1 + machine.handicap)
         };
         let work = real.placement.workers.iter().zip(machines).map(share).min().unwrap();
+        if real.unsettled.iter().any(|&input| self.is_lost(job, input)) {
+            return self.fail(job, name);
+        }
         let seen = |input: &AttemptName| self.seen(job, *input);
         let fed = real.progress > Progress::Placed
             || real.placement.inputs.iter().all(|i| seen(i) >= Some(Progress::Computed));
@@ -306,8 +321,7 @@ impl World {
         let going: Vec<_> =
             self.attempts.iter().filter(|(_, real)| real.progress < Progress::Settled).collect();
         if let Some(&(&(job, name), _)) = going.get(place % going.len().max(1)) {
-            self.attempts.remove(&(job, name));
-            self.report_all(Report::Failed(job, name));
+            self.fail(job, name);
         }
     }
 }
