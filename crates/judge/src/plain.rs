@@ -57,6 +57,6 @@ impl Plain {
         let answer = query.result.decode(&trefoil_gates::plain::evaluate(&query.graph, stored)[0])?;
         let cell = |datum: Datum| (datum != Datum::Null).then(|| datum.to_string());
         let rows = answer.rows.into_iter().map(|row| row.into_iter().map(cell).collect()).collect();
-        Ok(Run { rows, sorted: false })
+        Ok(Run { rows, sorted: query.operators.iter().any(|step| step.description.ends_with("by sorting")) })
     }
 }

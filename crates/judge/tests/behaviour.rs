@@ -36,6 +36,7 @@ impl DB for Database {
     type ColumnType = DefaultColumnType;
 
     fn run(&mut self, sql: &str) -> Result<DBOutput<DefaultColumnType>, Error> {
+        // Rows that come in one statement with their table are part of the schema, and so public.
         if sql.starts_with("CREATE") {
             self.ddl += &format!("{sql};");
         } else if let Some((table, values)) =
@@ -75,4 +76,4 @@ macro_rules! files {
     )*};
 }
 
-files!(aggregates, dates, errors, joins, names, numbers, sets, subqueries, text, windows);
+files!(aggregates, dates, errors, joins, names, numbers, public, sets, subqueries, text, windows);

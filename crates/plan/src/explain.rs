@@ -38,6 +38,11 @@ impl Steps {
         Step { place, outer: c.set_label(Label(place as u32)) }
     }
 
+    /// Says more about an operator, once it is known how it works.
+    pub fn add_to_description(&mut self, step: &Step, more: &str) {
+        self.operators[step.place].description += more;
+    }
+
     /// Ends the operator that began last, and made `wires`.
     pub fn end(&mut self, c: &mut Circuit, step: Step, wires: impl IntoIterator<Item = Wire>) {
         self.operators[step.place].round = wires.into_iter().map(|wire| c.depth(wire)).max().unwrap_or(0);

@@ -61,7 +61,11 @@ impl<'a> Lowering<'a> {
         let step = self.begin(describe(rel, self.schema));
         let inputs: Result<Vec<Table>, _> =
             rel.inputs().into_iter().map(|input| self.lower(input, &needed)).collect();
+        let sorts = self.orders.sorts;
         let table = inputs.map(|inputs| self.general().lower(rel, inputs));
+        if self.orders.sorts > sorts {
+            self.steps.add_to_description(&step, ", by sorting");
+        }
         self.end(step, table.iter().flat_map(wires));
         table
     }

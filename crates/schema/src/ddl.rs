@@ -2,12 +2,12 @@
 
 use sqlparser::ast::{
     CharacterLength, ColumnDef, ColumnOption, CreateIndex, CreateTable, DataType, ExactNumberInfo, Expr,
-    Ident, IndexColumn, ObjectName, Statement, TableConstraint, TimezoneInfo,
+    Ident, IndexColumn, Insert, ObjectName, Statement, TableConstraint, TableObject, TimezoneInfo,
 };
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
 
-use crate::{Column, Domain, HOSPITAL_COLUMN, Table, Type, check};
+use crate::{Column, Domain, HOSPITAL_COLUMN, Reference, Table, Type, check};
 
 /// Every byte of declared width is eight planes for every row, used or not.
 const LONGEST_TEXT_BYTES: u64 = 1024;
@@ -25,11 +25,11 @@ impl SchemaError {
     }
 }
 
-/// The tables of a DDL file, not yet put in families.
-pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Vec<Table>, SchemaError> {
+/// The secret tables of a DDL file, not yet put in families, and its public ones.
+pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<(Vec<Table>, Vec<Reference>), SchemaError> {
     let statements =
         Parser::parse_sql(&PostgreSqlDialect {}, ddl).map_err(|error| SchemaError(error.to_string()))?;
-    let mut tables: Vec<Table> = Vec::new();
+    let (mut tables, mut inserts) = (Vec::<Table>::new(), Vec::new());
     for statement in &statements {
         match statement {
             Statement::CreateTable(create) => {
@@ -44,17 +44,35 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Vec<Table>, SchemaErro
             Statement::CreateIndex(create) => {
                 index(create, &mut tables).map_err(|why| SchemaError(format!("`{create}`: {why}")))?;
             }
+            Statement::Insert(insert) => inserts.push(insert),
             other => {
                 return Err(SchemaError(format!(
-                    "only CREATE TABLE and CREATE INDEX are allowed, not `{other}`"
+                    "only CREATE TABLE, CREATE INDEX and INSERT are allowed, not `{other}`"
                 )));
             }
         }
     }
+    let references = references(&inserts, &mut tables)?;
     if tables.is_empty() {
-        return Err(SchemaError("there is no CREATE TABLE in it".to_owned()));
+        return Err(SchemaError("there is no CREATE TABLE in it for hospitals to fill".to_owned()));
     }
-    Ok(tables)
+    Ok((tables, references))
+}
+
+/// Takes out of `tables` those that `inserts` fill.
+fn references(inserts: &[&Insert], tables: &mut Vec<Table>) -> Result<Vec<Reference>, SchemaError> {
+    let mut references: Vec<Reference> = Vec::new();
+    for insert in inserts {
+        let name =
+            if let TableObject::TableName(name) = &insert.table { last_name(name) } else { String::new() };
+        let filled = tables.extract_if(.., |table| table.name == name);
+        references.extend(filled.map(|table| Reference { table, rows: Vec::new() }));
+        let reference = references.iter_mut().find(|reference| reference.table.name == name);
+        let inserted =
+            reference.map_or(Err("there is no such table".to_owned()), |public| public.insert(insert));
+        inserted.map_err(|why| SchemaError(format!("INSERT INTO {name}: {why}")))?;
+    }
+    Ok(references)
 }
 
 fn table(create: &CreateTable, hospitals: u32) -> Result<Table, String> {

@@ -11,6 +11,7 @@ mod column;
 mod datum;
 mod ddl;
 mod layout;
+mod reference;
 mod rule;
 mod sizes;
 
@@ -18,6 +19,7 @@ pub use column::{Column, Domain, Encoding, bits_for};
 pub use datum::{Datum, Type};
 pub use ddl::SchemaError;
 pub use layout::{Family, Field, Layout, TableLayout, Year};
+pub use reference::Reference;
 pub use rule::Rule;
 pub use sizes::{Extent, Sizes};
 
@@ -31,6 +33,8 @@ pub struct Schema {
     pub tables: Vec<Table>,
     /// In the order of their first tables. A family's number is its place here.
     pub families: Vec<Family>,
+    /// The public tables, which are not among `tables`.
+    pub references: Vec<Reference>,
 }
 
 /// One table of the schema.
@@ -51,17 +55,27 @@ pub struct Table {
 }
 
 impl Schema {
-    /// Reads `CREATE TABLE` and `CREATE INDEX` statements, for a network whose hospitals are
+    /// Reads `CREATE TABLE`, `CREATE INDEX` and `INSERT` statements, for a network whose hospitals are
     /// numbered from 1 to `hospitals`.
     pub fn parse(ddl: &str, hospitals: u32) -> Result<Schema, SchemaError> {
-        let mut tables = ddl::tables(ddl, hospitals)?;
+        let (mut tables, references) = ddl::tables(ddl, hospitals)?;
         let families = layout::families(&mut tables)?;
-        Ok(Schema { tables, families })
+        Ok(Schema { tables, families, references })
     }
 
     /// The number of the table with exactly this name.
     pub fn table_number(&self, name: &str) -> Option<usize> {
         self.tables.iter().position(|table| table.name == name)
+    }
+
+    /// The public table with exactly this name.
+    pub fn reference(&self, name: &str) -> Option<&Reference> {
+        self.references.iter().find(|reference| reference.table.name == name)
+    }
+
+    /// All tables that a query can name, secret and public.
+    pub fn all_tables(&self) -> impl Iterator<Item = &Table> {
+        self.tables.iter().chain(self.references.iter().map(|reference| &reference.table))
     }
 
     /// Where a table's rows lie among the planes of its family.

@@ -107,9 +107,10 @@ struct Catalog<'a>(&'a Schema);
 
 impl ContextProvider for Catalog<'_> {
     fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
-        let Some(table) = self.0.table_number(name.table()) else { return plan_err!("no table {name}") };
-        let fields =
-            self.0.tables[table].columns.iter().map(|column| Field::new(&column.name, DataType::Null, true));
+        let Some(table) = self.0.all_tables().find(|table| table.name == name.table()) else {
+            return plan_err!("no table {name}");
+        };
+        let fields = table.columns.iter().map(|column| Field::new(&column.name, DataType::Null, true));
         Ok(Arc::new(LogicalTableSource::new(Arc::new(datatypes::Schema::new(fields.collect::<Vec<_>>())))))
     }
 

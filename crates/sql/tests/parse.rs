@@ -72,6 +72,19 @@ fn an_inner_join_has_one_form() {
 }
 
 #[test]
+fn public_rows_become_expressions() {
+    let codes = "(VALUES (1, 'a'), (2, 'b'), (3, 'ab')) AS c (code, name)";
+    let spellings = [
+        "WHERE zip3 IN (1, 3)".to_owned(),
+        "WHERE zip3 IN (SELECT 1 UNION SELECT 3)".to_owned(),
+        format!("WHERE zip3 IN (SELECT code FROM {codes} WHERE name LIKE 'a%')"),
+        format!("JOIN {codes} ON zip3 = code JOIN (SELECT 'b' AS other) AS p ON name <> other"),
+        ", (SELECT 1 AS low, 3 AS high) AS parameters WHERE zip3 = low OR zip3 = high".to_owned(),
+    ];
+    assert_one_form(&spellings.map(|rest| format!("SELECT sex FROM patients {rest}")));
+}
+
+#[test]
 fn dates_are_folded() {
     let conditions = [
         "admit_date >= DATE '2020-02-29'",

@@ -49,7 +49,17 @@ impl Generator<'_> {
 
     fn subquery_condition(&mut self, outer: &[Value]) -> String {
         let not = self.choices.pick(&["", "NOT "]);
-        match self.choices.weighted(&[8, 5, 4, 1, 1]) {
+        match self.choices.weighted(&[8, 5, 4, 1, 1, 1]) {
+            5 => {
+                let value = self.attribute(outer);
+                let (codes, columns) = self.code_list(&value);
+                format!(
+                    "{} {not}IN (SELECT {} FROM {codes} WHERE {})",
+                    value.sql,
+                    columns[0].sql,
+                    self.simple_condition(&columns)
+                )
+            }
             0 => format!("{not}EXISTS (SELECT 1 {})", self.correlated(outer).sql),
             1 => {
                 let (source, inner) = self.source();

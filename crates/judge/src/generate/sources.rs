@@ -71,6 +71,25 @@ impl Generator<'_> {
         (format!("{} {alias}", table.sql), columns.collect())
     }
 
+    /// A public table of values that `like` may have, some perhaps twice, each with a label.
+    pub(super) fn code_list(&mut self, like: &Value) -> (String, Vec<Value>) {
+        let (alias, labels) = (self.name("t"), &["low", "high", "odd"]);
+        let mut rows = Vec::new();
+        for _ in 0..=self.choices.below(4) {
+            let code = if self.choices.chance(5) && !rows.is_empty() {
+                "NULL".to_owned()
+            } else {
+                self.literal(like)
+            };
+            rows.push(format!("({code}, '{}')", self.choices.pick(labels)));
+        }
+        let columns = vec![
+            like.with(format!("{alias}.code")),
+            Value { sql: format!("{alias}.label"), kind: Text, pool: labels },
+        ];
+        (format!("(VALUES {}) {alias} (code, label)", rows.join(", ")), columns)
+    }
+
     /// Joined tables, and conditions on them.
     pub(super) fn block(&mut self) -> Block {
         let (mut from, first) = self.source();
@@ -101,6 +120,13 @@ impl Generator<'_> {
                 terms.extend(on.drain(style - 1..));
             }
             tables.push(joined);
+        }
+        if style != 1 && self.choices.chance(8) {
+            let value = self.attribute(&tables[0]);
+            let (codes, columns) = self.code_list(&value);
+            let kind = self.choices.pick(&["JOIN", "LEFT JOIN"]);
+            from += &format!("\n  {kind} {codes} ON {} = {}", columns[0].sql, value.sql);
+            tables[0].extend(columns);
         }
         for _ in 0..self.choices.weighted(&[3, 5, 2]) {
             let table = self.choices.pick(&tables);

@@ -12,7 +12,11 @@ use super::{General, Side};
 /// A column is known by its wires. So an order outlives filters, projections and adding constants,
 /// and is forgotten when rows move.
 #[derive(Default)]
-pub struct Orders(Vec<Vec<Vec<Wire>>>);
+pub struct Orders {
+    known: Vec<Vec<Vec<Wire>>>,
+    /// How many orders have had to be made by a sort.
+    pub sorts: usize,
+}
 
 impl Orders {
     /// The orders in which tables are stored.
@@ -29,12 +33,13 @@ impl Orders {
 
     pub fn note(&mut self, table: &Table, keys: &[SortKey]) {
         let plain = keys.iter().take_while(|key| **key == ascending(key.column));
-        self.0.push(plain.map_while(|key| name(&table.columns[&key.column])).collect());
+        self.known.push(plain.map_while(|key| name(&table.columns[&key.column])).collect());
     }
 
     pub fn has(&self, values: &[Value]) -> bool {
         let names: Option<Vec<_>> = values.iter().map(name).collect();
-        names.is_some_and(|names| names.is_empty() || self.0.iter().any(|order| order.starts_with(&names)))
+        names
+            .is_some_and(|names| names.is_empty() || self.known.iter().any(|order| order.starts_with(&names)))
     }
 
     /// `columns` as keys, arranged to agree with a known order if there is one.
@@ -47,7 +52,7 @@ impl Orders {
             columns.iter().map(place).collect::<Option<Vec<_>>>()
         };
         let mut places =
-            self.0.iter().find_map(places_in).unwrap_or_else(|| (0..).zip(columns.to_vec()).collect());
+            self.known.iter().find_map(places_in).unwrap_or_else(|| (0..).zip(columns.to_vec()).collect());
         places.sort_unstable();
         places.into_iter().map(|(_, id)| ascending(id)).collect()
     }
@@ -104,6 +109,7 @@ impl General<'_> {
         let ordered = if is_sorted {
             Ordered::already(self.c, &table, &bits)
         } else {
+            self.orders.sorts += 1;
             Ordered::sort(self.c, &table, &bits)
         };
         self.orders.note(&ordered.table, keys);

@@ -13,7 +13,7 @@ mod window;
 
 use datafusion_common::DFSchemaRef;
 use datafusion_expr::{self as df, Expr, FetchType, JoinType, LogicalPlan, SkipType};
-use trefoil_schema::{self as schema, Schema};
+use trefoil_schema::{self as schema, Datum, Schema};
 
 use crate::decorrelate::{apply, limit_each};
 use crate::*;
@@ -106,9 +106,10 @@ impl Converter<'_> {
     }
 
     fn scan(&mut self, name: &str) -> (Rel, Vec<Typed>) {
-        let table = self.schema.table_number(name).expect("the planner has found the table");
+        let table =
+            self.schema.all_tables().find(|table| table.name == name).expect("the planner has found it");
         let (mut columns, mut values) = (Vec::new(), Vec::new());
-        for (place, column) in self.schema.tables[table].columns.iter().enumerate() {
+        for column in &table.columns {
             let ty = match column.ty {
                 schema::Type::Boolean => Type::Boolean,
                 schema::Type::Decimal { scale, .. } => Type::Decimal { scale },
@@ -118,10 +119,19 @@ impl Converter<'_> {
             };
             let kind = if column.ty == schema::Type::Timestamp { Kind::Instant } else { Kind::Plain };
             let id = self.ids.fresh(ty);
-            columns.push((id, place));
+            columns.push(id);
             values.push(Typed { scalar: id.into(), kind });
         }
-        (Rel::Scan { table, columns }, values)
+        if let Some(table) = self.schema.table_number(name) {
+            return (Rel::Scan { table, columns: columns.into_iter().zip(0..).collect() }, values);
+        }
+        let constant = |(datum, column): (&Datum, &schema::Column)| match datum {
+            Datum::Text(text) => Constant::Text(text.clone()),
+            _ => column.ty.ordinal(datum).map_or(Constant::Null, Constant::Number),
+        };
+        let rows = self.schema.reference(name).into_iter().flat_map(|reference| &reference.rows);
+        let rows = rows.map(|row| row.iter().zip(&table.columns).map(constant).collect()).collect();
+        (Rel::Values { columns, rows }, values)
     }
 
     fn project(&mut self, mut input: Input, exprs: &[Expr]) -> Result<(Rel, Vec<Typed>)> {

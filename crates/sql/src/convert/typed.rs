@@ -1,6 +1,6 @@
 //! SQL's types that the tree has no need of, and the rules by which two types find a common one.
 
-use trefoil_schema::{Datum, calendar};
+use trefoil_schema::calendar;
 
 use super::*;
 

@@ -2,7 +2,7 @@
 
 use trefoil_schema::calendar::{civil, day_of};
 
-use crate::{Arithmetic, Comparison, Constant, DatePart, Function, Scalar, Type};
+use crate::{Arithmetic, Comparison, Constant, DatePart, Function, Pattern, Scalar, Type};
 
 /// The value of a node whose operands are all literals other than NULL.
 pub(super) fn evaluate(node: &Scalar) -> Option<Constant> {
@@ -21,12 +21,8 @@ pub(super) fn evaluate(node: &Scalar) -> Option<Constant> {
         (Scalar::Call(Function::Concat, _), [Constant::Text(a), Constant::Text(b)]) => {
             Some(Constant::Text(format!("{a}{b}")))
         }
-        (Scalar::Call(Function::Upper, _), [Constant::Text(a)]) => {
-            Some(Constant::Text(a.to_ascii_uppercase()))
-        }
-        (Scalar::Call(Function::Lower, _), [Constant::Text(a)]) => {
-            Some(Constant::Text(a.to_ascii_lowercase()))
-        }
+        (Scalar::Call(function, _), [Constant::Text(text)]) => of_text(*function, text),
+        (Scalar::Like(_, pattern), [Constant::Text(text)]) => truth(is_like(text, pattern)),
         _ if node.ty() == Type::Double => None,
         _ => number(node).map(Constant::Number),
     }
@@ -97,4 +93,38 @@ fn of_date(function: Function, date: i32) -> Option<i32> {
         }
         _ => None,
     }
+}
+
+fn of_text(function: Function, text: &str) -> Option<Constant> {
+    let length = text.chars().count();
+    Some(Constant::Text(match function {
+        Function::Length => return Some(Constant::Number(length as i128)),
+        Function::Upper => text.to_ascii_uppercase(),
+        Function::Lower => text.to_ascii_lowercase(),
+        Function::Substring { skip, take } => {
+            text.chars().skip(skip as usize).take(take.map_or(length, |take| take as usize)).collect()
+        }
+        Function::Right(count) => text.chars().skip(length.saturating_sub(count as usize)).collect(),
+        Function::Trim { leading, trailing } => {
+            let text = if leading { text.trim_start_matches(' ') } else { text };
+            if trailing { text.trim_end_matches(' ') } else { text }.to_owned()
+        }
+        _ => return None,
+    }))
+}
+
+fn is_like(text: &str, pattern: &[Pattern]) -> bool {
+    // The places in the text that the pattern so far can reach.
+    let mut ends = vec![0];
+    for element in pattern {
+        let step = |&end: &usize| match element {
+            Pattern::Byte(byte) => (text.as_bytes().get(end) == Some(byte)).then_some(end + 1),
+            _ => Some(end + text.get(end..)?.chars().next()?.len_utf8()),
+        };
+        ends = match (element, ends.first()) {
+            (Pattern::AnyMany, Some(&first)) => (first..=text.len()).collect(),
+            _ => ends.iter().filter_map(step).collect(),
+        };
+    }
+    ends.contains(&text.len())
 }

@@ -4,9 +4,11 @@ mod aggregates;
 mod constants;
 mod group_joins;
 mod joins;
+mod literals;
 mod logic;
 mod nulls;
 mod prune;
+mod public;
 mod push_down;
 mod simplify;
 
@@ -17,13 +19,14 @@ use trefoil_schema::Schema;
 use crate::{ColumnIds, ColumnSet, Rel};
 
 /// One rule's work can make more for another, but rarely more than twice over.
-const MAX_PASSES: usize = 6;
+const MAX_PASSES: usize = 8;
 
 /// Brings `rel`, of which only the columns `wanted` are read, to normal form:
 ///
 /// - expressions are simplified (see [`simplify`]), and tests for NULLs that cannot occur are gone;
 /// - each condition is as low in the tree as it can be, and is part of a join's `on` if it reads both sides;
 /// - each join is of the simplest kind that gives the same rows;
+/// - what depends on public rows alone is done, and joins with them are expressions;
 /// - nothing is computed that nothing reads, and no projection merely passes columns through.
 pub fn normalize(mut rel: Rel, wanted: &ColumnSet, schema: &Schema, ids: &mut ColumnIds) -> Rel {
     rel = settle(rel, wanted, schema, ids);
@@ -39,11 +42,11 @@ fn settle(mut rel: Rel, wanted: &ColumnSet, schema: &Schema, ids: &mut ColumnIds
     for _ in 0..MAX_PASSES {
         let before = rel.clone();
         rel = rel.rewrite(&mut |node| {
-            let node = simplify::node(nulls::resolve(node, schema));
+            let node = simplify::node(nulls::resolve(literals::propagate(node), schema));
             joins::simplify(aggregates::simplify(node), ids)
         });
         rel = push_down::push_down(rel, Vec::new(), schema);
-        rel = prune::prune(rel, wanted);
+        rel = prune::prune(rel, wanted).rewrite(&mut public::fold);
         if rel == before {
             break;
         }

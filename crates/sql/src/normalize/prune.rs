@@ -33,6 +33,14 @@ fn drop_columns(mut node: Rel, wanted: &ColumnSet) -> Rel {
     }
     match &mut node {
         Rel::Scan { columns, .. } => keep(columns, wanted),
+        Rel::Values { columns, rows } => {
+            for place in (0..columns.len()).rev() {
+                if !wanted.contains(&columns[place]) {
+                    columns.remove(place);
+                    rows.iter_mut().for_each(|row| drop(row.remove(place)));
+                }
+            }
+        }
         Rel::Project { columns, .. } => keep(columns, wanted),
         Rel::Aggregate { aggregates, .. } | Rel::Join { kind: JoinKind::Group(aggregates), .. } => {
             keep(aggregates, wanted)

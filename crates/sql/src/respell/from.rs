@@ -110,20 +110,16 @@ impl Respeller<'_> {
             let found = (cte.respelled.clone(), cte.columns.clone());
             return self.add_weight(cte.weight).map(|()| found);
         }
-        let Some(table) = self.schema.table_number(name) else {
+        let Some(table) = self.schema.all_tables().find(|table| table.name == name) else {
             let known = self
                 .schema
-                .tables
-                .iter()
+                .all_tables()
                 .map(|table| &table.name)
                 .chain(self.ctes.iter().map(|cte| &cte.name));
             let error = SqlError::new(format!("there is no table {name}")).at(span, self.text);
             return Err(suggest(error, name, known.map(String::as_str)));
         };
-        Ok((
-            name.to_owned(),
-            self.schema.tables[table].columns.iter().map(|column| column.name.clone()).collect(),
-        ))
+        Ok((name.to_owned(), table.columns.iter().map(|column| column.name.clone()).collect()))
     }
 
     /// Adds a table's columns to the scope, under its alias or else its `own` name.
