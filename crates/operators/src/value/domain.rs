@@ -12,7 +12,7 @@ use trefoil_sql::{Constant, Type};
 use super::set::padded;
 use super::{Form, Set, Value};
 use crate::lookup;
-use crate::number::Number;
+use crate::number::{Number, Ratio};
 
 /// No domain with more values than this is listed.
 const MOST_LISTED: usize = 1 << 16;
@@ -35,6 +35,14 @@ impl Value {
             possible: Some(Arc::new(Set::shared_by(&sets, sets.len()))),
             ..self.clone()
         }
+    }
+
+    /// The same double, known to be a mean of some of the `values`. Its quotient has fewer digits.
+    pub fn as_mean_of(&self, c: &mut Circuit, values: &[Value]) -> Value {
+        let ratios: Vec<Ratio> = values.iter().map(|value| value.ratio(c)).collect();
+        let low = ratios.iter().map(|ratio| ratio.low.clone()).min().unwrap_or_default();
+        let high = ratios.iter().map(|ratio| ratio.high.clone()).max().unwrap_or_default();
+        Value::double(self.ratio(c).bounded(low, high)).with_null(self.null)
     }
 
     /// The least and the greatest of what a constraint or a filter has left of an exact number.

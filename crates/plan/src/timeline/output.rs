@@ -2,7 +2,7 @@
 
 use trefoil_gates::Wire;
 use trefoil_operators::{Table, Value};
-use trefoil_sql::{Aggregate, ColumnId, ColumnSet, Constant, Rel, Scalar, Type};
+use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnSet, Constant, Rel, Scalar, Type};
 
 use super::form::{Definition, Kind, Select};
 use super::groups::{apart, function_of};
@@ -92,7 +92,23 @@ impl Planner<'_, '_> {
         let results = totals.project(&mut self.lowering.circuit, &mut self.lowering.faults, &parts.results);
         totals.columns.retain(|id, _| parts.parts.iter().all(|part| part.id != *id));
         totals.columns.extend(results.columns);
+        for (id, mean) in aggregates.iter().filter(|(_, call)| call.function == AggregateFunction::Avg) {
+            if let Some(values) = self.in_own_rows(branches, &mean.argument) {
+                let bounded = totals.columns[id].as_mean_of(&mut self.lowering.circuit, &values);
+                totals.columns.insert(*id, bounded);
+            }
+        }
         Ok(totals)
+    }
+
+    /// In each branch, the value of an expression that depends on one row and cannot fail.
+    fn in_own_rows(&mut self, branches: &[Branch], scalar: &Scalar) -> Option<Vec<Value>> {
+        let value = |branch: &Branch| {
+            let scalar = Some(branch.read(scalar)).filter(|scalar| !scalar.can_fail())?;
+            let [row] = Vec::from_iter(self.form.free(&scalar))[..] else { return None };
+            self.value_at(row, &scalar).ok()
+        };
+        branches.iter().map(value).collect()
     }
 
     /// Whether `scalar` is the key wherever it is not NULL.
