@@ -87,10 +87,10 @@ impl Plane {
             for step in 0..6 {
                 sums = sums ^ sums.shl(1 << step);
             }
-            let mut line = sums.line();
-            for word in &mut line.0 {
-                (*word, carry) = (*word ^ carry, carry ^ all(*word >> 63 == 1));
-            }
+            // Each word now ends in its parity, and is flipped by the parity of all before it.
+            let through = (0..3).fold(sums.top_bits(), |bits, step| bits ^ bits << (1 << step));
+            let line = sums.flip_lanes(through << 1 ^ carry).line();
+            carry ^= (through >> 7).wrapping_neg();
             line
         }))
     }

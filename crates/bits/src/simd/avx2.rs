@@ -89,6 +89,18 @@ impl Vector for Avx2 {
     }
 
     #[inline(always)]
+    fn top_bits(self) -> u8 {
+        let (low, high) = unsafe { (_mm256_castsi256_pd(self.0[0]), _mm256_castsi256_pd(self.0[1])) };
+        unsafe { (_mm256_movemask_pd(low) | _mm256_movemask_pd(high) << 4) as u8 }
+    }
+
+    #[inline(always)]
+    fn flip_lanes(self, lanes: u8) -> Self {
+        let bits = Self::load(&Line([1, 2, 4, 8, 16, 32, 64, 128]));
+        self ^ halves!(_mm256_cmpeq_epi64, Self::splat(lanes.into()) & bits, bits)
+    }
+
+    #[inline(always)]
     fn clmul(self, other: Self) -> [Self; 2] {
         [halves!(clmul_blocks::<0x00>, self, other), halves!(clmul_blocks::<0x11>, self, other)]
     }

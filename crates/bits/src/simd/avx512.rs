@@ -95,6 +95,16 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
+    fn top_bits(self) -> u8 {
+        unsafe { _mm512_cmplt_epi64_mask(self.0, _mm512_setzero_si512()) }
+    }
+
+    #[inline(always)]
+    fn flip_lanes(self, lanes: u8) -> Self {
+        Avx512(unsafe { _mm512_mask_xor_epi64(self.0, lanes, self.0, Self::splat(!0).0) })
+    }
+
+    #[inline(always)]
     fn clmul(self, other: Self) -> [Self; 2] {
         let (a, b) = (self.0, other.0);
         unsafe {

@@ -133,6 +133,11 @@ pub(crate) trait Vector: Copy + BitXor<Output = Self> + BitAnd<Output = Self> {
     /// Half-word `i` of the result is half-word number `picks[i]`, below 32, of `self` and then `other`.
     fn pick(self, other: Self, picks: &Line) -> Self;
 
+    /// Bit `i` is the top bit of lane `i`.
+    fn top_bits(self) -> u8;
+    /// Complements each lane `i` for which bit `i` of `lanes` is set.
+    fn flip_lanes(self, lanes: u8) -> Self;
+
     /// In each block, the 128-bit carry-less products of the low lanes, and of the high lanes.
     fn clmul(self, other: Self) -> [Self; 2];
 

@@ -72,6 +72,16 @@ impl Vector for Portable {
     }
 
     #[inline]
+    fn top_bits(self) -> u8 {
+        self.0.iter().rev().fold(0, |bits, lane| bits << 1 | (lane >> 63) as u8)
+    }
+
+    #[inline]
+    fn flip_lanes(self, lanes: u8) -> Self {
+        self ^ Portable(from_fn(|lane| u64::from(lanes >> lane & 1).wrapping_neg()))
+    }
+
+    #[inline]
     fn clmul(self, other: Self) -> [Self; 2] {
         [0, 1].map(|half| {
             let products: [u128; 4] =
