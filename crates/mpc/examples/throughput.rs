@@ -34,9 +34,11 @@ fn circuit(name: &str) -> Graph {
         "scan" => (shape, scan::latest(&mut c, shape, Direction::Forward, planes[0], &planes[1..33]).through),
         "count" => (Shape::single(planes.len()), reduce::count_rows(&mut c, shape, &planes)),
         "classes" | "sums" => {
-            let (classes, number) = if name == "sums" { (5, &planes[16..58]) } else { (530, &[Wire::ONE][..]) };
+            let (classes, number) =
+                if name == "sums" { (5, &planes[16..58]) } else { (530, &[Wire::ONE][..]) };
             let code = &planes[1..][..trefoil_circuits::word::bits_for(classes as u128 - 1)];
-            let totals = histogram::sums_by_class(&mut c, shape, planes[0], code, classes, &[number.to_vec()]);
+            let totals =
+                histogram::sums_by_class(&mut c, shape, planes[0], code, classes, &[number.to_vec()]);
             (Shape::single(classes), totals[0].bits.clone())
         }
         "dot" => {
