@@ -74,16 +74,24 @@ pub struct Data {
 }
 
 impl Data {
-    /// The data with this seed, for [`SCHEMA`].
-    pub fn hostile(schema: &Schema, seed: u64) -> Data {
+    /// The data with this seed, for [`SCHEMA`]: some 80 rows, and as many again for other patients `scale - 1`
+    /// times over. Plans depend on sizes, so larger data meets other rules.
+    pub fn hostile(schema: &Schema, seed: u64, scale: usize) -> Data {
         let choices = &mut Choices::random(seed);
         let tables = [12, 40, 24].into_iter().enumerate().map(|(table, usual)| {
             let count = [usual, usual / 2, 1, 0][choices.weighted(&[14, 4, 1, 1])];
             let count = count + choices.below(count / 4 + 1);
             let mut rows: Vec<Vec<Datum>> = Vec::new();
-            for _ in 0..count {
+            for place in 0..count * scale {
                 let repeated = !rows.is_empty() && choices.chance(8);
-                let row = if repeated { choices.pick(&rows) } else { row(schema, table, choices) };
+                let mut row = if repeated {
+                    rows[choices.below(rows.len().min(64))].clone()
+                } else {
+                    row(schema, table, choices)
+                };
+                if let Datum::Integer(patient) = &mut row[0] {
+                    *patient ^= ((place / count) as i64) << 8;
+                }
                 rows.push(row);
             }
             rows
@@ -91,7 +99,7 @@ impl Data {
         Data {
             tables: tables.collect(),
             padding: choices.pick(&[0, 1, 5]),
-            chunk_len: choices.pick(&[8, 16, 32, 128]),
+            chunk_len: choices.pick(&[8, 16, 32, 128]) * scale.next_power_of_two(),
         }
     }
 

@@ -7,6 +7,7 @@ mod choices;
 mod data;
 mod duckdb;
 mod generate;
+mod network;
 mod plain;
 pub mod tpch;
 mod trial;
@@ -15,8 +16,9 @@ pub use choices::Choices;
 pub use data::{Data, SCHEMA};
 pub use duckdb::{Answer, DuckDb, show};
 pub use generate::{Class, query};
-pub use plain::{Plain, Run};
-pub use trial::{Court, Failure, Summary, Verdict, trials};
+pub use network::Network;
+pub use plain::{Method, Plain, Run};
+pub use trial::{Case, Court, Summary, Trials, Verdict};
 
 /// An answer as text, with `None` for NULL.
 pub type Rows = Vec<Vec<Option<String>>>;

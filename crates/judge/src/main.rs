@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Args, Parser};
+use clap::Parser;
 use trefoil_judge::*;
 
 /// Judges Trefoil's answers by DuckDB's.
@@ -13,7 +13,7 @@ enum Judge {
     /// Tries random queries on plain bits. To see one again: --seed SEED --count 1.
     Random {
         #[command(flatten)]
-        queries: Queries,
+        queries: Trials,
         #[arg(long, default_value_t = 8)]
         threads: usize,
         /// How many failures to shrink and show.
@@ -22,6 +22,14 @@ enum Judge {
         /// Also show so many of the shortest queries that fell back to a sort.
         #[arg(long, default_value_t = 0)]
         show_sorted: usize,
+    },
+    /// Tries random queries on a real network, which it starts on this machine.
+    Network {
+        /// The program to run.
+        #[arg(long, default_value = "target/release/trefoil")]
+        trefoil: PathBuf,
+        #[command(flatten)]
+        queries: Trials,
     },
     /// Tries given queries on plain bits, each on many sets of hostile data.
     Sql {
@@ -37,19 +45,8 @@ enum Judge {
     Workload {
         folder: PathBuf,
         #[command(flatten)]
-        queries: Queries,
+        queries: Trials,
     },
-}
-
-#[derive(Args)]
-struct Queries {
-    #[arg(long, value_enum, default_value = "cohort")]
-    class: Class,
-    /// The first seed.
-    #[arg(long, default_value_t = 0)]
-    seed: u64,
-    #[arg(long, default_value_t = 1000)]
-    count: u64,
 }
 
 fn main() -> Result<ExitCode> {
@@ -59,8 +56,9 @@ fn main() -> Result<ExitCode> {
     }
     let passed = match Judge::parse() {
         Judge::Random { queries, threads, show, show_sorted } => {
-            random(&queries, threads, show, show_sorted)?
+            report(queries.run(threads, show)?, show, show_sorted)?
         }
+        Judge::Network { trefoil, queries } => report(queries.run_on_network(&trefoil)?, 1, 0)?,
         Judge::Sql { queries, datasets } => {
             let mut court = Court::open()?;
             queries
@@ -73,13 +71,10 @@ fn main() -> Result<ExitCode> {
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn random(queries: &Queries, threads: usize, show: usize, show_sorted: usize) -> Result<bool> {
+fn report(mut summary: Summary, show: usize, show_sorted: usize) -> Result<bool> {
     let schema = trefoil_schema::Schema::parse(SCHEMA, 18)?;
-    let mut summary = trials(queries.class, queries.seed..queries.seed + queries.count, threads, show)?;
-    let text = |&seed: &u64| query(&mut Choices::random(seed), queries.class);
-    let mut sorted: Vec<String> = summary.sorted.iter().map(text).collect();
-    sorted.sort_by_key(String::len);
-    sorted.iter().take(show_sorted).for_each(|sql| println!("-- sorts\n{sql};\n"));
+    summary.sorted.sort_by_key(|(method, sql)| (std::cmp::Reverse(*method), sql.len()));
+    summary.sorted.iter().take(show_sorted).for_each(|(method, sql)| println!("-- {method:?}\n{sql};\n"));
     for (seed, error) in summary.unjudged.iter().take(show) {
         println!("-- seed {seed}: DuckDB says {}", error.lines().next().unwrap_or_default());
     }
@@ -97,31 +92,28 @@ fn random(queries: &Queries, threads: usize, show: usize, show_sorted: usize) ->
 
 fn given(court: &mut Court, query: &str, datasets: u64) -> Result<bool> {
     let sql = if Path::new(query).is_file() { std::fs::read_to_string(query)? } else { query.to_owned() };
-    let (mut sorts, mut all_rows) = (false, 0);
+    let (mut worst, mut all_rows) = (Method::Scans, 0);
     for seed in 0..datasets {
-        let data = Data::hostile(&court.schema, seed);
+        let data = Data::hostile(&court.schema, seed, 1);
         court.load(&data)?;
         match court.judge(&sql)? {
-            Verdict::Right { sorted, rows } => (sorts, all_rows) = (sorts || sorted, all_rows + rows),
+            Verdict::Right { method, rows } => (worst, all_rows) = (worst.max(method), all_rows + rows),
             verdict => {
-                println!(
-                    "{}",
-                    court.shrink_data(Failure { seed, verdict, sql, data })?.report(&court.schema)
-                );
+                println!("{}", court.shrink_data(Case { seed, verdict, sql, data })?.report(&court.schema));
                 return Ok(false);
             }
         }
     }
-    println!("right{}, {all_rows} rows in all: {query}", if sorts { ", by a sort" } else { "" });
+    println!("right, {worst:?}, {all_rows} rows in all: {query}");
     Ok(true)
 }
 
-fn workload(folder: &Path, queries: &Queries) -> Result<()> {
+fn workload(folder: &Path, queries: &Trials) -> Result<()> {
     let class = folder.join("queries").join(format!("{:?}", queries.class).to_lowercase());
     std::fs::create_dir_all(&class)?;
     std::fs::write(folder.join("schema.sql"), SCHEMA)?;
     std::fs::write(folder.join("generate.sql"), include_str!("../../../workload/generate.sql"))?;
-    for seed in queries.seed..queries.seed + queries.count {
+    for seed in queries.seeds() {
         std::fs::write(
             class.join(format!("seed_{seed}.sql")),
             query(&mut Choices::random(seed), queries.class) + "\n",

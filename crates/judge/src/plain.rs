@@ -17,8 +17,17 @@ pub struct Plain {
 /// What a query gave.
 pub struct Run {
     pub rows: Rows,
-    /// Whether the plan sorts stored rows, for want of a rule that scans them.
-    pub sorted: bool,
+    pub method: Method,
+}
+
+/// The costliest thing that a plan does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Method {
+    Scans,
+    /// It sorts to group, as it must if the keys have many values.
+    SortsToGroup,
+    /// It sorts for a join, a subquery or a window.
+    SortsToJoin,
 }
 
 impl Plain {
@@ -31,7 +40,7 @@ impl Plain {
         let sort = SortOptions {
             few_pairs,
             chunk_len: 8 * data.chunk_len,
-            join_rows: Some(1 << 11),
+            join_rows: Some(32 * data.tables.iter().map(Vec::len).sum::<usize>().max(64)),
             ..Default::default()
         };
         Ok(Plain { schema: schema.clone(), timeline, options: Options { sort, ..Default::default() } })
@@ -57,6 +66,11 @@ impl Plain {
         let answer = query.result.decode(&trefoil_gates::plain::evaluate(&query.graph, stored)[0])?;
         let cell = |datum: Datum| (datum != Datum::Null).then(|| datum.to_string());
         let rows = answer.rows.into_iter().map(|row| row.into_iter().map(cell).collect()).collect();
-        Ok(Run { rows, sorted: query.operators.iter().any(|step| step.description.ends_with("by sorting")) })
+        let sorts = query.operators.iter().filter(|step| step.description.ends_with("by sorting"));
+        let methods = sorts.map(|step| match step.description.starts_with("aggregate") {
+            true => Method::SortsToGroup,
+            false => Method::SortsToJoin,
+        });
+        Ok(Run { rows, method: methods.max().unwrap_or(Method::Scans) })
     }
 }

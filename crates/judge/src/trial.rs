@@ -2,12 +2,13 @@
 
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
 use std::sync::Mutex;
 
 use anyhow::Result;
 use trefoil_schema::Schema;
 
-use crate::{Choices, Class, Data, DuckDb, Plain, SCHEMA, query};
+use crate::{Choices, Class, Data, DuckDb, Method, Network, Plain, Run, SCHEMA, query};
 
 /// So many neighbouring seeds share their data, since loading it takes longer than a query.
 const SEEDS_PER_DATA: u64 = 10;
@@ -17,15 +18,17 @@ const SHRINK_TRIES: usize = 400;
 /// The engine and DuckDB, holding the same data.
 pub struct Court {
     pub schema: Schema,
-    pub plain: Plain,
-    pub duckdb: DuckDb,
+    plain: Plain,
+    duckdb: DuckDb,
+    /// If there is one, it answers in place of `plain`.
+    network: Option<Network>,
 }
 
 /// How one query fared.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Right {
-        sorted: bool,
+        method: Method,
         rows: usize,
     },
     Wrong(String),
@@ -35,8 +38,8 @@ pub enum Verdict {
     Unjudged(String),
 }
 
-/// A query that failed, made as simple as it could be.
-pub struct Failure {
+/// A query, its data, and how it fared.
+pub struct Case {
     pub seed: u64,
     pub verdict: Verdict,
     pub sql: String,
@@ -47,12 +50,12 @@ pub struct Failure {
 #[derive(Default)]
 pub struct Summary {
     pub right: usize,
-    /// Of the right ones, the seeds of those that fell back to a sort.
-    pub sorted: Vec<u64>,
+    /// Of the right ones, those that fell back to a sort.
+    pub sorted: Vec<(Method, String)>,
     /// Of the right ones, those with no rows.
     pub empty: usize,
     pub unjudged: Vec<(u64, String)>,
-    pub failures: Vec<Failure>,
+    pub failures: Vec<Case>,
 }
 
 impl Court {
@@ -60,7 +63,7 @@ impl Court {
     pub fn open() -> Result<Court> {
         let schema = Schema::parse(SCHEMA, 18)?;
         let plain = Plain::new(&schema, &Data { tables: vec![Vec::new(); 3], padding: 0, chunk_len: 8 })?;
-        Ok(Court { schema, plain, duckdb: DuckDb::start()? })
+        Ok(Court { schema, plain, duckdb: DuckDb::start()?, network: None })
     }
 
     /// Gives both sides `data`.
@@ -70,13 +73,18 @@ impl Court {
         self.duckdb.load(&format!("{tables}{}", data.inserts(&self.schema)))
     }
 
+    fn run(&self, sql: &str) -> Result<Run> {
+        let run = self.plain.run(sql)?;
+        self.network.iter().try_fold(run, |run, network| Ok(Run { rows: network.run(sql)?, ..run }))
+    }
+
     /// Runs `sql` on both sides.
     pub fn judge(&mut self, sql: &str) -> Result<Verdict> {
         let answer = match self.duckdb.run(sql)? {
             Ok(answer) => answer,
             Err(error) => return Ok(Verdict::Unjudged(error)),
         };
-        let run = match catch_unwind(AssertUnwindSafe(|| self.plain.run(sql))) {
+        let run = match catch_unwind(AssertUnwindSafe(|| self.run(sql))) {
             Ok(Ok(run)) => run,
             Ok(Err(error)) => return Ok(Verdict::Refused(error.to_string())),
             Err(panic) => {
@@ -85,7 +93,7 @@ impl Court {
                 return Ok(Verdict::Refused(format!("panicked: {}", message.unwrap_or_default())));
             }
         };
-        let right = Verdict::Right { sorted: run.sorted, rows: run.rows.len() };
+        let right = Verdict::Right { method: run.method, rows: run.rows.len() };
         let Some(difference) = answer.difference(&run.rows, is_ordered(sql)) else { return Ok(right) };
         // DuckDB's optimiser has bugs too, so its plainest plan has the last word.
         let appeal = self.duckdb.run(&format!("PRAGMA disable_optimizer; {sql}"))?;
@@ -95,7 +103,7 @@ impl Court {
     }
 
     /// Makes the query simpler, and then the data, for as long as it fails in the same way.
-    fn shrink(&mut self, mut failure: Failure, mut choices: Vec<usize>, class: Class) -> Result<Failure> {
+    fn shrink(&mut self, mut failure: Case, mut choices: Vec<usize>, class: Class) -> Result<Case> {
         let mut tries = 0..SHRINK_TRIES;
         for width in [64, 16, 8, 4, 2, 1, 1] {
             for (start, delete) in (0..choices.len()).flat_map(|start| [(start, true), (start, false)]) {
@@ -120,9 +128,10 @@ impl Court {
     }
 
     /// Takes rows away for as long as the query fails in the same way.
-    pub fn shrink_data(&mut self, mut failure: Failure) -> Result<Failure> {
-        for (width, table) in
-            [64, 16, 4, 1].into_iter().flat_map(|width| (0..3).map(move |table| (width, table)))
+    pub fn shrink_data(&mut self, mut failure: Case) -> Result<Case> {
+        for (width, table) in [4096, 1024, 256, 64, 16, 4, 1]
+            .into_iter()
+            .flat_map(|width| (0..3).map(move |table| (width, table)))
         {
             for start in (0..failure.data.tables[table].len()).step_by(width).rev() {
                 let mut data = failure.data.clone();
@@ -153,46 +162,91 @@ fn is_ordered(sql: &str) -> bool {
     outermost.collect::<String>().to_uppercase().contains("ORDER BY")
 }
 
-/// Tries the case of each seed, on so many threads. The first `shrunk` failures are shrunk.
-pub fn trials(class: Class, seeds: Range<u64>, threads: usize, shrunk: usize) -> Result<Summary> {
-    let groups = Mutex::new(seeds.start / SEEDS_PER_DATA..seeds.end.div_ceil(SEEDS_PER_DATA));
-    let (summary, shrinks) = (Mutex::new(Summary::default()), Mutex::new(0..shrunk));
-    let next = || groups.lock().expect("no holder panics").next();
-    let work = || -> Result<()> {
-        let mut court = Court::open()?;
-        while let Some(group) = next() {
-            let data = Data::hostile(&court.schema, group);
-            court.load(&data)?;
-            for seed in
-                (group * SEEDS_PER_DATA..).take(SEEDS_PER_DATA as usize).filter(|seed| seeds.contains(seed))
-            {
-                let mut choices = Choices::random(seed);
-                let sql = query(&mut choices, class);
-                let mut failure = Failure { seed, verdict: court.judge(&sql)?, sql, data: data.clone() };
-                let failed = matches!(failure.verdict, Verdict::Wrong(_) | Verdict::Refused(_));
-                if failed && shrinks.lock().expect("no holder panics").next().is_some() {
-                    failure = court.shrink(failure, choices.made, class)?;
-                    court.load(&data)?;
+/// A run of generated queries.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Trials {
+    #[arg(long, value_enum, default_value = "cohort")]
+    pub class: Class,
+    /// The first seed. Each query has the next.
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    #[arg(long, default_value_t = 1000)]
+    pub count: u64,
+    /// How many times the usual 80 rows the data has.
+    #[arg(long, default_value_t = 1)]
+    pub scale: usize,
+}
+
+impl Trials {
+    /// The seeds of the queries.
+    pub fn seeds(&self) -> Range<u64> {
+        self.seed..self.seed + self.count
+    }
+
+    /// Tries them on plain bits, on so many threads. The first `shrunk` failures are shrunk.
+    pub fn run(&self, threads: usize, shrunk: usize) -> Result<Summary> {
+        let seeds = self.seeds();
+        let groups = Mutex::new(seeds.start / SEEDS_PER_DATA..seeds.end.div_ceil(SEEDS_PER_DATA));
+        let (summary, shrinks) = (Mutex::new(Summary::default()), Mutex::new(0..shrunk));
+        let work = || -> Result<()> {
+            let mut court = Court::open()?;
+            while let Some(group) = next(&groups) {
+                let data = Data::hostile(&court.schema, group, self.scale);
+                court.load(&data)?;
+                let ours = (group * SEEDS_PER_DATA..).take(SEEDS_PER_DATA as usize);
+                for seed in ours.filter(|seed| seeds.contains(seed)) {
+                    let (mut case, choices) = self.try_one(&mut court, &data, seed)?;
+                    if matches!(case.verdict, Verdict::Wrong(_) | Verdict::Refused(_))
+                        && next(&shrinks).is_some()
+                    {
+                        case = court.shrink(case, choices, self.class)?;
+                        court.load(&data)?;
+                    }
+                    summary.lock().expect("no holder panics").record(case);
                 }
-                summary.lock().expect("no holder panics").record(failure);
             }
+            Ok(())
+        };
+        std::thread::scope(|scope| {
+            let threads: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
+            threads
+                .into_iter()
+                .try_for_each(|thread| thread.join().expect("a trial catches the engine's panics"))
+        })?;
+        Ok(summary.into_inner().expect("no holder panics"))
+    }
+
+    /// Tries them on a real network, run by the program `trefoil`, which holds the first seed's data.
+    pub fn run_on_network(&self, trefoil: &Path) -> Result<Summary> {
+        let (mut court, mut summary) = (Court::open()?, Summary::default());
+        let data = Data::hostile(&court.schema, self.seed / SEEDS_PER_DATA, self.scale);
+        court.load(&data)?;
+        court.network = Some(Network::start(trefoil, &court.schema, &data)?);
+        for seed in self.seeds() {
+            summary.record(self.try_one(&mut court, &data, seed)?.0);
         }
-        Ok(())
-    };
-    std::thread::scope(|scope| {
-        let threads: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
-        threads.into_iter().try_for_each(|thread| thread.join().expect("a trial catches the engine's panics"))
-    })?;
-    Ok(summary.into_inner().expect("no holder panics"))
+        Ok(summary)
+    }
+
+    /// The case of one seed, and the choices that made its query.
+    fn try_one(&self, court: &mut Court, data: &Data, seed: u64) -> Result<(Case, Vec<usize>)> {
+        let mut choices = Choices::random(seed);
+        let sql = query(&mut choices, self.class);
+        Ok((Case { seed, verdict: court.judge(&sql)?, sql, data: data.clone() }, choices.made))
+    }
+}
+
+fn next<I: Iterator>(shared: &Mutex<I>) -> Option<I::Item> {
+    shared.lock().expect("no holder panics").next()
 }
 
 impl Summary {
-    fn record(&mut self, case: Failure) {
+    fn record(&mut self, case: Case) {
         match case.verdict {
-            Verdict::Right { sorted, rows } => {
+            Verdict::Right { method, rows } => {
                 self.right += 1;
                 self.empty += usize::from(rows == 0);
-                self.sorted.extend(sorted.then_some(case.seed));
+                self.sorted.extend((method != Method::Scans).then_some((method, case.sql)));
             }
             Verdict::Unjudged(error) => self.unjudged.push((case.seed, error)),
             _ => self.failures.push(case),
@@ -202,20 +256,18 @@ impl Summary {
 
 impl std::fmt::Display for Summary {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        let (right, sorted, empty) = (self.right, self.sorted.len(), self.empty);
-        write!(
-            f,
-            "{right} right ({sorted} by a sort, {empty} with no rows), {} failed, ",
-            self.failures.len()
-        )?;
+        let count = |wanted| self.sorted.iter().filter(|(method, _)| *method == wanted).count();
+        let (to_join, to_group) = (count(Method::SortsToJoin), count(Method::SortsToGroup));
+        write!(f, "{} right ({to_join} sort to join, {to_group} more to group, ", self.right)?;
+        write!(f, "{} have no rows), {} failed, ", self.empty, self.failures.len())?;
         write!(f, "{} that DuckDB could not answer", self.unjudged.len())
     }
 }
 
-impl Failure {
+impl Case {
     /// All that it takes to see the failure again.
     pub fn report(&self, schema: &Schema) -> String {
-        let Failure { seed, verdict, sql, data } = self;
+        let Case { seed, verdict, sql, data } = self;
         let (padding, chunk_len) = (data.padding, data.chunk_len);
         format!(
             "-- seed {seed}, padding {padding}, chunks of {chunk_len}: {verdict:?}\n{}{sql};\n",

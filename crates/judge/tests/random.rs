@@ -2,12 +2,12 @@
 
 use std::path::Path;
 
-use trefoil_judge::{Class, Court, Data, Verdict, trials};
+use trefoil_judge::{Class, Court, Data, Trials, Verdict};
 
 /// So many queries for each core, so that the test takes about as long on any machine.
-fn check(class: Class, per_core: u64) {
+fn check(class: Class, per_core: u64, scale: usize) {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let summary = trials(class, 0..per_core * cores as u64, cores, 1).unwrap();
+    let summary = Trials { class, seed: 0, count: per_core * cores as u64, scale }.run(cores, 1).unwrap();
     let schema = Court::open().unwrap().schema;
     println!("{class:?}: {summary}");
     assert!(summary.failures.is_empty(), "{summary}\n{}", summary.failures[0].report(&schema));
@@ -16,12 +16,13 @@ fn check(class: Class, per_core: u64) {
 
 #[test]
 fn random_cohort_queries_are_answered_as_duckdb_answers_them() {
-    check(Class::Cohort, 100);
+    check(Class::Cohort, 70, 1);
+    check(Class::Cohort, 10, 30);
 }
 
 #[test]
 fn random_general_queries_are_answered_as_duckdb_answers_them() {
-    check(Class::General, 30);
+    check(Class::General, 30, 1);
 }
 
 #[test]
@@ -29,7 +30,7 @@ fn the_workload_is_answered_as_duckdb_answers_it() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workload/queries");
     let mut court = Court::open().unwrap();
     for seed in 0..6 {
-        court.load(&Data::hostile(&court.schema, seed)).unwrap();
+        court.load(&Data::hostile(&court.schema, seed, 1)).unwrap();
         for file in ["cohort", "general"].iter().flat_map(|class| folder.join(class).read_dir().unwrap()) {
             let path = file.unwrap().path();
             let verdict = court.judge(&std::fs::read_to_string(&path).unwrap()).unwrap();

@@ -49,7 +49,15 @@ impl Generator<'_> {
 
     pub(super) fn group_key(&mut self, columns: &[Value]) -> Value {
         match self.choices.weighted(&[10, 2, 1, self.if_general(1)]) {
-            0 => self.value(columns),
+            0 => {
+                // Cohort queries are mostly grouped by something that has few values.
+                let wide =
+                    ["patient_id", "encounter_id", "provider_id", "charge", "dx_code", "drug_id", "_date"];
+                let is_narrow = |column: &&Value| !wide.iter().any(|name| column.sql.ends_with(name));
+                let narrow: Vec<_> = columns.iter().filter(is_narrow).cloned().collect();
+                let any = self.general || narrow.is_empty() || self.choices.chance(30);
+                self.value(if any { columns } else { &narrow })
+            }
             1 => {
                 let (first, second) = (self.simple_condition(columns), self.simple_condition(columns));
                 let otherwise = self.choices.pick(&["", " ELSE 'the rest'"]);

@@ -45,7 +45,7 @@ fn settle(mut rel: Rel, wanted: &ColumnSet, schema: &Schema, ids: &mut ColumnIds
             let node = simplify::node(nulls::resolve(literals::propagate(node), schema));
             joins::simplify(aggregates::simplify(node), ids)
         });
-        rel = push_down::push_down(rel, Vec::new(), schema);
+        rel = push_down::push_down(rel, Vec::new(), schema, ids);
         rel = prune::prune(rel, wanted).rewrite(&mut public::fold);
         if rel == before {
             break;

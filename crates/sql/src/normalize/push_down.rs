@@ -7,18 +7,19 @@ use std::collections::BTreeMap;
 use trefoil_schema::Schema;
 
 use super::simplify::condition;
-use crate::{ColumnId, ColumnSet, Comparison, JoinKind, Rel, Scalar};
+use crate::{ColumnId, ColumnIds, ColumnSet, Comparison, JoinKind, Rel, Scalar};
 
 /// The rows of `rel` of which all `terms` are true.
-pub(super) fn push_down(rel: Rel, mut terms: Vec<Scalar>, schema: &Schema) -> Rel {
+pub(super) fn push_down(rel: Rel, mut terms: Vec<Scalar>, schema: &Schema, ids: &mut ColumnIds) -> Rel {
     let below = match &rel {
         Rel::Filter { .. } => {
             let Rel::Filter { input, predicate } = rel else { unreachable!("just matched") };
-            return push_down(*input, [predicate.into_conjuncts(), terms].concat(), schema);
+            return push_down(*input, [predicate.into_conjuncts(), terms].concat(), schema, ids);
         }
         Rel::Join { .. } => {
             let Rel::Join { kind, left, right, on } = rel else { unreachable!("just matched") };
-            return Join { kind, left: *left, right: *right, on: on.into_conjuncts() }.filter(terms, schema);
+            return Join { kind, left: *left, right: *right, on: on.into_conjuncts() }
+                .filter(terms, schema, ids);
         }
         Rel::UnionAll { columns, .. } => {
             let columns = columns.clone();
@@ -26,7 +27,7 @@ pub(super) fn push_down(rel: Rel, mut terms: Vec<Scalar>, schema: &Schema) -> Re
             return rel.map_inputs(&mut |input| {
                 let place = place.next().unwrap_or_default();
                 let names = columns.iter().map(|(id, sources)| (*id, sources[place])).collect();
-                push_down(input, terms.iter().map(|term| term.clone().rename(&names)).collect(), schema)
+                push_down(input, terms.iter().map(|term| term.clone().rename(&names)).collect(), schema, ids)
             });
         }
         Rel::Project { columns, .. } => {
@@ -38,7 +39,7 @@ pub(super) fn push_down(rel: Rel, mut terms: Vec<Scalar>, schema: &Schema) -> Re
         }
         _ => Vec::new(),
     };
-    rel.map_inputs(&mut |input| push_down(input, below.clone(), schema)).filter(Scalar::all(terms))
+    rel.map_inputs(&mut |input| push_down(input, below.clone(), schema, ids)).filter(Scalar::all(terms))
 }
 
 /// Removes and returns the terms that can be tested wherever `columns` are.
@@ -68,8 +69,8 @@ struct Join {
 }
 
 impl Join {
-    fn filter(mut self, mut terms: Vec<Scalar>, schema: &Schema) -> Rel {
-        let constants = self.narrow(&mut terms, schema);
+    fn filter(mut self, mut terms: Vec<Scalar>, schema: &Schema, ids: &mut ColumnIds) -> Rel {
+        let constants = self.narrow(&mut terms, schema, ids);
         let Join { kind, left, right, mut on } = self;
         let (ours, theirs) = (left.columns(), right.columns());
         let (mut to_left, mut to_right) = (Vec::new(), Vec::new());
@@ -89,13 +90,19 @@ impl Join {
             to_right = take_about(&mut on, &theirs);
         }
         let on = condition(Scalar::all(on));
-        let joined = push_down(left, to_left, schema).join(kind, push_down(right, to_right, schema), on);
+        let joined =
+            push_down(left, to_left, schema, ids).join(kind, push_down(right, to_right, schema, ids), on);
         joined.filter(Scalar::all(terms)).extend(constants)
     }
 
     /// Makes the join one that leaves out rows which `terms` would drop anyway. Returns the columns
     /// that it then no longer makes, which have become constants.
-    fn narrow(&mut self, terms: &mut [Scalar], schema: &Schema) -> Vec<(ColumnId, Scalar)> {
+    fn narrow(
+        &mut self,
+        terms: &mut [Scalar],
+        schema: &Schema,
+        ids: &mut ColumnIds,
+    ) -> Vec<(ColumnId, Scalar)> {
         let rejected: ColumnSet = terms.iter().flat_map(Scalar::null_rejected).collect();
         let demands = |side: &Rel| !rejected.is_disjoint(&side.columns());
         if self.kind == JoinKind::Full && (demands(&self.left) || demands(&self.right)) {
@@ -106,10 +113,14 @@ impl Join {
         }
         let (kind, constants) = match self.kind {
             JoinKind::Left if demands(&self.right) => (JoinKind::Inner, Vec::new()),
-            JoinKind::Left if self.keeps_only_unmatched(terms, schema) => (
-                JoinKind::Anti,
-                self.right.columns().into_iter().map(|id| (id, Scalar::null(id.ty()))).collect(),
-            ),
+            JoinKind::Left if self.keeps_only_unmatched(terms, schema) => {
+                // The NULLs take over the right side's ids, so it gets new ones.
+                let nulls = self.right.columns().into_iter().map(|id| (id, Scalar::null(id.ty()))).collect();
+                let (right, names) = self.right.duplicate(ids);
+                self.right = right;
+                self.on.iter_mut().for_each(|term| *term = term.clone().rename(&names));
+                (JoinKind::Anti, nulls)
+            }
             JoinKind::Mark(mark) if terms.contains(&mark.into()) => {
                 (JoinKind::Semi, vec![(mark, Scalar::TRUE)])
             }
