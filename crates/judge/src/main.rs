@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Parser;
 use trefoil_judge::*;
+use trefoil_schema::Schema;
 
 /// Judges Trefoil's answers by DuckDB's.
 #[derive(Parser)]
@@ -41,6 +42,8 @@ enum Judge {
     },
     /// Runs TPC-H on a network of three parties on this machine, and prints each query's seconds and bytes.
     Tpch(tpch::Benchmark),
+    /// Prints the normal form of a query on the Tidewater schema.
+    Tree { sql: String },
     /// Writes random queries as a workload folder, laid out like workload/, to be run on a real network.
     Workload {
         folder: PathBuf,
@@ -66,13 +69,17 @@ fn main() -> Result<ExitCode> {
                 .try_fold(true, |passed, query| given(&mut court, query, datasets).map(|ok| ok && passed))?
         }
         Judge::Tpch(benchmark) => benchmark.run()?,
+        Judge::Tree { sql } => {
+            print!("{}", trefoil_sql::parse(&Schema::parse(SCHEMA, 18)?, &sql)?.rel);
+            true
+        }
         Judge::Workload { folder, queries } => workload(&folder, &queries).map(|()| true)?,
     };
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn report(mut summary: Summary, show: usize, show_sorted: usize) -> Result<bool> {
-    let schema = trefoil_schema::Schema::parse(SCHEMA, 18)?;
+    let schema = Schema::parse(SCHEMA, 18)?;
     summary.sorted.sort_by_key(|(method, sql)| (std::cmp::Reverse(*method), sql.len()));
     summary.sorted.iter().take(show_sorted).for_each(|(method, sql)| println!("-- {method:?}\n{sql};\n"));
     for (seed, error) in summary.unjudged.iter().take(show) {

@@ -55,6 +55,7 @@ pub(crate) const SCALARS: &[&str] = &[
     "starts_with",
     "substr",
     "substring",
+    "to_char",
     "trunc",
     "upper",
     "year",

@@ -131,6 +131,9 @@ impl Rel {
         match self {
             Rel::Aggregate { keys, .. } if keys.iter().all(|key| columns.contains(key)) => true,
             Rel::Sort { limit: Some(0 | 1), .. } => true,
+            Rel::Filter { input, predicate } if let Some(partition) = one_of_each(input, predicate) => {
+                partition.iter().all(|key| columns.contains(key)) || input.is_unique_on(columns)
+            }
             Rel::Values { rows, .. } => rows.len() <= 1,
             Rel::Scan { .. } | Rel::UnionAll { .. } | Rel::Join { kind: JoinKind::Full, .. } => false,
             Rel::Join { kind: JoinKind::Inner | JoinKind::Left, left, right, on } => {
@@ -156,6 +159,17 @@ impl Rel {
         });
         &read - &made
     }
+}
+
+/// The partition of a window, if `predicate` keeps the row with one ROW_NUMBER in each.
+fn one_of_each<'r>(window: &'r Rel, predicate: &Scalar) -> Option<&'r [ColumnId]> {
+    let Rel::Window { partition, functions, .. } = window else { return None };
+    let numbers = chosen(functions, |function| *function == WindowFunction::RowNumber);
+    let pins = |term: &Scalar| {
+        matches!(term, Scalar::Compare(Comparison::Eq, number, value)
+            if value.as_number().is_some() && number.as_column().is_some_and(|id| numbers.contains(&id)))
+    };
+    predicate.conjuncts().iter().any(pins).then_some(partition)
 }
 
 fn chosen<T>(columns: &[(ColumnId, T)], test: impl Fn(&T) -> bool) -> Vec<ColumnId> {

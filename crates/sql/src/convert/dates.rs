@@ -85,7 +85,7 @@ fn timestamp(date: Scalar) -> Typed {
 const EPOCH: Scalar = Scalar::Literal(Constant::Number(0), Type::Date);
 
 /// The day of a date or a timestamp.
-fn date(value: Typed) -> Result<Scalar> {
+pub(super) fn date(value: Typed) -> Result<Scalar> {
     // Enough days to make any timestamp positive, so that dividing rounds down.
     const SHIFT: i64 = 1_000_000;
     match value.kind {
@@ -131,8 +131,10 @@ fn interval(arguments: Vec<Typed>) -> Result<Typed> {
     let texts: Vec<_> = arguments.iter().map(Typed::as_text).collect();
     match texts[..] {
         [Some(text)] => parse_interval(text),
-        [Some(count), Some(unit)] => parse_interval(&format!("{count} {unit}")),
-        [None, Some(unit)] => operator("*", parse_interval(&format!("1 {unit}"))?, arguments[0].clone()),
+        [Some(count), Some(unit)] => parse_interval(&format!("{count} {}", unit.trim())),
+        [None, Some(unit)] => {
+            operator("*", parse_interval(&format!("1 {}", unit.trim()))?, arguments[0].clone())
+        }
         _ => Err(SqlError::unsupported("an interval made from text").help("write n * INTERVAL '1 day'")),
     }
 }
@@ -180,15 +182,6 @@ fn operator(symbol: &str, left: Typed, right: Typed) -> Result<Typed> {
 }
 
 fn extract(unit: &str, value: Typed) -> Result<Scalar> {
-    let seconds_of = |micros| with(micros, Divide, 1_000_000);
-    let time_of_day = || {
-        seconds_of(micros(value.clone()).arithmetic(Subtract, micros(date(value.clone()).ok()?.into())))
-            .into()
-    };
-    let clock = |seconds, modulus| {
-        let time: Option<Scalar> = time_of_day();
-        time.map(|time| with(with(time, Divide, seconds), Remainder, modulus))
-    };
     let found = match (value.kind, unit) {
         (Kind::Age, "year") => Some(with(value.scalar, Divide, 12)),
         (Kind::Age, "month") => Some(with(value.scalar, Remainder, 12)),
@@ -197,11 +190,16 @@ fn extract(unit: &str, value: Typed) -> Result<Scalar> {
             Some(with(value.scalar, Multiply, 86_400).cast(Type::Decimal { scale: 0 }))
         }
         (Kind::Age | Kind::Interval { .. }, _) => None,
-        (_, "hour") => clock(3600, 24),
-        (_, "minute") => clock(60, 60),
+        (_, "hour") => Some(with(minute_of_day(value)?, Divide, 60)),
+        (_, "minute") => Some(with(minute_of_day(value)?, Remainder, 60)),
         _ => of_date(unit, date(value)?),
     };
     found.ok_or_else(|| SqlError::unsupported(format!("extracting '{unit}' here")))
+}
+
+fn minute_of_day(value: Typed) -> Result<Scalar> {
+    let midnight = micros(date(value.clone())?.into());
+    Ok(with(micros(value).arithmetic(Subtract, midnight), Divide, 60_000_000))
 }
 
 fn of_date(unit: &str, date: Scalar) -> Option<Scalar> {

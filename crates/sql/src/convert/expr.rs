@@ -9,6 +9,9 @@ use super::*;
 /// The most nodes in one expression, some of whose operands have been copied.
 const MAX_SIZE: usize = 200_000;
 
+/// The most patterns in a public column.
+const MAX_PATTERNS: usize = 500;
+
 impl Converter<'_> {
     /// The value of `expr` in each row of `input`. Its subqueries are joined to `input`.
     pub(super) fn expr(&mut self, expr: &Expr, input: &mut Input) -> Result<Typed> {
@@ -20,6 +23,9 @@ impl Converter<'_> {
             Expr::ScalarFunction(call) => match (call.name(), call.args.as_slice()) {
                 (name, [Expr::Exists(body), _digest, operands @ ..]) => {
                     self.subquery(name, &body.subquery.subquery, operands, input, false)
+                }
+                (name @ ("like" | "ilike" | "starts_with" | "ends_with"), arguments @ [_, _, ..]) => {
+                    self.exprs(arguments, input).and_then(|arguments| self.pattern_match(name, arguments))
                 }
                 ("case", arguments) => self.case(None, arguments, input),
                 ("case of", [operand, arguments @ ..]) => {
@@ -85,6 +91,25 @@ impl Converter<'_> {
             scalar: Scalar::Case { branches: conditions.into_iter().zip(values).collect(), otherwise },
             kind,
         })
+    }
+
+    /// A pattern must be constant. One that is made from a public column becomes a choice among constants.
+    fn pattern_match(&self, name: &str, arguments: Vec<Typed>) -> Result<Typed> {
+        let public =
+            arguments[1].scalar.columns().into_iter().find_map(|id| Some((id, self.texts.get(&id)?)));
+        let Some((column, texts)) = public.filter(|(_, texts)| texts.len() <= MAX_PATTERNS) else {
+            return calls::call(name, arguments);
+        };
+        let mut branches = Vec::new();
+        for text in
+            texts.iter().chain([&Constant::Null]).map(|text| Scalar::Literal(text.clone(), Type::Text))
+        {
+            let mut arguments = arguments.clone();
+            arguments[1].scalar = arguments[1].scalar.clone().inline(&[(column, text.clone())]);
+            let is_chosen = Scalar::from(column).compare(Comparison::NotDistinct, text);
+            branches.push((is_chosen, calls::call(name, arguments)?.scalar));
+        }
+        Ok(Scalar::Case { branches, otherwise: Box::new(Scalar::null(Type::Boolean)) }.into())
     }
 
     /// Marks the literal in `expr` that the error quotes, or else the stretch that holds its columns.

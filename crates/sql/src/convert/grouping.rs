@@ -11,6 +11,8 @@ const MAX_GROUPING_SETS: usize = 64;
 /// What a call among the aggregates comes to.
 enum Call {
     Aggregate(Aggregate, Kind),
+    /// `COUNT(DISTINCT (...))` of these columns, the last of which holds the FILTER.
+    DistinctRows(Vec<ColumnId>),
     /// `GROUPING(...)` of the keys in these places.
     Grouping(Vec<usize>),
 }
@@ -57,7 +59,7 @@ impl Converter<'_> {
     /// Groups by the `keys` that are `present`. The others come out as NULL.
     fn group(
         &mut self,
-        input: Rel,
+        mut input: Rel,
         mut values: Vec<Typed>,
         present: &[bool],
         calls: &[Call],
@@ -76,6 +78,20 @@ impl Converter<'_> {
                     places.iter().fold(0, |bits, &place| 2 * bits + i128::from(!present[place])),
                 )
                 .into(),
+                Call::DistinctRows(columns) => {
+                    let (number, id) = (self.ids.fresh(Type::Integer), self.ids.fresh(Type::Integer));
+                    let mut partition = keys.clone();
+                    partition.extend(ColumnSet::from_iter(
+                        columns.iter().copied().filter(|id| !keys.contains(id)),
+                    ));
+                    let functions = vec![(number, WindowFunction::RowNumber)];
+                    input = Rel::Window { input: Box::new(input), partition, order: Vec::new(), functions };
+                    let is_first = Scalar::from(number).compare(Comparison::Eq, Scalar::integer(1));
+                    let filter =
+                        Scalar::all([is_first].into_iter().chain(columns.last().map(|&id| id.into())));
+                    aggregates.push((id, Aggregate { filter, ..Aggregate::count_rows() }));
+                    Scalar::from(id).into()
+                }
                 Call::Aggregate(aggregate, kind) => {
                     let id = self.ids.fresh(aggregate.ty());
                     aggregates.push((id, aggregate.clone()));
@@ -96,6 +112,16 @@ impl Converter<'_> {
             return places
                 .map(Call::Grouping)
                 .ok_or_else(|| SqlError::new("GROUPING takes keys of the GROUP BY"));
+        }
+        if let ("count", true, [_, members @ ..]) = (name, call.distinct, call.args.as_slice())
+            && !members.is_empty()
+        {
+            let mut values = self.exprs(members, input)?;
+            values.push(call.filter.as_ref().map_or(Ok(Scalar::TRUE), |x| self.condition(x, input))?.into());
+            self.keys(&mut input.rel, &mut values);
+            return Ok(Call::DistinctRows(
+                values.iter().filter_map(|value| value.scalar.as_column()).collect(),
+            ));
         }
         let (aggregate, kind) =
             self.aggregate_call(name, &call.args, call.distinct, call.filter.as_deref(), input)?;

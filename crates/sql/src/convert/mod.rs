@@ -11,6 +11,8 @@ mod text;
 mod typed;
 mod window;
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use datafusion_common::DFSchemaRef;
 use datafusion_expr::{self as df, Expr, FetchType, JoinType, LogicalPlan, SkipType};
 use trefoil_schema::{self as schema, Datum, Schema};
@@ -28,8 +30,14 @@ pub(crate) fn convert(
     schema: &Schema,
     text: &str,
 ) -> Result<Statement> {
-    let mut converter =
-        Converter { schema, text, ids: ColumnIds::default(), outer: Vec::new(), guards: Vec::new() };
+    let mut converter = Converter {
+        schema,
+        text,
+        ids: ColumnIds::default(),
+        outer: Vec::new(),
+        guards: Vec::new(),
+        texts: BTreeMap::new(),
+    };
     let Input { mut rel, row } = converter.plan(plan)?;
     let mut fields = Vec::new();
     for (name, value) in names.into_iter().zip(row.values) {
@@ -52,6 +60,8 @@ struct Converter<'a> {
     outer: Vec<Row>,
     /// What holds whenever the expression in hand is evaluated, since it is in a branch of a CASE.
     guards: Vec<Scalar>,
+    /// The values of each public column of text.
+    texts: BTreeMap<ColumnId, BTreeSet<Constant>>,
 }
 
 /// A relation, and what DataFusion calls its columns.
@@ -101,6 +111,11 @@ impl Converter<'_> {
             LogicalPlan::Limit(limit) => self.limit(limit)?,
             other => return Err(SqlError::unsupported(other.display())),
         };
+        if let (Rel::Values { columns, rows }, []) = (&rel, &plan.inputs()[..]) {
+            let texts = columns.iter().enumerate().filter(|(_, id)| id.ty() == Type::Text);
+            self.texts
+                .extend(texts.map(|(place, &id)| (id, rows.iter().map(|row| row[place].clone()).collect())));
+        }
         assert_eq!(values.len(), plan.schema().fields().len(), "a name for each value of {}", plan.display());
         Ok(Input { rel, row: Row { names: plan.schema().clone(), values } })
     }

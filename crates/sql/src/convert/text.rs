@@ -22,6 +22,7 @@ pub(super) const NAMES: &[&str] = &[
     "starts_with",
     "substr",
     "substring",
+    "to_char",
     "upper",
     "||",
 ];
@@ -40,12 +41,18 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
             .reduce(|a, b| Scalar::Call(Function::Concat, vec![a, b]))
             .unwrap_or_else(empty));
     }
+    if name == "to_char" {
+        return exactly(arguments)
+            .and_then(|[date, format]| to_char(dates::date(date)?, &constant(&format)?));
+    }
     let rest = arguments.split_off(arguments.len().min(1));
     let [first] = exactly(arguments)?;
     let text = if name == "as text" { to_text(first)? } else { first.expect(Type::Text)? };
     let function = match (name, rest.as_slice()) {
         ("as text", []) => return Ok(text),
-        ("like" | "ilike", [pattern, _]) if pattern.kind == Kind::Null => {
+        ("like" | "ilike" | "starts_with" | "ends_with", [pattern, ..])
+            if simplify(pattern.scalar.clone()) == Scalar::null(Type::Text) =>
+        {
             return Ok(Scalar::null(Type::Boolean));
         }
         ("like", [pattern, escape]) => return like(text, &constant(pattern)?, &constant(escape)?),
@@ -84,6 +91,15 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
     Ok(Scalar::Call(function, vec![text]))
 }
 
+/// The formats that are a stretch of a date's usual text.
+fn to_char(date: Scalar, format: &str) -> Result<Scalar> {
+    let known = ["YYYY-MM-DD", "YYYY-MM", "YYYY", "MM-DD", "MM", "DD"];
+    let skip = known[0].find(format).filter(|_| known.contains(&format));
+    let skip = skip.ok_or_else(|| SqlError::unsupported(format!("the format '{format}'")))?;
+    let stretch = Function::Substring { skip: skip as u32, take: Some(format.len() as u32) };
+    Ok(Scalar::Call(stretch, vec![date.cast(Type::Text)]))
+}
+
 fn to_text(value: Typed) -> Result<Scalar> {
     match value.kind {
         Kind::Plain | Kind::Null | Kind::Literal if value.scalar.ty() != Type::Double => {
@@ -96,7 +112,7 @@ fn to_text(value: Typed) -> Result<Scalar> {
 fn constant(value: &Typed) -> Result<String> {
     match simplify(value.clone().expect(Type::Text)?) {
         Scalar::Literal(Constant::Text(text), _) => Ok(text),
-        _ => Err(SqlError::unsupported("a pattern that is not constant")),
+        _ => Err(SqlError::unsupported("a pattern that is neither constant nor from a small public table")),
     }
 }
 

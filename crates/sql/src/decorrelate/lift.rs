@@ -73,7 +73,19 @@ fn lift_past_groups(
     ids: &mut ColumnIds,
 ) -> Option<(Rel, Vec<Scalar>)> {
     let (mut input, mut terms) = lift(input, outer, ids)?;
-    for term in &mut terms {
+    key_equalities(&mut input, &mut terms, keys, ids);
+    let loose = &input.columns() - &keys.iter().copied().collect();
+    terms.iter().all(|term| term.columns().is_disjoint(&loose)).then_some((input, terms))
+}
+
+/// Makes the inner side of each equality among `terms` a column of `input`, and adds it to `keys`.
+pub(super) fn key_equalities(
+    input: &mut Rel,
+    terms: &mut [Scalar],
+    keys: &mut Vec<ColumnId>,
+    ids: &mut ColumnIds,
+) {
+    for term in terms {
         let columns = input.columns();
         if let Some((theirs, ours)) = term.as_equality_with(&columns) {
             let key = input.materialize(ours.clone(), ids);
@@ -83,6 +95,4 @@ fn lift_past_groups(
             }
         }
     }
-    let loose = &input.columns() - &keys.iter().copied().collect();
-    terms.iter().all(|term| term.columns().is_disjoint(&loose)).then_some((input, terms))
 }

@@ -1,10 +1,11 @@
 //! Turns a subquery that reads columns of the enclosing query into an ordinary join.
 //!
 //! Most subqueries only compare with outer columns, and those conditions are lifted into the join
-//! (`lift`). Any other is computed once for each distinct value of the outer columns (`domain`).
+//! (`lift`, `nearest`). Any other is computed once for each distinct value of the outer columns (`domain`).
 
 mod domain;
 mod lift;
+mod nearest;
 
 use crate::*;
 
@@ -56,9 +57,13 @@ pub(crate) fn apply(
             Ok(beside_one_row(left, kind, Scalar::any(marks), []))
         }
         core => {
-            let (right, link) = match lift::lift(core.clone(), &outer, ids) {
-                Some((right, terms)) => (right, Scalar::all(terms)),
-                None => domain::for_each_value(&left, core, &outer, ids)?,
+            let (left, right, link) = if let Some((right, terms)) = lift::lift(core.clone(), &outer, ids) {
+                (left, right, Scalar::all(terms))
+            } else if let Some(parts) = nearest::split(&left, &core, &outer, ids) {
+                parts
+            } else {
+                let (right, link) = domain::for_each_value(&left, core, &outer, ids)?;
+                (left, right, link)
             };
             Ok(join_and_compute(left, kind, right, Scalar::all([link, on]), outputs, ids))
         }

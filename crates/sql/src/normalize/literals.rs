@@ -14,6 +14,11 @@ pub(super) fn propagate(node: Rel) -> Rel {
             };
             input.project(columns.into_iter().map(inline).collect())
         }
+        Rel::Window { input, mut partition, order, functions } => {
+            partition.retain(|key| known.iter().all(|(id, _)| id != key));
+            Rel::Window { input, partition, order, functions }
+                .map_scalars(&mut |scalar| scalar.inline(&known))
+        }
         _ => node.map_scalars(&mut |scalar| scalar.inline(&known)),
     }
 }

@@ -2,6 +2,7 @@
 
 mod aggregates;
 mod constants;
+mod exclusive;
 mod group_joins;
 mod joins;
 mod literals;

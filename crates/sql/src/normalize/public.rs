@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::exclusive::are_exclusive;
 use super::simplify::{condition, simplify};
 use crate::{ColumnId, ColumnSet, Constant, JoinKind, Rel, Scalar};
 
@@ -129,12 +130,17 @@ impl<'a> Public<'a> {
             JoinKind::Semi => secret.clone().filter(matched),
             JoinKind::Anti => secret.clone().filter(!flag()),
             JoinKind::Mark(mark) => secret.clone().extend(vec![(*mark, flag())]),
-            _ if BTreeSet::from_iter(self.evaluate(self.equalities(on).1)?).len() < self.rows.len() => {
-                return None;
-            }
+            _ if !self.matches_once(on, &tests) => return None,
             JoinKind::Inner => secret.clone().filter(matched).extend(self.as_cases(&tests, None)?),
             _ => secret.clone().extend(self.as_cases(&tests, Some(&always))?),
         })
+    }
+
+    /// Whether no secret row can pass two of the `tests`, which are what `on` asks for each of our rows.
+    fn matches_once(&self, on: &Scalar, tests: &[Scalar]) -> bool {
+        let keys = self.evaluate(self.equalities(on).1);
+        keys.is_some_and(|keys| BTreeSet::from_iter(keys).len() == self.rows.len())
+            || tests.len() <= MAX_TESTS && are_exclusive(tests)
     }
 
     /// Each column's value in the one row whose test is true. If there may be no such row, `outer` is a

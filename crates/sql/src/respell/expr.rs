@@ -142,6 +142,9 @@ impl Respeller<'_> {
                 (negated, self.call("between", [*expr, *low, *high]))
             }
             Expr::InList { expr, list, negated } => (negated, self.in_list(*expr, list)),
+            Expr::Like { negated: false, any: true, expr, pattern, .. } => {
+                (false, self.like_any(*expr, *pattern))
+            }
             Expr::Like { negated, any: false, expr, pattern, escape_char } => {
                 (negated, self.call("like", [*expr, *pattern, escape_char.map_or(text('\\'), |x| *x)]))
             }
@@ -199,6 +202,20 @@ impl Respeller<'_> {
         Ok(call("or", choices))
     }
 
+    fn like_any(&mut self, tested: Expr, patterns: Expr) -> Result<Expr> {
+        match patterns {
+            Expr::Nested(inner) => self.like_any(tested, *inner),
+            Expr::Array(array) if !array.elem.is_empty() => {
+                let tests = array
+                    .elem
+                    .into_iter()
+                    .map(|pattern| self.call("like", [tested.clone(), pattern, text('\\')]));
+                Ok(call("or", tests.collect::<Result<Vec<_>>>()?))
+            }
+            other => self.refuse("LIKE ANY of anything but an ARRAY", other.span()),
+        }
+    }
+
     fn any(&mut self, left: Expr, op: &BinaryOperator, right: Expr) -> Result<Expr> {
         match right {
             Expr::Subquery(query) => self.subquery(&format!("any {op}"), *query, row(left)),
@@ -227,6 +244,12 @@ impl Respeller<'_> {
 
     fn cast(&mut self, value: Expr, to: DataType) -> Result<Expr> {
         use DataType::*;
+        // `(n || ' days')::interval` is the usual way to write an interval of `n` days.
+        if let (Interval { .. }, Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right }) =
+            (&to, bare(&value))
+        {
+            return self.call("interval", [(**left).clone(), (**right).clone()]);
+        }
         let (name, parameter) = match &to {
             SmallInt(_) | Int(_) | Integer(_) | BigInt(_) | Int2(_) | Int4(_) | Int8(_) => {
                 ("as integer", None)
@@ -250,6 +273,10 @@ impl Respeller<'_> {
         };
         self.call(name, [value].into_iter().chain(parameter))
     }
+}
+
+fn bare(expr: &Expr) -> &Expr {
+    if let Expr::Nested(inner) = expr { bare(inner) } else { expr }
 }
 
 /// The members of `(a, b)`, or a lone value.

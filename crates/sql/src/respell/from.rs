@@ -90,6 +90,19 @@ impl Respeller<'_> {
                 let own = format!("subquery {}", self.scope().columns.len());
                 self.bring_in(alias, own, columns)
             }
+            TableFactor::Table { name, alias, args: Some(arguments), with_ordinality: false, .. }
+                if self.simple_name(name)? == "generate_series" =>
+            {
+                let Some(subquery) = series(&arguments.args) else {
+                    return self.refuse("a series other than of up to 10,000 constant integers", name.span());
+                };
+                // The alias names the column too.
+                let (own, mut alias) = ("generate_series".to_owned(), alias.take());
+                let column = alias.as_ref().map_or(own.clone(), |alias| fold(&alias.name));
+                self.bring_in(&mut alias, own, vec![column])?;
+                *table = TableFactor::Derived { lateral: false, subquery, alias, sample: None };
+                Ok(())
+            }
             TableFactor::NestedJoin { table_with_joins, alias: None } => {
                 self.nested(|this| this.joined_tables(table_with_joins))
             }
@@ -147,4 +160,19 @@ impl Respeller<'_> {
         });
         Ok(())
     }
+}
+
+/// The rows of `generate_series(first, last)` or `generate_series(first, last, step)`, as VALUES.
+fn series(arguments: &[FunctionArg]) -> Option<Box<Query>> {
+    let numbers: Vec<i32> =
+        arguments.iter().map(|argument| argument.to_string().parse().ok()).collect::<Option<_>>()?;
+    let (first, last, step) = match numbers[..] {
+        [first, last] => (first, last, 1),
+        [first, last, step] if step > 0 => (first, last, step as usize),
+        _ => return None,
+    };
+    let values =
+        (first..=last).step_by(step).take(10_001).map(|value| format!("({value})")).collect::<Vec<_>>();
+    let text = (1..=10_000).contains(&values.len()).then(|| format!("VALUES {}", values.join(", ")))?;
+    crate::syntax_tree(&text).ok().map(Box::new)
 }

@@ -14,6 +14,17 @@ impl Respeller<'_> {
         if name == "count" && matches!(list.args[..], [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]) {
             list.args = vec![FunctionArg::Unnamed(Expr::value(Value::Boolean(true)).into())];
         }
+        // `COUNT(DISTINCT (a, b))` becomes `COUNT(DISTINCT true, a, b)`.
+        match &list.args[..] {
+            [FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Tuple(members)))] if name == "count" => {
+                let arguments = [Expr::value(Value::Boolean(true))].into_iter().chain(members.clone());
+                list.args = arguments.map(|argument| FunctionArg::Unnamed(argument.into())).collect();
+            }
+            [_, _, ..] if name == "count" => {
+                return self.reject("COUNT takes one argument, or a row: (a, b)", span);
+            }
+            _ => {}
+        }
         // `f(p) WITHIN GROUP (ORDER BY x DESC)` becomes `f(p, x, true)`.
         for key in std::mem::take(&mut function.within_group) {
             let descending = Expr::value(Value::Boolean(key.options.sort == Some(OrderBySort::Desc)));
