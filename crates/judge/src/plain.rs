@@ -39,6 +39,7 @@ impl Plain {
         let few_pairs = if data.padding == 0 { SortOptions::default().few_pairs } else { 0 };
         let sort = SortOptions {
             few_pairs,
+            few_rows: 4 + few_pairs.min(100),
             chunk_len: 8 * data.chunk_len,
             join_rows: Some(32 * data.tables.iter().map(Vec::len).sum::<usize>().max(64)),
             ..Default::default()

@@ -3,10 +3,17 @@
 use trefoil_judge::{Choices, Class, Court, Data, query};
 use trefoil_plan::{Options, SortOptions};
 
-/// Small tables are given no shortcut, and are cut into many chunks.
-fn options(scans: bool, join_rows: usize) -> Options {
-    let sort =
-        SortOptions { join_rows: Some(join_rows), few_pairs: 0, counts_small_groups: false, chunk_len: 32 };
+/// Small tables are cut into many chunks, and are not joined by comparing all pairs. With every
+/// third seed they may take the other shortcuts.
+fn options(seed: u64, scans: bool) -> Options {
+    let shortcuts = seed % 3 == 2;
+    let sort = SortOptions {
+        join_rows: Some(400),
+        few_pairs: 0,
+        few_rows: if shortcuts { 100 } else { 0 },
+        counts_small_groups: shortcuts,
+        chunk_len: 32,
+    };
     Options { scans, sort }
 }
 
@@ -17,7 +24,7 @@ fn check(court: &mut Court, seed: u64, scans: bool, queries: impl IntoIterator<I
         let Ok(wanted) = court.duckdb.run(&sql).unwrap() else { continue };
         let roomy = Options { scans, sort: SortOptions { few_pairs: 0, ..SortOptions::default() } };
         let run =
-            court.plain.run_with(&sql, &options(scans, 400)).or_else(|_| court.plain.run_with(&sql, &roomy));
+            court.plain.run_with(&sql, &options(seed, scans)).or_else(|_| court.plain.run_with(&sql, &roomy));
         let rows = run.unwrap_or_else(|error| panic!("data {seed}: {error}\n{sql}")).rows;
         if wanted.difference(&rows, false).is_some() {
             // DuckDB's optimiser has bugs too, so its plainest plan has the last word.
@@ -86,7 +93,7 @@ fn passing_the_bound_is_an_error_that_says_how_to_raise_it() {
     let sql = "SELECT a.dx_code, b.charge FROM encounters a JOIN encounters b USING (hospital_id)";
     let pairs = court.duckdb.run(sql).unwrap().unwrap().rows.len();
     let ask =
-        |rows: usize| court.plain.run_with(&format!("SET join_rows = {rows}; {sql}"), &options(false, 1));
+        |rows: usize| court.plain.run_with(&format!("SET join_rows = {rows}; {sql}"), &options(0, false));
     assert_eq!(ask(pairs).unwrap().rows.len(), pairs);
     assert!(ask(pairs / 2).err().unwrap().to_string().contains("SET join_rows"));
 }

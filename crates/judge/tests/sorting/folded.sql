@@ -24,3 +24,8 @@ SELECT DISTINCT p.sex FROM patients p JOIN encounters e USING (hospital_id)
 JOIN medications m ON m.encounter_id = e.encounter_id AND m.start_date > e.admit_date;
 SELECT p.zip3 FROM patients p WHERE EXISTS (SELECT 1 FROM encounters e JOIN medications m USING (encounter_id)
   WHERE m.hospital_id = p.hospital_id AND e.dx_group = 3);
+SELECT e.enc_type, SUM(e.charge) FILTER (WHERE m.drug_id = 21), MAX(e.dx_code) FILTER (WHERE m.days_supply > 7),
+       SUM(CASE WHEN e.length_of_stay > 1 THEN m.days_supply * 2 ELSE 0 END), SUM(CASE WHEN m.days_supply = 7 THEN e.charge ELSE 0 END)
+FROM encounters e JOIN medications m USING (encounter_id) GROUP BY 1;
+SELECT p.sex, SUM(p.zip3) FILTER (WHERE e.dx_group = 3), COUNT(*), MIN(p.race) FILTER (WHERE e.charge > 60)
+FROM patients p LEFT JOIN encounters e ON e.hospital_id = p.hospital_id AND e.enc_type = 'ED' GROUP BY 1;

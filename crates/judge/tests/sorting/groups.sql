@@ -23,3 +23,4 @@ FROM encounters;
 SELECT charge, COUNT(*) OVER (ORDER BY charge RANGE BETWEEN 0.49 PRECEDING AND 50 FOLLOWING) FROM encounters;
 SELECT hospital_id, dx_group, COUNT(DISTINCT dx_code) OVER (PARTITION BY hospital_id),
        MEDIAN(length_of_stay) OVER (PARTITION BY hospital_id ORDER BY dx_group) FROM encounters;
+SELECT race, zip3, AVG(zip3) OVER (PARTITION BY race), COUNT(*) OVER (PARTITION BY race) FROM patients;

@@ -42,3 +42,10 @@ SELECT m.start_date, (SELECT MIN(charge) FROM encounters e WHERE e.admit_date BE
 FROM medications m;
 SELECT m.start_date, (SELECT COUNT(DISTINCT dx_code) FROM encounters e
   WHERE e.hospital_id = m.hospital_id AND e.admit_date < m.start_date) FROM medications m;
+-- One side has few rows.
+SELECT e.charge FROM encounters e
+WHERE e.charge > (SELECT AVG(charge) FROM encounters x WHERE x.enc_type = e.enc_type AND x.hospital_id = e.hospital_id);
+SELECT e.charge, top.n FROM encounters e
+LEFT JOIN (SELECT dx_code, COUNT(*) AS n FROM encounters GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3) top USING (dx_code);
+SELECT e.charge FROM encounters e
+WHERE NOT EXISTS (SELECT 1 FROM (SELECT drug_id FROM medications ORDER BY 1 LIMIT 5) x WHERE x.drug_id % 5 = e.dx_group OR x.drug_id = e.provider_id);

@@ -20,6 +20,8 @@ pub struct SortOptions {
     pub join_rows: Option<usize>,
     /// Up to this many pairs of rows are all compared, which takes fewer rounds than sorting.
     pub few_pairs: usize,
+    /// A table of up to this many rows may be joined by showing each to every row of the other.
+    pub few_rows: usize,
     /// Whether groups with few possible keys are counted without a sort.
     pub counts_small_groups: bool,
     /// The most rows in a chunk, a power of two.
@@ -28,7 +30,13 @@ pub struct SortOptions {
 
 impl Default for SortOptions {
     fn default() -> SortOptions {
-        SortOptions { join_rows: None, few_pairs: 1 << 16, counts_small_groups: true, chunk_len: 1 << 20 }
+        SortOptions {
+            join_rows: None,
+            few_pairs: 1 << 16,
+            few_rows: 1 << 12,
+            counts_small_groups: true,
+            chunk_len: 1 << 20,
+        }
     }
 }
 

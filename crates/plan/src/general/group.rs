@@ -5,7 +5,7 @@ use trefoil_circuits::word::bits_for;
 use trefoil_gates::{Circuit, Wire};
 use trefoil_operators::segments::{self, Segments};
 use trefoil_operators::{Partial, Table, aggregate_small};
-use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, Comparison, Function, JoinKind, Scalar, Type};
+use trefoil_sql::{Aggregate, ColumnId, Comparison, JoinKind, Scalar, Type};
 
 use super::condition::Term;
 use super::{General, Side, is_holistic, unsigned};
@@ -17,10 +17,7 @@ impl General<'_> {
         keys: &[ColumnId],
         aggregates: &[(ColumnId, Aggregate)],
     ) -> Table {
-        if (self.options.counts_small_groups || keys.is_empty())
-            && let Some(table) =
-                aggregate_small(self.c, self.faults, &input.table, keys, aggregates, &[Wire::ONE])
-        {
+        if let Some(table) = self.count_groups(&input.table, keys, aggregates) {
             return table;
         }
         let aggregates = self.with_arguments(&mut input.table, aggregates);
@@ -45,6 +42,17 @@ impl General<'_> {
         let table = self.tighten(table, most_groups);
         self.orders.note(&table, &order);
         table
+    }
+
+    /// The groups, if the keys have so few values that no sort is needed.
+    pub(super) fn count_groups(
+        &mut self,
+        table: &Table,
+        keys: &[ColumnId],
+        aggregates: &[(ColumnId, Aggregate)],
+    ) -> Option<Table> {
+        let is_allowed = self.options.counts_small_groups || keys.is_empty();
+        is_allowed.then(|| aggregate_small(self.c, self.faults, table, keys, aggregates, &[Wire::ONE]))?
     }
 
     /// The same aggregates, each of a new column of `table` and with no filter. So only that column
@@ -101,14 +109,7 @@ impl General<'_> {
         groups.columns.insert(same_number, key);
         let groups = Side { rows: left.rows.min(groups.shape.rows()), ..Side::of(groups) };
         let key = Term { source: same_number.into(), how: Comparison::Eq, probe: number.into() };
-        let mut table = self.left_look_up(groups, left, &[key]);
-        for (id, _) in
-            aggregates.iter().filter(|(_, aggregate)| aggregate.function == AggregateFunction::Count)
-        {
-            let count = Scalar::Call(Function::Coalesce, vec![(*id).into(), Scalar::integer(0)]);
-            table.columns.insert(*id, table.evaluate(self.c, self.faults, &count));
-        }
-        table
+        self.look_up_groups(groups, left, &[key], aggregates)
     }
 }
 

@@ -3,6 +3,7 @@
 //! | when | how | rows |
 //! | --- | --- | --- |
 //! | few pairs | every pair | all pairs |
+//! | the right side has few rows | show each to all left rows | the left side |
 //! | one side is unique on the keys | sort, merge, carry it to the other | both sides |
 //! | only a summary of the matches is wanted | sort, merge, running totals | both sides |
 //! | otherwise | count the matches, and repeat rows that often | a public bound |
@@ -28,15 +29,22 @@ impl General<'_> {
             }
             _ => {}
         }
-        if *kind == JoinKind::Inner && left.rows < right.rows && self.are_few_pairs(&left, &right) {
+        if *kind == JoinKind::Inner && left.rows < right.rows {
             std::mem::swap(&mut left, &mut right);
         }
         let terms = self.filter_sides(kind, &mut left, &mut right, on);
-        let by_right = Condition::new(&terms, &right.columns());
-        let by_left = Condition::new(&terms, &left.columns());
-        if right.rows == 1 || self.are_few_pairs(&left, &right) {
+        let all_pairs = left.rows.saturating_mul(right.rows);
+        if right.rows == 1 || all_pairs <= self.options.few_pairs {
             let pairs = self.all_pairs(&left, &right);
             return self.settle(kind, pairs, &Scalar::all(terms));
+        }
+        let (by_right, by_left) =
+            (Condition::new(&terms, &right.columns()), Condition::new(&terms, &left.columns()));
+        if matches!(kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_))
+            && !right.is_unique_on(&by_right.keys)
+            && let Some(exists) = self.has_match_among_few(&left, &right, &Scalar::all(terms.clone()))
+        {
+            return self.by_existence(kind, left.table, exists);
         }
         let (pairs, residual) = if right.is_unique_on(&by_right.keys) {
             (self.look_up(right, left, &by_right.keys), by_right.residual())
@@ -46,7 +54,7 @@ impl General<'_> {
             return table;
         } else if left.is_unique_on(&by_left.keys) {
             (self.fan_out(left, right, &by_left.keys), by_left.residual())
-        } else if left.rows.saturating_mul(right.rows) <= self.room(&left, &right) {
+        } else if all_pairs <= self.room(&left, &right) {
             (self.all_pairs(&left, &right), Scalar::all(terms))
         } else if *kind == JoinKind::Inner && left.table.payload().len() < right.table.payload().len() {
             self.multiply(right, left, by_right)
@@ -54,10 +62,6 @@ impl General<'_> {
             self.multiply(left, right, by_left)
         };
         self.settle(kind, pairs, &residual)
-    }
-
-    fn are_few_pairs(&self, left: &Side<'_>, right: &Side<'_>) -> bool {
-        left.rows.min(right.rows) == 1 || left.rows.saturating_mul(right.rows) <= self.options.few_pairs
     }
 
     /// Drops the rows that cannot match and need not be kept. Returns the terms that are left.

@@ -6,8 +6,10 @@ use trefoil_circuits::scan::Direction;
 use trefoil_circuits::word::bits_for;
 use trefoil_gates::{Shape, Wire};
 use trefoil_operators::segments::{Op, Segments};
-use trefoil_operators::{Ordered, Table, Value};
-use trefoil_sql::{Aggregate, ColumnSet, JoinKind, Scalar, SortKey, Type};
+use trefoil_operators::{Ordered, Table};
+use trefoil_sql::{
+    Aggregate, AggregateFunction, ColumnId, ColumnSet, Function, JoinKind, Scalar, SortKey, Type,
+};
 
 use super::condition::{Condition, Term};
 use super::group::so_far;
@@ -63,23 +65,40 @@ impl General<'_> {
     pub(super) fn look_up<'r>(&mut self, source: Side<'r>, probe: Side<'r>, keys: &[Term]) -> Pairs {
         let (right_columns, rows) = (source.columns(), probe.rows);
         let (source, probe) = self.keyed(source, probe, keys);
-        let (sorted_source, sorted_probe) = (self.order_keyed(&source), self.order_keyed(&probe));
-        let (_, probes, table) = self.carry(&sorted_source, &sorted_probe, keys.len());
-        Pairs {
-            table,
-            first: Wire::ONE,
-            heads: probes,
-            right_columns,
-            left_rows: rows,
-            rows,
-            order: probe.keys,
-        }
+        let (heads, table, order) = if let Some(mut table) = self.look_up_few(&source, &probe) {
+            table.valid = self.c.and(table.valid, probe.side.table.valid);
+            table.columns.extend(probe.side.table.columns);
+            (probe.side.table.valid, table, Vec::new())
+        } else {
+            let (sorted_source, sorted_probe) = (self.order_keyed(&source), self.order_keyed(&probe));
+            let (_, probes, table) = self.carry(&sorted_source, &sorted_probe, keys.len());
+            (probes, table, probe.keys)
+        };
+        Pairs { table, first: Wire::ONE, heads, right_columns, left_rows: rows, rows, order }
     }
 
     /// Each row of `probe`, beside the one row of `source` that has its keys, or beside NULLs.
     pub(super) fn left_look_up<'r>(&mut self, source: Side<'r>, probe: Side<'r>, keys: &[Term]) -> Table {
         let pairs = self.look_up(source, probe, keys);
         self.settle(&JoinKind::Left, pairs, &Scalar::TRUE)
+    }
+
+    /// [`General::left_look_up`] in groups, for which no row means a count of zero.
+    pub(super) fn look_up_groups<'r>(
+        &mut self,
+        groups: Side<'r>,
+        probe: Side<'r>,
+        keys: &[Term],
+        aggregates: &[(ColumnId, Aggregate)],
+    ) -> Table {
+        let mut table = self.left_look_up(groups, probe, keys);
+        for (id, _) in
+            aggregates.iter().filter(|(_, aggregate)| aggregate.function == AggregateFunction::Count)
+        {
+            let count = Scalar::Call(Function::Coalesce, vec![(*id).into(), Scalar::integer(0)]);
+            table.columns.insert(*id, table.evaluate(self.c, self.faults, &count));
+        }
+        table
     }
 
     /// Each row of `source`, which is unique on the keys, heads the rows of `probe` that have them.
@@ -167,12 +186,12 @@ impl General<'_> {
         let runs = Segments { shape, first };
         let later = runs.so_far(self.c, Direction::Backward, Op::Max, &[matches.valid]);
         let has_match = later.through[0];
-        let unmatched = self.c.and(heads, !has_match);
 
         let mut table = Table { valid: heads, ..candidates };
         match kind {
             JoinKind::Inner => table = matches,
             JoinKind::Left | JoinKind::Single => {
+                let unmatched = self.c.and(heads, !has_match);
                 table.valid = self.c.xor(matches.valid, unmatched);
                 for id in right_columns {
                     table.columns.insert(id, table.columns[&id].or_null(self.c, !matches.valid));
@@ -186,9 +205,9 @@ impl General<'_> {
                     );
                 }
             }
-            JoinKind::Semi => table.valid = self.c.xor(heads, unmatched),
-            JoinKind::Anti => table.valid = unmatched,
-            JoinKind::Mark(mark) => table.columns.extend([(*mark, Value::boolean(has_match))]),
+            JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_) => {
+                table = self.by_existence(kind, table, has_match)
+            }
             JoinKind::Group(aggregates) => {
                 let per_run = if first == Wire::ONE { 1 } else { rows };
                 for (id, aggregate) in aggregates {
@@ -204,7 +223,8 @@ impl General<'_> {
             JoinKind::Left if first != Wire::ONE => rows + left_rows,
             _ => left_rows,
         };
-        let table = self.tighten(table, rows);
+        // Where no row has moved, whoever sorts them next will compact them.
+        let table = if first == Wire::ONE && order.is_empty() { table } else { self.tighten(table, rows) };
         self.orders.note(&table, &order);
         table
     }

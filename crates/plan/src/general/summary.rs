@@ -78,15 +78,44 @@ impl General<'_> {
         if on.residual() != Scalar::TRUE || !aggregates.iter().all(can_total) {
             return None;
         }
-        let mut table = self.summarise(right.clone(), left.clone(), &on.keys, band, &aggregates).probes;
+        let counted =
+            if band.is_none() { self.look_up_counted(left, right, &on.keys, &aggregates) } else { None };
+        let table = counted.unwrap_or_else(|| {
+            self.summarise(right.clone(), left.clone(), &on.keys, band, &aggregates).probes
+        });
         let exists = table.predicate(self.c, self.faults, &exists);
+        Some(self.by_existence(kind, table, exists))
+    }
+
+    /// The left rows with the aggregates of their matches, if the right side's keys have few values.
+    fn look_up_counted(
+        &mut self,
+        left: &Side<'_>,
+        right: &Side<'_>,
+        keys: &[Term],
+        aggregates: &[(ColumnId, Aggregate)],
+    ) -> Option<Table> {
+        let (mut table, mut keys) = (right.table.clone(), keys.to_vec());
+        let mut columns = Vec::new();
+        for key in &mut keys {
+            let column = self.ids.fresh(key.source.ty());
+            table.columns.insert(column, right.table.evaluate(self.c, self.faults, &key.source));
+            key.source = column.into();
+            columns.push(column);
+        }
+        let groups = self.count_groups(&table, &columns, aggregates)?;
+        Some(self.look_up_groups(Side::of(groups), left.clone(), &keys, aggregates))
+    }
+
+    /// The result of a semi, anti or mark join, given which left rows have a match.
+    pub(super) fn by_existence(&mut self, kind: &JoinKind, mut table: Table, exists: Wire) -> Table {
         match kind {
             JoinKind::Semi => table.valid = self.c.and(table.valid, exists),
             JoinKind::Anti => table.valid = self.c.and(table.valid, !exists),
             JoinKind::Mark(mark) => table.columns.extend([(*mark, Value::boolean(exists))]),
             _ => {}
         }
-        Some(table)
+        table
     }
 
     /// Some row meets a bound just if the least or the greatest does. Returns those, and the test.

@@ -3,8 +3,9 @@
 use trefoil_circuits::scan::Direction;
 use trefoil_operators::segments::Partitions;
 use trefoil_operators::{Ordered, Table, Value};
-use trefoil_sql::{ColumnId, SortKey, Type, WindowFunction};
+use trefoil_sql::{ColumnId, Comparison, Frame, SortKey, Type, WindowFunction};
 
+use super::condition::Term;
 use super::frames::Placed;
 use super::{General, Side};
 
@@ -16,6 +17,9 @@ impl General<'_> {
         order: &[SortKey],
         functions: &[(ColumnId, WindowFunction)],
     ) -> Table {
+        if let Some(table) = self.window_by_counting(&input, partition, functions) {
+            return table;
+        }
         let keys = [&self.orders.arrange(&input.table, partition), order].concat();
         let [row_number, dense_rank] = [(); 2].map(|()| self.ids.fresh(Type::Integer));
         let mut pending =
@@ -35,6 +39,31 @@ impl General<'_> {
             rows.table = self.frame_by_join(&rows, id, &function);
         }
         rows.table
+    }
+
+    /// Aggregates over whole partitions that are few are a GROUP BY, which each row looks up.
+    fn window_by_counting(
+        &mut self,
+        input: &Side<'_>,
+        partition: &[ColumnId],
+        functions: &[(ColumnId, WindowFunction)],
+    ) -> Option<Table> {
+        let over_whole = |(id, function): &(ColumnId, WindowFunction)| match function {
+            WindowFunction::Aggregate(aggregate, Frame::WHOLE) => Some((*id, aggregate.clone())),
+            _ => None,
+        };
+        let aggregates: Vec<_> = functions.iter().map(over_whole).collect::<Option<_>>()?;
+        let mut groups = self.count_groups(&input.table, partition, &aggregates)?;
+        let keys: Vec<Term> = partition
+            .iter()
+            .map(|&key| {
+                let renamed = self.ids.fresh(key.ty());
+                groups.columns.insert(renamed, groups.columns[&key].clone());
+                Term { source: renamed.into(), how: Comparison::NotDistinct, probe: key.into() }
+            })
+            .collect();
+        groups.columns.retain(|id, _| !partition.contains(id));
+        Some(self.left_look_up(Side::of(groups), input.clone(), &keys))
     }
 
     /// The sorted rows, with those of the `pending` functions that scans can do.

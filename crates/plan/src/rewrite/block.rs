@@ -94,7 +94,8 @@ impl Block {
         self.classes.push(&first | &second);
     }
 
-    fn leaf_with(&self, columns: &ColumnSet) -> Option<usize> {
+    /// A leaf that has all of `columns`.
+    pub fn leaf_with(&self, columns: &ColumnSet) -> Option<usize> {
         self.leaves.iter().position(|leaf| columns.is_subset(&leaf.columns()))
     }
 

@@ -37,7 +37,10 @@ impl Estimates {
         match rel {
             Rel::Scan { table, .. } => self.table_rows[*table] as u128,
             Rel::Values { rows, .. } => rows.len() as u128,
-            Rel::Aggregate { keys, .. } if keys.is_empty() => 1,
+            Rel::Aggregate { input, keys, .. } => {
+                let values = keys.iter().map(|key| self.values.get(key).copied().unwrap_or(u128::MAX));
+                values.fold(1, u128::saturating_mul).min(self.rows(input))
+            }
             Rel::Sort { input, limit: Some(limit), .. } => self.rows(input).min((*limit).into()),
             Rel::Join { kind: JoinKind::Inner | JoinKind::Left, .. } => inputs.max().unwrap_or(0),
             Rel::Join { kind, left, .. } if *kind != JoinKind::Full => self.rows(left),

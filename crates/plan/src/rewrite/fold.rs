@@ -11,6 +11,8 @@ use super::block::{Block, member};
 use super::estimate::Estimates;
 use super::measure::{Measures, Partials};
 
+const FEW_ROWS: u128 = 256;
+
 /// Folds one leaf away, if any can be.
 pub fn fold_one(
     block: &mut Block,
@@ -26,7 +28,9 @@ pub fn fold_one(
     let pairs = leaves.clone().flat_map(|leaf| leaves.clone().map(move |parent| (parent, leaf)));
     let ears = pairs.filter_map(|(parent, leaf)| Ear::find(block, measures, parent, leaf));
     let rows = |at: usize| estimates.rows(&block.leaves[at]);
-    let Some(ear) = ears.min_by_key(|ear| (ear.effort, Reverse(rows(ear.leaf)), rows(ear.parent))) else {
+    // A leaf of a few rows needs no sort. Of the others, the largest leaves the least behind.
+    let rank = |ear: &Ear| (ear.effort, rows(ear.leaf) > FEW_ROWS, Reverse(rows(ear.leaf)), rows(ear.parent));
+    let Some(ear) = ears.min_by_key(rank) else {
         return false;
     };
     ear.fold(block, measures, ids);
@@ -59,7 +63,8 @@ impl Ear {
             && !block.computed.values().any(|value| reads(value, &private))
             && conditions.iter().all(|term| term.reads_only(&both))
             && aggregates.iter().flat_map(|aggregate| aggregate.scalars()).all(|it| it.reads_only(&both));
-        let of_pairs = aggregates.iter().filter(|aggregate| !aggregate.argument.reads_only(&own)).count();
+        let terms = aggregates.iter().flat_map(|it| it.filter.conjuncts().iter().chain([&it.argument]));
+        let of_pairs = terms.filter(|term| reads(term, &private) && !term.reads_only(&own)).count();
         // A leaf with no tie to this parent waits for one that it has a tie to.
         let untied = usize::from(equals.is_empty());
         hangs_on.then_some(Ear { parent, leaf, equals, effort: (of_pairs, conditions.len() + untied) })

@@ -1,7 +1,8 @@
 //! The aggregates above a block, while its leaves are folded into one another.
 
 use trefoil_sql::{
-    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnIds, ColumnSet, Function, Rel, Scalar, Type,
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnIds, ColumnSet, Comparison, Function, Rel,
+    Scalar, Type,
 };
 
 use super::block::Block;
@@ -51,6 +52,15 @@ impl Measures {
         let mut results = Vec::new();
         for (id, mut aggregate) in aggregates {
             aggregate.scalars_mut().into_iter().for_each(|scalar| *scalar = block.inline(scalar.clone()));
+            if block.leaf_with(&aggregate.argument.columns()).is_none()
+                && let Some(cases) = split_case(&aggregate)
+            {
+                results.push((
+                    id,
+                    Scalar::Call(Function::Coalesce, cases.map(|case| parts.add(case).into()).into()),
+                ));
+                continue;
+            }
             let mut part = |function| Scalar::from(parts.add(Aggregate { function, ..aggregate.clone() }));
             let result = match aggregate.function {
                 // It may become a sum of counts, which is NULL over no rows.
@@ -91,24 +101,37 @@ impl Measures {
     }
 
     /// Asks for `partials` over the rows of the leaf with these `columns`, and reads those instead.
-    /// Returns the partials that became weights.
+    /// Returns the partials that count all its rows, as weights.
     pub fn fold(&mut self, columns: &ColumnSet, partials: &mut Partials<'_>) -> Vec<ColumnId> {
         let mut new_weights = Vec::new();
         for measure in &mut self.list {
             let weights: Vec<ColumnId> = measure.weights.extract_if(.., |id| columns.contains(id)).collect();
-            if !measure.columns().is_disjoint(columns) {
-                let kept = split_filter(&mut measure.aggregate, columns);
-                let partial = partials.add(weighted(measure.aggregate.clone(), &weights));
-                let function = match measure.aggregate.function {
-                    AggregateFunction::Count => AggregateFunction::Sum,
-                    same => same,
-                };
-                measure.aggregate = Aggregate { filter: kept, ..Aggregate::new(function, partial.into()) };
-            } else if !measure.ignores_duplicates() {
-                let weight = partials.add(weighted(Aggregate::count_rows(), &weights));
-                measure.weights.push(weight);
-                new_weights.push(weight);
+            let (argument, ignores_duplicates) =
+                (measure.aggregate.argument.clone(), measure.ignores_duplicates());
+            let is_inside = !argument.columns().is_disjoint(columns);
+            // An argument that can fail stays under all of its filter.
+            let goes_inside =
+                |term: &Scalar| is_inside && argument.can_fail() || !term.columns().is_disjoint(columns);
+            let (inside, mut outside): (Vec<_>, Vec<_>) =
+                measure.aggregate.filter.conjuncts().iter().cloned().partition(goes_inside);
+            let filter = Scalar::all(inside);
+            if is_inside {
+                let partial =
+                    partials.add(weighted(Aggregate { filter, ..measure.aggregate.clone() }, &weights));
+                measure.aggregate.argument = partial.into();
+                if measure.aggregate.function == AggregateFunction::Count {
+                    measure.aggregate.function = AggregateFunction::Sum;
+                }
+            } else if filter != Scalar::TRUE || !ignores_duplicates {
+                let is_filtered = filter != Scalar::TRUE;
+                let rows = partials.add(weighted(Aggregate { filter, ..Aggregate::count_rows() }, &weights));
+                measure.weights.extend((!ignores_duplicates).then_some(rows));
+                new_weights.extend((!is_filtered).then_some(rows));
+                outside.extend(
+                    is_filtered.then(|| Scalar::from(rows).compare(Comparison::Gt, Scalar::integer(0))),
+                );
             }
+            measure.aggregate.filter = Scalar::all(outside);
         }
         new_weights
     }
@@ -144,17 +167,23 @@ impl Measure {
     }
 }
 
-/// Takes out the terms of the filter that read none of `columns`, unless the argument needs them to
-/// keep from failing, and returns them.
-fn split_filter(aggregate: &mut Aggregate, columns: &ColumnSet) -> Scalar {
-    if aggregate.argument.as_column().is_none() && !aggregate.argument.columns().is_empty() {
-        return Scalar::TRUE;
-    }
-    let terms = std::mem::replace(&mut aggregate.filter, Scalar::TRUE).into_conjuncts();
-    let (outside, inside): (Vec<_>, Vec<_>) =
-        terms.into_iter().partition(|term| term.columns().is_disjoint(columns));
-    aggregate.filter = Scalar::all(inside);
-    Scalar::all(outside)
+/// `SUM(CASE WHEN c THEN x ELSE 0 END)` as the first of two aggregates that is not NULL. Neither
+/// computes anything from both `c` and `x`, which may lie in different leaves.
+fn split_case(aggregate: &Aggregate) -> Option<[Aggregate; 2]> {
+    let Scalar::Case { branches, otherwise } = &aggregate.argument else { return None };
+    let [(when, then)] = &branches[..] else { return None };
+    let is_plain = aggregate.function == AggregateFunction::Sum && !aggregate.distinct && !when.can_fail();
+    let part = |function, argument: &Scalar, term| Aggregate {
+        filter: Scalar::all([aggregate.filter.clone(), term]),
+        ..Aggregate::new(function, argument.clone())
+    };
+    let is_not_true = !when.clone().compare(Comparison::NotDistinct, Scalar::TRUE);
+    (is_plain && otherwise.as_number() == Some(0)).then(|| {
+        [
+            part(AggregateFunction::Sum, then, when.clone()),
+            part(AggregateFunction::Max, otherwise, is_not_true),
+        ]
+    })
 }
 
 /// A count or a sum in which each row counts as often as the product of `weights`.
