@@ -190,10 +190,10 @@ impl Endpoint {
     }
 }
 
-/// Sends small messages at once, and notices in about half a minute that an idle peer's machine has gone.
+/// Sends small messages at once, and notices in a dozen seconds that an idle peer's machine has gone.
 pub(crate) fn configure(socket: socket2::SockRef) -> std::io::Result<()> {
     let probes =
-        socket2::TcpKeepalive::new().with_time(Duration::from_secs(10)).with_interval(Duration::from_secs(2));
+        socket2::TcpKeepalive::new().with_time(Duration::from_secs(3)).with_interval(Duration::from_secs(1));
     socket.set_tcp_keepalive(&probes)?;
     socket.set_tcp_nodelay(true)
 }

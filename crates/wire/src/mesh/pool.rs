@@ -2,7 +2,7 @@
 
 use std::io::{IoSlice, Write};
 use std::net::TcpStream;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
@@ -13,12 +13,15 @@ use crate::endpoint::{self, HANDSHAKE_TIMEOUT, VERSION};
 use crate::{Endpoint, Party, Peer, Role, WireError, tls};
 
 /// A worker that takes no byte for this long is given up.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How much is encrypted before it is written: little enough to stay in the cache.
 const WRITE_BYTES: usize = 256 << 10;
 /// How often a thread that waits for a connection looks whether its attempt was cancelled.
 const CANCEL_POLL: Duration = Duration::from_millis(50);
 const FORGET_AFTER: Duration = Duration::from_secs(3600);
+
+static CONNECTIONS: LazyLock<usize> =
+    LazyLock::new(|| (std::thread::available_parallelism().map_or(1, usize::from) / 4).clamp(2, 8));
 
 /// What one pool carries, and where to.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -59,8 +62,7 @@ impl Pool {
     }
 
     fn fill(self: &Arc<Self>, state: &mut State) {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        for _ in state.count..(cores / 4).clamp(2, 8) {
+        for _ in state.count..*CONNECTIONS {
             let pool = self.clone();
             let dial = move || pool.give_back(Connection::dial(&pool).ok());
             state.count += usize::from(std::thread::Builder::new().name("dial".into()).spawn(dial).is_ok());
@@ -75,13 +77,18 @@ impl Pool {
     ) -> Result<(), WireError> {
         let mut connection = self.borrow(cancelled)?;
         let written = connection.write(head, body);
+        if written.is_err() {
+            // Whatever broke this one has broken the others, and each would cost an attempt to find that out.
+            let mut state = self.state.lock();
+            state.count -= std::mem::take(&mut state.idle).len();
+        }
         self.give_back(written.is_ok().then_some(connection));
         written
     }
 
     fn borrow(self: &Arc<Self>, cancelled: impl Fn() -> bool) -> Result<Connection, WireError> {
         let mut state = self.state.lock();
-        if state.count == 0 {
+        if state.idle.is_empty() {
             self.fill(&mut state);
         }
         while state.count > 0 && !cancelled() {
@@ -120,6 +127,9 @@ impl Connection {
         endpoint::configure((&socket).into())?;
         socket.set_read_timeout(Some(HANDSHAKE_TIMEOUT))?;
         socket.set_write_timeout(Some(WRITE_TIMEOUT))?;
+        // Otherwise a connection that was cut with bytes in flight would swallow messages for a quarter of an hour.
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(WRITE_TIMEOUT))?;
         let config = pool.endpoint.dialling[peer.party].clone();
         let mut tls =
             ClientConnection::new(config, tls::server_name(&peer)).map_err(WireError::credentials)?;
