@@ -25,7 +25,7 @@ use crate::ledger::{Ledger, Pinned};
 const MAX_QUERIES: usize = 512;
 const MAX_QUERIES_EACH: usize = 128;
 /// How long a query runs on without its client, who may attach again.
-const LINGER: Duration = Duration::from_secs(10);
+const LINGER: Duration = Duration::from_secs(2);
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The queries at one coordinator.

@@ -22,7 +22,7 @@ const LATE_ALONE: Duration = Duration::from_secs(5);
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// After this many attempts a task is no longer placed early: each new attempt at any input would need another.
-const EARLY_TRIES: u32 = 2;
+const EARLY_TRIES: u32 = 3;
 const HEDGING_TRIES: u32 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -305,6 +305,10 @@ impl Job {
                 .map(|input| input.map_or(Health::Lost, |input| input.health))
                 .fold(health, Health::min);
         }
+        // One that still waits for its inputs has done no work, and its room is better given to another.
+        if ahead > 0 && (health == Health::Doubtful || self.is_overtaken(name.task)) {
+            health = Health::Lost;
+        }
 
         let attempt = self.attempts.get_mut(&name).expect("it was just read");
         (attempt.independent, attempt.ahead, attempt.health) = (independent, ahead, health);
@@ -329,6 +333,13 @@ impl Job {
                 |name: &AttemptName| (self.attempts[name].progress.into_iter().min(), Reverse(name.serial));
             state.best = state.best.into_iter().chain([name]).max_by_key(rank);
         }
+    }
+
+    /// Whether all of a task's inputs exist, be it from other attempts than those that it waits for.
+    fn is_overtaken(&self, task: TaskIndex) -> bool {
+        let best = |&input: &TaskIndex| self.attempts.get(&self.tasks[input].best?);
+        let mut inputs = self.outline.tasks[task].inputs.iter().map(best);
+        inputs.all(|input| input.is_some_and(|input| input.has_reached(Progress::Computed)))
     }
 
     /// An attempt's health, whatever that of its inputs.

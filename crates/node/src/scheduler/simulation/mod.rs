@@ -24,10 +24,14 @@ fn cost(work_ms: u64, rounds: u32, output_mib: u64) -> TaskCost {
 
 /// Like a cohort query: a scan of each chunk, a carry across them, a second scan, and a sum.
 fn scan(chunks: usize, work_ms: u64) -> Arc<Outline> {
+    scan_keeping(chunks, work_ms, 8)
+}
+
+fn scan_keeping(chunks: usize, work_ms: u64, output_mib: u64) -> Arc<Outline> {
     let mut outline = Outline::default();
-    outline.add_stage(cost(work_ms, 40, 8), vec![vec![]; chunks]);
+    outline.add_stage(cost(work_ms, 40, output_mib), vec![vec![]; chunks]);
     outline.add_stage(cost(1, 8, 0), vec![(0..chunks).collect()]);
-    outline.add_stage(cost(work_ms, 50, 8), (0..chunks).map(|chunk| vec![chunk, chunks]).collect());
+    outline.add_stage(cost(work_ms, 50, output_mib), (0..chunks).map(|chunk| vec![chunk, chunks]).collect());
     outline.add_stage(cost(1, 30, 0), vec![(chunks + 1..=2 * chunks).collect()]);
     outline.set_outputs([3].into_iter());
     Arc::new(outline)
@@ -80,12 +84,16 @@ fn a_calm_query_pays_latency_once_and_finds_its_chunks_cached() {
 }
 
 #[test]
-fn losing_a_worker_halfway_costs_less_than_twice() {
-    for (place, pause) in (0..4).flat_map(|place| [(place, false), (place, true)]) {
-        let (mut world, outline) = (World::new([4; PARTIES]), scan(72, 20));
+fn losing_a_worker_costs_less_than_twice() {
+    let faults = (0..4).flat_map(|place| [(place, false), (place, true)]);
+    // With the larger outputs, attempts that are placed early fill the workers' memory.
+    for ((place, pause), output_mib, tenths) in
+        faults.flat_map(|fault| [(fault, 8, 5), (fault, 26, 2), (fault, 26, 5)])
+    {
+        let (mut world, outline) = (World::new([4; PARTIES]), scan_keeping(72, 20, output_mib));
         let (_, usual) = ask(&mut world, &outline);
         let job = world.submit(&outline, researcher("ada"));
-        world.run_for(usual / 2);
+        world.run_for(usual * tenths / 10);
         let victim = worker(&world, 1, place);
         match pause {
             true => world.machines[1].get_mut(&victim).unwrap().paused = Some(0),
