@@ -55,7 +55,10 @@ impl Collector {
             ));
         }
         let is_settled = |wish: &Wish| wish.is_settled_in(&ledger.log.history());
-        ledger.intake.forget(is_settled, UPLOAD_GRACE).await?;
+        if let Err(error) = ledger.intake.forget(is_settled, UPLOAD_GRACE).await {
+            // If the disk is full, what follows is the cure.
+            tracing::warn!(%error, "cannot forget old uploads");
+        }
 
         let folders = ledger.parts.shares.folders().await?;
         let keep = ledger.objects_to_keep(agreed.oldest_in_use);

@@ -48,6 +48,10 @@ pub(super) enum Request {
 /// The encoding of whatever the request's handler returns.
 type Reply = Result<Bytes, Failure>;
 
+fn decoded<T: DeserializeOwned>(reply: Reply) -> Result<T, Failure> {
+    decode(&reply?).ok_or_else(|| Failure::Unavailable("it sent a malformed reply".into()))
+}
+
 pub(super) struct Parties {
     clients: [rpc::Client<Request, Reply>; PARTIES],
     /// Objects go on connections of their own, so that nothing urgent queues behind them.
@@ -91,12 +95,11 @@ impl Ledger {
         request: &Request,
     ) -> Result<Result<T, Failure>, WireError> {
         let reply = match request {
-            _ if party == self.party => self.clone().answer(party, request.clone()).await,
+            _ if party == self.party => return Ok(decoded(self.clone().answer(party, request.clone()).await)),
             Request::Fetch { .. } => self.parties.bulk_clients[party].call(request, FETCH_TIMEOUT).await?,
             _ => self.parties.clients[party].call(request, CALL_TIMEOUT).await?,
         };
-        let malformed = || Failure::Unavailable("it sent a malformed reply".into());
-        Ok(reply.and_then(|bytes| decode(&bytes).ok_or_else(malformed)).map_err(|failure| failure.at(party)))
+        Ok(decoded(reply).map_err(|failure| failure.at(party)))
     }
 
     /// Asks one party once.

@@ -69,6 +69,8 @@ fn open_if_sound(file: &Path) -> rusqlite::Result<Option<Connection>> {
         .execute_batch(
             "PRAGMA journal_mode = WAL;
              PRAGMA synchronous = FULL;
+             -- A short journal is soon reused, so that small writes go on when the disk is full.
+             PRAGMA wal_autocheckpoint = 16;
              CREATE TABLE IF NOT EXISTS cells (key TEXT PRIMARY KEY, value BLOB NOT NULL);",
         )
         .and_then(|()| connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get::<_, String>(0)));
