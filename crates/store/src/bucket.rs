@@ -28,7 +28,7 @@ impl Bucket {
         if let Some(url) = crate::http_url(location) {
             return Ok(Self { objects: Arc::new(s3(&url).build()?), local_root: None });
         }
-        std::fs::create_dir_all(location).map_err(|error| {
+        crate::create_folder(location.as_ref()).map_err(|error| {
             StoreError::Configuration(format!("cannot make the folder {location}: {error}"))
         })?;
         let objects = Arc::new(LocalFileSystem::new_with_prefix(location)?.with_fsync(durable));

@@ -14,6 +14,10 @@ mod shares;
 mod snapshot;
 pub mod upload;
 
+use std::fs::File;
+use std::io;
+use std::path::Path;
+
 pub use dataset::{ChunkSize, Commitment, Dataset, Digest, Folder, ObjectId, holders_of, shares_of};
 pub use error::StoreError;
 pub use history::{Entry, Fate, History};
@@ -32,6 +36,14 @@ pub fn encode(value: &impl serde::Serialize) -> Vec<u8> {
 /// The inverse of [`encode`], or `None` for damaged bytes.
 pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     postcard::from_bytes(bytes).ok()
+}
+
+/// Makes a folder, and the ones above it, so that a power cut does not take them away again.
+fn create_folder(folder: &Path) -> io::Result<()> {
+    let folder = std::path::absolute(folder)?;
+    let new = folder.ancestors().take_while(|above| !above.exists()).count();
+    std::fs::create_dir_all(&folder)?;
+    folder.ancestors().skip(1).take(new).try_for_each(|above| File::open(above)?.sync_all())
 }
 
 /// `location` as a URL, if it names a server and not a folder.

@@ -113,6 +113,12 @@ impl From<PublicKey> for String {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signature(Vec<u8>);
 
+impl fmt::Display for Signature {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+    }
+}
+
 /// A party's certificate authority. Its key is needed only to enrol nodes and clients, and can stay offline.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Authority {

@@ -3,6 +3,7 @@
 mod party;
 mod sharing;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -13,7 +14,7 @@ use trefoil_store::BatchName;
 use trefoil_store::commit::PROPOSER;
 pub use trefoil_store::upload::{Failure, Receipt};
 use trefoil_store::upload::{SignedReceipt, check_name};
-use trefoil_wire::{Endpoint, PARTIES, Profile, Role, Signature};
+use trefoil_wire::{Endpoint, PARTIES, Profile, Role};
 
 use party::Conversation;
 use sharing::SharedBatch;
@@ -39,8 +40,8 @@ pub enum Progress {
 pub struct Acknowledgment {
     /// What they say.
     pub receipt: Receipt,
-    /// The signatures of parties 0, 1 and 2.
-    pub signatures: Vec<Signature>,
+    /// The Ed25519 signatures of parties 0, 1 and 2, in hexadecimal.
+    pub signatures: Vec<String>,
 }
 
 impl Acknowledgment {
@@ -48,7 +49,10 @@ impl Acknowledgment {
     fn unanimous(receipts: Vec<SignedReceipt>) -> Option<Self> {
         let receipt = receipts.first()?.receipt.clone();
         let agreed = receipts.len() == PARTIES && receipts.iter().all(|other| other.receipt == receipt);
-        agreed.then(|| Self { receipt, signatures: receipts.into_iter().map(|one| one.signature).collect() })
+        agreed.then(|| Self {
+            receipt,
+            signatures: receipts.into_iter().map(|one| one.signature.to_string()).collect(),
+        })
     }
 }
 
@@ -111,12 +115,12 @@ pub async fn withdraw(profile: &Profile, name: &str) -> Result<Acknowledgment, F
 /// that the parties do not yet agree on it, is left out.
 pub async fn list_batches(profile: &Profile) -> Result<Vec<Acknowledgment>, Failure> {
     let hospital = Hospital::new(profile)?;
-    let mut all =
-        try_join_all(hospital.parties.iter().map(Conversation::list)).await?.into_iter().enumerate();
-    let mut by_name = std::collections::BTreeMap::<_, Vec<_>>::new();
-    for (party, receipts) in &mut all {
+    let lists = try_join_all(hospital.parties.iter().map(Conversation::list)).await?;
+    let mut by_name = BTreeMap::<_, Vec<_>>::new();
+    for (party, receipts) in lists.into_iter().enumerate() {
         for signed in receipts {
             let so_far = by_name.entry(signed.receipt.name.clone()).or_default();
+            // One from each party, however often a party repeats itself.
             if so_far.len() == party {
                 so_far.push(signed);
             }

@@ -91,6 +91,8 @@ impl Ledger {
     }
 
     async fn merge(self: Arc<Self>, order: MergeOrder) -> Result<Arc<Draft>, Failure> {
+        // A party that is being rebuilt would not sign, however well the merge went.
+        while self.await_restored().await.is_err() {}
         let parent = self.pin(order.parent.number).await?;
         let change = self.change_for(&order)?;
         let Sources { old, batches, datasets } = self.sources(&parent, &change);
@@ -200,4 +202,28 @@ fn commitments_in(outcome: Outcome) -> OwnCommitments {
         Delivery::Shares(_) => unreachable!("a merge's outputs are stored"),
     };
     outcome.groups.into_iter().map(|chunks| chunks.into_iter().map(stored).collect()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_party_signs_only_for_the_shares_that_it_computed() {
+        let chunk = [0, 1, 2].map(|share| Digest([share; 32]));
+        for party in 0..3 {
+            let snapshot = Snapshot { timelines: vec![no_rows()], ..Snapshot::default() };
+            let own = vec![vec![shares_of(party).map(|share| chunk[share])]];
+            let draft = Draft { snapshot, families: vec![0], own, signed: false.into() };
+            assert_eq!(draft.complete(party, vec![vec![chunk]]).unwrap().timelines[0].chunks, [chunk]);
+            for share in shares_of(party) {
+                let mut other = chunk;
+                other[share] = Digest([9; 32]);
+                assert!(draft.complete(party, vec![vec![other]]).is_none());
+            }
+            for misshapen in [vec![], vec![vec![]], vec![vec![chunk; 2]], vec![vec![chunk]; 2]] {
+                assert!(draft.complete(party, misshapen).is_none());
+            }
+        }
+    }
 }

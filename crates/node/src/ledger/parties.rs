@@ -95,7 +95,9 @@ impl Ledger {
         request: &Request,
     ) -> Result<Result<T, Failure>, WireError> {
         let reply = match request {
-            _ if party == self.party => return Ok(decoded(self.clone().answer(party, request.clone()).await)),
+            _ if party == self.party => {
+                return Ok(decoded(self.clone().answer(party, request.clone()).await));
+            }
             Request::Fetch { .. } => self.parties.bulk_clients[party].call(request, FETCH_TIMEOUT).await?,
             _ => self.parties.clients[party].call(request, CALL_TIMEOUT).await?,
         };

@@ -58,8 +58,11 @@ impl Settled {
                 }
             })
         };
+        let sent_before = self.own.sent_bytes();
         let deliveries = groups.filter(|(_, group)| group.stage == task.stage).map(deliver);
-        Ok(Settlement { lineage: self.lineage, deliveries: deliveries.collect::<Result<_, Fault>>()? })
+        let deliveries = deliveries.collect::<Result<_, Fault>>()?;
+        let sent_bytes = self.lineage.sent_bytes + self.own.sent_bytes() - sent_before;
+        Ok(Settlement { lineage: Lineage { sent_bytes, ..self.lineage }, deliveries })
     }
 
     /// This party's two objects for a chunk. Only share number `written_out` takes room on a disk.

@@ -45,7 +45,7 @@ impl Handle {
 
 /// A damaged file is put aside, and an empty catalog begun: the log comes back from the other parties.
 fn open_or_replace(folder: &Path) -> Result<Connection, StoreError> {
-    std::fs::create_dir_all(folder).map_err(StoreError::catalog)?;
+    crate::create_folder(folder).map_err(StoreError::catalog)?;
     let file = folder.join(FILE);
     if let Some(connection) = open_if_sound(&file).map_err(StoreError::catalog)? {
         return Ok(connection);

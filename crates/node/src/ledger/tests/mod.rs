@@ -14,6 +14,8 @@ use trefoil_store::upload::{self, Failure, Part, Reply};
 use trefoil_store::{Batch, BatchName, ChunkSize, Dataset, Digest, Object, decode, shares_of};
 use trefoil_wire::{Endpoint, PARTIES, Service, rpc};
 
+use super::intake::Wish;
+use super::merge::{MergeOrder, OwnCommitments};
 use super::parties::Request;
 use crate::testing::eventually;
 use cluster::{Cluster, HOSPITALS};
@@ -122,10 +124,7 @@ async fn no_party_is_lent_the_third_share() {
     let snapshot = cluster.newest(0).await;
     for (asker, holder) in (0..PARTIES).flat_map(|asker| [1, 2].map(|step| (asker, (asker + step) % PARTIES)))
     {
-        let config = cluster.keys.coordinator(asker, 0, Path::new("")).unwrap();
-        let endpoint = Endpoint::node(&config.network, &config.credential, config.shaping).unwrap();
-        let client =
-            rpc::Client::<_, Result<Bytes, Failure>>::coordinator(&endpoint, holder, Service::Storage);
+        let client = posing_as(&cluster, asker, holder);
         for dataset in snapshot.timelines.iter().chain(&snapshot.change.added[0].datasets) {
             for (share, object) in dataset.objects_of_party(holder) {
                 let reply = client.call(&Request::Fetch { object, offset: 0 }, LONG).await.unwrap();
@@ -134,6 +133,38 @@ async fn no_party_is_lent_the_third_share() {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn a_cheating_proposer_gets_no_merge_and_no_signature() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let snapshot = cluster.newest(0).await;
+    let batch = snapshot.change.added[0].clone();
+    let renamed = Batch { name: BatchName { hospital: 1, name: "copy".into() }, ..batch.clone() };
+    // No hospital has asked for any of these: a withdrawal, the same batch again, or a copy of it.
+    for wish in [Wish::Withdraw(batch.name.clone()), Wish::Add(batch.into()), Wish::Add(renamed.into())] {
+        for (parent, follower) in [snapshot.position(), snapshot.parent].into_iter().zip([1, 2]) {
+            let order = MergeOrder { parent, wishes: vec![wish.digest()], time_s: 0, nonce: 0 };
+            let client = posing_as(&cluster, 0, follower);
+            let merge = Request::Merge { order: order.clone(), round: 0 };
+            while let Ok(reply) = client.call(&merge, LONG).await.unwrap() {
+                assert_eq!(decode::<Option<OwnCommitments>>(&reply), Some(None));
+            }
+            assert!(
+                client.call(&Request::Sign { order, commitments: Vec::new() }, LONG).await.unwrap().is_err()
+            );
+        }
+    }
+    let out_of_turn = posing_as(&cluster, 1, 2).call(&Request::Learn, LONG).await.unwrap();
+    assert!(matches!(out_of_turn, Err(Failure::Refused(_))));
+}
+
+/// A line to `party`'s coordinator, with the credentials of `asker`'s.
+fn posing_as(cluster: &Cluster, asker: usize, party: usize) -> rpc::Client<Request, Result<Bytes, Failure>> {
+    let config = cluster.keys.coordinator(asker, 0, Path::new("")).unwrap();
+    let endpoint = Endpoint::node(&config.network, &config.credential, config.shaping).unwrap();
+    rpc::Client::coordinator(&endpoint, party, Service::Storage)
 }
 
 #[tokio::test]
