@@ -8,6 +8,7 @@ mod butterfly;
 pub mod compact;
 pub mod compare;
 pub mod expand;
+pub mod greatest;
 pub mod histogram;
 pub mod maximum;
 pub mod merge;

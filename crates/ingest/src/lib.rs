@@ -10,6 +10,7 @@
 
 mod batch;
 mod check;
+mod derived;
 mod merge;
 mod packed;
 mod padding;
@@ -20,4 +21,4 @@ pub use batch::{Batch, BatchBuilder, Violation};
 pub use check::check_graph;
 pub use merge::{Merge, merge_graph};
 pub use padding::{BadSizes, batch_sizes, padded};
-pub use reference::Timeline;
+pub use reference::{Timeline, help_plane};

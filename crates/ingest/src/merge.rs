@@ -1,12 +1,12 @@
 //! The job that makes a new timeline from the old one and some checked batches.
 
-use trefoil_circuits::compare::equal;
 use trefoil_circuits::merge::merge;
 use trefoil_circuits::sort::Rows;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Graph, Route, Shape, Wire};
-use trefoil_schema::{Field, Layout, Schema, Sizes};
+use trefoil_schema::{Layout, Schema, Sizes};
 
+use crate::derived::derive;
 use crate::stored::{Stored, rank_bits, sort_planes};
 
 /// A compiled merge.
@@ -90,18 +90,4 @@ fn merged(c: &mut Circuit, layout: &Layout, inputs: &[(Stored<'_>, usize)], to: 
     places.zip([&tags, sorted, &result.payload].concat()).for_each(|(plane, wire)| planes[plane] = wire);
     derive(c, layout, to, is_padding, &mut planes);
     planes
-}
-
-/// Fills in the planes that a timeline has and a batch does not.
-fn derive(c: &mut Circuit, layout: &Layout, shape: Shape, is_padding: Wire, planes: &mut [Wire]) {
-    let is_row_zero = c.rows_below(shape, 1);
-    let mut is_first = c.or(is_row_zero, is_padding);
-    for (field, flag) in [(&layout.key, layout.first_of_key), (&layout.order, layout.first_of_order)] {
-        let Some(flag) = flag else { continue };
-        let own: Vec<Wire> = field.iter().flat_map(Field::sort_planes).map(|plane| planes[plane]).collect();
-        let previous: Vec<Wire> = own.iter().map(|&wire| c.shift_rows(shape, wire, 1)).collect();
-        let is_same = equal(c, &own, &previous);
-        is_first = c.or(is_first, !is_same);
-        planes[flag] = is_first;
-    }
 }

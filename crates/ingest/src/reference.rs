@@ -1,7 +1,9 @@
 //! The timeline that uploads and merges should arrive at, made in the clear.
 
+use std::ops::Range;
+
 use trefoil_bits::Plane;
-use trefoil_schema::{Datum, Field, Layout, Schema, Sizes};
+use trefoil_schema::{Datum, Field, Help, Layout, Schema, Sizes};
 
 use crate::{BatchBuilder, Violation};
 
@@ -74,5 +76,48 @@ fn with_derived(layout: &Layout, mut planes: Vec<Plane>) -> Vec<Plane> {
             planes[number] = plane;
         }
     }
+    for (help, plane) in layout.help_planes() {
+        planes[plane] = help_plane(layout, &planes, help).expect("a family with help has a key and an order");
+    }
     planes
+}
+
+/// What a plane of help should hold, given the other planes.
+pub fn help_plane(layout: &Layout, planes: &[Plane], help: Help) -> Option<Plane> {
+    let (order, first_of_key) = (layout.order.as_ref()?, &planes[layout.first_of_key?]);
+    let rows = first_of_key.len();
+    let number = |bits: Range<usize>, row: usize| {
+        bits.rev().fold(0, |high, plane| 2 * high + u128::from(planes[plane].get(row)))
+    };
+    let is_null = |field: &Field, row: usize| field.null.is_some_and(|plane| planes[plane].get(row));
+    let last_of = |first: &Plane| Plane::from_fn(rows, |row| row + 1 == rows || first.get(row + 1));
+    let first_of = |period: &dyn Fn(usize) -> (u128, bool)| {
+        Plane::from_fn(rows, |row| first_of_key.get(row) || period(row) != period(row - 1))
+    };
+    Some(match help {
+        Help::LastOfKey => last_of(first_of_key),
+        Help::LastOfOrder => last_of(&planes[layout.first_of_order?]),
+        Help::FirstOfYear => {
+            let year = order.year.as_ref()?;
+            first_of(&|row| (number(year.planes.clone(), row), is_null(order, row)))
+        }
+        Help::FirstOfSpan { bits, is_odd } => {
+            first_of(&|row| (((number(order.value.clone(), row) >> bits) + u128::from(is_odd)) / 2, false))
+        }
+        Help::Record { table, column, is_max } => {
+            let (member, mut best) = (layout.member(table), None);
+            let field = &member.columns[column];
+            Plane::from_fn(rows, |row| {
+                let value = number(field.value.clone(), row);
+                let score = (planes[member.tag].get(row) && !is_null(field, row)).then_some(if is_max {
+                    value
+                } else {
+                    !value
+                });
+                let before = best.filter(|_| !first_of_key.get(row));
+                best = before.max(score);
+                score > before
+            })
+        }
+    })
 }

@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use crate::{Column, Encoding, SchemaError, Table, Type, bits_for, calendar};
+use crate::{Column, Encoding, Help, SchemaError, Table, Type, bits_for, calendar, help};
 
 /// Dates that can span more years than this get no year planes: checking them would cost too much.
 const MOST_STORED_YEARS: i32 = 256;
@@ -39,6 +39,8 @@ pub struct Layout {
     pub first_of_key: Option<usize>,
     /// Likewise for the pair (key, order): the first row of a day. Present if `order` is.
     pub first_of_order: Option<usize>,
+    /// What the last planes of a timeline hold.
+    pub help: Vec<Help>,
     /// The number of planes in a timeline.
     pub planes: usize,
 }
@@ -73,6 +75,18 @@ pub struct Year {
     pub first: i32,
     /// The year of its latest.
     pub last: i32,
+}
+
+impl Layout {
+    /// Each kind of help that is stored, with its plane.
+    pub fn help_planes(&self) -> impl Iterator<Item = (Help, usize)> {
+        self.help.iter().copied().zip(self.planes - self.help.len()..)
+    }
+
+    /// Where a table of the schema lies, which must be one of this family.
+    pub fn member(&self, table: usize) -> &TableLayout {
+        self.tables.iter().find(|member| member.table == table).expect("a table is in its family")
+    }
 }
 
 impl Field {
@@ -158,7 +172,19 @@ fn lay_out(tables: &mut [Table], mut members: Vec<usize>) -> Result<Layout, Sche
         wanted.then(|| planes - 1)
     };
     let (first_of_key, first_of_order) = (derived(key.is_some()), derived(order.is_some()));
-    Ok(Layout { key, order, tables: layouts, payload, batch_planes, first_of_key, first_of_order, planes })
+    let help = help::for_family(tables, &layouts, order.as_ref());
+    planes += help.len();
+    Ok(Layout {
+        key,
+        order,
+        tables: layouts,
+        payload,
+        batch_planes,
+        first_of_key,
+        first_of_order,
+        help,
+        planes,
+    })
 }
 
 /// Gives the chosen column of each member one encoding, and returns a column that can hold the

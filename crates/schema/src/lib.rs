@@ -10,6 +10,7 @@ mod check;
 mod column;
 mod datum;
 mod ddl;
+mod help;
 mod layout;
 mod reference;
 mod rule;
@@ -18,6 +19,7 @@ mod sizes;
 pub use column::{Column, Domain, Encoding, bits_for};
 pub use datum::{Datum, Type};
 pub use ddl::SchemaError;
+pub use help::Help;
 pub use layout::{Family, Field, Layout, TableLayout, Year};
 pub use reference::Reference;
 pub use rule::Rule;
@@ -80,8 +82,7 @@ impl Schema {
 
     /// Where a table's rows lie among the planes of its family.
     pub fn table_layout(&self, table: usize) -> &TableLayout {
-        let layout = &self.families[self.tables[table].family].layout;
-        layout.tables.iter().find(|member| member.table == table).expect("a table is in its family")
+        self.families[self.tables[table].family].layout.member(table)
     }
 }
 

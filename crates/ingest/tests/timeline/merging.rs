@@ -2,7 +2,7 @@
 
 use trefoil_bits::Plane;
 use trefoil_gates::plain::evaluate;
-use trefoil_ingest::{Batch, BatchBuilder, Timeline, merge_graph};
+use trefoil_ingest::{Batch, BatchBuilder, Timeline, help_plane, merge_graph};
 use trefoil_schema::{Schema, Sizes};
 
 use crate::decode::{self, Row};
@@ -59,6 +59,9 @@ impl Snapshot {
                 let is_same_order =
                     is_same_key && layout.order.iter().flat_map(|f| f.sort_planes()).all(is_same);
                 assert!(layout.first_of_order.is_none_or(|plane| planes[plane].get(place) != is_same_order));
+            }
+            for (help, plane) in layout.help_planes().filter(|_| !rows.is_empty()) {
+                assert!(help_plane(layout, planes, help).as_ref() == Some(&planes[plane]), "{help:?}");
             }
             rows.into_iter().flatten().for_each(|Row { table, values, .. }| found[table].push(values));
         }

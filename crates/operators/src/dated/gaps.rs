@@ -7,6 +7,7 @@ use trefoil_circuits::compare::{in_range, less, less_than_constant};
 use trefoil_circuits::scan::{self, Direction};
 use trefoil_circuits::word::{self, bits_for};
 use trefoil_gates::{Circuit, Wire};
+use trefoil_schema::Help;
 
 use super::{Interval, Side, Timeline, Window};
 use crate::segments::{Op, Segments};
@@ -39,13 +40,16 @@ impl Timeline {
         // Spans of two buckets can be laid in two ways. A source in the row's own bucket shares both
         // spans with it, and one in the next bucket shares one; that one is near if the low bits wrapped.
         let [even, odd] = [false, true]
-            .map(|is_odd| self.spans(c, bits, is_odd).so_far(c, direction, Op::Max, &[source]).before[0]);
+            .map(|is_odd| self.spans(c, bits, is_odd).before(c, direction, Op::Max, &[source])[0]);
         gap[bits] = !word::majority(c, even, odd, gap[bits]);
         gap
     }
 
     /// The rows of a key that lie in two neighbouring buckets of `2^bits` days, the first even or odd.
     fn spans(&self, c: &mut Circuit, bits: usize, is_odd: bool) -> Segments {
+        if let Some(first) = self.help(Help::FirstOfSpan { bits, is_odd }) {
+            return Segments::new(self.keys.shape, first);
+        }
         let bucket = &self.date[bits.min(self.date.len())..];
         let span = trefoil_circuits::add::add(c, bucket, &[Wire::constant(is_odd)], bucket.len() + 1);
         self.keys.split_by(c, &span[1..])
@@ -60,13 +64,13 @@ impl Timeline {
             let farthest = if is_single { source } else { self.keys.first_with(c, direction, source) };
             let gap = self.gap(c, direction, farthest, bits_for(near - 1));
             let is_too_near = less_than_constant(c, &gap, near);
-            let any = self.keys.so_far(c, direction, Op::Max, &[source]).before[0];
+            let any = self.keys.before(c, direction, Op::Max, &[source])[0];
             return c.and(any, !is_too_near);
         };
         match near {
             0 if side.sources_lead => self.nearest_in(c, direction, source, 0, far),
             0 => {
-                let later_that_day = self.days.so_far(c, direction.opposite(), Op::Max, &[source]).through[0];
+                let later_that_day = self.days.through(c, direction.opposite(), Op::Max, &[source])[0];
                 let met = self.nearest_in(c, direction, source, 0, far);
                 c.or(met, later_that_day)
             }
@@ -74,7 +78,7 @@ impl Timeline {
             1 if side.sources_trail => self.nearest_in(c, direction, source, 0, far),
             1 => {
                 // A source of the same day would hide the one that counts, so each speaks from its day's end.
-                let that_day = self.days.so_far(c, direction, Op::Max, &[source]).through[0];
+                let that_day = self.days.through(c, direction, Op::Max, &[source])[0];
                 let day_end = self.days.entry(c, direction.opposite());
                 let days = c.and(that_day, day_end);
                 self.nearest_in(c, direction, days, 0, far)

@@ -10,7 +10,7 @@ use trefoil_circuits::add::subtract;
 use trefoil_circuits::scan::Direction;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_schema::{Extent, Layout};
+use trefoil_schema::{Extent, Help, Layout};
 
 use crate::segments::{Op, Segments};
 
@@ -100,6 +100,7 @@ pub struct Timeline {
     tables: Vec<usize>,
     /// The tables up to this rank have no date, and so come first in a key.
     undated: usize,
+    help: Vec<(Help, Wire)>,
 }
 
 impl Timeline {
@@ -108,19 +109,28 @@ impl Timeline {
         let is_empty = extent.chunks == 0;
         let shape = if is_empty { Shape::single(1) } else { Shape::new(extent.chunks, extent.len) };
         let mut plane = |plane| if is_empty { Wire::ZERO } else { c.stored(family, plane, shape) };
-        let keys = Segments { shape, first: plane(layout.first_of_key?) };
+        let help: Vec<(Help, Wire)> =
+            layout.help_planes().map(|(help, number)| (help, plane(number))).collect();
+        let keys = Segments { shape, first: plane(layout.first_of_key?), last: find(&help, Help::LastOfKey) };
+        let last = find(&help, Help::LastOfOrder);
         let order = layout.order.as_ref();
         let is_undated = |table: &&trefoil_schema::TableLayout| {
             order.is_none_or(|order| table.columns.iter().all(|field| field != order))
         };
         Some(Timeline {
             keys,
-            days: layout.first_of_order.map_or(keys, |first| Segments { shape, first: plane(first) }),
+            days: layout.first_of_order.map_or(keys, |first| Segments { shape, first: plane(first), last }),
             date: order.map_or(Vec::new(), |order| order.value.clone().map(&mut plane).collect()),
             no_date: order.and_then(|order| order.null).map_or(Wire::ZERO, plane),
             tables: layout.tables.iter().map(|member| member.table).collect(),
             undated: layout.tables.iter().take_while(is_undated).count(),
+            help,
         })
+    }
+
+    /// A plane of help, if it is stored.
+    pub fn help(&self, help: Help) -> Option<Wire> {
+        find(&self.help, help)
     }
 
     /// The rows of one of the family's tables.
@@ -164,12 +174,12 @@ impl Timeline {
     fn fold_key(&self, c: &mut Circuit, window: Window, op: Op, bits: &[Wire]) -> Vec<Wire> {
         let precedes = |a: Seat, b: Seat| a.last < b.first && a.last <= self.undated;
         match (window.source, window.target) {
-            (_, Seat::HEAD) => self.keys.so_far(c, Direction::Backward, op, bits).through,
+            (_, Seat::HEAD) => self.keys.through(c, Direction::Backward, op, bits),
             (source, target) if precedes(source, target) => {
-                self.keys.so_far(c, Direction::Forward, op, bits).through
+                self.keys.through(c, Direction::Forward, op, bits)
             }
             (source, target) if precedes(target, source) && source.is_apart_from(target) => {
-                self.keys.so_far(c, Direction::Backward, op, bits).before
+                self.keys.before(c, Direction::Backward, op, bits)
             }
             _ => self.keys.whole(c, op, bits),
         }
@@ -192,12 +202,12 @@ impl Timeline {
             0 if side.sources_lead => met_by_others(c, self.keys, direction, op, bits),
             1 if side.sources_trail => met_by_others(c, self.keys, direction, op, bits),
             0 => {
-                let met = self.keys.so_far(c, direction, op, bits).through;
-                let later_that_day = self.days.so_far(c, direction.opposite(), op, bits).before;
+                let met = self.keys.through(c, direction, op, bits);
+                let later_that_day = self.days.before(c, direction.opposite(), op, bits);
                 op.combine_along(c, direction, &met, &later_that_day)
             }
             1 => {
-                let met = self.keys.so_far(c, direction, op, bits).before;
+                let met = self.keys.before(c, direction, op, bits);
                 self.days.spread(c, direction, &met)
             }
             days => self.fold_shifted(c, direction, days as i128, op, bits),
@@ -233,6 +243,10 @@ impl Timeline {
     }
 }
 
+fn find(stored: &[(Help, Wire)], wanted: Help) -> Option<Wire> {
+    stored.iter().find(|(help, _)| *help == wanted).map(|(_, wire)| *wire)
+}
+
 /// Whether a scan meets all of a day's rows `a` before any of its rows `b`.
 fn leads(direction: Direction, a: Seat, b: Seat) -> bool {
     a.is_apart_from(b) && (a < b) == (direction == Direction::Forward)
@@ -246,6 +260,8 @@ fn met_by_others(
     op: Op,
     bits: &[Wire],
 ) -> Vec<Wire> {
-    let met = segments.so_far(c, direction, op, bits);
-    if direction == Direction::Backward && op != Op::Sum { met.before } else { met.through }
+    match direction {
+        Direction::Backward if op != Op::Sum => segments.before(c, direction, op, bits),
+        _ => segments.through(c, direction, op, bits),
+    }
 }

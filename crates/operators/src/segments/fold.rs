@@ -1,7 +1,7 @@
 //! The ways in which the bits of many rows become one number.
 
 use trefoil_circuits::add::add_rippled;
-use trefoil_circuits::compare::less;
+use trefoil_circuits::greatest::greater;
 use trefoil_circuits::scan::Direction;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
@@ -33,10 +33,7 @@ impl Op {
                 sum
             }
             Op::Max if earlier.len() == 1 => vec![c.or(earlier[0], later[0])],
-            Op::Max => {
-                let is_later_greater = less(c, earlier, later);
-                word::mux(c, is_later_greater, later, earlier)
-            }
+            Op::Max => greater(c, Wire::ONE, earlier, later),
             Op::First => Op::Last.combine(c, later, earlier),
             Op::Last => {
                 [vec![c.or(earlier[0], later[0])], word::mux(c, later[0], &later[1..], &earlier[1..])]
@@ -54,6 +51,22 @@ impl Op {
         next: &[Wire],
     ) -> Vec<Wire> {
         if direction == Direction::Forward { self.combine(c, met, next) } else { self.combine(c, next, met) }
+    }
+
+    /// [`Op::combine_along`] where `has_met` is set, and `next` elsewhere.
+    pub(super) fn extend(
+        self,
+        c: &mut Circuit,
+        direction: Direction,
+        has_met: Wire,
+        met: &[Wire],
+        next: &[Wire],
+    ) -> Vec<Wire> {
+        if self == Op::Max {
+            return greater(c, has_met, met, next);
+        }
+        let met = self.mask(c, has_met, met);
+        self.combine_along(c, direction, &met, next)
     }
 
     /// `bits` where `keep` is set, and elsewhere what takes no part.

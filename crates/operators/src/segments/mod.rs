@@ -16,7 +16,7 @@ pub use fold::Op;
 pub use values::{Reach, aggregate, count_to, one_row};
 pub use windows::Partitions;
 
-/// Up to this width, the greatest number is found by an OR for each value, in a fifth of the rounds.
+/// Up to this width, the greatest number is found by an OR for each value, in a third of the rounds.
 const MOST_UNARY_BITS: usize = 3;
 
 /// A table's rows, cut into runs.
@@ -25,12 +25,19 @@ pub struct Segments {
     pub shape: Shape,
     /// Set in the first row of each segment. Row 0 may leave it clear.
     pub first: Wire,
+    /// Set in the last row of each, if that is known without looking at the next.
+    pub last: Option<Wire>,
 }
 
 impl Segments {
+    /// The segments that begin where `first` is set.
+    pub fn new(shape: Shape, first: Wire) -> Segments {
+        Segments { shape, first, last: None }
+    }
+
     /// Segments of rows in which `key` is the same.
     pub fn of_equal(c: &mut Circuit, shape: Shape, key: &[Wire]) -> Segments {
-        Segments { shape, first: Wire::ZERO }.split_by(c, key)
+        Segments::new(shape, Wire::ZERO).split_by(c, key)
     }
 
     /// These segments, cut again wherever `key` changes.
@@ -41,14 +48,14 @@ impl Segments {
             !c.xor(wire, previous)
         };
         let stays: Vec<Wire> = key.iter().map(is_same).chain([!self.first]).collect();
-        Segments { shape: self.shape, first: !word::all(c, &stays) }
+        Segments::new(self.shape, !word::all(c, &stays))
     }
 
     /// The row of each segment at which a scan enters it.
     pub fn entry(self, c: &mut Circuit, direction: Direction) -> Wire {
         match direction {
             Direction::Forward => self.first,
-            Direction::Backward => !c.shift_rows(self.shape, !self.first, -1),
+            Direction::Backward => self.last.unwrap_or_else(|| !c.shift_rows(self.shape, !self.first, -1)),
         }
     }
 
@@ -70,10 +77,29 @@ impl Segments {
         }
         let entry = self.entry(c, direction);
         let scanned = scan::scan(c, self.shape, direction, &[&[entry], bits].concat(), &|c, met, next| {
-            let kept = op.mask(c, !next[0], &met[1..]);
-            [vec![c.or(met[0], next[0])], op.combine_along(c, direction, &kept, &next[1..])].concat()
+            [vec![c.or(met[0], next[0])], op.extend(c, direction, !next[0], &met[1..], &next[1..])].concat()
         });
         Scanned { before: op.mask(c, !entry, &scanned.before[1..]), through: scanned.through[1..].to_vec() }
+    }
+
+    /// [`Scanned::before`] alone, which can be cheaper.
+    pub fn before(self, c: &mut Circuit, direction: Direction, op: Op, bits: &[Wire]) -> Vec<Wire> {
+        match (op, bits, self.last) {
+            (Op::Max, &[flag], Some(last)) if direction == Direction::Forward => {
+                vec![any_before(c, self.shape, direction, last, flag)]
+            }
+            _ => self.so_far(c, direction, op, bits).before,
+        }
+    }
+
+    /// [`Scanned::through`] alone, which can be cheaper.
+    pub fn through(self, c: &mut Circuit, direction: Direction, op: Op, bits: &[Wire]) -> Vec<Wire> {
+        match (op, bits, self.last) {
+            (Op::Max, &[flag], Some(last)) if direction == Direction::Backward => {
+                scan::any_so_far(c, self.shape, direction, last, flag).through
+            }
+            _ => self.so_far(c, direction, op, bits).through,
+        }
     }
 
     /// Whether a scan has met `flag` in the segment so far.
@@ -81,11 +107,8 @@ impl Segments {
         if direction == Direction::Forward {
             return scan::any_so_far(c, self.shape, direction, self.first, flag);
         }
-        // A first row keeps its flag from the rows before it. So no row need know that it is a last one.
-        let stop = c.or(self.first, flag);
-        let passed = c.xor(stop, self.first);
-        let before = scan::latest(c, self.shape, direction, stop, &[passed]).before;
-        Scanned { through: vec![c.or(before[0], flag)], before }
+        let before = any_before(c, self.shape, direction, self.first, flag);
+        Scanned { before: vec![before], through: vec![c.or(before, flag)] }
     }
 
     fn greatest_in_unary(self, c: &mut Circuit, direction: Direction, bits: &[Wire]) -> Scanned {
@@ -119,7 +142,15 @@ impl Segments {
 
     /// Set in the first row of each segment, as a scan meets them, that has `flag`.
     pub fn first_with(self, c: &mut Circuit, direction: Direction, flag: Wire) -> Wire {
-        let met = self.so_far(c, direction, Op::Max, &[flag]).before[0];
+        let met = self.before(c, direction, Op::Max, &[flag])[0];
         c.and(flag, !met)
     }
+}
+
+/// Whether a scan met `flag` in an earlier row of the segment, given the row by which it leaves each.
+/// That row keeps its flag to itself, so the next need not mask what arrives.
+fn any_before(c: &mut Circuit, shape: Shape, direction: Direction, exit: Wire, flag: Wire) -> Wire {
+    let stop = c.or(exit, flag);
+    let passed = c.xor(stop, exit);
+    scan::latest(c, shape, direction, stop, &[passed]).before[0]
 }

@@ -39,7 +39,7 @@ impl Partitions {
         cap: Option<u128>,
     ) -> Option<Value> {
         let Partitions { whole, peers, direction, valid, .. } = *self;
-        let before = |c: &mut Circuit, op, bits: &[Wire]| Some(whole.so_far(c, direction, op, bits).before);
+        let before = |c: &mut Circuit, op, bits: &[Wire]| Some(whole.before(c, direction, op, bits));
         let before_peers = |c: &mut Circuit, op, bits: &[Wire]| {
             before(c, op, bits).map(|met| peers.spread(c, direction, &met))
         };

@@ -183,7 +183,7 @@ impl General<'_> {
     pub(super) fn settle(&mut self, kind: &JoinKind, pairs: Pairs, residual: &Scalar) -> Table {
         let Pairs { table: candidates, first, heads, right_columns, left_rows, rows, order } = pairs;
         let (shape, matches) = (candidates.shape, candidates.filter(self.c, self.faults, residual));
-        let runs = Segments { shape, first };
+        let runs = Segments::new(shape, first);
         let later = runs.so_far(self.c, Direction::Backward, Op::Max, &[matches.valid]);
         let has_match = later.through[0];
 

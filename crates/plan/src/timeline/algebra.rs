@@ -11,6 +11,7 @@ use super::linear::Linear;
 use super::scalars::{
     as_is_true, guarded, is_null, is_true, not_null, or_zero, replaced, rises_with, times, unguarded, zero,
 };
+use super::windows::UNORDERED;
 
 impl Form {
     /// The conditions, each in its plainest form. If they cannot all be true, just `FALSE`.
@@ -58,6 +59,9 @@ impl Form {
 
     /// The conditions that are all true just when `select` has a combination.
     pub fn exists(&mut self, select: Select) -> Vec<Scalar> {
+        if let Some((_, all)) = self.before_distinct(&select) {
+            return self.exists(all);
+        }
         let (mut terms, parts) = self.factor(select, &Rows::new());
         for select in parts {
             let presence = select.only_row().and_then(|row| self.range(row).presence.clone());
@@ -171,6 +175,46 @@ impl Form {
         order.retain(|key| self.reads(&key.value, row) && !partition.contains(&key.value));
         let ty = function.ty();
         self.define(Definition::Window(Window { row, filter, partition, order, function, cap: None }), ty)
+    }
+
+    /// `value` at the row `offset` rows later in the timeline, among the rows `row` that pass `filter`.
+    pub fn neighbour(&mut self, row: Row, filter: &[Scalar], value: &Scalar, offset: i64) -> Scalar {
+        let (offset, default) = (offset * UNORDERED.step() as i64, Scalar::null(value.ty()));
+        self.window(
+            row,
+            filter,
+            Vec::new(),
+            Vec::new(),
+            WindowFunction::Shift { argument: value.clone(), offset, default },
+        )
+    }
+
+    /// If `select` keeps one row of each group, and asks nothing that differs within a group: the window
+    /// that makes the groups, and the select of all their rows.
+    pub fn before_distinct(&self, select: &Select) -> Option<(Window, Select)> {
+        select.filter.iter().enumerate().find_map(|(place, term)| {
+            let Scalar::Compare(Comparison::Eq, number, one) = term else { return None };
+            let Definition::Window(window) = self.definition_of(number)? else { return None };
+            let mut all = select.clone();
+            all.filter.remove(place);
+            let partition: Vec<&Scalar> = window.partition.iter().collect();
+            let is_alike = |term: &Scalar| {
+                window.filter.contains(term) || self.follows_from(term, window.row, &partition)
+            };
+            let is_first = window.function == WindowFunction::RowNumber && one.as_number() == Some(1);
+            let is_whole = select.rows.contains(&window.row)
+                && window.filter.iter().all(|term| all.filter.contains(term));
+            (is_first && is_whole && all.filter.iter().all(is_alike)).then(|| (window.clone(), all))
+        })
+    }
+
+    /// Whether `scalar` reads `row` only through the expressions `known`.
+    pub fn follows_from(&self, scalar: &Scalar, row: Row, known: &[&Scalar]) -> bool {
+        known.contains(&scalar)
+            || match scalar {
+                Scalar::Column(_) => !self.reads(scalar, row),
+                _ => scalar.children().into_iter().all(|child| self.follows_from(child, row, known)),
+            }
     }
 
     /// The column for a fold, as it is.

@@ -11,9 +11,6 @@ use trefoil_sql::{ColumnId, Scalar, Type};
 use super::form::{Definition, Row};
 use super::{NoRule, Planned, Planner};
 
-/// A plan that needs more columns than this is no better than a sort.
-const MOST_COLUMNS: usize = 20_000;
-
 /// The rows of a variable that pass a filter, and the columns that have been read there so far.
 pub(super) struct At {
     pub row: Row,
@@ -58,7 +55,7 @@ impl Planner<'_, '_> {
     }
 
     fn read_columns(&mut self, at: &mut At, scalar: &Scalar) -> Planned<()> {
-        if !self.form.reads_only(scalar, at.row) || self.form.size() > MOST_COLUMNS {
+        if !self.form.reads_only(scalar, at.row) || self.lowering.circuit.size() > self.most_operations {
             return Err(NoRule);
         }
         for id in scalar.columns() {
@@ -92,7 +89,7 @@ impl Planner<'_, '_> {
             &Definition::Tag { table, .. } => {
                 Ok(Value::boolean(self.plane(self.lowering.schema.table_layout(table).tag)))
             }
-            Definition::Head(_) => Ok(Value::boolean(self.timeline.keys.first)),
+            Definition::Flag(_, plane) => Ok(Value::boolean(*plane)),
             // A condition is a filter, for which there are better rules.
             Definition::Moved { from, value: Scalar::And(terms), .. }
                 if terms[0] == self.form.range(*from).member =>

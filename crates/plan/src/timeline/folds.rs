@@ -7,9 +7,10 @@ use trefoil_gates::{Circuit, Wire};
 use trefoil_operators::dated::{self, Interval};
 use trefoil_operators::segments::{self, Op};
 use trefoil_operators::{Partial, Value};
+use trefoil_schema::Help;
 use trefoil_sql::{Scalar, Type};
 
-use super::form::{Fold, Kind, Row, Select};
+use super::form::{Definition, Fold, Kind, Row, Select};
 use super::groups::function_of;
 use super::linear::{difference, difference_in};
 use super::scalars::not_null;
@@ -72,10 +73,26 @@ impl Planner<'_, '_> {
 
     fn look_up(&mut self, lookup: Lookup) -> Planned<Value> {
         let is_tied = !lookup.ties.is_empty() || !self.form.reads_only(&lookup.argument, lookup.source);
-        if let Some(rewritten) = self.by_nearest(&lookup).filter(|_| !is_tied) {
+        if !is_tied && let Some(rewritten) = self.by_record(&lookup).or_else(|| self.by_nearest(&lookup)) {
             return self.value_at(lookup.target, &rewritten);
         }
         if is_tied { self.untie(&lookup) } else { self.scan_for(&lookup) }
+    }
+
+    /// The extreme of a column over all of a table's rows is in the last row that set a record.
+    fn by_record(&mut self, lookup: &Lookup) -> Option<Scalar> {
+        let &Definition::Stored { row, table, column } = self.form.definition_of(&lookup.argument)? else {
+            return None;
+        };
+        let is_plain = matches!(lookup.kind, Kind::Min | Kind::Max)
+            && lookup.own.is_empty()
+            && lookup.days == Interval::ALL;
+        let plane = self
+            .timeline
+            .help(Help::Record { table, column, is_max: lookup.kind == Kind::Max })
+            .filter(|_| is_plain)?;
+        let is_record = self.form.define(Definition::Flag(row, plane), Type::Boolean);
+        Some(self.form.define_fold(Select::of(row, vec![is_record]), Kind::Last, lookup.argument.clone()))
     }
 
     fn scan_for(&mut self, lookup: &Lookup) -> Planned<Value> {

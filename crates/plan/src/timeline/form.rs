@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use trefoil_gates::Wire;
 use trefoil_operators::dated::Seat;
 use trefoil_sql::{ColumnId, ColumnIds, Scalar, Type, WindowFunction};
 
@@ -120,8 +121,8 @@ pub(super) enum Definition {
         row: Row,
         table: usize,
     },
-    /// Whether the row is the first of its key.
-    Head(Row),
+    /// A plane of the timeline that says something of the row, such as that it is the first of its key.
+    Flag(Row, Wire),
     /// What `value` is when `from` is the very same row as `row`.
     Moved {
         row: Row,
@@ -247,11 +248,6 @@ impl Form {
         if let Definition::Date(row) = self.definition_of(scalar)? { Some(*row) } else { None }
     }
 
-    /// The number of columns so far. The rules bound their work by it.
-    pub fn size(&self) -> usize {
-        self.definitions.len()
-    }
-
     /// The rows that an expression depends on. With none, it has one value for each key.
     pub fn free(&self, scalar: &Scalar) -> Rows {
         self.free_in([scalar])
@@ -282,7 +278,7 @@ impl Form {
         match definition {
             Definition::Key | Definition::Global(_) => Rows::new(),
             Definition::Date(row)
-            | Definition::Head(row)
+            | Definition::Flag(row, _)
             | Definition::Stored { row, .. }
             | Definition::Tag { row, .. }
             | Definition::Moved { row, .. }

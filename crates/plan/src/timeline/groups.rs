@@ -149,7 +149,13 @@ impl Planner<'_, '_> {
         let mut over = |function| self.form.window(row, &filter, values.clone(), Vec::new(), function);
         let is_first = over(WindowFunction::RowNumber).compare(Comparison::Eq, Scalar::integer(1));
         let total = |(term, part): (Scalar, &Part)| {
-            over(WindowFunction::Aggregate(Aggregate::new(function_of(part.kind), term), ONWARD))
+            let aggregate = match unguarded(term.clone()) {
+                (guard, one) if part.kind == Kind::Total && one == Scalar::integer(1) => {
+                    Aggregate { filter: Scalar::all(guard), ..Aggregate::count_rows() }
+                }
+                _ => Aggregate::new(function_of(part.kind), term),
+            };
+            over(WindowFunction::Aggregate(aggregate, ONWARD))
         };
         let totals = terms.into_iter().zip(&parts.parts).map(total).collect();
         let columns = keys.iter().copied().zip(values).chain(results(parts, totals)).collect();

@@ -46,10 +46,11 @@ impl Planner<'_, '_> {
 
     /// The first row of each key. Padding rows count as such, but no filter is true of their key.
     fn head(&mut self) -> Row {
-        let most_rows = self.timeline.keys.shape.rows();
+        let (most_rows, first) = (self.timeline.keys.shape.rows(), self.timeline.keys.first);
         *self.head.get_or_insert_with(|| {
-            self.form
-                .new_row(Seat::HEAD, most_rows, |form, row| form.define(Definition::Head(row), Type::Boolean))
+            self.form.new_row(Seat::HEAD, most_rows, |form, row| {
+                form.define(Definition::Flag(row, first), Type::Boolean)
+            })
         })
     }
 

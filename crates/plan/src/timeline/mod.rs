@@ -36,6 +36,9 @@ use trefoil_sql::{ColumnId, ColumnSet, Rel};
 use crate::lower::Lowering;
 use form::{Form, Row};
 
+/// Scans that take a larger circuit than this are no better than a sort.
+const MOST_OPERATIONS: usize = 1 << 21;
+
 /// The query has a shape that scans cannot do.
 struct NoRule;
 
@@ -53,6 +56,8 @@ struct Planner<'a, 'b> {
     values: BTreeMap<(ColumnId, Row), Value>,
     /// The columns of relations with one row, copied to every row of the timeline.
     globals: Vec<Value>,
+    /// The size of the circuit at which the rules give up.
+    most_operations: usize,
 }
 
 /// The rows of `rel`, if scans can make them. Columns other than those `needed` may be NULL.
@@ -69,6 +74,7 @@ pub(crate) fn lower(lowering: &mut Lowering<'_>, rel: &Rel, needed: &ColumnSet) 
         [&layout.key, &layout.order].map(|field| field.as_ref().is_some_and(|field| field.null.is_some()));
     let form = Form::new(lowering.ids.clone(), is_key_nullable, is_date_nullable);
 
+    let most_operations = lowering.circuit.size() + MOST_OPERATIONS;
     let faults = lowering.faults.clone();
     let mut planner = Planner {
         lowering,
@@ -78,6 +84,7 @@ pub(crate) fn lower(lowering: &mut Lowering<'_>, rel: &Rel, needed: &ColumnSet) 
         head: None,
         values: BTreeMap::new(),
         globals: Vec::new(),
+        most_operations,
     };
     let table = planner.table(rel, needed).ok();
     if table.is_none() {

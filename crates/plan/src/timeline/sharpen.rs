@@ -9,7 +9,7 @@ use trefoil_sql::{AggregateFunction, Arithmetic, Comparison, Function, Scalar, T
 use super::Planner;
 use super::form::{Definition, Fold, Kind, Row, Select, Window};
 use super::linear::{Linear, difference, difference_in};
-use super::scalars::{is_null, zero};
+use super::scalars::{is_null, not_null, zero};
 
 /// Beyond this, a count that stops saves too little.
 const HIGHEST_CAP: i128 = 1 << 10;
@@ -46,6 +46,18 @@ impl Planner<'_, '_> {
                 let value =
                     if let Some(cap) = cap { self.capped(value, cap.max(1).unsigned_abs()) } else { value };
                 value.compare(how, *bound)
+            }
+            Scalar::Call(Function::Least, values) if values[0].ty() == Type::Integer => {
+                let cap = values
+                    .iter()
+                    .filter_map(Scalar::as_number)
+                    .min()
+                    .filter(|cap| (1..HIGHEST_CAP).contains(cap));
+                let mut sharpen = |value| {
+                    let value = self.sharpen_with(value, row, gap_bits);
+                    if let Some(cap) = cap { self.capped(value, cap.unsigned_abs()) } else { value }
+                };
+                Scalar::Call(Function::Least, values.into_iter().map(&mut sharpen).collect())
             }
             Scalar::Case { branches, otherwise } => {
                 let branch = |(when, then)| {
@@ -87,6 +99,9 @@ impl Planner<'_, '_> {
                 if cap == 1 {
                     return Scalar::all(self.form.exists(select)).choose(argument, zero(Type::Integer));
                 }
+                if let Some(count) = self.two_values(&select).filter(|_| cap == 2) {
+                    return count;
+                }
                 Definition::Fold(Fold { select, kind: Kind::CountTo(cap), argument })
             }
             Definition::Fold(Fold {
@@ -103,6 +118,19 @@ impl Planner<'_, '_> {
             _ => return scalar,
         };
         self.form.define(definition, Type::Integer)
+    }
+
+    /// If `select` has a row for each value of an expression, their number up to two. There are two
+    /// if any neighbours differ, however many values there can be.
+    fn two_values(&mut self, select: &Select) -> Option<Scalar> {
+        let (Window { row, partition, .. }, rows) = self.form.before_distinct(select)?;
+        let [value] = &partition[..] else { return None };
+        self.form.free_in(&rows.filter).is_subset(&rows.rows).then_some(())?;
+        let [own, neighbour] = [value.clone(), self.form.neighbour(row, &rows.filter, value, 1)];
+        let has_neighbour = not_null(self.form.neighbour(row, &rows.filter, &Scalar::TRUE, 1));
+        let differs = rows.and([has_neighbour, !own.compare(Comparison::NotDistinct, neighbour)]);
+        let [one, two] = [rows, differs].map(|rows| Scalar::all(self.form.exists(rows)));
+        Some(two.choose(Scalar::integer(2), one.choose(Scalar::integer(1), Scalar::integer(0))))
     }
 
     /// Whether an integer is made of counts alone, and so is never negative.

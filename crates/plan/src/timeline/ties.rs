@@ -2,7 +2,7 @@
 
 use trefoil_operators::Value;
 use trefoil_operators::dated::Interval;
-use trefoil_sql::{Arithmetic, Comparison, Scalar, WindowFunction};
+use trefoil_sql::{Arithmetic, Comparison, Scalar};
 
 use super::folds::Lookup;
 use super::form::{Fold, Kind, Select};
@@ -21,22 +21,18 @@ const AFTER: Interval = Interval { low: Some(1), high: None };
 type Rule<'a, 'b> = fn(&mut Planner<'a, 'b>, &Lookup) -> Option<Scalar>;
 
 impl<'a, 'b> Planner<'a, 'b> {
-    /// The value of a lookup with ties, by the first rule that works.
+    /// The value of a lookup with ties, by the cheapest rule of the first tier that works.
     pub(super) fn untie(&mut self, lookup: &Lookup) -> Planned<Value> {
-        let rules: [Rule<'a, 'b>; 6] = [
-            Self::by_ranges,
-            Self::by_extreme,
-            Self::by_inequality,
-            Self::by_alternatives,
-            Self::by_halves,
-            Self::by_thirds,
+        let tiers: [&[Rule<'a, 'b>]; 3] = [
+            &[Self::by_ranges],
+            &[Self::by_extreme, Self::by_halves, Self::by_thirds],
+            &[Self::by_inequality, Self::by_alternatives],
         ];
-        for rule in rules {
-            if let Some(rewritten) = rule(self, lookup) {
-                let rewritten = if lookup.kind == Kind::Exists { is_true(rewritten) } else { rewritten };
-                if let Ok(value) = self.cheapest_value(lookup.target, vec![rewritten]) {
-                    return Ok(value);
-                }
+        for rules in tiers {
+            let ways = rules.iter().filter_map(|rule| rule(self, lookup));
+            let ways = ways.map(|way| if lookup.kind == Kind::Exists { is_true(way) } else { way }).collect();
+            if let Ok(value) = self.cheapest_value(lookup.target, ways) {
+                return Ok(value);
             }
         }
         let select = self.select_of(lookup, lookup.days, &lookup.ties);
@@ -155,11 +151,13 @@ impl<'a, 'b> Planner<'a, 'b> {
         let walk = Walk::through(lookup.days);
         let onward = self.select_of(&lookup, walk.onward, &[]);
         let first = self.form.define_fold(onward.clone(), walk.first, theirs.clone());
-        let changes =
-            onward.and([self.stepped(&lookup, theirs, walk.step).compare(Comparison::Ne, theirs.clone())]);
+        let changes = onward.and([self
+            .form
+            .neighbour(lookup.source, &lookup.own, theirs, walk.step)
+            .compare(Comparison::Ne, theirs.clone())]);
         let has_change = match self.form.date(lookup.source).filter(|_| walk.end != Interval::ALL) {
             Some(date) => {
-                let next_date = self.stepped(&lookup, &date, walk.step);
+                let next_date = self.form.neighbour(lookup.source, &lookup.own, &date, walk.step);
                 self.ends_after(&lookup, &walk, changes, next_date)
             }
             None => self.form.exists(changes),
@@ -185,7 +183,8 @@ impl<'a, 'b> Planner<'a, 'b> {
         self.by_periods(lookup, &[Interval { high: Some(0), ..BEFORE }, AFTER])
     }
 
-    /// Likewise, for intervals that may be empty. Also a tie that two dates differ.
+    /// Likewise for intervals that may be empty, and for a tie that two dates differ. It also spares
+    /// the rows of the target's own day, which may lie on either side of it, a wide scan of their own.
     fn by_thirds(&mut self, lookup: &Lookup) -> Option<Scalar> {
         let (theirs, own) = self.form.date(lookup.source).zip(self.form.date(lookup.target))?;
         let differ =
@@ -198,14 +197,16 @@ impl<'a, 'b> Planner<'a, 'b> {
         self.over(lookup, selects.into())
     }
 
-    /// Cuts the window into `periods`, if that settles a tie in each.
+    /// Cuts the window into `periods`, if that settles a tie in one of them.
     fn by_periods(&mut self, lookup: &Lookup, periods: &[Interval]) -> Option<Scalar> {
-        let mut selects = Vec::new();
-        for days in periods.iter().map(|&period| lookup.days.and(period)).filter(|days| !days.is_empty()) {
-            let period = Lookup { days, ..lookup.clone() };
-            lookup.ties.iter().find_map(|tie| self.settled(&period, tie)).filter(|_| days != lookup.days)?;
-            selects.push(self.select_of(lookup, days, &lookup.ties));
+        let periods = periods.iter().map(|&period| lookup.days.and(period)).filter(|days| !days.is_empty());
+        let periods: Vec<Lookup> = periods.map(|days| Lookup { days, ..lookup.clone() }).collect();
+        let mut settles = |period: &Lookup| lookup.ties.iter().any(|tie| self.settled(period, tie).is_some());
+        if periods.len() < 2 || !periods.iter().any(&mut settles) {
+            return None;
         }
+        let selects =
+            periods.iter().map(|period| self.select_of(lookup, period.days, &lookup.ties)).collect();
         self.over(lookup, selects)
     }
 
@@ -228,8 +229,11 @@ impl<'a, 'b> Planner<'a, 'b> {
         };
         let mut count = Scalar::integer(0);
         for steps in 0..cap as i64 {
-            let reached =
-                if steps == 0 { date.clone() } else { self.stepped(&lookup, &date, steps * walk.step) };
+            let reached = if steps == 0 {
+                date.clone()
+            } else {
+                self.form.neighbour(lookup.source, &lookup.own, &date, steps * walk.step)
+            };
             let is_inside = Scalar::all(self.ends_after(&lookup, &walk, onward.clone(), reached));
             count = is_inside.choose(Scalar::integer(i128::from(steps) + 1), count);
         }
@@ -239,13 +243,6 @@ impl<'a, 'b> Planner<'a, 'b> {
     /// That the source has a date, if the lookup has a window.
     fn dated(&mut self, lookup: &Lookup) -> Option<Scalar> {
         self.form.date(lookup.source).filter(|_| lookup.days != Interval::ALL).map(not_null)
-    }
-
-    /// `value` at the source `offset` sources on.
-    fn stepped(&mut self, lookup: &Lookup, value: &Scalar, offset: i64) -> Scalar {
-        let function =
-            WindowFunction::Shift { argument: value.clone(), offset, default: Scalar::null(value.ty()) };
-        self.form.window(lookup.source, &lookup.own, Vec::new(), Vec::new(), function)
     }
 
     /// That the window has not ended by `date`, which is taken at the first row of `select` on the walk.

@@ -290,18 +290,9 @@ impl Planner<'_, '_> {
     ) -> usize {
         let are_alike = |&keys: &usize| {
             let same: Vec<_> = partition.iter().chain(order[..keys].iter().map(|key| &key.value)).collect();
-            seen.iter().all(|value| self.follows_from(value, row, &same))
+            seen.iter().all(|value| self.form.follows_from(value, row, &same))
         };
         (1..order.len()).find(are_alike).unwrap_or(order.len())
-    }
-
-    /// Whether `scalar` reads `row` only through the expressions `known`.
-    pub(super) fn follows_from(&self, scalar: &Scalar, row: Row, known: &[&Scalar]) -> bool {
-        known.contains(&scalar)
-            || match scalar {
-                Scalar::Column(_) => !self.form.reads(scalar, row),
-                _ => scalar.children().into_iter().all(|child| self.follows_from(child, row, known)),
-            }
     }
 }
 

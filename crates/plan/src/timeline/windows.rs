@@ -1,15 +1,16 @@
 //! Window functions on the timeline, whose rows are already in the order of their dates.
 
-use trefoil_circuits::compare::equal;
+use trefoil_circuits::compare::{equal, less};
 use trefoil_circuits::scan::Direction;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
 use trefoil_operators::segments::{self, Op, Partitions, Segments};
 use trefoil_operators::{Grouping, Number, Value, can_fail};
-use trefoil_sql::{Bound, Scalar, Type, WindowFunction};
+use trefoil_schema::Help;
+use trefoil_sql::{AggregateFunction, Bound, Comparison, DatePart, Function, Scalar, Type, WindowFunction};
 
 use super::evaluate::At;
-use super::form::{Ordering, Row, Window};
+use super::form::{Definition, Ordering, Row, Window};
 use super::linear::Linear;
 use super::scalars::{is_null, rises_with};
 use super::{NoRule, Planned, Planner};
@@ -17,16 +18,28 @@ use super::{NoRule, Planned, Planner};
 /// A partition by a column with more values than this takes more scans than a sort is worth.
 const MOST_CLASSES: usize = 1100;
 
+/// The way through rows whose order is left open. This way, a first row is a gate cheaper to find.
+pub(super) const UNORDERED: Direction = Direction::Backward;
+
 impl Planner<'_, '_> {
     /// The value of a window function, in the rows that pass its filter.
     pub(super) fn window(&mut self, window: &Window) -> Planned<Value> {
         let mut at = self.at(window.row, &window.filter)?;
-        let (mut whole, mut classes) = (self.timeline.keys, Vec::new());
+        let (mut whole, mut runs, mut classes) = (self.timeline.keys, Vec::new(), Vec::new());
         for value in &window.partition {
             match self.periods(whole, value, window.row)? {
                 Some(periods) => whole = periods,
+                None if self.only_grows(value) => runs.push(value),
                 None => classes.push(self.value(&mut at, value)?),
             }
+        }
+        for value in runs {
+            let previous = self.form.neighbour(window.row, &window.filter, value, -1);
+            let is_same = self.value(&mut at, &value.clone().compare(Comparison::NotDistinct, previous))?;
+            let c = &mut self.lowering.circuit;
+            let is_same = is_same.is_true(c);
+            let changes = c.and(at.table.valid, !is_same);
+            whole = Segments::new(whole.shape, c.or(whole.first, changes));
         }
         let (peers, direction, tie_breakers) = self.peers(whole, window, &mut at)?;
         let values = window
@@ -57,13 +70,41 @@ impl Planner<'_, '_> {
         if self.form.date_of(rises_with(value)) != Some(row) || can_fail(value) {
             return Ok(None);
         }
-        if segments == self.timeline.days || self.is_date(value) {
+        if self.is_date(value) && segments == self.timeline.keys {
             return Ok(Some(self.timeline.days));
+        }
+        if self.is_date(value) {
+            let first = self.lowering.circuit.or(segments.first, self.timeline.days.first);
+            return Ok(Some(Segments::new(segments.shape, first)));
+        }
+        if let Scalar::Call(Function::Extract(DatePart::Year) | Function::DateTrunc(DatePart::Year), of) =
+            value
+            && let Some(first) = self.timeline.help(Help::FirstOfYear)
+            && self.form.date_of(&of[0]).is_some()
+            && segments == self.timeline.keys
+        {
+            return Ok(Some(Segments::new(segments.shape, first)));
         }
         // Rows that fail the filter lie among the others, so the value has to be right in them too.
         let value = self.value_at(row, value)?;
         let key = value.equality_key(&mut self.lowering.circuit);
         Ok(Some(segments.split_by(&mut self.lowering.circuit, &key)))
+    }
+
+    /// Whether `value` is a running count, such as the number of an episode. Equal ones lie together.
+    fn only_grows(&mut self, value: &Scalar) -> bool {
+        let Some(Definition::Window(window)) = self.form.definition_of(value).cloned() else { return false };
+        let WindowFunction::Aggregate(call, frame) = &window.function else { return false };
+        let is_by_date = matches!(&window.order[..], [key] if self.is_date(&key.value));
+        let is_running = window.partition.is_empty() && is_by_date && frame.start == Bound::Unbounded;
+        is_running
+            && match call.function {
+                AggregateFunction::Count => true,
+                AggregateFunction::Sum if call.argument.ty() == Type::Integer => self
+                    .value_at(window.row, &call.argument)
+                    .is_ok_and(|term| term.number(&mut self.lowering.circuit).low >= 0.into()),
+                _ => false,
+            }
     }
 
     /// Whether `value` is a row's date, give or take a constant.
@@ -79,7 +120,7 @@ impl Planner<'_, '_> {
         window: &Window,
         at: &mut At,
     ) -> Planned<(Segments, Direction, Option<Vec<Wire>>)> {
-        let (mut peers, mut direction, mut rest) = (whole, Direction::Forward, &window.order[..]);
+        let (mut peers, mut direction, mut rest) = (whole, UNORDERED, &window.order[..]);
         while let [key, later @ ..] = rest
             && self.direction_of(key).is_some_and(|way| rest.len() == window.order.len() || way == direction)
             && let Some(periods) = self.periods(peers, &key.value, window.row)?
@@ -111,7 +152,7 @@ impl Planner<'_, '_> {
         };
         let is_plain = window.partition.is_empty() && is_null(default) && !self.form.is_date_nullable;
         let direction = match &window.order[..] {
-            [] => Direction::Forward,
+            [] => UNORDERED,
             [key] if key.value == *date => self.direction_of(key)?,
             _ => return None,
         };
@@ -129,7 +170,7 @@ impl Planner<'_, '_> {
         let valid = self.at(window.row, &window.filter)?.table.valid;
         let c = &mut self.lowering.circuit;
         let gap = Number::unsigned(&self.timeline.gap(c, direction, valid, bits));
-        let has_neighbour = self.timeline.keys.so_far(c, direction, Op::Max, &[valid]).before[0];
+        let has_neighbour = self.timeline.keys.before(c, direction, Op::Max, &[valid])[0];
         Ok(Value::exact(Type::Integer, gap).or_null(c, !has_neighbour))
     }
 }
@@ -143,18 +184,20 @@ fn by_first_row(
     values: &[Value],
 ) -> Option<Value> {
     let Partitions { whole, peers, direction, valid, .. } = partitions;
-    let score = word::mask(c, valid, &word::not(key));
-    let best = peers.whole(c, Op::Max, &score);
-    let is_best = equal(c, &score, &best);
-    let is_best = c.and(valid, is_best);
+    let score = [word::mask(c, valid, &word::not(key)), vec![valid]].concat();
+    let best_before = peers.before(c, direction, Op::Max, &score);
+    let is_record = less(c, &best_before, &score);
+    let is_best = peers.first_with(c, direction.opposite(), is_record);
     let first = whole.first_with(c, direction, is_best);
     let rank = |is_first: Wire| Value::exact(Type::Integer, Number::new(&[!is_first], 1, 2));
     let is_capped = window.cap.is_some_and(|cap| cap <= 2);
     match &window.function {
         WindowFunction::RowNumber if is_capped => Some(rank(first)),
         WindowFunction::Rank | WindowFunction::DenseRank if is_capped => {
-            let met = whole.so_far(c, direction, Op::Max, &[valid]).before;
+            let met = whole.before(c, direction, Op::Max, &[valid]);
             let is_late = peers.spread(c, direction, &met)[0];
+            let best = peers.whole(c, Op::Max, &score);
+            let is_best = equal(c, &score, &best);
             Some(rank(c.and(is_best, !is_late)))
         }
         WindowFunction::FirstValue(_, frame)

@@ -1,0 +1,94 @@
+//! The planes that a timeline has and a batch does not.
+
+use trefoil_circuits::compare::{equal, less};
+use trefoil_circuits::greatest::greater;
+use trefoil_circuits::scan::{Direction, scan};
+use trefoil_circuits::word;
+use trefoil_gates::{Circuit, Shape, Wire};
+use trefoil_schema::{Field, Help, Layout};
+
+/// Fills in the derived planes of merged rows.
+pub(crate) fn derive(c: &mut Circuit, layout: &Layout, shape: Shape, is_padding: Wire, planes: &mut [Wire]) {
+    let mut rows = Rows { c, layout, shape, planes };
+    let is_row_zero = rows.c.rows_below(shape, 1);
+    let mut is_first = rows.c.or(is_row_zero, is_padding);
+    for (field, flag) in [(&layout.key, layout.first_of_key), (&layout.order, layout.first_of_order)] {
+        let Some(flag) = flag else { continue };
+        let is_same = rows.is_as_before(field.iter().flat_map(Field::sort_planes));
+        is_first = rows.c.or(is_first, !is_same);
+        rows.planes[flag] = is_first;
+    }
+    for (help, plane) in layout.help_planes() {
+        rows.planes[plane] = rows.help(help).expect("a family with help has a key and an order");
+    }
+}
+
+struct Rows<'a> {
+    c: &'a mut Circuit,
+    layout: &'a Layout,
+    shape: Shape,
+    planes: &'a mut [Wire],
+}
+
+impl Rows<'_> {
+    fn help(&mut self, help: Help) -> Option<Wire> {
+        let (layout, first_of_key) = (self.layout, self.planes[self.layout.first_of_key?]);
+        let order = layout.order.as_ref()?;
+        let stays = match help {
+            Help::LastOfKey => return Some(self.before_each(first_of_key)),
+            Help::LastOfOrder => return Some(self.before_each(self.planes[layout.first_of_order?])),
+            Help::Record { table, column, is_max } => {
+                let member = layout.member(table);
+                return Some(self.records(
+                    first_of_key,
+                    self.planes[member.tag],
+                    &member.columns[column],
+                    is_max,
+                ));
+            }
+            Help::FirstOfYear => self.is_as_before(order.year.clone()?.planes.chain(order.null)),
+            Help::FirstOfSpan { bits, is_odd } => self.is_in_span_as_before(order, bits, is_odd),
+        };
+        Some(self.c.or(first_of_key, !stays))
+    }
+
+    fn before_each(&mut self, flag: Wire) -> Wire {
+        !self.c.shift_rows(self.shape, !flag, -1)
+    }
+
+    fn is_as_before(&mut self, planes: impl Iterator<Item = usize>) -> Wire {
+        let own: Vec<Wire> = planes.map(|plane| self.planes[plane]).collect();
+        let previous: Vec<Wire> = own.iter().map(|&wire| self.c.shift_rows(self.shape, wire, 1)).collect();
+        equal(self.c, &own, &previous)
+    }
+
+    /// Goes down from the top bit, so that all spans share their gates.
+    fn is_in_span_as_before(&mut self, order: &Field, bits: usize, is_odd: bool) -> Wire {
+        // Of the bits so far: whether they are as in the row before, and whether they are one more.
+        let (mut is_same, mut is_next) = (Wire::ONE, Wire::ZERO);
+        let mut is_in_span = Wire::ONE;
+        for plane in order.value.clone().skip(bits).rev() {
+            let (own, previous) = (self.planes[plane], self.c.shift_rows(self.shape, self.planes[plane], 1));
+            let (differs, rose) = (self.c.xor(own, previous), self.c.and(own, !previous));
+            let fell = self.c.xor(differs, rose);
+            let [stayed, stepped, carried] =
+                [(is_same, !differs), (is_same, rose), (is_next, fell)].map(|(a, b)| self.c.and(a, b));
+            is_in_span = if is_odd { self.c.xor(stayed, carried) } else { is_same };
+            (is_same, is_next) = (stayed, self.c.xor(stepped, carried));
+        }
+        is_in_span
+    }
+
+    fn records(&mut self, first_of_key: Wire, tag: Wire, field: &Field, is_max: bool) -> Wire {
+        let has_value = self.c.and(tag, !field.null.map_or(Wire::ZERO, |plane| self.planes[plane]));
+        let bits: Vec<Wire> =
+            field.value.clone().map(|plane| self.planes[plane].inverted_if(!is_max)).collect();
+        let score = [word::mask(self.c, has_value, &bits), vec![has_value]].concat();
+        let element = [&[first_of_key], &score[..]].concat();
+        let best = scan(self.c, self.shape, Direction::Forward, &element, &|c, earlier, later| {
+            [vec![c.or(earlier[0], later[0])], greater(c, !later[0], &earlier[1..], &later[1..])].concat()
+        });
+        let best = word::mask(self.c, !first_of_key, &best.before[1..]);
+        less(self.c, &best, &score)
+    }
+}
