@@ -18,7 +18,6 @@ mod table;
 mod value;
 
 pub use aggregate::{Fold, Grouping, Part, Partial, aggregate_small};
-pub use expression::can_fail;
 pub use faults::Faults;
 pub use moves::Copies;
 pub use number::{Number, Sum};

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
-use trefoil_sql::{Arithmetic, ColumnId, Comparison, Function, Scalar, Type};
+use trefoil_sql::{ColumnId, Comparison, Function, Scalar, Type};
 
 use crate::Value;
 pub(crate) use sets::restrictions;
@@ -20,20 +20,6 @@ use text::Text;
 
 /// Messages of faults, each with the rows that raise it.
 pub(crate) type Raised = Vec<(&'static str, Wire)>;
-
-/// Whether some row can make the expression fail, short of numbers and texts of absurd length.
-pub fn can_fail(scalar: &Scalar) -> bool {
-    let is_nonzero = |divisor: &Scalar| divisor.as_number().is_some_and(|number| number != 0);
-    match scalar {
-        Scalar::Arithmetic(Arithmetic::Divide | Arithmetic::Remainder, _, divisor)
-            if !is_nonzero(divisor) =>
-        {
-            true
-        }
-        Scalar::Call(Function::Sqrt | Function::MakeDate, _) => true,
-        _ => scalar.children().into_iter().any(can_fail),
-    }
-}
 
 /// The evaluation of one expression.
 pub(crate) struct Evaluator<'a> {

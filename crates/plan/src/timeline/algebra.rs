@@ -3,7 +3,6 @@
 //! Conditions move out of a fold that they do not depend on, and rows that no condition ties together
 //! are folded apart. So an aggregate over a many-to-many join never sees the pairs.
 
-use trefoil_operators::can_fail;
 use trefoil_sql::{Arithmetic, Comparison, Function, Scalar, Type, WindowFunction};
 
 use super::form::{Definition, Fold, Form, Kind, Ordering, Row, Rows, Select, Window};
@@ -89,7 +88,7 @@ impl Form {
             parts.into_iter().partition(|part| !part.rows.is_disjoint(&read));
         let mut value = match own.into_iter().next() {
             // Rows that the rest of the join drops must not raise errors.
-            Some(own) if can_fail(&argument) => {
+            Some(own) if argument.can_fail() => {
                 let wanted: Vec<_> = others.iter().flat_map(|other| self.exists(other.clone())).collect();
                 self.define_fold(own.and(guard.clone()).and(wanted), kind, argument)
             }
@@ -168,7 +167,7 @@ impl Form {
     ) -> Scalar {
         // What is the same for all rows of a key makes no difference, and need not be waited for.
         let mut filter = filter.to_vec();
-        if !function.scalars().into_iter().chain(&filter).chain(&partition).any(can_fail) {
+        if !function.scalars().into_iter().chain(&filter).chain(&partition).any(Scalar::can_fail) {
             filter.retain(|term| self.reads(term, row));
         }
         partition.retain(|value| self.reads(value, row));
@@ -282,7 +281,7 @@ pub(super) fn combined(kind: Kind, ty: Type, mut values: Vec<Scalar>) -> Scalar 
 pub(super) fn unguarded_total(term: Scalar) -> (Vec<Scalar>, Scalar) {
     let zero = zero(term.ty());
     let (mut guard, inner) = match unguarded(term) {
-        (guard, value) if can_fail(&value) => return (guard, value),
+        (guard, value) if value.can_fail() => return (guard, value),
         (guard, Scalar::Call(Function::Coalesce, values)) if values[1..] == [zero.clone()] => {
             (guard, values[0].clone())
         }

@@ -4,17 +4,20 @@ use std::collections::BTreeMap;
 
 use trefoil_circuits::tradeoff::price_of;
 use trefoil_gates::Wire;
-use trefoil_operators::{Table, Value, can_fail};
+use trefoil_operators::{Table, Value};
 use trefoil_schema::{Column, Domain, Encoding};
 use trefoil_sql::{ColumnId, Scalar, Type};
 
 use super::form::{Definition, Row};
+use super::scalars::replaced;
 use super::{NoRule, Planned, Planner};
 
 /// The rows of a variable that pass a filter, and the columns that have been read there so far.
 pub(super) struct At {
     pub row: Row,
     pub table: Table,
+    /// What is known to be true there. It narrows the columns' domains.
+    known: Scalar,
 }
 
 impl Planner<'_, '_> {
@@ -23,14 +26,26 @@ impl Planner<'_, '_> {
         let terms = self
             .form
             .conjuncts([self.form.range(row).member.clone()].into_iter().chain(filter.iter().cloned()));
-        let (risky, safe): (Vec<_>, Vec<_>) = self.sharpen_filter(terms, row).into_iter().partition(can_fail);
+        let (risky, safe): (Vec<_>, Vec<_>) =
+            self.sharpen_filter(terms.clone(), row).into_iter().partition(Scalar::can_fail);
         let mut at = self.anywhere(row);
         // What can fail comes last, and only for the rows that are left.
         for condition in [Scalar::all(safe)].into_iter().chain(risky) {
             self.read_columns(&mut at, &condition)?;
             at.table = at.table.filter(&mut self.lowering.circuit, &mut self.lowering.faults, &condition);
         }
-        Ok(at)
+        Ok(At { known: Scalar::all(terms.into_iter().chain(self.known_of(row))), ..at })
+    }
+
+    /// The conditions that made `row` a subset of another, said of `row`.
+    fn known_of(&mut self, row: Row) -> Vec<Scalar> {
+        let Some(Definition::Moved { from, value, .. }) =
+            self.form.definition_of(&self.form.range(row).member).cloned()
+        else {
+            return Vec::new();
+        };
+        let terms = value.into_conjuncts().into_iter().chain(self.known_of(from));
+        terms.map(|term| self.form.moved(term, from, row)).collect()
     }
 
     /// All rows, read as `row`. Only for expressions that cannot fail.
@@ -38,19 +53,34 @@ impl Planner<'_, '_> {
         At {
             row,
             table: Table { shape: self.timeline.keys.shape, valid: Wire::ONE, columns: BTreeMap::new() },
+            known: Scalar::TRUE,
         }
     }
 
     /// The value of an expression that reads no row but that of `at`.
     pub(super) fn value(&mut self, at: &mut At, scalar: &Scalar) -> Planned<Value> {
-        let scalar = self.sharpen(scalar.clone(), at.row);
-        self.read_columns(at, &scalar)?;
-        Ok(at.table.evaluate(&mut self.lowering.circuit, &mut self.lowering.faults, &scalar))
+        let sharpened = self.sharpen(scalar.clone(), at.row);
+        self.read_columns(at, &sharpened)?;
+        let value = at.table.assuming(&at.known).evaluate(
+            &mut self.lowering.circuit,
+            &mut self.lowering.faults,
+            &sharpened,
+        );
+        if at.known == Scalar::TRUE || scalar.children().is_empty() {
+            return Ok(value);
+        }
+        // What is known may be of the whole expression, as of `age` in `WHERE age < 18 GROUP BY age`.
+        let named = self
+            .form
+            .define(Definition::Moved { row: at.row, from: at.row, value: scalar.clone() }, scalar.ty());
+        let id = named.as_column().expect("a definition makes a column");
+        let alone = Table { columns: [(id, value)].into(), ..at.table };
+        Ok(alone.assuming(&replaced(at.known.clone(), scalar, &named)).columns[&id].clone())
     }
 
     /// The value of an expression in all rows `row`.
     pub(super) fn value_at(&mut self, row: Row, scalar: &Scalar) -> Planned<Value> {
-        let mut at = if can_fail(scalar) { self.at(row, &[])? } else { self.anywhere(row) };
+        let mut at = if scalar.can_fail() { self.at(row, &[])? } else { self.anywhere(row) };
         self.value(&mut at, scalar)
     }
 

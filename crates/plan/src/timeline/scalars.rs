@@ -1,6 +1,5 @@
 //! Small facts about expressions, and small ways to make them.
 
-use trefoil_operators::can_fail;
 use trefoil_sql::{Arithmetic, Comparison, Constant, Function, Scalar, Type};
 
 /// `value` where all of `guard` is true, and NULL elsewhere.
@@ -22,7 +21,7 @@ pub(super) fn unguarded(scalar: Scalar) -> (Vec<Scalar>, Scalar) {
 fn strip_guards(scalar: Scalar, guard: &mut Vec<Scalar>) -> Scalar {
     match scalar {
         // Its guards may be what keeps it from failing.
-        _ if can_fail(&scalar) => scalar,
+        _ if scalar.can_fail() => scalar,
         Scalar::Case { mut branches, otherwise } if branches.len() == 1 && is_null(&otherwise) => {
             let (condition, value) = branches.remove(0);
             guard.push(condition);

@@ -125,7 +125,7 @@ impl Planner<'_, '_> {
     fn two_values(&mut self, select: &Select) -> Option<Scalar> {
         let (Window { row, partition, .. }, rows) = self.form.before_distinct(select)?;
         let [value] = &partition[..] else { return None };
-        self.form.free_in(&rows.filter).is_subset(&rows.rows).then_some(())?;
+        (rows.only_row().is_some() && self.form.free_in(&rows.filter).is_subset(&rows.rows)).then_some(())?;
         let [own, neighbour] = [value.clone(), self.form.neighbour(row, &rows.filter, value, 1)];
         let has_neighbour = not_null(self.form.neighbour(row, &rows.filter, &Scalar::TRUE, 1));
         let differs = rows.and([has_neighbour, !own.compare(Comparison::NotDistinct, neighbour)]);

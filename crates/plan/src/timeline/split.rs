@@ -3,7 +3,6 @@
 //! An expression over two rows that no rule can take apart reads just one of them once the other's
 //! part in it is a constant. That costs a scan for each value, which is far less than a sort.
 
-use trefoil_operators::can_fail;
 use trefoil_sql::{Comparison, Constant, Scalar};
 
 use super::form::{Form, Row, Select};
@@ -53,7 +52,7 @@ impl Planner<'_, '_> {
     fn cases_of(&mut self, scalars: &[Scalar], filter: &[Scalar], row: Row) -> Planned<Vec<Case>> {
         let mut pieces = Vec::new();
         scalars.iter().try_for_each(|scalar| self.find_pieces(scalar, row, &mut pieces))?;
-        let is_own = |term: &&Scalar| self.form.free(term) == [row].into() && !can_fail(term);
+        let is_own = |term: &&Scalar| self.form.free(term) == [row].into() && !term.can_fail();
         let mut at = self.at(row, &filter.iter().filter(is_own).cloned().collect::<Vec<_>>())?;
         let mut cases = vec![Case::default()];
         for piece in pieces {
@@ -78,7 +77,7 @@ impl Planner<'_, '_> {
     fn find_pieces(&self, scalar: &Scalar, row: Row, pieces: &mut Vec<Scalar>) -> Planned<()> {
         if !self.form.reads(scalar, row) || pieces.contains(scalar) {
             Ok(())
-        } else if self.form.reads_only(scalar, row) && !can_fail(scalar) {
+        } else if self.form.reads_only(scalar, row) && !scalar.can_fail() {
             pieces.push(scalar.clone());
             Ok(())
         } else if scalar.as_column().is_some() {

@@ -71,9 +71,8 @@ impl<'a, 'b> Planner<'a, 'b> {
         for (term, &coefficient) in &slack.terms {
             let row =
                 [lookup.source, lookup.target].into_iter().find(|&row| self.form.reads_only(term, row))?;
-            let number = Some(term)
-                .filter(|term| !trefoil_operators::can_fail(term))
-                .and_then(|term| self.value_at(row, term).ok())?;
+            let number =
+                Some(term).filter(|term| !term.can_fail()).and_then(|term| self.value_at(row, term).ok())?;
             let number = number.number(&mut self.lowering.circuit);
             let ends = [
                 i128::from(i64::try_from(number.low).ok()?) * coefficient,

@@ -5,7 +5,7 @@ use trefoil_circuits::scan::Direction;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
 use trefoil_operators::segments::{self, Op, Partitions, Segments};
-use trefoil_operators::{Grouping, Number, Value, can_fail};
+use trefoil_operators::{Grouping, Number, Value};
 use trefoil_schema::Help;
 use trefoil_sql::{AggregateFunction, Bound, Comparison, DatePart, Function, Scalar, Type, WindowFunction};
 
@@ -67,7 +67,7 @@ impl Planner<'_, '_> {
 
     /// If `value` only changes with the date, and never back, `segments` cut wherever it does.
     fn periods(&mut self, segments: Segments, value: &Scalar, row: Row) -> Planned<Option<Segments>> {
-        if self.form.date_of(rises_with(value)) != Some(row) || can_fail(value) {
+        if self.form.date_of(rises_with(value)) != Some(row) || value.can_fail() {
             return Ok(None);
         }
         if self.is_date(value) && segments == self.timeline.keys {
