@@ -4,6 +4,7 @@
 
 mod fold;
 mod frames;
+mod kinds;
 mod values;
 mod windows;
 

@@ -36,11 +36,6 @@ impl Orders {
         self.known.push(plain.map_while(|key| name(&table.columns[&key.column])).collect());
     }
 
-    /// How many tables have been sorted.
-    pub fn count(&self) -> usize {
-        self.0.len()
-    }
-
     pub fn has(&self, values: &[Value]) -> bool {
         let names: Option<Vec<_>> = values.iter().map(name).collect();
         names

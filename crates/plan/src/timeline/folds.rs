@@ -16,6 +16,11 @@ use super::linear::{difference, difference_in};
 use super::scalars::not_null;
 use super::{NoRule, Planned, Planner};
 
+/// About what it costs to sort a large table by the key and one more column, in gates a row.
+const GATES_TO_SORT: u64 = 40_000;
+/// The first case pays for what all of them share, so with no more than these it overstates their cost.
+const FEW_CASES: usize = 8;
+
 /// A fold over one row, with its conditions sorted by what they read.
 #[derive(Clone, Debug)]
 pub(super) struct Lookup {
@@ -185,9 +190,21 @@ impl Planner<'_, '_> {
             return Err(NoRule);
         }
         let cases = self.cases(&ties, &select.filter)?;
-        let parts =
+        let parts: Vec<_> =
             cases.iter().map(|case| (case.narrow(select, &self.form), case.apply(argument))).collect();
         let ty = if *kind == Kind::Exists { Type::Boolean } else { argument.ty() };
+        // One case tells whether all of them are worth building.
+        let (size, mark) = (self.lowering.circuit.size(), self.lowering.circuit.mark());
+        let sample = self.form.fold_all(*kind, ty, vec![parts[parts.len() / 2].clone()]);
+        let sample = self.value_at(target, &sample)?.wires();
+        let c = &self.lowering.circuit;
+        let gates = c.cost_since(mark, &sample).products / self.timeline.keys.shape.rows() as u64;
+        if parts.len() > FEW_CASES
+            && (gates * parts.len() as u64 > GATES_TO_SORT
+                || size + (c.size() - size) * parts.len() / 2 > self.most_operations)
+        {
+            return Err(NoRule);
+        }
         let mut whole = self.form.fold_all(*kind, ty, parts);
         match *kind {
             Kind::CountTo(cap) => whole = self.capped(whole, cap),

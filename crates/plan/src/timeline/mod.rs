@@ -37,7 +37,7 @@ use crate::lower::Lowering;
 use form::{Form, Row};
 
 /// Scans that take a larger circuit than this are no better than a sort.
-const MOST_OPERATIONS: usize = 1 << 21;
+const MOST_OPERATIONS: usize = 1 << 20;
 
 /// The query has a shape that scans cannot do.
 struct NoRule;

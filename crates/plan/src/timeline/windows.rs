@@ -16,7 +16,7 @@ use super::scalars::{is_null, rises_with};
 use super::{NoRule, Planned, Planner};
 
 /// A partition by a column with more values than this takes more scans than a sort is worth.
-const MOST_CLASSES: usize = 1100;
+const MOST_CLASSES: usize = 4200;
 
 /// The way through rows whose order is left open. This way, a first row is a gate cheaper to find.
 pub(super) const UNORDERED: Direction = Direction::Backward;
@@ -52,8 +52,22 @@ impl Planner<'_, '_> {
         let (c, most_rows) = (&mut self.lowering.circuit, self.form.range(window.row).most_rows);
         let classes =
             Grouping::new(c, &classes).filter(|classes| classes.size() <= MOST_CLASSES).ok_or(NoRule)?;
+        if window.function == WindowFunction::RowNumber
+            && is_first_or_not(window)
+            && tie_breakers.is_none()
+            && classes.size() > 2
+        {
+            return Ok(first_or_second(whole.first_of_kind(
+                c,
+                direction,
+                at.table.valid,
+                classes.code(),
+                classes.size(),
+            )));
+        }
         let mut results = Vec::new();
         for valid in classes.one_hot(c, at.table.valid) {
+            (c.size() <= self.most_operations).then_some(()).ok_or(NoRule)?;
             let partitions = Partitions { whole, peers, direction, valid, is_dense: false, most_rows };
             let result = match &tie_breakers {
                 None => partitions.function(c, &window.function, &values, window.cap),
@@ -189,16 +203,15 @@ fn by_first_row(
     let is_record = less(c, &best_before, &score);
     let is_best = peers.first_with(c, direction.opposite(), is_record);
     let first = whole.first_with(c, direction, is_best);
-    let rank = |is_first: Wire| Value::exact(Type::Integer, Number::new(&[!is_first], 1, 2));
-    let is_capped = window.cap.is_some_and(|cap| cap <= 2);
+    let is_capped = is_first_or_not(window);
     match &window.function {
-        WindowFunction::RowNumber if is_capped => Some(rank(first)),
+        WindowFunction::RowNumber if is_capped => Some(first_or_second(first)),
         WindowFunction::Rank | WindowFunction::DenseRank if is_capped => {
             let met = whole.before(c, direction, Op::Max, &[valid]);
             let is_late = peers.spread(c, direction, &met)[0];
             let best = peers.whole(c, Op::Max, &score);
             let is_best = equal(c, &score, &best);
-            Some(rank(c.and(is_best, !is_late)))
+            Some(first_or_second(c.and(is_best, !is_late)))
         }
         WindowFunction::FirstValue(_, frame)
             if frame.start == Bound::Unbounded && !matches!(frame.end, Bound::Offset(..0)) =>
@@ -207,4 +220,13 @@ fn by_first_row(
         }
         _ => None,
     }
+}
+
+/// Whether all that is asked of a rank is whether it is 1.
+fn is_first_or_not(window: &Window) -> bool {
+    window.cap.is_some_and(|cap| cap <= 2)
+}
+
+fn first_or_second(is_first: Wire) -> Value {
+    Value::exact(Type::Integer, Number::new(&[!is_first], 1, 2))
 }
