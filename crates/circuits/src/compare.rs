@@ -141,6 +141,19 @@ impl Place {
 /// One gate a bit. Against a run of equal constant bits the chain is one AND or OR, and so a tree.
 fn ripple(c: &mut Circuit, pairs: &[(Wire, Wire)], mut carry: Wire) -> Wire {
     let known = |&(a, b): &(Wire, Wire)| a.min(b).as_constant();
+    // Two bits whose product is stored take one gate between them.
+    let is_free = |two: &[(Wire, Wire)]| {
+        two.iter().all(|pair| known(pair).is_some())
+            && c.has_product(two[0].0.max(two[0].1), two[1].0.max(two[1].1))
+    };
+    if (carry.as_constant().is_none() || pairs.len() > 2)
+        && let Some(at) = pairs.windows(2).position(is_free)
+    {
+        let carry = ripple(c, &pairs[..at], carry);
+        let [with, without] = [Wire::ONE, Wire::ZERO].map(|carry| ripple(c, &pairs[at..at + 2], carry));
+        let carry = c.mux(carry, with, without);
+        return ripple(c, &pairs[at + 2..], carry);
+    }
     for run in pairs.chunk_by(|x, y| known(x).is_some() && known(x) == known(y)) {
         let wires: Vec<Wire> = run.iter().map(|&(a, b)| a.max(b)).chain([carry]).collect();
         carry = match known(&run[0]) {

@@ -60,8 +60,13 @@ pub fn select(c: &mut Circuit, choices: &[(Wire, &[Wire])]) -> Vec<Wire> {
 /// The AND of all the wires. Those that are ready first are combined first.
 pub fn all(c: &mut Circuit, wires: &[Wire]) -> Wire {
     let mut seen = std::collections::BTreeSet::new();
-    let distinct = wires.iter().filter(|&&wire| wire != Wire::ONE && seen.insert(wire));
-    let mut ready: BinaryHeap<_> = distinct.zip(0..).map(|(&w, at)| Reverse((c.depth(w), at, w))).collect();
+    let mut distinct: Vec<Wire> = Vec::new();
+    for &wire in wires.iter().filter(|&&wire| wire != Wire::ONE && seen.insert(wire)) {
+        let partner = distinct.pop_if(|last| c.has_product(*last, wire));
+        distinct.push(c.and(partner.unwrap_or(Wire::ONE), wire));
+    }
+    let mut ready: BinaryHeap<_> =
+        distinct.iter().zip(0..).map(|(&w, at)| Reverse((c.depth(w), at, w))).collect();
     loop {
         let Some(Reverse((_, at, first))) = ready.pop() else { return Wire::ONE };
         let Some(Reverse((_, _, second))) = ready.pop() else { return first };

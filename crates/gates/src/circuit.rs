@@ -64,6 +64,8 @@ pub struct Cost {
 pub struct Circuit {
     pub(crate) nodes: Vec<Node>,
     known: FxHashMap<Definition, Wire>,
+    /// Products that are stored beside their factors. The lesser factor comes first.
+    products: FxHashMap<[Wire; 2], Wire>,
     label: Label,
 }
 
@@ -76,7 +78,12 @@ impl Default for Circuit {
 impl Circuit {
     /// An empty circuit.
     pub fn new() -> Circuit {
-        let mut circuit = Circuit { nodes: Vec::new(), known: FxHashMap::default(), label: Label::default() };
+        let mut circuit = Circuit {
+            nodes: Vec::new(),
+            known: FxHashMap::default(),
+            products: FxHashMap::default(),
+            label: Label::default(),
+        };
         // Node 0 stands for the constants.
         circuit.add(Op::Public(Pattern::Filled(false)), smallvec![], Shape::new(0, 0));
         circuit
@@ -85,6 +92,17 @@ impl Circuit {
     /// A plane of a stored dataset. The job says what the datasets' numbers mean.
     pub fn stored(&mut self, dataset: usize, plane: usize, shape: Shape) -> Wire {
         self.add(Op::Stored { dataset, plane }, smallvec![], shape)
+    }
+
+    /// Says that `product` holds `a AND b`, so that no function of the two need take a gate.
+    pub fn know_product(&mut self, a: Wire, b: Wire, product: Wire) {
+        assert!(!a.is_inverted() && !b.is_inverted());
+        self.products.insert([a.min(b), a.max(b)], product);
+    }
+
+    /// Whether the product of these two, or of their complements, is known.
+    pub fn has_product(&self, a: Wire, b: Wire) -> bool {
+        self.products.contains_key(&[a.min(b).upright(), a.max(b).upright()])
     }
 
     /// Public bits.
@@ -184,6 +202,11 @@ impl Circuit {
         }
         if a == Wire::ONE || a == b {
             return Some(b);
+        }
+        if let Some(&product) = self.products.get(&[a.upright(), b.upright()]) {
+            let terms = [(b.is_inverted(), a), (a.is_inverted(), b.upright())]
+                .map(|(has, term)| if has { term } else { Wire::ZERO });
+            return Some(self.xor_all(&[product, terms[0], terms[1]]));
         }
         (self.is_public(a) || self.is_public(b)).then(|| {
             let shape = self.common_shape(&[a, b]);

@@ -46,6 +46,7 @@ impl Rows<'_> {
                     is_max,
                 ));
             }
+            Help::Product { plane } => return Some(self.c.and(self.planes[plane], self.planes[plane + 1])),
             Help::FirstOfYear => self.is_as_before(order.year.clone()?.planes.chain(order.null)),
             Help::FirstOfSpan { bits, is_odd } => self.is_in_span_as_before(order, bits, is_odd),
         };

@@ -97,6 +97,9 @@ pub fn help_plane(layout: &Layout, planes: &[Plane], help: Help) -> Option<Plane
     Some(match help {
         Help::LastOfKey => last_of(first_of_key),
         Help::LastOfOrder => last_of(&planes[layout.first_of_order?]),
+        Help::Product { plane } => {
+            Plane::from_fn(rows, |row| planes[plane].get(row) && planes[plane + 1].get(row))
+        }
         Help::FirstOfYear => {
             let year = order.year.as_ref()?;
             first_of(&|row| (number(year.planes.clone(), row), is_null(order, row)))

@@ -1,12 +1,17 @@
 //! Planes that each merge derives, so that no query has to. Which there are follows from the schema alone.
 
-use crate::{Field, Table, TableLayout};
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use crate::{Column, Encoding, Field, Table, TableLayout};
 
 /// Windows up to `2^this` days long have stored spans. Longer ones work theirs out.
 const MOST_SPAN_BITS: usize = 10;
-/// Records are kept for columns up to this wide...
-const MOST_RECORD_BITS: usize = 16;
-/// ...and for so many columns of a table. Each costs a merge about ten gates a row for each bit.
+/// Records and products are kept for columns up to this wide.
+const MOST_NARROW_BITS: usize = 16;
+/// Products are also kept for so many first bytes of a text.
+const COMPARED_BYTES: usize = 4;
+/// Records are kept for so many columns of a table. Each costs a merge about ten gates a row for each bit.
 const MOST_RECORD_COLUMNS: usize = 8;
 
 /// What a derived plane is set on.
@@ -24,6 +29,9 @@ pub enum Help {
     /// The rows of a table with no date whose value in a column is greater, or less, than in all earlier
     /// rows of their key. So the last such row has the key's extreme. NULL sets no record.
     Record { table: usize, column: usize, is_max: bool },
+    /// The rows in which this plane and the next are both set. It halves the gates of a comparison with
+    /// a constant.
+    Product { plane: usize },
 }
 
 /// The help for a family whose rows are ordered by `order` within a key.
@@ -38,11 +46,26 @@ pub(crate) fn for_family(tables: &[Table], members: &[TableLayout], order: Optio
     for member in members.iter().filter(|member| tables[member.table].order_column.is_none()) {
         let is_narrow = |&column: &usize| {
             Some(column) != tables[member.table].key_column
-                && (1..=MOST_RECORD_BITS).contains(&member.columns[column].value.len())
+                && (1..=MOST_NARROW_BITS).contains(&member.columns[column].value.len())
         };
         for column in (0..member.columns.len()).filter(is_narrow).take(MOST_RECORD_COLUMNS) {
             help.extend([false, true].map(|is_max| Help::Record { table: member.table, column, is_max }));
         }
     }
+    let columns = members.iter().flat_map(|member| tables[member.table].columns.iter().zip(&member.columns));
+    let products: BTreeSet<usize> = columns
+        .filter_map(|(column, field)| compared(column, field))
+        .flat_map(|planes| (planes.start..planes.end.saturating_sub(1)).step_by(2))
+        .collect();
+    help.extend(products.into_iter().map(|plane| Help::Product { plane }));
     help
+}
+
+/// The planes of a column that filters are likely to compare with constants: codes, dates and the
+/// beginnings of texts, but not amounts and identifiers.
+fn compared(column: &Column, field: &Field) -> Option<Range<usize>> {
+    match column.encoding {
+        Encoding::Bytes(bytes) => Some(field.value.end - 8 * bytes.min(COMPARED_BYTES)..field.value.end),
+        _ => Some(field.value.clone()).filter(|planes| planes.len() <= MOST_NARROW_BITS),
+    }
 }

@@ -80,7 +80,8 @@ impl Partial {
             Sum | Avg | Variance { .. } | Stddev { .. } => {
                 let addend = addend(c, argument, function == Sum);
                 let Number { bits, low, .. } = addend.ratio(c).numerator;
-                let is_zeroed = argument.is_zeroed() && argument.without_help().wires().starts_with(&bits);
+                let wires = argument.without_help().wires();
+                let is_zeroed = argument.is_zeroed() && wires[..wires.len() - 1].starts_with(&bits);
                 let sum = |bits| Part { fold: Fold::Sum, bits, when: if is_zeroed { when } else { present } };
                 let mut parts =
                     vec![tally(if function == Sum && low.is_zero() { Fold::Max } else { Fold::Sum })];

@@ -9,7 +9,7 @@ use trefoil_circuits::word::{self, bits_for};
 use trefoil_gates::{Circuit, Wire};
 use trefoil_schema::Help;
 
-use super::{Interval, Side, Timeline, Window};
+use super::{Interval, Side, Timeline, Window, met_by_others};
 use crate::segments::{Op, Segments};
 
 /// Looking at more classes of buckets than this costs more than a merge.
@@ -32,6 +32,18 @@ impl Timeline {
     /// There is one bit more than `bits`. Where that is set, the gap is no less than `2^bits`, or
     /// there is no such row, and the other bits mean nothing.
     pub fn gap(&self, c: &mut Circuit, direction: Direction, source: Wire, bits: usize) -> Vec<Wire> {
+        self.gap_from(c, direction, source, bits, false)
+    }
+
+    /// [`Timeline::gap`]. If `is_apart`, it need not be right in the rows of `source`.
+    fn gap_from(
+        &self,
+        c: &mut Circuit,
+        direction: Direction,
+        source: Wire,
+        bits: usize,
+        is_apart: bool,
+    ) -> Vec<Wire> {
         let own = word::resize(&self.date, bits);
         let theirs = scan::latest(c, self.keys.shape, direction, source, &own).before;
         let (later, earlier) =
@@ -39,8 +51,15 @@ impl Timeline {
         let mut gap = subtract(c, later, earlier, bits + 1);
         // Spans of two buckets can be laid in two ways. A source in the row's own bucket shares both
         // spans with it, and one in the next bucket shares one; that one is near if the low bits wrapped.
-        let [even, odd] = [false, true]
-            .map(|is_odd| self.spans(c, bits, is_odd).before(c, direction, Op::Max, &[source])[0]);
+        let [even, odd] = [false, true].map(|is_odd| {
+            let spans = self.spans(c, bits, is_odd);
+            let met = if is_apart {
+                met_by_others(c, spans, direction, Op::Max, &[source])
+            } else {
+                spans.before(c, direction, Op::Max, &[source])
+            };
+            met[0]
+        });
         gap[bits] = !word::majority(c, even, odd, gap[bits]);
         gap
     }
@@ -68,23 +87,23 @@ impl Timeline {
             return c.and(any, !is_too_near);
         };
         match near {
-            0 if side.sources_lead => self.nearest_in(c, direction, source, 0, far),
+            0 if side.sources_lead => self.nearest_in(c, side, source, 0, far),
             0 => {
                 let later_that_day = self.days.through(c, direction.opposite(), Op::Max, &[source])[0];
-                let met = self.nearest_in(c, direction, source, 0, far);
+                let met = self.nearest_in(c, side, source, 0, far);
                 c.or(met, later_that_day)
             }
-            _ if is_single => self.nearest_in(c, direction, source, near, far),
-            1 if side.sources_trail => self.nearest_in(c, direction, source, 0, far),
+            _ if is_single => self.nearest_in(c, side, source, near, far),
+            1 if side.sources_trail => self.nearest_in(c, side, source, 0, far),
             1 => {
                 // A source of the same day would hide the one that counts, so each speaks from its day's end.
                 let that_day = self.days.through(c, direction, Op::Max, &[source])[0];
                 let day_end = self.days.entry(c, direction.opposite());
                 let days = c.and(that_day, day_end);
-                self.nearest_in(c, direction, days, 0, far)
+                self.nearest_in(c, Side { sources_lead: false, ..side }, days, 0, far)
             }
             _ if near <= far - near + 2 => self.any_by_runs(c, direction, source, near, far),
-            _ => self.any_by_classes(c, direction, source, near, far).unwrap_or_else(|| {
+            _ => self.any_by_classes(c, side, source, near, far).unwrap_or_else(|| {
                 let met = self.fold_shifted(
                     c,
                     direction,
@@ -105,8 +124,9 @@ impl Timeline {
     }
 
     /// Whether the nearest source that a scan met before the row lies `near..=far` days back.
-    fn nearest_in(&self, c: &mut Circuit, direction: Direction, source: Wire, near: u128, far: u128) -> Wire {
-        let gap = self.gap(c, direction, source, bits_for(far));
+    fn nearest_in(&self, c: &mut Circuit, side: Side, source: Wire, near: u128, far: u128) -> Wire {
+        let gap =
+            self.gap_from(c, side.direction, source, bits_for(far), side.sources_lead || side.sources_trail);
         in_range(c, &gap, near, far)
     }
 
@@ -143,7 +163,7 @@ impl Timeline {
     fn any_by_classes(
         &self,
         c: &mut Circuit,
-        direction: Direction,
+        side: Side,
         source: Wire,
         near: u128,
         far: u128,
@@ -154,11 +174,11 @@ impl Timeline {
             return None;
         }
         let bucket = &self.date[bucket_bits..];
-        let firsts = self.keys.split_by(c, bucket).first_with(c, direction, source);
+        let firsts = self.keys.split_by(c, bucket).first_with(c, side.direction, source);
         let class = word::resize(bucket, classes.ilog2() as usize);
         let sources = [source, firsts].map(|rows| word::one_hot(c, rows, &class, classes as usize)).concat();
         let found: Vec<Wire> =
-            sources.into_iter().map(|rows| self.nearest_in(c, direction, rows, near, far)).collect();
+            sources.into_iter().map(|rows| self.nearest_in(c, side, rows, near, far)).collect();
         Some(word::any(c, &found))
     }
 }

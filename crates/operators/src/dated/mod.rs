@@ -104,7 +104,7 @@ pub struct Timeline {
 }
 
 impl Timeline {
-    /// The timeline in dataset number `family`, if the family has a key.
+    /// The timeline in dataset number `family`, if the family has a key. Tells the circuit of its stored products.
     pub fn stored(c: &mut Circuit, family: usize, layout: &Layout, extent: Extent) -> Option<Timeline> {
         let is_empty = extent.chunks == 0;
         let shape = if is_empty { Shape::single(1) } else { Shape::new(extent.chunks, extent.len) };
@@ -113,11 +113,16 @@ impl Timeline {
             layout.help_planes().map(|(help, number)| (help, plane(number))).collect();
         let keys = Segments { shape, first: plane(layout.first_of_key?), last: find(&help, Help::LastOfKey) };
         let last = find(&help, Help::LastOfOrder);
+        let factors = |&(help, product): &(Help, Wire)| match help {
+            Help::Product { plane: first } if !is_empty => Some([plane(first), plane(first + 1), product]),
+            _ => None,
+        };
+        let products: Vec<[Wire; 3]> = help.iter().filter_map(factors).collect();
         let order = layout.order.as_ref();
         let is_undated = |table: &&trefoil_schema::TableLayout| {
             order.is_none_or(|order| table.columns.iter().all(|field| field != order))
         };
-        Some(Timeline {
+        let timeline = Timeline {
             keys,
             days: layout.first_of_order.map_or(keys, |first| Segments { shape, first: plane(first), last }),
             date: order.map_or(Vec::new(), |order| order.value.clone().map(&mut plane).collect()),
@@ -125,7 +130,9 @@ impl Timeline {
             tables: layout.tables.iter().map(|member| member.table).collect(),
             undated: layout.tables.iter().take_while(is_undated).count(),
             help,
-        })
+        };
+        products.into_iter().for_each(|[a, b, product]| c.know_product(a, b, product));
+        Some(timeline)
     }
 
     /// A plane of help, if it is stored.
