@@ -49,3 +49,11 @@ SELECT e.charge, top.n FROM encounters e
 LEFT JOIN (SELECT dx_code, COUNT(*) AS n FROM encounters GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3) top USING (dx_code);
 SELECT e.charge FROM encounters e
 WHERE NOT EXISTS (SELECT 1 FROM (SELECT drug_id FROM medications ORDER BY 1 LIMIT 5) x WHERE x.drug_id % 5 = e.dx_group OR x.drug_id = e.provider_id);
+-- On the timeline's key, which is already in order.
+SELECT e.patient_id, m.patient_id, e.charge FROM encounters e
+JOIN medications m ON m.patient_id = e.patient_id AND m.days_supply * e.dx_group > e.length_of_stay;
+SELECT e.patient_id, m.next FROM encounters e
+JOIN (SELECT CAST(patient_id AS DECIMAL(30, 0)) + 1 AS next FROM medications) m ON m.next = e.patient_id;
+SELECT p.patient_id, COUNT(DISTINCT e.dx_code), COUNT(*) FROM patients p
+JOIN encounters e ON e.patient_id = p.patient_id AND p.death_date BETWEEN e.admit_date AND e.admit_date + e.length_of_stay
+JOIN medications m ON m.patient_id = p.patient_id AND m.days_supply <> p.zip3 % 31 GROUP BY 1;

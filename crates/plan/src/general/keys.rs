@@ -1,11 +1,16 @@
 //! Sorting tables by columns, unless they are known to be in that order.
 
-use trefoil_gates::{Circuit, Wire};
+use std::collections::BTreeMap;
+
+use trefoil_circuits::compact::prefix_sum;
+use trefoil_circuits::word::bits_for;
+use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_operators::{Ordered, Table, Value};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{ColumnId, ColumnIds, Scalar, SortKey, Type};
 
-use super::{General, Side};
+use super::condition::Term;
+use super::{General, Side, unsigned};
 
 /// The orders that valid rows are known to have, each a list of columns that ascend with NULLs last.
 ///
@@ -14,6 +19,8 @@ use super::{General, Side};
 #[derive(Default)]
 pub struct Orders {
     known: Vec<Vec<Vec<Wire>>>,
+    /// For the key of each timeline, the shape and the plane that marks the first row of each value.
+    timelines: Vec<(Vec<Wire>, Shape, Wire)>,
     /// How many orders have had to be made by a sort.
     pub sorts: usize,
 }
@@ -26,9 +33,24 @@ impl Orders {
             let indexed = table.key_column.into_iter().chain(table.order_column);
             let columns: Vec<_> = indexed.map(|column| (ids.fresh(Type::Integer), column)).collect();
             let keys: Vec<SortKey> = columns.iter().map(|&(id, _)| ascending(id)).collect();
-            orders.note(&Table::stored(c, schema, sizes, number, &columns), &keys);
+            let stored = Table::stored(c, schema, sizes, number, &columns);
+            orders.note(&stored, &keys);
+            let firsts = schema.families[table.family].layout.first_of_key;
+            if let Some(plane) = firsts.filter(|_| sizes.families[table.family].chunks > 0) {
+                let key = stored.columns[&keys[0].column].without_help().wires();
+                orders.timelines.push((key, stored.shape, c.stored(table.family, plane, stored.shape)));
+            }
         }
         orders
+    }
+
+    /// If `value` is a timeline's key, still in its stored rows: how many keys there are up to each row.
+    /// That has the same order, and for a 64-bit token less than half the bits.
+    fn rank(&self, c: &mut Circuit, value: &Value) -> Option<Value> {
+        let name = name(value)?;
+        let &(_, shape, first) = self.timelines.iter().find(|timeline| timeline.0 == name)?;
+        let width = bits_for(shape.rows() as u128);
+        (width + 1 < name.len()).then(|| unsigned(&prefix_sum(c, shape, &[first], width).through))
     }
 
     pub fn note(&mut self, table: &Table, keys: &[SortKey]) {
@@ -73,20 +95,38 @@ pub struct Keyed<'a> {
     pub keys: Vec<SortKey>,
     /// The keys before they were brought to the other side's encoding.
     originals: Vec<Value>,
+    /// The column that a key is the rank of.
+    ranked: BTreeMap<ColumnId, ColumnId>,
 }
 
 impl Keyed<'_> {
     pub fn new(side: Side<'_>) -> Keyed<'_> {
-        Keyed { side, keys: Vec::new(), originals: Vec::new() }
+        Keyed { side, keys: Vec::new(), originals: Vec::new(), ranked: BTreeMap::new() }
+    }
+
+    /// The order that the keys give, in the side's own columns where it can be.
+    pub fn order(&self) -> Vec<SortKey> {
+        let own =
+            |key: &SortKey| SortKey { column: *self.ranked.get(&key.column).unwrap_or(&key.column), ..*key };
+        self.keys.iter().map(own).collect()
     }
 }
 
 impl General<'_> {
-    /// Sorts by `keys`, and leaves their columns on the wires of the keys.
+    /// Sorts by `keys`, unless the rows are known to be in that order.
     pub(super) fn order(&mut self, side: &Side<'_>, keys: &[SortKey]) -> Ordered {
         let values: Vec<Value> = keys.iter().map(|key| side.table.columns[&key.column].clone()).collect();
         let is_sorted = keys.iter().all(|key| *key == ascending(key.column)) && self.orders.has(&values);
-        self.order_unless(is_sorted, side, keys)
+        let (mut side, mut narrow) = (side.clone(), keys.to_vec());
+        for (key, value) in narrow.iter_mut().zip(&values).filter(|(key, _)| **key == ascending(key.column)) {
+            if let Some(rank) = self.orders.rank(self.c, value) {
+                key.column = self.ids.fresh(Type::Integer);
+                side.table.columns.insert(key.column, rank);
+            }
+        }
+        let ordered = self.order_unless(is_sorted, &side, &narrow);
+        self.orders.note(&ordered.table, keys);
+        ordered
     }
 
     pub(super) fn order_keyed(&mut self, keyed: &Keyed<'_>) -> Ordered {
@@ -94,6 +134,7 @@ impl General<'_> {
         self.order_unless(is_sorted, &keyed.side, &keyed.keys)
     }
 
+    /// Leaves the columns of `keys` on the wires of the keys, so that they do not move twice.
     pub(super) fn order_unless(&mut self, is_sorted: bool, side: &Side<'_>, keys: &[SortKey]) -> Ordered {
         let mut table = side.table.clone();
         table.columns.values_mut().for_each(|value| *value = value.without_help());
@@ -114,6 +155,40 @@ impl General<'_> {
         };
         self.orders.note(&ordered.table, keys);
         ordered
+    }
+
+    /// The two sides of a join, each with its half of the `keys`.
+    pub(super) fn keyed<'r>(
+        &mut self,
+        source: Side<'r>,
+        probe: Side<'r>,
+        keys: &[Term],
+    ) -> (Keyed<'r>, Keyed<'r>) {
+        let (mut source, mut probe) = (Keyed::new(source), Keyed::new(probe));
+        for key in keys {
+            if self.add_rank([&mut source, &mut probe], key).is_none() {
+                self.add_key((&mut source, &key.source), (&mut probe, &[&key.probe]), false);
+            }
+        }
+        (source, probe)
+    }
+
+    /// If both halves of `key` are the key of one timeline, gives both sides its rank as a key.
+    fn add_rank<'r>(&mut self, sides: [&mut Keyed<'r>; 2], key: &Term) -> Option<()> {
+        let columns = [key.source.as_column()?, key.probe.as_column()?];
+        let values = [0, 1].map(|side| sides[side].side.table.columns[&columns[side]].without_help());
+        let rank = self.orders.rank(self.c, &values[0]).filter(|_| agree(&values[0], &values[1]))?;
+        // The same wires may still stand for `x` on one side and `x + 1` on the other.
+        let unified = Value::unify(self.c, &values);
+        (unified[0].wires() == unified[1].wires()).then_some(())?;
+        for ((keyed, column), value) in sides.into_iter().zip(columns).zip(values) {
+            let id = self.ids.fresh(Type::Integer);
+            keyed.side.table.columns.insert(id, rank.clone());
+            keyed.keys.push(ascending(id));
+            keyed.originals.push(value);
+            keyed.ranked.insert(id, column);
+        }
+        Some(())
     }
 
     /// Gives both sides one more key, in a common encoding. The probe gets a choice of several.

@@ -13,7 +13,6 @@ use trefoil_sql::{
 
 use super::condition::{Condition, Term};
 use super::group::so_far;
-use super::keys::Keyed;
 use super::{General, Side};
 
 /// A run of rows for each left row, in which its candidates stand beside it.
@@ -72,7 +71,7 @@ impl General<'_> {
         } else {
             let (sorted_source, sorted_probe) = (self.order_keyed(&source), self.order_keyed(&probe));
             let (_, probes, table) = self.carry(&sorted_source, &sorted_probe, keys.len());
-            (probes, table, probe.keys)
+            (probes, table, probe.order())
         };
         Pairs { table, first: Wire::ONE, heads, right_columns, left_rows: rows, rows, order }
     }
@@ -107,7 +106,7 @@ impl General<'_> {
         let (source, probe) = self.keyed(source, probe, keys);
         let (sorted_source, sorted_probe) = (self.order_keyed(&source), self.order_keyed(&probe));
         let (heads, _, table) = self.carry(&sorted_source, &sorted_probe, keys.len());
-        Pairs { table, first: heads, heads, right_columns, left_rows, rows, order: source.keys }
+        Pairs { table, first: heads, heads, right_columns, left_rows, rows, order: source.order() }
     }
 
     /// Each row of `source` heads a copy of each row of `probe` that matches it in the keys, and in a
@@ -153,19 +152,6 @@ impl General<'_> {
         let pairs =
             Pairs { table, first: heads, heads, right_columns, left_rows, rows, order: counted.source_keys };
         (pairs, condition.residual())
-    }
-
-    pub(super) fn keyed<'r>(
-        &mut self,
-        source: Side<'r>,
-        probe: Side<'r>,
-        keys: &[Term],
-    ) -> (Keyed<'r>, Keyed<'r>) {
-        let (mut source, mut probe) = (Keyed::new(source), Keyed::new(probe));
-        for key in keys {
-            self.add_key((&mut source, &key.source), (&mut probe, &[&key.probe]), false);
-        }
-        (source, probe)
     }
 
     /// Merges two tables. Returns which rows are the source's, which are the probe's, and the probes

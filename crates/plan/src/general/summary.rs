@@ -174,8 +174,8 @@ impl General<'_> {
         let values = between(self.c, near.as_ref(), &far, &nulls);
         let (end_rank, mut probes) = (far.bits(self.c, far.rank), far.probes);
         probes.columns.extend(aggregates.iter().map(|(id, _)| *id).zip(values));
-        self.orders.note(&probes, &probe.keys);
-        Summary { probes, end_rank, source: sorted, source_keys: source.keys }
+        self.orders.note(&probes, &probe.order());
+        Summary { probes, end_rank, source: sorted, source_keys: source.order() }
     }
 
     /// Totals the source's rows that have a probe's keys and come before it, or also tie with it.
