@@ -17,22 +17,18 @@ pub struct Network {
 }
 
 impl Network {
+    /// Starts an empty network with the program `trefoil`. `flags` are for `dev up`.
+    pub(crate) fn empty(trefoil: &Path, schema: &str, flags: &str) -> Result<Network> {
+        let network = Network { trefoil: trefoil.canonicalize()?, folder: tempfile::tempdir()? };
+        std::fs::write(network.folder().join("schema.sql"), schema)?;
+        let up = format!("dev up --dir net --schema schema.sql --policy open {flags}");
+        network.call(&up.split(' ').collect::<Vec<_>>())?;
+        Ok(network)
+    }
+
     /// Starts a network of the Tidewater schema with the program `trefoil`, and uploads `data` to it.
     pub fn start(trefoil: &Path, schema: &Schema, data: &Data) -> Result<Network> {
-        let network = Network { trefoil: trefoil.canonicalize()?, folder: tempfile::tempdir()? };
-        std::fs::write(network.folder.path().join("schema.sql"), crate::SCHEMA)?;
-        network.call(&[
-            "dev",
-            "up",
-            "--dir",
-            "net",
-            "--schema",
-            "schema.sql",
-            "--workers",
-            "2",
-            "--policy",
-            "open",
-        ])?;
+        let network = Network::empty(trefoil, crate::SCHEMA, "--workers 2")?;
         for (hospital, files) in csv_files(schema, data) {
             let profile = format!("net/profiles/hospital-{hospital}.toml");
             let mut arguments =
@@ -55,7 +51,13 @@ impl Network {
         Ok(csv.lines().skip(1).map(|line| line.split(',').map(cell).collect()).collect())
     }
 
-    fn call(&self, arguments: &[impl AsRef<std::ffi::OsStr>]) -> Result<String> {
+    /// Where the program runs. It goes when the network does.
+    pub(crate) fn folder(&self) -> &Path {
+        self.folder.path()
+    }
+
+    /// Runs the program, and returns what it printed.
+    pub(crate) fn call(&self, arguments: &[impl AsRef<std::ffi::OsStr>]) -> Result<String> {
         let output = Command::new(&self.trefoil).args(arguments).current_dir(&self.folder).output();
         let output = output.with_context(|| format!("cannot run {}", self.trefoil.display()))?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));

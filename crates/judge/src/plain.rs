@@ -11,7 +11,8 @@ use crate::{Data, Rows};
 pub struct Plain {
     schema: Schema,
     timeline: Timeline,
-    options: Options,
+    /// What [`Plain::run`] compiles with.
+    pub options: Options,
 }
 
 /// What a query gave.

@@ -3,14 +3,13 @@
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use tpchgen::generators::*;
 use trefoil_schema::Schema;
 
-use crate::DuckDb;
+use crate::{DuckDb, Network};
 
 /// The tables, with no key and no index.
 pub const SCHEMA: &str = include_str!("../../../bench/tpch/schema.sql");
@@ -84,69 +83,42 @@ pub struct Benchmark {
 impl Benchmark {
     /// Prints a line for each query. Returns whether every answer was DuckDB's.
     pub fn run(&self) -> Result<bool> {
-        let (folder, mut duckdb) = (tempfile::tempdir()?, DuckDb::start()?);
-        let at = |name: &str| folder.path().join(name).display().to_string();
-        let files = write_and_load(folder.path(), self.scale, &mut duckdb)?;
-        std::fs::write(at("schema.sql"), SCHEMA)?;
-        let size =
-            format!("--hospitals 1 --policy open --workers {} --delay-ms {}", self.workers, self.delay_ms);
-        let (network, schema) = (at("network"), at("schema.sql"));
-        self.trefoil(
-            ["dev", "up", "--dir", &network, "--schema", &schema].into_iter().chain(size.split(' ')),
-        )?;
-        let outcome = self.upload_and_ask(&at, &files, &mut duckdb);
-        self.trefoil(["dev", "down", "--dir", &network])?;
-        outcome
-    }
+        let flags = format!("--hospitals 1 --workers {} --delay-ms {}", self.workers, self.delay_ms);
+        let (network, mut duckdb) = (Network::empty(&self.trefoil, SCHEMA, &flags)?, DuckDb::start()?);
+        let files = write_and_load(network.folder(), self.scale, &mut duckdb)?;
+        let upload =
+            "upload --profile net/profiles/hospital-1.toml --batch all".split(' ').map(str::to_owned);
+        network.call(&upload.chain(files).collect::<Vec<_>>())?;
 
-    fn upload_and_ask(
-        &self,
-        at: &dyn Fn(&str) -> String,
-        files: &[String],
-        duckdb: &mut DuckDb,
-    ) -> Result<bool> {
-        let [hospital, researcher] =
-            ["hospital-1", "researcher"].map(|name| at(&format!("network/profiles/{name}.toml")));
-        self.trefoil(
-            ["upload", "--profile", &hospital, "--batch", "all"]
-                .into_iter()
-                .chain(files.iter().map(|file| &file[..])),
-        )?;
         println!("query  seconds  GB from each party  rounds  answer");
         let mut all_right = true;
         for number in (1..=22).filter(|number| self.queries.is_empty() || self.queries.contains(number)) {
-            let (sql, stats, start) = (query(number)?, at("stats.json"), Instant::now());
-            let answer = self.trefoil([
-                "query",
-                "--profile",
-                &researcher,
-                "--format",
-                "csv",
-                "--stats",
-                &stats,
-                "--",
-                &sql,
-            ])?;
-            let seconds = start.elapsed().as_secs_f64();
-            let stats: Stats = serde_json::from_reader(File::open(stats)?)?;
-            std::fs::write(at("answer.csv"), answer)?;
-            let read = format!("FROM read_csv('{}', header = true, all_varchar = true)", at("answer.csv"));
-            let answer = duckdb.run(&read)?.map_err(anyhow::Error::msg)?;
-            let difference = duckdb.run(&sql)?.map_err(anyhow::Error::msg)?.difference(&answer.rows, false);
-            all_right &= difference.is_none();
-            let gigabytes = stats.bytes_sent.into_iter().max().unwrap_or(0) as f64 / 1e9;
-            let verdict = difference.unwrap_or_else(|| "equals DuckDB's".to_owned());
-            println!("{number:5}  {seconds:7.1}  {gigabytes:18.2}  {:6}  {verdict}", stats.rounds);
+            all_right &= ask(&network, &mut duckdb, number)?;
         }
         Ok(all_right)
     }
+}
 
-    fn trefoil<'a>(&self, arguments: impl IntoIterator<Item = &'a str>) -> Result<Vec<u8>> {
-        let output = Command::new(&self.trefoil).args(arguments).output();
-        let output = output.with_context(|| format!("cannot run {}", self.trefoil.display()))?;
-        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-        Ok(output.stdout)
-    }
+/// Prints the line of one query, and returns whether its answer was DuckDB's.
+fn ask(network: &Network, duckdb: &mut DuckDb, number: usize) -> Result<bool> {
+    let (sql, answer_file) = (query(number)?, network.folder().join("answer.csv"));
+    let command =
+        "query --profile net/profiles/researcher.toml --format csv --stats stats.json --".split(' ');
+    let start = Instant::now();
+    let answer = network.call(&command.chain([&sql[..]]).collect::<Vec<_>>())?;
+    let seconds = start.elapsed().as_secs_f64();
+
+    std::fs::write(&answer_file, answer)?;
+    let read = format!("FROM read_csv('{}', header = true, all_varchar = true)", answer_file.display());
+    let rows = duckdb.run(&read)?.map_err(anyhow::Error::msg)?.rows;
+    // Rows that tie in a query's order may come either way.
+    let difference = duckdb.run(&sql)?.map_err(anyhow::Error::msg)?.difference(&rows, false);
+
+    let stats: Stats = serde_json::from_reader(File::open(network.folder().join("stats.json"))?)?;
+    let gigabytes = stats.bytes_sent.into_iter().max().unwrap_or(0) as f64 / 1e9;
+    let verdict = difference.as_deref().unwrap_or("equals DuckDB's");
+    println!("{number:5}  {seconds:7.1}  {gigabytes:18.2}  {:6}  {verdict}", stats.rounds);
+    Ok(difference.is_none())
 }
 
 #[derive(serde::Deserialize)]

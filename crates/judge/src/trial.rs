@@ -18,7 +18,7 @@ const SHRINK_TRIES: usize = 400;
 /// The engine and DuckDB, holding the same data.
 pub struct Court {
     pub schema: Schema,
-    plain: Plain,
+    pub plain: Plain,
     duckdb: DuckDb,
     /// If there is one, it answers in place of `plain`.
     network: Option<Network>,

@@ -1,6 +1,6 @@
 //! The operators that sort, with the timeline's scans off, give DuckDB's answers.
 
-use trefoil_judge::{Choices, Class, Court, Data, query};
+use trefoil_judge::{Choices, Class, Court, Data, Verdict, query};
 use trefoil_plan::{Options, SortOptions};
 
 /// Small tables are cut into many chunks, and are not joined by comparing all pairs. With every
@@ -17,23 +17,16 @@ fn options(seed: u64, scans: bool) -> Options {
     Options { scans, sort }
 }
 
-/// Judges each query on the data of `seed`. One that has too many pairs is given more room.
-fn check(court: &mut Court, seed: u64, scans: bool, queries: impl IntoIterator<Item = String>) {
-    court.load(&Data::hostile(&court.schema, seed)).unwrap();
-    for sql in queries {
-        let Ok(wanted) = court.duckdb.run(&sql).unwrap() else { continue };
-        let roomy = Options { scans, sort: SortOptions { few_pairs: 0, ..SortOptions::default() } };
-        let run =
-            court.plain.run_with(&sql, &options(seed, scans)).or_else(|_| court.plain.run_with(&sql, &roomy));
-        let rows = run.unwrap_or_else(|error| panic!("data {seed}: {error}\n{sql}")).rows;
-        if wanted.difference(&rows, false).is_some() {
-            // DuckDB's optimiser has bugs too, so its plainest plan has the last word.
-            let plainest =
-                court.duckdb.run(&format!("PRAGMA disable_optimizer; {sql}")).unwrap().unwrap_or(wanted);
-            assert_eq!(plainest.difference(&rows, false), None, "data {seed}\n{sql}");
-            court.duckdb.run("PRAGMA enable_optimizer").unwrap().unwrap();
-        }
-    }
+/// Each query's verdict on the data of `seed`, with the query.
+fn verdicts(
+    court: &mut Court,
+    seed: u64,
+    scans: bool,
+    queries: impl Iterator<Item = String>,
+) -> Vec<(Verdict, String)> {
+    court.load(&Data::hostile(&court.schema, seed, 1)).unwrap();
+    court.plain.options = options(seed, scans);
+    queries.map(|sql| (court.judge(&sql).unwrap(), sql)).collect()
 }
 
 /// The seeds from `TREFOIL_SEEDS=first..end`, or a few.
@@ -47,17 +40,23 @@ fn check_random(class: Class) {
     let mut court = Court::open().unwrap();
     for seed in seeds(6) {
         let queries = (10 * seed..10 * seed + 10).map(|seed| query(&mut Choices::random(seed), class));
-        check(&mut court, seed, false, queries);
+        for (verdict, sql) in verdicts(&mut court, seed, false, queries) {
+            assert!(
+                matches!(verdict, Verdict::Right { .. } | Verdict::Unjudged(_)),
+                "data {seed}: {verdict:?}\n{sql}"
+            );
+        }
     }
 }
 
 fn check_listed(queries: &str) {
     let mut court = Court::open().unwrap();
     for seed in seeds(4) {
-        let queries: Vec<String> = queries.split_terminator(";\n").map(str::to_owned).collect();
+        let queries = queries.split_terminator(";\n").map(str::to_owned);
         // With scans on, the stored order spares some of the sorts.
-        check(&mut court, seed, seed % 2 == 1, queries.clone());
-        queries.iter().for_each(|sql| drop(court.duckdb.run(sql).unwrap().expect(sql)));
+        for (verdict, sql) in verdicts(&mut court, seed, seed % 2 == 1, queries) {
+            assert!(matches!(verdict, Verdict::Right { .. }), "data {seed}: {verdict:?}\n{sql}");
+        }
     }
 }
 
@@ -89,9 +88,9 @@ fn groups_and_windows() {
 #[test]
 fn passing_the_bound_is_an_error_that_says_how_to_raise_it() {
     let mut court = Court::open().unwrap();
-    court.load(&Data::hostile(&court.schema, 1)).unwrap();
+    court.load(&Data::hostile(&court.schema, 1, 1)).unwrap();
     let sql = "SELECT a.dx_code, b.charge FROM encounters a JOIN encounters b USING (hospital_id)";
-    let pairs = court.duckdb.run(sql).unwrap().unwrap().rows.len();
+    let Verdict::Right { rows: pairs, .. } = court.judge(sql).unwrap() else { panic!("a wrong answer") };
     let ask =
         |rows: usize| court.plain.run_with(&format!("SET join_rows = {rows}; {sql}"), &options(0, false));
     assert_eq!(ask(pairs).unwrap().rows.len(), pairs);

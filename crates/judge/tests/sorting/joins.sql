@@ -51,7 +51,7 @@ SELECT e.charge FROM encounters e
 WHERE NOT EXISTS (SELECT 1 FROM (SELECT drug_id FROM medications ORDER BY 1 LIMIT 5) x WHERE x.drug_id % 5 = e.dx_group OR x.drug_id = e.provider_id);
 -- On the timeline's key, which is already in order.
 SELECT e.patient_id, m.patient_id, e.charge FROM encounters e
-JOIN medications m ON m.patient_id = e.patient_id AND m.days_supply * e.dx_group > e.length_of_stay;
+JOIN medications m ON m.patient_id = e.patient_id AND m.days_supply % e.dx_group > e.length_of_stay;
 SELECT e.patient_id, m.next FROM encounters e
 JOIN (SELECT CAST(patient_id AS DECIMAL(30, 0)) + 1 AS next FROM medications) m ON m.next = e.patient_id;
 SELECT p.patient_id, COUNT(DISTINCT e.dx_code), COUNT(*) FROM patients p
