@@ -60,7 +60,9 @@ impl Scalar {
             Scalar::Arithmetic(Arithmetic::Divide | Arithmetic::Remainder, _, divisor) => {
                 divisor.as_number().is_none_or(|divisor| divisor == 0)
             }
-            Scalar::Call(function, _) => matches!(function, Function::Sqrt | Function::MakeDate),
+            Scalar::Call(function, _) => {
+                matches!(function, Function::Sqrt | Function::MakeDate | Function::ReadInteger)
+            }
             _ => false,
         };
         here || self.children().into_iter().any(Scalar::can_fail)

@@ -3,6 +3,7 @@
 mod arithmetic;
 mod calendar;
 mod like;
+mod search;
 mod sets;
 mod spell;
 mod tabulate;
@@ -96,22 +97,38 @@ impl Evaluator<'_> {
                 self.raise("date field value out of range", !exists);
                 date
             }
-            Function::Length => Value::exact(Type::Integer, Text::of(c, first).characters(c)),
-            Function::Upper => Text::of(c, first).with_case_flipped(c, b'a').into(),
-            Function::Lower => Text::of(c, first).with_case_flipped(c, b'A').into(),
-            Function::Substring { skip, take } => Text::of(c, first).substring(c, skip, take).into(),
-            Function::Right(count) => Text::of(c, first).right(c, count).into(),
-            Function::Trim { leading, trailing } => Text::of(c, first).trim(c, leading, trailing).into(),
-            Function::Concat => {
-                let second = Text::of(c, &operands[1]);
-                let (text, is_cut) = Text::of(c, first).concat(c, &second).limited(c);
-                self.raise("a text is too long", is_cut);
-                text.into()
-            }
             Function::Coalesce | Function::Least | Function::Greatest => {
                 unreachable!("{function:?} has rules of its own for NULL")
             }
+            _ => self.call_on_text(function, operands),
         }
+    }
+
+    fn call_on_text(&mut self, function: Function, operands: &[Value]) -> Value {
+        let c = &mut *self.c;
+        let mut others: Vec<Text> = operands.iter().map(|operand| Text::of(c, operand)).collect();
+        let first = others.remove(0);
+        let text = match function {
+            Function::Length => return Value::exact(Type::Integer, first.characters(c)),
+            Function::Position => return Value::exact(Type::Integer, first.position(c, &others[0])),
+            Function::ReadInteger => {
+                let (number, is_integer) = spell::read_integer(c, first);
+                self.raise("invalid input syntax for type integer", !is_integer);
+                return Value::exact(Type::Integer, number);
+            }
+            Function::Upper => first.with_case_flipped(c, b'a'),
+            Function::Lower => first.with_case_flipped(c, b'A'),
+            Function::Substring { skip, take } => first.substring(c, skip, take),
+            Function::Right(count) => first.right(c, count),
+            Function::Trim { leading, trailing } => first.trim(c, leading, trailing),
+            Function::Field { skip } => first.field(c, &others[0], skip),
+            Function::Concat => first.concat(c, &others[0]),
+            Function::Replace => first.replace(c, &others[0], &others[1]),
+            _ => unreachable!("{function:?} takes no text"),
+        };
+        let (text, is_cut) = text.limited(c);
+        self.raise("a text is too long", is_cut);
+        text.into()
     }
 
     fn raise(&mut self, message: &'static str, rows: Wire) {

@@ -1,6 +1,7 @@
-//! Casts to text.
+//! Casts to text, and from it.
 
-use trefoil_circuits::word;
+use num_bigint::BigInt;
+use trefoil_circuits::{compare, word};
 use trefoil_gates::{Circuit, Wire};
 use trefoil_sql::{Constant, Type};
 
@@ -19,16 +20,31 @@ pub(super) fn as_text(c: &mut Circuit, value: &Value) -> Value {
             Value::choose(c, truth, &yes, &no)
         }
         Type::Date => date(c, value).into(),
-        Type::Double => {
-            let (units, scale) = value.ratio(c).shown(c);
-            let text = decimal(c, &units, scale.into());
-            if scale == 0 { text } else { text.without_trailing(c, b'0').without_trailing(c, b'.') }.into()
-        }
+        Type::Double => unreachable!("a double is not made a text"),
         Type::Integer | Type::Decimal { .. } => {
             let units = value.number(c);
             decimal(c, &units, value.ty().scale().unwrap_or(0).into()).into()
         }
     }
+}
+
+/// The integer that a text spells, and whether it spells one: digits, perhaps after a sign, between spaces.
+pub(super) fn read_integer(c: &mut Circuit, text: Text) -> (Number, Wire) {
+    let mut text = text.trim(c, true, true);
+    let [minus, plus] = [b'-', b'+'].map(|sign| compare::equal_constant(c, &text.byte(0), sign.into()));
+    let has_sign = c.xor(minus, plus);
+    text = text.without_first(c, &Number::unsigned(&[has_sign]));
+    text.0.reverse();
+    let len = text.0.len();
+    let from_last = text.without_leading(c, 0, len);
+    let (mut sum, mut conditions) = (Sum::default(), vec![word::any(c, &from_last.byte(0))]);
+    for (place, byte) in (0..).zip(&from_last.0) {
+        let is_digit = compare::in_range(c, byte, b'0'.into(), b'9'.into());
+        let is_text = word::any(c, byte);
+        conditions.push(!c.xor(is_text, is_digit));
+        sum = sum.plus(&Number::new(byte, 0, 9), BigInt::from(10).pow(place));
+    }
+    (sum.finish(c).negated_if(c, minus), word::all(c, &conditions))
 }
 
 fn date(c: &mut Circuit, value: &Value) -> Text {

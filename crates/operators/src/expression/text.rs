@@ -110,7 +110,7 @@ impl Text {
     }
 
     /// Without the run of `byte` that it ends with.
-    pub fn without_trailing(self, c: &mut Circuit, byte: u8) -> Text {
+    fn without_trailing(self, c: &mut Circuit, byte: u8) -> Text {
         let is_other = |own: &Byte| {
             let [is_end, matches] = [0, byte].map(|byte| compare::equal_constant(c, own, byte.into()));
             !c.xor(is_end, matches)
@@ -135,12 +135,13 @@ impl Text {
         (self, is_cut)
     }
 
-    fn masked(self, c: &mut Circuit, kept: &[Wire]) -> Text {
+    /// The bytes that have a flag, zeroed where it is clear.
+    pub fn masked(self, c: &mut Circuit, kept: &[Wire]) -> Text {
         Text(self.0.iter().zip(kept).map(|(byte, &kept)| word::mask(c, kept, byte)).collect())
     }
 
     /// Moves the text toward its start, by each bit of `bytes` in turn.
-    fn without_first(mut self, c: &mut Circuit, bytes: &Number) -> Text {
+    pub fn without_first(mut self, c: &mut Circuit, bytes: &Number) -> Text {
         self.0.drain(..bytes.low.to_usize().unwrap_or(0).min(self.0.len()));
         for (place, &bit) in bytes.bits.iter().enumerate().rev() {
             let moved = |at: usize| word::mux(c, bit, &self.byte(at + (1 << place)), &self.0[at]);
@@ -155,7 +156,8 @@ fn continues(c: &mut Circuit, byte: &Byte) -> Wire {
     c.and(byte[7], !byte[6])
 }
 
-fn count(c: &mut Circuit, flags: &[Wire]) -> Number {
+/// How many of the flags are set.
+pub(super) fn count(c: &mut Circuit, flags: &[Wire]) -> Number {
     flags
         .iter()
         .fold(Sum::default(), |sum, &flag| sum.plus(&Number::unsigned(&[flag]).narrowed(), 1))

@@ -161,7 +161,7 @@ fn apply(scalar: &Scalar, operands: &[Cell]) -> Result<Cell, Stop> {
             arithmetic(*operator, first.number(), operands[1].number(), scalar.ty())?
         }
         Scalar::Cast(operand, ty) => cast(first, operand.ty(), *ty)?,
-        Scalar::Call(function, _) if matches!(first, Cell::Text(_)) => on_text(*function, operands),
+        Scalar::Call(function, _) if matches!(first, Cell::Text(_)) => on_text(*function, operands)?,
         Scalar::Call(function, _) => on_number(*function, operands)?,
         _ => unreachable!(),
     })
@@ -239,11 +239,22 @@ fn on_date(function: Function, date: i32) -> Option<i32> {
     }
 }
 
-fn on_text(function: Function, operands: &[Cell]) -> Cell {
+fn on_text(function: Function, operands: &[Cell]) -> Result<Cell, Stop> {
     let text = operands[0].text();
     let (characters, length) = (text.chars(), text.chars().count());
-    Cell::Text(match function {
-        Function::Length => return Cell::whole(length),
+    let second = || operands[1].text();
+    Ok(Cell::Text(match function {
+        Function::Length => return Ok(Cell::whole(length)),
+        Function::Position => {
+            return Ok(Cell::whole(text.find(second()).map_or(0, |at| text[..at].chars().count() + 1)));
+        }
+        Function::ReadInteger => {
+            return text.trim_matches(' ').parse::<i128>().map(Cell::whole).or(Err(Stop::Fault));
+        }
+        Function::Replace | Function::Field { skip: 0 } if second().is_empty() => text.into(),
+        Function::Replace => text.replace(second(), operands[2].text()),
+        Function::Field { .. } if second().is_empty() => String::new(),
+        Function::Field { skip } => text.split(second()).nth(skip as usize).unwrap_or_default().into(),
         Function::Upper => text.to_ascii_uppercase(),
         Function::Lower => text.to_ascii_lowercase(),
         Function::Substring { skip, take } => {
@@ -253,9 +264,9 @@ fn on_text(function: Function, operands: &[Cell]) -> Cell {
         Function::Trim { leading, trailing } => {
             text.trim_start_matches(|x| leading && x == ' ').trim_end_matches(|x| trailing && x == ' ').into()
         }
-        Function::Concat => format!("{text}{}", operands[1].text()),
+        Function::Concat => format!("{text}{}", second()),
         _ => unreachable!(),
-    })
+    }))
 }
 
 fn is_like(text: &[u8], pattern: &[Pattern]) -> bool {

@@ -135,6 +135,18 @@ impl World {
                     .expression(Type::Date, depth)
                     .arithmetic(Subtract, self.expression(Type::Date, depth));
             }
+            (5, Type::Integer) if other == CENTS => {
+                return self.call(Function::Position, &[Type::Text; 2], depth);
+            }
+            (5, Type::Integer) if other == TENTHS => {
+                let before =
+                    Scalar::Literal(Constant::Text(self.pick(&["", " ", "+", "00", "-"]).into()), Type::Text);
+                let digits =
+                    Scalar::from(self.column("tiny")).arithmetic(Multiply, self.column("medium").into());
+                let text = Scalar::Call(Function::Concat, vec![before, digits.cast(Type::Text)]);
+                let texts = [text.clone(), text, self.leaf(Type::Text)];
+                return Scalar::Call(Function::ReadInteger, vec![self.pick(&texts)]);
+            }
             (5 | 6, Type::Integer) => {
                 let part = self.pick(&[Year, Quarter, Month, Day, DayOfWeek, DayOfYear]);
                 return self.call(Function::Extract(part), &[Type::Date], depth);
@@ -175,7 +187,18 @@ impl World {
     fn text(&mut self, depth: usize) -> Scalar {
         let (count, ty) =
             (self.random.random_range(0..4), self.pick(&[Type::Boolean, Type::Integer, CENTS, Type::Date]));
-        let function = match self.random.random_range(0..7) {
+        let function = match self.random.random_range(0..9) {
+            7 | 8 => {
+                let (function, literals) =
+                    self.pick(&[(Function::Replace, 2), (Function::Field { skip: count }, 1)]);
+                let text = self.expression(Type::Text, depth);
+                let literal =
+                    |_| Scalar::Literal(Constant::Text(world::text(&mut self.random, 2)), Type::Text);
+                return Scalar::Call(
+                    function,
+                    [text].into_iter().chain((0..literals).map(literal)).collect(),
+                );
+            }
             0 => return self.expression(ty, depth).cast(Type::Text),
             1 => return self.call(Function::Concat, &[Type::Text; 2], depth),
             2 => self.pick(&[Function::Upper, Function::Lower]),

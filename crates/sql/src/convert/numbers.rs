@@ -21,6 +21,9 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
     if name == "as integer" && value.scalar.ty() == Type::Boolean {
         return Ok(value.scalar.cast(Type::Integer));
     }
+    if name == "as integer" && value.kind == Kind::Plain && value.scalar.ty() == Type::Text {
+        return Ok(Scalar::Call(Function::ReadInteger, vec![value.scalar]));
+    }
     let value = value.number()?;
     let ty = value.ty();
     Ok(match (name, digits) {

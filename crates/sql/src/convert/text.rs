@@ -17,9 +17,12 @@ pub(super) const NAMES: &[&str] = &[
     "like",
     "lower",
     "ltrim",
+    "replace",
     "right",
     "rtrim",
+    "split_part",
     "starts_with",
+    "strpos",
     "substr",
     "substring",
     "to_char",
@@ -65,6 +68,18 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
             let mut pattern: Vec<_> = constant(part)?.bytes().map(Pattern::Byte).collect();
             pattern.insert(if name == "ends_with" { 0 } else { pattern.len() }, Pattern::AnyMany);
             return Ok(Scalar::Like(Box::new(text), pattern));
+        }
+        ("strpos", [part]) => {
+            return Ok(Scalar::Call(Function::Position, vec![text, part.clone().expect(Type::Text)?]));
+        }
+        ("replace", [old, new]) => {
+            return Ok(Scalar::Call(Function::Replace, vec![text, literal(old)?, literal(new)?]));
+        }
+        ("split_part", [separator, field]) => {
+            let field: u32 = field.clone().constant()?;
+            let skip =
+                field.checked_sub(1).ok_or_else(|| SqlError::new("field position must not be zero"))?;
+            return Ok(Scalar::Call(Function::Field { skip }, vec![text, literal(separator)?]));
         }
         ("length" | "char_length" | "character_length", []) => Function::Length,
         ("upper", []) => Function::Upper,
@@ -114,6 +129,10 @@ fn constant(value: &Typed) -> Result<String> {
         Scalar::Literal(Constant::Text(text), _) => Ok(text),
         _ => Err(SqlError::unsupported("a pattern that is neither constant nor from a small public table")),
     }
+}
+
+fn literal(value: &Typed) -> Result<Scalar> {
+    Ok(Scalar::Literal(Constant::Text(constant(value)?), Type::Text))
 }
 
 fn like(text: Scalar, pattern: &str, escape: &str) -> Result<Scalar> {

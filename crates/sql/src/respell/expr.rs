@@ -48,6 +48,7 @@ pub(super) fn heading(expr: &Expr) -> String {
         Expr::Exists { .. } => "exists".to_owned(),
         Expr::Extract { .. } => "extract".to_owned(),
         Expr::Substring { .. } => "substring".to_owned(),
+        Expr::Position { .. } => "position".to_owned(),
         Expr::Floor { .. } => "floor".to_owned(),
         Expr::Ceil { .. } => "ceil".to_owned(),
         _ => "?column?".to_owned(),
@@ -122,6 +123,7 @@ impl Respeller<'_> {
                 Some(TrimWhereField::Trailing) => self.call("rtrim", [*expr]),
                 _ => self.call("btrim", [*expr]),
             },
+            Expr::Position { expr, r#in } => self.call("strpos", [*r#in, *expr]),
             Expr::Subquery(query) => self.subquery("scalar", *query, Vec::new()),
             other => self.predicate(other),
         }
@@ -299,7 +301,6 @@ fn describe(expr: &Expr) -> String {
         Expr::Tuple(_) => "a row value here".to_owned(),
         Expr::AtTimeZone { .. } => "AT TIME ZONE".to_owned(),
         Expr::Collate { .. } => "COLLATE".to_owned(),
-        Expr::Position { .. } => "POSITION".to_owned(),
         other => format!("`{:.60}`", other.to_string()),
     }
 }

@@ -150,6 +150,16 @@ pub enum Function {
     },
     /// Two texts, one after the other.
     Concat,
+    /// The character of the first text at which the second begins, counting from 1, or else 0.
+    Position,
+    /// A text with each occurrence of one literal replaced by another.
+    Replace,
+    /// The part of a text between two occurrences of a literal, after `skip` of them.
+    Field {
+        skip: u32,
+    },
+    /// The integer that a text spells. Any other text is an error.
+    ReadInteger,
 }
 
 impl Scalar {
@@ -253,6 +263,7 @@ impl Scalar {
             Scalar::Arithmetic(operator, left, right) => operator.result(left.ty(), right.ty()),
             Scalar::Case { otherwise, .. } => otherwise.ty(),
             Scalar::Call(Function::Floor | Function::Extract(_) | Function::Length, _) => Type::Integer,
+            Scalar::Call(Function::Position | Function::ReadInteger, _) => Type::Integer,
             Scalar::Call(Function::MakeDate, _) => Type::Date,
             Scalar::Call(_, arguments) => arguments[0].ty(),
             _ => Type::Boolean,
