@@ -8,7 +8,7 @@ use trefoil_gates::{Circuit, Cost, Mark, Shape, Wire};
 
 use crate::add::add_rippled;
 use crate::reduce::Combine;
-use crate::tradeoff::GATES_PER_ROUND;
+use crate::tradeoff::{GATES_PER_ROUND, SHORTEST_SUM};
 use crate::word::{self, resize};
 
 /// Which way a scan runs. "Earlier" and "before" are meant in this direction.
@@ -60,7 +60,23 @@ pub fn scan(
     element: &[Wire],
     combine: Combine<'_>,
 ) -> Scanned {
-    let tree = Tree { direction, combine, gates: cost_of(element, combine).gates };
+    scan_tree(c, shape, element, &Tree::new(direction, element, combine, None))
+}
+
+/// As [`scan`], for an operation that can `fold` any number of elements with one gate for each bit.
+fn scan_wide(
+    c: &mut Circuit,
+    shape: Shape,
+    direction: Direction,
+    element: &[Wire],
+    fold: Fold<'_>,
+) -> Scanned {
+    let combine = |c: &mut Circuit, earlier: &[Wire], later: &[Wire]| fold(c, &[earlier, later]);
+    scan_tree(c, shape, element, &Tree::new(direction, element, &combine, Some(fold)))
+}
+
+fn scan_tree(c: &mut Circuit, shape: Shape, element: &[Wire], tree: &Tree<'_>) -> Scanned {
+    let Tree { direction, combine, .. } = *tree;
     let mut last = Vec::new();
     let before = tree.sweep(c, shape, element, &mut |c, totals| {
         if shape.chunks == 1 {
@@ -97,22 +113,41 @@ fn across_chunks(
 /// Gives, for the totals of the chunks, what comes before each chunk.
 type CarryIn<'a> = &'a mut dyn FnMut(&mut Circuit, &[Wire]) -> Vec<Wire>;
 
+/// Combines elements, given from earliest to latest.
+type Fold<'a> = &'a dyn Fn(&mut Circuit, &[&[Wire]]) -> Vec<Wire>;
+
 struct Tree<'a> {
     direction: Direction,
     combine: Combine<'a>,
+    fold: Option<Fold<'a>>,
     /// The gates in one combination.
     gates: u64,
 }
 
-impl Tree<'_> {
+impl<'a> Tree<'a> {
+    fn new(direction: Direction, element: &[Wire], combine: Combine<'a>, fold: Option<Fold<'a>>) -> Tree<'a> {
+        Tree { direction, combine, fold, gates: cost_of(element, combine).gates }
+    }
+
+    /// Whether a work-efficient level that leaves `shape` saves more than its round on the way down is worth.
+    fn is_worth_a_level(&self, shape: Shape) -> bool {
+        self.gates * shape.rows() as u64 * u64::from(shape.len.ilog2()) / 2 >= GATES_PER_ROUND
+    }
+
     /// The combination of all that comes before each row.
     fn sweep(&self, c: &mut Circuit, shape: Shape, element: &[Wire], carry_in: CarryIn<'_>) -> Vec<Wire> {
         if shape.len == 1 {
             return carry_in(c, element);
         }
         let half = shape.with_len(shape.len.div_ceil(2));
-        let saved_gates = self.gates * half.rows() as u64 * u64::from(half.len.ilog2()) / 2;
-        if saved_gates < GATES_PER_ROUND {
+        if let Some(fold) = self.fold
+            && shape.len.is_multiple_of(4)
+            && shape.len / 4 >= SHORTEST_SUM
+            && self.is_worth_a_level(shape.with_len(shape.len / 4))
+        {
+            return self.sweep_by_fours(c, shape, element, fold, carry_in);
+        }
+        if !self.is_worth_a_level(half) {
             return self.sweep_shallow(c, shape, element, carry_in);
         }
         let padded = pad(c, shape, element, 2 * half.len);
@@ -122,6 +157,28 @@ impl Tree<'_> {
         let before_later = (self.combine)(c, &before_earlier, &earlier);
         let before = self.weave(c, half, &before_earlier, &before_later, 1);
         before.into_iter().map(|wire| c.slice(wire, 0, shape.len)).collect()
+    }
+
+    /// Two levels of [`Tree::sweep`] at once, which send 4 bits for every 4 rows and not 6.
+    fn sweep_by_fours(
+        &self,
+        c: &mut Circuit,
+        shape: Shape,
+        element: &[Wire],
+        fold: Fold<'_>,
+        carry_in: CarryIn<'_>,
+    ) -> Vec<Wire> {
+        let (half, quarter) = (shape.with_len(shape.len / 2), shape.with_len(shape.len / 4));
+        let (odd_ones, even_ones) = self.split(c, element, 1);
+        let ((first, third), (second, fourth)) = (self.split(c, &odd_ones, 1), self.split(c, &even_ones, 1));
+        let all = fold(c, &[&first, &second, &third, &fourth]);
+        let before_first = self.sweep(c, quarter, &all, carry_in);
+        let before_second = fold(c, &[&before_first, &first]);
+        let before_third = fold(c, &[&before_first, &first, &second]);
+        let before_fourth = fold(c, &[&before_third, &third]);
+        let odd_ones = self.weave(c, quarter, &before_first, &before_third, 1);
+        let even_ones = self.weave(c, quarter, &before_second, &before_fourth, 1);
+        self.weave(c, half, &odd_ones, &even_ones, 1)
     }
 
     /// As [`Tree::sweep`], with one round for each level and one for the carry.
@@ -194,12 +251,22 @@ fn pad(c: &mut Circuit, shape: Shape, wires: &[Wire], len: usize) -> Vec<Wire> {
 }
 
 /// The `values` of the nearest row in which `stop` is set. Where there is none, they are zero or
-/// those of the first row. Two gates a row for each value, and one for `stop`.
+/// those of the first row. Two gates a row for each value, or 1.4 in long chunks,
+/// and about one for `stop`.
 pub fn latest(c: &mut Circuit, shape: Shape, direction: Direction, stop: Wire, values: &[Wire]) -> Scanned {
-    let scanned = scan(c, shape, direction, &[&[stop], values].concat(), &|c, earlier, later| {
-        [vec![c.or(earlier[0], later[0])], word::mux(c, later[0], &later[1..], &earlier[1..])].concat()
-    });
-    scanned.without_first()
+    // Each element's difference from the one before counts if it, or any after it, stops.
+    let fold = |c: &mut Circuit, elements: &[&[Wire]]| {
+        let stops = stops_from(c, elements);
+        let value = |place: usize| {
+            let steps =
+                (1..elements.len()).map(|i| (stops[i], c.xor(elements[i][place], elements[i - 1][place])));
+            let steps: Vec<_> = steps.collect();
+            let change = c.dot(&steps);
+            c.xor(elements[0][place], change)
+        };
+        [stops[0]].into_iter().chain((1..=values.len()).map(value)).collect()
+    };
+    scan_wide(c, shape, direction, &[&[stop], values].concat(), &fold).without_first()
 }
 
 /// The XOR of `values` over the rows of the segment so far. A segment begins where `boundary` is set.
@@ -213,7 +280,26 @@ pub fn xor_so_far(
     boundary: Wire,
     values: &[Wire],
 ) -> Scanned {
-    segmented(c, shape, direction, boundary, values, &|c, earlier, later| word::xor(c, earlier, later))
+    let fold = |c: &mut Circuit, elements: &[&[Wire]]| {
+        let stops = stops_from(c, elements);
+        let reaches_end = |i: usize| !word::bit(&stops, i + 1);
+        let terms =
+            |place| elements.iter().enumerate().map(|(i, e)| (reaches_end(i), e[place])).collect::<Vec<_>>();
+        [stops[0]].into_iter().chain((1..=values.len()).map(|place| c.dot(&terms(place)))).collect()
+    };
+    let element = [&[boundary], values].concat();
+    let Scanned { before, through } = scan_wide(c, shape, direction, &element, &fold).without_first();
+    Scanned { before: word::mask(c, !boundary, &before), through }
+}
+
+/// For each element, whether the first wire of it or of any later one is set. Of four, in two rounds.
+fn stops_from(c: &mut Circuit, elements: &[&[Wire]]) -> Vec<Wire> {
+    if let [only] = elements {
+        return vec![only[0]];
+    }
+    let (earlier, later) = elements.split_at(elements.len() / 2);
+    let (earlier, later) = (stops_from(c, earlier), stops_from(c, later));
+    earlier.into_iter().map(|stop| c.or(stop, later[0])).chain(later.iter().copied()).collect()
 }
 
 /// Whether `flag` is set in any row of the segment so far. Four gates a row.

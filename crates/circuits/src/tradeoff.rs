@@ -9,6 +9,9 @@ use trefoil_gates::{Circuit, Cost, Wire};
 /// wide and shallow.
 pub const GATES_PER_ROUND: u64 = 16 << 20;
 
+/// In shorter chunks, a sum of products sends a bit for each product.
+pub const SHORTEST_SUM: usize = trefoil_bits::kernels::PAGE_BITS;
+
 /// Gates and rounds as one number, in gates.
 pub fn price(gates: u64, rounds: u64) -> u64 {
     gates + rounds * GATES_PER_ROUND

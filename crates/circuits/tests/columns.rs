@@ -8,7 +8,7 @@ use trefoil_gates::plain::Bench;
 use trefoil_gates::{Circuit, Shape, Wire};
 
 /// Odd lengths, one row, one chunk, and enough rows to reach the forms meant for large tables.
-const SHAPES: [Shape; 8] = [
+const SHAPES: [Shape; 9] = [
     Shape::new(1, 1),
     Shape::new(1, 64),
     Shape::new(7, 1),
@@ -17,6 +17,7 @@ const SHAPES: [Shape; 8] = [
     Shape::new(16, 8),
     Shape::new(3, 1000),
     Shape::new(3, 300_001),
+    Shape::new(2, 1 << 20),
 ];
 
 fn random(rng: &mut StdRng, shape: Shape, width: usize) -> Vec<u128> {
