@@ -44,6 +44,21 @@ pub fn smallest(c: &mut Circuit, rows: &Rows, count: usize) -> Rows {
     sort_tiled(c, rows, Shape::single(count.min(rows.shape.rows())), &Tiling::usual, MOST_RANKING_GATES)
 }
 
+/// The same rows, dealt into blocks of `block` rows that are each in order. Chunks and blocks are a
+/// power of two long, and a chunk holds whole blocks.
+pub fn sort_blocks(c: &mut Circuit, rows: &Rows, block: usize) -> Rows {
+    let (packing, tables) = Packing::new(&[rows]);
+    let (len, blocks) = (rows.shape.len, rows.shape.len / block);
+    let sorter = Sorter { count: len, tiler: &Tiling::usual, ranking_gates: 0 };
+    let interleaved = sorter.sort_chunks(c, tables[0].clone(), blocks);
+    packing.unpack(&interleaved.map(len, |wire| {
+        (0..blocks.ilog2()).fold(wire, |wire, _| {
+            let (even, odd) = c.unzip(wire, 1);
+            c.concat(rows.shape.chunks, &[(even, len / 2), (odd, len / 2)])
+        })
+    }))
+}
+
 /// As many of the smallest rows as fit in `to`.
 pub(crate) fn sort_tiled(
     c: &mut Circuit,
@@ -76,7 +91,7 @@ impl Sorter<'_> {
         let len = (self.tiler)(rows.len(), pool.width()).rows.min(rows.len());
         let shape = Shape::new(rows.len().div_ceil(len), len);
         let loaded = pool.load(c, &rows.read(0..shape.rows() as isize), shape);
-        let table = pool.add(self.sort_chunks(c, loaded));
+        let table = pool.add(self.sort_chunks(c, loaded, 1));
 
         let kept = self.count.min(len);
         let run =
@@ -91,10 +106,10 @@ impl Sorter<'_> {
 
     /// After the round for `gap`, the rows that are `gap` apart are sorted sequences, of which only
     /// the first `count` rows can be wanted.
-    fn sort_chunks(&self, c: &mut Circuit, mut rows: Lanes) -> Lanes {
+    fn sort_chunks(&self, c: &mut Circuit, mut rows: Lanes, last_gap: usize) -> Lanes {
         let (mut gap, mut gates) = (rows.shape.len.next_power_of_two() / 2, 0);
-        while gap > 0 {
-            if rows.shape.chunks == 1 && self.is_cheap_to_rank(&rows) {
+        while gap >= last_gap {
+            if rows.shape.chunks == 1 && last_gap == 1 && self.is_cheap_to_rank(&rows) {
                 return by_rank(c, &rows, self.count.min(rows.shape.len));
             }
             if gates > MOST_TASK_GATES {

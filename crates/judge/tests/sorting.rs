@@ -86,6 +86,20 @@ fn groups_and_windows() {
 }
 
 #[test]
+fn many_rows_in_few_groups_are_folded_block_by_block() {
+    let mut court = Court::open().unwrap();
+    let data = Data::hostile(&court.schema, 1, 150);
+    assert!(data.tables[1].len() >= 64 * 64, "there are enough rows for blocks of 64");
+    court.load(&data).unwrap();
+    court.plain.options = options(0, false);
+    court.plain.options.sort.chunk_len = 256;
+    let sql = "SELECT enc_type, COUNT(*), AVG(charge), MIN(admit_date), MAX(dx_code), VAR_POP(dx_group),
+               SUM(length_of_stay - 3) FILTER (WHERE dx_group = 530 AND hospital_id = 18)
+               FROM encounters WHERE provider_id <> 2 GROUP BY 1";
+    assert!(matches!(court.judge(sql).unwrap(), Verdict::Right { rows: 4, .. }));
+}
+
+#[test]
 fn passing_the_bound_is_an_error_that_says_how_to_raise_it() {
     let mut court = Court::open().unwrap();
     court.load(&Data::hostile(&court.schema, 1, 1)).unwrap();

@@ -2,7 +2,7 @@
 
 use trefoil_circuits::merge::merge;
 use trefoil_circuits::scan::{Direction, latest};
-use trefoil_circuits::sort::{Rows, sort};
+use trefoil_circuits::sort::{Rows, sort, sort_blocks};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 
@@ -28,8 +28,25 @@ pub struct Merged {
 impl Ordered {
     /// Sorts `table`. Rows that are not valid lie anywhere, which saves a bit of the key.
     pub fn sort(c: &mut Circuit, table: &Table, keys: &[Vec<Wire>]) -> Ordered {
+        Ordered::sort_by(table, keys, |rows| sort(c, rows))
+    }
+
+    /// Sorts only within blocks of `block` rows, as [`sort_blocks`] does. Returns the table, and its
+    /// runs of equal keys, which end where a block does.
+    pub fn sort_blocks(
+        c: &mut Circuit,
+        table: &Table,
+        keys: &[Vec<Wire>],
+        block: usize,
+    ) -> (Table, Segments) {
+        let Ordered { table, keys } = Ordered::sort_by(table, keys, |rows| sort_blocks(c, rows, block));
+        let blocks = Segments::new(table.shape, c.each_chunk(table.shape, |place| place % block == 0));
+        (table, blocks.split_by(c, &joined(&keys)))
+    }
+
+    fn sort_by(table: &Table, keys: &[Vec<Wire>], sort: impl FnOnce(&Rows) -> Rows) -> Ordered {
         let payload = [vec![table.valid], table.payload()].concat();
-        let sorted = sort(c, &Rows { shape: table.shape, key: joined(keys), payload: payload.clone() });
+        let sorted = sort(&Rows { shape: table.shape, key: joined(keys), payload: payload.clone() });
         let table = table.rewired(table.shape, sorted.payload[0], &payload, &sorted.payload);
         Ordered { table, keys: split(&sorted.key, keys) }
     }

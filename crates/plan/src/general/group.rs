@@ -1,14 +1,19 @@
 //! GROUP BY on any keys: sort, and fold each run of equal keys.
 
 use trefoil_circuits::scan::Direction;
-use trefoil_circuits::word::bits_for;
-use trefoil_gates::{Circuit, Wire};
+use trefoil_circuits::word::{bits_for, resize};
+use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_operators::segments::{self, Segments};
-use trefoil_operators::{Partial, Table, aggregate_small};
-use trefoil_sql::{Aggregate, ColumnId, Comparison, JoinKind, Scalar, Type};
+use trefoil_operators::{Fold, Ordered, Part, Partial, Table, Value, aggregate_small};
+use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, Comparison, JoinKind, Scalar, SortKey, Type};
 
 use super::condition::Term;
 use super::{General, Side, is_holistic, unsigned};
+
+/// A block has so many rows for each possible group, and so shrinks by at least as much.
+const ROWS_PER_GROUP: usize = 8;
+/// With fewer blocks, sorting them is nearly as dear as sorting the whole.
+const LEAST_BLOCKS: usize = 64;
 
 impl General<'_> {
     pub(super) fn aggregate(
@@ -27,6 +32,11 @@ impl General<'_> {
         let domain = |key: &ColumnId| input.table.columns[key].domain_size().unwrap_or(usize::MAX);
         let most_groups = keys.iter().map(domain).fold(1, usize::saturating_mul).min(input.rows);
         let order = self.orders.arrange(&input.table, keys);
+        let values: Vec<Value> = order.iter().map(|key| input.table.columns[&key.column].clone()).collect();
+        let block = most_groups.next_power_of_two() * ROWS_PER_GROUP;
+        if block <= self.options.chunk_len.min(input.rows / LEAST_BLOCKS) && !self.orders.has(&values) {
+            return self.aggregate_in_blocks(&input, &order, &aggregates, most_groups);
+        }
         let sorted = self.order(&input, &order);
         let runs = sorted.runs(self.c, keys.len());
 
@@ -41,6 +51,51 @@ impl General<'_> {
         }
         let table = self.tighten(table, most_groups);
         self.orders.note(&table, &order);
+        table
+    }
+
+    /// For far more rows than `groups`: sorts and folds short blocks, and then groups what is left.
+    fn aggregate_in_blocks(
+        &mut self,
+        input: &Side<'_>,
+        order: &[SortKey],
+        aggregates: &[(ColumnId, Aggregate)],
+        groups: usize,
+    ) -> Table {
+        let (table, block) = (self.ready_to_move(input), groups.next_power_of_two() * ROWS_PER_GROUP);
+        let len = self.shape_for(table.shape.rows()).len.max(block);
+        let mut table = table.rechunk(self.c, Shape::new(table.shape.rows().div_ceil(len), len));
+        let bits = self.sort_keys(&mut table, order);
+        let (sorted, runs) = Ordered::sort_blocks(self.c, &table, &bits, block);
+
+        let keys: Vec<ColumnId> = order.iter().map(|key| key.column).collect();
+        let mut folded =
+            Table { valid: runs.first_with(self.c, Direction::Forward, sorted.valid), ..sorted.clone() };
+        folded.columns.retain(|id, _| keys.contains(id));
+        let (mut partials, mut totals) = (Vec::new(), Vec::new());
+        for (_, aggregate) in aggregates {
+            let partial = self.partial(&sorted, aggregate);
+            for part in so_far(self.c, runs, Direction::Backward, block, &partial).parts {
+                let function =
+                    if part.fold == Fold::Sum { AggregateFunction::Sum } else { AggregateFunction::Max };
+                let [column, total] = [(); 2].map(|()| self.ids.fresh(Type::Integer));
+                folded.columns.insert(column, unsigned(&part.bits));
+                totals.push((total, Aggregate::new(function, column.into())));
+            }
+            partials.push(partial);
+        }
+        let rows = folded.shape.rows() / block * groups;
+        let mut table = self.aggregate(Side { rows, ..Side::of(folded) }, &keys, &totals);
+
+        let mut totals = totals.iter().map(|(id, _)| *id);
+        for ((id, _), partial) in aggregates.iter().zip(partials) {
+            let total = |(part, id): (&Part, ColumnId)| {
+                let more = if part.fold == Fold::Sum { bits_for(input.rows as u128) } else { 0 };
+                resize(&table.columns[&id].number(self.c).binary(self.c), part.bits.len() + more)
+            };
+            let totals = partial.parts.iter().zip(&mut totals).map(total).collect();
+            table.columns.insert(*id, partial.with_totals(totals).finish(self.c));
+        }
         table
     }
 

@@ -134,19 +134,9 @@ impl General<'_> {
         self.order_unless(is_sorted, &keyed.side, &keyed.keys)
     }
 
-    /// Leaves the columns of `keys` on the wires of the keys, so that they do not move twice.
     pub(super) fn order_unless(&mut self, is_sorted: bool, side: &Side<'_>, keys: &[SortKey]) -> Ordered {
-        let mut table = side.table.clone();
-        table.columns.values_mut().for_each(|value| *value = value.without_help());
-        let mut table = self.tighten(table, side.rows);
-        let mut bits = Vec::new();
-        for &SortKey { column, descending, nulls_first } in keys {
-            let value = &table.columns[&column];
-            let key = value.sort_key(self.c, descending, nulls_first);
-            let value = value.with_sort_key(self.c, &key, descending, nulls_first);
-            table.columns.insert(column, value);
-            bits.push(key);
-        }
+        let mut table = self.ready_to_move(side);
+        let bits = self.sort_keys(&mut table, keys);
         let ordered = if is_sorted {
             Ordered::already(self.c, &table, &bits)
         } else {
@@ -155,6 +145,24 @@ impl General<'_> {
         };
         self.orders.note(&ordered.table, keys);
         ordered
+    }
+
+    /// The side's table, with no more rows or wires than it needs.
+    pub(super) fn ready_to_move(&mut self, side: &Side<'_>) -> Table {
+        let mut table = side.table.clone();
+        table.columns.values_mut().for_each(|value| *value = value.without_help());
+        self.tighten(table, side.rows)
+    }
+
+    /// The numbers to sort by. The columns of `keys` are put on their wires, so that they do not move twice.
+    pub(super) fn sort_keys(&mut self, table: &mut Table, keys: &[SortKey]) -> Vec<Vec<Wire>> {
+        let bits = |&SortKey { column, descending, nulls_first }: &SortKey| {
+            let value = &table.columns[&column];
+            let key = value.sort_key(self.c, descending, nulls_first);
+            table.columns.insert(column, value.with_sort_key(self.c, &key, descending, nulls_first));
+            key
+        };
+        keys.iter().map(bits).collect()
     }
 
     /// The two sides of a join, each with its half of the `keys`.
