@@ -84,6 +84,11 @@ impl Table {
         Table { shape: self.shape, valid: self.valid, columns }
     }
 
+    /// All its wires.
+    pub fn wires(&self) -> Vec<Wire> {
+        self.columns.values().flat_map(Value::wires).chain([self.valid]).collect()
+    }
+
     /// The table after the same move, to `shape`, of each of its wires.
     pub fn map_wires(&self, shape: Shape, mut change: impl FnMut(Wire) -> Wire) -> Table {
         let valid = change(self.valid);

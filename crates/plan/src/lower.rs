@@ -1,7 +1,7 @@
 //! A relational tree to a circuit: by scans where the timeline's rules apply, and elsewhere by sorting.
 
 use trefoil_gates::{Circuit, Wire};
-use trefoil_operators::{Faults, Table, Value};
+use trefoil_operators::{Faults, Table};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{ColumnIds, ColumnSet, Rel};
 
@@ -46,7 +46,7 @@ impl<'a> Lowering<'a> {
         if self.options.scans && combines_rows(rel) {
             let step = self.begin(format!("{}, by scans of the timeline", describe(rel, self.schema)));
             let table = timeline::lower(self, rel, needed);
-            self.end(step, table.iter().flat_map(wires));
+            self.end(step, table.iter().flat_map(Table::wires));
             if let Some(table) = table {
                 return Ok(table);
             }
@@ -66,7 +66,7 @@ impl<'a> Lowering<'a> {
         if self.orders.sorts > sorts {
             self.steps.add_to_description(&step, ", by sorting");
         }
-        self.end(step, table.iter().flat_map(wires));
+        self.end(step, table.iter().flat_map(Table::wires));
         table
     }
 
@@ -85,10 +85,6 @@ impl<'a> Lowering<'a> {
     pub fn end(&mut self, step: Step, wires: impl IntoIterator<Item = Wire>) {
         self.steps.end(&mut self.circuit, step, wires);
     }
-}
-
-fn wires(table: &Table) -> impl Iterator<Item = Wire> {
-    table.columns.values().flat_map(Value::wires).chain([table.valid])
 }
 
 /// Whether `rel` is more than work on each row alone, and is not a LIMIT.

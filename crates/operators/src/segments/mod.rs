@@ -14,7 +14,7 @@ use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 
 pub use fold::Op;
-pub use values::{Reach, aggregate, count_to, one_row};
+pub use values::{Reach, aggregate, one_row, total_to};
 pub use windows::Partitions;
 
 /// Up to this width, the greatest number is found by an OR for each value, in a third of the rounds.

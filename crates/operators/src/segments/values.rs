@@ -3,6 +3,7 @@
 //! Each function takes some rows, and a [`Reach`] that says which of them come together.
 //! It gives `None` if the reach cannot do the operation.
 
+use num_bigint::BigInt;
 use trefoil_circuits::word::{self, bits_for};
 use trefoil_gates::{Circuit, Wire};
 use trefoil_sql::Type;
@@ -37,10 +38,19 @@ pub fn aggregate(
 }
 
 /// The number of rows if that is below `cap`, and otherwise some number that is not.
-pub fn count_to(c: &mut Circuit, when: Wire, cap: u128, reach: Reach<'_>) -> Option<Value> {
-    let op = if cap <= 1 { Op::Max } else { Op::Saturating };
-    let count = reach(c, op, &word::resize(&[when], bits_for(cap.max(1) - 1) + 1))?;
-    Some(Value::exact(Type::Integer, Number::unsigned(&count)))
+pub(super) fn count_to(c: &mut Circuit, when: Wire, cap: u128, reach: Reach<'_>) -> Option<Value> {
+    total_to(c, &Value::exact(Type::Integer, Number::constant(1)), when, cap, reach)
+}
+
+/// Likewise the sum of an exact number, in which NULL counts as zero. `None` too if it can be negative.
+pub fn total_to(c: &mut Circuit, value: &Value, when: Wire, cap: u128, reach: Reach<'_>) -> Option<Value> {
+    let number = value.ty().scale().map(|_| value.number(c)).filter(|number| number.low >= BigInt::ZERO)?;
+    let (bits, width) = (number.binary(c), bits_for(cap.max(1) - 1));
+    let is_large = word::any(c, &bits[width.min(bits.len())..]);
+    let when = c.and(when, !value.null);
+    let term = word::mask(c, when, &[word::resize(&bits, width), vec![is_large]].concat());
+    let total = reach(c, if width == 0 { Op::Max } else { Op::Saturating }, &term)?;
+    Some(Value::exact(value.ty(), Number::unsigned(&total)))
 }
 
 /// The value in the [`Op::First`] or [`Op::Last`] row, or NULL if there is none.

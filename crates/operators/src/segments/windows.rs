@@ -4,8 +4,8 @@ use trefoil_circuits::scan::Direction;
 use trefoil_gates::{Circuit, Wire};
 use trefoil_sql::{AggregateFunction, Frame, Scalar, Type, WindowFunction};
 
-use super::values::carried;
-use super::{Op, Segments, aggregate, count_to, one_row};
+use super::values::{carried, count_to};
+use super::{Op, Segments, aggregate, one_row};
 use crate::{Partial, Value};
 
 /// Rows in the order of a window.

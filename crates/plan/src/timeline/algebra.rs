@@ -52,7 +52,27 @@ impl Form {
         match self.definition_of(scalar) {
             Some(Definition::Key) => !self.is_key_nullable,
             Some(Definition::Date(_)) => !self.is_date_nullable,
-            _ => matches!(scalar, Scalar::Literal(..)) && !is_null(scalar),
+            Some(Definition::Stored { is_nullable, .. }) => !is_nullable,
+            Some(_) => false,
+            None => match scalar {
+                Scalar::Literal(..) => !is_null(scalar),
+                Scalar::Case { .. } => false,
+                _ => scalar.children().into_iter().all(|child| self.is_never_null(child)),
+            },
+        }
+    }
+
+    /// `condition IS NOT TRUE`, as a plain comparison if it can be.
+    pub fn not_true(&self, condition: Scalar) -> Scalar {
+        match condition {
+            Scalar::Compare(how, a, b)
+                if let Some(how) = how.negated()
+                    && self.is_never_null(&a)
+                    && self.is_never_null(&b) =>
+            {
+                Scalar::Compare(how, a, b)
+            }
+            _ => !is_true(condition),
         }
     }
 
@@ -113,7 +133,7 @@ impl Form {
         let value_wins = (value.as_number()? > otherwise.as_number()?) == (kind == Kind::Max);
         let (wins, winner, loser) = match value_wins {
             true => (condition.clone(), value, &**otherwise),
-            false => (!is_true(condition.clone()), &**otherwise, value),
+            false => (self.not_true(condition.clone()), &**otherwise, value),
         };
         let has_winner = Scalar::all(self.exists(select.and([wins])));
         Some(guarded(self.exists(select.clone()), has_winner.choose(winner.clone(), loser.clone())))

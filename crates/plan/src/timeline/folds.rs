@@ -8,18 +8,18 @@ use trefoil_operators::dated::{self, Interval};
 use trefoil_operators::segments::{self, Op};
 use trefoil_operators::{Partial, Value};
 use trefoil_schema::Help;
-use trefoil_sql::{Scalar, Type};
+use trefoil_sql::{Comparison, Scalar, Type};
 
 use super::form::{Definition, Fold, Kind, Row, Select};
 use super::groups::function_of;
 use super::linear::{difference, difference_in};
-use super::scalars::not_null;
+use super::scalars::{is_true, not_null, rises_with};
 use super::{NoRule, Planned, Planner};
 
-/// About what it costs to sort a large table by the key and one more column, in gates a row.
-const GATES_TO_SORT: u64 = 40_000;
-/// The first case pays for what all of them share, so with no more than these it overstates their cost.
-const FEW_CASES: usize = 8;
+/// So many different values are found one after another...
+const MOST_GREATEST: u128 = 10;
+/// ...each for about the cost of telling this many values apart side by side.
+const VALUES_PER_GREATEST: u128 = 120;
 
 /// A fold over one row, with its conditions sorted by what they read.
 #[derive(Clone, Debug)]
@@ -78,7 +78,12 @@ impl Planner<'_, '_> {
 
     fn look_up(&mut self, lookup: Lookup) -> Planned<Value> {
         let is_tied = !lookup.ties.is_empty() || !self.form.reads_only(&lookup.argument, lookup.source);
-        if !is_tied && let Some(rewritten) = self.by_record(&lookup).or_else(|| self.by_nearest(&lookup)) {
+        if !is_tied
+            && let Some(rewritten) = self
+                .by_record(&lookup)
+                .or_else(|| self.by_greatest(&lookup))
+                .or_else(|| self.by_nearest(&lookup))
+        {
             return self.value_at(lookup.target, &rewritten);
         }
         if is_tied { self.untie(&lookup) } else { self.scan_for(&lookup) }
@@ -86,7 +91,8 @@ impl Planner<'_, '_> {
 
     /// The extreme of a column over all of a table's rows is in the last row that set a record.
     fn by_record(&mut self, lookup: &Lookup) -> Option<Scalar> {
-        let &Definition::Stored { row, table, column } = self.form.definition_of(&lookup.argument)? else {
+        let &Definition::Stored { row, table, column, .. } = self.form.definition_of(&lookup.argument)?
+        else {
             return None;
         };
         let is_plain = matches!(lookup.kind, Kind::Min | Kind::Max)
@@ -98,6 +104,33 @@ impl Planner<'_, '_> {
             .filter(|_| is_plain)?;
         let is_record = self.form.define(Definition::Flag(row, plane), Type::Boolean);
         Some(self.form.define_fold(Select::of(row, vec![is_record]), Kind::Last, lookup.argument.clone()))
+    }
+
+    /// Whether a column of many values has a few different ones: the greatest, the greatest below that, and so on.
+    fn by_greatest(&mut self, lookup: &Lookup) -> Option<Scalar> {
+        let Kind::CountTo(cap @ ..=MOST_GREATEST) = lookup.kind else { return None };
+        let (window, rows) = self.form.before_distinct(&Select::of(lookup.source, lookup.own.clone()))?;
+        let [value] = &window.partition[..] else { return None };
+        let is_plain = lookup.days == Interval::ALL
+            && lookup.argument == Scalar::integer(1)
+            && self.form.date_of(rises_with(value)).is_none();
+        let values = self
+            .at(lookup.source, &rows.filter)
+            .and_then(|mut at| self.value(&mut at, value))
+            .ok()
+            .filter(|_| is_plain)?;
+        if values.null != Wire::ZERO
+            || values.domain_size().is_some_and(|size| size as u128 <= cap * VALUES_PER_GREATEST)
+        {
+            return None;
+        }
+        let (mut left, mut count) = (rows.clone(), Scalar::integer(0));
+        for found in 1..=cap {
+            count = Scalar::all(self.form.exists(left.clone())).choose(Scalar::integer(found as i128), count);
+            let greatest = self.form.define_fold(left, Kind::Max, value.clone());
+            left = rows.and([value.clone().compare(Comparison::Lt, greatest)]);
+        }
+        Some(count)
     }
 
     fn scan_for(&mut self, lookup: &Lookup) -> Planned<Value> {
@@ -124,7 +157,7 @@ impl Planner<'_, '_> {
             Kind::Exists => reach(c, Op::Max, &[valid]).map(|any| Value::boolean(any[0])),
             Kind::First => segments::one_row(c, &argument, valid, Op::First, &reach),
             Kind::Last => segments::one_row(c, &argument, valid, Op::Last, &reach),
-            Kind::CountTo(cap) => segments::count_to(c, valid, cap, &reach),
+            Kind::CountTo(cap) => segments::total_to(c, &argument, valid, cap, &reach),
             Kind::Total | Kind::Min | Kind::Max => None,
         };
         let by_parts = || {
@@ -193,22 +226,14 @@ impl Planner<'_, '_> {
         let parts: Vec<_> =
             cases.iter().map(|case| (case.narrow(select, &self.form), case.apply(argument))).collect();
         let ty = if *kind == Kind::Exists { Type::Boolean } else { argument.ty() };
-        // One case tells whether all of them are worth building.
-        let (size, mark) = (self.lowering.circuit.size(), self.lowering.circuit.mark());
-        let sample = self.form.fold_all(*kind, ty, vec![parts[parts.len() / 2].clone()]);
-        let sample = self.value_at(target, &sample)?.wires();
-        let c = &self.lowering.circuit;
-        let gates = c.cost_since(mark, &sample).products / self.timeline.keys.shape.rows() as u64;
-        if parts.len() > FEW_CASES
-            && (gates * parts.len() as u64 > GATES_TO_SORT
-                || size + (c.size() - size) * parts.len() / 2 > self.most_operations)
-        {
-            return Err(NoRule);
-        }
+        self.try_out(&parts, |planner, part| {
+            let sample = planner.form.fold_all(*kind, ty, vec![part.clone()]);
+            Ok(planner.value_at(target, &sample)?.wires())
+        })?;
         let mut whole = self.form.fold_all(*kind, ty, parts);
         match *kind {
             Kind::CountTo(cap) => whole = self.capped(whole, cap),
-            Kind::Exists => whole = super::scalars::is_true(whole),
+            Kind::Exists => whole = is_true(whole),
             _ => {}
         }
         self.value_at(target, &whole)

@@ -66,7 +66,7 @@ pub(super) enum Kind {
     Exists,
     /// The sum, in which NULL counts as zero.
     Total,
-    /// A count that may stop anywhere from this number on.
+    /// A total that may stop anywhere from this number on.
     CountTo(u128),
     Min,
     Max,
@@ -115,6 +115,7 @@ pub(super) enum Definition {
         row: Row,
         table: usize,
         column: usize,
+        is_nullable: bool,
     },
     /// Whether the row belongs to a table.
     Tag {

@@ -9,7 +9,7 @@ use trefoil_sql::{
     Aggregate, AggregateFunction, Bound, ColumnId, Comparison, Frame, FrameUnit, Scalar, WindowFunction,
 };
 
-use super::form::{Form, Kind, Select};
+use super::form::{Form, Kind, Ordering, Select};
 use super::layers::{Layer, Share};
 use super::parts::{Part, Parts};
 use super::scalars::{is_null, not_null, unguarded};
@@ -142,24 +142,37 @@ impl Planner<'_, '_> {
     /// The first row of each group in a layer.
     fn many_groups(&mut self, layer: Layer, keys: &[ColumnId], parts: &Parts) -> Planned<Branch> {
         let Layer { row, filter, keys: values, terms } = layer;
-        // A window is worked out once for all rows, so it cannot differ with a row outside it.
+        // A window is worked out once, so only what keeps or drops whole groups may read a row outside it.
+        let known: Vec<&Scalar> = values.iter().collect();
+        let is_outside =
+            |term: &Scalar| !self.form.reads_only(term, row) && self.form.follows_from(term, row, &known);
+        let (outside, filter): (Vec<_>, Vec<_>) = filter.into_iter().partition(is_outside);
         if !filter.iter().chain(&values).chain(&terms).all(|scalar| self.form.reads_only(scalar, row)) {
             return Err(NoRule);
         }
-        let mut over = |function| self.form.window(row, &filter, values.clone(), Vec::new(), function);
+        // If the earliest date is asked for, the earliest row stands for its group; otherwise the latest.
+        let is_date = |term: &Scalar| self.form.date_of(term).is_some() && self.form.is_never_null(term);
+        let dates: Vec<bool> = terms
+            .iter()
+            .zip(&parts.parts)
+            .map(|(term, part)| is_date(term) && part.kind != Kind::Total)
+            .collect();
+        let earliest = (0..terms.len()).find(|&place| dates[place] && parts.parts[place].kind == Kind::Min);
+        let order = Vec::from_iter(earliest.map(|place| Ordering {
+            value: terms[place].clone(),
+            descending: false,
+            nulls_first: false,
+        }));
+        let mut over = |function| self.form.window(row, &filter, values.clone(), order.clone(), function);
         let is_first = over(WindowFunction::RowNumber).compare(Comparison::Eq, Scalar::integer(1));
-        let total = |(term, part): (Scalar, &Part)| {
-            let aggregate = match unguarded(term.clone()) {
-                (guard, one) if part.kind == Kind::Total && one == Scalar::integer(1) => {
-                    Aggregate { filter: Scalar::all(guard), ..Aggregate::count_rows() }
-                }
-                _ => Aggregate::new(function_of(part.kind), term),
-            };
-            over(WindowFunction::Aggregate(aggregate, ONWARD))
+        let total = |((term, part), is_date): ((Scalar, &Part), bool)| match is_date {
+            true if (part.kind == Kind::Min) == earliest.is_some() => term,
+            true => over(WindowFunction::LastValue(term, ONWARD)),
+            false => over(WindowFunction::Aggregate(taking(part.kind, term), ONWARD)),
         };
-        let totals = terms.into_iter().zip(&parts.parts).map(total).collect();
+        let totals = terms.into_iter().zip(&parts.parts).zip(dates).map(total).collect();
         let columns = keys.iter().copied().zip(values).chain(results(parts, totals)).collect();
-        Ok(Branch { select: Select::of(row, filter).and([is_first]), columns })
+        Ok(Branch { select: Select::of(row, filter).and([is_first]).and(outside), columns })
     }
 }
 
@@ -168,7 +181,17 @@ fn is_one_group(form: &Form, shares: &[Share]) -> bool {
     form.free_in(&shares[0].keys).is_empty() && shares.iter().all(|share| share.keys == shares[0].keys)
 }
 
-/// The aggregate that takes a part.
+/// The aggregate that takes a part's `term`. A total of ones is a count, which can be capped.
+fn taking(kind: Kind, term: Scalar) -> Aggregate {
+    match unguarded(term.clone()) {
+        (guard, one) if kind == Kind::Total && one == Scalar::integer(1) => {
+            Aggregate { filter: Scalar::all(guard), ..Aggregate::count_rows() }
+        }
+        _ => Aggregate::new(function_of(kind), term),
+    }
+}
+
+/// The function that takes a part.
 pub(super) fn function_of(kind: Kind) -> AggregateFunction {
     match kind {
         Kind::Total | Kind::CountTo(_) => AggregateFunction::Sum,

@@ -2,7 +2,7 @@
 //!
 //! The work has two halves. First the relational tree is put in a normal form ([`form`]), in which a
 //! join is just several row variables of one key, and a subquery is a fold over some of them. That
-//! takes no decisions: [`translate`], [`joins`], [`groups`], [`algebra`]. Then the values that the
+//! takes no decisions: [`translate`], [`joins`], [`groups`], [`partitions`], [`algebra`]. Then the values that the
 //! result needs are turned into gates, each at the rows where it is wanted ([`evaluate`]). There a fold
 //! is rewritten until scans can do it ([`folds`], [`ties`], [`split`]), and where there are several
 //! ways, each is built and counted, and the cheapest kept.
@@ -19,6 +19,7 @@ mod joins;
 mod layers;
 pub mod linear;
 mod output;
+mod partitions;
 mod parts;
 mod scalars;
 mod sharpen;

@@ -12,6 +12,9 @@ use super::scalars::{guarded, is_null, unguarded};
 use super::translate::Branch;
 use super::{NoRule, Planned, Planner};
 
+/// Each layer is as long as the timeline. A join by sorting makes fewer rows than more of them would.
+const MOST_APPENDED: usize = 8;
+
 impl Planner<'_, '_> {
     /// The rows of `rel`.
     pub(super) fn table(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Table> {
@@ -82,6 +85,9 @@ impl Planner<'_, '_> {
         let layers = self.cheapest_layers(shares, &columns, &parts)?;
         let layers = self.merged(layers, &parts, whole.is_empty());
         let mut totals = if layers.len() > 1 && whole.is_empty() {
+            self.try_out(&layers, |planner, layer| {
+                Ok(planner.totals(std::slice::from_ref(layer), keys, &columns, &parts, &calls)?.wires())
+            })?;
             let each = layers.chunks(1).map(|layer| self.totals(layer, keys, &columns, &parts, &calls));
             let each = each.collect::<Planned<Vec<_>>>()?;
             let all = self.lowering.general().append(&each);
@@ -187,12 +193,13 @@ impl Planner<'_, '_> {
         for part in parts.parts.iter().filter(|part| part.kind == Kind::Total) {
             totals.columns.entry(part.id).and_modify(|total| *total = total.with_null(Wire::ZERO));
         }
-        self.lowering.end(step, totals.columns.values().flat_map(Value::wires));
+        self.lowering.end(step, totals.wires());
         totals
     }
 
     /// The rows of all the layers, with their keys as `columns`.
     fn appended(&mut self, layers: &[Layer], columns: &[ColumnId], parts: &Parts) -> Planned<Table> {
+        (layers.len() <= MOST_APPENDED).then_some(()).ok_or(NoRule)?;
         let mut tables = layers
             .iter()
             .map(|layer| self.layer_table(layer, columns, parts))

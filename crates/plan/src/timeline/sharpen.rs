@@ -11,8 +11,8 @@ use super::form::{Definition, Fold, Kind, Row, Select, Window};
 use super::linear::{Linear, difference, difference_in};
 use super::scalars::{is_null, not_null, zero};
 
-/// Beyond this, a count that stops saves too little.
-const HIGHEST_CAP: i128 = 1 << 10;
+/// Beyond this, a total that stops saves too little.
+const HIGHEST_CAP: i128 = 1 << 24;
 /// Likewise for the days between two rows.
 const LONGEST_GAP: u128 = 1 << 12;
 
@@ -35,7 +35,7 @@ impl Planner<'_, '_> {
         }
         match scalar {
             Scalar::Compare(how, value, bound)
-                if value.ty() == Type::Integer && bound.as_number().is_some() =>
+                if value.ty().scale().is_some() && bound.as_number().is_some() =>
             {
                 let is_included = matches!(how, Comparison::Ge | Comparison::Lt);
                 let cap = bound
@@ -75,8 +75,9 @@ impl Planner<'_, '_> {
         }
     }
 
-    /// An integer that is the same as `scalar` below `cap`, and no less than `cap` elsewhere.
+    /// An exact number that is the same as `scalar` below `cap`, and no less than `cap` elsewhere.
     pub(super) fn capped(&mut self, scalar: Scalar, cap: u128) -> Scalar {
+        let ty = scalar.ty();
         let definition = match scalar {
             Scalar::Column(id) => self.form.definition(id).clone(),
             Scalar::Case { branches, otherwise } => {
@@ -104,6 +105,9 @@ impl Planner<'_, '_> {
                 }
                 Definition::Fold(Fold { select, kind: Kind::CountTo(cap), argument })
             }
+            Definition::Fold(fold) if fold.kind == Kind::Total => {
+                Definition::Fold(Fold { kind: Kind::CountTo(cap), ..fold })
+            }
             Definition::Fold(Fold {
                 select,
                 kind: kind @ (Kind::Min | Kind::Max | Kind::First | Kind::Last),
@@ -117,7 +121,7 @@ impl Planner<'_, '_> {
             }
             _ => return scalar,
         };
-        self.form.define(definition, Type::Integer)
+        self.form.define(definition, ty)
     }
 
     /// If `select` has a row for each value of an expression, their number up to two. There are two

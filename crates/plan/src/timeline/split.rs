@@ -3,13 +3,19 @@
 //! An expression over two rows that no rule can take apart reads just one of them once the other's
 //! part in it is a constant. That costs a scan for each value, which is far less than a sort.
 
-use trefoil_sql::{Comparison, Constant, Scalar};
+use trefoil_gates::Wire;
+use trefoil_sql::{Comparison, Constant, Scalar, Type};
 
 use super::form::{Form, Row, Select};
 use super::layers::Share;
 use super::scalars::replaced;
 use super::translate::MOST_BRANCHES;
 use super::{NoRule, Planned, Planner};
+
+/// About what it costs to sort a large table by the key and one more column, in gates a row.
+const GATES_TO_SORT: u64 = 25_000;
+/// So many cases are always worth it.
+const FEW_CASES: usize = 4;
 
 /// One value for each of some expressions.
 #[derive(Clone, Default)]
@@ -34,6 +40,12 @@ impl Case {
         }
     }
 
+    fn of_share(&self, share: &Share, form: &Form) -> Share {
+        let [keys, terms] = [&share.keys, &share.terms]
+            .map(|scalars| scalars.iter().map(|scalar| self.apply(scalar)).collect());
+        Share { select: self.narrow(&share.select, form), keys, terms, is_plain: share.is_plain }
+    }
+
     /// What `scalar` is in this case.
     pub fn apply(&self, scalar: &Scalar) -> Scalar {
         self.0.iter().fold(scalar.clone(), |scalar, (piece, value)| replaced(scalar, piece, value))
@@ -47,6 +59,26 @@ impl Planner<'_, '_> {
         let each =
             self.form.free_in(scalars).into_iter().filter_map(|row| self.cases_of(scalars, filter, row).ok());
         each.min_by_key(Vec::len).ok_or(NoRule)
+    }
+
+    /// Builds two of many alike `cases`, to see whether all of them would be dearer than a sort.
+    pub(super) fn try_out<T>(
+        &mut self,
+        cases: &[T],
+        mut build: impl FnMut(&mut Self, &T) -> Planned<Vec<Wire>>,
+    ) -> Planned<()> {
+        if cases.len() <= FEW_CASES {
+            return Ok(());
+        }
+        // The first pays for what all of them share.
+        build(self, &cases[0])?;
+        let (size, mark) = (self.lowering.circuit.size(), self.lowering.circuit.mark());
+        let wires = build(self, &cases[cases.len() / 2])?;
+        let c = &self.lowering.circuit;
+        let gates =
+            c.cost_since(mark, &wires).products * cases.len() as u64 / self.timeline.keys.shape.rows() as u64;
+        let operations = size + (c.size() - size) * cases.len();
+        (gates <= GATES_TO_SORT && operations <= self.most_operations).then_some(()).ok_or(NoRule)
     }
 
     fn cases_of(&mut self, scalars: &[Scalar], filter: &[Scalar], row: Row) -> Planned<Vec<Case>> {
@@ -96,21 +128,40 @@ impl Planner<'_, '_> {
         if read.len() <= 1 {
             return Ok(vec![share]);
         }
+        let pieces = match self.by_branches(&share) {
+            Some(pieces) => pieces,
+            None => self
+                .cases(&share.keys, &share.select.filter)?
+                .iter()
+                .map(|case| case.of_share(&share, &self.form))
+                .collect(),
+        };
         let mut shares = Vec::new();
-        for case in self.cases(&share.keys, &share.select.filter)? {
-            let apply =
-                |scalars: &[Scalar]| scalars.iter().map(|scalar| case.apply(scalar)).collect::<Vec<_>>();
-            let select = case.narrow(&share.select, &self.form);
-            shares.extend(self.split_keys(Share {
-                select,
-                keys: apply(&share.keys),
-                terms: apply(&share.terms),
-                ..share
-            })?);
-            if shares.len() > MOST_BRANCHES {
-                return Err(NoRule);
-            }
+        for piece in pieces {
+            shares.extend(self.split_keys(piece)?);
+            (shares.len() <= MOST_BRANCHES).then_some(()).ok_or(NoRule)?;
         }
         Ok(shares)
+    }
+
+    /// If a key is a choice that two rows make, such as a band of age at an event, a share for each branch.
+    fn by_branches(&self, share: &Share) -> Option<Vec<Share>> {
+        let place = share.keys.iter().position(|key| self.form.free(key).len() > 1)?;
+        let (branches, otherwise) = match share.keys[place].clone() {
+            Scalar::Case { branches, otherwise } => (branches, *otherwise),
+            key if key.ty() == Type::Boolean && self.form.is_never_null(&key) => {
+                (vec![(key, Scalar::TRUE)], Scalar::FALSE)
+            }
+            _ => return None,
+        };
+        let mut rest = share.clone();
+        let mut pieces = Vec::new();
+        for (when, then) in branches.into_iter().chain([(Scalar::TRUE, otherwise)]) {
+            (!when.can_fail()).then_some(())?;
+            rest.keys[place] = then;
+            pieces.push(Share { select: rest.select.and([when.clone()]), ..rest.clone() });
+            rest.select.filter.push(self.form.not_true(when));
+        }
+        Some(pieces)
     }
 }

@@ -216,7 +216,9 @@ impl<'a, 'b> Planner<'a, 'b> {
         let walk = match lookup.kind {
             Kind::Min if lookup.argument == date => Walk::forward(lookup.days),
             Kind::Max if lookup.argument == date => Walk::backward(lookup.days),
-            Kind::CountTo(..=MOST_STEPS) if is_closed => Walk::through(lookup.days),
+            Kind::CountTo(..=MOST_STEPS) if is_closed && lookup.argument == Scalar::integer(1) => {
+                Walk::through(lookup.days)
+            }
             _ => return None,
         };
         let mut lookup = lookup.clone();

@@ -2,13 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_operators::dated::Interval;
-use trefoil_sql::{
-    Bound, ColumnId, ColumnSet, Comparison, Frame, FrameUnit, Rel, Scalar, SortKey, Type, WindowFunction,
-};
+use trefoil_sql::{ColumnId, ColumnSet, Comparison, Rel, Scalar, Type, WindowFunction};
 
-use super::form::{Definition, Ordering, Row, Select, Window};
-use super::linear::difference_in;
+use super::form::{Definition, Row, Select, Window};
 use super::scalars::unguarded;
 use super::{NoRule, Planned, Planner};
 
@@ -48,7 +44,10 @@ impl Planner<'_, '_> {
         let branches = match rel {
             Rel::Scan { table, columns } => vec![self.scan(*table, columns)?],
             Rel::Filter { input, predicate } if !matches!(**input, Rel::Join { .. }) => {
-                let input = self.translate(input, &below)?;
+                let input = match &**input {
+                    Rel::Window { .. } => self.windows(input, &below, predicate)?,
+                    _ => self.translate(input, &below)?,
+                };
                 self.filter(input, predicate)
             }
             Rel::Filter { .. } | Rel::Join { .. } => self.join(rel, needed)?,
@@ -66,13 +65,7 @@ impl Planner<'_, '_> {
                 let input = self.translate(input, &rel.columns_read())?;
                 self.group(input, keys, aggregates)?
             }
-            Rel::Window { input, partition, order, functions } => {
-                let arguments = functions.iter().flat_map(|(_, function)| function.scalars());
-                let mut seen = needed & &input.columns();
-                seen.extend(arguments.flat_map(Scalar::columns));
-                let input = self.translate(input, &below)?;
-                self.windows(input, partition, order, functions, &seen)?
-            }
+            Rel::Window { .. } => self.windows(rel, needed, &Scalar::TRUE)?,
             Rel::UnionAll { inputs, columns } => self.union(inputs, columns)?,
             Rel::Sort { input, offset: 0, limit: None, .. } => self.translate(input, needed)?,
             Rel::Sort { .. } | Rel::Values { .. } => return Err(NoRule),
@@ -94,7 +87,9 @@ impl Planner<'_, '_> {
             let definition = match Some(column) {
                 place if place == described.key_column => Definition::Key,
                 place if place == described.order_column => Definition::Date(row),
-                _ => Definition::Stored { row, table, column },
+                _ => {
+                    Definition::Stored { row, table, column, is_nullable: described.columns[column].nullable }
+                }
             };
             let value = self.form.define(definition, id.ty());
             if value.ty() != id.ty() {
@@ -202,109 +197,5 @@ impl Planner<'_, '_> {
     /// Whether one of `columns` is the key in all rows.
     pub(super) fn has_key(&self, branches: &[Branch], columns: &[ColumnId]) -> bool {
         columns.iter().any(|&column| branches.iter().all(|branch| self.is_key(branch, &column.into())))
-    }
-
-    /// Window functions. `seen` are the input's columns that anything reads beside the order.
-    fn windows(
-        &mut self,
-        branches: Vec<Branch>,
-        partition: &[ColumnId],
-        order: &[SortKey],
-        functions: &[(ColumnId, WindowFunction)],
-        seen: &ColumnSet,
-    ) -> Planned<Vec<Branch>> {
-        if branches.is_empty() {
-            return Ok(branches);
-        }
-        if !self.has_key(&branches, partition) {
-            return Err(NoRule);
-        }
-        let (row, branch) = self.side_by_side(branches)?;
-        let partition: Vec<_> = partition.iter().map(|column| branch.columns[column].clone()).collect();
-        let ordering = |key: &SortKey| Ordering {
-            value: branch.columns[&key.column].clone(),
-            descending: key.descending,
-            nulls_first: key.nulls_first,
-        };
-        let mut order: Vec<_> = order.iter().map(ordering).collect();
-        if functions.iter().all(|(_, function)| ignores_peers(function)) {
-            let seen: Vec<_> = seen.iter().map(|column| &branch.columns[column]).collect();
-            order.truncate(self.keys_that_matter(row, &partition, &order, &seen));
-        }
-        let mut columns = Vec::new();
-        for (id, function) in functions {
-            if let WindowFunction::Aggregate(aggregate, frame) = function
-                && let Some(near) = self.near_in_time(row, &branch, &partition, &order, *frame)
-            {
-                columns.extend(self.aggregates(vec![near], &[(*id, aggregate.clone())])?);
-                continue;
-            }
-            let mut function = function.clone();
-            function.scalars_mut().into_iter().for_each(|scalar| *scalar = branch.read(scalar));
-            columns.push((
-                *id,
-                self.form.window(row, &branch.select.filter, partition.clone(), order.clone(), function),
-            ));
-        }
-        Ok(vec![branch.with(columns)])
-    }
-
-    /// If a frame is a range of days, its rows as those of a self-join.
-    fn near_in_time(
-        &mut self,
-        row: Row,
-        branch: &Branch,
-        partition: &[Scalar],
-        order: &[Ordering],
-        frame: Frame,
-    ) -> Option<Branch> {
-        let offset = |bound| if let Bound::Offset(days) = bound { Some(i128::from(days)) } else { None };
-        let days = Interval { low: offset(frame.start), high: offset(frame.end) };
-        let [key] = order else { return None };
-        let has_offset = [days.low, days.high].iter().flatten().any(|&days| days != 0);
-        if frame.unit != FrameUnit::Range
-            || !has_offset
-            || self.form.date_of(&key.value).is_none()
-            || self.form.is_date_nullable
-        {
-            return None;
-        }
-        let other = self.form.new_subset(row, branch.select.filter.clone());
-        let mut moved = |value: &Scalar| self.form.moved(value.clone(), row, other);
-        let mut filter =
-            difference_in(if key.descending { days.negated() } else { days }, &moved(&key.value), &key.value);
-        filter.extend(
-            partition.iter().map(|value| moved(value).compare(Comparison::NotDistinct, value.clone())),
-        );
-        let columns = branch.columns.iter().map(|(id, value)| (*id, moved(value))).collect();
-        Some(Branch { select: Select::of(other, filter), columns })
-    }
-
-    /// How many keys of `order` it takes until rows that still tie look alike in all that is `seen`.
-    fn keys_that_matter(
-        &self,
-        row: Row,
-        partition: &[Scalar],
-        order: &[Ordering],
-        seen: &[&Scalar],
-    ) -> usize {
-        let are_alike = |&keys: &usize| {
-            let same: Vec<_> = partition.iter().chain(order[..keys].iter().map(|key| &key.value)).collect();
-            seen.iter().all(|value| self.form.follows_from(value, row, &same))
-        };
-        (1..order.len()).find(are_alike).unwrap_or(order.len())
-    }
-}
-
-/// Whether the function gives the same whichever rows of the order count as tied.
-fn ignores_peers(function: &WindowFunction) -> bool {
-    match function {
-        WindowFunction::RowNumber | WindowFunction::Shift { .. } => true,
-        WindowFunction::Rank | WindowFunction::DenseRank => false,
-        WindowFunction::FirstValue(_, frame)
-        | WindowFunction::LastValue(_, frame)
-        | WindowFunction::Aggregate(_, frame) => {
-            frame.unit == FrameUnit::Rows || [frame.start, frame.end] == [Bound::Unbounded; 2]
-        }
     }
 }

@@ -1,0 +1,170 @@
+//! The timeline's rules: which shapes they take, what those cost, and that they agree with sorting.
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use trefoil_ingest::Timeline;
+use trefoil_judge::{Court, Data, Method, SCHEMA, Verdict};
+use trefoil_plan::{Operator, Options, Query, compile};
+use trefoil_schema::{Datum, Schema, Sizes};
+
+fn queries(file: &str) -> impl Iterator<Item = &str> {
+    file.split_terminator(";\n").map(str::trim)
+}
+
+fn judge_all(file: &str, is_expected: impl Fn(Method) -> bool) {
+    let mut court = Court::open().unwrap();
+    for seed in 0..4 {
+        court.load(&Data::hostile(&court.schema, seed, 1)).unwrap();
+        for sql in queries(file) {
+            let verdict = court.judge(sql).unwrap();
+            assert!(
+                matches!(verdict, Verdict::Right { method, .. } if is_expected(method)),
+                "{verdict:?} on data {seed}:\n{sql}"
+            );
+        }
+    }
+}
+
+#[test]
+fn cohort_queries_are_answered_by_scans() {
+    judge_all(include_str!("scans/cohorts.sql"), |method| method == Method::Scans);
+}
+
+#[test]
+fn shapes_with_no_rule_are_still_answered() {
+    judge_all(include_str!("scans/sorted.sql"), |_| true);
+}
+
+/// Counts, not times: a rule that stops firing shows here.
+#[test]
+fn the_workload_keeps_to_its_gates_and_rounds() {
+    let budgets = [
+        ("comorbidity", 260, 110),
+        ("cost_by_exposure", 295, 195),
+        ("drug_after_diagnosis", 140, 135),
+        ("feasibility", 45, 85),
+        ("late_adverse_event", 110, 170),
+        ("new_users", 145, 130),
+        ("prevalence_by_year", 85, 90),
+        ("readmission", 80, 125),
+        ("recurrence", 65, 130),
+    ];
+    let schema = Schema::parse(SCHEMA, 18).unwrap();
+    let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
+    for (name, gates_per_row, rounds) in budgets {
+        let path = format!("{}/../../workload/queries/cohort/{name}.sql", env!("CARGO_MANIFEST_DIR"));
+        let query = compile(&schema, &sizes, &std::fs::read_to_string(path).unwrap(), &Options::default());
+        let cost = query.unwrap().graph.cost();
+        assert!(cost.gates <= gates_per_row * 75_000_000 && cost.rounds <= rounds, "{name}: {cost:?}");
+    }
+}
+
+/// Unlike Tidewater's, its key and its date can be NULL, and two tables have no date.
+const ODD_SCHEMA: &str = "
+    CREATE TABLE a (k SMALLINT CHECK (k BETWEEN 0 AND 3), d DATE CHECK (d BETWEEN DATE '1970-01-01' AND DATE '1970-12-31'),
+                    v SMALLINT CHECK (v BETWEEN -3 AND 12));
+    CREATE TABLE b (k SMALLINT CHECK (k BETWEEN 0 AND 3), d DATE CHECK (d BETWEEN DATE '1970-01-01' AND DATE '1970-12-31'),
+                    v SMALLINT CHECK (v BETWEEN -3 AND 12));
+    CREATE TABLE p (k SMALLINT CHECK (k BETWEEN 0 AND 3), d DATE CHECK (d BETWEEN DATE '1970-01-01' AND DATE '1970-12-31'),
+                    v SMALLINT CHECK (v BETWEEN -3 AND 12));
+    CREATE TABLE q (k SMALLINT CHECK (k BETWEEN 0 AND 3), d DATE CHECK (d BETWEEN DATE '1970-01-01' AND DATE '1970-12-31'),
+                    v SMALLINT CHECK (v BETWEEN -3 AND 12));
+    CREATE INDEX ON a (k, d);
+    CREATE INDEX ON b (k, d);
+    CREATE INDEX ON p (k);
+    CREATE INDEX ON q (k);";
+
+/// Random rows on that schema, with or without its NULLs.
+struct Odd {
+    schema: Schema,
+    timeline: Timeline,
+}
+
+impl Odd {
+    fn new(rng: &mut StdRng) -> Odd {
+        let has_nulls = rng.random_bool(0.5);
+        let ddl = if has_nulls {
+            ODD_SCHEMA.to_owned()
+        } else {
+            ODD_SCHEMA.replace(" CHECK (k", " NOT NULL CHECK (k").replace(" CHECK (d", " NOT NULL CHECK (d")
+        };
+        let schema = Schema::parse(&ddl, 1).unwrap();
+        let last_day = [5, 40, 364][rng.random_range(0..3)];
+        let mut row = |table: usize| -> Vec<Datum> {
+            let cell = |(column, range): (&trefoil_schema::Column, _)| match column.nullable
+                && rng.random_bool(0.15)
+            {
+                true => Datum::Null,
+                false => column.ty.datum(rng.random_range::<i128, _>(range)).unwrap(),
+            };
+            schema.tables[table].columns.iter().zip([0..=3, 0..=last_day, -3..=12]).map(cell).collect()
+        };
+        let tables: Vec<Vec<_>> = [30, 30, 6, 6]
+            .into_iter()
+            .enumerate()
+            .map(|(table, rows)| (0..rows).map(|_| row(table)).collect())
+            .collect();
+        Odd { timeline: Timeline::from_rows(&schema, &tables, 1, 16).unwrap(), schema }
+    }
+
+    fn answer(&self, sql: &str, scans: bool) -> (Query, Vec<Vec<Datum>>) {
+        let options = Options { scans, ..Options::default() };
+        let query = compile(&self.schema, &self.timeline.sizes, sql, &options).unwrap();
+        let planes = trefoil_gates::plain::evaluate(&query.graph, |family, plane, chunk| {
+            self.timeline.plane(family, plane, chunk)
+        });
+        let mut rows = query.result.decode(&planes[0]).unwrap().rows;
+        rows.sort();
+        (query, rows)
+    }
+
+    /// Checks the scans against the general operators, and says whether scans did all the joining.
+    fn check(&self, sql: &str) -> bool {
+        let (query, rows) = self.answer(sql, true);
+        assert_eq!(rows, self.answer(sql, false).1, "{sql}");
+        let is_join = |step: &&Operator| {
+            ["join", "subquery", "for matches"].iter().any(|word| step.description.contains(word))
+        };
+        query.operators.iter().filter(is_join).all(|step| step.description.contains("by scans"))
+    }
+}
+
+#[test]
+fn every_date_window_agrees_with_the_general_operators() {
+    let mut rng = StdRng::seed_from_u64(1);
+    for _ in 0..120 {
+        let odd = Odd::new(&mut rng);
+        let reach = [2, 9, 70, 600][rng.random_range(0..4)];
+        let low: i32 = rng.random_range(-reach..=reach);
+        let high = low + [0, 1, rng.random_range(0..=reach)][rng.random_range(0..3)];
+        let bounds = [format!("y.d >= x.d + ({low})"), format!("y.d - x.d < {high} + 1")];
+        let window =
+            [&bounds[..], &bounds[..], &bounds[..1], &bounds[1..]][rng.random_range(0..4)].join(" AND ");
+        let [x, y] = [(); 2].map(|()| {
+            ["a", "b", "(SELECT k, MIN(d) AS d, 1 AS v FROM b WHERE v > 2 GROUP BY k)"]
+                [rng.random_range(0..3)]
+        });
+        let matches = format!("FROM {y} y WHERE y.k = x.k AND {window} AND y.v > 0");
+        let columns = [
+            format!("EXISTS (SELECT 1 {matches})"),
+            format!("(SELECT SUM(y.v - 5) {matches}), (SELECT COUNT(*) {matches}) >= 3"),
+            format!("(SELECT MIN(y.d) {matches}), (SELECT MAX(y.d) {matches})"),
+            format!("EXISTS (SELECT 1 {matches} AND y.v <> x.v)"),
+        ];
+        for columns in columns {
+            let sql = format!("SELECT x.k, x.d, {columns} FROM {x} x");
+            assert!(odd.check(&sql), "no rule for {sql}");
+        }
+    }
+}
+
+#[test]
+fn null_keys_null_dates_and_undated_tables_agree_with_the_general_operators() {
+    let mut rng = StdRng::seed_from_u64(2);
+    for _ in 0..12 {
+        let odd = Odd::new(&mut rng);
+        for sql in queries(include_str!("scans/odd.sql")) {
+            odd.check(sql);
+        }
+    }
+}

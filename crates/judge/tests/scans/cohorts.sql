@@ -1,0 +1,306 @@
+-- washout: first fill with none of another drug in the year before
+WITH x AS (SELECT patient_id, MIN(start_date) AS d FROM medications WHERE drug_id = 21 GROUP BY 1)
+SELECT COUNT(*) FROM x WHERE NOT EXISTS (
+    SELECT 1 FROM medications m WHERE m.patient_id = x.patient_id AND m.drug_id = 7 AND m.start_date BETWEEN x.d - 365 AND x.d - 1);
+
+-- two_diagnoses: at least two, 30 days or more apart
+SELECT COUNT(DISTINCT a.patient_id) FROM encounters a JOIN encounters b ON a.patient_id = b.patient_id
+WHERE a.dx_group = 3 AND b.dx_group = 3 AND b.admit_date >= a.admit_date + 30;
+
+-- frequent_visitors
+SELECT COUNT(*) FROM (SELECT patient_id FROM encounters WHERE enc_type = 'ED' GROUP BY 1 HAVING COUNT(*) >= 4) f;
+
+-- frequent_by_year
+SELECT year, COUNT(*) FROM (
+    SELECT patient_id, EXTRACT(YEAR FROM admit_date) AS year FROM encounters WHERE enc_type = 'ED' GROUP BY 1, 2 HAVING COUNT(*) >= 2
+) f GROUP BY 1;
+
+-- visits_per_patient
+SELECT AVG(n), MAX(n) FROM (SELECT patient_id, COUNT(*) AS n FROM encounters GROUP BY 1) f;
+
+-- on_drug: an encounter during a fill
+SELECT e.enc_type, COUNT(*) FROM encounters e WHERE EXISTS (
+    SELECT 1 FROM medications m WHERE m.patient_id = e.patient_id AND m.drug_id = 7
+      AND e.admit_date BETWEEN m.start_date AND m.start_date + m.days_supply)
+GROUP BY 1;
+
+-- overlapping_fills
+SELECT COUNT(DISTINCT a.patient_id) FROM medications a JOIN medications b USING (patient_id)
+WHERE a.drug_id = 7 AND b.drug_id = 21
+  AND a.start_date < b.start_date + b.days_supply AND b.start_date < a.start_date + a.days_supply;
+
+-- fill_during_stay
+SELECT COUNT(*) FROM encounters e WHERE e.enc_type = 'IP' AND EXISTS (
+    SELECT 1 FROM medications m WHERE m.patient_id = e.patient_id
+      AND m.start_date <= e.admit_date + e.length_of_stay AND m.start_date + m.days_supply >= e.admit_date);
+
+-- elderly: age at the event
+SELECT COUNT(DISTINCT e.patient_id) FROM encounters e JOIN patients p USING (patient_id)
+WHERE e.dx_group = 3 AND EXTRACT(YEAR FROM e.admit_date) - p.birth_year >= 65;
+
+-- elderly_women
+SELECT COUNT(DISTINCT e.patient_id) FROM encounters e JOIN patients p USING (patient_id)
+WHERE e.dx_group = 3 AND p.sex = 'F' AND EXTRACT(YEAR FROM e.admit_date) - p.birth_year >= 65;
+
+-- working_age
+SELECT COUNT(DISTINCT e.patient_id) FROM encounters e JOIN patients p USING (patient_id)
+WHERE e.dx_group = 3 AND EXTRACT(YEAR FROM e.admit_date) - p.birth_year BETWEEN 18 AND 64;
+
+-- mortality_after_index
+WITH x AS (SELECT patient_id, MIN(admit_date) AS d FROM encounters WHERE dx_group = 3 GROUP BY 1),
+     p AS (SELECT patient_id, MIN(death_date) AS died, MAX(sex) AS sex FROM patients GROUP BY 1)
+SELECT sex, COUNT(*), COUNT(*) FILTER (WHERE died <= d + 365) FROM x JOIN p USING (patient_id) GROUP BY 1;
+
+-- by_sex_and_type: keys from both sides
+SELECT p.sex, e.enc_type, COUNT(DISTINCT e.patient_id) FROM patients p JOIN encounters e USING (patient_id)
+WHERE e.dx_group = 3 GROUP BY 1, 2;
+
+-- by_sex_and_year
+SELECT p.sex, EXTRACT(YEAR FROM e.admit_date), COUNT(DISTINCT e.patient_id) FROM patients p JOIN encounters e USING (patient_id)
+WHERE e.dx_group = 3 GROUP BY 1, 2;
+
+-- charges_by_sex: every pair counts
+SELECT p.sex, COUNT(*), SUM(e.charge) FROM patients p JOIN encounters e USING (patient_id) GROUP BY 1;
+
+-- by_race
+SELECT race, COUNT(DISTINCT patient_id) FROM patients WHERE patient_id IN (SELECT patient_id FROM medications WHERE drug_id = 7) GROUP BY 1;
+
+-- by_hospital
+SELECT hospital_id, COUNT(*), COUNT(DISTINCT patient_id) FROM encounters WHERE dx_group = 3 GROUP BY 1;
+
+-- by_month
+SELECT DATE_TRUNC('month', start_date), COUNT(DISTINCT patient_id) FROM medications
+WHERE drug_id = 7 AND start_date BETWEEN DATE '2020-01-01' AND DATE '2021-12-31' GROUP BY 1;
+
+-- incidence_by_year
+SELECT EXTRACT(YEAR FROM d), COUNT(*) FROM (SELECT patient_id, MIN(admit_date) AS d FROM encounters WHERE dx_group = 3 GROUP BY 1) x GROUP BY 1;
+
+-- time_to_treatment
+WITH x AS (SELECT patient_id, MIN(admit_date) AS d FROM encounters WHERE dx_group = 3 GROUP BY 1)
+SELECT AVG(days), COUNT(*) FROM (
+    SELECT x.patient_id, MIN(m.start_date - x.d) AS days FROM x JOIN medications m ON m.patient_id = x.patient_id AND m.start_date >= x.d GROUP BY 1) t;
+
+-- outcome_by_left_join
+WITH x AS (SELECT patient_id, MIN(start_date) AS d FROM medications WHERE drug_id = 7 GROUP BY 1)
+SELECT COUNT(DISTINCT x.patient_id), COUNT(DISTINCT e.patient_id) FROM x
+LEFT JOIN encounters e ON e.patient_id = x.patient_id AND e.dx_group = 3 AND e.admit_date BETWEEN x.d + 1 AND x.d + 180;
+
+-- before_and_after
+WITH x AS (SELECT patient_id, MIN(start_date) AS d FROM medications WHERE drug_id = 7 GROUP BY 1)
+SELECT SUM(CASE WHEN e.admit_date BETWEEN d - 180 AND d - 1 THEN 1 ELSE 0 END), SUM(CASE WHEN e.admit_date BETWEEN d AND d + 180 THEN 1 ELSE 0 END)
+FROM x JOIN encounters e USING (patient_id) WHERE e.enc_type = 'ED';
+
+-- prior_visits: a count for each index date
+WITH x AS (SELECT patient_id, MIN(start_date) AS d FROM medications WHERE drug_id = 7 GROUP BY 1)
+SELECT CASE WHEN n = 0 THEN 'none' WHEN n < 3 THEN 'few' ELSE 'many' END, COUNT(*) FROM (
+    SELECT (SELECT COUNT(*) FROM encounters e WHERE e.patient_id = x.patient_id AND e.admit_date BETWEEN x.d - 365 AND x.d) AS n FROM x) t
+GROUP BY 1;
+
+-- first_setting: ties broken by another column
+SELECT enc_type, COUNT(*) FROM (
+    SELECT enc_type, ROW_NUMBER() OVER (PARTITION BY patient_id ORDER BY admit_date, encounter_id, enc_type) AS n FROM encounters WHERE dx_group = 3) t
+WHERE n = 1 GROUP BY 1;
+
+-- second_visit
+SELECT EXTRACT(YEAR FROM admit_date), COUNT(*) FROM (
+    SELECT admit_date, ROW_NUMBER() OVER (PARTITION BY patient_id ORDER BY admit_date, encounter_id) AS n FROM encounters WHERE dx_group = 3) t
+WHERE n = 2 GROUP BY 1;
+
+-- refill_gaps
+SELECT COUNT(*), AVG(next - start_date) FROM (
+    SELECT start_date, LEAD(start_date) OVER (PARTITION BY patient_id ORDER BY start_date) AS next FROM medications WHERE drug_id = 7) t
+WHERE next IS NOT NULL;
+
+-- discontinuation: no refill within 30 days of running out
+SELECT COUNT(DISTINCT a.patient_id) FROM medications a WHERE a.drug_id = 7 AND NOT EXISTS (
+    SELECT 1 FROM medications b WHERE b.patient_id = a.patient_id AND b.drug_id = 7
+      AND b.start_date > a.start_date AND b.start_date <= a.start_date + a.days_supply + 30);
+
+-- episodes: gaps and islands
+WITH marked AS (
+    SELECT patient_id, d, CASE WHEN d - LAG(d) OVER (PARTITION BY patient_id ORDER BY d) <= 30 THEN 0 ELSE 1 END AS is_new
+    FROM (SELECT DISTINCT patient_id, admit_date AS d FROM encounters WHERE dx_group = 3) days),
+numbered AS (SELECT patient_id, d, SUM(is_new) OVER (PARTITION BY patient_id ORDER BY d) AS episode FROM marked)
+SELECT COUNT(*), AVG(days) FROM (SELECT patient_id, episode, MAX(d) - MIN(d) AS days FROM numbered GROUP BY 1, 2) t;
+
+-- three_in_a_month
+SELECT COUNT(DISTINCT patient_id) FROM (
+    SELECT patient_id, COUNT(*) OVER (PARTITION BY patient_id ORDER BY admit_date RANGE BETWEEN INTERVAL '30 days' PRECEDING AND CURRENT ROW) AS n
+    FROM encounters WHERE enc_type = 'ED') t
+WHERE n >= 3;
+
+-- transfers
+SELECT COUNT(*) FROM encounters a WHERE a.enc_type = 'IP' AND EXISTS (
+    SELECT 1 FROM encounters b WHERE b.patient_id = a.patient_id AND b.hospital_id <> a.hospital_id AND b.admit_date BETWEEN a.admit_date AND a.admit_date + 2);
+
+-- returns_to_the_same_hospital
+SELECT COUNT(*) FROM encounters a WHERE a.enc_type = 'ED' AND EXISTS (
+    SELECT 1 FROM encounters b WHERE b.patient_id = a.patient_id AND b.hospital_id = a.hospital_id AND b.admit_date - a.admit_date BETWEEN 1 AND 7);
+
+-- another_stay: told apart by its id
+SELECT COUNT(*) FROM encounters a WHERE a.enc_type = 'IP' AND EXISTS (
+    SELECT 1 FROM encounters b WHERE b.patient_id = a.patient_id AND b.enc_type = 'IP' AND b.encounter_id <> a.encounter_id
+      AND b.admit_date BETWEEN a.admit_date AND a.admit_date + 30);
+
+-- several_hospitals
+SELECT COUNT(*) FROM (SELECT patient_id FROM encounters GROUP BY 1 HAVING COUNT(DISTINCT hospital_id) >= 2) t;
+
+-- several_codes
+SELECT COUNT(*) FROM (SELECT patient_id FROM encounters WHERE dx_group = 3 GROUP BY 1 HAVING COUNT(DISTINCT dx_code) > 1) t;
+
+-- visit_days
+SELECT n, COUNT(*) FROM (SELECT patient_id, LEAST(COUNT(DISTINCT admit_date), 10) AS n FROM encounters GROUP BY 1) t GROUP BY 1;
+
+-- anniversary: a narrow window far away
+SELECT COUNT(DISTINCT m.patient_id) FROM medications m JOIN encounters e USING (patient_id)
+WHERE m.drug_id = 7 AND e.admit_date - m.start_date BETWEEN 335 AND 395;
+
+-- around: either side
+SELECT COUNT(DISTINCT m.patient_id) FROM medications m JOIN encounters e USING (patient_id)
+WHERE m.drug_id = 7 AND e.dx_group = 3 AND ABS(e.admit_date - m.start_date) <= 14;
+
+-- within_months
+SELECT COUNT(DISTINCT m.patient_id) FROM medications m JOIN encounters e USING (patient_id)
+WHERE m.drug_id = 7 AND e.dx_group = 3 AND m.start_date >= e.admit_date AND m.start_date < e.admit_date + INTERVAL '6 months';
+
+-- pairs_in_a_window
+SELECT COUNT(*) FROM medications m JOIN encounters e USING (patient_id)
+WHERE m.drug_id = 7 AND e.admit_date BETWEEN m.start_date AND m.start_date + 30;
+
+-- chain: diagnosis, then drug, then admission
+SELECT COUNT(DISTINCT a.patient_id) FROM encounters a JOIN medications m USING (patient_id) JOIN encounters b USING (patient_id)
+WHERE a.dx_group = 3 AND m.drug_id = 7 AND b.enc_type = 'IP'
+  AND m.start_date BETWEEN a.admit_date AND a.admit_date + 14 AND b.admit_date BETWEEN m.start_date + 1 AND m.start_date + 60;
+
+-- sets
+SELECT COUNT(*) FROM (
+    (SELECT patient_id FROM encounters WHERE dx_group = 3 UNION SELECT patient_id FROM medications WHERE drug_id = 7)
+    INTERSECT SELECT patient_id FROM patients WHERE sex = 'F'
+    EXCEPT SELECT patient_id FROM medications WHERE drug_id = 21) t;
+
+-- first_sign: of either kind
+WITH events AS (
+    SELECT patient_id, admit_date AS d FROM encounters WHERE dx_group = 3
+    UNION ALL SELECT patient_id, start_date FROM medications WHERE drug_id = 7)
+SELECT EXTRACT(YEAR FROM d), COUNT(*) FROM (SELECT patient_id, MIN(d) AS d FROM events GROUP BY 1) t GROUP BY 1;
+
+-- two_by_two
+SELECT a.patient_id IS NOT NULL, b.patient_id IS NOT NULL, COUNT(*)
+FROM (SELECT DISTINCT patient_id FROM encounters WHERE dx_group = 3) a
+FULL JOIN (SELECT DISTINCT patient_id FROM medications WHERE drug_id = 7) b ON a.patient_id = b.patient_id GROUP BY 1, 2;
+
+-- score: flags by CASE
+SELECT score, COUNT(*) FROM (
+    SELECT patient_id, MAX(CASE WHEN dx_group = 3 THEN 1 ELSE 0 END) + 2 * MAX(CASE WHEN dx_group IN (5, 11) THEN 1 ELSE 0 END) AS score
+    FROM encounters GROUP BY 1) t GROUP BY 1;
+
+-- above_average
+SELECT COUNT(DISTINCT patient_id) FROM encounters WHERE length_of_stay > (SELECT AVG(length_of_stay) FROM encounters);
+
+-- high_cost
+SELECT COUNT(*) FROM (SELECT patient_id FROM encounters GROUP BY 1 HAVING SUM(charge) > 10000) t;
+
+-- follow_up: a year or more between the first and the last
+SELECT COUNT(*) FROM (SELECT patient_id FROM encounters GROUP BY 1 HAVING MAX(admit_date) - MIN(admit_date) >= 365) t;
+
+-- index_row: joined back to its table
+WITH x AS (SELECT patient_id, MIN(admit_date) AS d FROM encounters WHERE dx_group = 3 GROUP BY 1)
+SELECT e.enc_type, COUNT(DISTINCT e.patient_id) FROM x JOIN encounters e ON e.patient_id = x.patient_id AND e.admit_date = x.d GROUP BY 1;
+
+-- visit_days_after
+SELECT COUNT(*) FROM medications m WHERE m.drug_id = 7 AND 2 <= (
+    SELECT COUNT(DISTINCT e.admit_date) FROM encounters e WHERE e.patient_id = m.patient_id AND e.admit_date BETWEEN m.start_date AND m.start_date + 90);
+
+-- first_of_a_join
+SELECT EXTRACT(YEAR FROM admit_date), COUNT(*) FROM (
+    SELECT e.admit_date, ROW_NUMBER() OVER (PARTITION BY e.patient_id ORDER BY e.admit_date) AS n
+    FROM encounters e JOIN medications m ON m.patient_id = e.patient_id AND e.admit_date BETWEEN m.start_date AND m.start_date + 30
+    WHERE m.drug_id = 7) t
+WHERE n = 1 GROUP BY 1;
+
+-- last_setting_before
+WITH x AS (SELECT patient_id, MIN(start_date) AS d FROM medications WHERE drug_id = 7 GROUP BY 1)
+SELECT setting, COUNT(*) FROM (
+    SELECT (SELECT e.enc_type FROM encounters e WHERE e.patient_id = x.patient_id AND e.admit_date < x.d
+            ORDER BY e.admit_date DESC, e.enc_type LIMIT 1) AS setting FROM x) t
+GROUP BY 1;
+
+-- days_to_the_next
+SELECT AVG((SELECT MIN(b.admit_date) FROM encounters b WHERE b.patient_id = a.patient_id AND b.admit_date > a.admit_date) - a.admit_date)
+FROM encounters a WHERE a.enc_type = 'IP';
+
+-- first_by_subquery
+SELECT e.hospital_id, COUNT(DISTINCT e.patient_id) FROM encounters e
+WHERE e.dx_group = 3 AND e.admit_date = (SELECT MIN(admit_date) FROM encounters WHERE patient_id = e.patient_id AND dx_group = 3) GROUP BY 1;
+
+-- clean_period
+SELECT EXTRACT(YEAR FROM a.start_date), COUNT(*) FROM medications a WHERE a.drug_id = 7 AND NOT EXISTS (
+    SELECT 1 FROM medications b WHERE b.patient_id = a.patient_id AND b.drug_id = 7 AND b.start_date < a.start_date AND b.start_date >= a.start_date - 180)
+GROUP BY 1;
+
+-- readmission_by_left_join
+SELECT a.hospital_id, COUNT(DISTINCT a.patient_id), COUNT(DISTINCT b.patient_id) FROM encounters a
+LEFT JOIN encounters b ON b.patient_id = a.patient_id AND b.enc_type = 'IP' AND b.admit_date - a.admit_date BETWEEN 1 AND 30
+WHERE a.enc_type = 'IP' GROUP BY 1;
+
+-- readmission_by_lead
+SELECT COUNT(*), SUM(CASE WHEN next - admit_date BETWEEN 1 AND 30 THEN 1 ELSE 0 END) FROM (
+    SELECT admit_date, LEAD(admit_date) OVER (PARTITION BY patient_id ORDER BY admit_date) AS next FROM encounters WHERE enc_type = 'IP') t;
+
+-- flags_over_a_join
+SELECT exposed, outcome, COUNT(*) FROM (
+    SELECT p.patient_id, MAX(CASE WHEN m.drug_id = 7 THEN 1 ELSE 0 END) AS exposed, MAX(CASE WHEN e.dx_group = 3 THEN 1 ELSE 0 END) AS outcome
+    FROM patients p LEFT JOIN medications m ON m.patient_id = p.patient_id LEFT JOIN encounters e ON e.patient_id = p.patient_id GROUP BY 1) t
+GROUP BY 1, 2;
+
+-- not_in
+SELECT sex, COUNT(DISTINCT patient_id) FROM patients WHERE patient_id NOT IN (SELECT patient_id FROM encounters WHERE admit_date >= DATE '2020-01-01') GROUP BY 1;
+
+-- age_at_index
+WITH x AS (SELECT patient_id, MIN(admit_date) AS d FROM encounters WHERE dx_group = 3 GROUP BY 1)
+SELECT (EXTRACT(YEAR FROM d) - p.birth_year) >= 65, p.sex, COUNT(DISTINCT x.patient_id) FROM x JOIN patients p USING (patient_id) GROUP BY 1, 2;
+
+-- age_band_at_event
+SELECT CASE WHEN EXTRACT(YEAR FROM e.admit_date) - p.birth_year < 40 THEN 'young' WHEN EXTRACT(YEAR FROM e.admit_date) - p.birth_year < 65 THEN 'middle' ELSE 'old' END,
+       COUNT(DISTINCT e.patient_id)
+FROM encounters e JOIN patients p USING (patient_id) WHERE e.dx_group = 3 GROUP BY 1;
+
+-- polypharmacy
+SELECT COUNT(*) FROM (SELECT patient_id FROM medications WHERE start_date >= DATE '2020-01-01' GROUP BY 1 HAVING COUNT(DISTINCT drug_id) >= 5) t;
+
+-- common_diagnoses
+SELECT dx_group, COUNT(DISTINCT patient_id) FROM encounters WHERE patient_id IN (SELECT patient_id FROM medications WHERE drug_id = 7)
+GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10;
+
+-- adherence
+WITH x AS (SELECT patient_id, MIN(start_date) AS d FROM medications WHERE drug_id = 7 GROUP BY 1)
+SELECT days >= 292, COUNT(*) FROM (
+    SELECT x.patient_id, SUM(m.days_supply) AS days FROM x JOIN medications m ON m.patient_id = x.patient_id
+    WHERE m.drug_id = 7 AND m.start_date < x.d + 365 GROUP BY 1) t
+GROUP BY 1;
+
+-- first_of_each_drug
+SELECT drug_id, EXTRACT(YEAR FROM d), COUNT(*) FROM (
+    SELECT patient_id, drug_id, MIN(start_date) AS d FROM medications WHERE drug_id IN (7, 21, 35) GROUP BY 1, 2) t
+GROUP BY 1, 2;
+
+-- fills_per_patient
+SELECT LEAST(n, 5), COUNT(*) FROM (
+    SELECT p.patient_id, COUNT(m.drug_id) AS n FROM (SELECT DISTINCT patient_id FROM patients) p
+    LEFT JOIN medications m ON m.patient_id = p.patient_id AND m.drug_id = 7 GROUP BY 1) t
+GROUP BY 1;
+
+-- same_day
+SELECT e.enc_type, COUNT(*) FROM encounters e JOIN medications m ON m.patient_id = e.patient_id AND m.start_date = e.admit_date WHERE m.drug_id = 7 GROUP BY 1;
+
+-- same_year
+SELECT COUNT(DISTINCT e.patient_id) FROM encounters e JOIN medications m USING (patient_id)
+WHERE e.dx_group = 3 AND m.drug_id = 7 AND EXTRACT(YEAR FROM e.admit_date) = EXTRACT(YEAR FROM m.start_date);
+
+-- visits_histogram
+SELECT n, COUNT(*) FROM (SELECT patient_id, COUNT(*) AS n FROM encounters WHERE enc_type = 'ED' GROUP BY 1) t GROUP BY 1;
+
+-- stay_flags_by_id
+SELECT COUNT(*), SUM(again) FROM (
+    SELECT a.patient_id, a.admit_date, MAX(CASE WHEN b.admit_date BETWEEN a.admit_date + 1 AND a.admit_date + 30 THEN 1 ELSE 0 END) AS again
+    FROM encounters a JOIN encounters b ON b.patient_id = a.patient_id WHERE a.enc_type = 'IP' AND b.enc_type = 'IP' GROUP BY 1, 2) t;
