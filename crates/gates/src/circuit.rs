@@ -36,6 +36,8 @@ pub(crate) struct Node {
     pub is_public: bool,
     pub depth: u32,
     pub label: Label,
+    /// The first nodes that have this one as their newest operand; then zeros.
+    readers: [u32; 4],
 }
 
 /// Names the part of a plan that asked for a gate, for `explain`.
@@ -63,6 +65,8 @@ pub struct Cost {
 /// [`Circuit::finish`]. Mixing shapes is a bug in the caller, and panics.
 pub struct Circuit {
     pub(crate) nodes: Vec<Node>,
+    /// The nodes that are not among any node's `readers`. Few are, and the others are found without
+    /// hashing, in memory that was just used.
     known: FxHashMap<Definition, Wire>,
     /// Products that are stored beside their factors. The lesser factor comes first.
     products: FxHashMap<[Wire; 2], Wire>,
@@ -334,7 +338,7 @@ impl Circuit {
 
     pub(crate) fn add(&mut self, op: Op, operands: SmallVec<[Wire; 4]>, shape: Shape) -> Wire {
         let definition = Definition { op, operands, shape };
-        if let Some(&wire) = self.known.get(&definition) {
+        if let Some(wire) = self.find(&definition) {
             return wire;
         }
         let ready = definition.operands.iter().map(|&wire| self.depth(wire)).max().unwrap_or(0);
@@ -346,8 +350,26 @@ impl Circuit {
             Op::Route(_) => (false, ready + ROUNDS_PER_ROUTE),
         };
         let wire = Wire::of_node(self.nodes.len());
-        self.known.insert(definition.clone(), wire);
-        self.nodes.push(Node { definition, is_public, depth, label: self.label });
+        let readers = definition.operands.iter().max().map(|newest| &mut self.nodes[newest.node()].readers);
+        match readers.into_iter().flatten().find(|reader| **reader == 0) {
+            Some(free) => *free = wire.node() as u32,
+            None => drop(self.known.insert(definition.clone(), wire)),
+        }
+        self.nodes.push(Node { definition, is_public, depth, label: self.label, readers: [0; 4] });
         wire
+    }
+
+    /// The node with this definition, if it has been made.
+    fn find(&self, definition: &Definition) -> Option<Wire> {
+        let readers = definition.operands.iter().max().map(|newest| self.nodes[newest.node()].readers);
+        for reader in readers.into_iter().flatten().map(|reader| reader as usize) {
+            if reader == 0 {
+                return None;
+            }
+            if self.nodes[reader].definition == *definition {
+                return Some(Wire::of_node(reader));
+            }
+        }
+        self.known.get(definition).copied()
     }
 }

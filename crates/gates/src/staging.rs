@@ -67,8 +67,12 @@ impl Circuit {
         staging.assign_duties();
 
         let numbers: BTreeMap<StageKey, usize> = staging.stages.keys().copied().zip(0..).collect();
-        let stages =
-            staging.stages.keys().map(|&key| Emitter::new(&staging, &numbers, key).emit_stage()).collect();
+        let mut slots = vec![None; self.nodes.len()];
+        let stages = staging
+            .stages
+            .keys()
+            .map(|&key| Emitter::new(&staging, &numbers, key, &mut slots).emit_stage())
+            .collect();
         let outputs =
             groups.into_iter().map(|(key, indices)| Outputs { stage: numbers[&key], indices }).collect();
         Graph { stages, outputs }
@@ -157,7 +161,10 @@ struct Emitter<'a> {
     staging: &'a Staging<'a>,
     numbers: &'a BTreeMap<StageKey, usize>,
     key: StageKey,
-    slots: FxHashMap<usize, Slot>,
+    /// For each node, its slot in this stage. All are `None` between stages.
+    slots: &'a mut [Option<Slot>],
+    /// The node in each slot.
+    nodes: Vec<usize>,
     lens: Vec<usize>,
     steps: Vec<Step>,
     inputs: Vec<Input>,
@@ -165,12 +172,18 @@ struct Emitter<'a> {
 }
 
 impl<'a> Emitter<'a> {
-    fn new(staging: &'a Staging<'a>, numbers: &'a BTreeMap<StageKey, usize>, key: StageKey) -> Emitter<'a> {
+    fn new(
+        staging: &'a Staging<'a>,
+        numbers: &'a BTreeMap<StageKey, usize>,
+        key: StageKey,
+        slots: &'a mut [Option<Slot>],
+    ) -> Emitter<'a> {
         Emitter {
             staging,
             numbers,
             key,
-            slots: FxHashMap::default(),
+            slots,
+            nodes: vec![],
             lens: vec![],
             steps: vec![],
             inputs: vec![],
@@ -199,6 +212,7 @@ impl<'a> Emitter<'a> {
             self.steps.push(Step::FinishRound { to });
         }
         let outputs = duties.exports.iter().map(|&node| self.emit(node)).collect();
+        self.nodes.iter().for_each(|&node| self.slots[node] = None);
         Stage {
             chunks: self.key.1,
             inputs: self.inputs,
@@ -209,13 +223,13 @@ impl<'a> Emitter<'a> {
 
     /// Emits the free steps that make `wanted`. Chains can be long, so this keeps its own stack.
     fn emit(&mut self, wanted: usize) -> Slot {
-        if let Some(&slot) = self.slots.get(&wanted) {
+        if let Some(slot) = self.slots[wanted] {
             return slot;
         }
         let mut pending = vec![(wanted, None)];
         while let Some((node, operands)) = pending.pop() {
             match operands {
-                _ if self.slots.contains_key(&node) => {}
+                _ if self.slots[node].is_some() => {}
                 Some::<SmallVec<[usize; 4]>>(operands) => self.emit_step(node, &operands),
                 None => {
                     let operands = self.local_operands(node);
@@ -224,7 +238,11 @@ impl<'a> Emitter<'a> {
                 }
             }
         }
-        self.slots[&wanted]
+        self.slot(wanted)
+    }
+
+    fn slot(&self, node: usize) -> Slot {
+        self.slots[node].expect("a node is emitted before its uses")
     }
 
     /// What must be in slots before `node`. A tree of XORs becomes one step, and one pass over memory.
@@ -262,7 +280,7 @@ impl<'a> Emitter<'a> {
                 return self.steps.push(Step::Public { to, pattern: pattern.clone(), len });
             }
             Op::Linear(op) => {
-                let from = operands.iter().map(|operand| self.slots[operand]).collect();
+                let from = operands.iter().map(|&operand| self.slot(operand)).collect();
                 return self.steps.push(Step::Linear { to, op: *op, from });
             }
             Op::Dot => unreachable!("a gate's round comes before its uses"),
@@ -290,7 +308,8 @@ impl<'a> Emitter<'a> {
     fn new_slot(&mut self, node: usize) -> Slot {
         let slot = self.lens.len() as Slot;
         self.lens.push(self.staging.definition(node).shape.len);
-        self.slots.insert(node, slot);
+        self.slots[node] = Some(slot);
+        self.nodes.push(node);
         slot
     }
 }
