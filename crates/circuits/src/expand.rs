@@ -20,7 +20,7 @@ pub struct Expanded {
     pub wires: Vec<Wire>,
     /// Which copy of its original each row is, from 0.
     pub copy: Vec<Wire>,
-    /// One row: whether there were more copies than room. The rest is then meaningless.
+    /// One row: whether there were more copies than room. No row is then valid.
     pub overflow: Wire,
 }
 
@@ -45,11 +45,12 @@ pub fn expand(c: &mut Circuit, from: Shape, count: &[Wire], wires: &[Wire], to: 
     let copies: Vec<Wire> = steps[1..].iter().map(|&step| running_xor(c, to, step)).collect();
 
     let place: Vec<Wire> = (0..place_width + 1).map(|bit| c.row_index_bit(to, bit as u32)).collect();
+    let total = word::mask(c, !overflow, &resize(&total, place_width + 1));
     let everywhere = |&wire: &Wire| {
         let wire = c.replicate(wire, to.with_len(1));
         c.spread(wire, to.len)
     };
-    let total: Vec<Wire> = resize(&total, place_width + 1).iter().map(everywhere).collect();
+    let total: Vec<Wire> = total.iter().map(everywhere).collect();
     Expanded {
         valid: less(c, &place, &total),
         copy: subtract(c, &place, &copies[..place_width], count.len().min(place_width)),

@@ -13,7 +13,7 @@ pub struct Copies {
     pub table: Table,
     /// Which copy of its original each row is, from 0.
     pub copy: Vec<Wire>,
-    /// One row: whether there were more copies than room. The table is then meaningless.
+    /// One row: whether there were more copies than room. The table is then empty.
     pub overflow: Wire,
 }
 

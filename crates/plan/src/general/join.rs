@@ -54,7 +54,7 @@ impl General<'_> {
             return table;
         } else if left.is_unique_on(&by_left.keys) {
             (self.fan_out(left, right, &by_left.keys), by_left.residual())
-        } else if all_pairs <= self.room(&left, &right) {
+        } else if all_pairs <= self.room(&left, &right) && right.rows <= self.options.chunk_len {
             (self.all_pairs(&left, &right), Scalar::all(terms))
         } else if *kind == JoinKind::Inner && left.table.payload().len() < right.table.payload().len() {
             self.multiply(right, left, by_right)

@@ -60,7 +60,7 @@ impl Side<'_> {
     /// Whether no two rows agree on this side's half of the `keys`.
     fn is_unique_on(&self, keys: &[Term]) -> bool {
         let columns = keys.iter().filter_map(|key| key.source.as_column()).collect();
-        self.rel.is_some_and(|rel| rel.is_unique_on(&columns))
+        self.rows == 1 || self.rel.is_some_and(|rel| rel.is_unique_on(&columns))
     }
 }
 
