@@ -42,6 +42,13 @@ pub struct Input {
     pub len: usize,
 }
 
+impl Input {
+    /// Whether it is put together from pieces, and is not simply the chunk of the task's own number.
+    pub fn is_routed(&self) -> bool {
+        self.route.is_some()
+    }
+}
+
 /// Tasks that run the same program on different chunks, and so cost the same.
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub struct Stage {

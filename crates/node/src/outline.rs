@@ -6,6 +6,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use trefoil_gates::{Graph, Stage, Task};
 
+use crate::jobs::Class;
+
 /// A task's place in [`Outline::tasks`], after all the tasks that it reads from.
 pub type TaskIndex = usize;
 
@@ -54,13 +56,16 @@ impl TaskCost {
     /// For a thread's stack, and the messages in flight.
     const FIXED_BYTES: u64 = 1 << 20;
 
-    fn of(stage: &Stage) -> Self {
+    fn of(stage: &Stage, class: &Class) -> Self {
         let (program, cost) = (&stage.program, trefoil_mpc::cost(&stage.program));
         let both_shares = |lens: &[usize]| lens.iter().map(|&len| 2 * len.div_ceil(8) as u64).sum::<u64>();
         let (input_bytes, output_bytes) =
             (both_shares(program.input_lens()), both_shares(program.output_lens()));
+        // A query's task runs at its chunk's home, and shares that chunk's planes with the cache or their maker.
+        let copied = stage.inputs.iter().filter(|input| input.is_routed() || *class == Class::Background);
+        let copied_bytes = both_shares(&copied.map(|input| input.len).collect::<Vec<_>>());
         Self {
-            working_bytes: Self::FIXED_BYTES + input_bytes + cost.peak_memory_bytes,
+            working_bytes: Self::FIXED_BYTES + copied_bytes + cost.peak_memory_bytes,
             output_bytes,
             work: program.products() + input_bytes + output_bytes,
             rounds: cost.rounds,
@@ -70,13 +75,13 @@ impl TaskCost {
 }
 
 impl Outline {
-    pub fn of(graph: &Graph) -> Self {
+    pub fn of(graph: &Graph, class: &Class) -> Self {
         let mut outline = Self::default();
         for (number, stage) in graph.stages.iter().enumerate() {
             let inputs_of = |chunk| graph.dependencies(Task { stage: number, chunk });
             let inputs =
                 (0..stage.chunks).map(|chunk| inputs_of(chunk).iter().map(|&t| outline.index(t)).collect());
-            outline.add_stage(TaskCost::of(stage), inputs.collect());
+            outline.add_stage(TaskCost::of(stage, class), inputs.collect());
         }
         outline.set_outputs(graph.outputs.iter().map(|group| group.stage));
         outline

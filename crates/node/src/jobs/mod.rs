@@ -51,7 +51,7 @@ pub(crate) struct Prepared {
 impl Prepared {
     pub fn new(spec: JobSpec) -> Self {
         let id = spec.id();
-        let plan = Arc::new(Plan { outline: Arc::new(Outline::of(&spec.graph)), spec });
+        let plan = Arc::new(Plan { outline: Arc::new(Outline::of(&spec.graph, &spec.class)), spec });
         Self { id, encoded: trefoil_store::encode(&plan).into(), plan }
     }
 }

@@ -8,6 +8,7 @@ use trefoil_wire::Policy;
 
 use super::Refusal;
 use super::compile::{STACK_BYTES, plan};
+use crate::jobs::Class;
 use crate::outline::Outline;
 use crate::worker::PLACING_FLIGHTS;
 
@@ -35,7 +36,7 @@ impl Explanation {
     pub fn of(schema: &Schema, sizes: &Sizes, sql: &str, policy: Policy) -> Result<Explanation, Refusal> {
         let explain = || {
             let Plan { graph, operators, .. } = plan(schema, sizes, sql, policy)?;
-            let outline = Outline::of(&graph);
+            let outline = Outline::of(&graph, &Class::Query(String::new()));
             let bytes: Vec<u64> =
                 graph.stages.iter().map(|stage| trefoil_mpc::cost(&stage.program).bytes).collect();
             let needed = || (0..outline.tasks.len()).filter(|&task| outline.is_needed(task));

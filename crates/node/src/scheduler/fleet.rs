@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use trefoil_wire::{PARTIES, Party};
 
-use super::{Member, Time, WorkerId};
+use super::{Member, STAGES_AHEAD, Time, WorkerId};
 use crate::jobs::JobId;
 
 /// Each attempt is a thread.
@@ -21,19 +21,25 @@ const MAX_SLOWNESS: f64 = 64.0;
 const SLOWNESS_HALF_LIFE: Duration = Duration::from_secs(30);
 const MAX_HOMES: usize = 1 << 20;
 
-/// A stage of a job.
-pub type StageKey = (JobId, usize);
-
-/// What an attempt asks of each of its workers.
-pub struct Need {
-    pub stage: StageKey,
-    pub chunk: usize,
-    /// The number of tasks in the stage.
-    pub chunks: usize,
+/// What an attempt takes of each of its workers while it runs, or waits for its inputs.
+#[derive(Clone, Copy)]
+pub struct Claim {
+    pub job: JobId,
+    /// What it gives back when it ends.
     pub bytes: u64,
+    /// What it keeps.
+    pub output_bytes: u64,
     pub background: bool,
-    /// Its inputs do not exist yet.
-    pub early: bool,
+    /// How many stages of gates it waits for.
+    pub ahead: u32,
+}
+
+/// An attempt that is to be placed.
+pub struct Need {
+    pub claim: Claim,
+    pub chunk: usize,
+    /// The number of tasks in its stage.
+    pub chunks: usize,
     /// Taken only if there is no other.
     pub avoid: Vec<WorkerId>,
 }
@@ -41,26 +47,60 @@ pub struct Need {
 /// What an attempt takes of each of its workers.
 pub enum Charge {
     /// Outputs that wait for their readers.
-    Held { bytes: u64 },
+    Held {
+        bytes: u64,
+    },
     /// An attempt that is not expected to end, but still has its memory.
-    Stuck { bytes: u64 },
-    /// An attempt that runs, or waits for its inputs.
-    Working { bytes: u64, stage: StageKey, background: bool },
+    Stuck {
+        bytes: u64,
+    },
+    Working(Claim),
 }
 
 #[derive(Default)]
 struct Load {
     bytes: u64,
+    background_bytes: u64,
+    has_stuck: bool,
     /// Of working attempts: those of queries, then those in the background.
     attempts: [u32; 2],
-    background_bytes: u64,
-    by_stage: BTreeMap<StageKey, u32>,
+    /// For each job, the memory of its attempts by how far ahead they are. Those that are further ahead run later,
+    /// in the memory that the others give back, so only the largest sum counts.
+    levels: BTreeMap<JobId, [u64; STAGES_AHEAD as usize + 1]>,
+}
+
+impl Load {
+    fn level(claim: &Claim) -> usize {
+        claim.ahead.min(STAGES_AHEAD) as usize
+    }
+
+    /// The memory that `claim` would add, beside its outputs.
+    fn extra_bytes(&self, claim: &Claim) -> u64 {
+        let levels = self.levels.get(&claim.job).copied().unwrap_or_default();
+        (levels[Self::level(claim)] + claim.bytes).saturating_sub(levels.into_iter().fold(0, u64::max))
+    }
+
+    fn add(&mut self, charge: &Charge) {
+        match charge {
+            Charge::Held { bytes } => self.bytes += bytes,
+            Charge::Stuck { bytes } => (self.bytes, self.has_stuck) = (self.bytes + bytes, true),
+            Charge::Working(claim) => {
+                let extra_bytes = self.extra_bytes(claim) + claim.output_bytes;
+                self.bytes += extra_bytes;
+                self.background_bytes += if claim.background { extra_bytes } else { 0 };
+                self.attempts[usize::from(claim.background)] += 1;
+                self.levels.entry(claim.job).or_default()[Self::level(claim)] += claim.bytes;
+            }
+        }
+    }
 }
 
 struct Worker {
     member: Member,
     /// 1 for a worker as fast as the others.
     slowness: f64,
+    /// How many chunks are at home here, by the number of chunks in their table.
+    homes: BTreeMap<usize, u32>,
     load: Load,
 }
 
@@ -69,32 +109,23 @@ impl Worker {
         f64::from(self.member.capacity.cores.max(1)) / self.slowness
     }
 
-    fn attempts_in(&self, stage: &StageKey) -> f64 {
-        self.load.by_stage.get(stage).map_or(0.0, |&count| count.into())
+    fn homes_among(&self, chunks: usize) -> f64 {
+        self.homes.get(&chunks).map_or(0.0, |&count| count.into())
     }
 
-    fn has_room(&self, need: &Need) -> bool {
-        let (load, capacity) = (&self.load, self.member.capacity);
-        let within =
-            |bytes: u64, share: f64| (bytes + need.bytes) as f64 <= share * capacity.memory_bytes as f64;
-        let attempts = load.attempts[usize::from(need.background)];
+    fn has_room(&self, claim: &Claim) -> bool {
+        let (load, capacity, extra_bytes) = (&self.load, self.member.capacity, self.load.extra_bytes(claim));
+        let within = |bytes: u64, share: f64| {
+            (bytes + extra_bytes + claim.output_bytes) as f64 <= share * capacity.memory_bytes as f64
+        };
+        let (attempts, early) = (load.attempts[usize::from(claim.background)], claim.ahead > 0);
         // One attempt of each kind is always taken, so that too little memory means slow and never stuck.
-        (attempts == 0 && !need.early)
-            || within(load.bytes, if need.early { EARLY_SHARE } else { 1.0 })
-                && match need.background {
+        (attempts == 0 && !early)
+            || within(load.bytes, if early && extra_bytes > 0 { EARLY_SHARE } else { 1.0 })
+                && match claim.background {
                     true => within(load.background_bytes, BACKGROUND_SHARE) && attempts / 8 <= capacity.cores,
                     false => attempts < MAX_ATTEMPTS,
                 }
-    }
-
-    fn charge(&mut self, charge: &Charge) {
-        let (Charge::Held { bytes } | Charge::Stuck { bytes } | Charge::Working { bytes, .. }) = *charge;
-        self.load.bytes += bytes;
-        if let Charge::Working { stage, background, .. } = *charge {
-            self.load.attempts[usize::from(background)] += 1;
-            self.load.background_bytes += if background { bytes } else { 0 };
-            *self.load.by_stage.entry(stage).or_default() += 1;
-        }
     }
 }
 
@@ -102,9 +133,9 @@ impl Worker {
 #[derive(Default)]
 struct Crew {
     workers: BTreeMap<WorkerId, Worker>,
-    /// The sum of the speeds of those not suspected.
+    /// The sum of their speeds.
     speed: f64,
-    /// Who last ran a chunk, by its number and the number of chunks.
+    /// The worker that has a chunk in its cache, by the chunk's number and the number of chunks.
     homes: HashMap<(usize, usize), WorkerId>,
 }
 
@@ -113,28 +144,46 @@ impl Crew {
         self.workers.values().filter(|worker| !worker.member.suspected)
     }
 
-    fn choose(&self, need: &Need) -> Option<WorkerId> {
+    /// A query's task waits for room at its chunk's home, where its stored planes and its inputs are.
+    fn choose(&mut self, need: &Need) -> Option<WorkerId> {
+        let home = if need.claim.background { None } else { self.home(need.chunk, need.chunks) };
         let avoided = |worker: &Worker| need.avoid.contains(&worker.member.id);
-        let home = self.homes.get(&(need.chunk, need.chunks)).and_then(|home| self.workers.get(home));
-        let fair = |worker: &&Worker| {
+        // With fewer chunks than workers, homes alone would leave some idle while others queue.
+        let crowded = |worker: &Worker| {
+            need.chunks < self.workers.len() && worker.load.attempts[0] / 4 >= worker.member.capacity.cores
+        };
+        let home = home.map(|home| &self.workers[&home]);
+        if let Some(home) = home.filter(|home| !home.member.suspected && !avoided(home) && !crowded(home)) {
+            match (home.has_room(&need.claim), home.load.has_stuck) {
+                (true, _) => return Some(home.member.id),
+                (false, false) => return None,
+                // Its room may be long in coming.
+                (false, true) => {}
+            }
+        }
+        let busy = |worker: &Worker| f64::from(worker.load.attempts.iter().sum::<u32>() + 1) / worker.speed();
+        let candidates = self.available().filter(|worker| worker.has_room(&need.claim));
+        let least_busy =
+            candidates.min_by(|a, b| avoided(a).cmp(&avoided(b)).then(busy(a).total_cmp(&busy(b))));
+        least_busy.map(|worker| worker.member.id)
+    }
+
+    /// A chunk's home. It moves only if its worker has gone, or has more than its share.
+    fn home(&mut self, chunk: usize, chunks: usize) -> Option<WorkerId> {
+        if let Some(home) = self.homes.get(&(chunk, chunks)).and_then(|home| self.workers.get_mut(home)) {
             // A share is rounded up, but a slow worker's down: even one task on it may be the last to end.
-            let share = need.chunks as f64 * worker.speed() / self.speed - (1.0 - 1.0 / worker.slowness);
-            let below_share = worker.attempts_in(&need.stage) < share;
-            // Stages of one task would all go to one worker.
-            below_share && (need.chunks > 1 || worker.load.attempts[0] < worker.member.capacity.cores)
-        };
-        let usable = |worker: &&Worker| !worker.member.suspected && !avoided(worker) && worker.has_room(need);
-        let home = home.filter(|_| !need.background).filter(usable).filter(fair);
-        let busy = |worker: &Worker| {
-            let all: u32 = worker.load.attempts.iter().sum();
-            (worker.attempts_in(&need.stage) + 1.0 + f64::from(all) / f64::from(MAX_ATTEMPTS))
-                / worker.speed()
-        };
-        let least_busy = || {
-            let candidates = self.available().filter(|worker| worker.has_room(need));
-            candidates.min_by(|a, b| avoided(a).cmp(&avoided(b)).then(busy(a).total_cmp(&busy(b))))
-        };
-        home.or_else(least_busy).map(|worker| worker.member.id)
+            let most = chunks as f64 * home.speed() / self.speed + 1.0 / home.slowness;
+            if home.homes_among(chunks) < most {
+                return Some(home.member.id);
+            }
+            home.homes.entry(chunks).and_modify(|count| *count = count.saturating_sub(1));
+        }
+        self.homes.remove(&(chunk, chunks));
+        let fullness = |worker: &Worker| (worker.homes_among(chunks) + 1.0) / worker.speed();
+        let home = self.workers.values_mut().min_by(|a, b| fullness(a).total_cmp(&fullness(b)))?;
+        *home.homes.entry(chunks).or_default() += 1;
+        self.homes.insert((chunk, chunks), home.member.id);
+        Some(home.member.id)
     }
 }
 
@@ -147,12 +196,12 @@ pub struct Fleet {
 
 impl Fleet {
     pub fn replace(&mut self, party: Party, members: &[Member]) {
-        self.crews[party].workers.clear();
+        self.crews[party].workers.retain(|id, _| members.iter().any(|member| member.id == *id));
         members.iter().for_each(|&member| self.update(party, member));
     }
 
     pub fn update(&mut self, party: Party, member: Member) {
-        let new = || Worker { member, slowness: 1.0, load: Load::default() };
+        let new = || Worker { member, slowness: 1.0, homes: BTreeMap::new(), load: Load::default() };
         self.crews[party].workers.entry(member.id).or_insert_with(new).member = member;
     }
 
@@ -198,30 +247,25 @@ impl Fleet {
                 worker.load = Load::default();
                 worker.slowness = 1.0 + (worker.slowness - 1.0) * kept;
             }
-            crew.speed = crew.available().map(Worker::speed).sum();
+            crew.speed = crew.workers.values().map(Worker::speed).sum();
             if crew.homes.len() > MAX_HOMES {
                 crew.homes.clear();
+                crew.workers.values_mut().for_each(|worker| worker.homes.clear());
             }
         }
     }
 
     pub fn charge(&mut self, workers: &[WorkerId; PARTIES], charge: &Charge) {
         for (crew, id) in self.crews.iter_mut().zip(workers) {
-            crew.workers.entry(*id).and_modify(|worker| worker.charge(charge));
+            crew.workers.entry(*id).and_modify(|worker| worker.load.add(charge));
         }
     }
 
     /// Takes room on one worker of each party, or on none.
     pub fn reserve(&mut self, need: &Need) -> Option<[WorkerId; PARTIES]> {
-        let [a, b, c] = &self.crews;
+        let [a, b, c] = &mut self.crews;
         let workers = [a.choose(need)?, b.choose(need)?, c.choose(need)?];
-        self.charge(
-            &workers,
-            &Charge::Working { bytes: need.bytes, stage: need.stage, background: need.background },
-        );
-        for (crew, worker) in self.crews.iter_mut().zip(workers).filter(|_| !need.background) {
-            crew.homes.insert((need.chunk, need.chunks), worker);
-        }
+        self.charge(&workers, &Charge::Working(need.claim));
         Some(workers)
     }
 

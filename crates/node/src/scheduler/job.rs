@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use trefoil_wire::{PARTIES, Party};
 
-use super::fleet::{Charge, Fleet};
+use super::fleet::{Charge, Claim, Fleet};
 use super::{AttemptName, Placement, Progress, Time, WorkerId};
 use crate::jobs::{Class, JobId};
-use crate::outline::{Outline, TaskIndex};
+use crate::outline::{Outline, TaskCost, TaskIndex};
 
 /// The tasks of a stage cost the same, so one is late once it has taken this many times as long as is usual in its
 /// stage, and [`LATE_SLACK`] more. Background tasks get the processors unevenly, and so more patience.
@@ -236,6 +236,12 @@ impl Job {
             && (attempt.placement.checkpoint || task.is_some_and(|task| task.first_reader.is_none()))
     }
 
+    pub fn claim(&self, id: JobId, task: TaskIndex, ahead: u32) -> Claim {
+        let TaskCost { working_bytes, output_bytes, .. } = self.outline.stage_of(task).cost;
+        let bytes = working_bytes.saturating_sub(output_bytes);
+        Claim { job: id, bytes, output_bytes, background: self.is_background(), ahead }
+    }
+
     /// Adds what its attempts take to their workers' loads.
     pub fn charge(&self, id: JobId, fleet: &mut Fleet) {
         for (name, attempt) in self.attempts.iter().filter(|(_, attempt)| !self.is_durable(attempt)) {
@@ -244,11 +250,7 @@ impl Job {
             let charge = match attempt.health {
                 _ if attempt.is_settled() => Charge::Held { bytes: cost.output_bytes },
                 Health::Lost | Health::Doubtful => Charge::Stuck { bytes: cost.working_bytes },
-                Health::Healthy => Charge::Working {
-                    bytes: cost.working_bytes,
-                    stage: (id, task.stage),
-                    background: self.is_background(),
-                },
+                Health::Healthy => Charge::Working(self.claim(id, name.task, attempt.ahead)),
             };
             fleet.charge(&attempt.placement.workers, &charge);
         }

@@ -159,24 +159,21 @@ impl Scheduler {
     fn place(&mut self, id: JobId, missing: Vec<TaskIndex>, now: Time) -> bool {
         let job = self.jobs.get_mut(&id).expect("the job was just reviewed");
         let outline = job.outline().clone();
-        let (mut all_fitted, mut full_stage) = (true, None);
+        let mut all_fitted = true;
         for task in missing {
-            let stage = outline.tasks[task].stage;
             let Some((inputs, ahead)) = job.inputs_for(task, now) else { continue };
-            if ahead > STAGES_AHEAD || full_stage.is_some_and(|full| full == stage || ahead > 0) {
+            if ahead > STAGES_AHEAD {
                 continue;
             }
-            let need = Need {
-                stage: (id, stage),
-                chunk: outline.task(task).chunk,
-                chunks: outline.stages[stage].tasks.len(),
-                bytes: outline.stages[stage].cost.working_bytes,
-                background: job.is_background(),
-                early: ahead > 0,
-                avoid: job.workers_to_avoid(task),
-            };
+            let (chunk, chunks) = (outline.task(task).chunk, outline.stage_of(task).tasks.len());
+            let need =
+                Need { claim: job.claim(id, task, ahead), chunk, chunks, avoid: job.workers_to_avoid(task) };
             let Some(workers) = self.fleet.reserve(&need) else {
-                (all_fitted, full_stage) = (all_fitted && need.early, Some(stage));
+                all_fitted &= ahead > 0;
+                // In the background any worker would have done, so all are full.
+                if job.is_background() {
+                    break;
+                }
                 continue;
             };
             let name = AttemptName { task, serial: self.next_serial };

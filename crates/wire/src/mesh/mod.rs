@@ -38,10 +38,10 @@ pub type Tag = [u8; 16];
 /// Where one run of one worker takes gate traffic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Address {
-    /// Its listener.
-    pub socket: SocketAddr,
     /// Drawn when it starts, so that a restarted worker is never taken for the old one.
     pub run: u64,
+    /// Its listener.
+    pub socket: SocketAddr,
 }
 
 /// Lowers the calling thread's priority, and that of the threads that it starts from now on.

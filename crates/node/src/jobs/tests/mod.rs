@@ -44,7 +44,7 @@ async fn run(rig: &Rig, graph: &Graph, label: u8) -> Vec<Outcome> {
 #[tokio::test(flavor = "multi_thread")]
 async fn answers_and_bytes_are_the_same_in_memory_and_through_checkpoints() {
     let graph = stirring(3);
-    let outline = Outline::of(&graph);
+    let outline = Outline::of(&graph, &Class::Background);
     let needed = (0..outline.tasks.len()).filter(|&task| outline.is_needed(task));
     let bytes: u64 =
         needed.map(|task| trefoil_mpc::cost(&graph.stages[outline.tasks[task].stage].program).bytes).sum();

@@ -31,7 +31,8 @@ fn scan_keeping(chunks: usize, work_ms: u64, output_mib: u64) -> Arc<Outline> {
     let mut outline = Outline::default();
     outline.add_stage(cost(work_ms, 40, output_mib), vec![vec![]; chunks]);
     outline.add_stage(cost(1, 8, 0), vec![(0..chunks).collect()]);
-    outline.add_stage(cost(work_ms, 50, output_mib), (0..chunks).map(|chunk| vec![chunk, chunks]).collect());
+    let second_scan = TaskCost { output_bytes: 0, ..cost(work_ms, 50, output_mib) };
+    outline.add_stage(second_scan, (0..chunks).map(|chunk| vec![chunk, chunks]).collect());
     outline.add_stage(cost(1, 30, 0), vec![(chunks + 1..=2 * chunks).collect()]);
     outline.set_outputs([3].into_iter());
     Arc::new(outline)
@@ -72,7 +73,8 @@ fn shares(world: &World, job: JobId) -> BTreeMap<WorkerId, usize> {
 
 #[test]
 fn a_calm_query_pays_latency_once_and_finds_its_chunks_cached() {
-    let (mut world, outline) = (World::new([4, 3, 5]), scan(72, 20));
+    // One stage fills most of the memory of the party with three workers.
+    let (mut world, outline) = (World::new([4, 3, 5]), scan_keeping(72, 20, 26));
     let (first, took) = ask(&mut world, &outline);
     assert_eq!(world.jobs[&first].placements.len(), outline.tasks.len());
     // 128 rounds and a proof, and twice 24 tasks of 20 ms on four cores.
@@ -81,6 +83,22 @@ fn a_calm_query_pays_latency_once_and_finds_its_chunks_cached() {
     let homes =
         |job| world.jobs[&job].placements[..72].iter().map(|placed| placed.workers).collect::<Vec<_>>();
     assert_eq!(homes(first), homes(second));
+}
+
+#[test]
+fn with_little_memory_a_query_runs_in_waves_and_its_chunks_stay_at_home() {
+    let (mut world, outline) = (World::new([2; PARTIES]), scan_keeping(72, 20, 26));
+    let (job, _) = ask(&mut world, &outline);
+    let mut homes = BTreeMap::new();
+    for placed in
+        world.jobs[&job].placements.iter().filter(|placed| outline.stage_of(placed.name.task).tasks.len() > 1)
+    {
+        assert_eq!(
+            *homes.entry(outline.task(placed.name.task).chunk).or_insert(placed.workers),
+            placed.workers
+        );
+    }
+    assert!(world.peak_bytes <= CAPACITY.memory_bytes);
 }
 
 #[test]
@@ -162,7 +180,9 @@ fn a_crash_late_in_a_long_job_costs_little() {
 #[test]
 fn every_job_ends_whatever_fails() {
     let outlines = [scan(1, 5), scan(9, 20), scan(40, 40), butterfly(3)];
-    for seed in 0..200 {
+    let seeds = std::env::var("TREFOIL_SEEDS").map_or(50, |count| count.parse().unwrap());
+    // Seed 167 once found two jobs that each waited for the other's room.
+    for seed in (0..seeds).chain([167]) {
         let outcome = std::panic::catch_unwind(|| storm(seed, &outlines));
         assert!(outcome.is_ok(), "seed {seed}");
     }

@@ -268,8 +268,11 @@ impl World {
                 real.progress == Progress::Running && real.work_left > 0 && self.running(real).is_some();
             for worker in real.placement.workers {
                 *busy.entry(worker).or_default() += u64::from(computes);
-                *bytes.entry(worker).or_default() +=
-                    if real.progress == Progress::Settled { held_bytes } else { cost.working_bytes };
+                *bytes.entry(worker).or_default() += match real.progress {
+                    Progress::Placed => 0,
+                    Progress::Running | Progress::Computed => cost.working_bytes,
+                    Progress::Settled => held_bytes,
+                };
             }
         }
         self.peak_bytes = bytes.into_values().fold(self.peak_bytes, u64::max);
