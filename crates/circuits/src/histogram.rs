@@ -16,6 +16,9 @@ use crate::add::{add, add_rippled, compress};
 use crate::reduce::{halve_plane, sum_across_chunks, sum_in_chunks, sum_rows_unresolved, sum_width};
 use crate::word::{self, bits_for};
 
+/// The most counters times rows in one task, which bounds its memory. Tests reach a lower bound.
+const MOST_COUNTED_BITS: usize = if cfg!(test) { 1 << 17 } else { 1 << 31 };
+
 /// A sum, with a row for each class.
 #[derive(Clone, Debug)]
 pub struct Total {
@@ -36,15 +39,19 @@ pub fn sums_by_class(
 ) -> Vec<Total> {
     let halves: Vec<[Vec<Wire>; 2]> = if classes == 1 {
         let sum = |number: &Vec<Wire>| {
-            let masked = word::mask(c, valid, number);
-            sum_rows_unresolved(c, shape, &[masked])
+            let kept = masked(c, valid, number);
+            sum_rows_unresolved(c, shape, &[kept])
         };
         numbers.iter().map(sum).collect()
     } else {
         // The other rows are one more class, which saves masking the numbers.
         let code = word::mux(c, valid, code, &word::constant(classes as u128, bits_for(classes as u128)));
-        let counts =
-            Counts::new(c, shape, &code, classes + usize::from(valid != Wire::ONE), &numbers.concat());
+        let all_classes = classes + usize::from(valid != Wire::ONE);
+        let to = task_shape(shape, all_classes * numbers.iter().map(Vec::len).sum::<usize>());
+        let mut moved =
+            |wires: &[Wire]| wires.iter().map(|&wire| c.rechunk(shape, wire, to)).collect::<Vec<_>>();
+        let (code, numbers) = (moved(&code), numbers.iter().map(|number| moved(number)).collect::<Vec<_>>());
+        let counts = Counts::new(c, to, &code, all_classes, &numbers.concat());
         numbers.iter().map(|number| counts.sum(c, number, classes)).collect()
     };
     let total = |[a, b]: &[Vec<Wire>; 2]| Total {
@@ -52,6 +59,28 @@ pub fn sums_by_class(
         is_nonzero: word::any(c, &[&a[..], b].concat()),
     };
     halves.iter().map(total).collect()
+}
+
+/// Chunks short enough for a task to hold so many counters.
+fn task_shape(mut shape: Shape, counters: usize) -> Shape {
+    while counters * shape.len > MOST_COUNTED_BITS && shape.len.is_multiple_of(2) {
+        shape = Shape::new(2 * shape.chunks, shape.len / 2);
+    }
+    shape
+}
+
+/// `number` where `keep` is set. If its bits have a flag in common already, the flags are joined
+/// instead, and the first masking is never done.
+fn masked(c: &mut Circuit, keep: Wire, number: &[Wire]) -> Vec<Wire> {
+    let factors: Option<Vec<[Wire; 2]>> = number.iter().map(|&bit| c.factors(bit)).collect();
+    if let Some(factors @ [first, _, ..]) = factors.as_deref()
+        && let Some(&flag) = first.iter().find(|flag| factors.iter().all(|pair| pair.contains(flag)))
+    {
+        let others: Vec<Wire> = factors.iter().map(|pair| pair[usize::from(pair[0] == flag)]).collect();
+        let keep = c.and(keep, flag);
+        return masked(c, keep, &others);
+    }
+    word::mask(c, keep, number)
 }
 
 /// About what [`sums_by_class`] takes to count the rows, and to sum so many more bits.

@@ -223,6 +223,12 @@ impl Circuit {
         wire.as_constant().is_none().then(|| self.nodes[wire.node()].definition.shape)
     }
 
+    /// The two wires that this one is the AND of, if it is.
+    pub fn factors(&self, wire: Wire) -> Option<[Wire; 2]> {
+        let Definition { op, operands, .. } = &self.nodes[wire.node()].definition;
+        operands[..].try_into().ok().filter(|_| *op == Op::Dot && !wire.is_inverted())
+    }
+
     /// Whether everyone knows the wire's bits.
     pub fn is_public(&self, wire: Wire) -> bool {
         self.nodes[wire.node()].is_public

@@ -11,7 +11,7 @@ use crate::Value;
 use crate::number::{Number, Sum};
 
 /// The most groups. Beyond them a sort is cheaper, whatever the aggregates are.
-const MOST_GROUPS: usize = 1 << 13;
+const MOST_GROUPS: usize = 1 << 14;
 
 /// The group of each row, as a number. Groups are in the order of their keys, NULL last.
 #[derive(Clone, Debug)]

@@ -16,8 +16,8 @@ pub use grouping::Grouping;
 pub use partial::{Fold, Part, Partial};
 use percentile::Sample;
 
-/// The most planes that are counted side by side. It bounds a task's memory and the plan's size.
-const MOST_COUNTERS: usize = 1 << 14;
+/// The most planes that are counted side by side. It bounds the plan's size.
+const MOST_COUNTERS: usize = 20_000;
 
 /// The aggregates of each group, or `None` if the keys have so many possibilities that sorting is
 /// better. With no keys, that is so only for a `DISTINCT` aggregate of a wide value.

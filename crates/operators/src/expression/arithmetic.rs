@@ -1,9 +1,9 @@
 //! Arithmetic and casts. Whether the result is NULL is the caller's business.
 
 use num_bigint::BigInt;
-use num_traits::{One, Zero};
+use num_traits::{One, ToPrimitive, Zero};
 use trefoil_gates::{Circuit, Wire};
-use trefoil_sql::{Arithmetic, Type};
+use trefoil_sql::{Arithmetic, Constant, Type};
 
 use super::Evaluator;
 use crate::Value;
@@ -12,6 +12,9 @@ use crate::value::Set;
 
 /// Repeated squaring doubles a range's width each time. Past this it is cut, and checked instead.
 const MOST_BITS: usize = 384;
+
+/// The longest list that a product becomes.
+const MOST_MULTIPLES: u8 = 64;
 
 impl Evaluator<'_> {
     pub(super) fn arithmetic(&mut self, operator: Arithmetic, left: &Value, right: &Value) -> Value {
@@ -29,6 +32,9 @@ impl Evaluator<'_> {
             let (low, high) = left.extremes(&a);
             return Value::exact(ty, a.offset(step.clone()))
                 .restricted(&Set::between(low + &step, high + step));
+        }
+        if let Some(multiples) = few_multiples(ty, &a, &b).filter(|_| operator == Arithmetic::Multiply) {
+            return multiples;
         }
         let number = match operator {
             Arithmetic::Add => a.plus(self.c, &b),
@@ -84,6 +90,16 @@ impl Evaluator<'_> {
         self.raise("a number is out of range", !is_inside);
         number
     }
+}
+
+/// A number of few values times a positive constant, as a list. `band * 10` then makes no more groups than `band`.
+fn few_multiples(ty: Type, a: &Number, b: &Number) -> Option<Value> {
+    let (number, factor) =
+        b.as_constant().map(|factor| (a, factor)).or_else(|| Some((b, a.as_constant()?)))?;
+    let span =
+        number.span().to_u8().filter(|span| (1..MOST_MULTIPLES).contains(span) && *factor > BigInt::one())?;
+    let multiple = |step: u8| Some(Constant::Number(((&number.low + step) * factor).to_i128()?));
+    Some(Value::dictionary(ty, &number.bits, (0..=span).map(multiple).collect::<Option<_>>()?))
 }
 
 /// The number in the rows where it lies from `low` to `high`, and those rows.

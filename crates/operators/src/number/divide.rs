@@ -37,8 +37,19 @@ impl Number {
     /// What [`Number::over`] leaves over.
     pub fn modulo(&self, c: &mut Circuit, divisor: impl Into<BigInt>) -> Number {
         let divisor = divisor.into();
-        let quotient = self.over(c, divisor.clone());
-        Sum::of(self).plus(&quotient, -&divisor).finish_within(c, BigInt::zero(), divisor - 1)
+        let narrow = self.congruent(c, &divisor);
+        let quotient = narrow.over(c, divisor.clone());
+        Sum::of(&narrow).plus(&quotient, -&divisor).finish_within(c, BigInt::zero(), divisor - 1)
+    }
+
+    /// A number with the same remainder, and fewer bits if the divisor is small: each bit is
+    /// weighed by the remainder of its own weight.
+    fn congruent(&self, c: &mut Circuit, divisor: &BigInt) -> Number {
+        let mut sum = Sum::of(&Number::constant(self.low.mod_floor(divisor)));
+        for (place, &bit) in self.bits.iter().enumerate() {
+            sum = sum.plus(&Number::unsigned(&[bit]), (BigInt::one() << place) % divisor);
+        }
+        if 2 * sum.high.bits() as usize <= self.bits.len() { sum.finish(c) } else { self.clone() }
     }
 
     /// The quotient and the remainder, where `self` is not negative and `divisor` is positive.

@@ -5,7 +5,7 @@
 
 use num_bigint::BigInt;
 use num_integer::Integer;
-use num_traits::{One, Zero};
+use num_traits::{One, Signed, Zero};
 use trefoil_gates::{Circuit, Wire};
 
 use super::{Number, Sum, power_of_ten};
@@ -109,9 +109,10 @@ impl Ratio {
         ];
         corners.sort();
         let [low, _, _, high] = corners;
-        Ratio::new(self.numerator.times(c, &other.numerator), self.denominator.times(c, &other.denominator))
-            .bounded(low, high)
-            .shortened(c)
+        let (ours, under_theirs) = cancelled(&self.numerator, &other.denominator);
+        let (theirs, under_ours) = cancelled(&other.numerator, &self.denominator);
+        let (theirs, under_theirs) = cancelled(&theirs, &under_theirs);
+        Ratio::new(ours.times(c, &theirs), under_ours.times(c, &under_theirs)).bounded(low, high).shortened(c)
     }
 
     /// `1 / self`, where `self` is not zero.
@@ -121,9 +122,24 @@ impl Ratio {
     }
 
     pub fn is_less(&self, c: &mut Circuit, other: &Ratio) -> Wire {
+        if !self.is_rounded && !other.is_rounded {
+            if let Some(bound) = other.in_units_of(self) {
+                return self.numerator.is_below(c, &bound.0.div_ceil(&bound.1));
+            }
+            if let Some(bound) = self.in_units_of(other) {
+                return !other.numerator.is_below(c, &(bound.0.div_floor(&bound.1) + 1));
+            }
+        }
         let last_digit = Ratio::decimal(Number::constant(1), WORKING_DIGITS);
         let ours = if self.is_rounded || other.is_rounded { &self.sum(c, &last_digit, 1) } else { self };
         ours.over_common_denominator(c, other, -1).0.is_negative(c)
+    }
+
+    /// If this is a constant, and so is the denominator of `other`: the numerator that `other` has
+    /// where the two are equal, as a fraction.
+    fn in_units_of(&self, other: &Ratio) -> Option<(BigInt, BigInt)> {
+        let whole = self.denominator.as_constant().filter(|whole| whole.is_positive())?;
+        Some((self.numerator.as_constant()? * other.denominator.as_constant()?, whole.clone()))
     }
 
     pub fn equals(&self, c: &mut Circuit, other: &Ratio) -> Wire {
@@ -184,5 +200,15 @@ impl Ratio {
         let unit = power_of_ten(WORKING_DIGITS);
         let units = self.round(c, WORKING_DIGITS).within(c, &self.low * &unit, &self.high * unit);
         Ratio { is_rounded: true, ..Ratio::decimal(units, WORKING_DIGITS) }
+    }
+}
+
+/// A numerator and a denominator, without their common factor if both are constants.
+fn cancelled(numerator: &Number, denominator: &Number) -> (Number, Number) {
+    match (numerator.as_constant(), denominator.as_constant()) {
+        (Some(over), Some(under)) if !under.is_zero() => {
+            [over, under].map(|constant| Number::constant(constant / over.gcd(under))).into()
+        }
+        _ => (numerator.clone(), denominator.clone()),
     }
 }
