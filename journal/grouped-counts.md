@@ -55,6 +55,10 @@ machine) a product cost a party 797 ps in a plain counter, 848 ps in the sums, a
 in the other masks takes back about as much time as 45 gates a row would, of the 305 that it saves. The bytes saved are
 all real.
 
+Workers are bound by memory, so we then counted the bits that the free steps read and write, for each row. Cutting, XORing and
+summing along only the planes that fix a polynomial, and filling in the results of that, took 4,359 to 4,131 for 530 groups,
+and 3,145 to 2,697 for the sums. The machine was too busy to show the difference in time.
+
 **Many groups times many bits stays dear.** A sum of 30 bits over 530 groups takes 5,706 gates a row in 53 rounds; by sorting,
 at 75 million rows, it took 8,229 in 2,783. Partitioning blocks by 3 to 5 key bits first should give about half of the former (paper: 2,350 against
 4,490 for 400 groups), for padding rows and 50 more rounds. It was not built. So that such a task fits in memory, its chunks are cut shorter.

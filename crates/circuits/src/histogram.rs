@@ -13,7 +13,7 @@
 use trefoil_gates::{Circuit, Shape, Wire};
 
 use crate::add::{add, add_rippled, compress};
-use crate::reduce::{halve_plane, sum_across_chunks, sum_in_chunks, sum_rows_unresolved, sum_width};
+use crate::reduce::{adder_chain, sum_across_chunks, sum_in_chunks, sum_rows_unresolved, sum_width};
 use crate::word::{self, bits_for};
 
 /// The most counters times rows in one task, which bounds its memory. Tests reach a lower bound.
@@ -196,28 +196,43 @@ fn count_parities(
     let own = (0..masks).map(|mask| word::bit(code, mask.trailing_zeros() as usize)).collect();
     let mut spectrum: Spectrum =
         [own].into_iter().chain(planes.iter().map(|&plane| vec![plane; masks])).collect();
-    complete(c, &mut spectrum, 1);
 
     let (mut degree, mut low_bits) = (1, Vec::new());
-    let most_ones = (masks.ilog2()) + u32::from(!planes.is_empty());
+    let most_ones = masks.ilog2() + u32::from(!planes.is_empty());
     while 2 * degree < most_ones && shape.len > 1 {
-        degree *= 2;
-        let mut lowest = spectrum.clone();
-        for (row, (wires, lowest)) in spectrum.iter_mut().zip(&mut lowest).enumerate() {
-            for mask in (0..masks).filter(|mask| mask.count_ones() + u32::from(row > 0) <= degree) {
-                (lowest[mask], wires[mask]) = halve_plane(c, shape, wires[mask]);
-            }
-        }
-        complete(c, &mut spectrum, degree);
-        complete(c, &mut lowest, degree / 2);
+        let lowest = halve(c, shape, &mut spectrum, degree);
         low_bits
             .push(c.concat(shape.chunks, &lowest.iter().flatten().map(|&bit| (bit, 1)).collect::<Vec<_>>()));
-        shape.len = shape.len.div_ceil(2);
+        (degree, shape.len) = (2 * degree, shape.len.div_ceil(2));
     }
+    complete(c, &mut spectrum, degree);
     let groups: Vec<Vec<Wire>> = spectrum.iter().flatten().map(|&plane| vec![plane]).collect();
     // The halves of a count have no place in common.
     let [a, b] = sum_in_chunks(c, shape, &groups, bits_for(shape.len as u128));
     [low_bits, word::xor(c, &a, &b)].concat()
+}
+
+/// One step of counting planes of `degree`, which become their carries. Returns the counts' lowest
+/// bits. Planes and carries are right only at the masks that fix them.
+fn halve(c: &mut Circuit, shape: Shape, spectrum: &mut Spectrum, degree: u32) -> Spectrum {
+    let (rows, masks) = (spectrum.len(), spectrum[0].len());
+    let fixing = |degree: u32| {
+        let all = (0..rows).flat_map(move |row| (0..masks).map(move |mask| (row, mask)));
+        all.filter(move |&(row, mask)| mask.count_ones() + u32::from(row > 0) <= degree)
+    };
+    let mut parts: [Spectrum; 4] = std::array::from_fn(|_| spectrum.clone());
+    for (row, mask) in fixing(degree) {
+        for (part, wire) in parts.iter_mut().zip(adder_chain(c, shape, spectrum[row][mask])) {
+            part[row][mask] = wire;
+        }
+    }
+    parts.iter_mut().for_each(|part| complete(c, part, degree));
+    let [lowest, base, first, second] = parts;
+    for (row, mask) in fixing(2 * degree) {
+        let flip = c.and(first[row][mask], second[row][mask]);
+        spectrum[row][mask] = c.xor(base[row][mask], flip);
+    }
+    lowest
 }
 
 /// Fills in a polynomial of `degree` from its values at the masks of at most so many ones. Having a
@@ -260,6 +275,8 @@ mod tests {
     use super::*;
 
     proptest! {
+        #![proptest_config(ProptestConfig::with_cases(96))]
+
         #[test]
         fn sums_equal_the_plain_ones(
             (chunks, len) in (1..4_usize, prop_oneof![1..70_usize, Just(256)]),

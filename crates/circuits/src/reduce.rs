@@ -68,12 +68,13 @@ pub(crate) fn sum_across_chunks(c: &mut Circuit, lanes: Shape, halves: [Vec<Wire
     Counter::new(shape, lanes.len, planes).finish(c, width)
 }
 
-/// One step of counting a plane: each chunk's lowest bit of the count, and half as many bits that
-/// weigh twice as much. The first is linear in the plane, and the second quadratic.
-pub(crate) fn halve_plane(c: &mut Circuit, shape: Shape, plane: Wire) -> (Wire, Wire) {
-    let mut counter = Counter::new(shape, 1, vec![plane]);
-    counter.halve(c);
-    (counter.running[0], counter.planes[1])
+/// What is linear in one step of counting a plane: each chunk's lowest bit of the count, and `x`, `a`
+/// and `b`, half as long, such that the carries are `x XOR a AND b`.
+pub(crate) fn adder_chain(c: &mut Circuit, shape: Shape, plane: Wire) -> [Wire; 4] {
+    let (half, (x, y)) = (shape.with_len(shape.len.div_ceil(2)), halves(c, shape, 1, plane));
+    let differ = c.xor(x, y);
+    let sums = c.prefix_xor(half, differ);
+    [c.slice(sums, half.len - 1, 1), x, differ, c.xor(sums, y)]
 }
 
 /// The number of rows in which each flag is set.
