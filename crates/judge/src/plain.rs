@@ -2,7 +2,7 @@
 
 use anyhow::{Result, anyhow};
 use trefoil_ingest::Timeline;
-use trefoil_plan::{Options, SortOptions};
+use trefoil_plan::{Disclosure, Options, SortOptions};
 use trefoil_schema::{Datum, Schema};
 
 use crate::{Data, Rows};
@@ -48,11 +48,17 @@ impl Plain {
         Ok(Plain { schema: schema.clone(), timeline, options: Options { sort, ..Default::default() } })
     }
 
+    /// The same, under a disclosure policy with this least cell, if there is one.
+    pub fn guarded(mut self, min_cell: Option<u32>) -> Plain {
+        self.options.disclosure = min_cell.map(|min_cell| Disclosure { min_cell, suppresses: false });
+        self
+    }
+
     /// Compiles `sql`, runs its circuit, and decodes the result. Like a researcher, it raises the bound on
     /// a join's rows if it is told to.
     pub fn run(&self, sql: &str) -> Result<Run> {
         self.run_with(sql, &self.options).or_else(|error| {
-            if !error.to_string().contains("SET join_rows") || sql.contains("join_rows") {
+            if !error.to_string().starts_with("a join has more") || sql.contains("join_rows") {
                 return Err(error);
             }
             let mut options = self.options.clone();

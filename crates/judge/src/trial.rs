@@ -1,5 +1,6 @@
 //! Tries generated queries, and shrinks those that fail.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
@@ -22,6 +23,8 @@ pub struct Court {
     duckdb: DuckDb,
     /// If there is one, it answers in place of `plain`.
     network: Option<Network>,
+    /// The disclosure policy's least cell, if there is a policy.
+    min_cell: Option<u32>,
 }
 
 /// How one query fared.
@@ -34,6 +37,8 @@ pub enum Verdict {
     Wrong(String),
     /// The engine gave an error, or panicked.
     Refused(String),
+    /// The disclosure policy refused it, or withheld its answer.
+    Declined(String),
     /// DuckDB gave an error.
     Unjudged(String),
 }
@@ -54,6 +59,8 @@ pub struct Summary {
     pub sorted: Vec<(Method, String)>,
     /// Of the right ones, those with no rows.
     pub empty: usize,
+    /// How many the disclosure policy declined, for each reason.
+    pub declined: BTreeMap<String, usize>,
     pub unjudged: Vec<(u64, String)>,
     pub failures: Vec<Case>,
 }
@@ -63,12 +70,12 @@ impl Court {
     pub fn open() -> Result<Court> {
         let schema = Schema::parse(SCHEMA, 18)?;
         let plain = Plain::new(&schema, &Data { tables: vec![Vec::new(); 3], padding: 0, chunk_len: 8 })?;
-        Ok(Court { schema, plain, duckdb: DuckDb::start()?, network: None })
+        Ok(Court { schema, plain, duckdb: DuckDb::start()?, network: None, min_cell: None })
     }
 
     /// Gives both sides `data`.
     pub fn load(&mut self, data: &Data) -> Result<()> {
-        self.plain = Plain::new(&self.schema, data)?;
+        self.plain = Plain::new(&self.schema, data)?.guarded(self.min_cell);
         let tables = SCHEMA.split("CREATE INDEX").next().unwrap_or_default();
         self.duckdb.load(&format!("{tables}{}", data.inserts(&self.schema)))
     }
@@ -86,6 +93,9 @@ impl Court {
         };
         let run = match catch_unwind(AssertUnwindSafe(|| self.run(sql))) {
             Ok(Ok(run)) => run,
+            Ok(Err(error)) if error.to_string().contains("the disclosure policy") => {
+                return Ok(Verdict::Declined(error.to_string()));
+            }
             Ok(Err(error)) => return Ok(Verdict::Refused(error.to_string())),
             Err(panic) => {
                 let message =
@@ -175,6 +185,9 @@ pub struct Trials {
     /// How many times the usual 80 rows the data has.
     #[arg(long, default_value_t = 1)]
     pub scale: usize,
+    /// On plain bits, applies the disclosure policy with this least cell. It may decline, but not change an answer.
+    #[arg(long)]
+    pub min_cell: Option<u32>,
 }
 
 impl Trials {
@@ -189,7 +202,7 @@ impl Trials {
         let groups = Mutex::new(seeds.start / SEEDS_PER_DATA..seeds.end.div_ceil(SEEDS_PER_DATA));
         let (summary, shrinks) = (Mutex::new(Summary::default()), Mutex::new(0..shrunk));
         let work = || -> Result<()> {
-            let mut court = Court::open()?;
+            let mut court = Court { min_cell: self.min_cell, ..Court::open()? };
             while let Some(group) = next(&groups) {
                 let data = Data::hostile(&court.schema, group, self.scale);
                 court.load(&data)?;
@@ -248,6 +261,9 @@ impl Summary {
                 self.empty += usize::from(rows == 0);
                 self.sorted.extend((method != Method::Scans).then_some((method, case.sql)));
             }
+            Verdict::Declined(why) => {
+                *self.declined.entry(why.split('.').take(1).collect()).or_default() += 1
+            }
             Verdict::Unjudged(error) => self.unjudged.push((case.seed, error)),
             _ => self.failures.push(case),
         }
@@ -256,6 +272,7 @@ impl Summary {
 
 impl std::fmt::Display for Summary {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.declined.iter().try_for_each(|(why, count)| writeln!(f, "{count} {why}"))?;
         let count = |wanted| self.sorted.iter().filter(|(method, _)| *method == wanted).count();
         let (to_join, to_group) = (count(Method::SortsToJoin), count(Method::SortsToGroup));
         write!(f, "{} right ({to_join} sort to join, {to_group} more to group, ", self.right)?;

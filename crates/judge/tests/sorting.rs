@@ -14,7 +14,7 @@ fn options(seed: u64, scans: bool) -> Options {
         counts_small_groups: shortcuts,
         chunk_len: 32,
     };
-    Options { scans, sort }
+    Options { scans, sort, disclosure: None }
 }
 
 /// Each query's verdict on the data of `seed`, with the query.

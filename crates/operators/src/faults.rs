@@ -23,6 +23,16 @@ impl Faults {
         self.0.is_empty()
     }
 
+    /// The same faults under one message, which does not say which of them was raised.
+    pub(crate) fn merged(self) -> Faults {
+        let messages: Vec<_> = self.0.keys().rev().map(String::as_str).collect();
+        let (message, mut merged) = (messages.join("\nor else: "), Faults::default());
+        for (&shape, wires) in self.0.values().flatten() {
+            wires.iter().for_each(|&rows| merged.raise(shape, rows, &message));
+        }
+        merged
+    }
+
     /// Each message, and one row that says whether it was raised.
     pub(crate) fn flags(&self, c: &mut Circuit) -> Vec<(String, Wire)> {
         let mut flags = Vec::new();

@@ -22,6 +22,8 @@ pub use faults::Faults;
 pub use moves::Copies;
 pub use number::{Number, Sum};
 pub use ordered::{Merged, Ordered};
-pub use result::{DataError, Finished, Heading, Kind, Page, ResultLayout, Rows, finish, first_rows};
+pub use result::{
+    DataError, Finished, Heading, Kind, Page, ResultLayout, Rows, Withholding, finish, first_rows,
+};
 pub use table::Table;
 pub use value::{Listing, Value};

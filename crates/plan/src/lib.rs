@@ -5,18 +5,21 @@
 mod explain;
 mod general;
 mod lower;
+mod policy;
 mod rewrite;
 mod settings;
 mod timeline;
 
 use trefoil_gates::Graph;
-use trefoil_operators::{Finished, Page, finish};
+use trefoil_operators::{Finished, Page, Withholding, finish};
 use trefoil_schema::{Schema, Sizes};
-use trefoil_sql::{Field, Rel, Statement};
+use trefoil_sql::{ColumnSet, Field, Rel, Statement};
 
 pub use explain::Operator;
 pub use general::SortOptions;
 use lower::{Lowering, NeedsRewriting};
+pub use policy::Disclosure;
+use policy::Guarded;
 pub use trefoil_operators::{DataError, ResultLayout, Rows};
 pub use trefoil_sql::SqlError as PlanError;
 
@@ -26,11 +29,13 @@ pub struct Options {
     /// Whether to use the timeline's order. Without it every join sorts, which tests compare against.
     pub scans: bool,
     pub sort: SortOptions,
+    /// The disclosure policy, unless the network is open.
+    pub disclosure: Option<Disclosure>,
 }
 
 impl Default for Options {
     fn default() -> Options {
-        Options { scans: true, sort: SortOptions::default() }
+        Options { scans: true, sort: SortOptions::default(), disclosure: None }
     }
 }
 
@@ -49,25 +54,43 @@ pub struct Query {
 pub fn compile(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) -> Result<Query, PlanError> {
     let (text, options) = settings::take(text, options)?;
     let Statement { rel, fields, mut ids } = trefoil_sql::parse(schema, &text)?;
-    let as_written = build(Lowering::new(schema, sizes, &options, ids.clone(), false), &rel, &fields);
+    let query = match options.disclosure {
+        Some(disclosure) => disclosure.guard(rel, &fields, schema, &mut ids)?,
+        None => Guarded { rel, small: None, alarms: Vec::new() },
+    };
+    let as_written = build(Lowering::new(schema, sizes, &options, ids.clone(), false), &query, &fields);
     Ok(as_written.unwrap_or_else(|NeedsRewriting| {
-        let rel = rewrite::rewrite(rel, &mut ids, schema, sizes);
-        let rewritten = build(Lowering::new(schema, sizes, &options, ids, true), &rel, &fields);
+        let mut rewrite = |rel| rewrite::rewrite(rel, &mut ids, schema, sizes);
+        let query = Guarded {
+            rel: rewrite(query.rel),
+            alarms: query.alarms.into_iter().map(rewrite).collect(),
+            ..query
+        };
+        let rewritten = build(Lowering::new(schema, sizes, &options, ids, true), &query, &fields);
         rewritten.unwrap_or_else(|NeedsRewriting| unreachable!("any join can be sorted"))
     }))
 }
 
-fn build(mut lowering: Lowering<'_>, rel: &Rel, fields: &[Field]) -> Result<Query, NeedsRewriting> {
+fn build(mut lowering: Lowering<'_>, query: &Guarded, fields: &[Field]) -> Result<Query, NeedsRewriting> {
+    let (rel, disclosure) = (&query.rel, lowering.options.disclosure);
+    let withholding =
+        disclosure.map(|disclosure| Withholding { small: query.small, message: disclosure.message() });
     let (rows, page) = match rel {
         Rel::Sort { input, keys, offset, limit } => (&**input, Page { keys, offset: *offset, limit: *limit }),
         rows => (rows, Page::default()),
     };
     let step = lowering.begin("result".to_owned());
     let needed = fields.iter().map(|field| field.column).chain(page.keys.iter().map(|key| key.column));
-    let table = lowering.lower(rows, &needed.collect())?;
+    let table = lowering.lower(rows, &needed.chain(query.small).collect())?;
     let table = lowering.general().tightened(rows, table);
+    for (alarm, Withholding { message, .. }) in query.alarms.iter().zip(withholding.iter().cycle()) {
+        let step = lowering.begin("look for small cells".to_owned());
+        let small = lowering.lower(alarm, &ColumnSet::new())?;
+        lowering.faults.raise(small.shape, small.valid, message);
+        lowering.end(step, [small.valid]);
+    }
     let Finished { shape, wires, layout } =
-        finish(&mut lowering.circuit, &lowering.faults, &table, fields, page);
+        finish(&mut lowering.circuit, &lowering.faults, &table, fields, page, withholding.as_ref());
     lowering.end(step, wires.iter().copied());
     let graph = lowering.circuit.finish(&[(shape, wires)]);
     Ok(Query { operators: lowering.steps.in_graph(&graph), graph, result: layout })

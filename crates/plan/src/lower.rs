@@ -20,7 +20,7 @@ pub(crate) struct Lowering<'a> {
     pub steps: Steps,
     pub schema: &'a Schema,
     pub sizes: &'a Sizes,
-    options: &'a Options,
+    pub options: &'a Options,
     orders: Orders,
     /// Whether the joins are in the form that sorting wants.
     is_rewritten: bool,

@@ -16,22 +16,35 @@ pub fn take(text: &str, options: &Options) -> Result<(String, Options), PlanErro
             break;
         }
         let span = start..start + statement.len() + 1;
-        let rows = join_rows(setting).ok_or_else(|| PlanError {
+        apply(setting, &mut options).ok_or_else(|| PlanError {
             message: "this setting is not understood".to_owned(),
             span: Some(span.clone()),
-            help: Some(format!("the one setting is `SET join_rows = N;`, with N from 1 to {MOST_JOIN_ROWS}")),
+            help: Some(format!(
+                "the settings are `SET join_rows = N;`, with N from 1 to {MOST_JOIN_ROWS}, and \
+                 `SET small_cells = 'suppress';` or `'withhold'`"
+            )),
         })?;
-        options.sort.join_rows = Some(rows);
         let blank = |byte: u8| if byte == b'\n' { '\n' } else { ' ' };
         query.replace_range(span.clone(), &text[span].bytes().map(blank).collect::<String>());
     }
     Ok((query, options))
 }
 
-fn join_rows(setting: &str) -> Option<usize> {
+fn apply(setting: &str, options: &mut Options) -> Option<()> {
+    let setting = setting.to_ascii_lowercase();
     let (name, value) = setting.split_once('=')?;
-    let rows = value.trim().parse().ok()?;
-    (name.trim().eq_ignore_ascii_case("join_rows") && (1..=MOST_JOIN_ROWS).contains(&rows)).then_some(rows)
+    match (name.trim(), value.trim().trim_matches('\'')) {
+        ("join_rows", rows) => {
+            options.sort.join_rows =
+                Some(rows.parse().ok().filter(|rows| (1..=MOST_JOIN_ROWS).contains(rows))?);
+        }
+        // On an open network no cell is small.
+        ("small_cells", how @ ("suppress" | "withhold")) => {
+            options.disclosure.iter_mut().for_each(|disclosure| disclosure.suppresses = how == "suppress");
+        }
+        _ => return None,
+    }
+    Some(())
 }
 
 fn skip_comments(mut text: &str) -> &str {

@@ -45,11 +45,7 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
 }
 
 async fn journey(arguments: &Arguments, folder: &Folder, files: &Path) -> Result<(), Failure> {
-    let options = dev::Options {
-        delay_ms: Some(arguments.delay_ms.into()),
-        policy: Some(dev::PolicyName::Open),
-        ..dev::Options::default()
-    };
+    let options = dev::Options { delay_ms: Some(arguments.delay_ms.into()), ..dev::Options::default() };
     step("Starting three parties, each a coordinator and two workers", dev::up(&folder.0, &options)).await?;
 
     let population =
@@ -60,11 +56,18 @@ async fn journey(arguments: &Arguments, folder: &Folder, files: &Path) -> Result
     let uploads = try_join_all(batches.iter().map(|batch| upload_as_its_hospital(folder, batch)));
     step(&format!("Uploading {rows} rows as secret shares, and merging them unseen"), uploads).await?;
 
-    println!("\n{}\n", QUERY.lines().skip(1).collect::<Vec<_>>().join("\n"));
+    // The disclosure policy would withhold the whole table for its smallest cell.
+    let sql = ["SET small_cells = 'suppress';"]
+        .into_iter()
+        .chain(QUERY.lines().skip(1))
+        .collect::<Vec<_>>()
+        .join("\n");
+    println!("\n{sql}\n");
     let started = Instant::now();
-    let answer = query::ask(&Profile::load(&folder.profile("researcher"))?, QUERY).await?;
+    let answer = query::ask(&Profile::load(&folder.profile("researcher"))?, &sql).await?;
     let seconds = started.elapsed().as_secs_f64();
     output::print(&answer.rows, Format::Table)?;
+    println!("Rows with fewer than {} patients are left out, as the query asks.", dev::MIN_CELL);
     let bytes_per_row = answer.stats.bytes_sent[0] as f64 / rows as f64;
     println!(
         "\nAnswered in {seconds:.2} s and {} rounds, with every gate proved. Each party sent {bytes_per_row:.1} bytes a row.",
@@ -124,6 +127,7 @@ fn answer_in_the_clear(population: &Population) -> Vec<Vec<Datum>> {
     }
     cells
         .into_iter()
+        .filter(|(_, ids)| ids.len() >= dev::MIN_CELL as usize)
         .map(|((band, sex), ids)| vec![Text(band.into()), Text(sex), Integer(ids.len() as i64)])
         .collect()
 }

@@ -1,7 +1,7 @@
 //! From a query's text to this party's own plan for it.
 
 use tokio::sync::oneshot;
-use trefoil_plan::{Options, PlanError, Query as Plan, ResultLayout};
+use trefoil_plan::{Disclosure, Options, PlanError, Query as Plan, ResultLayout};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
@@ -40,7 +40,11 @@ impl Queries {
     }
 }
 
-pub(super) fn plan(schema: &Schema, sizes: &Sizes, sql: &str, _: Policy) -> Result<Plan, Refusal> {
-    let query = trefoil_plan::compile(schema, sizes, sql, &Options::default());
+pub(super) fn plan(schema: &Schema, sizes: &Sizes, sql: &str, policy: Policy) -> Result<Plan, Refusal> {
+    let disclosure = match policy {
+        Policy::Guarded { min_cell } => Some(Disclosure { min_cell, suppresses: false }),
+        Policy::Open => None,
+    };
+    let query = trefoil_plan::compile(schema, sizes, sql, &Options { disclosure, ..Options::default() });
     query.map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })
 }

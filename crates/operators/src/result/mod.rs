@@ -8,6 +8,7 @@ mod order;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use trefoil_circuits::reduce::any_row;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_sql::{ColumnId, Field, SortKey, Type};
@@ -27,10 +28,30 @@ pub struct Finished {
     pub layout: ResultLayout,
 }
 
+/// What a disclosure policy asks of a result. Whatever goes wrong then raises one and the same flag, so
+/// that errors can say no more than that.
+#[derive(Clone, Debug)]
+pub struct Withholding {
+    /// The result is withheld if this column is true in a row on the page, or if the page is empty.
+    pub small: Option<ColumnId>,
+    /// What the researcher is then told.
+    pub message: String,
+}
+
 /// Makes the result that shows `fields` of the rows of `table` that are on `page`.
-pub fn finish(c: &mut Circuit, faults: &Faults, table: &Table, fields: &[Field], page: Page<'_>) -> Finished {
+pub fn finish(
+    c: &mut Circuit,
+    faults: &Faults,
+    table: &Table,
+    fields: &[Field],
+    page: Page<'_>,
+    withholding: Option<&Withholding>,
+) -> Finished {
     let shown: BTreeSet<ColumnId> = fields.iter().map(|field| field.column).collect();
-    let (table, digits) = divided_out(c, table, &shown, page.keys);
+    let small =
+        withholding.and_then(|withholding| withholding.small).map(|id| (id, table.columns[&id].clone()));
+    let (mut table, digits) = divided_out(c, table, &shown, page.keys);
+    table.columns.extend(small);
     let direction = |key: &SortKey| {
         let column = fields.iter().position(|field| field.column == key.column)?;
         Some(Direction { column, descending: key.descending, nulls_first: key.nulls_first })
@@ -49,7 +70,10 @@ pub fn finish(c: &mut Circuit, faults: &Faults, table: &Table, fields: &[Field],
     };
 
     let shape = Shape::single(table.shape.rows());
-    let (messages, flags): (Vec<String>, Vec<Wire>) = faults.flags(c).into_iter().unzip();
+    let flags = withholding
+        .map_or_else(|| faults.clone(), |withholding| withholding.faults(c, faults, &table))
+        .flags(c);
+    let (messages, flags): (Vec<String>, Vec<Wire>) = flags.into_iter().unzip();
     let has_failed = word::any(c, &flags);
     let (valid, has_failed) = (c.gather(table.shape, table.valid), c.spread(has_failed, shape.len));
     let valid = c.and(valid, !has_failed);
@@ -64,6 +88,19 @@ pub fn finish(c: &mut Circuit, faults: &Faults, table: &Table, fields: &[Field],
         columns.push(ColumnLayout { heading, width: bits.len(), encoding: Encoding::of(&value), digits });
     }
     Finished { shape, wires, layout: ResultLayout { rows: shape.len, faults: messages, columns, order } }
+}
+
+impl Withholding {
+    fn faults(&self, c: &mut Circuit, faults: &Faults, page: &Table) -> Faults {
+        let mut faults = faults.clone();
+        if let Some(small) = self.small {
+            let small = page.columns[&small].is_true(c);
+            let (small, has_rows) = (c.and(page.valid, small), any_row(c, page.shape, &[page.valid]));
+            faults.raise(page.shape, small, &self.message);
+            faults.raise(Shape::single(1), !has_rows, &self.message);
+        }
+        faults.merged()
+    }
 }
 
 /// The columns that are shown or sorted by, with doubles cut to the digits that are shown, and

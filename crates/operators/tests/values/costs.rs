@@ -32,7 +32,7 @@ fn cost(sql: &str) -> (Cost, usize) {
     };
     let (mut c, mut faults) = (Circuit::new(), Faults::default());
     let table = lower(&mut c, &mut faults, &schema, rel);
-    let result = finish(&mut c, &faults, &table, &statement.fields, page);
+    let result = finish(&mut c, &faults, &table, &statement.fields, page, None);
     let size = c.size();
     (c.finish(&[(result.shape, result.wires)]).cost(), size)
 }

@@ -114,7 +114,8 @@ impl World {
         let table = Table::stored(&mut c, &self.schema, &self.timeline.sizes, 0, &columns);
         let table = query(&mut c, &mut faults, table)?;
         let field = |&column: &ColumnId| Field { name: "x".into(), column, timestamp: false };
-        let finished = finish(&mut c, &faults, &table, &shown.iter().map(field).collect::<Vec<_>>(), page);
+        let finished =
+            finish(&mut c, &faults, &table, &shown.iter().map(field).collect::<Vec<_>>(), page, None);
         let graph = c.finish(&[(finished.shape, finished.wires.clone())]);
         let planes =
             plain::evaluate(&graph, |family, plane, chunk| self.timeline.plane(family, plane, chunk));

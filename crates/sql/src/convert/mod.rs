@@ -125,15 +125,8 @@ impl Converter<'_> {
             self.schema.all_tables().find(|table| table.name == name).expect("the planner has found it");
         let (mut columns, mut values) = (Vec::new(), Vec::new());
         for column in &table.columns {
-            let ty = match column.ty {
-                schema::Type::Boolean => Type::Boolean,
-                schema::Type::Decimal { scale, .. } => Type::Decimal { scale },
-                schema::Type::Date => Type::Date,
-                schema::Type::Text { .. } => Type::Text,
-                _ => Type::Integer,
-            };
             let kind = if column.ty == schema::Type::Timestamp { Kind::Instant } else { Kind::Plain };
-            let id = self.ids.fresh(ty);
+            let id = self.ids.fresh(Type::of(column.ty));
             columns.push(id);
             values.push(Typed { scalar: id.into(), kind });
         }

@@ -23,6 +23,18 @@ pub enum Type {
 }
 
 impl Type {
+    /// The type of a stored column. A timestamp is an integer, of microseconds.
+    pub fn of(stored: trefoil_schema::Type) -> Type {
+        use trefoil_schema::Type::*;
+        match stored {
+            Boolean => Type::Boolean,
+            SmallInt | Integer | BigInt | Timestamp => Type::Integer,
+            Decimal { scale, .. } => Type::Decimal { scale },
+            Date => Type::Date,
+            Text { .. } => Type::Text,
+        }
+    }
+
     /// The digits after the point of an exact number; `None` for any other type.
     pub fn scale(self) -> Option<u8> {
         match self {

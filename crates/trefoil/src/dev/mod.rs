@@ -18,7 +18,7 @@ use trefoil_wire::{Endpoint, PARTIES, Profile};
 pub use folder::Folder;
 use folder::Member;
 use settings::Settings;
-pub use settings::{Options, PolicyName};
+pub use settings::{MIN_CELL, Options};
 
 use crate::failure::{Blame, Exit, Failure};
 use crate::files;

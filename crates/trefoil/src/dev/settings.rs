@@ -17,6 +17,8 @@ use crate::files;
 /// Ports are set aside for a standby whether or not it runs, since the network file cannot change.
 const COORDINATORS: usize = 2;
 const MOST_MEMORY_MIB: u64 = 12 << 10;
+/// The fewest patients behind a cell of an answer, unless the policy is open.
+pub const MIN_CELL: u32 = 11;
 
 /// An option that is left out keeps the value that it had last time.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -62,7 +64,7 @@ pub enum PolicyName {
 impl From<PolicyName> for Policy {
     fn from(name: PolicyName) -> Policy {
         match name {
-            PolicyName::Guarded => Policy::Guarded { min_cell: 11 },
+            PolicyName::Guarded => Policy::Guarded { min_cell: MIN_CELL },
             PolicyName::Open => Policy::Open,
         }
     }

@@ -1,0 +1,94 @@
+//! An error that one row can raise would tell about that row, however large the cells are.
+//!
+//! So what is evaluated on rows must be seen not to fail. Cells may be divided freely.
+
+use trefoil_schema::{Column, Domain};
+use trefoil_sql::{Aggregate, Arithmetic, Comparison, Function};
+
+use super::*;
+
+impl Guard<'_> {
+    /// Checks a node that reads or makes rows.
+    pub(super) fn refuse_failures(&mut self, node: &Rel) -> Result<()> {
+        if let Rel::Join { kind: JoinKind::Single, .. } = node {
+            let help = "make it an aggregate, or give it ORDER BY and LIMIT 1";
+            return Err(refusal("a scalar subquery could fail on one patient's second row", help));
+        }
+        let mut failure = None;
+        for scalar in node.scalars() {
+            scalar.walk(&mut |part| failure = failure.or(self.failure(part)));
+        }
+        if let Some((what, help)) = failure {
+            return Err(refusal(format!("{what} could fail on one patient's row"), help));
+        }
+        self.note_safe_columns(node);
+        Ok(())
+    }
+
+    /// How the operator at the top of `scalar` could fail, and what to write instead.
+    fn failure(&self, scalar: &Scalar) -> Option<(&'static str, &'static str)> {
+        match scalar {
+            Scalar::Arithmetic(Arithmetic::Divide | Arithmetic::Remainder, _, divisor)
+                if !self.is_never_zero(divisor) =>
+            {
+                Some(("a division", "divide by NULLIF(x, 0)"))
+            }
+            Scalar::Call(Function::Sqrt, of) if !matches!(uncast(&of[0]), Scalar::Call(Function::Abs, _)) => {
+                Some(("a square root", "write SQRT(ABS(x))"))
+            }
+            Scalar::Call(Function::MakeDate, parts) if !self.is_always_a_date(parts) => {
+                Some(("MAKE_DATE", "give it a stored year, a constant month, and a constant day up to 28"))
+            }
+            _ => None,
+        }
+    }
+
+    fn is_never_zero(&self, value: &Scalar) -> bool {
+        let is_positive = |value: &Scalar| value.as_number().is_some_and(|number| number > 0);
+        match value {
+            Scalar::Literal(..) => value.as_number() != Some(0),
+            Scalar::Column(id) => self.never_zero.contains(id),
+            Scalar::Cast(from, to)
+                if to.scale().is_none_or(|scale| from.ty().scale().is_some_and(|own| own <= scale)) =>
+            {
+                self.is_never_zero(from)
+            }
+            Scalar::Arithmetic(Arithmetic::Multiply, a, b) => self.is_never_zero(a) && self.is_never_zero(b),
+            Scalar::Call(Function::Greatest, choices) => choices.iter().any(is_positive),
+            // NULLIF(x, 0)
+            Scalar::Case { branches, otherwise } => matches!(branches.as_slice(),
+                [(Scalar::Compare(Comparison::Eq, tested, zero), then)]
+                    if tested == otherwise && zero.as_number() == Some(0) && self.is_never_zero(then)),
+            _ => false,
+        }
+    }
+
+    fn is_always_a_date(&self, parts: &[Scalar]) -> bool {
+        let is_year = |value: &Scalar| value.as_column().is_some_and(|id| self.years.contains(&id));
+        is_year(&parts[0])
+            && matches!((parts[1].as_number(), parts[2].as_number()), (Some(1..=12), Some(1..=28)))
+    }
+
+    fn note_safe_columns(&mut self, node: &Rel) {
+        match node {
+            Rel::Scan { table, columns } => {
+                for &(id, place) in columns {
+                    let Column { domain, .. } = &self.schema.tables[*table].columns[place];
+                    self.never_zero.extend((!domain.has_ordinal(0)).then_some(id));
+                    self.years
+                        .extend(matches!(domain, Domain::Range { min: 1.., max: ..=9999 }).then_some(id));
+                }
+            }
+            // A group has a row.
+            Rel::Aggregate { keys, aggregates, .. } if !keys.is_empty() => {
+                let counts = aggregates.iter().filter(|(_, aggregate)| *aggregate == Aggregate::count_rows());
+                self.never_zero.extend(counts.map(|(id, _)| *id));
+            }
+            _ => {}
+        }
+    }
+}
+
+fn uncast(value: &Scalar) -> &Scalar {
+    if let Scalar::Cast(from, _) = value { from } else { value }
+}
