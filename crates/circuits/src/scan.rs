@@ -269,6 +269,27 @@ pub fn latest(c: &mut Circuit, shape: Shape, direction: Direction, stop: Wire, v
     scan_wide(c, shape, direction, &[&[stop], values].concat(), &fold).without_first()
 }
 
+/// [`latest`], in the rows where `stop` is clear. Of two such neighbours, one has what came before
+/// the pair and the other what leaves it, so the longest level of the way down takes no gate.
+pub fn latest_elsewhere(
+    c: &mut Circuit,
+    shape: Shape,
+    direction: Direction,
+    stop: Wire,
+    values: &[Wire],
+) -> Vec<Wire> {
+    if !shape.len.is_multiple_of(2) {
+        return latest(c, shape, direction, stop, values).before;
+    }
+    let half = shape.with_len(shape.len / 2);
+    let (even, odd): (Vec<_>, Vec<_>) = [stop].iter().chain(values).map(|&wire| c.unzip(wire, 1)).unzip();
+    let (earlier, later) = direction.ordered(even, odd);
+    let (stop, values) = (c.or(earlier[0], later[0]), word::mux(c, later[0], &later[1..], &earlier[1..]));
+    let Scanned { before, through } = latest(c, half, direction, stop, &values);
+    let (even, odd) = direction.ordered(before, through);
+    even.into_iter().zip(odd).map(|(even, odd)| c.zip(half, even, odd, 1)).collect()
+}
+
 /// The XOR of `values` over the rows of the segment so far. A segment begins where `boundary` is set.
 ///
 /// This broadcasts a value that is zero in all other rows, as cheaply as [`latest`]. All such scans

@@ -304,3 +304,15 @@ SELECT n, COUNT(*) FROM (SELECT patient_id, COUNT(*) AS n FROM encounters WHERE 
 SELECT COUNT(*), SUM(again) FROM (
     SELECT a.patient_id, a.admit_date, MAX(CASE WHEN b.admit_date BETWEEN a.admit_date + 1 AND a.admit_date + 30 THEN 1 ELSE 0 END) AS again
     FROM encounters a JOIN encounters b ON b.patient_id = a.patient_id WHERE a.enc_type = 'IP' AND b.enc_type = 'IP' GROUP BY 1, 2) t;
+
+-- shares: a quotient of counts must not fail for the patients who have no row to count
+SELECT p.sex, COUNT(*), COUNT(r.share) FROM patients p LEFT JOIN (
+    SELECT patient_id, 100.0 * COUNT(days_supply) / COUNT(*) AS share FROM medications WHERE drug_id = 7 GROUP BY 1
+    HAVING 100.0 * COUNT(encounter_id) / COUNT(*) > 20) r USING (patient_id)
+WHERE EXISTS (
+    SELECT 1 FROM encounters e JOIN (SELECT patient_id, COUNT(*) AS n FROM medications GROUP BY 1) m USING (patient_id)
+    WHERE e.patient_id = p.patient_id AND 1.0 * e.dx_group / m.n > 1)
+GROUP BY 1;
+
+-- daily_charge: nor for the rows that a filter drops
+SELECT COUNT(DISTINCT patient_id), MAX(charge / length_of_stay) > 5 FROM encounters WHERE length_of_stay > 0;

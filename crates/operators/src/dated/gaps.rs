@@ -45,7 +45,7 @@ impl Timeline {
         is_apart: bool,
     ) -> Vec<Wire> {
         let own = word::resize(&self.date, bits);
-        let theirs = scan::latest(c, self.keys.shape, direction, source, &own).before;
+        let theirs = self.carry(c, direction, source, &own, is_apart);
         let (later, earlier) =
             if direction == Direction::Forward { (&own, &theirs) } else { (&theirs, &own) };
         let mut gap = subtract(c, later, earlier, bits + 1);
@@ -62,6 +62,21 @@ impl Timeline {
         });
         gap[bits] = !word::majority(c, even, odd, gap[bits]);
         gap
+    }
+
+    /// The `bits` of the nearest row of `source` that a scan met before, of whatever key.
+    fn carry(
+        &self,
+        c: &mut Circuit,
+        direction: Direction,
+        source: Wire,
+        bits: &[Wire],
+        is_apart: bool,
+    ) -> Vec<Wire> {
+        match is_apart {
+            true => scan::latest_elsewhere(c, self.keys.shape, direction, source, bits),
+            false => scan::latest(c, self.keys.shape, direction, source, bits).before,
+        }
     }
 
     /// The rows of a key that lie in two neighbouring buckets of `2^bits` days, the first even or odd.
@@ -102,7 +117,7 @@ impl Timeline {
                 let days = c.and(that_day, day_end);
                 self.nearest_in(c, Side { sources_lead: false, ..side }, days, 0, far)
             }
-            _ if near <= far - near + 2 => self.any_by_runs(c, direction, source, near, far),
+            _ if near <= far - near + 2 => self.any_by_runs(c, side, source, near, far),
             _ => self.any_by_classes(c, side, source, near, far).unwrap_or_else(|| {
                 let met = self.fold_shifted(
                     c,
@@ -125,34 +140,26 @@ impl Timeline {
 
     /// Whether the nearest source that a scan met before the row lies `near..=far` days back.
     fn nearest_in(&self, c: &mut Circuit, side: Side, source: Wire, near: u128, far: u128) -> Wire {
-        let gap =
-            self.gap_from(c, side.direction, source, bits_for(far), side.sources_lead || side.sources_trail);
+        let gap = self.gap_from(c, side.direction, source, bits_for(far), side.is_apart());
         in_range(c, &gap, near, far)
     }
 
     /// Sources no more than the window's width apart cover every day from the first's window to the
     /// last's. Only just after the start of such a run does the run before decide.
-    fn any_by_runs(
-        &self,
-        c: &mut Circuit,
-        direction: Direction,
-        source: Wire,
-        near: u128,
-        far: u128,
-    ) -> Wire {
+    fn any_by_runs(&self, c: &mut Circuit, side: Side, source: Wire, near: u128, far: u128) -> Wire {
+        let direction = side.direction;
         let gap = self.gap(c, direction, source, bits_for(far));
         let is_in_reach = less_than_constant(c, &gap, far + 1);
         let follows_closely = less_than_constant(c, &gap, far - near + 2);
         let start = c.and(source, !follows_closely);
 
         let bits = bits_for(near - 1);
-        let since_start = self.gap(c, direction, start, bits);
+        let since_start = self.gap_from(c, direction, start, bits, side.is_apart());
         let is_too_near = less_than_constant(c, &since_start, near);
         // At a start, how many more days the run before covers. It is less than `near`.
         let days_left = subtract(c, &word::constant(far, bits), &gap[..bits], bits);
         let before =
-            scan::latest(c, self.keys.shape, direction, start, &[&[is_in_reach], &days_left[..]].concat())
-                .before;
+            self.carry(c, direction, start, &[&[is_in_reach], &days_left[..]].concat(), side.is_apart());
         let has_ended = less(c, &before[1..], &since_start[..bits]);
         let is_still_covered = c.and(before[0], !has_ended);
         c.mux(is_too_near, is_still_covered, is_in_reach)

@@ -7,7 +7,7 @@ mod gaps;
 mod shifted;
 
 use trefoil_circuits::add::subtract;
-use trefoil_circuits::scan::Direction;
+use trefoil_circuits::scan::{Direction, latest_elsewhere};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Extent, Help, Layout};
@@ -83,6 +83,13 @@ struct Side {
     sources_lead: bool,
     /// Whether it meets all of them after.
     sources_trail: bool,
+}
+
+impl Side {
+    /// Whether no target is a source.
+    fn is_apart(self) -> bool {
+        self.sources_lead || self.sources_trail
+    }
 }
 
 /// One family's timeline.
@@ -179,15 +186,12 @@ impl Timeline {
     }
 
     fn fold_key(&self, c: &mut Circuit, window: Window, op: Op, bits: &[Wire]) -> Vec<Wire> {
-        let precedes = |a: Seat, b: Seat| a.last < b.first && a.last <= self.undated;
-        match (window.source, window.target) {
-            (_, Seat::HEAD) => self.keys.through(c, Direction::Backward, op, bits),
-            (source, target) if precedes(source, target) => {
-                self.keys.through(c, Direction::Forward, op, bits)
-            }
-            (source, target) if precedes(target, source) && source.is_apart_from(target) => {
-                self.keys.before(c, Direction::Backward, op, bits)
-            }
+        let Window { source, target, .. } = window;
+        let precedes = |a: Seat, b: Seat| a.is_apart_from(b) && a < b && a.last <= self.undated;
+        match target {
+            Seat::HEAD => self.keys.through(c, Direction::Backward, op, bits),
+            _ if precedes(source, target) => met_by_others(c, self.keys, Direction::Forward, op, bits),
+            _ if precedes(target, source) => met_by_others(c, self.keys, Direction::Backward, op, bits),
             _ => self.keys.whole(c, op, bits),
         }
     }
@@ -268,6 +272,10 @@ fn met_by_others(
     bits: &[Wire],
 ) -> Vec<Wire> {
     match direction {
+        _ if op == Op::nearest(direction) => {
+            let any = met_by_others(c, segments, direction, Op::Max, &bits[..1]);
+            [any, latest_elsewhere(c, segments.shape, direction, bits[0], &bits[1..])].concat()
+        }
         Direction::Backward if op != Op::Sum => segments.before(c, direction, op, bits),
         _ => segments.through(c, direction, op, bits),
     }

@@ -128,7 +128,7 @@ impl Segments {
 
     /// The fold of the whole segment, in each of its rows.
     pub fn whole(self, c: &mut Circuit, op: Op, bits: &[Wire]) -> Vec<Wire> {
-        let so_far = self.so_far(c, Direction::Forward, op, bits).through;
+        let so_far = self.through(c, Direction::Forward, op, bits);
         let to_come = self.so_far(c, Direction::Backward, op, bits).before;
         op.combine(c, &so_far, &to_come)
     }

@@ -51,6 +51,9 @@ impl Planner<'_, '_> {
             let is_scan = fold.kind == Kind::Exists && near.ties.is_empty();
             ways.extend((is_scan && near.days != ways[0].days).then_some(near));
         }
+        if ways.len() == 1 {
+            return self.look_up(ways.remove(0));
+        }
         self.cheapest(ways, |planner, lookup| planner.look_up(lookup), Value::wires)
     }
 

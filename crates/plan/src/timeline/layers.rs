@@ -39,9 +39,27 @@ impl Planner<'_, '_> {
         if !share.select.rows.is_empty() {
             return Vec::from_iter(if read.is_empty() { share.select.rows.clone() } else { read });
         }
-        let picks = self.form.picks().filter(|&pick| self.needs_pick(&share.select.filter, pick));
-        let picks: Vec<Row> = picks.collect();
-        [self.head()].into_iter().chain(picks).collect()
+        // A pick whose columns are read has them at hand. Any other would only be one more scan to wait for.
+        let scalars = || share.select.filter.iter().chain(&share.keys).chain(&share.terms);
+        let is_root = |&pick: &Row| {
+            self.needs_pick(&share.select.filter, pick)
+                && scalars().any(|scalar| self.reads_pick(scalar, pick))
+        };
+        let picks: Vec<Row> = self.form.picks().filter(is_root).collect();
+        if picks.is_empty() { vec![self.head()] } else { picks }
+    }
+
+    /// Whether `scalar`, or the filter of a fold in it, reads a column of `pick`.
+    fn reads_pick(&self, scalar: &Scalar, pick: Row) -> bool {
+        scalar.columns().into_iter().any(|id| {
+            match (self.form.as_picked(&id.into()), self.form.definition(id)) {
+                (Some((row, _)), _) => row == pick,
+                (None, Definition::Fold(fold)) => {
+                    fold.select.filter.iter().any(|term| self.reads_pick(term, pick))
+                }
+                _ => false,
+            }
+        })
     }
 
     /// The first row of each key. Padding rows count as such, but no filter is true of their key.
@@ -113,7 +131,9 @@ impl Planner<'_, '_> {
             for (layer, is_in) in
                 layers.iter().zip(&overlay.is_in).filter(|(layer, _)| !is_null(&layer.terms[place]))
             {
-                let (guard, value) = unguarded(layer.terms[place].clone());
+                let term = layer.terms[place].clone();
+                let (guard, value) =
+                    unguarded(if term.can_fail() { guarded(layer.filter.clone(), term) } else { term });
                 let guard = guard.into_iter().map(|term| self.moved_whole(term, layer.row, overlay.row));
                 let guard = guard.chain([is_in.clone()]).collect();
                 each.push(guarded(guard, self.moved_whole(value, layer.row, overlay.row)));

@@ -2,7 +2,7 @@
 
 use trefoil_operators::dated::Interval;
 use trefoil_sql::{
-    Bound, ColumnId, ColumnSet, Comparison, Frame, FrameUnit, Rel, Scalar, SortKey, WindowFunction,
+    Bound, ColumnId, ColumnSet, Comparison, Frame, FrameUnit, Rel, Scalar, SortKey, Type, WindowFunction,
 };
 
 use super::form::{Ordering, Row, Select};
@@ -97,6 +97,7 @@ impl Planner<'_, '_> {
         let has_offset = [days.low, days.high].iter().flatten().any(|&days| days != 0);
         if frame.unit != FrameUnit::Range
             || !has_offset
+            || !matches!(key.value.ty(), Type::Date | Type::Integer)
             || self.form.date_of(&key.value).is_none()
             || self.form.is_date_nullable
         {

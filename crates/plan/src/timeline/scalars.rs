@@ -49,6 +49,14 @@ fn strip_guards(scalar: Scalar, guard: &mut Vec<Scalar>) -> Scalar {
     }
 }
 
+/// The conjunction of `terms`, in which one that can fail is only tried if none before it is false.
+pub(super) fn all_in_turn(terms: Vec<Scalar>) -> Scalar {
+    let (risky, safe): (Vec<_>, Vec<_>) = terms.into_iter().partition(Scalar::can_fail);
+    risky.into_iter().fold(Scalar::all(safe), |before, term| {
+        (!before.clone()).choose(Scalar::FALSE, Scalar::all([before, term]))
+    })
+}
+
 /// Whether this is the literal NULL.
 pub(super) fn is_null(scalar: &Scalar) -> bool {
     matches!(scalar, Scalar::Literal(Constant::Null, _))

@@ -9,7 +9,7 @@ use trefoil_sql::{AggregateFunction, Arithmetic, Comparison, Function, Scalar, T
 use super::Planner;
 use super::form::{Definition, Fold, Kind, Row, Select, Window};
 use super::linear::{Linear, difference, difference_in};
-use super::scalars::{is_null, not_null, zero};
+use super::scalars::{all_in_turn, is_null, not_null, zero};
 
 /// Beyond this, a total that stops saves too little.
 const HIGHEST_CAP: i128 = 1 << 24;
@@ -66,10 +66,13 @@ impl Planner<'_, '_> {
                         .near_picks(when, row)
                         .into_iter()
                         .map(|term| self.sharpen_with(term, row, gap_bits));
-                    (Scalar::all(when.collect::<Vec<_>>()), self.sharpen_with(then, row, gap_bits))
+                    (all_in_turn(when.collect()), self.sharpen_with(then, row, gap_bits))
                 };
                 let branches = branches.into_iter().map(branch).collect();
                 Scalar::Case { branches, otherwise: Box::new(self.sharpen_with(*otherwise, row, gap_bits)) }
+            }
+            Scalar::And(terms) => {
+                all_in_turn(terms.into_iter().map(|term| self.sharpen_with(term, row, gap_bits)).collect())
             }
             _ => scalar.map_children(&mut |child| self.sharpen_with(child, row, gap_bits)),
         }
