@@ -1,9 +1,12 @@
 //! Tables in the order of some keys: sorting one, and merging two so that their matches are neighbours.
 
+use std::collections::BTreeSet;
+
+use trefoil_circuits::compact::prefix_sum;
 use trefoil_circuits::merge::merge;
 use trefoil_circuits::scan::{Direction, latest};
 use trefoil_circuits::sort::{Rows, sort, sort_blocks};
-use trefoil_circuits::word;
+use trefoil_circuits::word::{self, bits_for};
 use trefoil_gates::{Circuit, Shape, Wire};
 
 use crate::Table;
@@ -28,7 +31,26 @@ pub struct Merged {
 impl Ordered {
     /// Sorts `table`. Rows that are not valid lie anywhere, which saves a bit of the key.
     pub fn sort(c: &mut Circuit, table: &Table, keys: &[Vec<Wire>]) -> Ordered {
-        Ordered::sort_by(table, keys, |rows| sort(c, rows))
+        Ordered::sort_by(table, keys, &[], |rows| sort(c, rows))
+    }
+
+    /// Sorts a table whose valid rows already ascend by the first `depth` keys. Those stay where they
+    /// are, and if they are wide, the number of each run is sorted by in their place.
+    pub fn sort_within(c: &mut Circuit, table: &Table, keys: &[Vec<Wire>], depth: usize) -> Ordered {
+        let outer = Ordered::already(c, table, &keys[..depth]);
+        if depth == keys.len() {
+            return outer;
+        }
+        let (fixed, width) = (joined(&outer.keys), bits_for(table.shape.rows() as u128));
+        let firsts = outer.runs(c, depth).first;
+        let lead = if fixed.len() > width {
+            prefix_sum(c, table.shape, &[firsts], width).through
+        } else {
+            fixed.clone()
+        };
+        let inner =
+            Ordered::sort_by(&outer.table, &[&[lead], &keys[depth..]].concat(), &fixed, |rows| sort(c, rows));
+        Ordered { table: inner.table, keys: [&outer.keys, &inner.keys[1..]].concat() }
     }
 
     /// Sorts only within blocks of `block` rows, as [`sort_blocks`] does. Returns the table, and its
@@ -39,20 +61,26 @@ impl Ordered {
         keys: &[Vec<Wire>],
         block: usize,
     ) -> (Table, Segments) {
-        let Ordered { table, keys } = Ordered::sort_by(table, keys, |rows| sort_blocks(c, rows, block));
+        let Ordered { table, keys } = Ordered::sort_by(table, keys, &[], |rows| sort_blocks(c, rows, block));
         let blocks = Segments::new(table.shape, c.each_chunk(table.shape, |place| place % block == 0));
         (table, blocks.split_by(c, &joined(&keys)))
     }
 
-    fn sort_by(table: &Table, keys: &[Vec<Wire>], sort: impl FnOnce(&Rows) -> Rows) -> Ordered {
-        let payload = [vec![table.valid], table.payload()].concat();
+    /// The sort leaves the wires `fixed` as they are.
+    fn sort_by(
+        table: &Table,
+        keys: &[Vec<Wire>],
+        fixed: &[Wire],
+        sort: impl FnOnce(&Rows) -> Rows,
+    ) -> Ordered {
+        let payload = to_carry(table, fixed);
         let sorted = sort(&Rows { shape: table.shape, key: joined(keys), payload: payload.clone() });
         let table = table.rewired(table.shape, sorted.payload[0], &payload, &sorted.payload);
         Ordered { table, keys: split(&sorted.key, keys) }
     }
 
     /// A table whose valid rows already ascend. Each other row takes the keys of the last valid one.
-    pub fn already(c: &mut Circuit, table: &Table, keys: &[Vec<Wire>]) -> Ordered {
+    fn already(c: &mut Circuit, table: &Table, keys: &[Vec<Wire>]) -> Ordered {
         let key = joined(keys);
         let secret: Vec<Wire> = key.iter().copied().filter(|bit| bit.as_constant().is_none()).collect();
         let own = word::mask(c, table.valid, &secret);
@@ -73,15 +101,7 @@ impl Ordered {
     /// Merges two tables with equally wide keys into the shape `to`, which holds both.
     pub fn merge(c: &mut Circuit, earlier: &Ordered, later: &Ordered, to: Shape) -> Merged {
         let sides = [earlier, later];
-        let payloads = sides.map(|side| {
-            let key = joined(&side.keys);
-            let own = side
-                .table
-                .payload()
-                .into_iter()
-                .filter(|&wire| !key.contains(&wire) && !key.contains(&!wire));
-            [side.table.valid].into_iter().chain(own).collect::<Vec<_>>()
-        });
+        let payloads = sides.map(|side| to_carry(&side.table, &joined(&side.keys)));
         let runs = [0, 1].map(|side| {
             let mut payload = payloads.clone();
             payload[1 - side].fill(Wire::ZERO);
@@ -110,14 +130,21 @@ impl Merged {
     pub fn carry(&self, c: &mut Circuit, depth: usize) -> Table {
         let (source, shape) = (&self.earlier, self.earlier.shape);
         let shared = joined(&self.keys[..depth]);
-        let own =
-            source.payload().into_iter().filter(|&wire| !shared.contains(&wire) && !shared.contains(&!wire));
-        let payload: Vec<Wire> = [source.valid].into_iter().chain(own).collect();
+        let payload = to_carry(source, &shared);
         let first = Segments::of_equal(c, shape, &shared).first;
         let stop = c.or(first, source.valid);
         let carried = latest(c, shape, Direction::Forward, stop, &payload).through;
         source.rewired(shape, carried[0], &payload, &carried)
     }
+}
+
+/// Whether each row is valid, and then its other wires but for those in `known`.
+fn to_carry(table: &Table, known: &[Wire]) -> Vec<Wire> {
+    let known: BTreeSet<Wire> = known.iter().flat_map(|&wire| [wire, !wire]).collect();
+    [table.valid]
+        .into_iter()
+        .chain(table.payload().into_iter().filter(|wire| !known.contains(wire)))
+        .collect()
 }
 
 /// Several keys as one number.

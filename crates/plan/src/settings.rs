@@ -3,7 +3,7 @@
 use crate::{Options, PlanError};
 
 /// No table with more rows could be held.
-const MOST_JOIN_ROWS: usize = 1 << 34;
+const MOST_JOIN_ROWS: usize = 1 << 32;
 
 /// The options that `text` asks for, and the text with its settings blanked, so that places stay.
 pub fn take(text: &str, options: &Options) -> Result<(String, Options), PlanError> {

@@ -24,3 +24,8 @@ SELECT charge, COUNT(*) OVER (ORDER BY charge RANGE BETWEEN 0.49 PRECEDING AND 5
 SELECT hospital_id, dx_group, COUNT(DISTINCT dx_code) OVER (PARTITION BY hospital_id),
        MEDIAN(length_of_stay) OVER (PARTITION BY hospital_id ORDER BY dx_group) FROM encounters;
 SELECT race, zip3, AVG(zip3) OVER (PARTITION BY race), COUNT(*) OVER (PARTITION BY race) FROM patients;
+-- In order of the first key already.
+SELECT dx_code, patient_id, COUNT(*), MAX(charge) FROM encounters WHERE dx_group <> 2 GROUP BY 1, 2;
+SELECT patient_id, charge, RANK() OVER (PARTITION BY patient_id ORDER BY charge DESC) FROM encounters WHERE dx_group <> 3;
+SELECT provider_id, dx_code, n, SUM(n) OVER (PARTITION BY provider_id ORDER BY n, dx_code)
+FROM (SELECT provider_id, dx_code, COUNT(*) AS n FROM encounters GROUP BY 1, 2) x WHERE n <> 2;

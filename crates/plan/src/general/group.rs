@@ -34,7 +34,9 @@ impl General<'_> {
         let order = self.orders.arrange(&input.table, keys);
         let values: Vec<Value> = order.iter().map(|key| input.table.columns[&key.column].clone()).collect();
         let block = most_groups.next_power_of_two() * ROWS_PER_GROUP;
-        if block <= self.options.chunk_len.min(input.rows / LEAST_BLOCKS) && !self.orders.has(&values) {
+        if block <= self.options.chunk_len.min(input.rows / LEAST_BLOCKS)
+            && self.orders.depth(&order, &values) < keys.len()
+        {
             return self.aggregate_in_blocks(&input, &order, &aggregates, most_groups);
         }
         let sorted = self.order(&input, &order);

@@ -58,25 +58,27 @@ impl Orders {
         self.known.push(plain.map_while(|key| name(&table.columns[&key.column])).collect());
     }
 
-    pub fn has(&self, values: &[Value]) -> bool {
-        let names: Option<Vec<_>> = values.iter().map(name).collect();
-        names
-            .is_some_and(|names| names.is_empty() || self.known.iter().any(|order| order.starts_with(&names)))
+    /// How many of the first `keys`, which have these `values`, the rows are known to be in order of.
+    pub fn depth(&self, keys: &[SortKey], values: &[Value]) -> usize {
+        let plain = keys.iter().zip(values).take_while(|(key, _)| **key == ascending(key.column));
+        let names: Vec<_> = plain.map_while(|(_, value)| name(value)).collect();
+        let shared = |order: &Vec<Vec<Wire>>| order.iter().zip(&names).take_while(|(a, b)| a == b).count();
+        self.known.iter().map(shared).max().unwrap_or(0)
     }
 
-    /// `columns` as keys, arranged to agree with a known order if there is one.
+    /// `columns` as keys, arranged to agree with a known order as far as they can.
     pub fn arrange(&self, table: &Table, columns: &[ColumnId]) -> Vec<SortKey> {
-        let places_in = |order: &Vec<Vec<Wire>>| {
-            let place = |id: &ColumnId| {
-                let name = name(&table.columns[id])?;
-                Some((order.iter().take(columns.len()).position(|known| *known == name)?, *id))
+        let arranged = |order: &Vec<Vec<Wire>>| {
+            let mut others = columns.to_vec();
+            let take = |known: &Vec<Wire>| {
+                let place = others.iter().position(|id| name(&table.columns[id]).as_ref() == Some(known))?;
+                Some(others.remove(place))
             };
-            columns.iter().map(place).collect::<Option<Vec<_>>>()
+            let lead: Vec<ColumnId> = order.iter().map_while(take).collect();
+            (lead.len(), [lead, others].concat())
         };
-        let mut places =
-            self.known.iter().find_map(places_in).unwrap_or_else(|| (0..).zip(columns.to_vec()).collect());
-        places.sort_unstable();
-        places.into_iter().map(|(_, id)| ascending(id)).collect()
+        let best = self.known.iter().map(arranged).max_by_key(|(agreeing, _)| *agreeing);
+        best.map_or(columns.to_vec(), |(_, columns)| columns).into_iter().map(ascending).collect()
     }
 }
 
@@ -116,33 +118,31 @@ impl General<'_> {
     /// Sorts by `keys`, unless the rows are known to be in that order.
     pub(super) fn order(&mut self, side: &Side<'_>, keys: &[SortKey]) -> Ordered {
         let values: Vec<Value> = keys.iter().map(|key| side.table.columns[&key.column].clone()).collect();
-        let is_sorted = keys.iter().all(|key| *key == ascending(key.column)) && self.orders.has(&values);
+        let depth = self.orders.depth(keys, &values);
         let (mut side, mut narrow) = (side.clone(), keys.to_vec());
-        for (key, value) in narrow.iter_mut().zip(&values).filter(|(key, _)| **key == ascending(key.column)) {
-            if let Some(rank) = self.orders.rank(self.c, value) {
+        for (key, value) in narrow.iter_mut().zip(&values).skip(depth) {
+            if *key == ascending(key.column)
+                && let Some(rank) = self.orders.rank(self.c, value)
+            {
                 key.column = self.ids.fresh(Type::Integer);
                 side.table.columns.insert(key.column, rank);
             }
         }
-        let ordered = self.order_unless(is_sorted, &side, &narrow);
+        let ordered = self.order_from(depth, &side, &narrow);
         self.orders.note(&ordered.table, keys);
         ordered
     }
 
     pub(super) fn order_keyed(&mut self, keyed: &Keyed<'_>) -> Ordered {
-        let is_sorted = keyed.keys.iter().all(|key| !key.descending) && self.orders.has(&keyed.originals);
-        self.order_unless(is_sorted, &keyed.side, &keyed.keys)
+        self.order_from(self.orders.depth(&keyed.keys, &keyed.originals), &keyed.side, &keyed.keys)
     }
 
-    pub(super) fn order_unless(&mut self, is_sorted: bool, side: &Side<'_>, keys: &[SortKey]) -> Ordered {
+    /// Sorts rows that are in the order of the first `depth` keys already.
+    pub(super) fn order_from(&mut self, depth: usize, side: &Side<'_>, keys: &[SortKey]) -> Ordered {
         let mut table = self.ready_to_move(side);
         let bits = self.sort_keys(&mut table, keys);
-        let ordered = if is_sorted {
-            Ordered::already(self.c, &table, &bits)
-        } else {
-            self.orders.sorts += 1;
-            Ordered::sort(self.c, &table, &bits)
-        };
+        self.orders.sorts += usize::from(depth < keys.len());
+        let ordered = Ordered::sort_within(self.c, &table, &bits, depth);
         self.orders.note(&ordered.table, keys);
         ordered
     }

@@ -165,8 +165,8 @@ impl General<'_> {
         if let ([near_end, _], [(_, near_limit), (far_key, far_limit)]) = (&ends[..], &limits[..]) {
             let end = self.total_up_to(&sweep, &probes, near_end.is_strict());
             probe.keys[keys.len()] = *far_key;
-            probes =
-                self.order_unless(agree(near_limit, far_limit), &Side::of(end.probes.clone()), &probe.keys);
+            let depth = keys.len() + usize::from(agree(near_limit, far_limit));
+            probes = self.order_from(depth, &Side::of(end.probes.clone()), &probe.keys);
             near = Some(end);
         }
         let far = self.total_up_to(&sweep, &probes, ends.last().is_none_or(|far| !far.is_strict()));

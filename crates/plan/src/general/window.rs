@@ -31,7 +31,7 @@ impl General<'_> {
         if !pending.is_empty() {
             // Rows that are far apart are in a scan's reach once there are no gaps between them.
             let dense = table.compact(self.c, self.shape_for(input.rows));
-            let sorted = self.order_unless(true, &Side::of(dense), &keys);
+            let sorted = self.order_from(keys.len(), &Side::of(dense), &keys);
             table = self.scan_partitions(sorted, partition.len(), true, &mut pending);
         }
         let mut rows = Placed { table, partition, order, row_number, dense_rank };
