@@ -20,6 +20,10 @@ a public range, and divide once, when the value is shown, summed or sorted. Comp
   row. We found this by reading, not by the random tests, whose expressions never met their own aggregate. A fraction that has
   been rounded now says so, and equals whatever is within its last digit.
 
+**Where we differ from DuckDB, on purpose.** 2 of 3,200 generated queries disagreed: `ROUND(AVG(x), 1)` of exactly 1.95 or 1.65. DuckDB
+rounds the nearest float, and gives 1.9 and 1.6. PostgreSQL's mean of integers is exact, as ours is, and a half goes up. The generator now steps
+off the halves. DuckDB also cuts `PERCENTILE_CONT` of a decimal to its scale, and we do not.
+
 ## Division
 
 **Problem.** The mean of a few groups is the last thing in a query, so its rounds are all waiting. A quotient of 60 bits,

@@ -58,7 +58,8 @@ impl Generator<'_> {
                 self.filtered(average, &columns)
             }
             5 => inexact(format!("100.0 * COUNT({}) / NULLIF(COUNT(*), 0)", self.attribute(&columns).sql)),
-            6 => inexact(format!("ROUND(AVG({} % 4), 1)", self.number(&columns).sql)),
+            // Off the halves, which DuckDB rounds as floats: it takes 39/20 to 1.9, and PostgreSQL to 2.0.
+            6 => inexact(format!("ROUND(AVG({} % 4) + 0.000000001, 1)", self.number(&columns).sql)),
             7 => {
                 // Small numbers, of which DuckDB's variance has enough good digits.
                 let function = self.choices.pick(&["VAR_SAMP", "VAR_POP", "STDDEV", "STDDEV_POP"]);
