@@ -46,7 +46,11 @@ impl Planner<'_, '_> {
                 && scalars().any(|scalar| self.reads_pick(scalar, pick))
         };
         let picks: Vec<Row> = self.form.picks().filter(is_root).collect();
-        if picks.is_empty() { vec![self.head()] } else { picks }
+        // But a sum takes one scan to reach the first row, and two to reach a row in the middle.
+        let is_sum =
+            |id| matches!(self.form.definition(id), Definition::Fold(fold) if fold.kind == Kind::Total);
+        let has_sums = scalars().flat_map(Scalar::columns).any(is_sum);
+        (picks.is_empty() || has_sums).then(|| self.head()).into_iter().chain(picks).collect()
     }
 
     /// Whether `scalar`, or the filter of a fold in it, reads a column of `pick`.
