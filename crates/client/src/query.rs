@@ -231,3 +231,33 @@ impl Drop for Attachment {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use trefoil_node::jobs::Packed;
+
+    use super::*;
+
+    fn outcome(shares: [&Plane; 2]) -> Outcome {
+        let groups = vec![vec![Delivery::Shares(shares.map(|share| Packed::new([share])))]];
+        Outcome { groups, lineage: Digest::default(), traffic: Default::default() }
+    }
+
+    #[test]
+    fn no_party_can_alter_or_resize_a_share_of_the_result() {
+        let secret = Plane::from_fn(70, |row| row % 3 == 0);
+        let held = trefoil_mpc::split(&secret);
+        let honest = held.each_ref().map(|held| outcome(held.shares()));
+        assert_eq!(reconstruct(honest.each_ref()).unwrap(), [secret]);
+
+        for (party, side) in (0..PARTIES).flat_map(|party| [(party, 0), (party, 1)]) {
+            let share = held[party].shares()[side];
+            for forged in [Plane::from_fn(70, |row| share.get(row) ^ (row == 69)), share.slice(0, 69)] {
+                let (mut shares, mut outcomes) = (held[party].shares(), honest.clone());
+                shares[side] = &forged;
+                outcomes[party] = outcome(shares);
+                assert!(matches!(reconstruct(outcomes.each_ref()), Err(Failure::Tampered(_))));
+            }
+        }
+    }
+}

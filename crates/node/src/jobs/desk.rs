@@ -89,6 +89,8 @@ impl Desk {
         if let Some(job) = self.jobs.get(&id) {
             return Ok(job.view.subscribe());
         }
+        let memories = self.workers.values().map(|session| session.member.capacity.memory_bytes);
+        prepared.check_size(memories.max().unwrap_or(u64::MAX))?;
         let mut job = Job::new(prepared);
         let brought = self.orphans.remove(&id).into_iter().flat_map(|orphan| orphan.attempts.into_values());
         let recovered =

@@ -1,6 +1,6 @@
 //! One open job at one coordinator: this party's own record of its attempts.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -51,7 +51,8 @@ pub struct Job {
     pub sent_bytes: u64,
     last_watched: Instant,
     tries: Vec<u8>,
-    all_tries: u64,
+    /// Of all attempts that were started. None is used twice, or one's late messages could reach another.
+    names: HashSet<AttemptName>,
     settled: Vec<bool>,
 }
 
@@ -71,7 +72,7 @@ impl Job {
             sent_bytes: 0,
             last_watched: Instant::now(),
             tries: vec![0; tasks],
-            all_tries: 0,
+            names: HashSet::new(),
             settled: vec![false; tasks],
         }
     }
@@ -106,7 +107,8 @@ impl Job {
     ) -> Option<Assignment> {
         let task = self.plan.outline.tasks.get(placement.name.task)?;
         let reads_the_right_tasks = placement.inputs.iter().map(|input| &input.task).eq(&task.inputs);
-        if !reads_the_right_tasks || self.attempts.contains_key(&placement.name) {
+        let is_new = !self.names.contains(&placement.name) && !self.attempts.contains_key(&placement.name);
+        if !reads_the_right_tasks || !is_new {
             return None;
         }
         let inputs =
@@ -125,8 +127,8 @@ impl Job {
     /// Counts an attempt that is about to start, and refuses one too many.
     pub fn count_try(&mut self, name: AttemptName) -> Result<(), JobError> {
         self.tries[name.task] += 1;
-        self.all_tries += 1;
-        if self.tries[name.task] > MAX_TRIES || self.all_tries > trefoil_mpc::MAX_ATTEMPTS {
+        self.names.insert(name);
+        if self.tries[name.task] > MAX_TRIES || self.names.len() as u64 > trefoil_mpc::MAX_ATTEMPTS {
             let why = self.last_fault.as_deref().unwrap_or("it failed at another party");
             return Err(JobError::Unavailable(format!("task {} was tried too often: {why}", name.task)));
         }

@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use trefoil_gates::Outputs;
 use trefoil_store::{Scratch, StoreError};
 use trefoil_wire::tether::{Heard, REDIAL, Tether};
 use trefoil_wire::{Channel, Endpoint, Service};
@@ -33,6 +34,10 @@ use crate::worker::{self, News, checkpoint};
 const WORKERS_RETURN: Duration = REDIAL.saturating_mul(6);
 /// Scratch files are deleted once their job has not been open for one to two such periods.
 const SWEEP_PERIOD: Duration = Duration::from_secs(300);
+/// The largest plan, and the largest result. Each travels as one message.
+const MAX_MESSAGE_BYTES: u64 = 128 << 20;
+/// A task of this size runs, alone, even on a worker that was given less.
+const ANY_WORKER_BYTES: u64 = 2 << 30;
 
 /// A job as its coordinator gives it to the party's workers.
 #[derive(Serialize, Deserialize)]
@@ -53,6 +58,40 @@ impl Prepared {
         let id = spec.id();
         let plan = Arc::new(Plan { outline: Arc::new(Outline::of(&spec.graph, &spec.class)), spec });
         Self { id, encoded: trefoil_store::encode(&plan).into(), plan }
+    }
+
+    /// Refuses a job that would break a connection or kill a worker, and so harm other jobs.
+    fn check_size(&self, worker_bytes: u64) -> Result<(), JobError> {
+        let Plan { spec, outline } = &*self.plan;
+        let returned = |group: &Outputs| {
+            let stage = &spec.graph.stages[group.stage];
+            group
+                .indices
+                .iter()
+                .map(|&index| 2 * stage.program.output_lens()[index].div_ceil(8) as u64)
+                .sum::<u64>()
+        };
+        let result_bytes =
+            spec.graph.outputs.iter().filter(|_| matches!(spec.sink, Sink::Return)).map(returned).sum();
+        let task_bytes = outline.stages.iter().map(|stage| stage.cost.working_bytes).max().unwrap_or(0);
+        let limits = [
+            ("the padded result", result_bytes, MAX_MESSAGE_BYTES, "aggregate it further, or add a LIMIT"),
+            ("the plan", self.encoded.len() as u64, MAX_MESSAGE_BYTES, "split the query"),
+            (
+                "one task",
+                task_bytes,
+                worker_bytes.max(ANY_WORKER_BYTES),
+                "split the query, or give workers more memory",
+            ),
+        ];
+        match limits.into_iter().find(|(_, bytes, most, _)| bytes > most) {
+            Some((what, bytes, most, help)) => Err(JobError::TooLarge(format!(
+                "{what} takes {} MiB, and {} is the most: {help}",
+                bytes >> 20,
+                most >> 20
+            ))),
+            None => Ok(()),
+        }
     }
 }
 

@@ -111,6 +111,9 @@ pub enum JobError {
     /// Nothing was lost, and the job may be tried again.
     #[error("{0}")]
     Unavailable(String),
+    /// It would be refused again.
+    #[error("{0}")]
+    TooLarge(String),
     /// A proof failed. The job must not be tried again.
     #[error("tampering detected: {0}")]
     Tampered(String),

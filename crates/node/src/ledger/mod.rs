@@ -165,6 +165,7 @@ impl From<JobError> for Failure {
     fn from(error: JobError) -> Self {
         match error {
             JobError::Unavailable(why) => Self::Unavailable(why),
+            JobError::TooLarge(why) => Self::Refused(why),
             JobError::Tampered(why) => Self::Tampered(why),
         }
     }

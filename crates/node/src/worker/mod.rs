@@ -90,7 +90,7 @@ pub async fn run(config: &Config, own: &WorkerConfig, endpoint: Endpoint) -> Res
     let (reports, mut reported) = mpsc::unbounded_channel();
     let worker = Arc::new(Worker {
         runtime: Handle::current(),
-        mesh: Mesh::start(&endpoint, gates, gate_address)?,
+        mesh: Mesh::start(&endpoint, gates, gate_address, own.cores)?,
         fetch_address,
         capacity: Capacity {
             cores: own.cores.try_into().unwrap_or(u32::MAX),

@@ -24,7 +24,7 @@ impl Settled {
         inputs: &[Lineage],
         flights: u32,
     ) -> Result<Self, Fault> {
-        // Names come from the scheduler, which could give one to two attempts. Ids cannot be reused.
+        // Names are the scheduler's, and a new coordinator does not know the old ones. Ids cannot be reused.
         if !inputs.iter().map(|input| &input.id).eq(read) {
             return Err(Fault::broken("an input was replaced after it had been read"));
         }

@@ -57,20 +57,29 @@ pub struct Mesh {
     endpoint: Endpoint,
     address: Address,
     inboxes: Arc<Inboxes>,
+    pool_size: usize,
     pools: Mutex<HashMap<Route, Arc<Pool>>>,
 }
 
 impl Mesh {
-    /// Starts to accept gate traffic on `listener`, which peers reach as `advertised`.
+    /// Starts to accept gate traffic on `listener`, which peers reach as `advertised`. The more
+    /// `cores` the worker has, the more connections it keeps to each peer.
     pub fn start(
         endpoint: &Endpoint,
         listener: TcpListener,
         advertised: SocketAddr,
+        cores: usize,
     ) -> Result<Self, WireError> {
         let address = Address { socket: advertised, run: u64::from_le_bytes(random_bytes()) };
         let inboxes = Arc::new(Inboxes::default());
         reader::accept(endpoint.clone(), listener, Arc::downgrade(&inboxes))?;
-        Ok(Self { endpoint: endpoint.clone(), address, inboxes, pools: Mutex::default() })
+        Ok(Self {
+            endpoint: endpoint.clone(),
+            address,
+            inboxes,
+            pool_size: cores.clamp(2, 8),
+            pools: Mutex::default(),
+        })
     }
 
     /// What peers need in order to reach this worker.
@@ -86,7 +95,10 @@ impl Mesh {
         pools.retain(|_, pool| !Pool::is_forgotten(pool));
         let mut pool = |party, small| {
             let route = Route { party, to: workers[party], background, small };
-            pools.entry(route).or_insert_with(|| Pool::new(&self.endpoint, self.address, route)).clone()
+            pools
+                .entry(route)
+                .or_insert_with(|| Pool::new(&self.endpoint, self.address, route, self.pool_size))
+                .clone()
         };
         Line {
             tag,
@@ -189,7 +201,7 @@ mod tests {
         let meshes: [_; PARTIES] = std::array::from_fn(|party| {
             let listener = TcpListener::bind("127.0.0.1:0").unwrap();
             let address = listener.local_addr().unwrap();
-            Mesh::start(&world.node(party, Role::Worker), listener, address).unwrap()
+            Mesh::start(&world.node(party, Role::Worker), listener, address, 4).unwrap()
         });
         let addresses = meshes.each_ref().map(Mesh::address);
         (meshes, addresses)

@@ -2,7 +2,7 @@
 
 use std::io::{IoSlice, Write};
 use std::net::TcpStream;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
@@ -20,9 +20,6 @@ const WRITE_BYTES: usize = 256 << 10;
 const CANCEL_POLL: Duration = Duration::from_millis(50);
 const FORGET_AFTER: Duration = Duration::from_secs(3600);
 
-static CONNECTIONS: LazyLock<usize> =
-    LazyLock::new(|| (std::thread::available_parallelism().map_or(1, usize::from) / 4).clamp(2, 8));
-
 /// What one pool carries, and where to.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct Route {
@@ -37,6 +34,7 @@ pub(super) struct Pool {
     endpoint: Endpoint,
     from: Address,
     route: Route,
+    size: usize,
     state: Mutex<State>,
     changed: Condvar,
 }
@@ -50,9 +48,10 @@ struct State {
 
 impl Pool {
     /// Dials at once: a connection takes two round trips, which no gate should wait for.
-    pub fn new(endpoint: &Endpoint, from: Address, route: Route) -> Arc<Self> {
+    pub fn new(endpoint: &Endpoint, from: Address, route: Route, size: usize) -> Arc<Self> {
         let state = Mutex::new(State { idle: Vec::new(), count: 0, last_used: Instant::now() });
-        let pool = Arc::new(Self { endpoint: endpoint.clone(), from, route, state, changed: Condvar::new() });
+        let pool =
+            Arc::new(Self { endpoint: endpoint.clone(), from, route, size, state, changed: Condvar::new() });
         pool.fill(&mut pool.state.lock());
         pool
     }
@@ -62,7 +61,7 @@ impl Pool {
     }
 
     fn fill(self: &Arc<Self>, state: &mut State) {
-        for _ in state.count..*CONNECTIONS {
+        for _ in state.count..self.size {
             let pool = self.clone();
             let dial = move || pool.give_back(Connection::dial(&pool).ok());
             state.count += usize::from(std::thread::Builder::new().name("dial".into()).spawn(dial).is_ok());

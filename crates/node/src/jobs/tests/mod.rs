@@ -91,3 +91,12 @@ async fn damaged_checkpoints_are_made_again() {
     }
     run(&rig, &graph, 0).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_result_too_large_to_send_is_refused_before_any_work() {
+    let (rig, mut c) = (Rig::new(Shape::single(8)).await.start([0; PARTIES], AMPLE_MIB), Circuit::new());
+    let shape = Shape::single(1 << 30);
+    let wire = c.stored(0, 0, shape);
+    let refusal = rig.jobs[&0].run(rig.spec(&c.finish(&[(shape, vec![wire])]), 0, Class::Background)).await;
+    assert!(matches!(refusal, Err(JobError::TooLarge(why)) if why.contains("LIMIT")));
+}
