@@ -42,6 +42,13 @@ enum Judge {
     },
     /// Runs TPC-H on a network of three parties on this machine, and prints each query's seconds and bytes.
     Tpch(tpch::Benchmark),
+    /// Compiles damaged queries, and prints those that crash the planner.
+    Mangle {
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+        #[arg(long, default_value_t = 10_000)]
+        count: u64,
+    },
     /// Prints the normal form of a query on the Tidewater schema.
     Tree { sql: String },
     /// Writes random queries as a workload folder, laid out like workload/, to be run on a real network.
@@ -69,6 +76,11 @@ fn main() -> Result<ExitCode> {
                 .try_fold(true, |passed, query| given(&mut court, query, datasets).map(|ok| ok && passed))?
         }
         Judge::Tpch(benchmark) => benchmark.run()?,
+        Judge::Mangle { seed, count } => {
+            let schema = Schema::parse(SCHEMA, 18)?;
+            let crashing = (seed..seed + count).filter(|&seed| crashes(&schema, &mangled(seed)));
+            crashing.inspect(|&seed| println!("-- seed {seed}\n{};", mangled(seed))).count() == 0
+        }
         Judge::Tree { sql } => {
             print!("{}", trefoil_sql::parse(&Schema::parse(SCHEMA, 18)?, &sql)?.rel);
             true

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use trefoil_judge::{Class, Court, Data, Trials, Verdict};
+use trefoil_judge::{Class, Court, Data, Trials, Verdict, crashes, mangled};
 
 /// So many queries for each core, so that the test takes about as long on any machine.
 fn check(class: Class, per_core: u64, scale: usize) {
@@ -42,5 +42,13 @@ fn the_workload_is_answered_as_duckdb_answers_it() {
                 path.display()
             );
         }
+    }
+}
+
+#[test]
+fn damaged_queries_do_not_crash_the_planner() {
+    let schema = Court::open().unwrap().schema;
+    for sql in (0..400).map(mangled) {
+        assert!(!crashes(&schema, &sql), "{sql}");
     }
 }

@@ -10,7 +10,7 @@ use super::simplify::{condition, simplify};
 use crate::{ColumnId, ColumnSet, Constant, JoinKind, Rel, Scalar};
 
 /// The most pairs that a join of two public tables may look at.
-const MAX_PAIRS: usize = 1 << 22;
+const MAX_PAIRS: usize = 1 << 18;
 /// The most separate tests that a join may become. A list of codes is one test.
 const MAX_TESTS: usize = 600;
 

@@ -1,0 +1,22 @@
+# Judging answers
+
+**Problem.** The planners choose among many rules by shape and by size, and a wrong rule gives a plausible number.
+
+**What we do.** A generator writes queries with exactly one right answer; they run on plain bits through the real compiler and decoder, and
+DuckDB answers the same on the same rows. The generator records its choices, so a failure is shrunk by making simpler ones, and then by
+dropping rows. On a mismatch DuckDB is asked again with its optimiser off.
+
+- **One right answer** is the hard part. Rows that tie in a window's order keep only the columns that they tie on. A `LIMIT` orders by every
+  column. Floating-point values are shown but never compared: `ROUND(AVG(x), 2)` of 0.05 and 1000.00 is 500.03 here and in exact
+  arithmetic, and 500.02 in DuckDB.
+- **Small data hides the rules for large data.** With 80 rows every join would compare all pairs. Two data sets in three turn that off, and
+  chunks are as short as 8 rows. `--scale 30` meets other choices of cost; no run on plain bits meets those made at 75 million rows.
+- **The front end was judged alone first**, by printing its tree back as SQL for DuckDB: 4 failures in 1,000 general queries, all one bug
+  (journal/sql-front-end.md), and then none in 3,000 cohort queries. That printer was not kept, since the whole engine now runs.
+- **The expected rows in the `.slt` files come from PostgreSQL 15**, not from us. One case had to be reworded: PostgreSQL itself misorders
+  `WHERE k = 1 GROUP BY GROUPING SETS ((k), (w)) ORDER BY k`.
+
+@@RUNS
+
+**Weak points.** A third of the generated queries have no rows. Queries are only on Tidewater's schema (TPC-H covers another). Errors
+that depend on data are tested by hand only, in `errors.slt`.
