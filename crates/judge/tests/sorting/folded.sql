@@ -29,3 +29,7 @@ SELECT e.enc_type, SUM(e.charge) FILTER (WHERE m.drug_id = 21), MAX(e.dx_code) F
 FROM encounters e JOIN medications m USING (encounter_id) GROUP BY 1;
 SELECT p.sex, SUM(p.zip3) FILTER (WHERE e.dx_group = 3), COUNT(*), MIN(p.race) FILTER (WHERE e.charge > 60)
 FROM patients p LEFT JOIN encounters e ON e.hospital_id = p.hospital_id AND e.enc_type = 'ED' GROUP BY 1;
+SELECT e.enc_type, m.drug_id, COUNT(*), SUM(e.charge), AVG(m.days_supply) FILTER (WHERE e.dx_group = 3), COUNT(DISTINCT e.dx_code)
+FROM encounters e JOIN medications m USING (patient_id) GROUP BY 1, 2;
+SELECT a.dx_group, b.dx_group, COUNT(DISTINCT a.patient_id)
+FROM encounters a JOIN encounters b ON a.patient_id = b.patient_id AND a.dx_group < b.dx_group GROUP BY 1, 2;

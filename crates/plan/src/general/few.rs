@@ -97,7 +97,7 @@ fn each_row(c: &mut Circuit, from: Shape, wires: &[Wire], to: Shape) -> Vec<Vec<
 }
 
 /// About what each row pays to be sorted by so many bits, with its share of the rounds.
-fn gates_to_sort(side: &Side<'_>, key_bits: usize) -> usize {
+pub fn gates_to_sort(side: &Side<'_>, key_bits: usize) -> usize {
     let levels = bits_for(side.rows as u128);
     let layers = levels * (levels + 1) / 2;
     let gates = side.rows * layers * (key_bits + side.table.payload().len()) / 2;

@@ -122,7 +122,8 @@ impl General<'_> {
         let (mut side, mut narrow) = (side.clone(), keys.to_vec());
         for (key, value) in narrow.iter_mut().zip(&values).skip(depth) {
             if *key == ascending(key.column)
-                && let Some(rank) = self.orders.rank(self.c, value)
+                && let Some(rank) =
+                    self.orders.rank(self.c, value).or_else(|| self.run_number(&side.table, key.column))
             {
                 key.column = self.ids.fresh(Type::Integer);
                 side.table.columns.insert(key.column, rank);
@@ -131,6 +132,17 @@ impl General<'_> {
         let ordered = self.order_from(depth, &side, &narrow);
         self.orders.note(&ordered.table, keys);
         ordered
+    }
+
+    /// If the rows are in order of a wide column: a narrow number with the same order.
+    fn run_number(&mut self, table: &Table, column: ColumnId) -> Option<Value> {
+        let (value, width) = (&table.columns[&column], bits_for(table.shape.rows() as u128));
+        let is_in_order = self.orders.depth(&[ascending(column)], std::slice::from_ref(value)) == 1;
+        (is_in_order && value.wires().len() > 2 * width).then(|| {
+            let key = value.equality_key(self.c);
+            let firsts = Ordered::sort_within(self.c, table, &[key], 1).runs(self.c, 1).first;
+            unsigned(&prefix_sum(self.c, table.shape, &[firsts], width).through)
+        })
     }
 
     pub(super) fn order_keyed(&mut self, keyed: &Keyed<'_>) -> Ordered {

@@ -6,6 +6,7 @@ use trefoil_operators::{Ordered, Table, Value};
 use trefoil_sql::{ColumnId, Comparison, Frame, SortKey, Type, WindowFunction};
 
 use super::condition::Term;
+use super::few::gates_to_sort;
 use super::frames::Placed;
 use super::{General, Side};
 
@@ -63,7 +64,9 @@ impl General<'_> {
             })
             .collect();
         groups.columns.retain(|id, _| !partition.contains(id));
-        Some(self.left_look_up(Side::of(groups), input.clone(), &keys))
+        // If the rows would have to be sorted to look them up, the scans come cheaper.
+        let is_cheap = groups.shape.rows() * groups.payload().len() <= gates_to_sort(input, 1);
+        is_cheap.then(|| self.left_look_up(Side::of(groups), input.clone(), &keys))
     }
 
     /// The sorted rows, with those of the `pending` functions that scans can do.

@@ -9,7 +9,7 @@ use super::block::Block;
 
 pub struct Estimates {
     table_rows: Vec<usize>,
-    /// The most values that each stored column can have.
+    /// How many values each stored column is taken to have.
     values: BTreeMap<ColumnId, u128>,
 }
 
@@ -25,7 +25,12 @@ impl Estimates {
                     Domain::Strings(list) => list.len() as u128,
                     Domain::Text { .. } => u128::MAX,
                 };
-                values.insert(id, domain.min(sizes.table_rows[*table] as u128));
+                // A timeline's key is taken to have a row in the smallest of its tables.
+                let own = &schema.tables[*table];
+                let family = schema.families[own.family].layout.tables.iter().map(|member| member.table);
+                let tables = family.filter(|other| other == table || own.key_column == Some(column));
+                values
+                    .insert(id, tables.map(|table| sizes.table_rows[table] as u128).fold(domain, u128::min));
             }
         });
         Estimates { table_rows: sizes.table_rows.clone(), values }
@@ -52,6 +57,12 @@ impl Estimates {
     pub fn smallest_join(&self, block: &Block) -> (usize, usize) {
         let pairs = (0..block.leaves.len()).flat_map(|right| (0..right).map(move |left| (left, right)));
         pairs.min_by_key(|&(left, right)| self.join_rows(block, left, right)).expect("there are two leaves")
+    }
+
+    /// Whether the join of two leaves is likely to have many more rows than either.
+    pub fn multiplies(&self, block: &Block, left: usize, right: usize) -> bool {
+        let larger = self.rows(&block.leaves[left]).max(self.rows(&block.leaves[right]));
+        self.join_rows(block, left, right).1 > larger.saturating_mul(2)
     }
 
     /// The rows of a join, after whether it is a product: those wait until nothing else is left.

@@ -96,6 +96,29 @@ impl Ear {
     }
 }
 
+/// Makes one row of all the rows of a leaf that the rest of the block cannot tell apart, so that a
+/// join has fewer pairs to list.
+pub fn merge_alike(block: &mut Block, at: usize, measures: &mut Measures, ids: &mut ColumnIds) {
+    let own = block.leaves[at].columns();
+    let Some(mut seen) = measures.undivided(&own) else { return };
+    let joining: ColumnSet =
+        block.classes.iter().filter(|class| !class.is_subset(&own)).flat_map(|class| class & &own).collect();
+    seen.extend(
+        block.conditions.iter().chain(block.computed.values()).flat_map(|scalar| &scalar.columns() & &own),
+    );
+    let kept = &joining | &seen;
+    if kept.is_empty() || block.leaves[at].is_unique_on(&kept) {
+        return;
+    }
+    let (dropped, mut partials) = (&own - &kept, Partials { list: Vec::new(), ids });
+    measures.fold(&dropped, &mut partials);
+    block.classes.iter_mut().for_each(|class| *class = &*class - &dropped);
+    // With the join's keys first, the join finds the groups in its order.
+    let keys = joining.iter().chain(seen.difference(&joining)).copied().collect();
+    let leaf = block.leaves.remove(at);
+    block.leaves.insert(at, leaf.aggregate(keys, partials.list));
+}
+
 /// Whether a leaf is a left join whose right side is read only by aggregates that skip its NULL row.
 fn is_optional_ear(block: &Block, at: usize, measures: &Measures) -> bool {
     let Rel::Join { kind: JoinKind::Left, right, .. } = &block.leaves[at] else { return false };

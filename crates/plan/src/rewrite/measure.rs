@@ -100,6 +100,19 @@ impl Measures {
             .then(|| reading().map(|measure| &measure.aggregate).collect())
     }
 
+    /// Those of a leaf's `columns` that measures have to see row by row, or `None` if that is all rows.
+    pub fn undivided(&self, columns: &ColumnSet) -> Option<ColumnSet> {
+        let is_apart = |measure: &&Measure| {
+            let Aggregate { argument, filter, .. } = &measure.aggregate;
+            let mut terms = filter.conjuncts().iter().chain([argument]);
+            let is_one_sided =
+                |term: &Scalar| term.reads_only(columns) || term.columns().is_disjoint(columns);
+            measure.is_divisible() && !argument.can_fail() && !filter.can_fail() && terms.all(is_one_sided)
+        };
+        let others = self.list.iter().filter(|measure| !is_apart(measure));
+        (!self.unfoldable).then(|| &others.flat_map(Measure::columns).collect::<ColumnSet>() & columns)
+    }
+
     /// Asks for `partials` over the rows of the leaf with these `columns`, and reads those instead.
     /// Returns the partials that count all its rows, as weights.
     pub fn fold(&mut self, columns: &ColumnSet, partials: &mut Partials<'_>) -> Vec<ColumnId> {

@@ -63,6 +63,11 @@ impl Rewriter<'_> {
                 return block.into_leaf(measures.columns());
             }
             let (left, right) = self.estimates.smallest_join(&block);
+            if self.estimates.multiplies(&block, left, right) {
+                [left, right]
+                    .into_iter()
+                    .for_each(|leaf| fold::merge_alike(&mut block, leaf, measures, self.ids));
+            }
             block.join(left, right);
         }
     }
