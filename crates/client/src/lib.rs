@@ -1,5 +1,6 @@
 //! What hospitals and researchers run: upload and query.
 
+pub mod audit;
 pub mod explain;
 pub mod files;
 pub mod query;

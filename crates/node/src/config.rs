@@ -1,9 +1,12 @@
 //! What one node is told when it starts.
 
 use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use trefoil_wire::{Credential, Network, PrivateKey, Shaping};
+
+use crate::audit::Quota;
 
 /// All that a node needs. It holds private keys.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -11,6 +14,8 @@ use trefoil_wire::{Credential, Network, PrivateKey, Shaping};
 pub struct Config {
     /// The party's object store: a folder, or the URL of an S3 bucket.
     pub store: String,
+    /// The file that lists the keys which it must not talk to.
+    pub revoked: Option<PathBuf>,
     /// What the node does.
     pub duty: Duty,
     /// Its key and certificate, which name its party.
@@ -44,6 +49,9 @@ pub struct CoordinatorConfig {
     pub catalog: String,
     /// Signs snapshots for the party.
     pub signing_key: PrivateKey,
+    /// How much each researcher may ask.
+    #[serde(default)]
+    pub quota: Quota,
 }
 
 /// A worker's own settings.

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use trefoil_schema::Schema;
 use trefoil_store::catalog::{self, Term};
+use trefoil_store::upload::Failure;
 use trefoil_store::{ObjectId, Shares};
 use trefoil_wire::{Channel, Endpoint, Service, rpc};
 
+use crate::audit::Audit;
 use crate::jobs::Jobs;
 use crate::ledger::{Ledger, Parts, Pinned};
 use crate::query::Queries;
@@ -22,6 +24,7 @@ struct Coordinator {
     jobs: Jobs,
     ledger: Arc<Ledger>,
     queries: Queries,
+    audit: Arc<Audit>,
     /// In the party that schedules.
     scheduler: Option<Door>,
 }
@@ -35,6 +38,7 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, endpoint: Endpoint) -
     let term = Arc::new(Term::win(catalog, &own.name, ELECTION_PATIENCE).await);
 
     let serve = async {
+        let audit = Audit::open(term.clone(), own.quota.clone()).await?;
         let jobs = Jobs::new(&endpoint, &config.store)?;
         let (endpoint, term, signing_key) = (endpoint.clone(), term.clone(), own.signing_key.clone());
         let parts = Parts {
@@ -52,12 +56,18 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, endpoint: Endpoint) -
 
         let (door, schedule) = scheduler::service::start(jobs.clone());
         let scheduler = (endpoint.party() == SCHEDULING_PARTY).then_some(door);
-        let queries = Queries::new(jobs.clone(), ledger.clone(), schema, config.network.policy);
-        let coordinator =
-            Arc::new(Coordinator { jobs: jobs.clone(), ledger: ledger.clone(), queries, scheduler });
+        let queries =
+            Queries::new(jobs.clone(), ledger.clone(), audit.clone(), schema, config.network.policy);
+        let coordinator = Arc::new(Coordinator {
+            jobs: jobs.clone(),
+            ledger: ledger.clone(),
+            queries,
+            audit: audit.clone(),
+            scheduler,
+        });
         let listen =
             endpoint.listen(listener, move |service, channel| coordinator.clone().serve(service, channel));
-        tokio::join!(listen, jobs.attend(&endpoint), schedule, ledger.run());
+        tokio::join!(listen, jobs.attend(&endpoint), schedule, ledger.run(), audit.keep_writing());
         Ok(())
     };
     tokio::select! {
@@ -79,6 +89,13 @@ impl Coordinator {
                     async move { ledger.mend(object).await }
                 };
                 rpc::serve(channel, mend).await;
+            }
+            (Service::Audit, _) => {
+                let read = |page: u64| {
+                    let audit = self.audit.clone();
+                    async move { audit.page(page).await.map_err(Failure::from) }
+                };
+                rpc::serve(channel, read).await;
             }
             (Service::Schedule, Some(scheduler)) => scheduler.serve(channel).await,
             (Service::Schedule | Service::Fetch, _) => {

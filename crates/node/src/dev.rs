@@ -75,6 +75,7 @@ impl DevNetwork {
                 .ok_or_else(|| WireError::Credentials(format!("coordinator {index} has no port")))?,
             catalog: self.location(party, Servers::catalog, &party_dir.join("catalog")),
             signing_key: self.signing_keys[party].clone(),
+            quota: Default::default(),
         });
         self.node(party, Role::Coordinator, duty, party_dir)
     }
@@ -101,6 +102,7 @@ impl DevNetwork {
     fn node(&self, party: Party, role: Role, duty: Duty, party_dir: &Path) -> Result<Config, WireError> {
         Ok(Config {
             store: self.location(party, Servers::store, &party_dir.join("store")),
+            revoked: None,
             duty,
             credential: self.authorities[party].enrol_node(role)?,
             shaping: Shaping::default(),

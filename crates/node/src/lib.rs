@@ -1,5 +1,6 @@
 //! The coordinator, the scheduler and the worker.
 
+pub mod audit;
 mod config;
 mod coordinator;
 pub mod dev;
@@ -19,7 +20,7 @@ use std::net::{SocketAddr, TcpListener};
 pub use config::{Config, CoordinatorConfig, Duty, WorkerConfig};
 pub use status::{Status, WorkerStatus};
 use trefoil_store::StoreError;
-use trefoil_wire::{Endpoint, WireError};
+use trefoil_wire::{Endpoint, Revocations, WireError};
 
 /// Why a node has stopped.
 #[derive(Debug, thiserror::Error)]
@@ -43,7 +44,8 @@ pub enum NodeError {
 
 /// Runs a node, on a multi-threaded runtime, until it fails or this future is dropped.
 pub async fn run(config: Config) -> Result<(), NodeError> {
-    let endpoint = Endpoint::node(&config.network, &config.credential, config.shaping)?;
+    let revocations = Revocations(config.revoked.clone());
+    let endpoint = Endpoint::wary_node(&config.network, &config.credential, config.shaping, revocations)?;
     match &config.duty {
         Duty::Coordinator(own) => coordinator::run(&config, own, endpoint).await,
         Duty::Worker(own) => worker::run(&config, own, endpoint).await,

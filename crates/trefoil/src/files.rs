@@ -22,7 +22,7 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, Failure> {
 /// Replaces the file all at once, with one that only its owner can read.
 pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), Failure> {
     let text = toml::to_string(value).or_bad_input(path.display())?;
-    let folder = path.parent().unwrap_or(Path::new("."));
+    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let write = || {
         fs::create_dir_all(folder)?;
         let mut file = tempfile::NamedTempFile::new_in(folder)?;

@@ -1,5 +1,6 @@
 //! The `trefoil` command. Results go to standard output; progress and errors go to standard error.
 
+mod audit;
 mod demo;
 mod dev;
 mod explain;
@@ -10,6 +11,7 @@ mod output;
 mod progress;
 mod query;
 mod serve;
+mod setup;
 mod synth;
 
 use std::process::ExitCode;
@@ -40,6 +42,17 @@ enum Command {
     Batches(hospital::Batches),
     /// Take a batch out of all later snapshots, and erase its shares
     Withdraw(hospital::Withdraw),
+    /// Verify the three parties' logs of who asked what, and compare them
+    Audit(audit::Arguments),
+    /// Get a profile, as a hospital, a researcher or an auditor
+    #[command(subcommand)]
+    Enrol(setup::enrol::Command),
+    /// Make a party's keys, its nodes' settings and its clients' certificates
+    #[command(subcommand)]
+    Party(setup::party::Command),
+    /// Draft, sign or verify the network file
+    #[command(subcommand)]
+    Network(setup::network::Command),
     /// Run one coordinator or worker
     Node(serve::Arguments),
     /// Run a whole network on this machine
@@ -59,6 +72,10 @@ impl Command {
             Command::Upload(arguments) => hospital::upload(arguments).await,
             Command::Batches(arguments) => hospital::batches(arguments).await,
             Command::Withdraw(arguments) => hospital::withdraw(arguments).await,
+            Command::Audit(arguments) => audit::run(arguments).await,
+            Command::Enrol(command) => setup::enrol::run(command),
+            Command::Party(command) => setup::party::run(command),
+            Command::Network(command) => setup::network::run(command),
             Command::Node(arguments) => serve::run(arguments).await,
             Command::Dev(command) => dev::run(command).await,
             Command::Synth(arguments) => synth::run(arguments),

@@ -143,8 +143,11 @@ async fn read_frames(
     shaper: Arc<Shaper>,
     out: mpsc::UnboundedSender<Arrival>,
 ) {
-    let most =
-        if matches!(peer.role, Role::Researcher(_)) { MAX_RESEARCHER_FRAME_BYTES } else { MAX_FRAME_BYTES };
+    let most = if matches!(peer.role, Role::Researcher(_) | Role::Auditor(_)) {
+        MAX_RESEARCHER_FRAME_BYTES
+    } else {
+        MAX_FRAME_BYTES
+    };
     let room = room(most);
     let mut stream = std::pin::pin!(BufReader::new(stream));
     loop {

@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::shaping::{self, Shaper};
-use crate::{Channel, Credential, Network, Party, Peer, Profile, Role, Shaping, WireError, tls};
+use crate::{Channel, Credential, Network, Party, Peer, Profile, Revocations, Role, Shaping, WireError, tls};
 
 /// Changes whenever a message or a circuit does. Ends that differ refuse each other.
 pub(crate) const VERSION: u32 = 1;
@@ -38,6 +38,8 @@ pub enum Service {
     Fetch,
     /// A worker asks its own coordinator to mend a damaged object.
     Mend,
+    /// An auditor reads a coordinator's audit log.
+    Audit,
 }
 
 impl Service {
@@ -47,6 +49,7 @@ impl Service {
             Self::Query => matches!(peer.role, Role::Researcher(_)),
             Self::Storage => matches!(peer.role, Role::Hospital(_) | Role::Coordinator),
             Self::Work | Self::Fetch | Self::Mend => peer.role == Role::Worker && peer.party == own_party,
+            Self::Audit => matches!(peer.role, Role::Auditor(_)),
             Self::Schedule => peer.role == Role::Coordinator,
         }
     }
@@ -60,11 +63,23 @@ pub struct Endpoint {
     /// A node's party, and how it accepts connections. Clients accept none.
     pub(crate) serving: Option<(Party, Arc<ServerConfig>)>,
     pub(crate) shaper: Arc<Shaper>,
+    revocations: Revocations,
 }
 
 impl Endpoint {
-    /// For a coordinator or worker.
+    /// For a coordinator or worker of a network in which no key is revoked.
     pub fn node(network: &Network, credential: &Credential, shaping: Shaping) -> Result<Self, WireError> {
+        Self::wary_node(network, credential, shaping, Revocations::default())
+    }
+
+    /// For a coordinator or worker that shuns the keys on a list.
+    pub fn wary_node(
+        network: &Network,
+        credential: &Credential,
+        shaping: Shaping,
+        revocations: Revocations,
+    ) -> Result<Self, WireError> {
+        revocations.read()?;
         let own =
             Peer::claimed_by(&tls::certificate(&credential.certificate)?).filter(|own| own.role.is_node());
         let Peer { party, .. } = own.ok_or_else(|| WireError::credentials("not a node's certificate"))?;
@@ -72,7 +87,8 @@ impl Endpoint {
         Ok(Self {
             network: Arc::new(network.clone()),
             dialling: network.parties.iter().map(dial).collect::<Result<_, _>>()?,
-            serving: Some((party, tls::server_config(network, party, credential)?)),
+            serving: Some((party, tls::server_config(network, party, credential, revocations.clone())?)),
+            revocations,
             shaper: Arc::new(Shaper::new(party, shaping)),
         })
     }
@@ -86,6 +102,7 @@ impl Endpoint {
                 .map(|(party, pem)| tls::client_config(party, &profile.key, pem))
                 .collect::<Result<_, _>>()?,
             serving: None,
+            revocations: Revocations::default(),
             shaper: Arc::new(Shaper::new(0, Shaping::default())),
         })
     }
@@ -116,6 +133,9 @@ impl Endpoint {
         let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         shaping::sleep_until(self.shaper.connected(peer)).await;
         let (_, peer_key) = tls::authenticated(stream.get_ref().1)?;
+        if !self.revocations.admit(&peer_key) {
+            return Err(WireError::Refused(format!("the key of {peer} is revoked")));
+        }
         let channel = Channel::over(stream, peer.clone(), peer_key, self.shaper.clone());
         channel.sender.post(&VERSION);
         channel.sender.post(&service);
@@ -161,7 +181,13 @@ impl Endpoint {
                 let accepted = tokio::time::timeout(HANDSHAKE_TIMEOUT, endpoint.accept(stream)).await;
                 drop(permit);
                 match accepted.unwrap_or(Err(WireError::Timeout)) {
-                    Ok((service, channel)) => handle(service, channel).await,
+                    Ok((service, channel)) => {
+                        let key = channel.peer_key;
+                        tokio::select! {
+                            () = handle(service, channel) => {}
+                            () = endpoint.revocations.await_listing(&key) => tracing::warn!(%from, "a key was revoked"),
+                        }
+                    }
                     Err(error) if error.is_transient() => tracing::debug!(%from, %error, "handshake failed"),
                     Err(error) => tracing::warn!(%from, %error, "turned a connection away"),
                 }
@@ -240,5 +266,40 @@ mod tests {
         let forged = crate::Authority::generate(0).enrol_node(Role::Worker).unwrap();
         let forger = Endpoint::node(&world.network, &forged, Shaping::default()).unwrap();
         assert!(seen_as(&forger, 0, Service::Work).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_revocation_ends_open_connections_too() {
+        let (listener, list) =
+            (TcpListener::bind("127.0.0.1:0").await.unwrap(), tempfile::NamedTempFile::new().unwrap());
+        let world = World::new(vec![listener.local_addr().unwrap().to_string()]);
+        let revocations = Revocations(Some(list.path().into()));
+        let server = Endpoint::wary_node(
+            &world.network,
+            &world.credential(0, Role::Coordinator),
+            Shaping::default(),
+            revocations,
+        )
+        .unwrap();
+        tokio::spawn(async move {
+            server.listen(listener, |_, channel| crate::rpc::serve(channel, async |(): ()| ())).await
+        });
+        let profile = world.profile(Role::Hospital(1));
+        let client = crate::rpc::Client::<(), ()>::coordinator(
+            &Endpoint::client(&profile).unwrap(),
+            0,
+            Service::Storage,
+        );
+        let patience = Duration::from_secs(60);
+        client.call(&(), patience).await.unwrap();
+
+        std::fs::write(&list, format!("# a comment\n{} # why\n", String::from(profile.key.public())))
+            .unwrap();
+        let refused = async {
+            while !matches!(client.call(&(), patience).await, Err(WireError::Refused(_))) {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::time::timeout(patience, refused).await.unwrap();
     }
 }

@@ -36,8 +36,13 @@ impl WireError {
 
 impl From<io::Error> for WireError {
     fn from(error: io::Error) -> Self {
+        use rustls::AlertDescription::{CertificateExpired, CertificateRevoked};
         use rustls::Error::{AlertReceived, InvalidCertificate};
         match error.get_ref().and_then(|inner| inner.downcast_ref::<rustls::Error>()) {
+            Some(AlertReceived(CertificateExpired)) => {
+                Self::Refused("our certificate has expired; renew it".into())
+            }
+            Some(AlertReceived(CertificateRevoked)) => Self::Refused("our key has been revoked".into()),
             Some(tls @ (AlertReceived(_) | InvalidCertificate(_))) => Self::Refused(tls.to_string()),
             _ if error.kind() == io::ErrorKind::UnexpectedEof => Self::Closed,
             _ => Self::Io(error),

@@ -5,7 +5,7 @@ use std::fmt;
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
-use crate::{PARTIES, Party};
+use crate::{PARTIES, Party, WireError};
 
 /// What the holder of a certificate may do.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -19,12 +19,27 @@ pub enum Role {
     Hospital(u32),
     /// The researcher with this name (a DNS label), who may only query.
     Researcher(String),
+    /// The auditor with this name (a DNS label), who may only read the audit log.
+    Auditor(String),
 }
 
 impl Role {
     /// Whether this is part of a party, and not a client.
     pub fn is_node(&self) -> bool {
         matches!(self, Self::Coordinator | Self::Worker)
+    }
+
+    /// Checks that the name is one DNS label, and so cannot be read as another role's.
+    pub fn check_name(&self) -> Result<(), WireError> {
+        let (Self::Researcher(name) | Self::Auditor(name)) = self else { return Ok(()) };
+        let is_plain =
+            |part: &str| !part.is_empty() && part.chars().all(|c| matches!(c, 'a'..='z' | '0'..='9'));
+        if name.len() > 63 || !name.split('-').all(is_plain) {
+            return Err(WireError::credentials(
+                "a name is up to 63 small letters and digits, with single hyphens inside",
+            ));
+        }
+        Ok(())
     }
 }
 
@@ -44,6 +59,7 @@ impl Peer {
             Role::Worker => "worker".to_owned(),
             Role::Hospital(number) => format!("{number}.hospital"),
             Role::Researcher(name) => format!("{name}.researcher"),
+            Role::Auditor(name) => format!("{name}.auditor"),
         };
         format!("{role}.party-{}.trefoil", self.party)
     }
@@ -56,6 +72,7 @@ impl Peer {
             None if role == "worker" => Role::Worker,
             Some((number, "hospital")) => Role::Hospital(number.parse().ok()?),
             Some((name, "researcher")) => Role::Researcher(name.to_owned()),
+            Some((name, "auditor")) => Role::Auditor(name.to_owned()),
             _ => return None,
         };
         Some(Self { party, role })
@@ -76,6 +93,7 @@ impl fmt::Display for Peer {
             Role::Worker => write!(f, "a worker of party {}", self.party),
             Role::Hospital(number) => write!(f, "hospital {number}"),
             Role::Researcher(name) => write!(f, "researcher {name}"),
+            Role::Auditor(name) => write!(f, "auditor {name}"),
         }
     }
 }

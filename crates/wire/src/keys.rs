@@ -1,6 +1,7 @@
 //! Ed25519 keys, and the certificates that bind them to identities. All are kept as text, for TOML files.
 
 use std::fmt;
+use std::time::SystemTime;
 
 use aws_lc_rs::rand::{SecureRandom, SystemRandom};
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair as _, UnparsedPublicKey};
@@ -132,17 +133,29 @@ impl Authority {
         Self { party, key: PrivateKey::generate() }
     }
 
+    /// The party that it vouches for.
+    pub fn party(&self) -> Party {
+        self.party
+    }
+
     /// The root certificate, in PEM, for the network file.
     pub fn root(&self) -> Result<String, WireError> {
         let root = self.root_parameters().self_signed(&self.key.for_certificates()?);
         Ok(root.map_err(WireError::credentials)?.pem())
     }
 
-    /// A certificate, in PEM, by which this party knows the holder of `key` as `role`.
+    /// A certificate that outlasts any local network.
     pub fn certify(&self, role: Role, key: PublicKey) -> Result<String, WireError> {
+        self.certify_until(role, key, rcgen::date_time_ymd(4096, 1, 1).into())
+    }
+
+    /// A certificate, in PEM, by which this party knows the holder of `key` as `role` until `expiry`.
+    pub fn certify_until(&self, role: Role, key: PublicKey, expiry: SystemTime) -> Result<String, WireError> {
+        role.check_name()?;
         let name = Peer { party: self.party, role }.dns_name();
         let mut parameters = CertificateParams::new([name.clone()]).map_err(WireError::credentials)?;
         parameters.distinguished_name.push(DnType::CommonName, name);
+        parameters.not_after = expiry.into();
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
         let issuer = Issuer::new(self.root_parameters(), self.key.for_certificates()?);

@@ -7,12 +7,14 @@
 //! - gate messages between workers, on the blocking and pooled [`mesh`].
 
 mod channel;
+mod charter;
 mod endpoint;
 mod error;
 mod identity;
 mod keys;
 pub mod mesh;
 mod network;
+mod revocation;
 pub mod rpc;
 mod shaping;
 #[cfg(test)]
@@ -21,11 +23,13 @@ pub mod tether;
 mod tls;
 
 pub use channel::{Channel, Receiver, Sender};
+pub use charter::Charter;
 pub use endpoint::{Endpoint, Service};
 pub use error::WireError;
 pub use identity::{Peer, Role};
 pub use keys::{Authority, Credential, PrivateKey, PublicKey, Signature, random_bytes};
 pub use network::{Network, PartyInfo, Policy, Profile};
+pub use revocation::Revocations;
 pub use shaping::Shaping;
 
 /// A party's number: 0, 1 or 2.

@@ -23,8 +23,12 @@ impl World {
         }
     }
 
+    pub fn credential(&self, party: Party, role: Role) -> Credential {
+        self.authorities[party].enrol_node(role).unwrap()
+    }
+
     pub fn node(&self, party: Party, role: Role) -> Endpoint {
-        let credential = self.authorities[party].enrol_node(role).unwrap();
+        let credential = self.credential(party, role);
         Endpoint::node(&self.network, &credential, Shaping { delay_ms: 1.0, bandwidth_mbit: None }).unwrap()
     }
 

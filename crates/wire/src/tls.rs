@@ -15,7 +15,9 @@ use rustls::{
     ServerConfig, SignatureScheme,
 };
 
-use crate::{Credential, Network, Party, PartyInfo, Peer, PrivateKey, PublicKey, Role, WireError};
+use crate::{
+    Credential, Network, Party, PartyInfo, Peer, PrivateKey, PublicKey, Revocations, Role, WireError,
+};
 
 fn provider() -> Arc<CryptoProvider> {
     let cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
@@ -53,13 +55,14 @@ pub(crate) fn server_config(
     network: &Network,
     party: Party,
     own: &Credential,
+    revocations: Revocations,
 ) -> Result<Arc<ServerConfig>, WireError> {
     let verifier_for = |party| {
         let builder = WebPkiClientVerifier::builder_with_provider(root_of(party)?.into(), provider());
         builder.build().map_err(WireError::credentials)
     };
     let by_party = network.parties.iter().map(verifier_for).collect::<Result<_, _>>()?;
-    let verifier = Doorkeeper { party, by_party, hospitals: network.hospitals.clone() };
+    let verifier = Doorkeeper { party, by_party, hospitals: network.hospitals.clone(), revocations };
     let mut config = ServerConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])
         .map_err(WireError::credentials)?
@@ -78,11 +81,15 @@ pub(crate) fn server_name(peer: &Peer) -> ServerName<'static> {
 pub(crate) fn authenticated(connection: &CommonState) -> Result<(Peer, PublicKey), WireError> {
     let read = || {
         let certificate = connection.peer_certificates()?.first()?;
-        let key_info = webpki::EndEntityCert::try_from(certificate).ok()?.subject_public_key_info();
-        // Only Ed25519 handshakes are accepted, and such a key is the end of its description.
-        Some((Peer::claimed_by(certificate)?, PublicKey(*key_info.last_chunk()?)))
+        Some((Peer::claimed_by(certificate)?, key_in(certificate)?))
     };
     read().ok_or_else(|| WireError::Refused("the certificate names nobody".into()))
+}
+
+/// Only Ed25519 handshakes are accepted, and such a key is the end of its description.
+fn key_in(certificate: &CertificateDer) -> Option<PublicKey> {
+    let key_info = webpki::EndEntityCert::try_from(certificate).ok()?.subject_public_key_info();
+    key_info.last_chunk().copied().map(PublicKey)
 }
 
 /// Checks a certificate against the root of the one party that is entitled to issue it.
@@ -91,6 +98,7 @@ struct Doorkeeper {
     party: Party,
     by_party: Vec<Arc<dyn ClientCertVerifier>>,
     hospitals: Vec<u32>,
+    revocations: Revocations,
 }
 
 impl Doorkeeper {
@@ -98,7 +106,7 @@ impl Doorkeeper {
         match peer.role {
             Role::Coordinator | Role::Worker => true,
             Role::Hospital(number) => peer.party == self.party && self.hospitals.contains(&number),
-            Role::Researcher(_) => peer.party == self.party,
+            Role::Researcher(_) | Role::Auditor(_) => peer.party == self.party,
         }
     }
 }
@@ -112,7 +120,9 @@ impl ClientCertVerifier for Doorkeeper {
     ) -> Result<ClientCertVerified, rustls::Error> {
         let peer = Peer::claimed_by(certificate).filter(|peer| self.admits(peer));
         let peer = peer.ok_or(CertificateError::ApplicationVerificationFailure)?;
-        self.by_party[peer.party].verify_client_cert(certificate, intermediates, now)
+        let verified = self.by_party[peer.party].verify_client_cert(certificate, intermediates, now)?;
+        key_in(certificate).filter(|key| self.revocations.admit(key)).ok_or(CertificateError::Revoked)?;
+        Ok(verified)
     }
 
     fn verify_tls12_signature(

@@ -29,7 +29,7 @@ impl Request {
         key.sign(SIGNING_CONTEXT, &trefoil_store::encode(self))
     }
 
-    pub(super) fn is_signed(&self, key: &PublicKey, signature: &Signature) -> bool {
+    pub(crate) fn is_signed(&self, key: &PublicKey, signature: &Signature) -> bool {
         key.verifies(SIGNING_CONTEXT, &trefoil_store::encode(self), signature)
     }
 }

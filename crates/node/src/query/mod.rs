@@ -11,13 +11,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore, watch};
 use trefoil_schema::Schema;
-use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
+use trefoil_store::{Digest, Position};
 use trefoil_wire::tether::COORDINATOR_HEARTBEAT;
-use trefoil_wire::{Channel, Policy, Role, Sender};
+use trefoil_wire::{Channel, Policy, PublicKey, Role, Sender, Signature};
 
 pub use self::explain::Explanation;
 pub use self::messages::{Admission, Ask, Progress, Refusal, Reply, Request};
+use crate::audit::{Audit, Question, Trail};
 use crate::jobs::{Jobs, View};
 use crate::ledger::{Ledger, Pinned};
 
@@ -32,6 +33,7 @@ const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) struct Queries {
     jobs: Jobs,
     ledger: Arc<Ledger>,
+    audit: Arc<Audit>,
     schema: Arc<Schema>,
     policy: Policy,
     /// Bounds the threads and the memory of compiling.
@@ -45,6 +47,9 @@ struct Query {
     label: Digest,
     researcher: String,
     request: Request,
+    signed: (PublicKey, Signature),
+    /// Set before anything else is done for it.
+    trail: Mutex<Option<Arc<Trail>>>,
     started: OnceCell<Result<Started, Refusal>>,
 }
 
@@ -55,9 +60,15 @@ struct Started {
 }
 
 impl Queries {
-    pub fn new(jobs: Jobs, ledger: Arc<Ledger>, schema: Arc<Schema>, policy: Policy) -> Self {
+    pub fn new(
+        jobs: Jobs,
+        ledger: Arc<Ledger>,
+        audit: Arc<Audit>,
+        schema: Arc<Schema>,
+        policy: Policy,
+    ) -> Self {
         let compilers = Arc::new(Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from)));
-        Self { jobs, ledger, schema, policy, compilers, by_label: Mutex::default() }
+        Self { jobs, ledger, audit, schema, policy, compilers, by_label: Mutex::default() }
     }
 
     /// Serves one query to one client.
@@ -69,7 +80,7 @@ impl Queries {
         if !request.is_signed(&channel.peer_key, &signature) {
             return channel.refuse("the query's signature is false".into()).await;
         }
-        let query = match self.attach(researcher, request) {
+        let query = match self.attach(researcher, request, (channel.peer_key, signature)) {
             Ok(query) => query,
             Err(failure) => return channel.sender.post(&Reply::Refused(failure.into())),
         };
@@ -89,11 +100,17 @@ impl Queries {
                 return;
             }
         };
+        query.trail().inspect(|trail| trail.note_refusal(&refusal.to_string()));
         channel.sender.post(&Reply::Refused(refusal));
     }
 
     /// Finds the query, or adds it.
-    fn attach(&self, researcher: String, request: Request) -> Result<Arc<Query>, Failure> {
+    fn attach(
+        &self,
+        researcher: String,
+        request: Request,
+        signed: (PublicKey, Signature),
+    ) -> Result<Arc<Query>, Failure> {
         let label = Digest::of("trefoil query", &(&researcher, &request));
         let mut by_label = self.by_label.lock();
         by_label.retain(|_, query| query.strong_count() > 0);
@@ -110,7 +127,14 @@ impl Queries {
             )));
         }
         tracing::info!(researcher, query = ?label, sql = request.sql, "asked");
-        let query = Arc::new(Query { label, researcher, request, started: OnceCell::new() });
+        let query = Arc::new(Query {
+            label,
+            researcher,
+            request,
+            signed,
+            trail: Mutex::new(None),
+            started: OnceCell::new(),
+        });
         by_label.insert(label, Arc::downgrade(&query));
         Ok(query)
     }
@@ -133,6 +157,9 @@ impl Queries {
             }
             sent += new.len();
             for outcome in new {
+                if let Err(failure) = query.trail().expect("it has started").clear_for_answer().await {
+                    return failure.into();
+                }
                 if let Err(error) = client.send(&Reply::Shares(outcome)).await {
                     return Failure::Unavailable(format!("the result cannot be sent: {error}")).into();
                 }
@@ -148,6 +175,8 @@ impl Queries {
         if snapshot.position.number < query.request.least_snapshot {
             snapshot = self.ledger.pin(query.request.least_snapshot).await?;
         }
+        // A start that was cut short with its connection is begun again, perhaps on a newer snapshot.
+        *query.trail.lock() = Some(self.audit.admit(query.question(snapshot.position))?.into());
         let (job, layout) = self.compile(query, &snapshot).await?;
         let view = self.jobs.open(&job).await.map_err(Failure::from)?;
         Ok(Started {
@@ -159,6 +188,21 @@ impl Queries {
 }
 
 impl Query {
+    fn trail(&self) -> Option<Arc<Trail>> {
+        self.trail.lock().clone()
+    }
+
+    fn question(&self, snapshot: Position) -> Question {
+        let (key, signature) = self.signed.clone();
+        Question {
+            researcher: self.researcher.clone(),
+            key,
+            request: self.request.clone(),
+            signature,
+            snapshot,
+        }
+    }
+
     fn view(&self) -> Option<watch::Ref<'_, View>> {
         Some(self.started.get()?.as_ref().ok()?.view.borrow())
     }

@@ -10,6 +10,8 @@ use super::{Catalog, Cell};
 use crate::StoreError;
 
 const FILE: &str = "catalog.db";
+const PAGE_BYTES: u32 = 4096;
+const RESERVE_BYTES: u32 = 2 << 20;
 const LOCK_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Two connections, so that no read waits while a write waits for the disk.
@@ -48,6 +50,9 @@ fn open_or_replace(folder: &Path) -> Result<Connection, StoreError> {
     crate::create_folder(folder).map_err(StoreError::catalog)?;
     let file = folder.join(FILE);
     if let Some(connection) = open_if_sound(&file).map_err(StoreError::catalog)? {
+        if let Err(error) = reserve_room(&connection) {
+            tracing::warn!(%error, "the catalog has no room in reserve");
+        }
         return Ok(connection);
     }
     tracing::warn!(file = %file.display(), "the catalog is damaged; beginning an empty one");
@@ -60,6 +65,15 @@ fn open_or_replace(folder: &Path) -> Result<Connection, StoreError> {
     }
     let connection = open_if_sound(&file).map_err(StoreError::catalog)?;
     connection.ok_or_else(|| StoreError::catalog("a new catalog file is damaged at once"))
+}
+
+/// Leaves free pages inside the file, so that queries can still be logged when the disk is full.
+fn reserve_room(connection: &Connection) -> rusqlite::Result<()> {
+    let free_pages: u32 = connection.query_row("PRAGMA freelist_count", [], |row| row.get(0))?;
+    if free_pages < RESERVE_BYTES / PAGE_BYTES / 2 {
+        connection.execute("REPLACE INTO cells VALUES ('reserve', zeroblob(?))", [RESERVE_BYTES])?;
+    }
+    connection.execute("DELETE FROM cells WHERE key = 'reserve'", []).map(drop)
 }
 
 fn open_if_sound(file: &Path) -> rusqlite::Result<Option<Connection>> {

@@ -153,8 +153,9 @@ impl Settings {
     fn write_profiles(&self, folder: &Folder) -> Result<(), Failure> {
         let hospitals =
             self.keys.network.hospitals.iter().map(|&k| (format!("hospital-{k}"), Role::Hospital(k)));
+        let people = [("researcher", Role::Researcher as fn(String) -> Role), ("auditor", Role::Auditor)];
         for (name, role) in
-            hospitals.chain([("researcher".to_owned(), Role::Researcher("researcher".to_owned()))])
+            hospitals.chain(people.map(|(name, role)| (name.to_owned(), role(name.to_owned()))))
         {
             if !folder.profile(&name).exists() {
                 files::write_toml(&folder.profile(&name), &self.keys.profile(role)?)?;

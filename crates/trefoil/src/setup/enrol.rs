@@ -1,0 +1,92 @@
+//! `trefoil enrol`: how a hospital, a researcher or an auditor comes by a profile.
+
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use trefoil_wire::{Endpoint, PrivateKey, Profile, Role};
+
+use super::{Application, Certified, agreed_network, write_new};
+use crate::failure::Failure;
+use crate::files;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a key, and an application to send to each of the three parties
+    Apply {
+        #[command(flatten)]
+        who: Who,
+        /// The file to write the private key to. Keep it, for renewals
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+        /// The application to write
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Make a profile from the three parties' certificates
+    Finish {
+        /// From `trefoil enrol apply`
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+        /// The network file, signed by all three parties
+        #[arg(long, value_name = "FILE")]
+        network: PathBuf,
+        /// The profile to write
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+        /// What the three parties sent back, in any order
+        #[arg(value_name = "CERTIFICATE", num_args = 3, required = true)]
+        certificates: Vec<PathBuf>,
+    },
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct Who {
+    /// As the hospital with this number, which may upload
+    #[arg(long, value_name = "N")]
+    hospital: Option<u32>,
+    /// As a researcher, who may query
+    #[arg(long, value_name = "NAME")]
+    researcher: Option<String>,
+    /// As an auditor, who may read the audit logs
+    #[arg(long, value_name = "NAME")]
+    auditor: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct OwnKey {
+    key: PrivateKey,
+    role: Role,
+}
+
+pub fn run(command: Command) -> Result<(), Failure> {
+    match command {
+        Command::Apply { who, key, out } => apply(who, &key, &out),
+        Command::Finish { key, network, out, certificates } => finish(&key, &network, &certificates, &out),
+    }
+}
+
+fn apply(who: Who, key_file: &Path, out: &Path) -> Result<(), Failure> {
+    let role = who.hospital.map(Role::Hospital).or(who.researcher.map(Role::Researcher));
+    let role = role.or(who.auditor.map(Role::Auditor)).expect("the command line demands one of the three");
+    role.check_name()?;
+    let key = PrivateKey::generate();
+    let application = Application { key: key.public(), role: role.clone() };
+    write_new(key_file, &OwnKey { key, role })?;
+    println!("{}", String::from(application.key));
+    files::write_toml(out, &application)
+}
+
+fn finish(key: &Path, network: &Path, certificates: &[PathBuf], out: &Path) -> Result<(), Failure> {
+    let (OwnKey { key, role }, network) = (files::read_toml(key)?, agreed_network(network)?);
+    let certified =
+        certificates.iter().map(|path| files::read_toml(path)).collect::<Result<Vec<Certified>, _>>()?;
+    let from = |party| {
+        let found = certified.iter().find(|it| it.party == party).map(|it| it.certificate.clone());
+        found.ok_or_else(|| Failure::bad_input(format!("none of those certificates is from party {party}")))
+    };
+    let profile = Profile { role, key, certificates: [from(0)?, from(1)?, from(2)?], network };
+    // Finds a certificate that is for another key.
+    Endpoint::client(&profile)?;
+    files::write_toml(out, &profile)
+}

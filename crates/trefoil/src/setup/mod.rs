@@ -1,0 +1,42 @@
+//! Setting up a real network, in which nobody ever sees another's private key. `docs/operators.md` has the steps.
+
+pub mod enrol;
+pub mod network;
+pub mod party;
+
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use trefoil_wire::{Charter, Network, Party, PublicKey, Role};
+
+use crate::failure::{Blame, Failure};
+use crate::files;
+
+/// What a client sends to each party. It is public.
+#[derive(Serialize, Deserialize)]
+struct Application {
+    key: PublicKey,
+    role: Role,
+}
+
+/// What a party sends back. It is public too.
+#[derive(Serialize, Deserialize)]
+struct Certified {
+    party: Party,
+    certificate: String,
+}
+
+/// The network in a file that all three parties have signed.
+fn agreed_network(path: &Path) -> Result<Network, Failure> {
+    let charter: Charter = files::read_toml(path)?;
+    eprintln!("The network's fingerprint is {}.", charter.fingerprint());
+    charter.agreed().or_bad_input(path.display())
+}
+
+/// Writes a file that holds a key, and never over another.
+fn write_new(path: &Path, value: &impl Serialize) -> Result<(), Failure> {
+    if path.exists() {
+        return Err(Failure::bad_input(format!("{} exists, and its key would be lost", path.display())));
+    }
+    files::write_toml(path, value)
+}

@@ -1,0 +1,102 @@
+//! `trefoil network`: the one public file that all three parties sign.
+
+use std::path::{Path, PathBuf};
+
+use trefoil_schema::Schema;
+use trefoil_wire::{Charter, Network, PartyInfo, Policy};
+
+use super::party::KeysOption;
+use crate::failure::{Blame, Failure};
+use crate::files;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Put a network file together, for the parties to sign. Anybody may do this
+    Draft(Draft),
+    /// Sign a network file as one of its parties
+    Sign {
+        #[command(flatten)]
+        keys: KeysOption,
+        /// The network file, which is changed in place
+        file: PathBuf,
+    },
+    /// Show a network file's fingerprint and terms, and check that all three parties have signed it
+    Verify {
+        /// The network file
+        file: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Draft {
+    /// The tables, as CREATE TABLE and CREATE INDEX statements
+    #[arg(long, value_name = "FILE")]
+    schema: PathBuf,
+    /// The hospitals are numbered from 1 to this. Leave room: stored data depends on it
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1000))]
+    hospitals: u32,
+    /// The fewest patients behind a cell of a result. With 0, there is no disclosure policy at all
+    #[arg(long, value_name = "N", default_value_t = 11)]
+    min_cell: u32,
+    /// The network file to write
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// The public files of parties 0, 1 and 2, from `trefoil party init`
+    #[arg(value_name = "PARTY", num_args = 3, required = true)]
+    parties: Vec<PathBuf>,
+}
+
+pub fn run(command: Command) -> Result<(), Failure> {
+    match command {
+        Command::Draft(arguments) => draft(arguments),
+        Command::Sign { keys, file } => {
+            let (keys, mut charter) = (keys.load()?, files::read_toml::<Charter>(&file)?);
+            keys.find_self_in(charter.proposed())?;
+            charter.sign(&keys.signing_key);
+            describe(&charter);
+            files::write_toml(&file, &charter)
+        }
+        Command::Verify { file } => {
+            let charter: Charter = files::read_toml(&file)?;
+            describe(&charter);
+            charter.agreed().map(drop).or_bad_input(file.display())
+        }
+    }
+}
+
+fn draft(arguments: Draft) -> Result<(), Failure> {
+    let schema = files::read_text(&arguments.schema)?;
+    Schema::parse(&schema, arguments.hospitals).or_bad_input(arguments.schema.display())?;
+    let party = |party: usize| files::read_toml::<PartyInfo>(Path::new(&arguments.parties[party]));
+    let charter = Charter::draft(Network {
+        hospitals: (1..=arguments.hospitals).collect(),
+        schema,
+        policy: match arguments.min_cell {
+            0 => Policy::Open,
+            min_cell => Policy::Guarded { min_cell },
+        },
+        parties: [party(0)?, party(1)?, party(2)?],
+    });
+    describe(&charter);
+    files::write_toml(&arguments.out, &charter)
+}
+
+fn describe(charter: &Charter) {
+    let (network, unsigned) = (charter.proposed(), charter.unsigned_by());
+    println!("fingerprint  {}", charter.fingerprint());
+    println!("hospitals    {}", network.hospitals.len());
+    match network.policy {
+        Policy::Open => println!("policy       none: any query is answered, for any row"),
+        Policy::Guarded { min_cell } => {
+            println!("policy       only aggregates over at least {min_cell} patients")
+        }
+    }
+    for (number, party) in network.parties.iter().enumerate() {
+        let state = if unsigned.contains(&number) { "NOT SIGNED" } else { "signed" };
+        println!(
+            "party {number}      {state}; key {}; at {}",
+            String::from(party.signing_key),
+            party.coordinators.join(", ")
+        );
+    }
+}

@@ -1,0 +1,177 @@
+//! Sets up a network by the steps of `docs/operators.md`, with the real binary, and then works it.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::TcpListener;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use tempfile::TempDir;
+
+const COUNT: &str = "query --format csv --file count.sql --profile";
+
+struct Site {
+    folder: TempDir,
+    ports: [u16; 3],
+    nodes: BTreeMap<String, Child>,
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        self.nodes.values_mut().for_each(stop);
+    }
+}
+
+fn stop(node: &mut Child) {
+    let _ = node.kill().and_then(|()| node.wait());
+}
+
+impl Site {
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_trefoil"));
+        command.args(line.split_whitespace()).current_dir(&self.folder);
+        command
+    }
+
+    /// Runs a command until it is no longer unavailable. Returns its exit code, and all that it printed.
+    fn run(&self, line: &str) -> (i32, String) {
+        let deadline = Instant::now() + Duration::from_secs(120);
+        loop {
+            let output = self.command(line).output().unwrap();
+            if output.status.code() != Some(3) || Instant::now() > deadline {
+                let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+                return (output.status.code().unwrap(), printed);
+            }
+        }
+    }
+
+    #[track_caller]
+    fn expect(&self, line: &str, code: i32, words: &str) -> String {
+        let (actual, printed) = self.run(line);
+        assert!(actual == code && printed.contains(words), "{line}: exit {actual}: {printed}");
+        printed
+    }
+
+    #[track_caller]
+    fn ok(&self, line: &str) -> String {
+        self.expect(line, 0, "")
+    }
+
+    fn write(&self, name: &str, text: &str) {
+        fs::write(self.folder.path().join(name), text).unwrap();
+    }
+
+    fn sign_network(&self) {
+        for (p, port) in self.ports.iter().enumerate() {
+            self.ok(&format!(
+                "party init --party {p} --coordinator 127.0.0.1:{port} --keys keys-{p} --out party-{p}"
+            ));
+            self.write(&format!("revoked-{p}"), "");
+        }
+        self.expect("party init --party 0 --coordinator a:1 --keys keys-0 --out x", 2, "would be lost");
+        self.ok("network draft --schema schema.sql --hospitals 2 --min-cell 0 --out swapped party-1 party-0 party-2");
+        self.expect("network sign --keys keys-0 swapped", 2, "other keys");
+        self.ok("network draft --schema schema.sql --hospitals 2 --min-cell 0 --out network party-0 party-1 party-2");
+        for p in 0..3 {
+            self.expect("network verify network", 2, &format!("party {p} has not signed"));
+            self.ok(&format!("network sign --keys keys-{p} network"));
+        }
+        self.ok("network verify network");
+        let signed = fs::read_to_string(self.folder.path().join("network")).unwrap();
+        self.write("edited", &signed.replace("visits", "visitors"));
+        self.expect("network verify edited", 2, "has not signed");
+    }
+
+    /// Starts a node with a fresh key, in place of the one that was running. Returns the key.
+    fn start(&mut self, p: usize, role: &str) -> String {
+        let own = match role {
+            "worker" => "--host 127.0.0.1 --cores 2 --memory-mib 256".into(),
+            _ => format!(
+                "--name a --listen 127.0.0.1:{} --catalog catalog-{p} --queries-per-day 20",
+                self.ports[p]
+            ),
+        };
+        let (name, shared) = (format!("{role}-{p}"), format!("--store store-{p} --revoked revoked-{p}"));
+        let issued =
+            self.ok(&format!("party {role} --keys keys-{p} --network network {shared} {own} --out {name}"));
+        self.nodes.get_mut(&name).map(stop);
+        let node = self.command(&format!("node --config {name}")).stderr(Stdio::null()).spawn().unwrap();
+        self.nodes.insert(name, node);
+        issued[..64].to_owned()
+    }
+
+    /// Makes the profile `name`, and returns its key.
+    fn enrol(&self, role: &str, name: &str, days: [u32; 3]) -> String {
+        let key = self.ok(&format!("enrol apply --{role} {name} --key {name}.key --out {name}.application"));
+        self.certify(name, days);
+        key.trim().to_owned()
+    }
+
+    fn certify(&self, name: &str, days: [u32; 3]) {
+        for (p, days) in days.iter().enumerate() {
+            self.ok(&format!(
+                "party certify --keys keys-{p} --days {days} --out from-{p} {name}.application"
+            ));
+        }
+        self.ok(&format!(
+            "enrol finish --key {name}.key --network network --out {name} from-2 from-0 from-1"
+        ));
+    }
+}
+
+#[test]
+fn three_strangers_set_up_a_network_and_each_keeps_its_own_door() {
+    let listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
+    let mut site = Site { folder: TempDir::new().unwrap(), ports, nodes: BTreeMap::new() };
+    site.write("schema.sql", "CREATE TABLE visits (person INT NOT NULL); CREATE INDEX ON visits (person);");
+    site.write("visits.csv", "person\n1\n2\n3\n");
+    site.write("count.sql", "SELECT COUNT(*) AS n FROM visits");
+    site.sign_network();
+    let workers = [0, 1, 2].map(|p| (site.start(p, "coordinator"), site.start(p, "worker")).1);
+    site.enrol("researcher", "late", [9, 0, 9]);
+    let expiry = Instant::now() + Duration::from_secs(2);
+    for (role, name) in [("hospital", "1"), ("researcher", "ada"), ("auditor", "eve")] {
+        site.enrol(role, name, [9; 3]);
+    }
+    site.ok("upload --profile 1 --batch first visits=visits.csv");
+    site.expect(&format!("{COUNT} ada"), 0, "n\n3\n");
+    for line in [&format!("{COUNT} eve"), &format!("{COUNT} 1"), "audit --profile ada"] {
+        site.expect(line, 2, "");
+    }
+
+    std::thread::sleep(expiry.saturating_duration_since(Instant::now()));
+    site.expect(&format!("{COUNT} late"), 2, "expired");
+    site.certify("late", [9; 3]);
+    site.ok(&format!("{COUNT} late"));
+
+    let key = site.enrol("researcher", "gone", [9; 3]);
+    site.ok(&format!("party revoke --revoked revoked-2 {key}"));
+    site.expect(&format!("{COUNT} gone"), 2, "revoked");
+    site.ok(&format!("party revoke --revoked revoked-1 {}", workers[1]));
+    site.start(1, "worker");
+
+    quota_outlasts_a_restart(&mut site);
+    audit_finds_a_lost_log(&mut site);
+}
+
+fn quota_outlasts_a_restart(site: &mut Site) {
+    site.write("wrong.sql", "SELECT nothing FROM visits");
+    let is_over = |site: &Site| site.run("query --file wrong.sql --profile ada").1.contains("quota of 20");
+    assert!((0..40).any(|_| is_over(site)));
+    site.ok(&format!("{COUNT} late"));
+    (0..3).for_each(|p| drop(site.start(p, "coordinator")));
+    site.expect(&format!("{COUNT} ada"), 2, "quota of 20");
+    site.ok(&format!("{COUNT} late"));
+}
+
+fn audit_finds_a_lost_log(site: &mut Site) {
+    let report = site.expect("audit --profile eve --heads heads", 0, "SELECT COUNT(*) AS n FROM visits");
+    assert!(report.contains("not answered"), "{report}");
+    site.ok("audit --profile eve --heads heads");
+    site.nodes.get_mut("coordinator-1").map(stop);
+    fs::remove_dir_all(site.folder.path().join("catalog-1")).unwrap();
+    site.start(1, "coordinator");
+    site.expect("audit --profile eve", 4, "that party 1's log lacks");
+    site.expect("audit --profile eve --heads heads", 4, "are not what they were");
+}
