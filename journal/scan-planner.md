@@ -46,6 +46,8 @@ planner did with them. All gave DuckDB's answer at the first try, but some were 
 | group by a band of age at each event | a share for each band, then a scan for each year | 60,709 | 1,085 |
 | first fill of each of three drugs | the earliest row stands for its group | 348 | 162 |
 | `SUM(days_supply) >= 292` | the sum stops too | 327 | 189 |
+| group by a patient's exact number of rows | below 512 a count by groups; few patients can have more, and only they are sorted | 25,346 | 817 |
+| a column of the last encounter before each fill | that encounter looks at its own day, and passes it on | 4,470 | 129 |
 | an encounter during a fill | the target's own day apart; a better maximum | 361 | 186 |
 
 ## What went wrong
@@ -65,9 +67,10 @@ planner did with them. All gave DuckDB's answer at the first try, but some were 
 | --- | --- | --- |
 | a window around a date that is not the row's own, with many on both sides: `p.death_date BETWEEN e.admit_date AND e.admit_date + 30` on raw `patients` | 4,429 | 2,950 |
 | `LAG` whose ties are broken by a column that is also read | 4,771 | 2,983 |
-| grouping by a per-patient count with no bound | 25,346 | 9,341 |
+| a window after discharge, `admit_date + length_of_stay + 1` to `+ 30` | 20,499 | 5,380 |
 | `COUNT(DISTINCT b.date)` for each `(patient, a.date)` of a join | 150,193 | 17,319 |
 
 The first is cheap once the query takes `MIN(death_date)` for each patient (115 gates a row). We could have made it cheap as written
 by assuming at most two different dates for a patient, and raising an error otherwise. We did not: with 18 hospitals that
-error would come on real data.
+error would come on real data. The second could carry the first and last source of each of 128 classes of buckets, and pick one
+by the length of stay: about 7,400 products a row on paper, which seemed too small a gain for the code.

@@ -35,6 +35,21 @@ fn shapes_with_no_rule_are_still_answered() {
     judge_all(include_str!("scans/sorted.sql"), |_| true);
 }
 
+#[test]
+fn patients_are_counted_by_their_number_of_rows_however_large() {
+    let mut court = Court::open().unwrap();
+    let mut data = Data::hostile(&court.schema, 0, 1);
+    let row = data.tables[1][0].clone();
+    for (patient, rows) in [(9001, 511), (9002, 512), (9003, 512), (9004, 700)] {
+        data.tables[1].extend(std::iter::repeat_n([&[Datum::Integer(patient)], &row[1..]].concat(), rows));
+    }
+    data.chunk_len = 256;
+    court.load(&data).unwrap();
+    let sql =
+        "SELECT n, COUNT(*) FROM (SELECT patient_id, COUNT(*) AS n FROM encounters GROUP BY 1) t GROUP BY 1";
+    assert!(matches!(court.judge(sql).unwrap(), Verdict::Right { .. }));
+}
+
 /// Counts, not times: a rule that stops firing shows here.
 #[test]
 fn the_workload_keeps_to_its_gates_and_rounds() {

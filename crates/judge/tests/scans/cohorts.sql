@@ -316,3 +316,15 @@ GROUP BY 1;
 
 -- daily_charge: nor for the rows that a filter drops
 SELECT COUNT(DISTINCT patient_id), MAX(charge / length_of_stay) > 5 FROM encounters WHERE length_of_stay > 0;
+
+-- setting_before_each_fill
+SELECT setting, COUNT(*) FROM (
+    SELECT (SELECT e.enc_type FROM encounters e WHERE e.patient_id = m.patient_id AND e.admit_date <= m.start_date
+            ORDER BY e.admit_date DESC, e.enc_type LIMIT 1) AS setting
+    FROM medications m WHERE m.drug_id = 7) t
+GROUP BY 1;
+
+-- next_visit_day: was it an emergency?
+SELECT COUNT(*) FROM medications m WHERE EXISTS (
+    SELECT 1 FROM encounters e WHERE e.patient_id = m.patient_id AND e.enc_type = 'ED' AND e.admit_date = (
+        SELECT MIN(n.admit_date) FROM encounters n WHERE n.patient_id = m.patient_id AND n.admit_date BETWEEN m.start_date + 1 AND m.start_date + 30));

@@ -26,3 +26,5 @@ SELECT k, FIRST_VALUE(v) OVER (PARTITION BY k ORDER BY d, v DESC) FROM b;
 SELECT COUNT(*) FROM a WHERE EXISTS (SELECT 1 FROM b WHERE b.k = a.k AND b.d <= a.d + a.v AND a.d < b.d + b.v);
 SELECT a.d, EXISTS (SELECT 1 FROM a b WHERE b.k = a.k AND b.d <> a.d AND b.v > 8) FROM a;
 SELECT a.d, EXISTS (SELECT 1 FROM b WHERE b.k = a.k AND b.v = a.v AND b.d - a.d BETWEEN -2 AND 9) FROM a;
+SELECT a.k, a.d, (SELECT b.v FROM b WHERE b.k = a.k AND b.d < a.d ORDER BY b.d DESC, b.v LIMIT 1) FROM a;
+SELECT a.k, a.d, (SELECT b.v FROM b WHERE b.k = a.k AND b.d BETWEEN a.d + 2 AND a.d + 9 AND b.v > 0 ORDER BY b.d, b.v LIMIT 1) FROM a;

@@ -208,22 +208,27 @@ impl Form {
         )
     }
 
+    /// The window, if `term` says that a row is the first of its partition.
+    pub fn first_of_groups(&self, term: &Scalar) -> Option<&Window> {
+        let Scalar::Compare(Comparison::Eq, number, one) = term else { return None };
+        let Definition::Window(window) = self.definition_of(number)? else { return None };
+        (window.function == WindowFunction::RowNumber && one.as_number() == Some(1)).then_some(window)
+    }
+
     /// If `select` keeps one row of each group, and asks nothing that differs within a group: the window
     /// that makes the groups, and the select of all their rows.
     pub fn before_distinct(&self, select: &Select) -> Option<(Window, Select)> {
         select.filter.iter().enumerate().find_map(|(place, term)| {
-            let Scalar::Compare(Comparison::Eq, number, one) = term else { return None };
-            let Definition::Window(window) = self.definition_of(number)? else { return None };
+            let window = self.first_of_groups(term)?;
             let mut all = select.clone();
             all.filter.remove(place);
             let partition: Vec<&Scalar> = window.partition.iter().collect();
             let is_alike = |term: &Scalar| {
                 window.filter.contains(term) || self.follows_from(term, window.row, &partition)
             };
-            let is_first = window.function == WindowFunction::RowNumber && one.as_number() == Some(1);
             let is_whole = select.rows.contains(&window.row)
                 && window.filter.iter().all(|term| all.filter.contains(term));
-            (is_first && is_whole && all.filter.iter().all(is_alike)).then(|| (window.clone(), all))
+            (is_whole && all.filter.iter().all(is_alike)).then(|| (window.clone(), all))
         })
     }
 

@@ -9,7 +9,7 @@ use trefoil_schema::{Column, Domain, Encoding};
 use trefoil_sql::{ColumnId, Scalar, Type};
 
 use super::form::{Definition, Row};
-use super::scalars::replaced;
+use super::scalars::{replaced, size};
 use super::{NoRule, Planned, Planner};
 
 /// The rows of a variable that pass a filter, and the columns that have been read there so far.
@@ -85,6 +85,8 @@ impl Planner<'_, '_> {
     }
 
     fn read_columns(&mut self, at: &mut At, scalar: &Scalar) -> Planned<()> {
+        // Over an empty timeline all gates fold away, so an expression counts as work too.
+        self.most_operations = self.most_operations.saturating_sub(size(scalar));
         if !self.form.reads_only(scalar, at.row) || self.lowering.circuit.size() > self.most_operations {
             return Err(NoRule);
         }

@@ -57,7 +57,8 @@ impl Planner<'_, '_> {
         self.cheapest(ways, |planner, lookup| planner.look_up(lookup), Value::wires)
     }
 
-    fn lookup(&mut self, fold: &Fold, source: Row, target: Row) -> Lookup {
+    /// A fold over the one row `source`, with its conditions sorted.
+    pub(super) fn lookup(&mut self, fold: &Fold, source: Row, target: Row) -> Lookup {
         let dates = self.form.date(source).zip(self.form.date(target));
         let (kind, argument) = (fold.kind, fold.argument.clone());
         let mut lookup =

@@ -199,6 +199,11 @@ impl Form {
         pick
     }
 
+    /// Says that `row` ranges over no more than so many rows.
+    pub fn bound(&mut self, row: Row, most_rows: usize) {
+        self.ranges[row.0].most_rows = most_rows;
+    }
+
     /// The rows of which no key has two.
     pub fn picks(&self) -> impl Iterator<Item = Row> {
         self.picks.values().copied()

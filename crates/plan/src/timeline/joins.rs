@@ -5,7 +5,7 @@
 
 use trefoil_sql::{Aggregate, ColumnId, ColumnSet, Comparison, JoinKind, Rel, Scalar};
 
-use super::form::Select;
+use super::form::{Kind, Select};
 use super::scalars::{guarded, is_true};
 use super::translate::{Branch, MOST_BRANCHES};
 use super::{NoRule, Planned, Planner};
@@ -132,7 +132,10 @@ impl Planner<'_, '_> {
         }
         let mut joined = Vec::new();
         for branch in &left.branches {
-            let matches = self.matches(branch, right, on);
+            let mut matches = self.matches(branch, right, on);
+            if let ([only], JoinKind::Left | JoinKind::Single) = (&mut matches[..], kind) {
+                self.look_up_if_single(only, &right.columns);
+            }
             match kind {
                 JoinKind::Left => joined.extend(self.left_join(branch, &matches, &right.columns)),
                 JoinKind::Single
@@ -160,6 +163,28 @@ impl Planner<'_, '_> {
     fn matches(&mut self, left: &Branch, right: &Side, on: &Scalar) -> Vec<Branch> {
         let beside = |branch: &Branch| branch.clone().with(left.columns.clone());
         self.filter(right.branches.iter().map(beside).collect(), on)
+    }
+
+    /// If the matches are one row a day, on a day that the left row names, makes their `columns` lookups.
+    fn look_up_if_single(&mut self, matches: &mut Branch, columns: &ColumnSet) {
+        let (select, Some(row)) = (matches.select.clone(), matches.select.only_row()) else { return };
+        let is_daily = |term: &Scalar| {
+            let window = self.form.first_of_groups(term).filter(|window| window.row == row);
+            window
+                .is_some_and(|window| window.partition.iter().all(|value| self.form.date_of(value).is_some()))
+        };
+        if !select.filter.iter().any(is_daily)
+            || !select.filter.iter().any(|term| self.nearest_day(term, row).is_some())
+        {
+            return;
+        }
+        for id in columns {
+            let value = matches.columns[id].clone();
+            if self.form.reads(&value, row) {
+                matches.columns.insert(*id, self.form.define_fold(select.clone(), Kind::Last, value));
+            }
+        }
+        matches.select = Select::default().and(self.form.exists(select));
     }
 
     /// Whether the branches have any row. It is never NULL.

@@ -67,7 +67,7 @@ impl Planner<'_, '_> {
     }
 
     /// The first row of each key. Padding rows count as such, but no filter is true of their key.
-    fn head(&mut self) -> Row {
+    pub(super) fn head(&mut self) -> Row {
         let (most_rows, first) = (self.timeline.keys.shape.rows(), self.timeline.keys.first);
         *self.head.get_or_insert_with(|| {
             self.form.new_row(Seat::HEAD, most_rows, |form, row| {

@@ -82,6 +82,9 @@ impl Planner<'_, '_> {
             shares.retain(|share| !share.is_plain);
         }
 
+        if whole.is_empty() {
+            shares = shares.into_iter().flat_map(|share| self.by_size(share)).collect();
+        }
         let layers = self.cheapest_layers(shares, &columns, &parts)?;
         let layers = self.merged(layers, &parts, whole.is_empty());
         let mut totals = if layers.len() > 1 && whole.is_empty() {

@@ -52,9 +52,17 @@ fn strip_guards(scalar: Scalar, guard: &mut Vec<Scalar>) -> Scalar {
 /// The conjunction of `terms`, in which one that can fail is only tried if none before it is false.
 pub(super) fn all_in_turn(terms: Vec<Scalar>) -> Scalar {
     let (risky, safe): (Vec<_>, Vec<_>) = terms.into_iter().partition(Scalar::can_fail);
-    risky.into_iter().fold(Scalar::all(safe), |before, term| {
-        (!before.clone()).choose(Scalar::FALSE, Scalar::all([before, term]))
-    })
+    if risky.is_empty() {
+        return Scalar::all(safe);
+    }
+    let terms: Vec<Scalar> = [Scalar::all(safe)].into_iter().chain(risky).collect();
+    let branches = terms[..terms.len() - 1].iter().map(|term| (!term.clone(), Scalar::FALSE)).collect();
+    Scalar::Case { branches, otherwise: Box::new(Scalar::all(terms)) }
+}
+
+/// The number of nodes in the expression.
+pub(super) fn size(scalar: &Scalar) -> usize {
+    1 + scalar.children().into_iter().map(size).sum::<usize>()
 }
 
 /// Whether this is the literal NULL.

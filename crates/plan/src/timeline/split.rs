@@ -4,16 +4,19 @@
 //! part in it is a constant. That costs a scan for each value, which is far less than a sort.
 
 use trefoil_gates::Wire;
-use trefoil_sql::{Comparison, Constant, Scalar, Type};
+use trefoil_sql::{Comparison, Constant, Function, Scalar, Type};
 
-use super::form::{Form, Row, Select};
+use super::algebra::unguarded_total;
+use super::form::{Definition, Form, Kind, Row, Select};
 use super::layers::Share;
-use super::scalars::replaced;
+use super::scalars::{guarded, is_true, not_null, replaced};
 use super::translate::MOST_BRANCHES;
 use super::{NoRule, Planned, Planner};
 
 /// About what it costs to sort a large table by the key and one more column, in gates a row.
 const GATES_TO_SORT: u64 = 25_000;
+/// Keys with fewer rows than this are counted by their number without a sort.
+const MANY_ROWS: usize = 512;
 /// So many cases are always worth it.
 const FEW_CASES: usize = 4;
 
@@ -142,6 +145,40 @@ impl Planner<'_, '_> {
             (shares.len() <= MOST_BRANCHES).then_some(()).ok_or(NoRule)?;
         }
         Ok(shares)
+    }
+
+    /// If keys are grouped by their number of rows, the keys with few and those with many. The former
+    /// make few groups. Of the latter there can be only few, so they are quickly sorted.
+    pub(super) fn by_size(&mut self, share: Share) -> Vec<Share> {
+        let counted_rows = |key: &Scalar| {
+            let Definition::Fold(fold) = self.form.definition_of(&unguarded_total(key.clone()).1)? else {
+                return None;
+            };
+            let is_count = fold.kind == Kind::Total
+                && fold.argument == Scalar::integer(1)
+                && share.select.rows.is_empty();
+            fold.select
+                .only_row()
+                .filter(|_| is_count && self.form.free(key).is_empty())
+                .map(|row| self.form.range(row).most_rows)
+        };
+        let ([count], Some(rows @ MANY_ROWS..)) =
+            (&share.keys[..], share.keys.first().and_then(counted_rows))
+        else {
+            return vec![share];
+        };
+        let is_many = count.clone().compare(Comparison::Ge, Scalar::integer(MANY_ROWS as i128));
+        let head = self.head();
+        let with_many = self.form.new_subset(head, vec![is_many.clone()]);
+        self.form.bound(with_many, rows / MANY_ROWS);
+        let bounded =
+            Scalar::Call(Function::Least, vec![count.clone(), Scalar::integer(MANY_ROWS as i128 - 1)]);
+        let few = Share {
+            select: share.select.and([!is_true(is_many)]),
+            keys: vec![guarded(vec![not_null(count.clone())], bounded)],
+            ..share.clone()
+        };
+        vec![few, Share { select: Select::of(with_many, share.select.filter), ..share }]
     }
 
     /// If a key is a choice that two rows make, such as a band of age at an event, a share for each branch.

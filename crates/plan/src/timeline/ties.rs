@@ -5,7 +5,7 @@ use trefoil_operators::dated::Interval;
 use trefoil_sql::{Arithmetic, Comparison, Scalar};
 
 use super::folds::Lookup;
-use super::form::{Fold, Kind, Select};
+use super::form::{Definition, Fold, Kind, Row, Select};
 use super::linear::{Linear, difference_in};
 use super::scalars::{guarded, is_true, not_null, replaced, rises_with};
 use super::{Planned, Planner};
@@ -24,7 +24,7 @@ impl<'a, 'b> Planner<'a, 'b> {
     /// The value of a lookup with ties, by the cheapest rule of the first tier that works.
     pub(super) fn untie(&mut self, lookup: &Lookup) -> Planned<Value> {
         let tiers: [&[Rule<'a, 'b>]; 3] = [
-            &[Self::by_ranges],
+            &[Self::by_ranges, Self::by_nearest_day],
             &[Self::by_extreme, Self::by_halves, Self::by_thirds],
             &[Self::by_inequality, Self::by_alternatives],
         ];
@@ -164,6 +164,40 @@ impl<'a, 'b> Planner<'a, 'b> {
         let any = self.select_of(&lookup, lookup.days, &[not_null(own.clone())]);
         let differs = Scalar::any([first.compare(Comparison::Ne, own.clone()), Scalar::all(has_change)]);
         Some(Scalar::all(self.form.exists(any).into_iter().chain([differs])))
+    }
+
+    /// The sources on the day of the nearest row of some kind: that row looks at its own day, and passes
+    /// on what it saw.
+    fn by_nearest_day(&mut self, lookup: &Lookup) -> Option<Scalar> {
+        let [tie] = &lookup.ties[..] else { return None };
+        let (day, nearest) = self.nearest_day(tie, lookup.source).filter(|_| lookup.days == Interval::ALL)?;
+        let nearest = self.lookup(&nearest, nearest.select.only_row()?, lookup.target);
+        if !nearest.ties.is_empty() || !self.form.reads_only(&lookup.argument, lookup.source) {
+            return None;
+        }
+        let same_day = self.select_of(&Lookup { target: nearest.source, ..lookup.clone() }, TODAY, &[]);
+        let seen = self.form.define_fold(same_day, lookup.kind, lookup.argument.clone());
+        let walk = if nearest.kind == Kind::Max {
+            Walk::backward(nearest.days)
+        } else {
+            Walk::forward(nearest.days)
+        };
+        let onward = self.select_of(&nearest, walk.onward, &[not_null(nearest.argument.clone())]);
+        Some(guarded(vec![not_null(day)], self.form.define_fold(onward, walk.first, seen)))
+    }
+
+    /// If `tie` says that the date of `row` is the first or last date of some other rows: that date, and its fold.
+    pub(super) fn nearest_day(&self, tie: &Scalar, row: Row) -> Option<(Scalar, Fold)> {
+        let Scalar::Compare(Comparison::Eq, a, b) = tie else { return None };
+        let (_, day) = [(a, b), (b, a)]
+            .into_iter()
+            .find(|(own, day)| self.form.date_of(own) == Some(row) && !self.form.reads(day, row))?;
+        let Definition::Fold(fold) = self.form.definition_of(day)? else { return None };
+        let is_of_others = self
+            .form
+            .date_of(&fold.argument)
+            .is_some_and(|other| other != row && fold.select.only_row() == Some(other));
+        (is_of_others && matches!(fold.kind, Kind::Min | Kind::Max)).then(|| ((**day).clone(), fold.clone()))
     }
 
     /// A tie with an OR.

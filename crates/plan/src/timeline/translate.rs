@@ -5,11 +5,13 @@ use std::collections::BTreeMap;
 use trefoil_sql::{ColumnId, ColumnSet, Comparison, Rel, Scalar, Type, WindowFunction};
 
 use super::form::{Definition, Row, Select, Window};
-use super::scalars::unguarded;
+use super::scalars::{size, unguarded};
 use super::{NoRule, Planned, Planner};
 
 /// More branches than this cost more than a sort.
 pub(super) const MOST_BRANCHES: usize = 600;
+/// Writing columns out in terms of each other can double an expression at each level of a query.
+const LARGEST_EXPRESSION: usize = 20_000;
 
 /// Some of a relation's rows: one for each combination of `select`.
 #[derive(Clone, Debug, Default)]
@@ -70,7 +72,9 @@ impl Planner<'_, '_> {
             Rel::Sort { input, offset: 0, limit: None, .. } => self.translate(input, needed)?,
             Rel::Sort { .. } | Rel::Values { .. } => return Err(NoRule),
         };
-        if branches.len() > MOST_BRANCHES { Err(NoRule) } else { Ok(branches) }
+        let is_small =
+            |branch: &Branch| branch.columns.values().all(|value| size(value) <= LARGEST_EXPRESSION);
+        (branches.len() <= MOST_BRANCHES && branches.iter().all(is_small)).then_some(branches).ok_or(NoRule)
     }
 
     fn scan(&mut self, table: usize, columns: &[(ColumnId, usize)]) -> Planned<Branch> {
