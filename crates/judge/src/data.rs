@@ -79,7 +79,7 @@ impl Data {
     pub fn hostile(schema: &Schema, seed: u64, scale: usize) -> Data {
         let choices = &mut Choices::random(seed);
         let tables = [12, 40, 24].into_iter().enumerate().map(|(table, usual)| {
-            let count = [usual, usual / 2, 1, 0][choices.weighted(&[14, 4, 1, 1])];
+            let count = [usual, usual / 2, 1, 0][choices.weighted(&[34, 4, 1, 1])];
             let count = count + choices.below(count / 4 + 1);
             let mut rows: Vec<Vec<Datum>> = Vec::new();
             for place in 0..count * scale {

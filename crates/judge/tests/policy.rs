@@ -125,18 +125,23 @@ fn no_disguise_gets_an_identifier_out_or_in() {
 #[test]
 fn one_patients_value_is_not_spread_over_others() {
     let network = Network::new();
+    // Twenty groups, each of one other patient and of the victim, under an identifier that is NULL.
+    let pairs = "MAX(charge) FILTER (WHERE dx_group = 99) AS x FROM encounters, generate_series(11, 30) AS n
+                 WHERE dx_group = 99 OR charge = n + 0.5 GROUP BY n, CASE WHEN charge = 0 THEN encounter_id END";
     network.declines("one patient's records", &[
         "SELECT x, COUNT(*) FROM (SELECT MIN(birth_year) OVER () AS x FROM patients) AS t GROUP BY 1",
         "SELECT x, COUNT(*) FROM (SELECT MIN(birth_year) OVER (PARTITION BY CASE WHEN zip3 = 0 THEN patient_id END)
          AS x FROM patients) AS t GROUP BY 1",
-        "SELECT COUNT(*) FROM patients WHERE EXISTS (SELECT 1 FROM encounters WHERE dx_group = 99)",
+        &format!("SELECT x, COUNT(*) FROM patients JOIN (SELECT MAX(patient_id) AS patient_id, {pairs}) AS t USING (patient_id) GROUP BY 1"),
+"SELECT COUNT(*) FROM patients WHERE EXISTS (SELECT 1 FROM encounters WHERE dx_group = 99)",
         "SELECT COUNT(*) FROM patients WHERE zip3 IN (SELECT zip3 FROM patients WHERE VICTIM)",
         "SELECT x, COUNT(*) FROM (SELECT MIN(v.zip3) AS x FROM patients p, patients v WHERE v.VICTIM
          GROUP BY p.patient_id) AS t GROUP BY 1",
     ]);
     network.declines("any row exists", &["SELECT EXISTS (SELECT 1 FROM patients WHERE VICTIM)"]);
     network.declines("withheld", &[
-        "SELECT v.zip3, COUNT(DISTINCT p.patient_id) FROM patients p, patients v WHERE v.VICTIM GROUP BY 1",
+        &format!("SELECT x, COUNT(*) FROM (SELECT {pairs}) AS t GROUP BY 1"),
+"SELECT v.zip3, COUNT(DISTINCT p.patient_id) FROM patients p, patients v WHERE v.VICTIM GROUP BY 1",
         "SELECT COUNT(*) FROM patients WHERE zip3 < (SELECT MAX(zip3) FROM patients WHERE VICTIM)",
         "SET small_cells = 'suppress'; SELECT (SELECT MAX(zip3) FROM patients WHERE VICTIM), COUNT(*) FROM patients",
     ]);
@@ -149,7 +154,8 @@ fn an_error_does_not_tell_about_a_row() {
         "SELECT SUM(1 / (birth_year - 1900)) FROM patients",
         "SELECT COUNT(*) FROM encounters WHERE charge / length_of_stay > 1",
         "SELECT SUM(1 / CAST(NULLIF(charge, 0) AS INTEGER)) FROM encounters",
-        "SELECT AVG(SQRT(birth_year - 1901)) FROM patients",
+        "SELECT SUM(CAST(RIGHT(dx_code, 3) AS INTEGER)) FROM encounters",
+"SELECT AVG(SQRT(birth_year - 1901)) FROM patients",
         "SELECT COUNT(MAKE_DATE(birth_year, 2, 29)) FROM patients",
         "SELECT COUNT((SELECT charge FROM encounters e WHERE e.patient_id = p.patient_id)) FROM patients p",
     ]);

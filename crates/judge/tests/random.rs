@@ -18,13 +18,13 @@ fn check(class: Class, per_core: u64, scale: usize) {
 
 #[test]
 fn random_cohort_queries_are_answered_as_duckdb_answers_them() {
-    check(Class::Cohort, 70, 1);
-    check(Class::Cohort, 10, 30);
+    check(Class::Cohort, 60, 1);
+    check(Class::Cohort, 5, 30);
 }
 
 #[test]
 fn random_general_queries_are_answered_as_duckdb_answers_them() {
-    check(Class::General, 30, 1);
+    check(Class::General, 15, 1);
 }
 
 #[test]

@@ -69,11 +69,13 @@ impl SqlError {
         let error = error.iter().next().unwrap_or(error);
         let span = error.diagnostic().and_then(|diagnostic| diagnostic.span);
         let message = error.find_root().message();
-        // These two quote the respelled query, which the researcher has never seen.
+        // These quote the respelled query, which the researcher has never seen.
         let message = if message.contains("must appear in the GROUP BY") {
             "this column must appear in GROUP BY, or be used in an aggregate function"
         } else if message.contains("must appear in select list") {
             "with SELECT DISTINCT, ORDER BY may use only what is selected"
+        } else if message.contains("cannot be nested") || message.contains("duplicate unqualified field") {
+            "an aggregate cannot stand inside another, or in GROUP BY"
         } else {
             &message
         };

@@ -56,7 +56,12 @@ impl Scalar {
 
     /// Whether some row could make this expression raise an error, such as a division by zero.
     pub fn can_fail(&self) -> bool {
-        let here = match self {
+        self.can_fail_itself() || self.children().into_iter().any(Scalar::can_fail)
+    }
+
+    /// The same, of the operator at the top alone.
+    pub fn can_fail_itself(&self) -> bool {
+        match self {
             Scalar::Arithmetic(Arithmetic::Divide | Arithmetic::Remainder, _, divisor) => {
                 divisor.as_number().is_none_or(|divisor| divisor == 0)
             }
@@ -64,8 +69,7 @@ impl Scalar {
                 matches!(function, Function::Sqrt | Function::MakeDate | Function::ReadInteger)
             }
             _ => false,
-        };
-        here || self.children().into_iter().any(Scalar::can_fail)
+        }
     }
 
     /// If this is `a = b`, where `b` reads some of `columns` and nothing else, and `a` none of them: `(a, b)`.

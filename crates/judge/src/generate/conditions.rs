@@ -10,15 +10,16 @@ impl Generator<'_> {
         let (x, a, b) = (&value.sql, self.literal(&value), self.literal(&value));
         let not = if self.choices.chance(25) { "NOT " } else { "" };
         let only = |kind| usize::from(value.kind == kind);
-        match self.choices.weighted(&[4, 8, 5, 2, 3, 3, 1, 1, 8 * only(Kind::Text), only(Kind::Integer)]) {
+        let patterns = only(Kind::Text) * if x.contains("dx_code") { 12 } else { 1 };
+        match self.choices.weighted(&[3, 8, 6, 2, 3, 4, 2, 2, patterns, only(Kind::Integer)]) {
             0 => format!("{x} = {a}"),
-            1 => format!("{x} {} {a}", self.choices.pick(&COMPARISONS[1..])),
+            1 => format!("{x} {} {a}", self.choices.pick(&["<>", "<>", "<=", ">=", "<=", ">=", "<", ">"])),
             2 => format!(
                 "{x} {not}IN ({a}, {b}, {})",
                 if self.choices.chance(8) { "NULL".into() } else { self.literal(&value) }
             ),
             3 => format!("{x} {not}BETWEEN {} AND {}", (&a).min(&b), (&a).max(&b)),
-            4 => format!("{x} IS {}NULL", self.choices.pick(&["NOT ", ""])),
+            4 => format!("{x} IS {}NULL", self.choices.pick(&["NOT ", "NOT ", "NOT ", ""])),
             5 => format!("({x} = {a} OR {})", self.simple_condition(columns)),
             6 => format!("NOT ({x} > {a} AND {})", self.simple_condition(columns)),
             7 => format!("({x} IS {not}DISTINCT FROM {a})"),

@@ -27,20 +27,21 @@ impl Guard<'_> {
 
     /// How the operator at the top of `scalar` could fail, and what to write instead.
     fn failure(&self, scalar: &Scalar) -> Option<(&'static str, &'static str)> {
-        match scalar {
-            Scalar::Arithmetic(Arithmetic::Divide | Arithmetic::Remainder, _, divisor)
-                if !self.is_never_zero(divisor) =>
-            {
-                Some(("a division", "divide by NULLIF(x, 0)"))
+        let (is_safe, failure) = match scalar {
+            Scalar::Arithmetic(_, _, divisor) => {
+                (self.is_never_zero(divisor), ("a division", "divide by NULLIF(x, 0)"))
             }
-            Scalar::Call(Function::Sqrt, of) if !matches!(uncast(&of[0]), Scalar::Call(Function::Abs, _)) => {
-                Some(("a square root", "write SQRT(ABS(x))"))
-            }
-            Scalar::Call(Function::MakeDate, parts) if !self.is_always_a_date(parts) => {
-                Some(("MAKE_DATE", "give it a stored year, a constant month, and a constant day up to 28"))
-            }
-            _ => None,
-        }
+            Scalar::Call(Function::Sqrt, of) => (
+                matches!(uncast(&of[0]), Scalar::Call(Function::Abs, _)),
+                ("a square root", "write SQRT(ABS(x))"),
+            ),
+            Scalar::Call(Function::MakeDate, parts) => (
+                self.is_always_a_date(parts),
+                ("MAKE_DATE", "give it a stored year, a constant month, and a constant day up to 28"),
+            ),
+            _ => (false, ("a conversion", "compare the text as text")),
+        };
+        (scalar.can_fail_itself() && !is_safe).then_some(failure)
     }
 
     fn is_never_zero(&self, value: &Scalar) -> bool {

@@ -57,15 +57,18 @@ impl Guard<'_> {
                 }
                 patients
             }
-            Rel::Aggregate { keys, aggregates, .. } => self.grouped(only_input(), keys, aggregates)?,
+            Rel::Aggregate { input, keys, aggregates } => {
+                // Such an identifier would attach one patient's row to the values of many.
+                if aggregates.iter().any(|(id, _)| self.identifiers.contains_key(id))
+                    && !self.isolates(input, keys)
+                {
+                    return Err(mixes_patients("taking an identifier from a group whose own may be NULL"));
+                }
+                self.grouped(only_input(), keys, aggregates)?
+            }
             Rel::Window { input, partition, .. } => {
-                let (patients, not_null) = (only_input(), input.not_null(self.schema));
-                // The rows of many patients can share a NULL.
-                let isolates = |key: &ColumnId| {
-                    self.identifiers.contains_key(key) && not_null.contains(key)
-                        || patients.first().is_some_and(|patient| patient.column == *key)
-                };
-                if patients.len() > 1 || !partition.iter().any(isolates) {
+                let patients = only_input();
+                if patients.len() > 1 || !self.isolates(input, partition) {
                     return Err(mixes_patients("a window that is not partitioned by the patient"));
                 }
                 patients
@@ -76,6 +79,12 @@ impl Guard<'_> {
         };
         patients.iter().for_each(|patient| pass_through(&mut node, patient.column));
         Ok((node, patients))
+    }
+
+    /// Whether rows that agree on `keys` are of one patient. The rows of many can share a NULL.
+    fn isolates(&self, input: &Rel, keys: &[ColumnId]) -> bool {
+        let not_null = input.not_null(self.schema);
+        keys.iter().any(|key| self.identifiers.contains_key(key) && not_null.contains(key))
     }
 
     /// Reads the patient, whether or not the query does.
@@ -107,7 +116,12 @@ impl Guard<'_> {
                 Some(&copy) => copy,
                 None => {
                     let id = self.ids.fresh(patient.column.ty());
-                    aggregates.push((id, Aggregate::new(AggregateFunction::Min, patient.column.into())));
+                    let identifiers = keys.iter().filter(|key| self.identifiers.contains_key(key));
+                    let filter = Scalar::any(identifiers.map(|&key| !Scalar::from(key).is_null()));
+                    aggregates.push((
+                        id,
+                        Aggregate { filter, ..Aggregate::new(AggregateFunction::Min, patient.column.into()) },
+                    ));
                     id
                 }
             };

@@ -33,6 +33,9 @@ pub(super) const NAMES: &[&str] = &[
 pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
     let empty = || Scalar::Literal(Constant::Text(String::new()), Type::Text);
     if matches!(name, "||" | "concat") {
+        if arguments.len() > MAX_DEPTH {
+            return Err(SqlError::too_complex());
+        }
         // CONCAT skips a NULL, where || gives one.
         let or_empty = |text| {
             if name == "concat" { Scalar::Call(Function::Coalesce, vec![text, empty()]) } else { text }

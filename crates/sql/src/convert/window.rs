@@ -110,7 +110,9 @@ fn ranking(
         |part: Scalar, whole| part.cast(Type::Decimal { scale: 0 }).arithmetic(Divide, at_least_one(whole));
     if name == "ntile" {
         let [tiles] = exactly(arguments)?;
-        let tiles = Scalar::integer(tiles.constant::<u32>()?.into());
+        let tiles = Some(tiles.constant::<u32>()?).filter(|&tiles| tiles > 0);
+        let tiles =
+            Scalar::integer(tiles.ok_or_else(|| SqlError::new("NTILE needs at least one tile"))?.into());
         // The first `rows % tiles` tiles have one row more than the others.
         let (before, rows) = (plus(over(WindowFunction::RowNumber), -1), over(count(Frame::WHOLE)));
         let (size, large) =

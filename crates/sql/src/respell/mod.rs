@@ -187,6 +187,8 @@ impl Respeller<'_> {
         for key in distinct_on.iter_mut().chain(order.iter_mut().map(|key| &mut key.expr)) {
             *key = self.sort_key(key, &items)?;
         }
+        // The keys may come in any order, but DataFusion wants that of ORDER BY.
+        distinct_on.sort_by_key(|key| order.iter().position(|sorted| sorted.expr == *key));
         self.scopes.pop();
 
         // The call hides which columns are keys of a subquery's groups. DataFusion would otherwise add the
