@@ -1,0 +1,210 @@
+//! Hospitals and researchers, all at work at once.
+
+use std::path::Path;
+use std::thread::{self, sleep};
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use crate::client::Client;
+use crate::data::Content;
+use crate::questions::Question;
+use crate::record::{Call, Name, Outcome, Phase, Recorder};
+
+/// The exit code after which a call may be tried again.
+pub const UNAVAILABLE: i32 = 3;
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const ROWS_PER_PERSON: usize = 20;
+const MOST_ROWS_A_NIGHT: usize = 400;
+
+/// How much load there is.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// Decides the data, what clients do, and the faults
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Hospitals that upload at once
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..=127))]
+    pub hospitals: u32,
+    /// Researchers who ask at once
+    #[arg(long, default_value_t = 3)]
+    pub researchers: u32,
+    /// Rows in the hospitals' first batches together
+    #[arg(long, default_value_t = 20_000)]
+    pub rows: usize,
+    /// How long the load runs before the first fault
+    #[arg(long, default_value_t = 10)]
+    pub calm_s: u64,
+    /// A call that takes longer has hung, as has one that is still refused this long after the faults
+    #[arg(long, default_value_t = 120)]
+    pub patience_s: u64,
+}
+
+/// A run's clients, and its record.
+pub struct Load {
+    options: Options,
+    client: Client,
+    pub(crate) recorder: Recorder,
+}
+
+impl Load {
+    /// For a network that is up and empty, has the suite's schema, and whose policy is open.
+    pub fn new(options: &Options, trefoil: &Path, profiles: &Path, record: &Path) -> Result<Self> {
+        let client = Client { trefoil: trefoil.into(), profiles: profiles.into() };
+        Ok(Self { options: options.clone(), client, recorder: Recorder::create(record)? })
+    }
+
+    /// Runs through all the phases. `storm` returns when the last fault has been undone.
+    pub fn run(&self, storm: impl FnOnce() -> Result<()>) -> Result<()> {
+        let Options { hospitals, researchers, rows, calm_s, .. } = self.options;
+        let people = (rows / ROWS_PER_PERSON).max(1) as u32;
+        let first = |hospital| Content { seed: self.seed(hospital), rows: rows / hospitals as usize, people };
+        together(1..=hospitals, |k| self.persist(&Call::Upload(name(k, "first"), first(k))).map(drop))?;
+
+        self.recorder.enter(Phase::Calm);
+        let client = |number| match number <= hospitals {
+            true => {
+                Hospital { load: self, number, people, random: self.random(number), kept: Vec::new() }.work()
+            }
+            false => self.research(self.random(number)),
+        };
+        thread::scope(|scope| {
+            let clients = scope.spawn(|| together(1..=hospitals + researchers, client));
+            sleep(Duration::from_secs(calm_s));
+            self.recorder.enter(Phase::Storm);
+            let stormed = storm();
+            self.recorder.enter(Phase::After);
+            clients.join().expect("clients do not panic").and(stormed)
+        })?;
+
+        // The same sizes with quite other rows must cause the same traffic. The withdrawal also has
+        // every raw batch read again, so none can have been lost unseen.
+        self.ask_all()?;
+        self.persist(&Call::Withdraw(name(1, "first")))?;
+        self.persist(&Call::Upload(name(1, "twin"), Content { people: 1, ..first(1) }))?;
+        self.ask_all()?;
+        together(1..=hospitals, |hospital| self.persist(&Call::List(hospital)).map(drop))
+    }
+
+    fn seed(&self, stream: u32) -> u64 {
+        self.options.seed.rotate_left(16) ^ u64::from(stream)
+    }
+
+    /// Each client has a stream of its own, by its number; the nemesis has number 0.
+    pub(crate) fn random(&self, stream: u32) -> Xoshiro256PlusPlus {
+        Xoshiro256PlusPlus::seed_from_u64(!self.seed(stream))
+    }
+
+    fn is_over(&self) -> bool {
+        self.recorder.phase().0 == Phase::After
+    }
+
+    pub(crate) fn patience(&self) -> Duration {
+        Duration::from_secs(self.options.patience_s)
+    }
+
+    /// Makes a call once.
+    pub(crate) fn call(&self, call: &Call) -> Result<Outcome> {
+        self.recorder.note(call, || Ok(self.client.call(call, self.patience())?.unwrap_or(Outcome::Hung)))
+    }
+
+    /// Repeats a call for as long as it is told to try again, and says whether it succeeded.
+    fn persist(&self, call: &Call) -> Result<bool> {
+        let began = std::time::Instant::now();
+        loop {
+            match self.call(call)? {
+                Outcome::Failed { code: Some(UNAVAILABLE), .. } => sleep(RETRY_PAUSE),
+                outcome => return Ok(matches!(outcome, Outcome::Done(_))),
+            }
+            let (phase, since) = self.recorder.phase();
+            if phase != Phase::Storm && since.max(began).elapsed() > self.patience() {
+                return self.recorder.note(call, || Ok(Outcome::Hung)).map(|_| false);
+            }
+        }
+    }
+
+    fn research(&self, mut random: Xoshiro256PlusPlus) -> Result<()> {
+        while !self.is_over() {
+            self.call(&Call::Query(*Question::ALL.choose(&mut random).expect("there are questions")))?;
+            sleep(Duration::from_millis(random.random_range(0..400)));
+        }
+        Ok(())
+    }
+
+    fn ask_all(&self) -> Result<()> {
+        together(Question::ALL, |question| self.persist(&Call::Query(question)).map(drop))
+    }
+}
+
+struct Hospital<'a> {
+    load: &'a Load,
+    number: u32,
+    people: u32,
+    random: Xoshiro256PlusPlus,
+    /// Its acknowledged batches that it has not withdrawn.
+    kept: Vec<(Name, Content)>,
+}
+
+impl Hospital<'_> {
+    fn work(mut self) -> Result<()> {
+        for night in (1..).take_while(|_| !self.load.is_over()) {
+            self.act(name(self.number, &format!("night-{night}")))?;
+            sleep(Duration::from_millis(self.random.random_range(0..3000)));
+        }
+        Ok(())
+    }
+
+    fn act(&mut self, name: Name) -> Result<()> {
+        let (load, content, rival) = (self.load, self.content(), self.content());
+        let upload = |name: &Name, content| load.persist(&Call::Upload(name.clone(), content));
+        let (action, detail): (u32, u32) = (self.random.random_range(0..20), self.random.random());
+        let old = (detail as usize).checked_rem(self.kept.len());
+        match (action, old) {
+            (0..2, Some(old)) => upload(&self.kept[old].0, self.kept[old].1).map(drop),
+            (2, Some(old)) => upload(&self.kept[old].0, rival).map(drop),
+            (3, Some(old)) => load.persist(&Call::Withdraw(self.kept.swap_remove(old).0)).map(drop),
+            // Two copies of one upload at once, or two different uploads under one name.
+            (4, _) => together([content, content], |content| upload(&name, content).map(drop)),
+            (5..7, _) => together([content, rival], |content| upload(&name, content).map(drop)),
+            // The uploader dies. Nothing follows, or other rows under that name and then the first again.
+            (7..10, _) => {
+                let (call, life) = (Call::Upload(name.clone(), content), u64::from(detail % 1500));
+                let dying = || load.client.call(&call, Duration::from_millis(life));
+                load.recorder.note(&call, || Ok(dying()?.unwrap_or(Outcome::Abandoned)))?;
+                let retries = if action == 7 { &[][..] } else { &[rival, content] };
+                retries.iter().try_for_each(|&content| upload(&name, content).map(drop))
+            }
+            _ => {
+                if upload(&name, content)? {
+                    self.kept.push((name, content));
+                }
+                // Asked at once, while the snapshot is at its newest.
+                load.call(&Call::Query(Question::Census)).map(drop)
+            }
+        }
+    }
+
+    /// At least eight rows, so that no two contents are the same; some tables may still have none.
+    fn content(&mut self) -> Content {
+        let rows = self.random.random_range(8..MOST_ROWS_A_NIGHT);
+        Content { seed: self.random.random(), rows, people: self.people }
+    }
+}
+
+fn name(hospital: u32, name: &str) -> Name {
+    Name { hospital, name: name.to_owned() }
+}
+
+/// Does `work` on all `items` at once.
+fn together<T: Send>(
+    items: impl IntoIterator<Item = T>,
+    work: impl Fn(T) -> Result<()> + Sync,
+) -> Result<()> {
+    thread::scope(|scope| {
+        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| work(item))).collect();
+        threads.into_iter().try_for_each(|thread| thread.join().expect("clients do not panic"))
+    })
+}

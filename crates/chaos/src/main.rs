@@ -1,0 +1,104 @@
+//! The fault suite's command. `docs/faults.md` says how to use it.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Parser;
+use trefoil_chaos::load::{self, Load};
+use trefoil_chaos::{check, nemesis, record, summary};
+
+/// More of one kind only hide the others.
+const SHOWN_OF_EACH_PROMISE: usize = 3;
+
+/// Puts a Trefoil network under load and faults, and checks that it keeps its promises.
+#[derive(Parser)]
+#[command(name = "chaos")]
+struct Arguments {
+    /// The program under test
+    #[arg(long, global = true, value_name = "FILE", default_value = "target/release/trefoil")]
+    trefoil: PathBuf,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Start a network on this machine, load it, break it, and check the record
+    Local {
+        #[command(flatten)]
+        load: load::Options,
+        #[command(flatten)]
+        nemesis: nemesis::Options,
+    },
+    /// Load an empty network that runs elsewhere while somebody else breaks it, and check the record
+    Load {
+        /// The folder with researcher.toml and hospital-1.toml onward
+        #[arg(long, value_name = "DIR")]
+        profiles: PathBuf,
+        /// Where to write the record
+        #[arg(long, value_name = "FILE")]
+        record: PathBuf,
+        /// Make this file when the last fault has been undone
+        #[arg(long, value_name = "FILE")]
+        until: PathBuf,
+        #[command(flatten)]
+        load: load::Options,
+    },
+    /// Check a record again
+    Check { record: PathBuf },
+}
+
+fn main() -> Result<ExitCode> {
+    let Arguments { trefoil, command } = Arguments::parse();
+    let passed = match command {
+        Command::Local { load, nemesis } => {
+            let dir = tempfile::Builder::new().prefix("chaos-").tempdir()?.keep();
+            println!(
+                "Seed {}. The record and the logs are in {}, and stay if it fails.",
+                load.seed,
+                dir.display()
+            );
+            let passed = judge(&nemesis::run(&nemesis, &load, &trefoil, &dir)?)?;
+            if passed {
+                std::fs::remove_dir_all(dir)?;
+            }
+            passed
+        }
+        Command::Load { profiles, record, until, load } => {
+            Load::new(&load, &trefoil, &profiles, &record)?.run(|| {
+                println!("The calm is over; the faults may begin.");
+                while !until.try_exists()? {
+                    std::thread::sleep(Duration::from_millis(200));
+                }
+                Ok(())
+            })?;
+            judge(&record)?
+        }
+        Command::Check { record } => judge(&record)?,
+    };
+    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Prints what a record shows, and says whether every promise was kept.
+fn judge(path: &Path) -> Result<bool> {
+    let record = record::read(path)?;
+    let verdict = check::check(&record);
+    println!("{}", summary::summary(&record));
+    println!("{} answers had their traffic compared with that on other rows", verdict.twins_compared);
+    let mut counts = BTreeMap::<_, usize>::new();
+    for violation in &verdict.violations {
+        if *counts.entry(violation.promise).and_modify(|count| *count += 1).or_insert(1)
+            <= SHOWN_OF_EACH_PROMISE
+        {
+            println!("BROKEN {:?}: {}", violation.promise, violation.detail.trim_end());
+        }
+    }
+    match counts.is_empty() {
+        true => println!("Every promise was kept."),
+        false => println!("Broken: {counts:?}"),
+    }
+    Ok(counts.is_empty())
+}

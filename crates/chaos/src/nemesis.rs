@@ -1,0 +1,245 @@
+//! Breaks a network on this machine while it is under load.
+//!
+//! Each share has two holders, so nothing can survive the loss of both copies. The nemesis therefore
+//! lets one party's store be restored before it harms another's. Harm that nobody has been given a
+//! reason to look for may lie for an hour, so after the first of it no other party's store is touched.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use rand::RngExt;
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rustix::process::Signal;
+
+use crate::data::SCHEMA;
+use crate::load::{self, Load};
+use crate::local::{self, Network, Node};
+use crate::record::{Call, Outcome, Reply};
+
+/// The network to break, and how often.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// How many faults. Each kind comes once before any comes again
+    #[arg(long, default_value_t = 2 * FAULTS.len())]
+    pub faults: usize,
+    /// Workers in each party
+    #[arg(long, default_value_t = 2)]
+    pub workers: usize,
+    /// Give each party a second coordinator
+    #[arg(long)]
+    pub standby: bool,
+    /// The longest that a fault lasts, and the longest rest after it
+    #[arg(long, default_value_t = 3000)]
+    pub pace_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Kill(Victim),
+    Pause(Victim),
+    /// A worker is killed and loses its folder.
+    Wipe,
+    /// A party is killed, and comes back with these disks as they were some time ago.
+    Old(&'static [&'static str]),
+    /// Likewise, with nothing on them.
+    Empty(&'static [&'static str]),
+    /// Half of the files in a running party's store are damaged.
+    Rot,
+    /// All files in a running party's store are deleted.
+    Vanish,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Victim {
+    Worker,
+    Coordinator,
+    Party,
+    Everybody,
+}
+
+const BOTH: &[&str] = &["catalog", "store"];
+const FAULTS: [Fault; 16] = [
+    Fault::Kill(Victim::Worker),
+    Fault::Kill(Victim::Coordinator),
+    Fault::Kill(Victim::Party),
+    Fault::Kill(Victim::Everybody),
+    Fault::Pause(Victim::Worker),
+    Fault::Pause(Victim::Coordinator),
+    Fault::Pause(Victim::Party),
+    Fault::Wipe,
+    Fault::Old(&["catalog"]),
+    Fault::Old(&["store"]),
+    Fault::Old(BOTH),
+    Fault::Empty(&["catalog"]),
+    Fault::Empty(&["store"]),
+    Fault::Empty(BOTH),
+    Fault::Rot,
+    Fault::Vanish,
+];
+
+/// Starts a network in `dir`, runs the load and the faults, stops it, and returns the record's path.
+pub fn run(options: &Options, load: &load::Options, trefoil: &Path, dir: &Path) -> Result<PathBuf> {
+    let (schema, record) = (dir.join("schema.sql"), dir.join("record.jsonl"));
+    fs::create_dir(dir.join("network"))?;
+    fs::write(&schema, SCHEMA)?;
+    let network = Network { trefoil: trefoil.into(), dir: dir.join("network") };
+    let mut settings = vec![
+        format!("--schema={}", schema.display()),
+        format!("--hospitals={}", load.hospitals),
+        format!("--workers={}", options.workers),
+        "--policy=open".into(),
+        "--delay-ms=5".into(),
+    ];
+    settings.extend(options.standby.then(|| "--standby".into()));
+    network.dev("up", &settings)?;
+    let load = Load::new(load, trefoil, &network.dir.join("profiles"), &record)?;
+    let (random, backups) = (load.random(0), dir.join("backups"));
+    let mut nemesis = Nemesis { options, network: &network, load: &load, random, backups, rotten: None };
+    load.run(|| nemesis.rage())?;
+    Ok(record)
+}
+
+struct Nemesis<'a> {
+    options: &'a Options,
+    network: &'a Network,
+    load: &'a Load,
+    random: Xoshiro256PlusPlus,
+    backups: PathBuf,
+    /// The party whose store may have damage that it does not know of.
+    rotten: Option<usize>,
+}
+
+impl Nemesis<'_> {
+    fn rage(&mut self) -> Result<()> {
+        (0..3).try_for_each(|party| self.back_up(party))?;
+        let mut deck = Vec::new();
+        for _ in 0..self.options.faults {
+            if deck.is_empty() {
+                deck = FAULTS.to_vec();
+                deck.shuffle(&mut self.random);
+            }
+            if !self.inflict(deck.pop().expect("the deck was refilled"))? {
+                return Ok(());
+            }
+            self.wait();
+            let party = self.random.random_range(0..6);
+            if party < 3 {
+                self.back_up(party)?;
+            }
+        }
+        // What was acknowledged must be on the disks, and not only in some process.
+        self.inflict(Fault::Kill(Victim::Everybody)).map(drop)
+    }
+
+    /// Does and undoes a fault, and says whether the network came back.
+    fn inflict(&mut self, fault: Fault) -> Result<bool> {
+        let touches_store = match fault {
+            Fault::Old(disks) | Fault::Empty(disks) => disks.contains(&"store"),
+            _ => matches!(fault, Fault::Rot | Fault::Vanish),
+        };
+        let party = self.rotten.filter(|_| touches_store).unwrap_or(self.random.random_range(0..3));
+        let nodes = self.victims(fault, party)?;
+        let whom = match &nodes[..] {
+            [node] => format!("{} {} of party {party}", node.role, node.index),
+            _ => format!("{} nodes, party {party}", nodes.len()),
+        };
+        let load = self.load;
+        let outcome =
+            load.recorder.note(&Call::Fault(format!("{fault:?}").replace('"', ""), whom), || {
+                self.harm(fault, party, &nodes)?;
+                Ok(match self.recover(touches_store) {
+                    Ok(()) => Outcome::Done(Reply::Nothing),
+                    Err(error) => {
+                        Outcome::Failed { code: None, stdout: String::new(), stderr: error.to_string() }
+                    }
+                })
+            })?;
+        Ok(matches!(outcome, Outcome::Done(_)))
+    }
+
+    fn victims(&mut self, fault: Fault, party: usize) -> Result<Vec<Node>> {
+        let victim = match fault {
+            Fault::Kill(victim) | Fault::Pause(victim) => victim,
+            Fault::Wipe => Victim::Worker,
+            _ => Victim::Party,
+        };
+        let mut nodes = self.network.nodes()?;
+        nodes.retain(|node| matches!(victim, Victim::Everybody) || node.party == party);
+        match victim {
+            Victim::Worker => nodes.retain(|node| node.role == "worker"),
+            Victim::Coordinator => nodes.retain(|node| node.role == "coordinator"),
+            Victim::Party | Victim::Everybody => return Ok(nodes),
+        }
+        Ok(nodes.choose(&mut self.random).into_iter().cloned().collect())
+    }
+
+    fn harm(&mut self, fault: Fault, party: usize, nodes: &[Node]) -> Result<()> {
+        let network = self.network;
+        match fault {
+            Fault::Pause(_) => local::signal(nodes, Signal::STOP),
+            Fault::Rot | Fault::Vanish => self.rotten = Some(party),
+            _ => network.kill(nodes)?,
+        }
+        let stored = || local::files(&network.disk(party, "store"));
+        match fault {
+            Fault::Kill(_) | Fault::Pause(_) => {}
+            Fault::Wipe => nodes.iter().try_for_each(|node| fs::remove_dir_all(&node.dir))?,
+            Fault::Old(disks) => {
+                for disk in disks {
+                    local::copy(&self.backup(party, disk), &network.disk(party, disk))?;
+                }
+            }
+            Fault::Empty(disks) => {
+                disks.iter().try_for_each(|disk| fs::remove_dir_all(network.disk(party, disk)))?
+            }
+            Fault::Rot => {
+                // A stream of its own, since the number of files differs between runs of one seed.
+                let mut random = self.load.random(self.random.random());
+                stored().iter().step_by(2).try_for_each(|file| local::rot(file, &mut random))?
+            }
+            Fault::Vanish => {
+                stored().iter().try_for_each(|file| local::unless_gone(fs::remove_file(file)))?
+            }
+        }
+        self.wait();
+        if let Fault::Pause(_) = fault {
+            local::signal(nodes, Signal::CONT);
+        }
+        Ok(())
+    }
+
+    fn recover(&self, touched_store: bool) -> Result<()> {
+        self.network.dev("up", &[])?;
+        // A party lists batches only once it has fetched the objects that it lacked when it started.
+        let began = Instant::now();
+        while touched_store && !matches!(self.load.call(&Call::List(1))?, Outcome::Done(_)) {
+            if began.elapsed() > self.load.patience() {
+                bail!("the store was not restored");
+            }
+            sleep(Duration::from_millis(200));
+        }
+        Ok(())
+    }
+
+    /// Copies a party's disks at one moment, as a snapshot of its volumes would.
+    fn back_up(&mut self, party: usize) -> Result<()> {
+        let nodes = self.victims(Fault::Pause(Victim::Party), party)?;
+        local::signal(&nodes, Signal::STOP);
+        let copy = |disk: &&str| local::copy(&self.network.disk(party, disk), &self.backup(party, disk));
+        let copied = BOTH.iter().try_for_each(copy);
+        local::signal(&nodes, Signal::CONT);
+        copied
+    }
+
+    fn backup(&self, party: usize, disk: &str) -> PathBuf {
+        self.backups.join(format!("{party}-{disk}"))
+    }
+
+    fn wait(&mut self) {
+        sleep(Duration::from_millis(self.random.random_range(0..=self.options.pace_ms)));
+    }
+}
