@@ -24,7 +24,7 @@ use crate::record::{Call, Outcome, Reply};
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     /// How many faults. Each kind comes once before any comes again
-    #[arg(long, default_value_t = 2 * FAULTS.len())]
+    #[arg(long, default_value_t = 2 * KINDS)]
     pub faults: usize,
     /// Workers in each party
     #[arg(long, default_value_t = 2)]
@@ -62,7 +62,9 @@ enum Victim {
 }
 
 const BOTH: &[&str] = &["catalog", "store"];
-const FAULTS: [Fault; 16] = [
+/// How many kinds of fault there are.
+pub const KINDS: usize = 16;
+const FAULTS: [Fault; KINDS] = [
     Fault::Kill(Victim::Worker),
     Fault::Kill(Victim::Coordinator),
     Fault::Kill(Victim::Party),

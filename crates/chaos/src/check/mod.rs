@@ -82,6 +82,7 @@ pub fn check(record: &[Entry]) -> Verdict {
     let answered: Vec<Answered> = answered.collect();
     check_answers(&answered, &history, &mut verdict);
     check_order(record, &answered, &history, &mut verdict);
+    check_padding(record, &mut verdict);
     check_traffic(&answered, &history, &mut verdict);
     verdict
 }
@@ -148,6 +149,26 @@ fn check_order(record: &[Entry], answered: &[Answered], history: &History, verdi
         if let Some(batch) = history.in_snapshot(*snapshot).find(|batch| batch.first_sent_ms > entry.ended_ms)
         {
             verdict.breach(Promise::OneSnapshot, entry, format!("{:?} was not yet sent", batch.receipt.name));
+        }
+    }
+}
+
+/// The padded sizes are public, so they may depend on the numbers of rows alone.
+fn check_padding(record: &[Entry], verdict: &mut Verdict) {
+    let mut first_seen = BTreeMap::new();
+    for entry in record {
+        if let (Call::Upload(_, content), Outcome::Done(Reply::Acknowledged(receipt))) =
+            (&entry.call, &entry.outcome)
+        {
+            let (now, then) =
+                (&receipt.table_rows, *first_seen.entry(content.rows).or_insert(&receipt.table_rows));
+            if now != then {
+                verdict.breach(
+                    Promise::EqualTraffic,
+                    entry,
+                    format!("padded to {now:?}, and as many rows to {then:?}"),
+                );
+            }
         }
     }
 }

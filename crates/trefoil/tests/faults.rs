@@ -1,0 +1,22 @@
+//! A short run of the fault suite on the real program: every kind of fault once, under load.
+
+use std::path::Path;
+
+use trefoil_chaos::{check, load, nemesis, record, summary};
+
+#[test]
+fn every_promise_is_kept_through_every_kind_of_fault() {
+    let dir = tempfile::Builder::new().prefix("chaos-").tempdir().unwrap().keep();
+    println!("The record and the logs stay in {} if this fails.", dir.display());
+    // The patience tells a hang from a slow, shared machine. It does not judge speed.
+    let load =
+        load::Options { seed: 1, hospitals: 3, researchers: 1, rows: 1500, calm_s: 1, patience_s: 300 };
+    let faults = nemesis::Options { faults: nemesis::KINDS, workers: 2, standby: true, pace_ms: 2000 };
+    let path = nemesis::run(&faults, &load, Path::new(env!("CARGO_BIN_EXE_trefoil")), &dir).unwrap();
+    let record = record::read(&path).unwrap();
+    println!("{}", summary::summary(&record));
+    let verdict = check::check(&record);
+    assert!(verdict.violations.is_empty(), "{:#?}", verdict.violations);
+    assert!(verdict.twins_compared > 0);
+    std::fs::remove_dir_all(dir).unwrap();
+}
