@@ -5,6 +5,7 @@
 //! reason to look for may lie for an hour, so after the first of it no other party's store is touched.
 
 use std::fs;
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -26,6 +27,9 @@ pub struct Options {
     /// How many faults. Each kind comes once before any comes again
     #[arg(long, default_value_t = 2 * KINDS)]
     pub faults: usize,
+    /// After this many faults, the next waits until some upload has been acknowledged
+    #[arg(long, default_value = "3")]
+    pub burst: NonZero<usize>,
     /// Workers in each party
     #[arg(long, default_value_t = 2)]
     pub workers: usize,
@@ -61,6 +65,8 @@ enum Victim {
     Everybody,
 }
 
+/// The longest wait for the end of a merge.
+const AMBUSH: Duration = Duration::from_secs(20);
 const BOTH: &[&str] = &["catalog", "store"];
 /// How many kinds of fault there are.
 pub const KINDS: usize = 16;
@@ -119,7 +125,12 @@ impl Nemesis<'_> {
     fn rage(&mut self) -> Result<()> {
         (0..3).try_for_each(|party| self.back_up(party))?;
         let mut deck = Vec::new();
-        for _ in 0..self.options.faults {
+        for done in 0..self.options.faults {
+            if done % self.options.burst == 0 && done > 0 && !self.await_commit() {
+                let stuck =
+                    Call::Fault("None".into(), "no upload was acknowledged after the last burst".into());
+                return self.load.recorder.note(&stuck, || Ok(Outcome::Hung)).map(drop);
+            }
             if deck.is_empty() {
                 deck = FAULTS.to_vec();
                 deck.shuffle(&mut self.random);
@@ -135,6 +146,23 @@ impl Nemesis<'_> {
         }
         // What was acknowledged must be on the disks, and not only in some process.
         self.inflict(Fault::Kill(Victim::Everybody)).map(drop)
+    }
+
+    /// Lets a batch through, and says whether one came. Half of the time it then lies in wait for the
+    /// end of the next merge, since a fault at a random moment would seldom hit a commit.
+    fn await_commit(&mut self) -> bool {
+        let (recorder, patience) = (&self.load.recorder, self.load.patience());
+        let before = recorder.newest_snapshot();
+        if !comes_true(patience, || recorder.newest_snapshot() > before) {
+            return false;
+        }
+        if self.random.random() {
+            let timelines = self.network.disk(self.random.random_range(0..3), "store").join("timelines");
+            let before = local::files(&timelines);
+            comes_true(AMBUSH, || local::files(&timelines).iter().any(|file| !before.contains(file)));
+            sleep(Duration::from_millis(self.random.random_range(0..300)));
+        }
+        true
     }
 
     /// Does and undoes a fault, and says whether the network came back.
@@ -244,4 +272,12 @@ impl Nemesis<'_> {
     fn wait(&mut self) {
         sleep(Duration::from_millis(self.random.random_range(0..=self.options.pace_ms)));
     }
+}
+
+fn comes_true(within: Duration, condition: impl Fn() -> bool) -> bool {
+    let deadline = Instant::now() + within;
+    while !condition() && Instant::now() < deadline {
+        sleep(Duration::from_millis(10));
+    }
+    condition()
 }

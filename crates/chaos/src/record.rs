@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -103,6 +104,7 @@ pub struct Recorder {
     file: Mutex<File>,
     start: Instant,
     phase: Mutex<(Phase, Instant)>,
+    newest_snapshot: AtomicU64,
 }
 
 impl Recorder {
@@ -110,12 +112,22 @@ impl Recorder {
     pub fn create(path: &Path) -> Result<Self> {
         let file = File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
         let start = Instant::now();
-        Ok(Self { file: Mutex::new(file), start, phase: Mutex::new((Phase::Loading, start)) })
+        Ok(Self {
+            file: Mutex::new(file),
+            start,
+            phase: Mutex::new((Phase::Loading, start)),
+            newest_snapshot: 0.into(),
+        })
     }
 
     /// The present phase, and when it began.
     pub fn phase(&self) -> (Phase, Instant) {
         *self.phase.lock().expect("no holder panics")
+    }
+
+    /// The newest snapshot that a hospital has a receipt for.
+    pub fn newest_snapshot(&self) -> u64 {
+        self.newest_snapshot.load(Ordering::Relaxed)
     }
 
     /// Begins the next phase.
@@ -128,6 +140,9 @@ impl Recorder {
         let now_ms = || self.start.elapsed().as_millis() as u64;
         let (phase, began_ms) = (self.phase().0, now_ms());
         let outcome = make()?;
+        if let Outcome::Done(Reply::Acknowledged(receipt)) = &outcome {
+            self.newest_snapshot.fetch_max(receipt.added, Ordering::Relaxed);
+        }
         let entry = Entry { began_ms, ended_ms: now_ms(), phase, call: call.clone(), outcome };
         let line = serde_json::to_string(&entry)? + "\n";
         self.file.lock().expect("no holder panics").write_all(line.as_bytes())?;

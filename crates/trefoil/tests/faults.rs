@@ -11,7 +11,13 @@ fn every_promise_is_kept_through_every_kind_of_fault() {
     // The patience tells a hang from a slow, shared machine. It does not judge speed.
     let load =
         load::Options { seed: 1, hospitals: 3, researchers: 1, rows: 1500, calm_s: 1, patience_s: 300 };
-    let faults = nemesis::Options { faults: nemesis::KINDS, workers: 2, standby: true, pace_ms: 2000 };
+    let faults = nemesis::Options {
+        faults: nemesis::KINDS,
+        burst: 3.try_into().unwrap(),
+        workers: 2,
+        standby: true,
+        pace_ms: 2000,
+    };
     let path = nemesis::run(&faults, &load, Path::new(env!("CARGO_BIN_EXE_trefoil")), &dir).unwrap();
     let record = record::read(&path).unwrap();
     println!("{}", summary::summary(&record));

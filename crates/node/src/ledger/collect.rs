@@ -61,6 +61,9 @@ impl Collector {
         }
 
         let folders = ledger.parts.shares.folders().await?;
+        if ledger.lacks_a_raw_batch(&folders) {
+            ledger.damage_found.notify_one();
+        }
         let keep = ledger.objects_to_keep(agreed.oldest_in_use);
         let withdrawn = ledger.withdrawn_folders();
         self.unclaimed.retain(|folder, _| !keep.contains_key(folder) && folders.contains(folder));
@@ -102,6 +105,13 @@ impl Ledger {
         self.intake.datasets().iter().for_each(&mut add);
         self.log.history().datasets_since(oldest_in_use).for_each(add);
         keep
+    }
+
+    /// Only a withdrawal reads raw batches, so their loss would otherwise wait for the next scrub.
+    fn lacks_a_raw_batch(&self, folders: &[Folder]) -> bool {
+        let (history, folders) = (self.log.history(), BTreeSet::from_iter(folders));
+        let mut raw = history.live_batches().flat_map(|batch| &batch.datasets);
+        raw.any(|dataset| !dataset.chunks.is_empty() && !folders.contains(&dataset.folder))
     }
 
     fn withdrawn_folders(&self) -> BTreeSet<Folder> {

@@ -18,6 +18,8 @@ use super::POLL;
 
 const PREFIX: &str = "passed/";
 const WISHES_PER_HOSPITAL: usize = 64;
+/// How long a try that came to nothing stands. It outlasts the patience of the client that waited.
+const FAILURE_STANDS: Duration = Duration::from_secs(20);
 
 /// What a hospital wants.
 #[derive(Clone, Serialize, Deserialize)]
@@ -67,8 +69,16 @@ pub(super) enum Stage {
 pub(super) struct Waiting {
     pub(super) wish: Wish,
     pub(super) stage: Stage,
-    /// When its hospital, or a merge, last showed an interest.
+    /// When its hospital, or a merge, last showed an interest; or when it failed.
     pub(super) touched: Instant,
+}
+
+impl Waiting {
+    /// A withdrawal is the same wish each time it is asked for, so its failure must not last for ever.
+    fn may_begin_again(&self) -> bool {
+        matches!(self.stage, Stage::Failed(Failure::Unavailable(_)))
+            && self.touched.elapsed() > FAILURE_STANDS
+    }
 }
 
 #[derive(Default)]
@@ -106,7 +116,10 @@ impl Intake {
         let (digest, hospital) = (wish.digest(), wish.name().hospital);
         self.wishes.send_if_modified(|wishes| {
             let theirs = wishes.waiting.values().filter(|other| other.wish.name().hospital == hospital);
-            let is_new = !wishes.waiting.contains_key(&digest) && theirs.count() < WISHES_PER_HOSPITAL;
+            let is_new = match wishes.waiting.get(&digest) {
+                Some(known) => known.may_begin_again(),
+                None => theirs.count() < WISHES_PER_HOSPITAL,
+            };
             if is_new {
                 wishes.waiting.insert(digest, Waiting { wish, stage, touched: Instant::now() });
             }
@@ -123,7 +136,12 @@ impl Intake {
     /// Looks a wish up, and keeps it from being forgotten.
     pub(super) fn touch(&self, digest: &Digest) -> Option<(Wish, Stage)> {
         self.wishes.send_if_modified(|wishes| {
-            wishes.waiting.entry(*digest).and_modify(|waiting| waiting.touched = Instant::now());
+            let waiting = wishes.waiting.get_mut(digest);
+            if let Some(waiting) =
+                waiting.filter(|it| !matches!(it.stage, Stage::Failed(Failure::Unavailable(_))))
+            {
+                waiting.touched = Instant::now();
+            }
             false
         });
         self.look_up(digest)
@@ -145,7 +163,14 @@ impl Intake {
         Ok(())
     }
 
+    /// Those of `digests` that this party would not merge.
+    pub(super) fn not_passed(&self, mut digests: Vec<Digest>) -> Vec<Digest> {
+        digests.retain(|digest| !matches!(self.look_up(digest), Some((_, Stage::Passed))));
+        digests
+    }
+
     pub(super) fn fail(&self, digest: &Digest, failure: Failure) {
+        self.touch(digest);
         self.advance(digest, |stage| !matches!(stage, Stage::Failed(_)), Stage::Failed(failure));
     }
 

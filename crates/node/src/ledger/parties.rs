@@ -39,6 +39,8 @@ pub(super) enum Request {
     Merge { order: MergeOrder, round: u64 },
     /// From the proposer: sign the snapshot of that merge, with these commitments.
     Sign { order: MergeOrder, commitments: Vec<Vec<[Commitment; 3]>> },
+    /// From the proposer: which of these wishes have not passed here?
+    NotPassed(Vec<Digest>),
     /// From the proposer: that merge will never be signed.
     Abandon(MergeOrder),
     /// From the proposer: there is a new entry to fetch.
@@ -81,6 +83,7 @@ impl Ledger {
                 Request::Judge { order, round } => reply(self.poll_verdict(order, round).await),
                 Request::Merge { order, round } => reply(self.poll_merge(order, round).await),
                 Request::Sign { order, commitments } => reply(self.sign(&order, commitments).await),
+                Request::NotPassed(wishes) => reply(Ok(self.intake.not_passed(wishes))),
                 Request::Abandon(order) => reply(self.abandon(&order).await),
                 Request::Learn => reply(self.fetch_log(PROPOSER).await.map(drop)),
             }

@@ -40,7 +40,8 @@ impl Ledger {
                 .filter(|(_, waiting)| matches!(waiting.stage, Stage::Arrived | Stage::Passed))
                 .map(|(digest, waiting)| (*digest, waiting.wish.clone()))
                 .collect();
-            admitting.extract_if(|digest, _| !due.contains_key(digest)).for_each(|(_, task)| task.abort());
+            let over = admitting.extract_if(|digest, task| !due.contains_key(digest) || task.is_finished());
+            over.for_each(|(_, task)| task.abort());
             for (digest, wish) in due {
                 admitting.entry(digest).or_insert_with(|| tasks.spawn(self.clone().admit(wish)));
             }
@@ -75,8 +76,15 @@ impl Ledger {
                 None => self.gather().await,
             };
             let began = Instant::now();
-            match self.persevere("a merge", || self.commit(&order)).await {
-                Ok(()) => {
+            let attempt = || async {
+                match self.commit(&order).await {
+                    Err(Failure::Unavailable(_)) if self.readmit_forgotten(&order).await => Ok(false),
+                    ending => ending.map(|()| true),
+                }
+            };
+            match self.persevere("a merge", attempt).await {
+                Ok(false) => self.call_off(order).await,
+                Ok(true) => {
                     let (snapshot, wishes) = (self.log.history().head().number, order.wishes.len());
                     tracing::info!(
                         snapshot,
@@ -147,6 +155,19 @@ impl Ledger {
         Ok(self.log.complete(snapshot, signatures.into()).await?)
     }
 
+    /// A party that has lost its catalog no longer knows that it checked a batch, and will never merge
+    /// it. Sends such wishes back to be checked again, and says whether there were any.
+    async fn readmit_forgotten(self: &Arc<Self>, order: &MergeOrder) -> bool {
+        let request = Request::NotPassed(order.wishes.clone());
+        let replies = join_all(self.peers().map(|peer| self.ask::<Vec<Digest>>(peer, &request))).await;
+        let forgotten: Vec<Digest> = replies.into_iter().flatten().flatten().collect();
+        for wish in &forgotten {
+            tracing::warn!(%wish, "a party has forgotten a wish, so it is checked again");
+            self.intake.advance(wish, |it| matches!(it, Stage::Admitted(_)), Stage::Passed);
+        }
+        !forgotten.is_empty()
+    }
+
     async fn give_up(self: &Arc<Self>, order: MergeOrder, failure: Failure) {
         tracing::error!(%failure, "gave up a merge");
         // Whatever a party said, the batches are not at fault.
@@ -155,6 +176,10 @@ impl Ledger {
             other => other,
         };
         order.wishes.iter().for_each(|wish| self.intake.fail(wish, failure.clone()));
+        self.call_off(order).await;
+    }
+
+    async fn call_off(self: &Arc<Self>, order: MergeOrder) {
         let request = Request::Abandon(order);
         join_all((0..PARTIES).map(|party| self.ask::<()>(party, &request))).await;
         if let Err(error) = self.parts.term.write(&[(ORDER_KEY, None)]).await {
@@ -164,9 +189,9 @@ impl Ledger {
 
     /// Tries again after a crash or a timeout, and after nothing else. A try counts only once all
     /// three parties are back, so an outage alone never costs the work done so far.
-    async fn persevere<F>(self: &Arc<Self>, what: &str, attempt: impl Fn() -> F) -> Result<(), Failure>
+    async fn persevere<T, F>(self: &Arc<Self>, what: &str, attempt: impl Fn() -> F) -> Result<T, Failure>
     where
-        F: Future<Output = Result<(), Failure>>,
+        F: Future<Output = Result<T, Failure>>,
     {
         for tries in 1..TRIES {
             match attempt().await {

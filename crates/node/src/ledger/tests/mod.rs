@@ -228,6 +228,35 @@ async fn damage_is_mended_when_read_and_the_rest_by_the_scrub() {
 }
 
 #[tokio::test]
+async fn a_raw_batch_that_vanishes_from_a_running_party_is_fetched_again() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let raw = cluster.newest(0).await.change.added[0].clone();
+    fs::remove_dir_all(cluster.path(1, "store/uploads")).unwrap();
+    cluster.upload(2, "second", &[2]).await.unwrap();
+    for (_, id) in raw.datasets.iter().flat_map(|dataset| dataset.objects_of_party(1)) {
+        eventually(async || cluster.shares(1).get(&id).await.is_ok()).await;
+    }
+}
+
+#[tokio::test]
+async fn an_upload_outlives_a_catalog_that_is_lost_during_its_merge() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let catalog = trefoil_store::catalog::open(cluster.path(0, "catalog").to_str().unwrap()).await.unwrap();
+    let order = async || catalog.get("merge/order").await.unwrap();
+    let earlier = order().await;
+    let lose_catalog = async {
+        eventually(async || order().await != earlier).await;
+        cluster.kill_party(1);
+        fs::remove_dir_all(cluster.path(1, "catalog")).unwrap();
+        cluster.start_party(1);
+    };
+    tokio::join!(cluster.upload(2, "second", &[2]), lose_catalog).0.unwrap();
+    cluster.assert_holds(&[1, 2]).await;
+}
+
+#[tokio::test]
 async fn a_store_that_takes_no_upload_harms_nothing() {
     refuses_and_recovers("store/uploads").await;
 }
