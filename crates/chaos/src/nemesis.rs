@@ -27,9 +27,10 @@ pub struct Options {
     /// How many faults. Each kind comes once before any comes again
     #[arg(long, default_value_t = 2 * KINDS)]
     pub faults: usize,
-    /// After this many faults, the next waits until some upload has been acknowledged
-    #[arg(long, default_value = "3")]
-    pub burst: NonZero<usize>,
+    /// After this many faults, the next waits until some upload has been acknowledged. Without it they
+    /// follow each other regardless, and few merges get as far as their commit
+    #[arg(long)]
+    pub burst: Option<NonZero<usize>>,
     /// Workers in each party
     #[arg(long, default_value_t = 2)]
     pub workers: usize,
@@ -126,7 +127,7 @@ impl Nemesis<'_> {
         (0..3).try_for_each(|party| self.back_up(party))?;
         let mut deck = Vec::new();
         for done in 0..self.options.faults {
-            if done % self.options.burst == 0 && done > 0 && !self.await_commit() {
+            if done > 0 && self.options.burst.is_some_and(|burst| done % burst == 0) && !self.await_commit() {
                 let stuck =
                     Call::Fault("None".into(), "no upload was acknowledged after the last burst".into());
                 return self.load.recorder.note(&stuck, || Ok(Outcome::Hung)).map(drop);

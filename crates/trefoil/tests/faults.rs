@@ -13,7 +13,7 @@ fn every_promise_is_kept_through_every_kind_of_fault() {
         load::Options { seed: 1, hospitals: 3, researchers: 1, rows: 1500, calm_s: 1, patience_s: 300 };
     let faults = nemesis::Options {
         faults: nemesis::KINDS,
-        burst: 3.try_into().unwrap(),
+        burst: 3.try_into().ok(),
         workers: 2,
         standby: true,
         pace_ms: 2000,

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::data::{Content, Tables};
-use crate::record::{Name, Receipt};
+use crate::record::{Name, Phase, Receipt};
 
 const FIRST: Content = Content { seed: 1, rows: 800, people: 20 };
 const SECOND: Content = Content { seed: 2, ..FIRST };
