@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use trefoil_node::Status;
 pub use trefoil_node::query::Explanation;
-use trefoil_schema::{Schema, Sizes};
+use trefoil_schema::Sizes;
 use trefoil_store::upload::Failure;
 use trefoil_wire::{Endpoint, PARTIES, Profile};
 
@@ -23,6 +23,44 @@ pub struct Forecast {
     pub cores: usize,
 }
 
+/// The links between the parties, as an expected time assumes them.
+#[derive(Clone, Copy, Debug)]
+pub struct Links {
+    /// Each way.
+    pub delay_ms: f64,
+    /// From one party to another, if there is a limit.
+    pub bandwidth_mbit: Option<f64>,
+}
+
+impl Default for Links {
+    fn default() -> Links {
+        Links { delay_ms: 5.0, bandwidth_mbit: None }
+    }
+}
+
+impl Forecast {
+    /// The plan as a tree, and its cost in words.
+    pub fn describe(&self, Links { delay_ms, bandwidth_mbit }: Links) -> String {
+        let Forecast { explanation: plan, snapshot, cores } = self;
+        let Explanation { stored_rows, stages, tasks, bytes_sent, rounds, .. } = plan;
+        let per_row = |total: u64| total as f64 / plan.stored_rows.max(1) as f64;
+        let mut text = "ANDs a row  round  operator\n".to_owned();
+        for operator in &plan.operators {
+            let (gates, indent) = (per_row(operator.gates), "  ".repeat(operator.depth));
+            text += &format!("{gates:>10.1}  {:>5}  {indent}{}\n", operator.round, operator.description);
+        }
+        let seconds = plan.expected_seconds(*cores, delay_ms, bandwidth_mbit);
+        let limit = bandwidth_mbit.map_or(String::new(), |mbit| format!(" at {mbit} Mbit/s"));
+        format!(
+            "{text}\nSnapshot {snapshot} has {stored_rows} rows, padding included.\n\
+             The query is {tasks} tasks in {stages} stages, and takes {rounds} rounds.\n\
+             Each party sends {bytes_sent} bytes, {:.1} a row.\n\
+             Expect about {seconds:.1} s, with {cores} cores a party and {delay_ms} ms each way{limit}.",
+            per_row(*bytes_sent)
+        )
+    }
+}
+
 /// Asks the parties for the public sizes, and plans `sql` for them.
 pub async fn run(profile: &Profile, sql: &str) -> Result<Forecast, QueryError> {
     let endpoint = &Endpoint::client(profile).map_err(Failure::from)?;
@@ -38,13 +76,11 @@ pub async fn run(profile: &Profile, sql: &str) -> Result<Forecast, QueryError> {
     statuses.sort_by_key(|status| status.table_rows.iter().fold(0, |sum, &rows| rows.saturating_add(sum)));
     let Status { snapshot, table_rows, .. } = statuses.swap_remove(1);
 
-    let network = &profile.network;
-    let schema = Schema::parse(&network.schema, network.hospitals.iter().copied().max().unwrap_or(0));
-    let schema = schema.map_err(|error| Failure::Refused(error.to_string()))?;
+    let schema = crate::schema_of(profile)?;
     if table_rows.len() != schema.tables.len() {
         return Err(Failure::Refused("the parties have another schema than this profile".into()).into());
     }
-    let (sql, policy) = (sql.to_owned(), network.policy);
+    let (sql, policy) = (sql.to_owned(), profile.network.policy);
     let explain = move || Explanation::of(&schema, &Sizes::new(&schema, table_rows), &sql, policy);
     let explained = tokio::task::spawn_blocking(explain).await;
     let explanation = explained.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))?;

@@ -6,3 +6,13 @@ pub mod files;
 pub mod query;
 pub mod synth;
 pub mod upload;
+
+use trefoil_schema::Schema;
+use trefoil_wire::Profile;
+
+/// The tables of the profile's network.
+pub fn schema_of(profile: &Profile) -> Result<Schema, upload::Failure> {
+    let network = &profile.network;
+    let schema = Schema::parse(&network.schema, network.hospitals.iter().copied().max().unwrap_or(0));
+    schema.map_err(|error| upload::Failure::Refused(format!("the profile's schema: {error}")))
+}

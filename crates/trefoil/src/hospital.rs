@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use trefoil_client::files::check_files;
 use trefoil_client::upload::{self, Acknowledgment, Progress};
-use trefoil_schema::{Datum, Schema};
+use trefoil_schema::Datum;
 use trefoil_wire::{Profile, Role};
 
 use crate::failure::{Blame, Failure};
@@ -80,9 +80,7 @@ fn check(profile: &Profile, files: &[(String, PathBuf)]) -> Result<(), Failure> 
     let Role::Hospital(hospital) = profile.role else {
         return Err(Failure::bad_input("this is not a hospital's profile"));
     };
-    let network = &profile.network;
-    let schema = Schema::parse(&network.schema, network.hospitals.last().copied().unwrap_or(0))
-        .or_bad_input("the schema")?;
+    let schema = trefoil_client::schema_of(profile)?;
     let mut problems = 0u64;
     let good_rows = check_files(&schema, hospital, files, |problem| {
         problems += 1;

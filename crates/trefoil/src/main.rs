@@ -9,6 +9,7 @@ mod files;
 mod hospital;
 mod output;
 mod progress;
+mod proxy;
 mod query;
 mod serve;
 mod setup;
@@ -36,6 +37,8 @@ enum Command {
     Query(query::Arguments),
     /// Show a query's plan and what it will cost, without running it
     Explain(explain::Arguments),
+    /// Serve PostgreSQL clients on this machine
+    Proxy(proxy::Arguments),
     /// Upload a hospital's batch, all or nothing
     Upload(hospital::Upload),
     /// List a hospital's batches
@@ -69,6 +72,7 @@ impl Command {
         match self {
             Command::Query(arguments) => query::run(arguments).await,
             Command::Explain(arguments) => explain::run(arguments).await,
+            Command::Proxy(arguments) => proxy::run(arguments).await,
             Command::Upload(arguments) => hospital::upload(arguments).await,
             Command::Batches(arguments) => hospital::batches(arguments).await,
             Command::Withdraw(arguments) => hospital::withdraw(arguments).await,

@@ -9,7 +9,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::future::try_join_all;
 use serde::Serialize;
-use trefoil_schema::Schema;
 use trefoil_store::BatchName;
 use trefoil_store::commit::PROPOSER;
 pub use trefoil_store::upload::{Failure, Receipt};
@@ -151,11 +150,9 @@ impl Hospital {
 }
 
 fn prepare(profile: &Profile, name: BatchName, files: &[(String, PathBuf)]) -> Result<SharedBatch, Failure> {
-    let refused = |error: &dyn std::error::Error| Failure::Refused(error.to_string());
-    let network = &profile.network;
-    let last_hospital = network.hospitals.last().copied().unwrap_or(1);
-    let schema = Schema::parse(&network.schema, last_hospital).map_err(|error| refused(&error))?;
-    let plain = crate::files::read_batch(&schema, name.hospital, files).map_err(|error| refused(&error))?;
+    let schema = crate::schema_of(profile)?;
+    let plain = crate::files::read_batch(&schema, name.hospital, files);
+    let plain = plain.map_err(|error| Failure::Refused(error.to_string()))?;
     Ok(SharedBatch::new(&schema, name, &profile.key, plain))
 }
 

@@ -85,7 +85,8 @@ pub enum DataError {
 }
 
 impl Heading {
-    pub(super) fn of(field: &Field) -> Heading {
+    /// The heading of a query's column.
+    pub fn of(field: &Field) -> Heading {
         let kind = match field.column.ty() {
             Type::Boolean => Kind::Boolean,
             Type::Integer => Kind::Integer,

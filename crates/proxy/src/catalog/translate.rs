@@ -1,0 +1,110 @@
+//! From PostgreSQL's dialect to SQLite's, for queries of the catalog.
+
+use std::ops::ControlFlow;
+
+use sqlparser::ast::{
+    BinaryOperator, Expr, ObjectName, SelectItem, SetExpr, Statement, TableFactor, visit_expressions,
+    visit_expressions_mut, visit_relations,
+};
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::parser::Parser;
+
+use super::CONSTANT_FUNCTIONS;
+
+/// Catalogs of things that Trefoil does not have. Queries that start from one are often the most exotic.
+const ALWAYS_EMPTY: [&str; 10] = [
+    "pg_constraint",
+    "pg_enum",
+    "pg_extension",
+    "pg_index",
+    "pg_inherits",
+    "pg_policy",
+    "pg_proc",
+    "pg_publication",
+    "pg_statistic_ext",
+    "pg_trigger",
+];
+
+pub enum Translation {
+    Sqlite(String),
+    /// With the names of the columns.
+    NoRows(Vec<String>),
+}
+
+/// `None` unless `sql` is a query that reads the catalog, or calls one of its functions and reads nothing.
+pub fn translate(sql: &str) -> Option<Translation> {
+    let mut statements = Parser::parse_sql(&PostgreSqlDialect {}, sql).ok()?;
+    let [statement @ Statement::Query(_)] = &mut statements[..] else { return None };
+    let (mut reads_tables, mut reads_catalog) = (false, false);
+    _ = visit_relations(&*statement, |name| {
+        let name = name.to_string().to_lowercase().replace('"', "");
+        reads_catalog |= name.starts_with("pg_") || name.starts_with("information_schema.");
+        reads_tables = true;
+        ControlFlow::<()>::Continue(())
+    });
+    let calls_catalog = visit_expressions(&*statement, |expression| match expression {
+        Expr::Function(call) if CONSTANT_FUNCTIONS.iter().any(|known| known.0 == last_part(&call.name)) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    });
+    if !reads_catalog && (reads_tables || calls_catalog.is_continue()) {
+        return None;
+    }
+    if let Statement::Query(query) = statement
+        && let Some(names) = columns_if_empty(&query.body)
+    {
+        return Some(Translation::NoRows(names));
+    }
+    _ = visit_expressions_mut(statement, |expression| {
+        if let Some(simpler) = in_sqlite(expression) {
+            *expression = simpler;
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    Some(Translation::Sqlite(statement.to_string()))
+}
+
+fn last_part(name: &ObjectName) -> String {
+    name.0.last().and_then(|part| part.as_ident()).map(|part| part.value.to_lowercase()).unwrap_or_default()
+}
+
+fn columns_if_empty(body: &SetExpr) -> Option<Vec<String>> {
+    let is_empty = |table: &TableFactor| matches!(table, TableFactor::Table { name, .. } if ALWAYS_EMPTY.contains(&last_part(name).as_str()));
+    let name = |item: &SelectItem| match item {
+        SelectItem::ExprWithAlias { alias, .. } => alias.value.clone(),
+        other => other.to_string().rsplit('.').next().unwrap_or_default().to_owned(),
+    };
+    match body {
+        SetExpr::Select(select) if select.from.iter().any(|from| is_empty(&from.relation)) => {
+            Some(select.projection.iter().map(name).collect())
+        }
+        SetExpr::SetOperation { left, right, .. } => columns_if_empty(right).and(columns_if_empty(left)),
+        _ => None,
+    }
+}
+
+/// What stands for `expression` in SQLite, if it has to change. Its operands have changed already.
+fn in_sqlite(expression: &Expr) -> Option<Expr> {
+    let matches = |text: &Expr, pattern: &Expr, negated| {
+        Some(Expr::RLike { negated, expr: text.clone().into(), pattern: pattern.clone().into(), regexp: true })
+    };
+    match expression {
+        // SQLite compares values by themselves, whatever their type is said to be.
+        Expr::Cast { expr, .. } | Expr::Collate { expr, .. } => Some(Expr::Nested(expr.clone())),
+        Expr::BinaryOp { left, op: BinaryOperator::PGRegexMatch, right } => matches(left, right, false),
+        Expr::BinaryOp { left, op: BinaryOperator::PGRegexNotMatch, right } => matches(left, right, true),
+        Expr::BinaryOp { left, op: BinaryOperator::PGCustomBinaryOperator(name), right } => match name.last()?.as_str() {
+            operator @ ("~" | "!~") => matches(left, right, operator == "!~"),
+            _ => None,
+        },
+        Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => match &**right {
+            Expr::Array(array) => Some(Expr::InList { expr: left.clone(), list: array.elem.clone(), negated: false }),
+            _ => None,
+        },
+        Expr::Function(call) => {
+            let mut call = call.clone();
+            call.name.0.drain(..call.name.0.len().saturating_sub(1));
+            Some(Expr::Function(call))
+        }
+        _ => None,
+    }
+}

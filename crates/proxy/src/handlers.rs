@@ -1,0 +1,206 @@
+//! The session, as `pgwire` wants to see it.
+
+use std::fmt::Debug;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::{Sink, SinkExt};
+use pgwire::api::auth::sasl::SASLAuthStartupHandler;
+use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramAuth, gen_salted_password};
+use pgwire::api::auth::{AuthSource, DefaultServerParameterProvider, LoginInfo, Password, StartupHandler};
+use pgwire::api::cancel::{CancelHandler, DefaultCancelHandler};
+use pgwire::api::portal::{Format, Portal};
+use pgwire::api::query::{ExtendedQueryHandler, SimpleQueryHandler};
+use pgwire::api::results::{DescribePortalResponse, FieldFormat, FieldInfo, Response, Tag};
+use pgwire::api::stmt::QueryParser;
+use pgwire::api::{ClientInfo, ConnectionManager, PgWireServerHandlers, Type};
+use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
+use pgwire::messages::PgWireBackendMessage as Message;
+use trefoil_client::query::Progress;
+
+use crate::catalog::SERVER_VERSION;
+use crate::error::{BAD_QUERY, Error};
+use crate::session::{Outcome, Session};
+use crate::text::Text;
+use crate::values;
+
+const NOTICE_EVERY: Duration = Duration::from_secs(5);
+
+/// The password, salted as SCRAM needs it.
+pub struct Secret {
+    salt: Vec<u8>,
+    salted: Vec<u8>,
+}
+
+impl Secret {
+    pub fn new(password: &str) -> PgWireResult<Secret> {
+        let salt = trefoil_wire::random_bytes::<16>().to_vec();
+        Ok(Secret { salted: gen_salted_password(password, &salt, SCRAM_ITERATIONS)?, salt })
+    }
+}
+
+impl Debug for Secret {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Secret(..)")
+    }
+}
+
+#[async_trait]
+impl AuthSource for Secret {
+    async fn get_password(&self, _: &LoginInfo) -> PgWireResult<Password> {
+        Ok(Password::new(Some(self.salt.clone()), self.salted.clone()))
+    }
+}
+
+/// For one connection.
+pub struct Handlers {
+    pub session: Arc<Session>,
+    pub secret: Arc<Secret>,
+    pub connections: Arc<ConnectionManager>,
+}
+
+impl PgWireServerHandlers for Handlers {
+    fn simple_query_handler(&self) -> Arc<impl SimpleQueryHandler> {
+        self.session.clone()
+    }
+
+    fn extended_query_handler(&self) -> Arc<impl ExtendedQueryHandler> {
+        Arc::new(Extended(self.session.clone()))
+    }
+
+    fn startup_handler(&self) -> Arc<impl StartupHandler> {
+        let mut parameters = DefaultServerParameterProvider::default();
+        (parameters.server_version, parameters.is_superuser) = (SERVER_VERSION.to_owned(), false);
+        let handler = SASLAuthStartupHandler::new(Arc::new(parameters)).with_scram(ScramAuth::new(self.secret.clone()));
+        Arc::new(handler.with_connection_manager(self.connections.clone()))
+    }
+
+    /// A cancel drops the query's future, and that cancels it on the cluster.
+    fn cancel_handler(&self) -> Arc<impl CancelHandler> {
+        Arc::new(DefaultCancelHandler::new(self.connections.clone()))
+    }
+}
+
+/// Runs one statement, and tells the client now and then how far it is.
+async fn respond(session: &Session, client: &mut (impl Sink<Message> + Unpin), sql: &str, format: &Format) -> Result<Response, Error> {
+    let (report, progress) = tokio::sync::watch::channel(Progress::default());
+    let mut running = std::pin::pin!(session.execute(sql, move |now| _ = report.send(now)));
+    let outcome = loop {
+        if let Ok(outcome) = tokio::time::timeout(NOTICE_EVERY, &mut running).await {
+            break outcome?;
+        }
+        let Progress { done, total } = *progress.borrow();
+        let notice = ErrorInfo::new("NOTICE".into(), "00000".into(), format!("{done} of {total} tasks are done"));
+        if client.send(Message::NoticeResponse(notice.into())).await.is_err() {
+            return Ok(Response::EmptyQuery);
+        }
+    };
+    Ok(match outcome {
+        Outcome::Rows(rows) => Response::Query(values::response(rows, format)),
+        Outcome::Done(tag) => Response::Execution(Tag::new(tag)),
+        Outcome::Began => Response::TransactionStart(Tag::new("BEGIN")),
+        Outcome::Ended(tag) => Response::TransactionEnd(Tag::new(tag)),
+    })
+}
+
+#[async_trait]
+impl SimpleQueryHandler for Session {
+    async fn do_query<C>(&self, client: &mut C, query: &str) -> PgWireResult<Vec<Response>>
+    where
+        C: Sink<Message> + Unpin + Send,
+    {
+        let mut responses = Vec::new();
+        for statement in Text::new(query)?.statements().collect::<Vec<_>>() {
+            match respond(self, client, statement, &Format::UnifiedText).await {
+                Ok(response) => responses.push(response),
+                Err(error) => {
+                    responses.push(Response::Error(error.into_info()));
+                    break;
+                }
+            }
+        }
+        Ok(if responses.is_empty() { vec![Response::EmptyQuery] } else { responses })
+    }
+}
+
+/// Parameters become literals, since a plan depends on its constants.
+#[derive(Clone)]
+struct Extended(Arc<Session>);
+
+#[derive(Clone)]
+struct Prepared {
+    sql: String,
+    /// One for each parameter, if the client gave it.
+    types: Vec<Option<Type>>,
+}
+
+impl Prepared {
+    fn bound<'a>(&self, value: impl Fn(usize) -> (FieldFormat, Option<&'a [u8]>)) -> Result<String, Error> {
+        let literal = |(index, ty): (usize, &Option<Type>)| {
+            let (format, bytes) = value(index);
+            values::literal(ty.as_ref(), format, bytes)
+        };
+        Text::new(&self.sql)?.bound(&self.types.iter().enumerate().map(literal).collect::<Result<Vec<_>, _>>()?)
+    }
+}
+
+fn bound(portal: &Portal<Prepared>) -> Result<String, Error> {
+    let (prepared, given) = (&portal.statement.statement, portal.parameters.len());
+    if given < prepared.types.len() {
+        return Err(Error::new(BAD_QUERY, format!("{given} parameters were given, not {}", prepared.types.len())));
+    }
+    prepared.bound(|index| (values::format_of(&portal.parameter_format, index), portal.parameters[index].as_deref()))
+}
+
+#[async_trait]
+impl QueryParser for Extended {
+    type Statement = Prepared;
+
+    async fn parse_sql<C>(&self, _: &C, sql: &str, types: &[Option<Type>]) -> PgWireResult<Option<Prepared>>
+    where
+        C: ClientInfo + Unpin + Send + Sync,
+    {
+        let text = Text::new(sql)?;
+        let types = (0..text.parameters()).map(|index| types.get(index).cloned().flatten()).collect();
+        match text.statements().collect::<Vec<_>>()[..] {
+            [] => Ok(None),
+            [sql] => Ok(Some(Prepared { sql: sql.to_owned(), types })),
+            _ => Err(Error::new(BAD_QUERY, "a prepared statement holds one command").into()),
+        }
+    }
+
+    fn get_parameter_types(&self, prepared: &Prepared) -> PgWireResult<Vec<Type>> {
+        Ok(prepared.types.iter().map(|ty| ty.clone().unwrap_or(Type::UNKNOWN)).collect())
+    }
+
+    fn get_result_schema(&self, prepared: &Prepared, format: Option<&Format>) -> PgWireResult<Vec<FieldInfo>> {
+        let with_nulls = prepared.bound(|_| (FieldFormat::Text, None))?;
+        Ok(values::fields(&self.0.describe(&with_nulls)?, format.unwrap_or(&Format::UnifiedText)))
+    }
+}
+
+#[async_trait]
+impl ExtendedQueryHandler for Extended {
+    type Statement = Prepared;
+    type QueryParser = Extended;
+
+    fn query_parser(&self) -> Arc<Extended> {
+        Arc::new(self.clone())
+    }
+
+    async fn do_describe_portal<C>(&self, _: &mut C, portal: &Portal<Prepared>) -> PgWireResult<DescribePortalResponse>
+    where
+        C: Send,
+    {
+        let columns = self.0.describe(&bound(portal)?)?;
+        Ok(DescribePortalResponse::new(values::fields(&columns, &portal.result_column_format)))
+    }
+
+    async fn do_query<C>(&self, client: &mut C, portal: &Portal<Prepared>, _: usize) -> PgWireResult<Response>
+    where
+        C: Sink<Message> + Unpin + Send,
+    {
+        respond(&self.0, client, &bound(portal)?, &portal.result_column_format).await.map_err(PgWireError::from)
+    }
+}

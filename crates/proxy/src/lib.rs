@@ -1,0 +1,64 @@
+//! The PostgreSQL wire protocol, served on the researcher's own machine.
+//!
+//! Results exist in the clear only where the client puts them together, so this runs beside the
+//! researcher's tools, listens on loopback alone, and asks for a password. Queries on the network's
+//! tables go to the three parties. Questions about the schema are answered here, from the profile.
+
+mod catalog;
+mod error;
+mod handlers;
+mod session;
+mod text;
+mod values;
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use pgwire::api::ConnectionManager;
+use tokio::net::TcpListener;
+use trefoil_schema::Schema;
+use trefoil_wire::Profile;
+
+use catalog::Catalog;
+use handlers::{Handlers, Secret};
+use session::{Network, Session};
+
+/// A listening proxy.
+pub struct Proxy {
+    listener: TcpListener,
+    network: Arc<Network>,
+    secret: Arc<Secret>,
+}
+
+impl Proxy {
+    /// Listens on `port` of 127.0.0.1, or on a free one if that is 0. Any user name will do.
+    pub async fn bind(profile: Profile, schema: Schema, password: &str, port: u16) -> io::Result<Proxy> {
+        let catalog = Catalog::new(&schema).map_err(io::Error::other)?;
+        Ok(Proxy {
+            listener: TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await?,
+            network: Arc::new(Network { profile, schema, catalog }),
+            secret: Arc::new(Secret::new(password).map_err(io::Error::other)?),
+        })
+    }
+
+    /// Where it listens.
+    pub fn address(&self) -> io::Result<SocketAddr> {
+        self.listener.local_addr()
+    }
+
+    /// Serves clients until the future is dropped.
+    pub async fn serve(self) {
+        let connections = Arc::new(ConnectionManager::new());
+        loop {
+            let Ok((socket, _)) = self.listener.accept().await else {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                continue;
+            };
+            let session = Arc::new(Session::new(self.network.clone()));
+            let handlers = Handlers { session, secret: self.secret.clone(), connections: connections.clone() };
+            tokio::spawn(pgwire::tokio::process_socket(socket, None, handlers));
+        }
+    }
+}

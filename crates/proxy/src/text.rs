@@ -1,0 +1,94 @@
+//! Work on SQL as text, so that what the researcher signs is what they wrote.
+
+use std::ops::Range;
+
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::tokenizer::{Location, Token, Tokenizer};
+
+use crate::error::{BAD_QUERY, Error};
+
+/// SQL text, and the place of each token that is not space or a comment.
+pub struct Text<'a> {
+    pub text: &'a str,
+    tokens: Vec<(Token, Range<usize>)>,
+}
+
+impl<'a> Text<'a> {
+    pub fn new(text: &'a str) -> Result<Text<'a>, Error> {
+        let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location();
+        let tokens = tokens.map_err(|error| Error::new(BAD_QUERY, error))?;
+        // The tokenizer counts lines and characters, and its places only grow.
+        let (mut characters, mut at) = (text.chars(), Location::new(1, 1));
+        let mut offset = |place: Location| {
+            while at < place && let Some(character) = characters.next() {
+                at = if character == '\n' { Location::new(at.line + 1, 1) } else { Location::new(at.line, at.column + 1) };
+            }
+            text.len() - characters.as_str().len()
+        };
+        let placed = tokens.into_iter().map(|token| (token.token, offset(token.span.start)..offset(token.span.end)));
+        Ok(Text { text, tokens: placed.filter(|(token, _)| !matches!(token, Token::Whitespace(_))).collect() })
+    }
+
+    /// The statements that are not empty, without their semicolons.
+    pub fn statements(&self) -> impl Iterator<Item = &'a str> {
+        let statements = self.tokens.split(|(token, _)| *token == Token::SemiColon);
+        statements.filter_map(|tokens| Some(&self.text[tokens.first()?.1.start..tokens.last()?.1.end]))
+    }
+
+    /// Token number `index` as a name: folded to lower case unless it is quoted. Empty if it is no word.
+    pub fn word(&self, index: usize) -> String {
+        match self.tokens.get(index) {
+            Some((Token::Word(word), _)) if word.quote_style.is_some() => word.value.clone(),
+            Some((Token::Word(word), _)) => word.value.to_lowercase(),
+            _ => String::new(),
+        }
+    }
+
+    /// [`Text::word`] for every token.
+    pub fn words(&self) -> Vec<String> {
+        (0..self.tokens.len()).map(|index| self.word(index)).collect()
+    }
+
+    /// The text from token number `index` on.
+    pub fn from(&self, index: usize) -> &'a str {
+        self.tokens.get(index).map_or("", |(_, place)| &self.text[place.start..])
+    }
+
+    /// The highest `n` of any `$n`.
+    pub fn parameters(&self) -> usize {
+        self.placeholders().map(|(number, _)| number).max().unwrap_or(0)
+    }
+
+    /// The text with each `$n` replaced by `literals[n - 1]`.
+    pub fn bound(&self, literals: &[String]) -> Result<String, Error> {
+        let (mut bound, mut done) = (String::new(), 0);
+        for (number, place) in self.placeholders() {
+            let literal = number.checked_sub(1).and_then(|index| literals.get(index));
+            let literal = literal.ok_or_else(|| Error::new(BAD_QUERY, format!("there is no parameter ${number}")))?;
+            bound.extend([&self.text[done..place.start], " ", literal, " "]);
+            done = place.end;
+        }
+        Ok(bound + &self.text[done..])
+    }
+
+    fn placeholders(&self) -> impl Iterator<Item = (usize, Range<usize>)> {
+        self.tokens.iter().filter_map(|(token, place)| match token {
+            Token::Placeholder(name) => Some((name.strip_prefix('$')?.parse::<u16>().ok()?.into(), place.clone())),
+            _ => None,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn strings_and_comments_hide_semicolons_and_parameters() {
+        let text = Text::new("SELECT 'é;$1' -- ;$3\n, $2 ; ;\nselect $1-$1;").unwrap();
+        assert_eq!(text.statements().collect::<Vec<_>>(), ["SELECT 'é;$1' -- ;$3\n, $2", "select $1-$1"]);
+        assert_eq!(text.parameters(), 2);
+        let bound = text.bound(&["-1".into(), "'b'".into()]).unwrap();
+        assert_eq!(bound, "SELECT 'é;$1' -- ;$3\n,  'b'  ; ;\nselect  -1 - -1 ;");
+    }
+}

@@ -1,0 +1,157 @@
+//! Values in PostgreSQL's text and binary forms.
+
+use std::sync::Arc;
+
+use bytes::{BufMut, BytesMut};
+use pgwire::api::Type;
+use pgwire::api::portal::Format;
+use pgwire::api::results::{FieldFormat, FieldInfo, QueryResponse};
+use pgwire::messages::data::DataRow;
+use trefoil_operators::{Heading, Kind, Rows};
+use trefoil_schema::Datum;
+use trefoil_schema::calendar::MICROS_PER_DAY;
+
+use crate::error::{DATA_EXCEPTION, Error, NOT_SUPPORTED};
+
+/// PostgreSQL counts from 2000-01-01.
+const EPOCH_DAY: i32 = 10_957;
+const EPOCH_MICROS: i64 = EPOCH_DAY as i64 * MICROS_PER_DAY;
+const NEGATIVE: u16 = 0x4000;
+
+pub fn fields(columns: &[Heading], format: &Format) -> Vec<FieldInfo> {
+    let field = |(index, column): (usize, &Heading)| {
+        let ty = match column.kind {
+            Kind::Boolean => Type::BOOL,
+            Kind::Integer => Type::INT8,
+            Kind::Decimal { .. } => Type::NUMERIC,
+            Kind::Double => Type::FLOAT8,
+            Kind::Date => Type::DATE,
+            Kind::Timestamp => Type::TIMESTAMP,
+            Kind::Text => Type::TEXT,
+        };
+        FieldInfo::new(column.name.clone(), None, None, ty, format_of(format, index))
+    };
+    columns.iter().enumerate().map(field).collect()
+}
+
+/// A client may name too few formats.
+pub fn format_of(format: &Format, index: usize) -> FieldFormat {
+    match format {
+        Format::Individual(codes) if index >= codes.len() => FieldFormat::Text,
+        _ => format.format_for(index),
+    }
+}
+
+pub fn response(Rows { columns, rows }: Rows, format: &Format) -> QueryResponse {
+    let fields = Arc::new(fields(&columns, format));
+    let formats: Vec<FieldFormat> = fields.iter().map(FieldInfo::format).collect();
+    let encode = move |row: Vec<Datum>| {
+        let mut data = BytesMut::new();
+        for ((datum, column), format) in row.iter().zip(&columns).zip(&formats) {
+            let bytes = match format {
+                FieldFormat::Text => datum.to_string().into_bytes(),
+                FieldFormat::Binary => binary(datum, column.kind)?,
+            };
+            data.put_i32(if *datum == Datum::Null { -1 } else { bytes.len() as i32 });
+            data.put_slice(&bytes);
+        }
+        Ok(DataRow::new(data, row.len() as i16))
+    };
+    QueryResponse::new(fields, futures::stream::iter(rows.into_iter().map(encode)))
+}
+
+fn binary(datum: &Datum, kind: Kind) -> Result<Vec<u8>, Error> {
+    Ok(match (datum, kind) {
+        (Datum::Null, _) => Vec::new(),
+        (_, Kind::Double) => datum.to_string().parse().unwrap_or(f64::NAN).to_be_bytes().into(),
+        (&Datum::Decimal { units, scale }, Kind::Decimal { .. }) => numeric(units, scale),
+        (Datum::Decimal { .. }, _) => return Err(Error::new(DATA_EXCEPTION, "bigint out of range")),
+        (Datum::Boolean(value), _) => vec![u8::from(*value)],
+        (Datum::Integer(value), _) => value.to_be_bytes().into(),
+        (Datum::Date(day), _) => (day - EPOCH_DAY).to_be_bytes().into(),
+        (Datum::Timestamp(micros), _) => (micros - EPOCH_MICROS).to_be_bytes().into(),
+        (Datum::Text(text), _) => text.clone().into_bytes(),
+    })
+}
+
+/// The count of digits, the first one's weight, the sign and the scale; then digits to base 10,000.
+fn numeric(units: i128, scale: u8) -> Vec<u8> {
+    let after_point = usize::from(scale).div_ceil(4);
+    let decimal = format!("{}{}", units.unsigned_abs(), "0".repeat(4 * after_point - usize::from(scale)));
+    let digit = |four: &[u8]| four.iter().fold(0, |digit, byte| 10 * digit + u16::from(byte - b'0'));
+    let digits: Vec<u16> = decimal.as_bytes().rchunks(4).rev().map(digit).collect();
+    let weight = digits.len() as i16 - 1 - after_point as i16;
+    let head = [digits.len() as u16, weight as u16, if units < 0 { NEGATIVE } else { 0 }, scale.into()];
+    head.into_iter().chain(digits).flat_map(u16::to_be_bytes).collect()
+}
+
+fn read_numeric(bytes: &[u8]) -> Option<Datum> {
+    let words: Vec<u16> = bytes.as_chunks().0.iter().map(|&pair| u16::from_be_bytes(pair)).collect();
+    let (&[_, weight, sign @ (0 | NEGATIVE), scale], digits) = words.split_first_chunk()? else { return None };
+    let whole = digits.iter().try_fold(0i128, |sum, &digit| sum.checked_mul(10_000)?.checked_add(digit.into()))?;
+    let exponent = 4 * (i32::from(weight as i16) + 1 - digits.len() as i32) + i32::from(scale);
+    let factor = 10i128.checked_pow(exponent.unsigned_abs())?;
+    let units = if exponent < 0 { whole / factor } else { whole.checked_mul(factor)? };
+    Some(Datum::Decimal { units: if sign == NEGATIVE { -units } else { units }, scale: scale.try_into().ok()? })
+}
+
+/// A parameter as SQL. Whatever its bytes, it is one literal.
+pub fn literal(ty: Option<&Type>, format: FieldFormat, bytes: Option<&[u8]>) -> Result<String, Error> {
+    let name = ty.map_or("unknown", Type::name);
+    let text = match (bytes, format) {
+        (None, _) => None,
+        (Some(bytes), FieldFormat::Text) => Some(String::from_utf8(bytes.into()).ok()),
+        (Some(bytes), FieldFormat::Binary) => Some(read_binary(name, bytes)),
+    };
+    let text = text.map(|text| text.ok_or_else(|| Error::new(DATA_EXCEPTION, format!("a malformed {name} parameter"))));
+    let text = text.transpose()?;
+    let quoted = text.as_ref().map_or("NULL".to_owned(), |text| format!("'{}'", text.replace('\'', "''")));
+    let is_number = |text: &String| text.parse::<f64>().is_ok_and(f64::is_finite);
+    Ok(match name {
+        "unknown" | "text" | "varchar" | "bpchar" | "name" => quoted,
+        "int2" | "int4" | "int8" | "oid" | "numeric" if text.as_ref().is_some_and(is_number) => {
+            format!("({})", text.unwrap_or_default())
+        }
+        "int2" | "int4" | "int8" | "numeric" | "float4" | "float8" | "bool" | "date" | "timestamp" | "interval" => {
+            format!("CAST({quoted} AS {name})")
+        }
+        _ => return Err(Error::new(NOT_SUPPORTED, format!("parameters of type {name} are not supported"))),
+    })
+}
+
+fn read_binary(ty: &str, bytes: &[u8]) -> Option<String> {
+    let int4 = || bytes.try_into().ok().map(i32::from_be_bytes);
+    let int8 = || bytes.try_into().ok().map(i64::from_be_bytes);
+    Some(match ty {
+        "int2" => i16::from_be_bytes(bytes.try_into().ok()?).to_string(),
+        "int4" | "oid" => int4()?.to_string(),
+        "int8" => int8()?.to_string(),
+        "float4" => f32::from_bits(int4()? as u32).to_string(),
+        "float8" => f64::from_bits(int8()? as u64).to_string(),
+        "numeric" => read_numeric(bytes)?.to_string(),
+        "bool" => (*bytes.first()? != 0).to_string(),
+        "date" => Datum::Date(int4()?.checked_add(EPOCH_DAY)?).to_string(),
+        "timestamp" => Datum::Timestamp(int8()?.checked_add(EPOCH_MICROS)?).to_string(),
+        _ => String::from_utf8(bytes.into()).ok()?,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numerics_survive_their_binary_form() {
+        for (units, scale) in [(0, 0), (-5, 2), (123_456_789, 2), (10_000, 0), (7, 9)] {
+            assert_eq!(read_numeric(&numeric(units, scale)), Some(Datum::Decimal { units, scale }));
+        }
+    }
+
+    #[test]
+    fn a_parameter_cannot_break_out() {
+        let text = |ty, text: &str| literal(ty, FieldFormat::Text, Some(text.as_bytes())).unwrap();
+        assert_eq!(text(None, "' OR true --"), "''' OR true --'");
+        assert_eq!(text(Some(&Type::INT4), "1 OR true"), "CAST('1 OR true' AS int4)");
+        assert_eq!(text(Some(&Type::INT4), "-1"), "(-1)");
+    }
+}

@@ -1,0 +1,27 @@
+import java.sql.*;
+
+/** A researcher's session through JDBC. The connection comes from the PG* variables. */
+public class Analysis {
+    public static void main(String[] arguments) throws SQLException {
+        String url = "jdbc:postgresql://" + System.getenv("PGHOST") + ":" + System.getenv("PGPORT") + "/trefoil";
+        try (Connection connection = DriverManager.getConnection(url, System.getenv("PGUSER"), System.getenv("PGPASSWORD"))) {
+            PreparedStatement statement =
+                connection.prepareStatement("SELECT SUM(cost), MAX(day) FROM visits WHERE person = ? AND ward <> ?");
+            // From the fifth run on, the driver names the statement and asks for binary results.
+            for (int run = 0; run < 7; run++) {
+                statement.setInt(1, 1);
+                statement.setString(2, "b,c");
+                ResultSet rows = statement.executeQuery();
+                rows.next();
+                expect(rows.getBigDecimal(1) + " " + rows.getDate(2), "109.50 2021-03-09");
+            }
+            ResultSet tables = connection.getMetaData().getTables(null, "public", "%", new String[] {"TABLE"});
+            tables.next();
+            expect(tables.getString("TABLE_NAME"), "visits");
+        }
+    }
+
+    static void expect(String got, String want) {
+        if (!got.equals(want)) throw new AssertionError(got + " is not " + want);
+    }
+}

@@ -1,0 +1,93 @@
+//! A real local network, driven through the binary as a user would.
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+
+use tempfile::TempDir;
+
+/// Nothing in the engine knows the Tidewater tables, so these tests use others.
+const SCHEMA: &str = "
+    CREATE TABLE visits (
+        person INTEGER NOT NULL,
+        hospital_id SMALLINT NOT NULL,
+        day DATE NOT NULL CHECK (day BETWEEN DATE '2020-01-01' AND DATE '2029-12-31'),
+        ward VARCHAR(3) CHECK (ward IN ('a', 'b,c', 'icu')),
+        cost DECIMAL(6, 2) CHECK (cost >= 0)
+    );
+    CREATE INDEX visits_by_person ON visits (person, day);";
+
+pub const HEADER: &str = "person,hospital_id,day,ward,cost\n";
+
+pub fn trefoil() -> Command {
+    Command::new(env!("CARGO_BIN_EXE_trefoil"))
+}
+
+/// How a command ended.
+#[derive(Debug)]
+pub struct Ended {
+    pub code: Option<i32>,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl Ended {
+    pub fn of(command: &mut Command) -> Ended {
+        let Output { status, stdout, stderr } = command.output().unwrap_or_else(|error| panic!("{command:?}: {error}"));
+        let text = |bytes: Vec<u8>| String::from_utf8_lossy(&bytes).into_owned();
+        Ended { code: status.code(), stdout: text(stdout), stderr: text(stderr) }
+    }
+
+    #[track_caller]
+    pub fn succeeds(self) -> String {
+        assert_eq!(self.code, Some(0), "{}\n{}", self.stdout, self.stderr);
+        self.stdout
+    }
+}
+
+pub struct Network(TempDir);
+
+impl Network {
+    /// Two hospitals have each uploaded one batch, and share the person 1.
+    pub fn loaded() -> Network {
+        let network = Network(tempfile::tempdir().unwrap());
+        let schema = network.write("schema.sql", SCHEMA);
+        let options = ["--hospitals", "2", "--workers", "1", "--policy", "open", "--schema"];
+        Ended::of(network.dev("up").args(options).arg(schema)).succeeds();
+        network.upload(1, "first", "1,1,2021-03-01,a,10.50\n2,1,2021-03-02,\"b,c\",\n").succeeds();
+        network.upload(2, "first", "1,2,2021-03-09,icu,99.00\n3,2,2024-02-29,,0.25\n").succeeds();
+        network
+    }
+
+    pub fn path(&self) -> &Path {
+        self.0.path()
+    }
+
+    pub fn write(&self, name: &str, text: &str) -> PathBuf {
+        std::fs::write(self.path().join(name), text).unwrap();
+        self.path().join(name)
+    }
+
+    pub fn dev(&self, verb: &str) -> Command {
+        let mut command = trefoil();
+        command.args(["dev", verb, "--dir"]).arg(self.path());
+        command
+    }
+
+    pub fn client(&self, verb: &str, profile: &str) -> Command {
+        let mut command = trefoil();
+        command.args([verb, "--profile"]).arg(self.path().join(format!("profiles/{profile}.toml")));
+        command
+    }
+
+    pub fn upload(&self, hospital: u32, batch: &str, rows: &str) -> Ended {
+        let file = self.write("visits.csv", &format!("{HEADER}{rows}"));
+        let mut upload = self.client("upload", &format!("hospital-{hospital}"));
+        Ended::of(upload.args(["--batch", batch, &format!("visits={}", file.display())]))
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        _ = self.dev("down").output();
+    }
+}
