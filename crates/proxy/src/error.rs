@@ -36,7 +36,8 @@ impl Error {
         let Error(mut info) = Error::new(code, &error);
         if let QueryError::Sql { span, help, .. } = error {
             let before = span.and_then(|span| text.get(..span.start.checked_sub(prefix_len)?));
-            (info.position, info.hint) = (before.map(|before| (before.chars().count() + 1).to_string()), help);
+            (info.position, info.hint) =
+                (before.map(|before| (before.chars().count() + 1).to_string()), help);
         }
         Error(info)
     }

@@ -72,7 +72,8 @@ impl PgWireServerHandlers for Handlers {
     fn startup_handler(&self) -> Arc<impl StartupHandler> {
         let mut parameters = DefaultServerParameterProvider::default();
         (parameters.server_version, parameters.is_superuser) = (SERVER_VERSION.to_owned(), false);
-        let handler = SASLAuthStartupHandler::new(Arc::new(parameters)).with_scram(ScramAuth::new(self.secret.clone()));
+        let handler =
+            SASLAuthStartupHandler::new(Arc::new(parameters)).with_scram(ScramAuth::new(self.secret.clone()));
         Arc::new(handler.with_connection_manager(self.connections.clone()))
     }
 
@@ -83,7 +84,12 @@ impl PgWireServerHandlers for Handlers {
 }
 
 /// Runs one statement, and tells the client now and then how far it is.
-async fn respond(session: &Session, client: &mut (impl Sink<Message> + Unpin), sql: &str, format: &Format) -> Result<Response, Error> {
+async fn respond(
+    session: &Session,
+    client: &mut (impl Sink<Message> + Unpin),
+    sql: &str,
+    format: &Format,
+) -> Result<Response, Error> {
     let (report, progress) = tokio::sync::watch::channel(Progress::default());
     let mut running = std::pin::pin!(session.execute(sql, move |now| _ = report.send(now)));
     let outcome = loop {
@@ -91,7 +97,8 @@ async fn respond(session: &Session, client: &mut (impl Sink<Message> + Unpin), s
             break outcome?;
         }
         let Progress { done, total } = *progress.borrow();
-        let notice = ErrorInfo::new("NOTICE".into(), "00000".into(), format!("{done} of {total} tasks are done"));
+        let notice =
+            ErrorInfo::new("NOTICE".into(), "00000".into(), format!("{done} of {total} tasks are done"));
         if client.send(Message::NoticeResponse(notice.into())).await.is_err() {
             return Ok(Response::EmptyQuery);
         }
@@ -141,16 +148,22 @@ impl Prepared {
             let (format, bytes) = value(index);
             values::literal(ty.as_ref(), format, bytes)
         };
-        Text::new(&self.sql)?.bound(&self.types.iter().enumerate().map(literal).collect::<Result<Vec<_>, _>>()?)
+        Text::new(&self.sql)?
+            .bound(&self.types.iter().enumerate().map(literal).collect::<Result<Vec<_>, _>>()?)
     }
 }
 
 fn bound(portal: &Portal<Prepared>) -> Result<String, Error> {
     let (prepared, given) = (&portal.statement.statement, portal.parameters.len());
     if given < prepared.types.len() {
-        return Err(Error::new(BAD_QUERY, format!("{given} parameters were given, not {}", prepared.types.len())));
+        return Err(Error::new(
+            BAD_QUERY,
+            format!("{given} parameters were given, not {}", prepared.types.len()),
+        ));
     }
-    prepared.bound(|index| (values::format_of(&portal.parameter_format, index), portal.parameters[index].as_deref()))
+    prepared.bound(|index| {
+        (values::format_of(&portal.parameter_format, index), portal.parameters[index].as_deref())
+    })
 }
 
 #[async_trait]
@@ -174,7 +187,11 @@ impl QueryParser for Extended {
         Ok(prepared.types.iter().map(|ty| ty.clone().unwrap_or(Type::UNKNOWN)).collect())
     }
 
-    fn get_result_schema(&self, prepared: &Prepared, format: Option<&Format>) -> PgWireResult<Vec<FieldInfo>> {
+    fn get_result_schema(
+        &self,
+        prepared: &Prepared,
+        format: Option<&Format>,
+    ) -> PgWireResult<Vec<FieldInfo>> {
         let with_nulls = prepared.bound(|_| (FieldFormat::Text, None))?;
         Ok(values::fields(&self.0.describe(&with_nulls)?, format.unwrap_or(&Format::UnifiedText)))
     }
@@ -189,7 +206,11 @@ impl ExtendedQueryHandler for Extended {
         Arc::new(self.clone())
     }
 
-    async fn do_describe_portal<C>(&self, _: &mut C, portal: &Portal<Prepared>) -> PgWireResult<DescribePortalResponse>
+    async fn do_describe_portal<C>(
+        &self,
+        _: &mut C,
+        portal: &Portal<Prepared>,
+    ) -> PgWireResult<DescribePortalResponse>
     where
         C: Send,
     {
@@ -201,6 +222,8 @@ impl ExtendedQueryHandler for Extended {
     where
         C: Sink<Message> + Unpin + Send,
     {
-        respond(&self.0, client, &bound(portal)?, &portal.result_column_format).await.map_err(PgWireError::from)
+        respond(&self.0, client, &bound(portal)?, &portal.result_column_format)
+            .await
+            .map_err(PgWireError::from)
     }
 }

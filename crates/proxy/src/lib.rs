@@ -57,7 +57,8 @@ impl Proxy {
                 continue;
             };
             let session = Arc::new(Session::new(self.network.clone()));
-            let handlers = Handlers { session, secret: self.secret.clone(), connections: connections.clone() };
+            let handlers =
+                Handlers { session, secret: self.secret.clone(), connections: connections.clone() };
             tokio::spawn(pgwire::tokio::process_socket(socket, None, handlers));
         }
     }

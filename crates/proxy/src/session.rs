@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use trefoil_client::query::{self, Progress, QueryError};
 use trefoil_client::explain;
+use trefoil_client::query::{self, Progress, QueryError};
 use trefoil_operators::{Heading, Kind, Rows};
 use trefoil_schema::{Datum, Schema};
 use trefoil_sql::SqlError;
@@ -63,10 +63,12 @@ impl Session {
         match text.word(0).as_str() {
             "show" => Ok(self.show(&text)?.columns),
             "explain" => Ok(one_column("QUERY PLAN", []).columns),
-            "" | "select" | "with" | "values" if !statement.is_empty() => match self.network.catalog.answer(statement) {
-                Some(rows) => Ok(rows?.columns),
-                None => self.columns(&text),
-            },
+            "" | "select" | "with" | "values" if !statement.is_empty() => {
+                match self.network.catalog.answer(statement) {
+                    Some(rows) => Ok(rows?.columns),
+                    None => self.columns(&text),
+                }
+            }
             _ => Ok(Vec::new()),
         }
     }
@@ -86,12 +88,19 @@ impl Session {
             ("release", _) => Outcome::Done("RELEASE"),
             ("deallocate", _) => Outcome::Done("DEALLOCATE"),
             ("create", "temp" | "temporary") if text.word(2) == "view" => self.create_view(&text)?,
-            ("create", _) => return Err(Error::new(NOT_SUPPORTED, "only CREATE TEMPORARY VIEW is supported")),
+            ("create", _) => {
+                return Err(Error::new(NOT_SUPPORTED, "only CREATE TEMPORARY VIEW is supported"));
+            }
             ("drop", "view") => self.drop_view(&text)?,
             ("insert" | "update" | "delete" | "copy" | "truncate" | "alter" | "drop", _) => {
-                return Err(Error::new(READ_ONLY, "the tables are read-only; hospitals add rows with `trefoil upload`"));
+                return Err(Error::new(
+                    READ_ONLY,
+                    "the tables are read-only; hospitals add rows with `trefoil upload`",
+                ));
             }
-            (other, _) => return Err(Error::new(NOT_SUPPORTED, format!("{} is not supported", other.to_uppercase()))),
+            (other, _) => {
+                return Err(Error::new(NOT_SUPPORTED, format!("{} is not supported", other.to_uppercase())));
+            }
         })
     }
 
@@ -107,15 +116,18 @@ impl Session {
     async fn explain(&self, text: &Text<'_>) -> Result<Rows, Error> {
         let (sql, _) = self.spelled_out(text, self.settings_text());
         let forecast = explain::run(&self.network.profile, &sql).await;
-        let description = forecast.map_err(|error| Error::of_query(error, usize::MAX, ""))?.describe(explain::Links::default());
+        let description = forecast
+            .map_err(|error| Error::of_query(error, usize::MAX, ""))?
+            .describe(explain::Links::default());
         Ok(one_column("QUERY PLAN", description.lines()))
     }
 
     fn columns(&self, text: &Text<'_>) -> Result<Vec<Heading>, Error> {
         let (sql, prefix_len) = self.spelled_out(text, String::new());
-        let parsed = trefoil_sql::parse(&self.network.schema, &sql).map_err(|SqlError { message, span, help }| {
-            Error::of_query(QueryError::Sql { message, span, help }, prefix_len, text.text)
-        });
+        let parsed =
+            trefoil_sql::parse(&self.network.schema, &sql).map_err(|SqlError { message, span, help }| {
+                Error::of_query(QueryError::Sql { message, span, help }, prefix_len, text.text)
+            });
         Ok(parsed?.fields.iter().map(Heading::of).collect())
     }
 
@@ -128,7 +140,11 @@ impl Session {
                 used.insert(0, definition.clone());
             }
         }
-        let (open, close) = if used.is_empty() { (String::new(), "") } else { (format!("WITH {} (", used.join(", ")), "\n)") };
+        let (open, close) = if used.is_empty() {
+            (String::new(), "")
+        } else {
+            (format!("WITH {} (", used.join(", ")), "\n)")
+        };
         (format!("{settings}{open}{}{close}", query.text), settings.len() + open.len())
     }
 
@@ -150,19 +166,25 @@ impl Session {
         let (name, settings) = (text.words()[1..].join("_"), self.settings.lock());
         let fixed = FIXED_SETTINGS.iter().find(|setting| setting.0 == name).map(|setting| setting.1);
         let value = fixed.or(settings.get(&name).map(|value| value.trim_matches('\'')));
-        let value = value.ok_or_else(|| Error::new(UNDEFINED_OBJECT, format!("the setting \"{name}\" is not set")))?;
+        let value = value
+            .ok_or_else(|| Error::new(UNDEFINED_OBJECT, format!("the setting \"{name}\" is not set")))?;
         Ok(one_column(&name, [value]))
     }
 
     /// `CREATE TEMPORARY VIEW name [(columns)] AS query`.
     fn create_view(&self, text: &Text<'_>) -> Result<Outcome, Error> {
         let (name, keyword) = (text.word(3), text.words().iter().position(|word| word == "as").unwrap_or(0));
-        if self.views.lock().iter().any(|view| view.0 == name) || self.network.schema.table_number(&name).is_some() {
+        if self.views.lock().iter().any(|view| view.0 == name)
+            || self.network.schema.table_number(&name).is_some()
+        {
             return Err(Error::new(DUPLICATE_TABLE, format!("relation \"{name}\" already exists")));
         }
         let (head, query) = (text.from(3), text.from(keyword + 1));
         let definition = format!("{} ({query}\n)", head.strip_suffix(query).unwrap_or_default());
-        self.columns(&Text::new(&format!("WITH {definition} SELECT * FROM \"{}\"", name.replace('"', "\"\"")))?)?;
+        self.columns(&Text::new(&format!(
+            "WITH {definition} SELECT * FROM \"{}\"",
+            name.replace('"', "\"\"")
+        ))?)?;
         self.views.lock().push((name, definition));
         Ok(Outcome::Done("CREATE VIEW"))
     }

@@ -20,13 +20,23 @@ impl<'a> Text<'a> {
         // The tokenizer counts lines and characters, and its places only grow.
         let (mut characters, mut at) = (text.chars(), Location::new(1, 1));
         let mut offset = |place: Location| {
-            while at < place && let Some(character) = characters.next() {
-                at = if character == '\n' { Location::new(at.line + 1, 1) } else { Location::new(at.line, at.column + 1) };
+            while at < place
+                && let Some(character) = characters.next()
+            {
+                at = if character == '\n' {
+                    Location::new(at.line + 1, 1)
+                } else {
+                    Location::new(at.line, at.column + 1)
+                };
             }
             text.len() - characters.as_str().len()
         };
-        let placed = tokens.into_iter().map(|token| (token.token, offset(token.span.start)..offset(token.span.end)));
-        Ok(Text { text, tokens: placed.filter(|(token, _)| !matches!(token, Token::Whitespace(_))).collect() })
+        let placed =
+            tokens.into_iter().map(|token| (token.token, offset(token.span.start)..offset(token.span.end)));
+        Ok(Text {
+            text,
+            tokens: placed.filter(|(token, _)| !matches!(token, Token::Whitespace(_))).collect(),
+        })
     }
 
     /// The statements that are not empty, without their semicolons.
@@ -64,7 +74,8 @@ impl<'a> Text<'a> {
         let (mut bound, mut done) = (String::new(), 0);
         for (number, place) in self.placeholders() {
             let literal = number.checked_sub(1).and_then(|index| literals.get(index));
-            let literal = literal.ok_or_else(|| Error::new(BAD_QUERY, format!("there is no parameter ${number}")))?;
+            let literal =
+                literal.ok_or_else(|| Error::new(BAD_QUERY, format!("there is no parameter ${number}")))?;
             bound.extend([&self.text[done..place.start], " ", literal, " "]);
             done = place.end;
         }
@@ -73,7 +84,9 @@ impl<'a> Text<'a> {
 
     fn placeholders(&self) -> impl Iterator<Item = (usize, Range<usize>)> {
         self.tokens.iter().filter_map(|(token, place)| match token {
-            Token::Placeholder(name) => Some((name.strip_prefix('$')?.parse::<u16>().ok()?.into(), place.clone())),
+            Token::Placeholder(name) => {
+                Some((name.strip_prefix('$')?.parse::<u16>().ok()?.into(), place.clone()))
+            }
             _ => None,
         })
     }

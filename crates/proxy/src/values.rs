@@ -87,12 +87,18 @@ fn numeric(units: i128, scale: u8) -> Vec<u8> {
 
 fn read_numeric(bytes: &[u8]) -> Option<Datum> {
     let words: Vec<u16> = bytes.as_chunks().0.iter().map(|&pair| u16::from_be_bytes(pair)).collect();
-    let (&[_, weight, sign @ (0 | NEGATIVE), scale], digits) = words.split_first_chunk()? else { return None };
-    let whole = digits.iter().try_fold(0i128, |sum, &digit| sum.checked_mul(10_000)?.checked_add(digit.into()))?;
+    let (&[_, weight, sign @ (0 | NEGATIVE), scale], digits) = words.split_first_chunk()? else {
+        return None;
+    };
+    let whole =
+        digits.iter().try_fold(0i128, |sum, &digit| sum.checked_mul(10_000)?.checked_add(digit.into()))?;
     let exponent = 4 * (i32::from(weight as i16) + 1 - digits.len() as i32) + i32::from(scale);
     let factor = 10i128.checked_pow(exponent.unsigned_abs())?;
     let units = if exponent < 0 { whole / factor } else { whole.checked_mul(factor)? };
-    Some(Datum::Decimal { units: if sign == NEGATIVE { -units } else { units }, scale: scale.try_into().ok()? })
+    Some(Datum::Decimal {
+        units: if sign == NEGATIVE { -units } else { units },
+        scale: scale.try_into().ok()?,
+    })
 }
 
 /// A parameter as SQL. Whatever its bytes, it is one literal.
@@ -103,7 +109,8 @@ pub fn literal(ty: Option<&Type>, format: FieldFormat, bytes: Option<&[u8]>) -> 
         (Some(bytes), FieldFormat::Text) => Some(String::from_utf8(bytes.into()).ok()),
         (Some(bytes), FieldFormat::Binary) => Some(read_binary(name, bytes)),
     };
-    let text = text.map(|text| text.ok_or_else(|| Error::new(DATA_EXCEPTION, format!("a malformed {name} parameter"))));
+    let text = text
+        .map(|text| text.ok_or_else(|| Error::new(DATA_EXCEPTION, format!("a malformed {name} parameter"))));
     let text = text.transpose()?;
     let quoted = text.as_ref().map_or("NULL".to_owned(), |text| format!("'{}'", text.replace('\'', "''")));
     let is_number = |text: &String| text.parse::<f64>().is_ok_and(f64::is_finite);
@@ -112,7 +119,8 @@ pub fn literal(ty: Option<&Type>, format: FieldFormat, bytes: Option<&[u8]>) -> 
         "int2" | "int4" | "int8" | "oid" | "numeric" if text.as_ref().is_some_and(is_number) => {
             format!("({})", text.unwrap_or_default())
         }
-        "int2" | "int4" | "int8" | "numeric" | "float4" | "float8" | "bool" | "date" | "timestamp" | "interval" => {
+        "int2" | "int4" | "int8" | "numeric" | "float4" | "float8" | "bool" | "date" | "timestamp"
+        | "interval" => {
             format!("CAST({quoted} AS {name})")
         }
         _ => return Err(Error::new(NOT_SUPPORTED, format!("parameters of type {name} are not supported"))),

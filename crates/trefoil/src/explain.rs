@@ -29,7 +29,11 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     if arguments.json {
         println!("{}", serde_json::to_string_pretty(&forecast.explanation).or_bad_input("the plan")?);
     } else {
-        println!("{}", forecast.describe(Links { delay_ms: arguments.delay_ms, bandwidth_mbit: arguments.bandwidth_mbit }));
+        println!(
+            "{}",
+            forecast
+                .describe(Links { delay_ms: arguments.delay_ms, bandwidth_mbit: arguments.bandwidth_mbit })
+        );
     }
     Ok(())
 }

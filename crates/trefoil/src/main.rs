@@ -13,6 +13,7 @@ mod proxy;
 mod query;
 mod serve;
 mod setup;
+mod status;
 mod synth;
 
 use std::process::ExitCode;
@@ -56,6 +57,8 @@ enum Command {
     /// Draft, sign or verify the network file
     #[command(subcommand)]
     Network(setup::network::Command),
+    /// Show each party's snapshot, workers, queue and alarms
+    Status(status::Arguments),
     /// Run one coordinator or worker
     Node(serve::Arguments),
     /// Run a whole network on this machine
@@ -80,6 +83,7 @@ impl Command {
             Command::Enrol(command) => setup::enrol::run(command),
             Command::Party(command) => setup::party::run(command),
             Command::Network(command) => setup::network::run(command),
+            Command::Status(arguments) => status::run(arguments).await,
             Command::Node(arguments) => serve::run(arguments).await,
             Command::Dev(command) => dev::run(command).await,
             Command::Synth(arguments) => synth::run(arguments),

@@ -9,7 +9,9 @@ use crate::files::ProfileOption;
 const PASSWORD: &str = "TREFOIL_PROXY_PASSWORD";
 
 #[derive(clap::Args)]
-#[command(after_help = "Clients give the password in TREFOIL_PROXY_PASSWORD, with any user and database name.")]
+#[command(
+    after_help = "Clients give the password in TREFOIL_PROXY_PASSWORD, with any user and database name."
+)]
 pub struct Arguments {
     #[command(flatten)]
     profile: ProfileOption,
@@ -20,7 +22,9 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     let password = std::env::var(PASSWORD).ok().filter(|password| !password.is_empty());
-    let password = password.ok_or_else(|| Failure::bad_input(format!("set {PASSWORD} to the password that clients must give")))?;
+    let password = password.ok_or_else(|| {
+        Failure::bad_input(format!("set {PASSWORD} to the password that clients must give"))
+    })?;
     let profile = arguments.profile.load()?;
     let schema = trefoil_client::schema_of(&profile)?;
     let about = format!("port {}", arguments.port);

@@ -32,11 +32,13 @@ fn the_demo_checks_its_own_answer() {
 
 #[test]
 fn a_query_joins_hospitals_and_costs_what_explain_says() {
-    let network = Network::loaded();
+    let network = Network::loaded(&[]);
     let sql = "SELECT a.ward, b.ward AS next, b.cost - a.cost AS rise FROM visits a
                LEFT JOIN visits b ON b.person = a.person AND b.day > a.day WHERE a.hospital_id = 1 ORDER BY 1";
     let stats = network.path().join("stats.json");
-    let answer = Ended::of(network.client("query", "researcher").args(["--format", "csv", sql, "--stats"]).arg(&stats));
+    let answer = Ended::of(
+        network.client("query", "researcher").args(["--format", "csv", sql, "--stats"]).arg(&stats),
+    );
     assert_eq!(answer.succeeds(), "ward,next,rise\na,icu,88.50\n\"b,c\",,\n");
 
     let stats = json(&std::fs::read_to_string(stats).unwrap());
@@ -47,9 +49,11 @@ fn a_query_joins_hospitals_and_costs_what_explain_says() {
 
 #[test]
 fn bad_input_is_refused_and_changes_nothing() {
-    let network = Network::loaded();
+    let network = Network::loaded(&[]);
     let good = "4,1,2022-01-01,a,1\n";
-    network.upload(1, "second", &format!("{good}5,1,1999-01-01,a,1\n")).fails(2, &["visits.csv", "row 2", "day", "2020-01-01"]);
+    network
+        .upload(1, "second", &format!("{good}5,1,1999-01-01,a,1\n"))
+        .fails(2, &["visits.csv", "row 2", "day", "2020-01-01"]);
     network.upload(2, "second", good).fails(2, &["hospital_id"]);
     network.upload(1, "first", good).fails(2, &["another name"]);
     network.upload(1, "first", "2,1,2021-03-02,\"b,c\",\n1,1,2021-03-01,a,10.50\n").succeeds();
@@ -62,16 +66,18 @@ fn bad_input_is_refused_and_changes_nothing() {
 
 #[test]
 fn a_party_that_is_down_gives_exit_3_and_loses_nothing() {
-    let network = Network::loaded();
+    let network = Network::loaded(&[]);
     let nodes = json(&Ended::of(network.dev("ps").arg("--json")).succeeds());
     for node in nodes.as_array().unwrap().iter().filter(|node| node["party"] == 1) {
         kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL).unwrap();
     }
     let row = "4,1,2022-01-01,a,1\n";
+    assert_eq!(Ended::of(&mut network.client("status", "researcher")).code, Some(3));
     query(&network, COUNT).fails(3, &["party 1"]);
     network.upload(1, "second", row).fails(3, &[]);
 
     Ended::of(&mut network.dev("up")).succeeds();
+    Ended::of(&mut network.client("status", "researcher")).succeeds();
     network.upload(1, "second", row).succeeds();
     Ended::of(network.client("withdraw", "hospital-2").args(["--batch", "first"])).succeeds();
     assert_eq!(query(&network, COUNT).succeeds(), "n\n3\n");

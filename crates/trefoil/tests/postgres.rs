@@ -25,7 +25,8 @@ impl Proxy {
 
     fn client(&self, program: &str) -> Command {
         let mut command = Command::new(program);
-        let settings = [("PGHOST", "127.0.0.1"), ("PGPORT", &self.port), ("PGUSER", "ada"), ("PGPASSWORD", PASSWORD)];
+        let settings =
+            [("PGHOST", "127.0.0.1"), ("PGPORT", &self.port), ("PGUSER", "ada"), ("PGPASSWORD", PASSWORD)];
         command.envs(settings).current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/clients"));
         command
     }
@@ -44,7 +45,7 @@ impl Drop for Proxy {
 
 #[test]
 fn psql_python_and_jdbc() {
-    let network = Network::loaded();
+    let network = Network::loaded(&[]);
     let proxy = Proxy::start(&network);
 
     assert_eq!(proxy.psql("\\dt").succeeds(), "public|visits|table|trefoil\n");
@@ -57,5 +58,6 @@ fn psql_python_and_jdbc() {
     assert!(stranger.code == Some(2) && stranger.stdout.is_empty(), "{stranger:?}");
 
     Ended::of(proxy.client("python3").arg("analysis.py")).succeeds();
-    Ended::of(proxy.client("java").args(["-cp", "/usr/share/java/postgresql.jar", "Analysis.java"])).succeeds();
+    Ended::of(proxy.client("java").args(["-cp", "/usr/share/java/postgresql.jar", "Analysis.java"]))
+        .succeeds();
 }

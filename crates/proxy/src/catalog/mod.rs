@@ -43,7 +43,8 @@ impl Catalog {
         let database = Connection::open_in_memory()?;
         database.execute_batch(include_str!("tables.sql"))?;
         for (table, oid) in schema.tables.iter().zip(FIRST_OID..) {
-            database.execute("INSERT INTO pg_class (oid, relname) VALUES (?, ?)", params![oid, table.name])?;
+            database
+                .execute("INSERT INTO pg_class (oid, relname) VALUES (?, ?)", params![oid, table.name])?;
             for (column, number) in table.columns.iter().zip(1..) {
                 let (ty, modifier) = type_and_modifier(column.ty);
                 database.execute(
@@ -60,12 +61,14 @@ impl Catalog {
 
     /// The answer to `sql`, or `None` if it is not a question about the catalog.
     pub fn answer(&self, sql: &str) -> Option<Result<Rows, Error>> {
-        let unsupported = |error| Error::new(NOT_SUPPORTED, format!("this query of the catalog is not supported: {error}"));
+        let unsupported =
+            |error| Error::new(NOT_SUPPORTED, format!("this query of the catalog is not supported: {error}"));
         Some(match translate(sql)? {
             Translation::Sqlite(sql) => select(&self.0.lock(), &sql).map_err(unsupported),
-            Translation::NoRows(names) => {
-                Ok(Rows { columns: names.into_iter().map(|name| Heading { name, kind: Kind::Text }).collect(), rows: Vec::new() })
-            }
+            Translation::NoRows(names) => Ok(Rows {
+                columns: names.into_iter().map(|name| Heading { name, kind: Kind::Text }).collect(),
+                rows: Vec::new(),
+            }),
         })
     }
 }
@@ -77,7 +80,9 @@ fn type_and_modifier(ty: Type) -> (PgType, i64) {
         Type::SmallInt => (PgType::INT2, -1),
         Type::Integer => (PgType::INT4, -1),
         Type::BigInt => (PgType::INT8, -1),
-        Type::Decimal { precision, scale } => (PgType::NUMERIC, (i64::from(precision) << 16) + i64::from(scale) + 4),
+        Type::Decimal { precision, scale } => {
+            (PgType::NUMERIC, (i64::from(precision) << 16) + i64::from(scale) + 4)
+        }
         Type::Date => (PgType::DATE, -1),
         Type::Timestamp => (PgType::TIMESTAMP, -1),
         Type::Text { bytes } => (PgType::VARCHAR, bytes as i64 + 4),
@@ -90,17 +95,28 @@ fn add_functions(database: &Connection) -> rusqlite::Result<()> {
         database.create_scalar_function(name, -1, flags, move |_| Ok(value))?;
     }
     database.create_scalar_function("regexp", 2, flags, |call| {
-        let pattern = Regex::new(&call.get::<String>(0)?).map_err(|error| rusqlite::Error::UserFunctionError(error.into()))?;
+        let pattern = Regex::new(&call.get::<String>(0)?)
+            .map_err(|error| rusqlite::Error::UserFunctionError(error.into()))?;
         Ok(call.get::<Option<String>>(1)?.map(|text| pattern.is_match(&text)))
     })?;
     let mut types = database.prepare("SELECT oid, sql_name FROM pg_type")?;
-    let names = types.query_map([], |row| Ok((row.get(0)?, row.get(1)?)))?.collect::<Result<HashMap<u32, String>, _>>()?;
+    let names = types
+        .query_map([], |row| Ok((row.get(0)?, row.get(1)?)))?
+        .collect::<Result<HashMap<u32, String>, _>>()?;
+    let oids: HashMap<String, u32> = names.iter().map(|(&oid, name)| (name.clone(), oid)).collect();
+    database.create_scalar_function("to_regtype", 1, flags, move |call| {
+        Ok(oids.get(&call.get::<String>(0)?).copied())
+    })?;
     database.create_scalar_function("format_type", 2, flags, move |call| {
         let oid = call.get::<Option<u32>>(0)?.unwrap_or(0);
-        Ok(names.get(&oid).map(|name| match call.get::<i64>(1).ok().filter(|modifier| *modifier >= 4).map(|modifier| modifier - 4) {
-            Some(packed) if oid == PgType::NUMERIC.oid() => format!("{name}({},{})", packed >> 16, packed & 0xFFFF),
-            Some(length) => format!("{name}({length})"),
-            None => name.clone(),
+        Ok(names.get(&oid).map(|name| {
+            match call.get::<i64>(1).ok().filter(|modifier| *modifier >= 4).map(|modifier| modifier - 4) {
+                Some(packed) if oid == PgType::NUMERIC.oid() => {
+                    format!("{name}({},{})", packed >> 16, packed & 0xFFFF)
+                }
+                Some(length) => format!("{name}({length})"),
+                None => name.clone(),
+            }
         }))
     })
 }

@@ -43,7 +43,9 @@ pub fn translate(sql: &str) -> Option<Translation> {
         ControlFlow::<()>::Continue(())
     });
     let calls_catalog = visit_expressions(&*statement, |expression| match expression {
-        Expr::Function(call) if CONSTANT_FUNCTIONS.iter().any(|known| known.0 == last_part(&call.name)) => ControlFlow::Break(()),
+        Expr::Function(call) if CONSTANT_FUNCTIONS.iter().any(|known| known.0 == last_part(&call.name)) => {
+            ControlFlow::Break(())
+        }
         _ => ControlFlow::Continue(()),
     });
     if !reads_catalog && (reads_tables || calls_catalog.is_continue()) {
@@ -85,19 +87,28 @@ fn columns_if_empty(body: &SetExpr) -> Option<Vec<String>> {
 /// What stands for `expression` in SQLite, if it has to change. Its operands have changed already.
 fn in_sqlite(expression: &Expr) -> Option<Expr> {
     let matches = |text: &Expr, pattern: &Expr, negated| {
-        Some(Expr::RLike { negated, expr: text.clone().into(), pattern: pattern.clone().into(), regexp: true })
+        Some(Expr::RLike {
+            negated,
+            expr: text.clone().into(),
+            pattern: pattern.clone().into(),
+            regexp: true,
+        })
     };
     match expression {
         // SQLite compares values by themselves, whatever their type is said to be.
         Expr::Cast { expr, .. } | Expr::Collate { expr, .. } => Some(Expr::Nested(expr.clone())),
         Expr::BinaryOp { left, op: BinaryOperator::PGRegexMatch, right } => matches(left, right, false),
         Expr::BinaryOp { left, op: BinaryOperator::PGRegexNotMatch, right } => matches(left, right, true),
-        Expr::BinaryOp { left, op: BinaryOperator::PGCustomBinaryOperator(name), right } => match name.last()?.as_str() {
-            operator @ ("~" | "!~") => matches(left, right, operator == "!~"),
-            _ => None,
-        },
+        Expr::BinaryOp { left, op: BinaryOperator::PGCustomBinaryOperator(name), right } => {
+            match name.last()?.as_str() {
+                operator @ ("~" | "!~") => matches(left, right, operator == "!~"),
+                _ => None,
+            }
+        }
         Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => match &**right {
-            Expr::Array(array) => Some(Expr::InList { expr: left.clone(), list: array.elem.clone(), negated: false }),
+            Expr::Array(array) => {
+                Some(Expr::InList { expr: left.clone(), list: array.elem.clone(), negated: false })
+            }
             _ => None,
         },
         Expr::Function(call) => {

@@ -16,7 +16,7 @@ const SCHEMA: &str = "
     );
     CREATE INDEX visits_by_person ON visits (person, day);";
 
-pub const HEADER: &str = "person,hospital_id,day,ward,cost\n";
+const HEADER: &str = "person,hospital_id,day,ward,cost\n";
 
 pub fn trefoil() -> Command {
     Command::new(env!("CARGO_BIN_EXE_trefoil"))
@@ -32,7 +32,8 @@ pub struct Ended {
 
 impl Ended {
     pub fn of(command: &mut Command) -> Ended {
-        let Output { status, stdout, stderr } = command.output().unwrap_or_else(|error| panic!("{command:?}: {error}"));
+        let Output { status, stdout, stderr } =
+            command.output().unwrap_or_else(|error| panic!("{command:?}: {error}"));
         let text = |bytes: Vec<u8>| String::from_utf8_lossy(&bytes).into_owned();
         Ended { code: status.code(), stdout: text(stdout), stderr: text(stderr) }
     }
@@ -47,12 +48,12 @@ impl Ended {
 pub struct Network(TempDir);
 
 impl Network {
-    /// Two hospitals have each uploaded one batch, and share the person 1.
-    pub fn loaded() -> Network {
+    /// Two hospitals have each uploaded one batch, and share the person 1. `more` goes to `dev up`.
+    pub fn loaded(more: &[&str]) -> Network {
         let network = Network(tempfile::tempdir().unwrap());
         let schema = network.write("schema.sql", SCHEMA);
         let options = ["--hospitals", "2", "--workers", "1", "--policy", "open", "--schema"];
-        Ended::of(network.dev("up").args(options).arg(schema)).succeeds();
+        Ended::of(network.dev("up").args(options).arg(schema).args(more)).succeeds();
         network.upload(1, "first", "1,1,2021-03-01,a,10.50\n2,1,2021-03-02,\"b,c\",\n").succeeds();
         network.upload(2, "first", "1,2,2021-03-09,icu,99.00\n3,2,2024-02-29,,0.25\n").succeeds();
         network
