@@ -10,18 +10,21 @@ Rounds leave out proofs. Figures marked "paper" were never built.
 
 ## Step by step
 
-| ANDs a row (rounds) | first plans | spans, ends, records | kinds by blocks | products | scans by fours, carries apart |
+| ANDs a row (rounds) | first plans | spans, ends, records | kinds by blocks | products | scans by fours, and small things |
 | --- | --- | --- | --- | --- | --- |
 | comorbidity | 258 (101) | 258 (101) | | 253 | 253 (101) |
 | cost_by_exposure | 311 (205) | 294 (204) | | 286 | 278 (183) |
 | drug_after_diagnosis | 226 (150) | 183 (126) | 149 | 132 | 126 (129) |
 | feasibility | 62 (81) | 59 (80) | | 40 | 39 (78) |
 | late_adverse_event | 169 (181) | 116 (161) | | 104 | 93 (162) |
-| new_users | 222 (310) | 148 (121) | | 137 | 123 (121) |
+| new_users | 222 (310) | 148 (121) | | 137 | 115 (121) |
 | prevalence_by_year | 97 (85) | 89 (81) | | 77 | 76 (81) |
 | readmission | 111 (122) | 82 (118) | | 76 | 72 (119) |
-| recurrence | 94 (145) | 67 (121) | | 62 | 57 (122) |
-| geometric mean | 152 | 124 | | 107 | 102 |
+| recurrence | 94 (145) | 67 (121) | | 62 | 50 (119) |
+| geometric mean | 152 | 124 | | 107 | 100 |
+
+The small things: a carry to rows that are never sources skips the longest level of its way down, and nobody scans for a NULL
+that cannot change the answer.
 
 **The goal of 64 is missed, and so is 256 for the worst query.** What is left is in the last section. The stored help takes a
 timeline from 268 planes to 366.

@@ -55,14 +55,14 @@ fn patients_are_counted_by_their_number_of_rows_however_large() {
 fn the_workload_keeps_to_its_gates_and_rounds() {
     let budgets = [
         ("comorbidity", 260, 110),
-        ("cost_by_exposure", 295, 195),
-        ("drug_after_diagnosis", 140, 135),
-        ("feasibility", 45, 85),
-        ("late_adverse_event", 110, 170),
-        ("new_users", 145, 130),
-        ("prevalence_by_year", 85, 90),
-        ("readmission", 80, 125),
-        ("recurrence", 65, 130),
+        ("cost_by_exposure", 285, 195),
+        ("drug_after_diagnosis", 132, 135),
+        ("feasibility", 42, 85),
+        ("late_adverse_event", 98, 170),
+        ("new_users", 120, 130),
+        ("prevalence_by_year", 80, 90),
+        ("readmission", 76, 125),
+        ("recurrence", 54, 130),
     ];
     let schema = Schema::parse(SCHEMA, 18).unwrap();
     let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);

@@ -11,7 +11,7 @@ impl Planner<'_, '_> {
         match definition {
             Definition::Fold(fold) => Some(self.describe_fold(fold)),
             Definition::Window(window) => Some(self.describe_window(window)),
-            Definition::Gap { window, bits } => Some(format!(
+            Definition::Gap { window, bits, .. } => Some(format!(
                 "days to the neighbour in {}, up to {}",
                 self.name_of(window.row),
                 1_u128 << bits

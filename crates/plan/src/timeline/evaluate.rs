@@ -131,7 +131,8 @@ impl Planner<'_, '_> {
             Definition::Moved { from, value, .. } => self.value_at(*from, value),
             Definition::Fold(fold) => self.fold(fold, row),
             Definition::Window(window) => self.window(window),
-            Definition::Gap { window, bits } => self.gap(window, *bits),
+            Definition::Gap { window, bits, is_nullable: true } => self.gap(window, *bits),
+            Definition::Gap { window, bits, .. } => Ok(self.gap(window, *bits)?.with_null(Wire::ZERO)),
             Definition::Global(number) => Ok(self.globals[*number].clone()),
         }
     }

@@ -81,16 +81,23 @@ impl Planner<'_, '_> {
     }
 
     fn look_up(&mut self, lookup: Lookup) -> Planned<Value> {
-        let is_tied = !lookup.ties.is_empty() || !self.form.reads_only(&lookup.argument, lookup.source);
-        if !is_tied
-            && let Some(rewritten) = self
-                .by_record(&lookup)
-                .or_else(|| self.by_greatest(&lookup))
-                .or_else(|| self.by_nearest(&lookup))
-        {
-            return self.value_at(lookup.target, &rewritten);
+        if !lookup.ties.is_empty() || !self.form.reads_only(&lookup.argument, lookup.source) {
+            return self.untie(&lookup);
         }
-        if is_tied { self.untie(&lookup) } else { self.scan_for(&lookup) }
+        if let Some(last_record) = self.by_record(&lookup) {
+            let value = self.value_at(lookup.target, &last_record)?;
+            if !self.form.is_never_null(&lookup.argument) {
+                return Ok(value);
+            }
+            // Then there is a record just if there is a row, which all the table's columns ask alike.
+            let has_row = Scalar::all(self.form.exists(Select::of(lookup.source, Vec::new())));
+            let has_row = self.value_at(lookup.target, &has_row)?.is_true(&mut self.lowering.circuit);
+            return Ok(value.with_null(!has_row));
+        }
+        match self.by_greatest(&lookup).or_else(|| self.by_nearest(&lookup)) {
+            Some(rewritten) => self.value_at(lookup.target, &rewritten),
+            None => self.scan_for(&lookup),
+        }
     }
 
     /// The extreme of a column over all of a table's rows is in the last row that set a record.

@@ -133,9 +133,11 @@ pub(super) enum Definition {
     Fold(Fold),
     Window(Window),
     /// The days to the row that a LAG or LEAD sees, exact below `2^bits` and no less beyond.
+    /// With no such row they are NULL, or else just as many.
     Gap {
         window: Window,
         bits: usize,
+        is_nullable: bool,
     },
     /// A column of a relation of one row, by its place in the planner's list.
     Global(usize),

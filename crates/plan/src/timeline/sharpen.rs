@@ -26,11 +26,23 @@ impl Planner<'_, '_> {
     /// Conditions that are all true at the same rows `row`.
     pub(super) fn sharpen_filter(&mut self, terms: Vec<Scalar>, row: Row) -> Vec<Scalar> {
         let gap_bits = self.gap_bits(&terms);
-        self.near_picks(terms, row).into_iter().map(|term| self.sharpen_with(term, row, gap_bits)).collect()
+        self.sharpen_terms(terms, row, gap_bits)
+    }
+
+    fn sharpen_terms(&mut self, terms: Vec<Scalar>, row: Row, gap_bits: usize) -> Vec<Scalar> {
+        // Where a gap must be short, having no neighbour need not be told from having a far one.
+        let tests = terms.iter().filter_map(|term| self.as_gap_test(term));
+        let short: Vec<Window> =
+            tests.filter(|test| test.days.high.is_some()).map(|test| test.window).collect();
+        let terms = self.near_picks(terms, row);
+        let sharpen = |term: Scalar| {
+            self.by_gap(&term, gap_bits, &short).unwrap_or_else(|| self.sharpen_with(term, row, gap_bits))
+        };
+        terms.into_iter().map(sharpen).collect()
     }
 
     fn sharpen_with(&mut self, scalar: Scalar, row: Row, gap_bits: usize) -> Scalar {
-        if let Some(by_gap) = self.by_gap(&scalar, gap_bits) {
+        if let Some(by_gap) = self.by_gap(&scalar, gap_bits, &[]) {
             return by_gap;
         }
         match scalar {
@@ -62,11 +74,8 @@ impl Planner<'_, '_> {
             Scalar::Case { branches, otherwise } => {
                 let branch = |(when, then)| {
                     let when = self.form.conjuncts([when]);
-                    let when = self
-                        .near_picks(when, row)
-                        .into_iter()
-                        .map(|term| self.sharpen_with(term, row, gap_bits));
-                    (all_in_turn(when.collect()), self.sharpen_with(then, row, gap_bits))
+                    let when = self.sharpen_terms(when, row, gap_bits);
+                    (all_in_turn(when), self.sharpen_with(then, row, gap_bits))
                 };
                 let branches = branches.into_iter().map(branch).collect();
                 Scalar::Case { branches, otherwise: Box::new(self.sharpen_with(*otherwise, row, gap_bits)) }
@@ -170,10 +179,11 @@ impl Planner<'_, '_> {
     }
 
     /// A comparison of a row's date with that of its neighbour, as one of the gap between them.
-    fn by_gap(&mut self, scalar: &Scalar, bits: usize) -> Option<Scalar> {
+    fn by_gap(&mut self, scalar: &Scalar, bits: usize, short: &[Window]) -> Option<Scalar> {
         let test = self.as_gap_test(scalar)?;
         let bits = bits.max(bits_for(test.reach()));
-        let gap = self.form.define(Definition::Gap { window: test.window, bits }, Type::Integer);
+        let is_nullable = !short.contains(&test.window);
+        let gap = self.form.define(Definition::Gap { window: test.window, bits, is_nullable }, Type::Integer);
         Some(Scalar::all(difference_in(test.days, &gap, &Scalar::integer(0))))
     }
 
