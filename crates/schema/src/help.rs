@@ -17,7 +17,8 @@ const MOST_RECORD_COLUMNS: usize = 8;
 /// What a derived plane is set on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Help {
-    /// The rows after which [`Layout::first_of_key`](crate::Layout::first_of_key) is set, and the last of all.
+    /// The rows after which [`Layout::first_of_key`](crate::Layout::first_of_key) is set, and the last of
+    /// all.
     LastOfKey,
     /// Likewise for a day.
     LastOfOrder,

@@ -111,7 +111,8 @@ pub struct Timeline {
 }
 
 impl Timeline {
-    /// The timeline in dataset number `family`, if the family has a key. Tells the circuit of its stored products.
+    /// The timeline in dataset number `family`, if the family has a key. Tells the circuit of its stored
+    /// products.
     pub fn stored(c: &mut Circuit, family: usize, layout: &Layout, extent: Extent) -> Option<Timeline> {
         let is_empty = extent.chunks == 0;
         let shape = if is_empty { Shape::single(1) } else { Shape::new(extent.chunks, extent.len) };

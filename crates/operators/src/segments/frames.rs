@@ -35,7 +35,8 @@ impl Partitions {
         let mut moved = [&[self.valid], bits].concat();
         if !self.is_dense {
             for _ in 0..steps {
-                // The first step finds out for itself whether it arrived; later ones carry the earlier answer.
+                // The first step finds out for itself whether it arrived; later ones carry the earlier
+                // answer.
                 let carried = [&[self.valid], &moved[..]].concat();
                 let next = self.whole.so_far(c, direction, Op::nearest(direction), &carried).before;
                 let arrived = if moved[0] == self.valid { next[0] } else { c.and(next[0], next[1]) };

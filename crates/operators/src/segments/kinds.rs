@@ -19,7 +19,8 @@ struct Lane {
 }
 
 impl Segments {
-    /// Set in each `valid` row whose `kind`, a number below `kinds`, a scan has not met before in the segment.
+    /// Set in each `valid` row whose `kind`, a number below `kinds`, a scan has not met before in the
+    /// segment.
     pub fn first_of_kind(
         self,
         c: &mut Circuit,

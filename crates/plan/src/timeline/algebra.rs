@@ -271,7 +271,8 @@ impl Form {
                 parts.push(joined);
             }
         }
-        // What can fail must stay behind the conditions on its key, which may be all that keeps it from failing.
+        // What can fail must stay behind the conditions on its key, which may be all that keeps it from
+        // failing.
         for part in parts.iter_mut().filter(|part| part.filter.iter().any(Scalar::can_fail)) {
             part.filter.splice(0..0, outer.iter().filter(|term| self.free(term).is_empty()).cloned());
         }

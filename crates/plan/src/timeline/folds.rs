@@ -117,7 +117,8 @@ impl Planner<'_, '_> {
         Some(self.form.define_fold(Select::of(row, vec![is_record]), Kind::Last, lookup.argument.clone()))
     }
 
-    /// Whether a column of many values has a few different ones: the greatest, the greatest below that, and so on.
+    /// Whether a column of many values has a few different ones: the greatest, the greatest below that,
+    /// and so on.
     fn by_greatest(&mut self, lookup: &Lookup) -> Option<Scalar> {
         let Kind::CountTo(cap @ ..=MOST_GREATEST) = lookup.kind else { return None };
         let (window, rows) = self.form.before_distinct(&Select::of(lookup.source, lookup.own.clone()))?;

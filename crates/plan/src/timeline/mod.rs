@@ -2,10 +2,10 @@
 //!
 //! The work has two halves. First the relational tree is put in a normal form ([`form`]), in which a
 //! join is just several row variables of one key, and a subquery is a fold over some of them. That
-//! takes no decisions: [`translate`], [`joins`], [`groups`], [`partitions`], [`algebra`]. Then the values that the
-//! result needs are turned into gates, each at the rows where it is wanted ([`evaluate`]). There a fold
-//! is rewritten until scans can do it ([`folds`], [`ties`], [`split`]), and where there are several
-//! ways, each is built and counted, and the cheapest kept.
+//! takes no decisions: [`translate`], [`joins`], [`groups`], [`partitions`], [`algebra`]. Then the values
+//! that the result needs are turned into gates, each at the rows where it is wanted ([`evaluate`]). There
+//! a fold is rewritten until scans can do it ([`folds`], [`ties`], [`split`]), and where there are
+//! several ways, each is built and counted, and the cheapest kept.
 //!
 //! No rule takes a key to be unique. Where none applies the answer is [`NoRule`], and the caller sorts.
 

@@ -11,7 +11,8 @@ use super::translate::Branch;
 use super::{NoRule, Planned, Planner};
 
 impl Planner<'_, '_> {
-    /// The rows of a window node. Only those for which `wanted` is true, and the columns `needed`, must be right.
+    /// The rows of a window node. Only those for which `wanted` is true, and the columns `needed`, must
+    /// be right.
     pub(super) fn windows(&mut self, rel: &Rel, needed: &ColumnSet, wanted: &Scalar) -> Planned<Vec<Branch>> {
         let Rel::Window { input, partition, order, functions } = rel else { return Err(NoRule) };
         let read = &(needed | &rel.columns_read()) & &input.columns();

@@ -186,7 +186,8 @@ impl<'a, 'b> Planner<'a, 'b> {
         Some(guarded(vec![not_null(day)], self.form.define_fold(onward, walk.first, seen)))
     }
 
-    /// If `tie` says that the date of `row` is the first or last date of some other rows: that date, and its fold.
+    /// If `tie` says that the date of `row` is the first or last date of some other rows: that date, and
+    /// its fold.
     pub(super) fn nearest_day(&self, tie: &Scalar, row: Row) -> Option<(Scalar, Fold)> {
         let Scalar::Compare(Comparison::Eq, a, b) = tie else { return None };
         let (_, day) = [(a, b), (b, a)]
