@@ -100,6 +100,32 @@ fn many_rows_in_few_groups_are_folded_block_by_block() {
 }
 
 #[test]
+fn only_rows_that_match_raise_errors() {
+    let mut court = Court::open().unwrap();
+    for seed in [1, 2] {
+        court.load(&Data::hostile(&court.schema, 1, 1)).unwrap();
+        let error =
+            |sql: &str| court.plain.run_with(sql, &options(seed, false)).err().map(|error| error.to_string());
+        let scalar = |more: &str| {
+            error(&format!(
+                "SELECT (SELECT drug_id FROM medications m WHERE m.hospital_id = p.hospital_id {more}) FROM patients p"
+            ))
+        };
+        assert!(scalar("").unwrap().contains("more than one row"));
+        assert_eq!(scalar("AND drug_id = 4000"), None);
+
+        let quotient = |divisor: &str| {
+            error(&format!(
+                "SELECT SUM(100 / {divisor}) FROM encounters e JOIN medications m ON e.length_of_stay = m.days_supply"
+            ))
+        };
+        assert!(quotient("(e.length_of_stay - m.days_supply)").unwrap().contains("division by zero"));
+        // Some stays are 0, but no supply is.
+        assert_eq!(quotient("e.length_of_stay"), None);
+    }
+}
+
+#[test]
 fn passing_the_bound_is_an_error_that_says_how_to_raise_it() {
     let mut court = Court::open().unwrap();
     court.load(&Data::hostile(&court.schema, 1, 1)).unwrap();
