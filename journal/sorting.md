@@ -15,6 +15,9 @@ Three miss, by 2 to 6 times. A filter cannot shrink a table, since its selectivi
 table. Batcher's network takes 163 comparators a row at that size, and none can cost less than two gates for each
 key bit. That floor alone is 6,000 gates a row for same_day_pairs, and 19,000 for top_codes (on paper).
 
+For the same reason a plain sort of 64-bit keys misses its goal, a fifth of ORQ's bytes: 9.1 GB from each party for
+2^22 keys where ORQ sent 16.9, and 41.8 GB for 2^24 where it sent 74.4 (ours counted, and with tamper detection).
+
 ## The comparator
 
 A ripple compares in one gate a bit, but takes a round for each, and a sort is 350 comparators deep. The tree that
