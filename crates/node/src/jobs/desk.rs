@@ -183,7 +183,11 @@ impl Desk {
         abandoned.collect::<Vec<_>>().into_iter().for_each(|id| self.close(id, None));
         let stalled = self.jobs.iter().filter_map(|(&id, job)| job.has_waited_too_long(now).then_some(id));
         for id in stalled.collect::<Vec<_>>() {
-            let why = "a party is down, has no worker, or was not given the same job";
+            let why = match (self.workers.is_empty(), self.last_ready) {
+                (true, _) => "it has no worker",
+                (false, None) => "another party is down, or has no worker",
+                (false, Some(_)) => "the other parties were not given the same job",
+            };
             self.close(id, Some(JobError::Unavailable(why.into())));
         }
         for (id, _) in self.orphans.extract_if(|_, orphan| now - orphan.since > LINGER).collect::<Vec<_>>() {
