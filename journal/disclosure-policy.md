@@ -11,6 +11,9 @@ of `p` behind the cell and one `v`. So each side of a join that is not on an ide
 a side (a semi join, a window over everybody) are refused. `SUM(CASE WHEN rare THEN 1 ELSE 0 END)` made us leave zeros out of the count. No such
 rule stops weighting, and we say so and did not pile up more.
 
+Our first version let any group with an identifier among its keys pass for one patient's. But an identifier can be made NULL, and twenty such
+groups, each of the victim and one other patient, then carried the victim's value to twenty patients. We found this by reading; it is now a test.
+
 **Which rows.** Checking every group before `HAVING` and `LIMIT` would withhold a top ten for its 500th group. Only shown rows are checked. But
 `OFFSET`, or a `LIMIT` with a filter above it, tells how many hidden rows came first, so there every row is checked.
 

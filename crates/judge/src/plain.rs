@@ -41,7 +41,7 @@ impl Plain {
         let sort = SortOptions {
             few_pairs,
             few_rows: 4 + few_pairs.min(100),
-            chunk_len: 8 * data.chunk_len,
+            chunk_len: (8 * data.chunk_len).min(1 << 20),
             join_rows: Some(32 * data.tables.iter().map(Vec::len).sum::<usize>().max(64)),
             ..Default::default()
         };

@@ -185,6 +185,9 @@ pub struct Trials {
     /// How many times the usual 80 rows the data has.
     #[arg(long, default_value_t = 1)]
     pub scale: usize,
+    /// Pads each table by so many rows, in chunks of full length, so that the planner chooses as for a large network.
+    #[arg(long)]
+    pub padding: Option<usize>,
     /// On plain bits, applies the disclosure policy with this least cell. It may decline, but not change an answer.
     #[arg(long)]
     pub min_cell: Option<u32>,
@@ -204,7 +207,10 @@ impl Trials {
         let work = || -> Result<()> {
             let mut court = Court { min_cell: self.min_cell, ..Court::open()? };
             while let Some(group) = next(&groups) {
-                let data = Data::hostile(&court.schema, group, self.scale);
+                let mut data = Data::hostile(&court.schema, group, self.scale);
+                if let Some(padding) = self.padding {
+                    (data.padding, data.chunk_len) = (padding, 1 << 20);
+                }
                 court.load(&data)?;
                 let ours = (group * SEEDS_PER_DATA..).take(SEEDS_PER_DATA as usize);
                 for seed in ours.filter(|seed| seeds.contains(seed)) {

@@ -7,9 +7,10 @@ use trefoil_judge::{Class, Court, Data, Trials, Verdict, crashes, mangled};
 /// So many queries for each core, so that the test takes about as long on any machine.
 fn check(class: Class, per_core: u64, scale: usize) {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let summary = Trials { class, seed: 0, count: per_core * cores as u64, scale, min_cell: None }
-        .run(cores, 1)
-        .unwrap();
+    let summary =
+        Trials { class, seed: 0, count: per_core * cores as u64, scale, padding: None, min_cell: None }
+            .run(cores, 1)
+            .unwrap();
     let schema = Court::open().unwrap().schema;
     println!("{class:?}: {summary}");
     assert!(summary.failures.is_empty(), "{summary}\n{}", summary.failures[0].report(&schema));
