@@ -15,6 +15,9 @@ pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
 /// Private, authenticated channels to the two other workers of one attempt.
 ///
+/// All that comes from a peer, on any lane, must come from one link of that peer's. The handshake proves only
+/// that its own messages are fresh, and an old "accept" looks like a new one.
+///
 /// Each lane keeps its own order, and several threads use different lanes at once. Whoever owns the
 /// link must cancel it when the attempt ends in an error: threads of the attempt may still be waiting.
 pub trait Link: Send + Sync {
@@ -35,7 +38,7 @@ pub(crate) struct Lane {
 }
 
 impl Lane {
-    /// The lane of the handshake, the gates and openings.
+    /// The lane of the handshake, the gates and resharing.
     pub fn first(party: Party, link: Arc<dyn Link>) -> Lane {
         Lane { party, link, number: 0, sent_bytes: Arc::default() }
     }

@@ -16,7 +16,7 @@ use crate::shaping::{self, Shaper};
 use crate::{Channel, Credential, Network, Party, Peer, Profile, Revocations, Role, Shaping, WireError, tls};
 
 /// Changes whenever a message or a circuit does. Ends that differ refuse each other.
-pub(crate) const VERSION: u32 = 1;
+pub(crate) const VERSION: u32 = 2;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most connections that have yet to show a certificate.
 const MAX_HANDSHAKES: usize = 1024;

@@ -1,14 +1,14 @@
 //! Where messages wait for their attempt's thread.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 
-use super::{Address, Header, LANES, Tag};
+use super::{Address, Header, LANES, Mark, Tag};
 use crate::{PARTIES, Party, WireError};
 
 /// A peer may start an attempt before we hear of it, but sends no more than a greeting until we answer.
@@ -37,7 +37,13 @@ struct Directory {
 
 impl Inboxes {
     pub fn open(&self, tag: Tag, workers: [Address; PARTIES], ahead_bytes: usize) -> Arc<Inbox> {
-        let inbox = Arc::new(Inbox { workers, ahead_bytes, closed: false.into(), lanes: Default::default() });
+        let inbox = Arc::new(Inbox {
+            workers,
+            ahead_bytes,
+            closed: false.into(),
+            marks: Default::default(),
+            lanes: Default::default(),
+        });
         let mut directory = self.0.lock();
         for (party, early) in directory.early.iter_mut().enumerate() {
             // Messages that are still wanted are the newest; older ones are for attempts that have ended.
@@ -91,6 +97,8 @@ pub(super) struct Inbox {
     workers: [Address; PARTIES],
     ahead_bytes: usize,
     closed: AtomicBool,
+    /// Of the first message taken from each party. The protocol's handshake shows that its line is a live one.
+    marks: [OnceLock<Mark>; PARTIES],
     lanes: [[(Mutex<Lane>, Condvar); LANES]; PARTIES],
 }
 
@@ -129,7 +137,12 @@ impl Inbox {
             let (now, next) = (Instant::now(), lane.next);
             match lane.waiting.get(&next).map(|message| message.due) {
                 Some(due) if due <= now => {
-                    let bytes = lane.waiting.remove(&next).expect("it was just seen").bytes;
+                    let Message { header, bytes, .. } = lane.waiting.remove(&next).expect("it was just seen");
+                    if *self.marks[from].get_or_init(|| header.mark) != header.mark {
+                        drop(lane);
+                        self.close();
+                        return Err(WireError::Closed);
+                    }
                     lane.next += 1;
                     lane.waiting_bytes -= bytes.len() + MESSAGE_OVERHEAD_BYTES;
                     return Ok(bytes);

@@ -4,6 +4,10 @@
 //! writes its own messages, while they are still in its cache, on any idle connection of a small pool. Messages
 //! are numbered, so they may take different connections. A thread for each incoming connection sorts them into
 //! the lines' inboxes.
+//!
+//! A tag comes from the scheduler, which can have one used twice. So each line also stamps its messages with a
+//! random mark, and a line hears only one line of each peer. Otherwise an honest party's late "accept" from one
+//! attempt would pass for its verdict on another.
 
 mod inbox;
 mod pool;
@@ -34,6 +38,9 @@ pub const BACKGROUND_NICENESS: i32 = 15;
 
 /// Names one attempt's traffic, the same at its three workers.
 pub type Tag = [u8; 16];
+
+/// Tells one line from any other with the same tag.
+type Mark = [u8; 8];
 
 /// Where one run of one worker takes gate traffic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -102,6 +109,7 @@ impl Mesh {
         };
         Line {
             tag,
+            mark: random_bytes(),
             pools: std::array::from_fn(|party| {
                 (party != own).then(|| [pool(party, false), pool(party, true)])
             }),
@@ -115,6 +123,7 @@ impl Mesh {
 /// One attempt's messages to and from its two peers.
 pub struct Line {
     tag: Tag,
+    mark: Mark,
     /// For each other party: the pools for long and for small messages.
     pools: [Option<[Arc<Pool>; 2]>; PARTIES],
     sent: [[AtomicU32; LANES]; PARTIES],
@@ -128,7 +137,7 @@ impl Line {
         assert!(message.len() <= MAX_MESSAGE_BYTES);
         let pools = self.pools[to].as_ref().expect("a party sends nothing to itself");
         let number = self.sent[to][usize::from(lane)].fetch_add(1, Ordering::Relaxed);
-        let header = Header { tag: self.tag, lane, number, len: message.len() as u32 };
+        let header = Header { tag: self.tag, mark: self.mark, lane, number, len: message.len() as u32 };
         let pool = &pools[usize::from(message.len() <= SMALL_MESSAGE_BYTES)];
         pool.send(&header.to_bytes(), message, || self.inbox.is_closed())
     }
@@ -161,30 +170,32 @@ struct Greeting {
 /// What comes before each message.
 struct Header {
     tag: Tag,
+    mark: Mark,
     lane: u8,
     number: u32,
     len: u32,
 }
 
 impl Header {
-    const BYTES: usize = 25;
+    const BYTES: usize = 33;
 
     fn to_bytes(&self) -> [u8; Self::BYTES] {
         let mut bytes = [0; Self::BYTES];
         bytes[..16].copy_from_slice(&self.tag);
-        bytes[16] = self.lane;
-        bytes[17..21].copy_from_slice(&self.number.to_le_bytes());
-        bytes[21..].copy_from_slice(&self.len.to_le_bytes());
+        bytes[16..24].copy_from_slice(&self.mark);
+        bytes[24] = self.lane;
+        bytes[25..29].copy_from_slice(&self.number.to_le_bytes());
+        bytes[29..].copy_from_slice(&self.len.to_le_bytes());
         bytes
     }
 
     fn parse(bytes: [u8; Self::BYTES]) -> Result<Self, WireError> {
-        let [tag @ .., lane, n0, n1, n2, n3, l0, l1, l2, l3] = bytes;
+        let [tag @ .., m0, m1, m2, m3, m4, m5, m6, m7, lane, n0, n1, n2, n3, l0, l1, l2, l3] = bytes;
         let (number, len) = (u32::from_le_bytes([n0, n1, n2, n3]), u32::from_le_bytes([l0, l1, l2, l3]));
         if usize::from(lane) >= LANES || len as usize > MAX_MESSAGE_BYTES {
             return Err(WireError::Malformed(format!("{len} bytes on lane {lane}")));
         }
-        Ok(Self { tag, lane, number, len })
+        Ok(Self { tag, mark: [m0, m1, m2, m3, m4, m5, m6, m7], lane, number, len })
     }
 }
 
@@ -226,6 +237,17 @@ mod tests {
                 });
             }
         });
+    }
+
+    #[test]
+    fn a_line_hears_one_line_of_each_peer() {
+        let ([a, b, _c], addresses) = three();
+        let listener = b.open([1; 16], addresses, false, 1000);
+        for (lane, message) in [(1, b"stale"), (0, b"fresh")] {
+            a.open([1; 16], addresses, false, 0).send(1, lane, message).unwrap();
+        }
+        assert_eq!(listener.recv(0, 0, LONG).unwrap(), &b"fresh"[..]);
+        assert!(matches!(listener.recv(0, 1, LONG), Err(WireError::Closed)));
     }
 
     #[test]
