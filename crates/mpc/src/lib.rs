@@ -5,7 +5,7 @@
 //! 1. [`Handshake::exchange`] agrees fresh secrets with both peers, in one flight.
 //! 2. [`Handshake::start`] binds them to the task and its inputs, giving a [`Session`].
 //! 3. [`Session::run`] runs the gates, and returns the outputs and a [`Proving`].
-//! 4. [`Proving::finish`] ends the proofs, and returns the [`Verified`] token that [`open`] demands.
+//! 4. [`Proving::finish`] ends the proofs, and returns a [`Verified`] token.
 //!
 //! Outputs may feed later tasks before they are verified, but nothing that depends on them may be
 //! opened, stored or given to a client until then. `docs/protocol.md` has the security argument.
@@ -28,7 +28,7 @@ pub mod testing;
 pub use cost::{Cost, cost};
 pub use error::{Error, LinkError, Tampering};
 pub use link::{LANES, Link, MAX_MESSAGE_BYTES};
-pub use opening::{open, reconstruct};
+pub use opening::reconstruct;
 pub use party::{Party, Peer};
 pub use proof::MAX_ATTEMPTS;
 pub use reshare::reshare;

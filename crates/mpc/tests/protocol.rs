@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use trefoil_bits::{Isa, Plane, Prg};
 use trefoil_gates::{Circuit, Graph, Shape, Wire, plain};
 use trefoil_mpc::testing::{Envelope, Outcome, World};
-use trefoil_mpc::{Error, Handshake, Party, Shared, Tampering, cost, open, reconstruct, reshare, split};
+use trefoil_mpc::{Error, Handshake, Party, Shared, Tampering, cost, reconstruct, reshare, split};
 
 /// Two rounds of gates and sums of products, with complemented factors, on planes of each length.
 struct Case {
@@ -223,7 +223,7 @@ fn only_a_shares_two_holders_have_its_salt() {
 }
 
 #[test]
-fn opening_compares_both_copies_of_the_missing_share() {
+fn opening_compares_both_copies_of_each_share() {
     let secret = Prg::new(&[1; 16]).plane(0, 100);
     for cheat in [None, Some(0), Some(1), Some(2)] {
         let mut held = split(&secret);
@@ -231,18 +231,6 @@ fn opening_compares_both_copies_of_the_missing_share() {
             held[cheat] = Shared::new(held[cheat].shares().map(|share| flip(share, 99)));
         }
         assert_eq!(reconstruct(held.each_ref()).ok(), cheat.is_none().then(|| secret.clone()));
-
-        let tokens = Case::new(&[1]).attempt(&World::default()).map(|outcome| outcome.unwrap().1);
-        let opened =
-            World::default().each_party(|party, _| open(&tokens[party.index()], &held[party.index()]));
-        for (party, opened) in opened.into_iter().enumerate().filter(|&(party, _)| Some(party) != cheat) {
-            let expected = if cheat.is_none() {
-                Ok(secret.clone())
-            } else {
-                Err(Tampering::SharesDiffer((party + 2) % 3).into())
-            };
-            assert_eq!(opened, expected);
-        }
     }
 }
 
