@@ -1,12 +1,8 @@
 //! A corrupt party's workers, and its scheduler.
 
-use std::collections::BTreeMap;
-
-use tokio::sync::mpsc;
-use trefoil_wire::{Channel, Party};
-
+use super::puppeteer::{Puppeteer, name};
 use super::*;
-use crate::scheduler::{AttemptName, Placement, Progress, Report, WorkerId};
+use crate::scheduler::Placement;
 
 const TWO_CHUNKS: Shape = Shape { chunks: 2, len: 100 };
 
@@ -42,119 +38,41 @@ async fn a_false_gate_in_an_earlier_task_ends_the_job_for_good_and_releases_noth
     }
 }
 
-/// The test as scheduler of one job.
-struct Puppeteer {
-    job: JobId,
-    views: Vec<watch::Receiver<View>>,
-    channels: BTreeMap<Party, Channel>,
-    workers: [WorkerId; PARTIES],
-    _rig: Rig,
-}
-
-fn name(task: usize, serial: u64) -> AttemptName {
-    AttemptName { task, serial }
-}
-
-impl Puppeteer {
-    async fn new() -> Self {
-        let (door, mut connections) = mpsc::unbounded_channel();
-        let mut rig = Rig::new(TWO_CHUNKS).await;
-        rig.false_scheduler = Some(door);
-        let rig = rig.start([1; PARTIES], AMPLE_MIB);
-        let (mut channels, mut workers) = (BTreeMap::new(), BTreeMap::new());
-        while channels.len() < PARTIES {
-            let mut channel: Channel = connections.recv().await.unwrap();
-            let sender = channel.sender.clone();
-            tokio::spawn(async move {
-                while sender.send(&vec![Order::Heartbeat { active: None }]).await.is_ok() {
-                    tokio::time::sleep(REDIAL).await;
-                }
-            });
-            let worker = loop {
-                match channel.receiver.recv().await.unwrap() {
-                    Report::Member(member) => break member.id,
-                    Report::Hello { members, .. } if !members.is_empty() => break members[0].id,
-                    _ => {}
-                }
-            };
-            workers.insert(channel.peer.party, worker);
-            channels.insert(channel.peer.party, channel);
-        }
-        let job = prepare(&rig, false, 0);
-        let views = try_join_all(rig.jobs.values().map(|jobs| jobs.open(&job))).await.unwrap();
-        Self { job: job.id, views, channels, workers: [0, 1, 2].map(|party| workers[&party]), _rig: rig }
-    }
-
-    fn order(&self, party: Party, order: Order) {
-        self.channels[&party].sender.post(&vec![order]);
-    }
-
-    /// Places an attempt with the inputs that `inputs` gives for each party. Returns where it settled.
-    async fn place(
-        &mut self,
-        name: AttemptName,
-        inputs: impl Fn(Party) -> Vec<AttemptName>,
-    ) -> [bool; PARTIES] {
-        let mut settled = [false; PARTIES];
-        for party in 0..PARTIES {
-            let placement =
-                Placement { name, workers: self.workers, inputs: inputs(party), checkpoint: false };
-            self.order(party, Order::Place(self.job, placement));
-        }
-        let mut endings = futures::stream::select_all(self.channels.iter_mut().map(|(&party, channel)| {
-            Box::pin(futures::stream::once(async move {
-                loop {
-                    match channel.receiver.recv().await.unwrap() {
-                        Report::Progress(_, which, Progress::Settled) if which == name => {
-                            return (party, true);
-                        }
-                        Report::Failed(_, which) if which == name => return (party, false),
-                        _ => {}
-                    }
-                }
-            }))
-        }));
-        while let Some((party, outcome)) = futures::StreamExt::next(&mut endings).await {
-            settled[party] = outcome;
-            if !outcome {
-                // The others may wait for it for ever.
-                break;
-            }
-        }
-        settled
-    }
+async fn puppeteer() -> (Puppeteer, JobId, Vec<watch::Receiver<View>>) {
+    let cheat = Puppeteer::new(TWO_CHUNKS).await;
+    let job = prepare(&cheat.rig, false, 0);
+    let views = try_join_all(cheat.rig.jobs.values().map(|jobs| jobs.open(&job))).await.unwrap();
+    (cheat, job.id, views)
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_scheduler_cannot_mix_attempts_skip_or_repeat_a_chunk_or_declare_a_job_done() {
-    let mut cheat = Puppeteer::new().await;
+    let (mut cheat, job, views) = puppeteer().await;
     let (first, again, second) = (name(0, 0), name(0, 1), name(1, 2));
     for attempt in [first, again, second] {
-        assert_eq!(cheat.place(attempt, |_| vec![]).await, [true; PARTIES]);
+        assert_eq!(cheat.place(job, attempt, |_| vec![]).await, [true; PARTIES]);
     }
     let mixed = |party| vec![if party == 2 { again } else { first }, second];
-    assert_eq!(cheat.place(name(2, 3), mixed).await, [false; PARTIES]);
-    assert_eq!(cheat.place(name(2, 4), |_| vec![first]).await, [false; PARTIES]);
-    assert_eq!(cheat.place(name(2, 5), |_| vec![first, again]).await, [false; PARTIES]);
-    assert_eq!(cheat.place(name(9, 6), |_| vec![]).await, [false; PARTIES]);
+    assert_eq!(cheat.place(job, name(2, 3), mixed).await, [false; PARTIES]);
+    assert_eq!(cheat.place(job, name(2, 4), |_| vec![first]).await, [false; PARTIES]);
+    assert_eq!(cheat.place(job, name(2, 5), |_| vec![first, again]).await, [false; PARTIES]);
+    assert_eq!(cheat.place(job, name(9, 6), |_| vec![]).await, [false; PARTIES]);
     for winners in [vec![], vec![first], vec![name(2, 3)]] {
-        (0..PARTIES).for_each(|party| cheat.order(party, Order::Finish(cheat.job, winners.clone())));
+        (0..PARTIES).for_each(|party| cheat.order(party, Order::Finish(job, winners.clone())));
     }
-    assert_eq!(cheat.place(name(2, 7), |_| vec![again, second]).await, [true; PARTIES]);
-    assert!(
-        cheat.views.iter().all(|view| view.borrow().candidates.len() == 1 && view.borrow().ended.is_none())
-    );
+    assert_eq!(cheat.place(job, name(2, 7), |_| vec![again, second]).await, [true; PARTIES]);
+    assert!(views.iter().all(|view| view.borrow().candidates.len() == 1 && view.borrow().ended.is_none()));
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_party_counts_tries_itself() {
-    let mut cheat = Puppeteer::new().await;
+    let (cheat, job, mut views) = puppeteer().await;
     for serial in 0..40 {
         let placement =
             Placement { name: name(0, serial), workers: cheat.workers, inputs: vec![], checkpoint: false };
-        cheat.order(1, Order::Place(cheat.job, placement));
-        cheat.order(1, Order::Drop(cheat.job, name(0, serial)));
+        cheat.order(1, Order::Place(job, placement));
+        cheat.order(1, Order::Drop(job, name(0, serial)));
     }
-    let view = cheat.views[1].wait_for(|view| view.ended.is_some()).await.unwrap();
+    let view = views[1].wait_for(|view| view.ended.is_some()).await.unwrap();
     assert!(matches!(&view.ended, Some(Err(JobError::Unavailable(why))) if why.contains("too often")));
 }

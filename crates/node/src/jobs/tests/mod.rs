@@ -1,7 +1,10 @@
 //! Jobs on real workers: in calm, with crashes, and with a party that cheats.
 
 mod cheats;
+mod forgeries;
+mod puppeteer;
 mod rig;
+mod rogue;
 
 use futures::future::try_join_all;
 use trefoil_gates::{Circuit, Graph, Shape, Wire};

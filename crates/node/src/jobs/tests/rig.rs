@@ -25,12 +25,12 @@ pub struct Rig {
     pub workers: BTreeMap<(Party, usize), Node>,
     /// If set, the coordinators' connections to the scheduler come here, and the test plays its part.
     pub false_scheduler: Option<mpsc::UnboundedSender<Channel>>,
-    dataset: Dataset,
-    keys: DevNetwork,
+    pub dataset: Dataset,
+    pub keys: DevNetwork,
     pub folder: TempDir,
 }
 
-fn secret(plane: usize, chunk: usize, len: usize) -> Plane {
+pub fn secret(plane: usize, chunk: usize, len: usize) -> Plane {
     Prg::new(&[chunk as u8; 16]).plane(plane as u64, len)
 }
 

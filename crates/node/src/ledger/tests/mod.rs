@@ -1,6 +1,7 @@
 //! The ledger of three real parties, under honest and cheating callers and failing disks.
 
 mod cluster;
+mod results;
 
 use std::fs;
 use std::path::Path;
