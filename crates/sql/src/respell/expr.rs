@@ -23,11 +23,11 @@ pub(super) fn call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Exp
     })
 }
 
-fn text(text: impl ToString) -> Expr {
+pub(super) fn text(text: impl ToString) -> Expr {
     Expr::value(Value::SingleQuotedString(text.to_string()))
 }
 
-fn number(number: impl ToString) -> Expr {
+pub(super) fn number(number: impl ToString) -> Expr {
     Expr::value(Value::Number(number.to_string(), false))
 }
 
@@ -84,7 +84,12 @@ impl Respeller<'_> {
             }
             Expr::Value(_) => Ok(expr),
             Expr::Nested(inner) => self.expr(*inner),
-            Expr::Function(function) => self.function(function),
+            Expr::Function(function) => {
+                match synonyms::standard(&self.simple_name(&function.name)?, function) {
+                    Expr::Function(function) => self.function(function),
+                    other => self.expr(other),
+                }
+            }
             Expr::UnaryOp { op: UnaryOperator::Not, expr } => self.call("not", [*expr]),
             Expr::UnaryOp { op: UnaryOperator::Minus, expr } => self.call("negate", [*expr]),
             Expr::UnaryOp { op: UnaryOperator::Plus, expr } => self.expr(*expr),

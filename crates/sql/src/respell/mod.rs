@@ -11,6 +11,7 @@ mod expr;
 mod from;
 mod function;
 mod scope;
+mod synonyms;
 
 use std::collections::HashSet;
 
@@ -177,9 +178,10 @@ impl Respeller<'_> {
         }
         let mut items = Vec::new();
         for item in std::mem::take(&mut select.projection) {
-            items.extend(self.item(item)?);
+            let columns = self.item(item)?;
+            self.scope().items.extend(columns.iter().cloned());
+            items.extend(columns);
         }
-        self.scope().items = items.clone();
         self.group_by(&mut select.group_by)?;
         self.exprs(select.having.iter_mut().chain(&mut select.qualify))?;
         let distinct_on =

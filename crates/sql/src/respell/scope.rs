@@ -6,7 +6,7 @@ use super::*;
 #[derive(Default)]
 pub(super) struct Scope {
     pub(super) columns: Vec<Visible>,
-    /// The select list, once it is read. Later clauses may use its aliases.
+    /// The select list, as far as it is read. What follows may use its aliases.
     pub(super) items: Vec<Item>,
 }
 
