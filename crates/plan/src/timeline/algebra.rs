@@ -57,6 +57,7 @@ impl Form {
             None => match scalar {
                 Scalar::Literal(..) => !is_null(scalar),
                 Scalar::Case { .. } => false,
+                Scalar::Call(Function::Coalesce, choices) => choices.iter().any(|x| self.is_never_null(x)),
                 _ => scalar.children().into_iter().all(|child| self.is_never_null(child)),
             },
         }

@@ -145,6 +145,20 @@ impl Planner<'_, '_> {
         Some(count)
     }
 
+    /// A bound on one key's rows that pass `filter`. If no two of them are alike in some values, they are no
+    /// more than those values, and a sum over them needs few bits.
+    pub(super) fn most_rows_of_key(&mut self, row: Row, filter: &[Scalar]) -> usize {
+        let all_rows = self.form.range(row).most_rows;
+        let Some((window, rows)) = self.form.before_distinct(&Select::of(row, filter.to_vec())) else {
+            return all_rows;
+        };
+        let Ok(mut at) = self.at(row, &rows.filter) else { return all_rows };
+        let groups = window.partition.iter().try_fold(1, |groups: usize, value| {
+            groups.checked_mul(self.value(&mut at, value).ok()?.domain_size()?)
+        });
+        groups.map_or(all_rows, |groups| groups.clamp(1, all_rows.max(1)))
+    }
+
     fn scan_for(&mut self, lookup: &Lookup) -> Planned<Value> {
         let &Lookup { source, target, days, kind, ref argument, .. } = lookup;
         let dated =
@@ -152,6 +166,7 @@ impl Planner<'_, '_> {
         let own: Vec<Scalar> = lookup.own.iter().cloned().chain(dated(self, source)).collect();
         let mut sources = self.at(source, &own)?;
         let argument = self.value(&mut sources, argument)?;
+        let most_rows = self.most_rows_of_key(source, &own);
         let has_date = dated(self, target).map(|has_date| self.value_at(target, &has_date)).transpose()?;
 
         let (c, timeline, valid) = (&mut self.lowering.circuit, &self.timeline, sources.table.valid);
@@ -174,7 +189,7 @@ impl Planner<'_, '_> {
         };
         let by_parts = || {
             let partial = Partial::of_rows(c, function_of(kind), &argument, Wire::ONE)?;
-            let mut value = segments::aggregate(c, &partial, valid, range.most_rows, &reach)?.finish(c);
+            let mut value = segments::aggregate(c, &partial, valid, most_rows, &reach)?.finish(c);
             if matches!(kind, Kind::Total | Kind::CountTo(_)) {
                 // The sum of nothing comes out as zero, so nobody need find out whether there was anything.
                 value = value.with_null(Wire::ZERO);

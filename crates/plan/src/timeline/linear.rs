@@ -73,6 +73,25 @@ impl Linear {
         })
     }
 
+    /// The sum with `value` in place of `term`, whose coefficient is 1 or -1.
+    pub fn with_term_as(&self, term: &Scalar, value: &Scalar) -> Linear {
+        let mut sum = self.clone();
+        if let Some(sign) = sum.terms.remove(term) {
+            sum.add(value, sign);
+        }
+        sum
+    }
+
+    /// The condition that the sum is not negative. Of a term that cancels, it only asks that it is not NULL.
+    pub fn at_least_zero(&self) -> Scalar {
+        let (cancelled, rest) = self.split(|term| self.terms[term] == 0);
+        let (mut above, mut below) = rest.split(|term| rest.terms[term] > 0);
+        above.constant = std::mem::take(&mut below.constant);
+        below.terms.values_mut().for_each(|coefficient| *coefficient = -*coefficient);
+        let bound = above.to_scalar().compare(Comparison::Ge, below.to_scalar());
+        Scalar::all(cancelled.terms.into_keys().map(|term| !term.is_null()).chain([bound]))
+    }
+
     /// Sums that are all at least zero just when `condition` is true.
     pub fn inequalities(condition: &Scalar) -> Option<Vec<Linear>> {
         let (comparison, left, right) = match condition {

@@ -151,20 +151,18 @@ impl Planner<'_, '_> {
     /// make few groups. Of the latter there can be only few, so they are quickly sorted.
     pub(super) fn by_size(&mut self, share: Share) -> Vec<Share> {
         let counted_rows = |key: &Scalar| {
-            let Definition::Fold(fold) = self.form.definition_of(&unguarded_total(key.clone()).1)? else {
+            let Definition::Fold(fold) = self.form.definition_of(&unguarded_total(key.clone()).1)?.clone()
+            else {
                 return None;
             };
             let is_count = fold.kind == Kind::Total
                 && fold.argument == Scalar::integer(1)
                 && share.select.rows.is_empty();
-            fold.select
-                .only_row()
-                .filter(|_| is_count && self.form.free(key).is_empty())
-                .map(|row| self.form.range(row).most_rows)
+            let row = fold.select.only_row().filter(|_| is_count && self.form.free(key).is_empty())?;
+            (self.most_rows_of_key(row, &fold.select.filter) >= MANY_ROWS)
+                .then(|| self.form.range(row).most_rows)
         };
-        let ([count], Some(rows @ MANY_ROWS..)) =
-            (&share.keys[..], share.keys.first().and_then(counted_rows))
-        else {
+        let ([count], Some(rows)) = (&share.keys[..], share.keys.first().and_then(counted_rows)) else {
             return vec![share];
         };
         let is_many = count.clone().compare(Comparison::Ge, Scalar::integer(MANY_ROWS as i128));

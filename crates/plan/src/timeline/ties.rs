@@ -2,7 +2,7 @@
 
 use trefoil_operators::Value;
 use trefoil_operators::dated::Interval;
-use trefoil_sql::{Arithmetic, Comparison, Scalar};
+use trefoil_sql::{Arithmetic, Comparison, Function, Scalar};
 
 use super::folds::Lookup;
 use super::form::{Definition, Fold, Kind, Row, Select};
@@ -24,7 +24,7 @@ impl<'a, 'b> Planner<'a, 'b> {
     /// The value of a lookup with ties, by the cheapest rule of the first tier that works.
     pub(super) fn untie(&mut self, lookup: &Lookup) -> Planned<Value> {
         let tiers: [&[Rule<'a, 'b>]; 3] = [
-            &[Self::by_ranges, Self::by_nearest_day],
+            &[Self::by_ranges, Self::by_nearest_day, Self::by_choices],
             &[Self::by_extreme, Self::by_halves, Self::by_thirds],
             &[Self::by_inequality, Self::by_alternatives],
         ];
@@ -199,6 +199,46 @@ impl<'a, 'b> Planner<'a, 'b> {
             .date_of(&fold.argument)
             .is_some_and(|other| other != row && fold.select.only_row() == Some(other));
         (is_of_others && matches!(fold.kind, Kind::Min | Kind::Max)).then(|| ((**day).clone(), fold.clone()))
+    }
+
+    /// The least of two values is great enough if both are, and likewise the greatest small enough: the
+    /// usual way to write an overlap. A value that is NULL is passed over.
+    fn by_choices(&mut self, lookup: &Lookup) -> Option<Scalar> {
+        let (place, spelled) = lookup
+            .ties
+            .iter()
+            .enumerate()
+            .find_map(|(place, tie)| Some((place, self.for_each_choice(tie)?)))?;
+        let mut ties = lookup.ties.clone();
+        ties.remove(place);
+        let select = self.select_of(lookup, lookup.days, &ties);
+        self.over(lookup, spelled.into_iter().map(|terms| select.and(terms)).collect())
+    }
+
+    /// The ways, no two of them at once, in which a bound on the `LEAST` or `GREATEST` of two rows' values holds.
+    fn for_each_choice(&self, tie: &Scalar) -> Option<Vec<Vec<Scalar>>> {
+        let [slack] = <[Linear; 1]>::try_from(Linear::inequalities(tie).filter(|_| !tie.can_fail())?).ok()?;
+        let choices = slack.terms.iter().filter_map(|(term, coefficient)| match (term, coefficient) {
+            (Scalar::Call(Function::Least, of), 1) | (Scalar::Call(Function::Greatest, of), -1) => {
+                Some((term, *coefficient, <&[Scalar; 2]>::try_from(&of[..]).ok()?))
+            }
+            _ => None,
+        });
+        let are_dates = |both: &[Scalar; 2]| {
+            !self.form.is_date_nullable && both.iter().all(|value| self.form.date_of(value).is_some())
+        };
+        let (term, sign, both @ [a, b]) = choices
+            .filter(|(term, ..)| self.form.free(term).len() > 1)
+            .min_by_key(|(.., both)| !are_dates(both))?;
+        let holds = |choice: &Scalar| slack.with_term_as(term, choice).at_least_zero();
+        // Which of two dates is chosen is a window of days, and a window costs less than a second tie.
+        if are_dates(both) {
+            let is_a = a.clone().compare(if sign > 0 { Comparison::Le } else { Comparison::Ge }, b.clone());
+            return Some(vec![vec![holds(b), self.form.not_true(is_a.clone())], vec![holds(a), is_a]]);
+        }
+        let alone = [(a, b), (b, a)].into_iter().filter(|(_, other)| !self.form.is_never_null(other));
+        let alone = alone.map(|(choice, other)| vec![holds(choice), other.clone().is_null()]);
+        Some([vec![holds(a), holds(b)]].into_iter().chain(alone).collect())
     }
 
     /// A tie with an OR.

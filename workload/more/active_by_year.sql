@@ -1,0 +1,1 @@
+SELECT y, COUNT(*) FROM generate_series(2015, 2024) AS g(y) JOIN (SELECT patient_id, MIN(admit_date) a, MAX(admit_date) b FROM encounters GROUP BY 1) s ON y BETWEEN year(a) AND year(b) GROUP BY 1 ORDER BY 1

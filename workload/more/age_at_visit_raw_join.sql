@@ -1,0 +1,1 @@
+SELECT (EXTRACT(YEAR FROM e.admit_date) - p.birth_year) >= 65 AS elderly, p.sex, COUNT(DISTINCT e.patient_id) FROM encounters e JOIN patients p USING (patient_id) WHERE e.dx_group = 2 GROUP BY 1, 2 ORDER BY 1, 2

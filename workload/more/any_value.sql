@@ -1,0 +1,1 @@
+SELECT count(*) FROM (SELECT patient_id, any_value(patient_id) p, bool_and(sex = 'F') f FROM patients GROUP BY 1) t WHERE f

@@ -1,0 +1,2 @@
+WITH s1 AS (SELECT patient_id, MIN(admit_date) d FROM encounters WHERE dx_group = 2 GROUP BY 1), s2 AS (SELECT * FROM s1 WHERE EXISTS (SELECT 1 FROM patients p WHERE p.patient_id = s1.patient_id AND date_part('year', d) - birth_year >= 18)), s3 AS (SELECT * FROM s2 WHERE patient_id NOT IN (SELECT patient_id FROM medications WHERE drug_id = 7))
+SELECT 1 AS step, 'Diagnosed' AS label, COUNT(*) AS n FROM s1 UNION ALL SELECT 2, 'Adult', COUNT(*) FROM s2 UNION ALL SELECT 3, 'No drug 7', COUNT(*) FROM s3 ORDER BY step

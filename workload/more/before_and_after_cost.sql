@@ -1,0 +1,1 @@
+WITH i AS (SELECT patient_id, MIN(start_date) d FROM medications WHERE drug_id = 14 GROUP BY 1) SELECT CASE WHEN e.admit_date < i.d THEN 'before' ELSE 'after' END period, COUNT(*), SUM(charge), AVG(charge) FROM i JOIN encounters e USING (patient_id) WHERE ABS(e.admit_date - i.d) <= 180 GROUP BY 1 ORDER BY 1

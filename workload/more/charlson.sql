@@ -1,0 +1,2 @@
+WITH s AS (SELECT patient_id, MAX(CASE WHEN dx_group IN (1, 2) THEN 1 ELSE 0 END) + MAX(CASE WHEN dx_group BETWEEN 3 AND 5 THEN 2 ELSE 0 END) + 6 * MAX(CASE WHEN LEFT(dx_code, 3) IN ('C77', 'C78') THEN 1 ELSE 0 END) score FROM encounters GROUP BY 1)
+SELECT CASE WHEN score = 0 THEN '0' WHEN score <= 2 THEN '1-2' ELSE '3+' END band, COUNT(*), ROUND(100.0 * COUNT(*) / SUM(COUNT(*)) OVER (), 1) pct FROM s GROUP BY 1 ORDER BY 1

@@ -1,0 +1,1 @@
+SELECT y, n, SUM(n) OVER (ORDER BY y) total, n - LAG(n) OVER (ORDER BY y) AS change FROM (SELECT EXTRACT(YEAR FROM d) y, COUNT(*) n FROM (SELECT MIN(admit_date) d FROM encounters WHERE dx_group = 2 GROUP BY patient_id) a GROUP BY 1) b ORDER BY y

@@ -1,0 +1,1 @@
+WITH i AS (SELECT patient_id, MIN(admit_date) d FROM encounters WHERE dx_group = 2 GROUP BY 1) SELECT AVG((SELECT COUNT(DISTINCT drug_id) FROM medications m WHERE m.patient_id = i.patient_id AND m.start_date BETWEEN i.d - 365 AND i.d - 1)) FROM i

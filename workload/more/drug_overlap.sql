@@ -1,0 +1,1 @@
+SELECT COUNT(DISTINCT a.patient_id) FROM medications a JOIN medications b ON a.patient_id = b.patient_id WHERE a.drug_id = 7 AND b.drug_id = 14 AND a.start_date < b.start_date + b.days_supply AND b.start_date < a.start_date + a.days_supply

@@ -1,0 +1,1 @@
+SELECT a.drug_id, b.drug_id, count(DISTINCT a.patient_id) FROM medications a JOIN medications b ON a.patient_id = b.patient_id AND a.drug_id < b.drug_id AND b.start_date BETWEEN a.start_date - 30 AND a.start_date + 30 WHERE a.drug_id IN (7, 14, 21) AND b.drug_id IN (7, 14, 21) GROUP BY 1, 2 ORDER BY 1, 2

@@ -1,0 +1,1 @@
+SELECT count(*) AS n, count(death_date) AS dead, round(100.0 * dead / nullif(n, 0), 1) AS pct FROM patients

@@ -1,0 +1,1 @@
+SELECT strftime(admit_date, '%Y-%m') ym, count(*) FROM encounters WHERE year(admit_date) = 2020 GROUP BY 1 ORDER BY 1

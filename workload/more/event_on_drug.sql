@@ -1,0 +1,1 @@
+SELECT COUNT(DISTINCT e.patient_id) FROM encounters e JOIN medications m ON m.patient_id = e.patient_id AND e.admit_date BETWEEN m.start_date AND m.start_date + m.days_supply WHERE m.drug_id = 14 AND e.dx_group = 6

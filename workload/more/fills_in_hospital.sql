@@ -1,0 +1,1 @@
+SELECT COUNT(*) FROM medications m JOIN encounters e ON e.patient_id = m.patient_id AND m.start_date BETWEEN e.admit_date AND e.admit_date + e.length_of_stay WHERE e.enc_type = 'IP' AND m.drug_id = 14

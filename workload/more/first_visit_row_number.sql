@@ -1,0 +1,1 @@
+SELECT enc_type, COUNT(*) FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY patient_id ORDER BY admit_date, encounter_id, enc_type) rn FROM encounters WHERE dx_group = 2) t WHERE rn = 1 GROUP BY 1 ORDER BY 1

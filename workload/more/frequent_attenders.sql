@@ -1,0 +1,1 @@
+SELECT COUNT(DISTINCT patient_id) FROM (SELECT patient_id, COUNT(*) OVER (PARTITION BY patient_id ORDER BY admit_date RANGE BETWEEN INTERVAL '365 days' PRECEDING AND CURRENT ROW) n FROM encounters WHERE enc_type = 'ED') t WHERE n >= 4

@@ -1,0 +1,1 @@
+SELECT COUNT(DISTINCT patient_id) FROM (SELECT a.patient_id, a.admit_date FROM encounters a JOIN encounters b ON a.patient_id = b.patient_id AND b.admit_date BETWEEN a.admit_date AND a.admit_date + 90 WHERE a.enc_type = 'ED' AND b.enc_type = 'ED' GROUP BY 1, 2 HAVING COUNT(DISTINCT b.admit_date) >= 3) t

@@ -1,0 +1,1 @@
+WITH i AS (SELECT patient_id, MIN(admit_date) d FROM encounters WHERE dx_group = 2 GROUP BY 1) SELECT e.hospital_id, COUNT(DISTINCT e.patient_id), AVG(e.length_of_stay) FROM encounters e JOIN i ON i.patient_id = e.patient_id AND i.d = e.admit_date WHERE e.dx_group = 2 GROUP BY 1 ORDER BY 1

@@ -1,0 +1,1 @@
+SELECT enc_type, COUNT(*), SUM(admit_date - prev) FROM (SELECT enc_type, admit_date, LAG(admit_date) OVER (PARTITION BY patient_id ORDER BY admit_date, enc_type DESC) prev FROM encounters WHERE dx_group < 7) t GROUP BY 1 ORDER BY 1

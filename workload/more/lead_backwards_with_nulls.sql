@@ -1,0 +1,1 @@
+SELECT days_supply > 30, COUNT(nxt), SUM(nxt - start_date) FROM (SELECT days_supply, start_date, LEAD(start_date, 1, DATE '2030-01-01') OVER (PARTITION BY patient_id, drug_id = 14 ORDER BY start_date DESC, days_supply NULLS FIRST) nxt FROM medications) t GROUP BY 1 ORDER BY 1

@@ -1,0 +1,1 @@
+select count(distinct E.Patient_ID) as "N" /* untreated */ from Encounters E left outer join MEDICATIONS m on m.patient_id = e.patient_id and m.drug_id = 14 and m.start_date between e.admit_date and e.admit_date + 90 where e.dx_group = 2 and m.patient_id is null; -- done

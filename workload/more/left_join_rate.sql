@@ -1,0 +1,1 @@
+SELECT e.hospital_id, COUNT(DISTINCT e.patient_id) n, COUNT(DISTINCT m.patient_id) treated FROM encounters e LEFT JOIN medications m ON m.patient_id = e.patient_id AND m.drug_id = 14 AND m.start_date - e.admit_date BETWEEN 0 AND 30 WHERE e.dx_group = 2 GROUP BY 1 ORDER BY 1

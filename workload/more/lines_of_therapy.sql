@@ -1,0 +1,2 @@
+WITH f AS (SELECT patient_id, drug_id, MIN(start_date) d FROM medications WHERE drug_id IN (7, 14, 21) GROUP BY 1, 2), r AS (SELECT *, ROW_NUMBER() OVER (PARTITION BY patient_id ORDER BY d, drug_id) line FROM f), p AS (SELECT patient_id, MAX(CASE WHEN line = 1 THEN drug_id END) l1, MAX(CASE WHEN line = 2 THEN drug_id END) l2 FROM r GROUP BY 1)
+SELECT l1, l2, COUNT(*) FROM p GROUP BY 1, 2 ORDER BY 1, 2

@@ -1,0 +1,1 @@
+SELECT count(*), avg(m.start_date - e.admit_date) FROM encounters e JOIN medications m USING (patient_id) WHERE e.dx_group = 2 AND m.drug_id = 14 AND m.start_date BETWEEN e.admit_date AND e.admit_date + 30

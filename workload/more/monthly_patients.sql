@@ -1,0 +1,1 @@
+SELECT DATE_TRUNC('month', admit_date)::date AS month, COUNT(DISTINCT patient_id) patients, COUNT(*) visits FROM encounters WHERE dx_group = 2 AND admit_date >= DATE '2020-01-01' AND admit_date < DATE '2022-01-01' GROUP BY 1 ORDER BY 1

@@ -1,0 +1,1 @@
+SELECT e.enc_type, COUNT(*) FROM encounters e WHERE e.dx_group = 2 AND EXISTS (SELECT 1 FROM patients p WHERE p.patient_id = e.patient_id AND p.death_date >= e.admit_date AND p.death_date <= e.admit_date + 30) GROUP BY 1 ORDER BY 1

@@ -1,0 +1,2 @@
+WITH f AS (SELECT p.patient_id, (x.patient_id IS NOT NULL)::int x, (o.patient_id IS NOT NULL)::int o FROM (SELECT DISTINCT patient_id FROM patients) p LEFT JOIN (SELECT DISTINCT patient_id FROM medications WHERE drug_id = 14) x ON x.patient_id = p.patient_id LEFT JOIN (SELECT DISTINCT patient_id FROM encounters WHERE dx_group = 6) o ON o.patient_id = p.patient_id), t AS (SELECT SUM(x * o) a, SUM(x * (1 - o)) b, SUM((1 - x) * o) c, SUM((1 - x) * (1 - o)) d FROM f)
+SELECT a, b, c, d, ROUND(CAST(a * d AS DOUBLE PRECISION) / NULLIF(b * c, 0), 3) odds FROM t

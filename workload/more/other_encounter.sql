@@ -1,0 +1,1 @@
+SELECT COUNT(DISTINCT a.patient_id) FROM encounters a JOIN encounters b ON a.patient_id = b.patient_id AND a.encounter_id <> b.encounter_id AND b.admit_date BETWEEN a.admit_date AND a.admit_date + 3 WHERE a.enc_type = 'ED' AND b.enc_type = 'ED'

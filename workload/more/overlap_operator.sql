@@ -1,0 +1,1 @@
+SELECT COUNT(DISTINCT a.patient_id) FROM medications a JOIN medications b USING (patient_id) WHERE a.drug_id = 7 AND b.drug_id = 14 AND GREATEST(a.start_date, b.start_date) <= LEAST(a.start_date + COALESCE(a.days_supply, 30), b.start_date + COALESCE(b.days_supply, 30))

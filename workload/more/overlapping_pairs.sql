@@ -1,0 +1,1 @@
+SELECT COUNT(*) FROM medications a JOIN medications b USING (patient_id) WHERE a.drug_id = 7 AND b.drug_id = 14 AND LEAST(a.start_date + a.days_supply, b.start_date + b.days_supply) > GREATEST(a.start_date, b.start_date)

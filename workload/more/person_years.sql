@@ -1,0 +1,2 @@
+WITH i AS (SELECT patient_id, MIN(admit_date) d0, MAX(admit_date) d1, MIN(admit_date) FILTER (WHERE dx_group = 6) ev FROM encounters GROUP BY 1), p AS (SELECT patient_id, MAX(death_date) dd FROM patients GROUP BY 1)
+SELECT COUNT(ev) events, ROUND(SUM(LEAST(ev, dd, d1) - d0) / 365.25, 1) py, ROUND(1000 * COUNT(ev) / NULLIF(SUM(LEAST(ev, dd, d1) - d0) / 365.25, 0), 2) rate FROM i LEFT JOIN p USING (patient_id)

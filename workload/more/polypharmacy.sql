@@ -1,0 +1,1 @@
+SELECT COUNT(*) FROM (SELECT patient_id FROM medications WHERE start_date BETWEEN '2020-01-01' AND '2020-12-31' GROUP BY 1 HAVING COUNT(DISTINCT drug_id) >= 5) t

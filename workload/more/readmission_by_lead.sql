@@ -1,0 +1,2 @@
+WITH s AS (SELECT hospital_id, admit_date + COALESCE(length_of_stay, 0) AS discharged, LEAD(admit_date) OVER (PARTITION BY patient_id ORDER BY admit_date, encounter_id, hospital_id, length_of_stay) AS next_admit FROM encounters WHERE enc_type = 'IP')
+SELECT hospital_id, ROUND(100.0 * SUM(CASE WHEN next_admit - discharged BETWEEN 1 AND 30 THEN 1 ELSE 0 END) / COUNT(*), 2) AS pct FROM s GROUP BY 1 ORDER BY 1

@@ -1,0 +1,1 @@
+SELECT COUNT(DISTINCT a.encounter_id) FROM encounters a JOIN encounters b ON a.patient_id = b.patient_id AND b.admit_date > a.admit_date AND b.admit_date <= a.admit_date + 30 WHERE a.enc_type = 'IP' AND b.enc_type = 'IP'

@@ -1,0 +1,1 @@
+SELECT COUNT(DISTINCT patient_id) FROM (SELECT patient_id, start_date - LAG(start_date + days_supply) OVER (PARTITION BY patient_id ORDER BY start_date, days_supply) gap FROM medications WHERE drug_id = 14) t WHERE gap > 30

@@ -1,0 +1,1 @@
+SELECT COUNT(*) FROM encounters a WHERE a.enc_type = 'ED' AND EXISTS (SELECT 1 FROM encounters b WHERE b.patient_id = a.patient_id AND b.dx_group = a.dx_group AND b.admit_date > a.admit_date AND b.admit_date <= a.admit_date + 7)

@@ -1,0 +1,1 @@
+SELECT EXTRACT(YEAR FROM e.admit_date) y, COUNT(DISTINCT e.patient_id) FROM encounters e JOIN medications m ON m.patient_id = e.patient_id AND EXTRACT(YEAR FROM m.start_date) = EXTRACT(YEAR FROM e.admit_date) WHERE e.dx_group = 2 AND m.drug_id = 14 GROUP BY 1 ORDER BY 1

@@ -1,0 +1,1 @@
+SELECT COUNT(DISTINCT a.patient_id) FROM encounters a JOIN medications m ON m.patient_id = a.patient_id AND m.start_date BETWEEN a.admit_date AND a.admit_date + 30 JOIN encounters b ON b.patient_id = m.patient_id AND b.admit_date BETWEEN m.start_date + 1 AND m.start_date + 90 WHERE a.dx_group = 2 AND m.drug_id = 14 AND b.dx_group = 6

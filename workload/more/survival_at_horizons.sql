@@ -1,0 +1,1 @@
+WITH i AS (SELECT patient_id, MIN(admit_date) d FROM encounters WHERE dx_group = 2 GROUP BY 1), p AS (SELECT patient_id, MIN(death_date) dd FROM patients GROUP BY 1) SELECT h, COUNT(*) FILTER (WHERE dd IS NULL OR dd > d + h) alive FROM i JOIN p USING (patient_id) CROSS JOIN (VALUES (30), (90), (365)) v(h) GROUP BY h ORDER BY h

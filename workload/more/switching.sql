@@ -1,0 +1,1 @@
+SELECT prev, drug_id, COUNT(*) FROM (SELECT drug_id, LAG(drug_id) OVER (PARTITION BY patient_id ORDER BY start_date, drug_id) prev FROM medications WHERE drug_id IN (7, 14, 21)) t WHERE prev <> drug_id GROUP BY 1, 2 ORDER BY 1, 2

@@ -1,0 +1,1 @@
+SELECT COALESCE(race, 'unknown') race, COUNT(*), ROUND(AVG(2024 - birth_year), 1), ROUND(STDDEV(2024 - birth_year), 1), ROUND(AVG(CASE WHEN sex = 'F' THEN 100.0 ELSE 0 END), 1) FROM (SELECT patient_id, MIN(race) race, MIN(sex) sex, MIN(birth_year) birth_year FROM patients GROUP BY 1) p GROUP BY 1 ORDER BY 1

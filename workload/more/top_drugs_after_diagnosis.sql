@@ -1,0 +1,1 @@
+WITH i AS (SELECT patient_id, MIN(admit_date) d FROM encounters WHERE dx_group = 2 GROUP BY 1) SELECT m.drug_id, COUNT(DISTINCT m.patient_id) n FROM i JOIN medications m ON m.patient_id = i.patient_id AND m.start_date BETWEEN i.d AND i.d + 30 GROUP BY 1 ORDER BY n DESC, drug_id LIMIT 10

@@ -1,0 +1,1 @@
+SELECT a.hospital_id, COUNT(*) FROM encounters a WHERE a.enc_type = 'IP' AND EXISTS (SELECT 1 FROM encounters b WHERE b.patient_id = a.patient_id AND b.hospital_id <> a.hospital_id AND b.admit_date BETWEEN a.admit_date + 1 AND a.admit_date + 30) GROUP BY 1 ORDER BY 1

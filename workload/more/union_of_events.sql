@@ -1,0 +1,1 @@
+WITH ev AS (SELECT patient_id, admit_date d, 'dx' src FROM encounters WHERE dx_group = 2 UNION ALL SELECT patient_id, start_date, 'rx' FROM medications WHERE drug_id = 14) SELECT src, COUNT(*) FROM (SELECT *, RANK() OVER (PARTITION BY patient_id ORDER BY d) r FROM ev) t WHERE r = 1 GROUP BY 1 ORDER BY 1

@@ -1,0 +1,1 @@
+SELECT zip3, COUNT(DISTINCT p.patient_id) n FROM patients p WHERE EXISTS (SELECT * FROM encounters e WHERE e.patient_id = p.patient_id AND dx_group = 2) GROUP BY zip3 HAVING COUNT(DISTINCT p.patient_id) > 1 ORDER BY n DESC, zip3 LIMIT 20
