@@ -18,7 +18,7 @@ pub struct Network {
 
 impl Network {
     /// Starts an empty network with the program `trefoil`. `flags` are for `dev up`.
-    pub(crate) fn empty(trefoil: &Path, schema: &str, flags: &str) -> Result<Network> {
+    pub fn empty(trefoil: &Path, schema: &str, flags: &str) -> Result<Network> {
         let network = Network { trefoil: trefoil.canonicalize()?, folder: tempfile::tempdir()? };
         std::fs::write(network.folder().join("schema.sql"), schema)?;
         let up = format!("dev up --dir net --schema schema.sql --policy open {flags}");
@@ -52,12 +52,12 @@ impl Network {
     }
 
     /// Where the program runs. It goes when the network does.
-    pub(crate) fn folder(&self) -> &Path {
+    pub fn folder(&self) -> &Path {
         self.folder.path()
     }
 
     /// Runs the program, and returns what it printed.
-    pub(crate) fn call(&self, arguments: &[impl AsRef<std::ffi::OsStr>]) -> Result<String> {
+    pub fn call(&self, arguments: &[impl AsRef<std::ffi::OsStr>]) -> Result<String> {
         let output = Command::new(&self.trefoil).args(arguments).current_dir(&self.folder).output();
         let output = output.with_context(|| format!("cannot run {}", self.trefoil.display()))?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));

@@ -1,0 +1,50 @@
+//! The OMOP preset and its sample, on a real network of three hospitals, against DuckDB.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use trefoil_judge::{DuckDb, Network};
+
+const HOSPITALS: usize = 3;
+const TABLES: [&str; 6] =
+    ["PERSON", "OBSERVATION_PERIOD", "VISIT_OCCURRENCE", "CONDITION_OCCURRENCE", "DRUG_EXPOSURE", "DEATH"];
+
+/// Deals each file's lines out in turn, so that every person's rows lie at several hospitals.
+fn upload_part(network: &Network, sample: &Path, hospital: usize) {
+    let command = format!("upload --profile net/profiles/hospital-{}.toml --batch all", hospital + 1);
+    let mut arguments: Vec<String> = command.split(' ').map(str::to_owned).collect();
+    for table in TABLES {
+        let text = fs::read_to_string(sample.join(format!("{table}.csv"))).unwrap();
+        let lines = || text.split_inclusive('\n');
+        let part: String = lines().take(1).chain(lines().skip(1 + hospital).step_by(HOSPITALS)).collect();
+        fs::write(network.folder().join(table), part).unwrap();
+        arguments.push(format!("{table}={table}"));
+    }
+    network.call(&arguments).unwrap();
+}
+
+#[test]
+fn the_sample_loads_as_it_is_and_gives_duckdbs_answers() {
+    let preset = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../presets/omop");
+    let sample = preset.join("sample");
+    let made = Command::new(preset.join("schema")).arg(sample.join("CONCEPT.csv")).output().unwrap();
+    assert!(made.status.success(), "{made:?}");
+    let schema = String::from_utf8(made.stdout).unwrap();
+
+    let flags = format!("--hospitals {HOSPITALS} --workers 1");
+    let network = Network::empty(Path::new(env!("CARGO_BIN_EXE_trefoil")), &schema, &flags).unwrap();
+    (0..HOSPITALS).for_each(|hospital| upload_part(&network, &sample, hospital));
+    let copies =
+        TABLES.map(|table| format!("COPY {table} FROM '{}/{table}.csv' (HEADER);", sample.display()));
+    let mut duckdb = DuckDb::start().unwrap();
+    duckdb.load(&(schema + &copies.concat())).unwrap();
+
+    for file in fs::read_dir(preset.join("queries")).unwrap() {
+        let sql = fs::read_to_string(file.unwrap().path()).unwrap();
+        let wanted = duckdb.run(&sql).unwrap().unwrap();
+        assert!(!wanted.rows.is_empty(), "{sql}");
+        // A line break keeps the opening comment from looking like an option.
+        assert_eq!(wanted.difference(&network.run(&format!("\n{sql}")).unwrap(), true), None, "{sql}");
+    }
+}
