@@ -66,6 +66,12 @@ impl Planner<'_, '_> {
                 grouped.push(self.one_group(&shares, keys, parts));
                 continue;
             }
+            if let ([share], []) = (&shares[..], &parts.parts[..])
+                && let Some(branch) = self.distinct_dates(share, keys)
+            {
+                grouped.push(branch);
+                continue;
+            }
             let mut layers = Vec::new();
             for share in shares {
                 for share in self.split_keys(share)? {
@@ -79,6 +85,31 @@ impl Planner<'_, '_> {
             }
         }
         Ok(grouped)
+    }
+
+    /// The distinct combinations of several rows' dates, and of whatever else is a key. If the rows are tied
+    /// by nothing but keys, each can be made distinct before they are joined.
+    fn distinct_dates(&mut self, share: &Share, keys: &[ColumnId]) -> Option<Branch> {
+        let Select { rows, filter } = &share.select;
+        let are_apart = share.keys.iter().all(|key| self.form.free(key).len() <= 1);
+        if rows.len() < 2 || !are_apart || filter.iter().chain(&share.keys).any(Scalar::can_fail) {
+            return None;
+        }
+        let mut firsts = Vec::new();
+        for &row in rows {
+            let values: Vec<&Scalar> = share.keys.iter().filter(|key| self.form.reads(key, row)).collect();
+            let (own, ties): (Vec<_>, Vec<_>) =
+                filter.iter().cloned().partition(|term| self.form.reads_only(term, row));
+            values.iter().find(|value| self.form.date_of(value).is_some())?;
+            ties.iter().all(|tie| self.form.follows_from(tie, row, &values)).then_some(())?;
+            let values = values.into_iter().cloned().collect();
+            let number = self.form.window(row, &own, values, Vec::new(), WindowFunction::RowNumber);
+            firsts.push(number.compare(Comparison::Eq, Scalar::integer(1)));
+        }
+        Some(Branch {
+            select: share.select.and(firsts),
+            columns: keys.iter().copied().zip(share.keys.clone()).collect(),
+        })
     }
 
     /// What the branches bring to each group: first for the plain parts, then for each DISTINCT argument.

@@ -1,6 +1,7 @@
 //! Tables and joins.
 
 use super::scope::{Visible, suggest};
+use super::series::{elements, series};
 use super::*;
 
 impl Respeller<'_> {
@@ -93,15 +94,21 @@ impl Respeller<'_> {
             TableFactor::Table { name, alias, args: Some(arguments), with_ordinality: false, .. }
                 if self.simple_name(name)? == "generate_series" =>
             {
-                let Some(subquery) = series(&arguments.args) else {
-                    return self.refuse("a series other than of up to 10,000 constant integers", name.span());
+                let Some(rows) = series(&arguments.args) else {
+                    return self.refuse(
+                        "a series other than of up to 10,000 constant integers or dates",
+                        name.span(),
+                    );
                 };
-                // The alias names the column too.
-                let (own, mut alias) = ("generate_series".to_owned(), alias.take());
-                let column = alias.as_ref().map_or(own.clone(), |alias| fold(&alias.name));
-                self.bring_in(&mut alias, own, vec![column])?;
-                *table = TableFactor::Derived { lateral: false, subquery, alias, sample: None };
-                Ok(())
+                self.listed("generate_series", rows, alias.take()).map(|listed| *table = listed)
+            }
+            TableFactor::UNNEST {
+                alias, array_exprs, with_offset: false, with_ordinality: false, ..
+            } => {
+                let Some(rows) = elements(array_exprs) else {
+                    return self.refuse("UNNEST of anything but one ARRAY[...]", table.span());
+                };
+                self.listed("unnest", rows, alias.take()).map(|listed| *table = listed)
             }
             TableFactor::NestedJoin { table_with_joins, alias: None } => {
                 self.nested(|this| this.joined_tables(table_with_joins))
@@ -110,6 +117,21 @@ impl Respeller<'_> {
             TableFactor::NestedJoin { .. } => self.refuse("an alias for a join", table.span()),
             _ => self.refuse("a table function", table.span()),
         }
+    }
+
+    /// A table function's one column of `rows`, which its alias names too.
+    fn listed(
+        &mut self,
+        function: &str,
+        mut rows: Box<Query>,
+        mut alias: Option<TableAlias>,
+    ) -> Result<TableFactor> {
+        let hidden = std::mem::take(&mut self.scope().columns);
+        self.nested(|this| this.query(&mut rows))?;
+        self.scope().columns.extend(hidden);
+        let column = alias.as_ref().map_or(function.to_owned(), |alias| fold(&alias.name));
+        self.bring_in(&mut alias, function.to_owned(), vec![column])?;
+        Ok(TableFactor::Derived { lateral: false, subquery: rows, alias, sample: None })
     }
 
     /// The name that DataFusion knows a table by, and its columns.
@@ -160,19 +182,4 @@ impl Respeller<'_> {
         });
         Ok(())
     }
-}
-
-/// The rows of `generate_series(first, last)` or `generate_series(first, last, step)`, as VALUES.
-fn series(arguments: &[FunctionArg]) -> Option<Box<Query>> {
-    let numbers: Vec<i32> =
-        arguments.iter().map(|argument| argument.to_string().parse().ok()).collect::<Option<_>>()?;
-    let (first, last, step) = match numbers[..] {
-        [first, last] => (first, last, 1),
-        [first, last, step] if step > 0 => (first, last, step as usize),
-        _ => return None,
-    };
-    let values =
-        (first..=last).step_by(step).take(10_001).map(|value| format!("({value})")).collect::<Vec<_>>();
-    let text = (1..=10_000).contains(&values.len()).then(|| format!("VALUES {}", values.join(", ")))?;
-    crate::syntax_tree(&text).ok().map(Box::new)
 }

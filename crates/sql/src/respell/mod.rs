@@ -11,6 +11,7 @@ mod expr;
 mod from;
 mod function;
 mod scope;
+mod series;
 mod synonyms;
 
 use std::collections::HashSet;
@@ -168,6 +169,7 @@ impl Respeller<'_> {
         ];
         self.refuse_any(&clauses, select)?;
 
+        series::move_to_from(select);
         self.scopes.push(Scope::default());
         select.from.iter_mut().try_for_each(|table| self.joined_tables(table))?;
         self.exprs(&mut select.selection)?;

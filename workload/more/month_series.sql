@@ -1,0 +1,1 @@
+SELECT m::date AS m, count(e.patient_id) FROM generate_series(DATE '2020-01-01', DATE '2020-12-01', INTERVAL '1 month') g(m) LEFT JOIN encounters e ON date_trunc('month', e.admit_date) = m GROUP BY 1 ORDER BY 1
