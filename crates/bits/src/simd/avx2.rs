@@ -1,6 +1,6 @@
 //! The vector interface on AVX2 and PCLMULQDQ (Haswell, Zen and later), as two 256-bit halves.
 //!
-//! Every `unsafe` block here only runs instructions that [`detected`] vouches for: see the parent module.
+//! Every `unsafe` block here only runs instructions that [`detected`] or [`wide_detected`] vouches for: see the parent module.
 #![expect(unsafe_code)]
 
 use std::arch::x86_64::*;
@@ -13,18 +13,28 @@ pub(super) fn detected() -> bool {
     is_x86_feature_detected!("avx2") && is_x86_feature_detected!("pclmulqdq")
 }
 
+/// Zen 3 and Alder Lake have no AVX-512, but multiply a whole 256-bit half at once.
+pub(super) fn wide_detected() -> bool {
+    detected() && is_x86_feature_detected!("vpclmulqdq")
+}
+
 #[derive(Clone, Copy)]
-pub(crate) struct Avx2([__m256i; 2]);
+pub(crate) struct Avx2<const WIDE: bool>([__m256i; 2]);
+
+/// For processors that are [`detected`].
+pub(crate) type Narrow = Avx2<false>;
+/// For processors that are [`wide_detected`].
+pub(crate) type Wide = Avx2<true>;
 
 /// Applies a two-operand function to both halves.
 macro_rules! halves {
     ($function:expr, $a:expr, $b:expr) => {{
         let (Avx2(a), Avx2(b)) = ($a, $b);
-        Avx2(unsafe { [$function(a[0], b[0]), $function(a[1], b[1])] })
+        Avx2::<WIDE>(unsafe { [$function(a[0], b[0]), $function(a[1], b[1])] })
     }};
 }
 
-impl BitXor for Avx2 {
+impl<const WIDE: bool> BitXor for Avx2<WIDE> {
     type Output = Self;
     #[inline(always)]
     fn bitxor(self, other: Self) -> Self {
@@ -32,7 +42,7 @@ impl BitXor for Avx2 {
     }
 }
 
-impl BitAnd for Avx2 {
+impl<const WIDE: bool> BitAnd for Avx2<WIDE> {
     type Output = Self;
     #[inline(always)]
     fn bitand(self, other: Self) -> Self {
@@ -40,14 +50,18 @@ impl BitAnd for Avx2 {
     }
 }
 
-impl Vector for Avx2 {
+impl<const WIDE: bool> Vector for Avx2<WIDE> {
     #[inline(always)]
     fn enter<R>(kernel: impl FnOnce() -> R) -> R {
         #[target_feature(enable = "avx2,pclmulqdq")]
         fn enabled<R>(kernel: impl FnOnce() -> R) -> R {
             kernel()
         }
-        unsafe { enabled(kernel) }
+        #[target_feature(enable = "avx2,pclmulqdq,vpclmulqdq")]
+        fn wide_enabled<R>(kernel: impl FnOnce() -> R) -> R {
+            kernel()
+        }
+        unsafe { if WIDE { wide_enabled(kernel) } else { enabled(kernel) } }
     }
 
     #[inline(always)]
@@ -102,7 +116,14 @@ impl Vector for Avx2 {
 
     #[inline(always)]
     fn clmul(self, other: Self) -> [Self; 2] {
-        [halves!(clmul_blocks::<0x00>, self, other), halves!(clmul_blocks::<0x11>, self, other)]
+        if WIDE {
+            [
+                halves!(_mm256_clmulepi64_epi128::<0x00>, self, other),
+                halves!(_mm256_clmulepi64_epi128::<0x11>, self, other),
+            ]
+        } else {
+            [halves!(clmul_blocks::<0x00>, self, other), halves!(clmul_blocks::<0x11>, self, other)]
+        }
     }
 
     #[inline(always)]
@@ -115,7 +136,7 @@ impl Vector for Avx2 {
 }
 
 #[inline(always)]
-fn table(entries: [u8; 16]) -> Avx2 {
+fn table(entries: [u8; 16]) -> Narrow {
     Avx2([unsafe { _mm256_broadcastsi128_si256(transmute::<[u8; 16], __m128i>(entries)) }; 2])
 }
 

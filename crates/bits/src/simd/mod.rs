@@ -1,4 +1,4 @@
-//! One 512-bit vector interface with three implementations, chosen at run time.
+//! One 512-bit vector interface with four implementations, chosen at run time.
 //!
 //! The three parties own different machines, so every implementation must give the same bytes.
 //! Kernels are written once, generic over [`Vector`], and entered through [`dispatch!`].
@@ -52,6 +52,8 @@ pub(crate) enum Level {
     #[cfg(target_arch = "x86_64")]
     Avx2,
     #[cfg(target_arch = "x86_64")]
+    Avx2Wide,
+    #[cfg(target_arch = "x86_64")]
     Avx512,
 }
 
@@ -84,6 +86,8 @@ impl Isa {
             #[cfg(target_arch = "x86_64")]
             (Level::Avx512, avx512::detected()),
             #[cfg(target_arch = "x86_64")]
+            (Level::Avx2Wide, avx2::wide_detected()),
+            #[cfg(target_arch = "x86_64")]
             (Level::Avx2, avx2::detected()),
             (Level::Portable, true),
         ];
@@ -98,7 +102,9 @@ macro_rules! dispatch {
         match $isa.0 {
             $crate::simd::Level::Portable => dispatch!(@with $vector = portable::Portable, $body),
             #[cfg(target_arch = "x86_64")]
-            $crate::simd::Level::Avx2 => dispatch!(@with $vector = avx2::Avx2, $body),
+            $crate::simd::Level::Avx2 => dispatch!(@with $vector = avx2::Narrow, $body),
+            #[cfg(target_arch = "x86_64")]
+            $crate::simd::Level::Avx2Wide => dispatch!(@with $vector = avx2::Wide, $body),
             #[cfg(target_arch = "x86_64")]
             $crate::simd::Level::Avx512 => dispatch!(@with $vector = avx512::Avx512, $body),
         }
