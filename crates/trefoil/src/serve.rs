@@ -11,7 +11,7 @@ use crate::files;
 
 /// Memory that is given back between two queries must be faulted in and cleared again by the second.
 /// The allocator keeps its large areas for four times this long.
-const KEEP_FREED_MEMORY_MS: std::ffi::c_long = 30_000;
+const KEEP_FREED_MEMORY_MS: std::ffi::c_long = 5_000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
