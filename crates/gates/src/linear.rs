@@ -15,6 +15,8 @@ pub enum Linear {
     Not,
     /// The AND of two operands, of which at least one is public.
     Mask,
+    /// The first operand as it is. The second only holds it back.
+    After,
     /// See [`Plane::slice`].
     Slice { start: usize, len: usize },
     /// See [`Plane::concat`].
@@ -42,6 +44,7 @@ impl Linear {
         match self {
             Linear::Xor => Plane::xor_all(operands),
             Linear::Not => !first,
+            Linear::After => first.clone(),
             Linear::Mask => first & operands[1],
             Linear::Slice { start, len } => first.slice(start, len),
             Linear::Concat => Plane::concat(operands),
@@ -58,7 +61,12 @@ impl Linear {
     /// The length of the result, for operands of these lengths.
     pub fn result_len(self, lens: &[usize]) -> usize {
         match self {
-            Linear::Xor | Linear::Not | Linear::Mask | Linear::Reverse | Linear::PrefixXor => lens[0],
+            Linear::Xor
+            | Linear::Not
+            | Linear::Mask
+            | Linear::After
+            | Linear::Reverse
+            | Linear::PrefixXor => lens[0],
             Linear::Slice { len, .. } => len,
             Linear::Concat | Linear::Zip { .. } => lens.iter().sum(),
             Linear::Unzip { .. } => lens[0] / 2,

@@ -94,6 +94,14 @@ impl Circuit {
         sum.inverted_if(wire.is_inverted() && block % 2 == 1)
     }
 
+    /// The same bits, but no sooner than `other`, which has the same shape. A gate runs as early as it
+    /// can, so this is how to keep its result from waiting between stages.
+    pub fn after(&mut self, wire: Wire, other: Wire) -> Wire {
+        let Some((shape, _)) = self.shape(wire).zip(self.shape(other)) else { return wire };
+        let operands = [(wire.upright(), shape), (other.upright(), shape)];
+        self.linear(Linear::After, &operands).inverted_if(wire.is_inverted())
+    }
+
     /// A move that only copies bits commutes with NOT, and leaves a constant as it is.
     fn rearrange(&mut self, op: Linear, wire: Wire) -> Wire {
         let Some(shape) = self.shape(wire) else { return wire };

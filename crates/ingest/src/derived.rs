@@ -18,8 +18,20 @@ pub(crate) fn derive(c: &mut Circuit, layout: &Layout, shape: Shape, is_padding:
         is_first = rows.c.or(is_first, !is_same);
         rows.planes[flag] = is_first;
     }
-    for (help, plane) in layout.help_planes() {
-        rows.planes[plane] = rows.help(help).expect("a family with help has a key and an order");
+    // What is made in an early stage has to be kept for the last, and at full size that is gigabytes.
+    // So scans start only with the stage that has the flags, and products wait for the scans.
+    let (products, others): (Vec<_>, Vec<_>) =
+        layout.help_planes().partition(|(help, _)| matches!(help, Help::Product { .. }));
+    let merged = rows.planes[..layout.batch_planes].to_vec();
+    let mut latest = rows.c.shift_rows(shape, is_padding, 1);
+    for group in [others, products] {
+        for (plane, &wire) in merged.iter().enumerate() {
+            rows.planes[plane] = rows.c.after(wire, latest);
+        }
+        for (help, plane) in group {
+            rows.planes[plane] = rows.help(help).expect("a family with help has a key and an order");
+            latest = std::cmp::max_by_key(latest, rows.planes[plane], |&wire| rows.c.depth(wire));
+        }
     }
 }
 
@@ -84,12 +96,13 @@ impl Rows<'_> {
         let has_value = self.c.and(tag, !field.null.map_or(Wire::ZERO, |plane| self.planes[plane]));
         let bits: Vec<Wire> =
             field.value.clone().map(|plane| self.planes[plane].inverted_if(!is_max)).collect();
-        let score = [word::mask(self.c, has_value, &bits), vec![has_value]].concat();
-        let element = [&[first_of_key], &score[..]].concat();
+        let element = [vec![first_of_key], word::mask(self.c, has_value, &bits), vec![has_value]].concat();
         let best = scan(self.c, self.shape, Direction::Forward, &element, &|c, earlier, later| {
             [vec![c.or(earlier[0], later[0])], greater(c, !later[0], &earlier[1..], &later[1..])].concat()
         });
         let best = word::mask(self.c, !first_of_key, &best.before[1..]);
-        less(self.c, &best, &score)
+        // A row with no value is no record, so the bits need no mask here, and no masked copy is kept.
+        let is_better = less(self.c, &best, &[bits, vec![Wire::ONE]].concat());
+        self.c.and(has_value, is_better)
     }
 }
