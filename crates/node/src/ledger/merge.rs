@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::{Deserialize, Serialize};
 use trefoil_schema::Sizes;
@@ -50,7 +49,6 @@ pub(super) struct Draft {
     /// The families that have a new timeline.
     families: Vec<usize>,
     own: OwnCommitments,
-    signed: AtomicBool,
 }
 
 impl Draft {
@@ -113,7 +111,7 @@ impl Ledger {
         };
         let table_rows = merge.sizes.table_rows;
         let snapshot = Snapshot { parent: order.parent, time_s: order.time_s, change, table_rows, timelines };
-        Ok(Arc::new(Draft { snapshot, families: merge.families, own, signed: AtomicBool::new(false) }))
+        Ok(Arc::new(Draft { snapshot, families: merge.families, own }))
     }
 
     /// What an order asks for, if hospitals have asked this party for the same and it is still to do.
@@ -167,7 +165,7 @@ impl Ledger {
         let snapshot = draft.complete(self.party, commitments);
         let snapshot =
             snapshot.ok_or_else(|| unavailable("the proposal lists other shares than were merged here"))?;
-        draft.signed.store(true, Ordering::SeqCst);
+        self.signed_folders.lock().await.insert(order.folder());
         self.await_restored().await?;
         let raw = snapshot.change.added.iter().flat_map(|batch| &batch.datasets);
         if !self.restore(&raw.chain(&snapshot.timelines).cloned().collect::<Vec<_>>()).await? {
@@ -187,9 +185,9 @@ impl Ledger {
     /// Frees the disk of a merge that has failed. What may have been signed stays until its number
     /// is taken, since a signature cannot be called back.
     pub(super) async fn abandon(&self, order: &MergeOrder) -> Result<(), Failure> {
-        let was_signed =
-            self.merges.result(&order.label()).is_some_and(|it| it.signed.load(Ordering::SeqCst));
-        if self.merges.stop(&order.label()) && !was_signed {
+        // Held throughout, so that nothing is signed while it is being deleted.
+        let signed = self.signed_folders.lock().await;
+        if self.merges.stop(&order.label()) && !signed.contains(&order.folder()) {
             self.discard(order.folder()).await?;
         }
         Ok(())
@@ -214,7 +212,7 @@ mod tests {
         for party in 0..3 {
             let snapshot = Snapshot { timelines: vec![no_rows()], ..Snapshot::default() };
             let own = vec![vec![shares_of(party).map(|share| chunk[share])]];
-            let draft = Draft { snapshot, families: vec![0], own, signed: false.into() };
+            let draft = Draft { snapshot, families: vec![0], own };
             assert_eq!(draft.complete(party, vec![vec![chunk]]).unwrap().timelines[0].chunks, [chunk]);
             for share in shares_of(party) {
                 let mut other = chunk;

@@ -25,16 +25,17 @@ mod sync;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Mutex, Notify, Semaphore, watch};
 use trefoil_schema::Schema;
 use trefoil_store::catalog::Term;
 use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Log, Shares, StoreError};
+use trefoil_store::{Folder, Log, Shares, StoreError};
 use trefoil_wire::{Channel, Endpoint, Party, PrivateKey, Role, rpc};
 
 pub use pins::Pinned;
@@ -78,6 +79,8 @@ pub struct Ledger {
     checks: Running<check::BitShares>,
     verdicts: Running<()>,
     merges: Running<Arc<merge::Draft>>,
+    /// The timelines that this run may have signed for. It outlasts `merges`, which the proposer can reset.
+    signed_folders: Mutex<BTreeSet<Folder>>,
     /// Whether the log has been compared with both peers' since the start.
     caught_up: watch::Sender<bool>,
     /// Whether the objects that the log lists have been looked for, and fetched if missing.
@@ -102,6 +105,7 @@ impl Ledger {
             checks: Running::default(),
             verdicts: Running::default(),
             merges: Running::default(),
+            signed_folders: Mutex::default(),
             caught_up: watch::Sender::new(false),
             restored: watch::Sender::new(false),
             mending: mend::Mending::default(),

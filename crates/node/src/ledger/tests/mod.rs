@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use trefoil_bits::Plane;
 use trefoil_client::upload::{list_batches, withdraw};
 use trefoil_store::upload::{self, Failure, Part, Reply};
-use trefoil_store::{Batch, BatchName, ChunkSize, Dataset, Digest, Object, decode, shares_of};
+use trefoil_store::{Batch, BatchName, ChunkSize, Dataset, Digest, Folder, Object, decode, shares_of};
 use trefoil_wire::{Endpoint, PARTIES, Service, rpc};
 
 use super::intake::Wish;
@@ -159,6 +159,53 @@ async fn a_cheating_proposer_gets_no_merge_and_no_signature() {
     }
     let out_of_turn = posing_as(&cluster, 1, 2).call(&Request::Learn, LONG).await.unwrap();
     assert!(matches!(out_of_turn, Err(Failure::Refused(_))));
+}
+
+#[tokio::test]
+async fn a_cheating_proposer_cannot_have_signed_shares_deleted() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "kept", &[1]).await.unwrap();
+    let name = cluster.upload(2, "taken", &[2]).await.unwrap().receipt.name;
+    let endpoint = Endpoint::client(&cluster.hospitals[&2]).unwrap();
+    let hospital =
+        |party| rpc::Client::<_, Result<Reply, Failure>>::coordinator(&endpoint, party, Service::Storage);
+    // While an upload is announced, the real proposer waits.
+    let proposer = hospital(0);
+    proposer.call(&upload::Request::Announce, LONG).await.unwrap().unwrap();
+    let announcing = async {
+        while proposer.call(&upload::Request::Announce, LONG).await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let (parent, withdrawal) =
+        (cluster.newest(0).await.position(), upload::Request::Withdraw(name.name.clone()));
+    let order = MergeOrder { parent, wishes: vec![Wish::Withdraw(name).digest()], time_s: 0, nonce: 0 };
+    let merge = Request::Merge { order: order.clone(), round: 0 };
+    let merged = async |party| {
+        _ = hospital(party).call(&withdrawal, LONG).await.unwrap();
+        let client = posing_as(&cluster, 0, party);
+        loop {
+            if let Some(own) = decode(&client.call(&merge, LONG).await.unwrap().unwrap()).unwrap() {
+                break own;
+            }
+        }
+    };
+    let cheating = async {
+        let own: [OwnCommitments; PARTIES] = tokio::join!(merged(0), merged(1), merged(2)).into();
+        let (follower, signed) = (posing_as(&cluster, 0, 1), cluster.shares(1).folders().await.unwrap());
+        let sign =
+            Request::Sign { order: order.clone(), commitments: super::proposer::assemble(&own).unwrap() };
+        let abandon = Request::Abandon(order.clone());
+        for request in [&sign, &abandon, &merge, &abandon] {
+            follower.call(request, LONG).await.unwrap().unwrap();
+        }
+        let newest = |folders: Vec<Folder>| folders.into_iter().max();
+        assert_eq!(newest(cluster.shares(1).folders().await.unwrap()), newest(signed));
+    };
+    tokio::select! {
+        () = cheating => {}
+        () = announcing => panic!("the proposer is gone"),
+    }
 }
 
 /// A line to `party`'s coordinator, with the credentials of `asker`'s.
