@@ -32,8 +32,9 @@ pub struct ForgingLink {
     party: trefoil_mpc::Party,
     line: Line,
     patience: Duration,
-    /// With the number of messages so far in each direction and lane.
-    forge: Mutex<(Forge, BTreeMap<(Party, u8), usize>)>,
+    forge: Mutex<Forge>,
+    /// The number of messages so far, by receiver and lane.
+    counts: Mutex<BTreeMap<(Party, u8), usize>>,
 }
 
 impl Rogue {
@@ -66,7 +67,7 @@ impl Rogue {
         let tag = *Digest::of("trefoil line", &(job, at.name)).0.first_chunk().unwrap();
         let line = self.mesh.open(tag, at.workers, false, 1 << 20);
         let party = trefoil_mpc::Party::ALL[self.party];
-        Arc::new(ForgingLink { party, line, patience, forge: Mutex::new((forge, BTreeMap::new())) })
+        Arc::new(ForgingLink { party, line, patience, forge: Mutex::new(forge), counts: Mutex::default() })
     }
 }
 
@@ -96,7 +97,7 @@ impl ForgingLink {
 impl Link for ForgingLink {
     fn send(&self, to: Peer, lane: u8, message: Bytes) -> Result<(), LinkError> {
         let is_verdict = lane > 0 && message.len() == 1;
-        let (forge, counts) = &mut *self.forge.lock();
+        let (mut forge, mut counts) = (self.forge.lock(), self.counts.lock());
         let count = counts.entry((self.party.peer(to).index(), lane)).or_default();
         let forged = forge((to, lane, *count), if is_verdict { vec![1] } else { message.into() });
         *count += 1;

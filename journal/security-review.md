@@ -1,0 +1,86 @@
+# The first security review
+
+**Problem.** Every part had been tested by its own author, and the proof had changes that nobody else had read. The tamper tests
+altered messages only between threads in one process; on real nodes there was one false gate, and no false proof or result. So somebody
+who had written none of the code read it as a corrupt party 0 (scheduler and proposer), with a researcher and a hospital on its side.
+It was one short reading, not an audit. [docs/security.md](../docs/security.md) is the outcome.
+
+## Found and mended
+
+### An old "accept" counted for a new attempt
+
+A complete break. A verdict is the one message of the protocol that does not depend on the attempt's keys: it is the byte 1. Messages
+were routed by the job's id and the scheduler's name for the attempt. A coordinator refuses a name twice, but forgets the names when the
+job closes, and a researcher opens the same job again by sending the same request.
+
+1. The cheat runs an attempt honestly, but holds back its last proof message from its verifier.
+2. As scheduler it drops the attempt at the third party, and then lets the message go. The verifier's "accept" finds no attempt there,
+   and is kept as an early message.
+3. The job is opened again, and the attempt gets the same name. Now the cheat computes on false shares, and never finishes its proof.
+4. The third party finds the old "accept" in the right place, is satisfied, and releases its shares. With the cheat's, those are all three.
+
+On real nodes the test `an_earlier_attempts_verdict_does_not_count_for_a_later_one` got an honest party to release a wrong result.
+Errors of the cheat's choosing in an opened result can clear the policy's flag, or make the result tell about rows. By our reading, the
+hash that vouches for a resharing could be replayed in the same way, to spoil a merge.
+
+| remedy | |
+| --- | --- |
+| remember names for longer | a restart forgets them anyway |
+| make the verdict a MAC under the attempt's key | leaves the resharing, and any message that is added later |
+| **a random mark on each line; a line hears one mark from each peer** | chosen: covers every message, for 8 bytes each |
+
+The handshake already shows that the peer's first messages are fresh, since its id covers our nonce. The mark extends that to all the
+others. The lesson: the argument assumed a channel for each attempt, the transport gave a channel for each *name*, and each was right by
+itself. The `Link` trait now states what it needs.
+
+### The proposer could have a signed timeline deleted
+
+A follower keeps the shares of a merge that it has signed, even if told to abandon it. But it remembered that in the merge's own slot,
+which abandoning removes. Sign, abandon, merge, abandon deleted the shares, and the proposer could then complete a snapshot that nobody can
+read. Raw batches would have survived. The test `a_cheating_proposer_cannot_have_signed_shares_deleted` showed the deletion. The memory
+now lasts as long as the coordinator runs. A restart in that window still loses it.
+
+### The documents named a guard that guarded nothing
+
+`mpc::open` demanded a `Verified` token, and had no caller. The real guard is `Settled` in the worker. We deleted the function.
+
+## Attacked, and held
+
+By reading, unless a test is named in docs/security.md.
+
+- **The proof's own changes.** With no echo, a left verifier that lies about a challenge gets messages under pads that the right one never
+  uses. The right one's early opening is hidden by the last pad, or is the value that the left one could compute. The masks' point may be
+  anything without helping the prover. Products of one sum share weights, but only their sum was sent. The bound 35 / 2^64 stands.
+- **Keys.** No purpose serves two provers on one key. A party that sends different nonces causes different ids, which are compared before
+  any proof starts.
+- **Lineage**, through checkpoints, hedged attempts and restarts: inputs are matched by id, not by name. Different winners at different
+  parties give different commitments, which nobody signs.
+- **Old snapshots, wrong layouts**: the client needs all three to agree.
+- **The third share**, by repair, by the uploader's list of missing objects, or by a batch that names another's objects; and guesses against
+  commitments, content MACs and the resharing's hash.
+- **The batch check** against all that the layout promises. Stored help is derived by the parties, not sent.
+- **Certificates** from one party's authority at another, and **panics** from made-up reports to the scheduler.
+
+A wrong guess: that the bound of 2^-40 covers a cheat's whole career. It covers one opening of one job, and the proposer can reopen a merge
+without limit. We state the bound for N attempts instead. The policy held no better and no worse than its own page says: weighting reads one
+person's value in one query. These, and the other weaknesses that we left, are listed in docs/security.md.
+
+Not read: the SIMD kernels, the planner and its operators, the catalogs, and most of the PostgreSQL proxy.
+
+## Ten thousand forgeries
+
+Two real parties and a third that forges one of its 13 messages in a small task, each party in turn, and says "accept" to every proof. 94
+seconds on a busy machine. No wrong result was released, and nothing was released after a false gate.
+
+| the message was | alarm | right answer | broke off |
+| --- | --- | --- | --- |
+| altered | 1,006 | 263 | 413 |
+| cut short | 1,673 | 0 | 5 |
+| dropped | 742 | 271 | 665 |
+| sent twice | 1,117 | 526 | 7 |
+| replayed from another attempt | 594 | 508 | 484 |
+| sent after the next | 935 | 262 | 529 |
+| all | 6,067 | 1,830 | 2,103 |
+
+A right answer is possible where the cheat spoils only the check that it makes itself, or only a verdict. These trials cover one task's messages,
+not those of uploads, commits or repairs. And they would not have found the break above, which takes several steps in the right order.
