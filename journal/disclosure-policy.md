@@ -23,6 +23,6 @@ shows a wrong 0, and a total over suppressed cells is wrong without saying so. S
 **Errors.** `SUM(1 / (birth_year - 1900))` asks one yes-or-no question about one person, and each kind of error is one more bit. Rows must be seen
 not to fail, and what remains (a join's bound, errors on cells) shares the flag of a small cell. The message is vaguer for it.
 
-**Cost.** Over the nine cohort queries at 75 million rows, 103 gates a row become 135 (geometric mean), with 6 to 56 more rounds. Six pay no gates, as
+**Cost.** Over the nine cohort queries at 75 million rows, 100 gates a row become 131 (geometric mean), with 6 to 56 more rounds. Six pay no gates, as
 they count patients already. A count that another implies is skipped. `comorbidity` pays most, 253 to 1,028, for distinct patients in
 each of 530 groups; counting only for the ten that are shown would need a second pass over the rows, and was not built.

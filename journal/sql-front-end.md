@@ -46,7 +46,7 @@ never NULL, and both need nodes of our own.
 - `NOT IN` is up to three joins: a match, a NULL on the right, any row at all. Each asks about one side, so none needs `OR` in its
   condition, and those for columns that cannot be NULL are never made.
 - `ORDER BY date DESC LIMIT 1` under an inequality is split into "the best date" and "the first row with it". This avoids listing pairs. We
-  expected the timeline to scan it at once, but the second step sorted, at 4,470 gates a row, until it got a rule of its own.
+  expected the timeline to scan it at once, but the second step sorted, at 4,470 gates a row, until it got a rule of its own (77).
 
 ## Public rows
 
