@@ -65,9 +65,9 @@ impl World {
         let scheduler = Scheduler::new(0);
         let mut world =
             Self { now, machines, jobs, peak_bytes, scheduler, attempts, reports, orders, away, serial };
-        for party in 0..PARTIES {
+        for (party, count) in workers.into_iter().enumerate() {
             world.start_coordinator(party);
-            (0..workers[party]).for_each(|_| world.start_worker(party));
+            (0..count).for_each(|_| world.start_worker(party));
         }
         world.step();
         world
