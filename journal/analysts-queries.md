@@ -21,5 +21,8 @@ written out as `VALUES`. Still refused: `LN`, `EXP`, `CORR`, `LPAD`, `ARG_MIN`, 
 | `overlap_by_least` | 9,443; 4,035 | 418; 276 | the same, by cases on which date is later |
 | `frequent_by_self_join` | 117,785; 15,609 | 3,574; 943 | distinct pairs of dates are pairs of distinct dates |
 
+A later query left-joined a list of years to the encounters, to show empty years too: 59,570 gates a row. Grouping the inner join,
+which is only an expression, and joining the list to the groups takes 60.
+
 A wrong guess: bounding both choices of every `LEAST` and `GREATEST` seemed enough. For an overlap of at least 7 days it leaves two
 ties that the columns' ranges do not settle, and the query still sorted. Splitting on which start is later makes one of them a window.

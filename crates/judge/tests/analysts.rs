@@ -37,6 +37,7 @@ fn the_rules_that_they_called_for_still_fire() {
         "overlap_by_least",
         "overlap_operator",
         "readmission_by_lead",
+        "series_in_select",
         "weighted_score",
     ] {
         let sql = fs::read_to_string(format!("{FOLDER}/{name}.sql")).unwrap();

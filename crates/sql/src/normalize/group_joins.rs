@@ -1,6 +1,6 @@
 //! A group join on equalities alone is a GROUP BY of the right side, and a left join.
 
-use crate::{AggregateFunction, ColumnIds, Comparison, Function, JoinKind, Rel, Scalar};
+use crate::{Aggregate, AggregateFunction, ColumnId, ColumnIds, Comparison, Function, JoinKind, Rel, Scalar};
 
 pub(super) fn lower(node: Rel, ids: &mut ColumnIds) -> Rel {
     let Rel::Join { kind: JoinKind::Group(aggregates), left, right, on } = &node else { return node };
@@ -26,11 +26,22 @@ pub(super) fn lower(node: Rel, ids: &mut ColumnIds) -> Rel {
         });
     }
 
-    // A left row with no match gets NULL from the join, where its count must be 0.
-    let (mut aggregates, mut counts) = (aggregates.clone(), Vec::new());
+    let (aggregates, counts) = counts_from_zero(aggregates.clone(), ids);
+    left.clone().join(JoinKind::Left, right.aggregate(keys, aggregates), Scalar::all(terms)).extend(counts)
+}
+
+type Columns<T> = Vec<(ColumnId, T)>;
+
+/// A left row with no match gets NULL from a join, where its count must be 0. Gives the counts among
+/// `aggregates` new ids, and says how to make the old ones from them.
+pub(super) fn counts_from_zero(
+    mut aggregates: Columns<Aggregate>,
+    ids: &mut ColumnIds,
+) -> (Columns<Aggregate>, Columns<Scalar>) {
+    let mut counts = Vec::new();
     for (id, _) in aggregates.iter_mut().filter(|(_, a)| a.function == AggregateFunction::Count) {
         let wanted = std::mem::replace(id, ids.fresh(id.ty()));
         counts.push((wanted, Scalar::Call(Function::Coalesce, vec![(*id).into(), Scalar::integer(0)])));
     }
-    left.clone().join(JoinKind::Left, right.aggregate(keys, aggregates), Scalar::all(terms)).extend(counts)
+    (aggregates, counts)
 }

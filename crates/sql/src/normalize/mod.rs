@@ -1,6 +1,7 @@
 //! Rewrites that bring a query to one form, however it was spelled. A file holds one rule.
 
 mod aggregates;
+mod calendars;
 mod constants;
 mod exclusive;
 mod group_joins;
@@ -32,7 +33,7 @@ const MAX_PASSES: usize = 8;
 pub fn normalize(mut rel: Rel, wanted: &ColumnSet, schema: &Schema, ids: &mut ColumnIds) -> Rel {
     rel = settle(rel, wanted, schema, ids);
     // Last, because the other rules see more in a group join than in what it becomes.
-    let lowered = rel.clone().rewrite(&mut |node| group_joins::lower(node, ids));
+    let lowered = rel.clone().rewrite(&mut |node| group_joins::lower(calendars::group_first(node, ids), ids));
     if lowered != rel {
         rel = settle(lowered, wanted, schema, ids);
     }
