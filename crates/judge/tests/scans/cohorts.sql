@@ -328,3 +328,44 @@ GROUP BY 1;
 SELECT COUNT(*) FROM medications m WHERE EXISTS (
     SELECT 1 FROM encounters e WHERE e.patient_id = m.patient_id AND e.enc_type = 'ED' AND e.admit_date = (
         SELECT MIN(n.admit_date) FROM encounters n WHERE n.patient_id = m.patient_id AND n.admit_date BETWEEN m.start_date + 1 AND m.start_date + 30));
+
+-- lag_date_tiebreak
+SELECT enc_type, COUNT(*) FROM (SELECT enc_type, admit_date, LAG(admit_date) OVER (PARTITION BY patient_id ORDER BY
+    admit_date, encounter_id, enc_type) AS prev FROM encounters) t WHERE admit_date - prev <= 30 GROUP BY 1;
+
+-- readmission_by_lead
+WITH s AS (SELECT hospital_id, admit_date + COALESCE(length_of_stay, 0) AS discharged, LEAD(admit_date) OVER (PARTITION BY
+    patient_id ORDER BY admit_date, encounter_id, hospital_id, length_of_stay) AS next_admit FROM encounters WHERE enc_type =
+    'IP') SELECT hospital_id, ROUND(100.0 * SUM(CASE WHEN next_admit - discharged BETWEEN 1 AND 30 THEN 1 ELSE 0 END) /
+    COUNT(*), 2) AS pct FROM s GROUP BY 1 ORDER BY 1;
+
+-- second_visit
+SELECT enc_type, COUNT(*) FROM (SELECT enc_type, ROW_NUMBER() OVER (PARTITION BY patient_id ORDER BY admit_date, enc_type) AS
+    n FROM encounters) t WHERE n = 2 GROUP BY 1;
+
+-- transitions
+SELECT prev, enc_type, COUNT(*) FROM (SELECT enc_type, LAG(enc_type) OVER (PARTITION BY patient_id ORDER BY admit_date,
+    enc_type) AS prev FROM encounters) t GROUP BY 1, 2;
+
+-- switching
+SELECT COUNT(DISTINCT patient_id) FROM (SELECT patient_id, drug_id, LAG(drug_id) OVER (PARTITION BY patient_id ORDER BY
+    start_date, drug_id) AS before FROM medications WHERE drug_id IN (7, 21)) t WHERE drug_id = 21 AND before = 7;
+
+-- three_in_90_join
+SELECT COUNT(DISTINCT patient_id) FROM (SELECT a.patient_id FROM encounters a JOIN encounters b ON b.patient_id=a.patient_id
+    AND b.admit_date BETWEEN a.admit_date AND a.admit_date+90 WHERE a.enc_type='ED' AND b.enc_type='ED' GROUP BY
+    a.patient_id, a.admit_date HAVING COUNT(*) >= 3) t;
+
+-- after_discharge
+SELECT COUNT(*) FROM encounters a WHERE a.enc_type = 'IP' AND EXISTS ( SELECT 1 FROM encounters b WHERE b.patient_id =
+    a.patient_id AND b.enc_type = 'IP' AND b.admit_date BETWEEN a.admit_date + a.length_of_stay + 1 AND a.admit_date +
+    a.length_of_stay + 30);
+
+-- from_discharge
+SELECT a.hospital_id, COUNT(DISTINCT a.patient_id) FROM encounters a JOIN encounters b ON b.patient_id = a.patient_id AND
+    b.admit_date > a.admit_date AND b.admit_date - (a.admit_date + a.length_of_stay) BETWEEN 0 AND 90 WHERE a.enc_type = 'IP'
+    GROUP BY 1;
+
+-- refill_in_time
+SELECT COUNT(*) FROM medications a WHERE NOT EXISTS (SELECT 1 FROM medications b WHERE b.patient_id = a.patient_id AND
+    b.start_date BETWEEN a.start_date + a.days_supply - 7 AND a.start_date + a.days_supply + 7);

@@ -28,3 +28,13 @@ SELECT a.d, EXISTS (SELECT 1 FROM a b WHERE b.k = a.k AND b.d <> a.d AND b.v > 8
 SELECT a.d, EXISTS (SELECT 1 FROM b WHERE b.k = a.k AND b.v = a.v AND b.d - a.d BETWEEN -2 AND 9) FROM a;
 SELECT a.k, a.d, (SELECT b.v FROM b WHERE b.k = a.k AND b.d < a.d ORDER BY b.d DESC, b.v LIMIT 1) FROM a;
 SELECT a.k, a.d, (SELECT b.v FROM b WHERE b.k = a.k AND b.d BETWEEN a.d + 2 AND a.d + 9 AND b.v > 0 ORDER BY b.d, b.v LIMIT 1) FROM a;
+SELECT k, d, v, LAG(d) OVER (PARTITION BY k ORDER BY d, v DESC), LEAD(d, 1, d) OVER (PARTITION BY k ORDER BY d, v DESC) FROM a;
+SELECT k, d, v, LAG(v, 1, 99) OVER (PARTITION BY k ORDER BY d, v NULLS FIRST), LEAD(v) OVER (PARTITION BY k ORDER BY d, v NULLS FIRST) FROM a;
+SELECT k, d, v, LEAD(d + v) OVER (PARTITION BY k ORDER BY d DESC NULLS FIRST, v > 4, v DESC NULLS LAST) FROM b WHERE v IS NULL OR v < 7;
+SELECT k, v, LAG(v) OVER (PARTITION BY k ORDER BY v DESC NULLS FIRST) FROM p;
+SELECT k, d, v, LEAST(ROW_NUMBER() OVER (PARTITION BY k ORDER BY d, v), 4) FROM a;
+SELECT x.k, x.d, x.v, EXISTS (SELECT 1 FROM b y WHERE y.k = x.k AND y.d BETWEEN x.d + x.v AND x.d + x.v + 4) FROM a x;
+SELECT x.k, x.d, x.v, EXISTS (SELECT 1 FROM a y WHERE y.k = x.k AND y.d > x.d AND y.d - x.d - x.v BETWEEN 2 AND 18) FROM a x;
+SELECT x.k, x.d, x.v, EXISTS (SELECT 1 FROM a y WHERE y.k = x.k AND y.d = x.d + x.v) FROM b x;
+SELECT x.k, x.d, x.v, EXISTS (SELECT 1 FROM b y WHERE y.k = x.k AND LEAST(x.d + x.v, y.d + y.v) - GREATEST(x.d, y.d) >= 2) FROM a x;
+SELECT k, SUM(v), COUNT(*) FROM (SELECT DISTINCT k, v FROM a WHERE v < 4 OR v IS NULL) t GROUP BY k;

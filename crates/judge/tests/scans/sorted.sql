@@ -3,16 +3,6 @@ SELECT e.hospital_id, COUNT(*), COUNT(*) FILTER (WHERE EXISTS (
     SELECT 1 FROM patients p WHERE p.patient_id = e.patient_id AND p.death_date BETWEEN e.admit_date AND e.admit_date + 30))
 FROM encounters e WHERE e.enc_type = 'IP' GROUP BY 1;
 
--- after_discharge
-SELECT COUNT(*) FROM encounters a WHERE a.enc_type = 'IP' AND EXISTS (
-    SELECT 1 FROM encounters b WHERE b.patient_id = a.patient_id AND b.enc_type = 'IP'
-      AND b.admit_date BETWEEN a.admit_date + a.length_of_stay + 1 AND a.admit_date + a.length_of_stay + 30);
-
--- switching
-SELECT COUNT(DISTINCT patient_id) FROM (
-    SELECT patient_id, drug_id, LAG(drug_id) OVER (PARTITION BY patient_id ORDER BY start_date, drug_id) AS before FROM medications WHERE drug_id IN (7, 21)) t
-WHERE drug_id = 21 AND before = 7;
-
 -- two_stays_counted
 SELECT COUNT(*) FROM (
     SELECT a.patient_id FROM encounters a JOIN encounters b ON b.patient_id = a.patient_id AND b.admit_date BETWEEN a.admit_date + 1 AND a.admit_date + 365

@@ -4,6 +4,7 @@
 //! and *target* rows receive the folds. What is known of where each sort sits saves scans.
 
 mod gaps;
+mod offset;
 mod shifted;
 
 use trefoil_circuits::add::subtract;

@@ -5,6 +5,7 @@
 mod fold;
 mod frames;
 mod kinds;
+mod ties;
 mod values;
 mod windows;
 

@@ -89,7 +89,13 @@ impl Partitions {
         Some(Value::exact(Type::Integer, count.number(c).offset(1)))
     }
 
-    fn shift(&self, c: &mut Circuit, offset: i64, value: &Value, default: &Value) -> Option<Value> {
+    pub(super) fn shift(
+        &self,
+        c: &mut Circuit,
+        offset: i64,
+        value: &Value,
+        default: &Value,
+    ) -> Option<Value> {
         let direction = if offset < 0 { self.direction } else { self.direction.opposite() };
         let mut arrived = Wire::ZERO;
         let moved = carried(c, value, |c, wires| {

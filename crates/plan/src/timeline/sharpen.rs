@@ -118,7 +118,8 @@ impl Planner<'_, '_> {
                 Definition::Fold(Fold { select, kind: Kind::CountTo(cap), argument })
             }
             Definition::Fold(fold) if fold.kind == Kind::Total => {
-                Definition::Fold(Fold { kind: Kind::CountTo(cap), ..fold })
+                let argument = self.capped_count(fold.argument, cap);
+                Definition::Fold(Fold { kind: Kind::CountTo(cap), argument, ..fold })
             }
             Definition::Fold(Fold {
                 select,
@@ -131,9 +132,23 @@ impl Planner<'_, '_> {
             Definition::Window(window) if window.cap.is_none() && counts(&window.function) => {
                 Definition::Window(Window { cap: Some(cap), ..window })
             }
+            Definition::Window(mut window) => {
+                if let WindowFunction::Aggregate(call, _) = &mut window.function
+                    && call.function == AggregateFunction::Sum
+                    && !call.distinct
+                {
+                    call.argument = self.capped_count(call.argument.clone(), cap);
+                }
+                Definition::Window(window)
+            }
             _ => return scalar,
         };
         self.form.define(definition, ty)
+    }
+
+    /// A term of a capped sum. If it is a count, it may stop where the sum does.
+    fn capped_count(&mut self, term: Scalar, cap: u128) -> Scalar {
+        if term.ty() == Type::Integer && self.is_count(&term) { self.capped(term, cap) } else { term }
     }
 
     /// If `select` has a row for each value of an expression, their number up to two. There are two

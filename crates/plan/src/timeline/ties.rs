@@ -23,6 +23,9 @@ type Rule<'a, 'b> = fn(&mut Planner<'a, 'b>, &Lookup) -> Option<Scalar>;
 impl<'a, 'b> Planner<'a, 'b> {
     /// The value of a lookup with ties, by the cheapest rule of the first tier that works.
     pub(super) fn untie(&mut self, lookup: &Lookup) -> Planned<Value> {
+        if let Ok(value) = self.by_offset(lookup) {
+            return Ok(value);
+        }
         let tiers: [&[Rule<'a, 'b>]; 3] = [
             &[Self::by_ranges, Self::by_nearest_day, Self::by_choices],
             &[Self::by_extreme, Self::by_halves, Self::by_thirds],

@@ -1,10 +1,7 @@
 //! Window functions on the timeline, whose rows are already in the order of their dates.
 
-use trefoil_circuits::compare::{equal, less};
 use trefoil_circuits::scan::Direction;
-use trefoil_circuits::word;
-use trefoil_gates::{Circuit, Wire};
-use trefoil_operators::segments::{self, Op, Partitions, Segments};
+use trefoil_operators::segments::{Op, Partitions, Segments};
 use trefoil_operators::{Grouping, Number, Value};
 use trefoil_schema::Help;
 use trefoil_sql::{AggregateFunction, Bound, Comparison, DatePart, Function, Scalar, Type, WindowFunction};
@@ -13,6 +10,7 @@ use super::evaluate::At;
 use super::form::{Definition, Ordering, Row, Window};
 use super::linear::Linear;
 use super::scalars::{is_null, rises_with};
+use super::tie_breakers::{TieBreakers, first_or_second, is_first_or_not};
 use super::{NoRule, Planned, Planner};
 
 /// A partition by a column with more values than this takes more scans than a sort is worth.
@@ -71,7 +69,7 @@ impl Planner<'_, '_> {
             let partitions = Partitions { whole, peers, direction, valid, is_dense: false, most_rows };
             let result = match &tie_breakers {
                 None => partitions.function(c, &window.function, &values, window.cap),
-                Some(key) => by_first_row(c, partitions, key, window, &values),
+                Some(keys) => keys.function(c, partitions, window, &values),
             };
             results.push((valid, result.ok_or(NoRule)?));
         }
@@ -127,13 +125,13 @@ impl Planner<'_, '_> {
         self.form.date_of(shifted.as_ref().unwrap_or(value)).is_some()
     }
 
-    /// The rows that tie as far as the order goes by date, the way it runs, and the key that orders those.
+    /// The rows that tie as far as the order goes by date, the way it runs, and the keys that order those.
     fn peers(
         &mut self,
         whole: Segments,
         window: &Window,
         at: &mut At,
-    ) -> Planned<(Segments, Direction, Option<Vec<Wire>>)> {
+    ) -> Planned<(Segments, Direction, Option<TieBreakers>)> {
         let (mut peers, mut direction, mut rest) = (whole, UNORDERED, &window.order[..]);
         while let [key, later @ ..] = rest
             && self.direction_of(key).is_some_and(|way| rest.len() == window.order.len() || way == direction)
@@ -141,16 +139,13 @@ impl Planner<'_, '_> {
         {
             (peers, direction, rest) = (periods, self.direction_of(key).unwrap_or(direction), later);
         }
-        let mut wires = Vec::new();
-        for key in rest.iter().rev() {
-            wires.extend(self.value(at, &key.value)?.sort_key(
-                &mut self.lowering.circuit,
-                key.descending,
-                key.nulls_first,
-            ));
-        }
-        wires.retain(|wire| wire.as_constant().is_none());
-        Ok((peers, direction, (!wires.is_empty()).then_some(wires)))
+        let followed = window.order[..window.order.len() - rest.len()].iter().map(|key| &key.value);
+        let shared: Vec<&Scalar> = window.partition.iter().chain(followed).collect();
+        let is_shared = matches!(&window.function, WindowFunction::Shift { argument, .. }
+            if self.form.follows_from(argument, window.row, &shared));
+        let keys = rest.iter().map(|key| Ok((key.clone(), self.value(at, &key.value)?)));
+        let keys = keys.collect::<Planned<_>>()?;
+        Ok((peers, direction, TieBreakers::new(&mut self.lowering.circuit, keys, is_shared)))
     }
 
     /// The way in which the timeline runs through an order by date. It keeps NULL dates last.
@@ -187,46 +182,4 @@ impl Planner<'_, '_> {
         let has_neighbour = self.timeline.keys.before(c, direction, Op::Max, &[valid])[0];
         Ok(Value::exact(Type::Integer, gap).or_null(c, !has_neighbour))
     }
-}
-
-/// A function that only asks which row comes first, where peers are further ordered by `key`.
-fn by_first_row(
-    c: &mut Circuit,
-    partitions: Partitions,
-    key: &[Wire],
-    window: &Window,
-    values: &[Value],
-) -> Option<Value> {
-    let Partitions { whole, peers, direction, valid, .. } = partitions;
-    let score = [word::mask(c, valid, &word::not(key)), vec![valid]].concat();
-    let best_before = peers.before(c, direction, Op::Max, &score);
-    let is_record = less(c, &best_before, &score);
-    let is_best = peers.first_with(c, direction.opposite(), is_record);
-    let first = whole.first_with(c, direction, is_best);
-    let is_capped = is_first_or_not(window);
-    match &window.function {
-        WindowFunction::RowNumber if is_capped => Some(first_or_second(first)),
-        WindowFunction::Rank | WindowFunction::DenseRank if is_capped => {
-            let met = whole.before(c, direction, Op::Max, &[valid]);
-            let is_late = peers.spread(c, direction, &met)[0];
-            let best = peers.whole(c, Op::Max, &score);
-            let is_best = equal(c, &score, &best);
-            Some(first_or_second(c.and(is_best, !is_late)))
-        }
-        WindowFunction::FirstValue(_, frame)
-            if frame.start == Bound::Unbounded && !matches!(frame.end, Bound::Offset(..0)) =>
-        {
-            segments::one_row(c, &values[0], first, Op::Last, &|c, op, bits| Some(whole.whole(c, op, bits)))
-        }
-        _ => None,
-    }
-}
-
-/// Whether all that is asked of a rank is whether it is 1.
-fn is_first_or_not(window: &Window) -> bool {
-    window.cap.is_some_and(|cap| cap <= 2)
-}
-
-fn first_or_second(is_first: Wire) -> Value {
-    Value::exact(Type::Integer, Number::new(&[!is_first], 1, 2))
 }
