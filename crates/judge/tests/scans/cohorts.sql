@@ -369,3 +369,23 @@ SELECT a.hospital_id, COUNT(DISTINCT a.patient_id) FROM encounters a JOIN encoun
 -- refill_in_time
 SELECT COUNT(*) FROM medications a WHERE NOT EXISTS (SELECT 1 FROM medications b WHERE b.patient_id = a.patient_id AND
     b.start_date BETWEEN a.start_date + a.days_supply - 7 AND a.start_date + a.days_supply + 7);
+
+-- two_stays_counted
+SELECT COUNT(*) FROM (
+    SELECT a.patient_id FROM encounters a JOIN encounters b ON b.patient_id = a.patient_id AND b.admit_date BETWEEN a.admit_date + 1 AND a.admit_date + 365
+    WHERE a.dx_group = 3 AND b.enc_type = 'IP' GROUP BY a.patient_id, a.admit_date HAVING COUNT(DISTINCT b.admit_date) >= 2) t;
+
+-- frequent_by_self_join
+SELECT COUNT(DISTINCT patient_id) FROM (SELECT a.patient_id, a.admit_date FROM encounters a JOIN encounters b ON a.patient_id
+    = b.patient_id AND b.admit_date BETWEEN a.admit_date AND a.admit_date + 90 WHERE a.enc_type = 'ED' AND b.enc_type = 'ED'
+    GROUP BY 1, 2 HAVING COUNT(DISTINCT b.admit_date) >= 3) t;
+
+-- mean_days_between_pairs
+SELECT count(*), avg(m.start_date - e.admit_date) FROM encounters e JOIN medications m USING (patient_id) WHERE e.dx_group =
+    2 AND m.drug_id = 14 AND m.start_date BETWEEN e.admit_date AND e.admit_date + 30;
+
+-- lines_of_therapy
+WITH f AS (SELECT patient_id, drug_id, MIN(start_date) d FROM medications WHERE drug_id IN (7, 14, 21) GROUP BY 1, 2), r AS
+    (SELECT *, ROW_NUMBER() OVER (PARTITION BY patient_id ORDER BY d, drug_id) line FROM f), p AS (SELECT patient_id,
+    MAX(CASE WHEN line = 1 THEN drug_id END) l1, MAX(CASE WHEN line = 2 THEN drug_id END) l2 FROM r GROUP BY 1) SELECT l1,
+    l2, COUNT(*) FROM p GROUP BY 1, 2 ORDER BY 1, 2;

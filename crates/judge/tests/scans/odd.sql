@@ -38,3 +38,5 @@ SELECT x.k, x.d, x.v, EXISTS (SELECT 1 FROM a y WHERE y.k = x.k AND y.d > x.d AN
 SELECT x.k, x.d, x.v, EXISTS (SELECT 1 FROM a y WHERE y.k = x.k AND y.d = x.d + x.v) FROM b x;
 SELECT x.k, x.d, x.v, EXISTS (SELECT 1 FROM b y WHERE y.k = x.k AND LEAST(x.d + x.v, y.d + y.v) - GREATEST(x.d, y.d) >= 2) FROM a x;
 SELECT k, SUM(v), COUNT(*) FROM (SELECT DISTINCT k, v FROM a WHERE v < 4 OR v IS NULL) t GROUP BY k;
+SELECT x.k, x.d, COUNT(DISTINCT y.d) FROM a x JOIN b y ON y.k = x.k AND y.d BETWEEN x.d AND x.d + 9 WHERE y.v > 0 GROUP BY 1, 2;
+SELECT x.k, SUM(y.d - x.d + x.v - y.v) FROM a x JOIN b y ON y.k = x.k AND y.d > x.d GROUP BY 1;

@@ -7,7 +7,7 @@ use trefoil_sql::{Arithmetic, Comparison, Function, Scalar};
 use super::folds::Lookup;
 use super::form::{Definition, Fold, Kind, Row, Select};
 use super::linear::{Linear, difference_in};
-use super::scalars::{guarded, is_true, not_null, replaced, rises_with};
+use super::scalars::{guarded, is_true, not_null, or_zero, replaced, rises_with, times};
 use super::{Planned, Planner};
 
 /// Up to here, a count in a window is found by stepping from row to row, and not by a merge.
@@ -29,7 +29,7 @@ impl<'a, 'b> Planner<'a, 'b> {
         let tiers: [&[Rule<'a, 'b>]; 3] = [
             &[Self::by_ranges, Self::by_nearest_day, Self::by_choices],
             &[Self::by_extreme, Self::by_halves, Self::by_thirds],
-            &[Self::by_inequality, Self::by_alternatives],
+            &[Self::by_inequality, Self::by_alternatives, Self::by_terms],
         ];
         for rules in tiers {
             let ways = rules.iter().filter_map(|rule| rule(self, lookup));
@@ -253,6 +253,22 @@ impl<'a, 'b> Planner<'a, 'b> {
         let alternatives = ties.remove(place).into_disjuncts();
         let select = self.select_of(lookup, lookup.days, &ties);
         self.over(lookup, alternatives.into_iter().map(|alternative| select.and([alternative])).collect())
+    }
+
+    /// A total of differences, such as the days between two rows: the target's term counts once for each source.
+    fn by_terms(&mut self, lookup: &Lookup) -> Option<Scalar> {
+        let is_total = matches!(lookup.kind, Kind::Total | Kind::CountTo(_)) && !lookup.argument.can_fail();
+        let sum = Linear::of(&lookup.argument).filter(|_| is_total)?;
+        let (theirs, own) = sum.split(|term| self.form.reads(term, lookup.source));
+        let has_both = !theirs.terms.is_empty() && !own.terms.is_empty();
+        let (theirs, own) = (theirs.to_scalar(), own.to_scalar());
+        if !has_both || !self.form.reads_only(&theirs, lookup.source) || self.form.free(&own).is_empty() {
+            return None;
+        }
+        let select = self.select_of(lookup, lookup.days, &lookup.ties).and([not_null(theirs.clone())]);
+        let [count, total] =
+            [Scalar::integer(1), theirs].map(|term| self.form.fold(select.clone(), Kind::Total, term));
+        Some(or_zero(total).arithmetic(Arithmetic::Add, times(or_zero(count), own)))
     }
 
     /// Two intervals overlap if either begins within the other.
