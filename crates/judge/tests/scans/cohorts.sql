@@ -389,3 +389,25 @@ WITH f AS (SELECT patient_id, drug_id, MIN(start_date) d FROM medications WHERE 
     (SELECT *, ROW_NUMBER() OVER (PARTITION BY patient_id ORDER BY d, drug_id) line FROM f), p AS (SELECT patient_id,
     MAX(CASE WHEN line = 1 THEN drug_id END) l1, MAX(CASE WHEN line = 2 THEN drug_id END) l2 FROM r GROUP BY 1) SELECT l1,
     l2, COUNT(*) FROM p GROUP BY 1, 2 ORDER BY 1, 2;
+
+-- months_apart
+SELECT COUNT(DISTINCT a.patient_id) FROM encounters a JOIN medications b ON a.patient_id = b.patient_id AND b.start_date
+    BETWEEN a.admit_date + INTERVAL '3' MONTH AND a.admit_date + INTERVAL '1' YEAR WHERE a.dx_group <= 3 AND b.drug_id <= 21;
+
+-- months_around
+SELECT COUNT(*) FROM encounters a WHERE a.dx_group <= 3 AND EXISTS (SELECT 1 FROM medications b WHERE a.patient_id =
+    b.patient_id AND b.start_date BETWEEN a.admit_date - INTERVAL '6' MONTH AND a.admit_date + INTERVAL '6' MONTH AND
+    b.drug_id <= 21);
+
+-- three_in_year
+SELECT COUNT(DISTINCT a.patient_id) FROM encounters a WHERE a.enc_type <> 'TH' AND (SELECT COUNT(*) FROM encounters b WHERE
+    b.patient_id = a.patient_id AND b.enc_type <> 'TH' AND b.admit_date BETWEEN a.admit_date AND a.admit_date + INTERVAL '1'
+    YEAR) >= 3;
+
+-- same_month
+SELECT COUNT(DISTINCT a.patient_id) FROM encounters a JOIN medications b ON a.patient_id = b.patient_id AND
+    DATE_TRUNC('month', b.start_date) = DATE_TRUNC('month', a.admit_date) WHERE a.dx_group <= 3 AND b.drug_id <= 21;
+
+-- same_year
+SELECT COUNT(DISTINCT a.patient_id) FROM encounters a JOIN medications b ON a.patient_id = b.patient_id AND EXTRACT(YEAR FROM
+    b.start_date) = EXTRACT(YEAR FROM a.admit_date) WHERE a.dx_group <= 3 AND b.drug_id <= 21;

@@ -40,3 +40,7 @@ SELECT x.k, x.d, x.v, EXISTS (SELECT 1 FROM b y WHERE y.k = x.k AND LEAST(x.d + 
 SELECT k, SUM(v), COUNT(*) FROM (SELECT DISTINCT k, v FROM a WHERE v < 4 OR v IS NULL) t GROUP BY k;
 SELECT x.k, x.d, COUNT(DISTINCT y.d) FROM a x JOIN b y ON y.k = x.k AND y.d BETWEEN x.d AND x.d + 9 WHERE y.v > 0 GROUP BY 1, 2;
 SELECT x.k, SUM(y.d - x.d + x.v - y.v) FROM a x JOIN b y ON y.k = x.k AND y.d > x.d GROUP BY 1;
+SELECT x.k, x.d, EXISTS (SELECT 1 FROM b y WHERE y.k = x.k AND y.d > x.d + INTERVAL '1' MONTH AND y.d <= x.d + INTERVAL '2' MONTH) FROM a x;
+SELECT x.k, x.d, (SELECT COUNT(*) FROM b y WHERE y.k = x.k AND x.d BETWEEN y.d - INTERVAL '1' MONTH AND y.d) >= 2 FROM a x;
+SELECT x.k, x.d, (SELECT SUM(y.v) FROM b y WHERE y.k = x.k AND DATE_TRUNC('month', y.d) = DATE_TRUNC('month', x.d)) FROM a x;
+SELECT x.k, x.d, (SELECT MIN(y.d) FROM a y WHERE y.k = x.k AND EXTRACT(YEAR FROM y.d) = EXTRACT(YEAR FROM x.d) AND y.v > 8) FROM a x;

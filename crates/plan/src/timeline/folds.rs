@@ -5,7 +5,7 @@
 
 use trefoil_gates::{Circuit, Wire};
 use trefoil_operators::dated::{self, Interval};
-use trefoil_operators::segments::{self, Op};
+use trefoil_operators::segments::{self, Op, Segments};
 use trefoil_operators::{Partial, Value};
 use trefoil_schema::Help;
 use trefoil_sql::{Comparison, Scalar, Type};
@@ -81,6 +81,9 @@ impl Planner<'_, '_> {
     }
 
     fn look_up(&mut self, lookup: Lookup) -> Planned<Value> {
+        if let Some(periods) = self.shared_periods(&lookup) {
+            return self.scan_for(&lookup, Some(periods));
+        }
         if !lookup.ties.is_empty() || !self.form.reads_only(&lookup.argument, lookup.source) {
             return self.untie(&lookup);
         }
@@ -96,7 +99,7 @@ impl Planner<'_, '_> {
         }
         match self.by_greatest(&lookup).or_else(|| self.by_nearest(&lookup)) {
             Some(rewritten) => self.value_at(lookup.target, &rewritten),
-            None => self.scan_for(&lookup),
+            None => self.scan_for(&lookup, None),
         }
     }
 
@@ -159,10 +162,11 @@ impl Planner<'_, '_> {
         groups.map_or(all_rows, |groups| groups.clamp(1, all_rows.max(1)))
     }
 
-    fn scan_for(&mut self, lookup: &Lookup) -> Planned<Value> {
+    /// The fold over the window of days, or else over the target's own run of `periods`.
+    fn scan_for(&mut self, lookup: &Lookup, periods: Option<Segments>) -> Planned<Value> {
         let &Lookup { source, target, days, kind, ref argument, .. } = lookup;
-        let dated =
-            |planner: &mut Self, row| planner.form.date(row).filter(|_| days != Interval::ALL).map(not_null);
+        let is_by_date = days != Interval::ALL || periods.is_some();
+        let dated = |planner: &mut Self, row| planner.form.date(row).filter(|_| is_by_date).map(not_null);
         let own: Vec<Scalar> = lookup.own.iter().cloned().chain(dated(self, source)).collect();
         let mut sources = self.at(source, &own)?;
         let argument = self.value(&mut sources, argument)?;
@@ -174,8 +178,9 @@ impl Planner<'_, '_> {
         let (range, is_single) = (self.form.range(source), self.form.is_pick(source));
         let window = dated::Window { source: range.seat, target: self.form.range(target).seat, days };
         let reach = |c: &mut Circuit, op: Op, bits: &[Wire]| {
-            let folded = match (op, bits) {
-                (Op::Max, &[flag]) => vec![timeline.any(c, window, flag, is_single)],
+            let folded = match (periods, op, bits) {
+                (Some(periods), ..) => periods.whole(c, op, bits),
+                (None, Op::Max, &[flag]) => vec![timeline.any(c, window, flag, is_single)],
                 _ => timeline.fold(c, window, op, bits)?,
             };
             Some(op.mask(c, has_date, &folded))

@@ -10,6 +10,7 @@
 //! No rule takes a key to be unique. Where none applies the answer is [`NoRule`], and the caller sorts.
 
 mod algebra;
+mod calendar;
 mod describe;
 mod evaluate;
 mod folds;

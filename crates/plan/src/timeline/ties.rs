@@ -28,7 +28,7 @@ impl<'a, 'b> Planner<'a, 'b> {
         }
         let tiers: [&[Rule<'a, 'b>]; 3] = [
             &[Self::by_ranges, Self::by_nearest_day, Self::by_choices],
-            &[Self::by_extreme, Self::by_halves, Self::by_thirds],
+            &[Self::by_extreme, Self::by_halves, Self::by_thirds, Self::by_month_lengths],
             &[Self::by_inequality, Self::by_alternatives, Self::by_terms],
         ];
         for rules in tiers {
@@ -43,7 +43,7 @@ impl<'a, 'b> Planner<'a, 'b> {
     }
 
     /// The lookup's fold over all of `selects`, which share no row.
-    fn over(&mut self, lookup: &Lookup, selects: Vec<Select>) -> Option<Scalar> {
+    pub(super) fn over(&mut self, lookup: &Lookup, selects: Vec<Select>) -> Option<Scalar> {
         let parts = selects.into_iter().map(|select| (select, lookup.argument.clone())).collect();
         let is_ordered = matches!(lookup.kind, Kind::First | Kind::Last);
         (!is_ordered).then(|| self.form.fold_all(lookup.kind, lookup.argument.ty(), parts))

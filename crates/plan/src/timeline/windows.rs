@@ -78,7 +78,12 @@ impl Planner<'_, '_> {
     }
 
     /// If `value` only changes with the date, and never back, `segments` cut wherever it does.
-    fn periods(&mut self, segments: Segments, value: &Scalar, row: Row) -> Planned<Option<Segments>> {
+    pub(super) fn periods(
+        &mut self,
+        segments: Segments,
+        value: &Scalar,
+        row: Row,
+    ) -> Planned<Option<Segments>> {
         if self.form.date_of(rises_with(value)) != Some(row) || value.can_fail() {
             return Ok(None);
         }
