@@ -5,7 +5,7 @@ use trefoil_sql::{
     Bound, ColumnId, ColumnSet, Comparison, Frame, FrameUnit, Rel, Scalar, SortKey, Type, WindowFunction,
 };
 
-use super::form::{Ordering, Row, Select, Window};
+use super::form::{Ordering, Row, Select};
 use super::linear::difference_in;
 use super::translate::Branch;
 use super::{NoRule, Planned, Planner};
@@ -65,7 +65,6 @@ impl Planner<'_, '_> {
             let seen: Vec<_> = seen.iter().map(|column| &branch.columns[column]).collect();
             order.truncate(self.keys_that_matter(row, &partition, &order, &seen));
         }
-        let is_alone = functions.len() == 1;
         let mut columns = Vec::new();
         for (id, function) in functions {
             if let WindowFunction::Aggregate(aggregate, frame) = function
@@ -76,46 +75,12 @@ impl Planner<'_, '_> {
             }
             let mut function = function.clone();
             function.scalars_mut().into_iter().for_each(|scalar| *scalar = branch.read(scalar));
-            let (filter, partition, order) = (branch.select.filter.clone(), partition.clone(), order.clone());
-            let window = Window { row, filter, partition, order, function, cap: None };
-            // Two functions must break the last ties alike, which this rule does not see to.
-            let by_days = is_alone.then(|| self.neighbouring_date(&window)).flatten();
-            let Window { filter, partition, order, function, .. } = window;
             columns.push((
                 *id,
-                by_days.unwrap_or_else(|| self.form.window(row, &filter, partition, order, function)),
+                self.form.window(row, &branch.select.filter, partition.clone(), order.clone(), function),
             ));
         }
         Ok(vec![branch.with(columns)])
-    }
-
-    /// A LAG or LEAD of the date, in an order that breaks a day's ties. Only the row at that end of its day
-    /// sees another day, so the day's other rows need no sorting.
-    fn neighbouring_date(&mut self, window: &Window) -> Option<Scalar> {
-        let Window { row, filter, partition, order, function, .. } = window;
-        let WindowFunction::Shift { argument, offset: offset @ (1 | -1), .. } = function else { return None };
-        let (day, ties) = order.split_first().filter(|(_, ties)| !ties.is_empty())?;
-        if self.form.date_of(&day.value) != Some(*row) || *argument != day.value {
-            return None;
-        }
-        let is_lead = *offset > 0;
-        let from_end = |key: &Ordering| Ordering {
-            value: key.value.clone(),
-            descending: key.descending != is_lead,
-            nulls_first: key.nulls_first != is_lead,
-        };
-        let days = partition.iter().chain([&day.value]).cloned().collect();
-        let place = self.form.window(
-            *row,
-            filter,
-            days,
-            ties.iter().map(from_end).collect(),
-            WindowFunction::RowNumber,
-        );
-        let is_end = place.compare(Comparison::Eq, Scalar::integer(1));
-        let ends: Vec<_> = filter.iter().chain([&is_end]).cloned().collect();
-        let other_day = self.form.window(*row, &ends, partition.clone(), vec![day.clone()], function.clone());
-        Some(is_end.choose(other_day, argument.clone()))
     }
 
     /// If a frame is a range of days, its rows as those of a self-join.
