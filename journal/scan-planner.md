@@ -61,16 +61,40 @@ planner did with them. All gave DuckDB's answer at the first try, but some were 
 - Random queries found one wrong answer: a sum of a constant that is always NULL came out as the count of rows, because a
   test for "already zero under NULL" took the NULL wire for a bit of the value.
 
+## A second pass
+
+More queries written by hand found these. The nine of the workload did not change, and we found no cheap cut in them.
+
+| shape | rule | gates a row, before | after |
+| --- | --- | --- | --- |
+| `LEAD(admit_date)`, ties broken by three more columns | one row of each day looks further; the others see their own date | 25,272 | 650 |
+| `LAG(enc_type) .. ORDER BY admit_date, enc_type` | a class for each value of the tie-breaker | 13,608 | 232 |
+| the same for a switch between two drugs | | 4,771 | 274 |
+| `ROW_NUMBER() = 2` with a tie-breaker | take out the first row, and look again | 13,665 | 103 |
+| a stay within 30 days of a discharge | buckets as wide as the window, in classes | 20,266 | 1,219 |
+| `GROUP BY patient, a.date HAVING COUNT(*) >= 3` over a self-join | the terms of a capped sum are capped too | 4,086 | 491 |
+| the same with `COUNT(DISTINCT b.date)` | | 3,574 | 503 |
+| a fill within six months either side | so many months are one of a few numbers of days | 17,750 | 586 |
+| three visits within `INTERVAL '1' YEAR` | the same | 45,510 | 622 |
+| two rows in the same month | the months of a key are segments | 17,280 | 128 |
+| two rows in the same year | the same, on a stored plane | 967 | 26 |
+| `AVG(m.start_date - e.admit_date)` over pairs in a window | a total of differences is a difference of totals | 30,513 | 8,956 |
+
+- **The window after discharge** had been put at 7,400 on paper, with 128 classes of buckets of 16 days. Dividing the date by the
+  window's own width is dearer than cutting off bits, but then the window always meets just two buckets, and 37 classes do.
+  Nor need a bucket's number be carried, if each class's scan stops wherever its next bucket changes.
+- **Going through the lengths of a month is not always best.** Tried first, it took a one-year window that begins on the row's own
+  day from 258 to 300. It is now one of several ways, chosen by price. Most of what is left is the calendar itself.
+
 ## What still sorts
 
-| shape | gates a row | rounds |
-| --- | --- | --- |
-| a window around a date that is not the row's own, with many on both sides: `p.death_date BETWEEN e.admit_date AND e.admit_date + 30` on raw `patients` | 4,429 | 2,950 |
-| `LAG` whose ties are broken by a column that is also read | 4,771 | 2,983 |
-| a window after discharge, `admit_date + length_of_stay + 1` to `+ 30` | 20,499 | 5,380 |
-| `COUNT(DISTINCT b.date)` for each `(patient, a.date)` of a join | 150,193 | 17,319 |
+| shape | gates a row |
+| --- | --- |
+| `p.death_date BETWEEN e.admit_date AND e.admit_date + 30` on raw `patients` | 4,429 |
+| `LAG(start_date + days_supply) .. ORDER BY start_date, days_supply`: a tie-breaker of many values, and more than the date is moved | 4,709 |
+| fills that lie within a week of any discharge: the secret offset is the source's | 17,163 |
+| an equality of wide columns, such as `encounter_id` | 28,785 |
 
 The first is cheap once the query takes `MIN(death_date)` for each patient (115 gates a row). We could have made it cheap as written
 by assuming at most two different dates for a patient, and raising an error otherwise. We did not: with 18 hospitals that
-error would come on real data. The second could carry the first and last source of each of 128 classes of buckets, and pick one
-by the length of stay: about 7,400 products a row on paper, which seemed too small a gain for the code.
+error would come on real data. The second has the same cause: nothing bounds the rows of one day, so putting them in order is a sort.
