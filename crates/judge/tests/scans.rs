@@ -183,3 +183,19 @@ fn null_keys_null_dates_and_undated_tables_agree_with_the_general_operators() {
         }
     }
 }
+
+#[test]
+fn windows_at_a_secret_offset_agree_with_the_general_operators() {
+    let mut rng = StdRng::seed_from_u64(3);
+    for _ in 0..60 {
+        let odd = Odd::new(&mut rng);
+        let (step, low): (i32, i32) = (rng.random_range(1..=6), rng.random_range(-2..=3));
+        let high = low + [0, 1, rng.random_range(0..40)][rng.random_range(0..3)];
+        let (y, later) = (["a", "b"][rng.random_range(0..2)], ["", "AND y.d > x.d"][rng.random_range(0..2)]);
+        let window = format!("y.d - (x.d + (x.v + 3) * {step}) BETWEEN {low} AND {high} {later}");
+        let sql = format!(
+            "SELECT x.k, x.d, x.v, EXISTS (SELECT 1 FROM {y} y WHERE y.k = x.k AND {window}) FROM a x"
+        );
+        assert!(odd.check(&sql), "no rule for {sql}");
+    }
+}
