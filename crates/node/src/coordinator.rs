@@ -43,7 +43,7 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, endpoint: Endpoint) -
         let (endpoint, term, signing_key) = (endpoint.clone(), term.clone(), own.signing_key.clone());
         let parts = Parts {
             endpoint: endpoint.clone(),
-            term,
+            term: term.clone(),
             shares,
             schema: schema.clone(),
             signing_key,
@@ -67,7 +67,8 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, endpoint: Endpoint) -
         });
         let listen =
             endpoint.listen(listener, move |service, channel| coordinator.clone().serve(service, channel));
-        tokio::join!(listen, jobs.attend(&endpoint), schedule, ledger.run(), audit.keep_writing());
+        let (attend, roster) = (jobs.attend(&endpoint), jobs.keep_roster(&term));
+        tokio::join!(listen, attend, roster, schedule, ledger.run(), audit.keep_writing());
         Ok(())
     };
     tokio::select! {

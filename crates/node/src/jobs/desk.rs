@@ -1,6 +1,6 @@
 //! All that a coordinator knows of its workers and its jobs. It is rebuilt from the workers after a restart.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -134,6 +134,10 @@ impl Desk {
 
     pub fn is_orphan(&self, id: JobId) -> bool {
         self.orphans.contains_key(&id)
+    }
+
+    pub fn worker_ids(&self) -> BTreeSet<WorkerId> {
+        self.workers.keys().copied().collect()
     }
 
     pub fn job_names(&self) -> HashSet<String> {

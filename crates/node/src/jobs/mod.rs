@@ -6,20 +6,21 @@
 
 mod desk;
 mod job;
+mod roster;
 mod spec;
 mod suspicion;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use trefoil_gates::Outputs;
 use trefoil_store::{Scratch, StoreError};
-use trefoil_wire::tether::{Heard, REDIAL, Tether};
+use trefoil_wire::tether::{Heard, Tether};
 use trefoil_wire::{Channel, Endpoint, Service};
 
 use self::desk::Desk;
@@ -30,8 +31,6 @@ use crate::outline::Outline;
 use crate::scheduler::{Order, SCHEDULING_PARTY};
 use crate::worker::{self, News, checkpoint};
 
-/// How long a new coordinator waits for the workers to bring what they have, before it opens a job.
-const WORKERS_RETURN: Duration = REDIAL.saturating_mul(6);
 /// Scratch files are deleted once their job has not been open for one to two such periods.
 const SWEEP_PERIOD: Duration = Duration::from_secs(300);
 /// The largest plan, and the largest result. Each travels as one message.
@@ -100,14 +99,15 @@ impl Prepared {
 pub struct Jobs {
     desk: Arc<Mutex<Desk>>,
     scratch: Scratch,
-    started: Instant,
+    /// Whether the workers have had time to bring what they did for the last coordinator.
+    workers_are_back: watch::Sender<bool>,
 }
 
 impl Jobs {
     pub(crate) fn new(endpoint: &Endpoint, store: &str) -> Result<Self, StoreError> {
         let scratch = Scratch::open(store)?;
         let desk = Arc::new(Mutex::new(Desk::new(endpoint.party(), scratch.clone())));
-        Ok(Self { desk, scratch, started: Instant::now() })
+        Ok(Self { desk, scratch, workers_are_back: watch::Sender::new(false) })
     }
 
     /// Runs a job, which the other two coordinators must run as well, until it is settled at all three parties.
@@ -124,9 +124,8 @@ impl Jobs {
 
     /// Opens a job, or joins it if it is open. It is closed when nobody watches it any more.
     pub(crate) async fn open(&self, job: &Prepared) -> Result<watch::Receiver<View>, JobError> {
-        if let Some(wait) = WORKERS_RETURN.checked_sub(self.started.elapsed()) {
-            tokio::time::sleep(wait).await;
-        }
+        // It cannot fail: the sender is ours.
+        _ = self.workers_are_back.subscribe().wait_for(|&back| back).await;
         // A query is spared the look into the store, unless an earlier coordinator may have begun it.
         let resumed = job.plan.spec.class == Class::Background || self.desk.lock().is_orphan(job.id);
         let records = if resumed { checkpoint::recover(&self.scratch, job.id).await } else { Vec::new() };

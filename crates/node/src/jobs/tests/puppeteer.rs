@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use tokio::sync::mpsc;
+use trefoil_wire::tether::REDIAL;
 use trefoil_wire::{Channel, Party};
 
 use super::*;

@@ -83,7 +83,7 @@ impl Rig {
         let endpoint = Endpoint::node(&config.network, &config.credential, config.shaping).unwrap();
         let (listener, jobs) =
             (crate::listen(own.listen).unwrap().0, Jobs::new(&endpoint, &config.store).unwrap());
-        self.jobs.insert(party, jobs.clone());
+        let listed = self.jobs.insert(party, jobs.clone()).map(|old| old.desk.lock().worker_ids()).unwrap_or_default();
         let (door, schedule) = scheduler::service::start(jobs.clone());
         let shared = Arc::new((jobs.clone(), door, self.false_scheduler.clone()));
         let serve = move |service, channel| {
@@ -98,7 +98,7 @@ impl Rig {
         };
         let run = async move {
             let listen = endpoint.listen(crate::asynchronous(listener).unwrap(), serve);
-            tokio::join!(listen, jobs.attend(&endpoint), schedule);
+            tokio::join!(listen, jobs.attend(&endpoint), jobs.await_workers(&listed), schedule);
         };
         self.coordinators.insert(party, Node::running(run));
     }
