@@ -221,6 +221,7 @@ impl Desk {
         for order in orders {
             match order {
                 Order::Heartbeat { active } => self.mark_active(active),
+                Order::Favour(id) => self.command_all(&Command::Favour(id)),
                 Order::Place(id, placement) => self.place(id, placement),
                 Order::Drop(id, name) => self.drop_attempt(id, name),
                 Order::Finish(id, winners) => {

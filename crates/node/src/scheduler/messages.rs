@@ -89,6 +89,8 @@ pub enum Order {
     Heartbeat {
         active: Option<Vec<JobId>>,
     },
+    /// The query whose attempts get the processors first.
+    Favour(Option<JobId>),
     Place(JobId, Placement),
     /// Stop the attempt, and free its outputs.
     Drop(JobId, AttemptName),

@@ -44,6 +44,7 @@ pub struct Scheduler {
     connected: [bool; PARTIES],
     fleet: Fleet,
     jobs: BTreeMap<JobId, Job>,
+    favoured: Option<JobId>,
     next_serial: u64,
     /// For all three parties.
     orders: Vec<Order>,
@@ -52,8 +53,15 @@ pub struct Scheduler {
 impl Scheduler {
     /// Attempts are numbered from `first_serial`, which should be far from that of any earlier scheduler.
     pub fn new(first_serial: u64) -> Self {
-        let (fleet, jobs) = Default::default();
-        Self { connected: [false; PARTIES], fleet, jobs, next_serial: first_serial, orders: Vec::new() }
+        let (fleet, jobs, favoured) = Default::default();
+        Self {
+            connected: [false; PARTIES],
+            fleet,
+            jobs,
+            favoured,
+            next_serial: first_serial,
+            orders: Vec::new(),
+        }
     }
 
     /// Learns a job's outline from its own party, which then reports the job opened like the other two.
@@ -61,11 +69,12 @@ impl Scheduler {
         if self.jobs.get(&id).is_some_and(|job| job.class().is_some()) {
             return;
         }
-        // Jobs are served by the time at which they would end if alone, as if each researcher's ran one after
-        // another. So cheap ones pass dear ones, researchers share fairly, and none waits for ever.
+        // Jobs are served by the time at which they would end if each researcher had the workers alone, and shared
+        // them among their own jobs. So cheap ones pass dear ones, researchers share fairly, and none waits for ever.
         let own_jobs = self.jobs.values().filter(|job| job.class() == Some(&class) && !job.finished);
-        let start = own_jobs.map(|job| job.due).fold(now, Time::max);
-        let due = start + self.fleet.time_for(outline.work());
+        let work = outline.work();
+        let due =
+            now + self.fleet.time_for(work + own_jobs.map(|job| job.outline().work().min(work)).sum::<u64>());
         self.jobs.entry(id).or_default().describe(outline, class, due);
     }
 
@@ -73,6 +82,7 @@ impl Scheduler {
         match report {
             Report::Hello { members, jobs } => {
                 self.connected[party] = true;
+                self.orders.push(Order::Favour(self.favoured));
                 self.fleet.replace(party, &members);
                 self.jobs.values_mut().for_each(|job| job.open[party] = false);
                 jobs.into_iter().for_each(|opened| self.report(party, Report::Opened(opened), now));
@@ -136,7 +146,29 @@ impl Scheduler {
                 *waiting |= !(self.admit(id) && self.place(id, missing, now));
             }
         }
+        self.favour();
         std::mem::take(&mut self.orders)
+    }
+
+    /// Queries that share saturated processors equally all end late. So one at a time is favoured until it ends,
+    /// and the others use what it leaves. Long ones never are.
+    fn favour(&mut self) {
+        let may_be = |job: &Job| {
+            job.checkpoint == Some(false) && job.is_open_everywhere() && !job.is_background() && !job.finished
+        };
+        if !self.favoured.and_then(|id| self.jobs.get(&id)).is_some_and(may_be) {
+            let next = self
+                .jobs
+                .iter()
+                .filter(|(_, job)| may_be(job))
+                .min_by_key(|(_, job)| job.due)
+                .map(|(&id, _)| id);
+            if std::mem::replace(&mut self.favoured, next) != next {
+                // Before its placements, since an attempt's priority is fixed when it starts.
+                self.orders.retain(|order| !matches!(order, Order::Favour(_)));
+                self.orders.insert(0, Order::Favour(next));
+            }
+        }
     }
 
     /// Settles where a job keeps its outputs, and returns whether there is room for them.

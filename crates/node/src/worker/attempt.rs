@@ -20,8 +20,12 @@ use crate::scheduler::{Placement, Progress};
 /// From a job's opening, or an input's end, to the first gate of an attempt that is placed only then: a report to
 /// the scheduler, its order, and the handshake.
 pub const PLACING_FLIGHTS: u32 = 3;
-/// Queries up to this much work run at the highest priority, and each fourfold lowers it a step.
-const CHEAP_WORK: u64 = 1 << 30;
+/// A query, or a task, of so little work need not wait for the favoured query.
+const CHEAP_QUERY_WORK: u64 = 1 << 28;
+const CHEAP_TASK_WORK: u64 = 1 << 21;
+/// Each step costs a fifth of a thread's share of a busy processor.
+const FAVOURED_NICENESS: i32 = 1;
+const OTHER_NICENESS: i32 = 13;
 
 /// An attempt's outputs. Later attempts may compute on them, though they may not be verified yet.
 pub struct Computed {
@@ -129,12 +133,12 @@ impl Run<'_> {
         let index = attempt.placement.name.task;
         let (task, cost) = (plan.outline.task(index), plan.outline.stage_of(index).cost);
         let link = Hangup(self.connect(cost.working_bytes)?);
-        mesh::lower_priority(self.niceness());
 
         let (pending, lineages) = Inputs::request(self);
         let handshake = Handshake::exchange(link.0.party, link.0.clone())?;
         let mut inputs = self.wait(pending)?;
         worker.report(attempt, AttemptState::Going(Progress::Running));
+        mesh::lower_priority(self.niceness(cost.work));
 
         // The job's id covers the plan and the snapshot. If a peer was given other inputs, its keys differ too.
         let session =
@@ -166,8 +170,7 @@ impl Run<'_> {
         let tag = Digest::of("trefoil line", &(job, placement.name)).0;
         let tag = *tag.first_chunk().expect("a digest is longer than a tag");
         // A peer's gates can be two rounds ahead, and a round's messages are smaller than its operands.
-        let line =
-            self.worker.mesh.open(tag, placement.workers, self.is_background(), 2 * working_bytes as usize);
+        let line = self.worker.mesh.open(tag, placement.workers, 2 * working_bytes as usize);
         let party = Party::ALL[self.worker.endpoint.party()];
         let link = Arc::new(MeshLink { party, line, sent_bytes: self.attempt.unreported_bytes.clone() });
         self.attempt.link.get_or_init(|| Arc::downgrade(&link));
@@ -179,10 +182,17 @@ impl Run<'_> {
         self.plan.spec.class == Class::Background
     }
 
-    /// Below the threads that move messages and heartbeats; cheap queries above dear ones, and those above merges.
-    fn niceness(&self) -> i32 {
-        let fourfolds = (self.plan.outline.work() / CHEAP_WORK).max(1).ilog(4) as i32;
-        if self.is_background() { mesh::BACKGROUND_NICENESS } else { (3 + 2 * fourfolds).min(11) }
+    /// Always below the threads that move messages and heartbeats. A thread cannot raise its priority again, so this
+    /// is asked only when the gates are about to start.
+    fn niceness(&self, task_work: u64) -> i32 {
+        let cheap = task_work <= CHEAP_TASK_WORK || self.plan.outline.work() <= CHEAP_QUERY_WORK;
+        if self.is_background() {
+            mesh::BACKGROUND_NICENESS
+        } else if cheap || *self.worker.favoured.lock() == Some(self.attempt.job) {
+            FAVOURED_NICENESS
+        } else {
+            OTHER_NICENESS
+        }
     }
 
     /// Blocks this thread on `future`, unless the attempt is cancelled.

@@ -15,6 +15,8 @@ pub enum Command {
     Heartbeat,
     /// A job's encoded [`Plan`](crate::jobs::Plan). It comes before any attempt of the job.
     Job(JobId, Bytes),
+    /// The query whose attempts get the processors first.
+    Favour(Option<JobId>),
     Start(JobId, Assignment),
     /// Stop the attempt, and free its outputs.
     Drop(JobId, AttemptName),

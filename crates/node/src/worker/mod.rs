@@ -53,6 +53,7 @@ struct Worker {
     scratch: Scratch,
     siblings: Siblings,
     holdings: Mutex<Holdings>,
+    favoured: Mutex<Option<JobId>>,
     /// Attempts' threads have a low priority. One that lost its processor while it held a lock would hold up all.
     reports: mpsc::UnboundedSender<(Arc<Attempt>, AttemptState)>,
     /// Notified whenever an attempt is added.
@@ -100,6 +101,7 @@ pub async fn run(config: &Config, own: &WorkerConfig, endpoint: Endpoint) -> Res
         scratch: Scratch::open(&config.store)?,
         siblings: Siblings::new(&endpoint),
         holdings: Mutex::default(),
+        favoured: Mutex::default(),
         reports,
         started: Notify::new(),
         endpoint,
@@ -220,6 +222,7 @@ impl Worker {
                     holdings.tell(&attempt.news(AttemptState::Failed(Fault::broken("dropped"))));
                 }
             }
+            Command::Favour(job) => *self.favoured.lock() = job,
             Command::Forget(sibling) => self.siblings.forget(sibling),
             Command::End(job) => holdings.end(|other| *other == job),
         }

@@ -24,15 +24,13 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use self::inbox::{Inbox, Inboxes};
-use self::pool::{Pool, Route};
+use self::pool::Pools;
 use crate::{Endpoint, PARTIES, Party, WireError, random_bytes};
 
 /// Messages are in order within a lane, and lanes are independent.
 pub const LANES: usize = 4;
 /// The longest message.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
-/// Messages up to this long have connections of their own, so that they never wait behind long ones.
-const SMALL_MESSAGE_BYTES: usize = 16 << 10;
 /// How much lower than its node's the priority of background work is.
 pub const BACKGROUND_NICENESS: i32 = 15;
 
@@ -65,7 +63,7 @@ pub struct Mesh {
     address: Address,
     inboxes: Arc<Inboxes>,
     pool_size: usize,
-    pools: Mutex<HashMap<Route, Arc<Pool>>>,
+    pools: Mutex<HashMap<(Party, Address), Arc<Pools>>>,
 }
 
 impl Mesh {
@@ -96,23 +94,18 @@ impl Mesh {
 
     /// Opens the line of the attempt `tag` to `workers`, one of each party. A peer that gets more than
     /// `ahead_bytes` ahead of what was read breaks it.
-    pub fn open(&self, tag: Tag, workers: [Address; PARTIES], background: bool, ahead_bytes: usize) -> Line {
+    pub fn open(&self, tag: Tag, workers: [Address; PARTIES], ahead_bytes: usize) -> Line {
         let own = self.endpoint.party();
         let mut pools = self.pools.lock();
-        pools.retain(|_, pool| !Pool::is_forgotten(pool));
-        let mut pool = |party, small| {
-            let route = Route { party, to: workers[party], background, small };
-            pools
-                .entry(route)
-                .or_insert_with(|| Pool::new(&self.endpoint, self.address, route, self.pool_size))
-                .clone()
+        pools.retain(|_, pools| !Pools::are_forgotten(pools));
+        let mut pools_to = |party| {
+            let new = || Pools::new(&self.endpoint, self.address, (party, workers[party]), self.pool_size);
+            pools.entry((party, workers[party])).or_insert_with(new).clone()
         };
         Line {
             tag,
             mark: random_bytes(),
-            pools: std::array::from_fn(|party| {
-                (party != own).then(|| [pool(party, false), pool(party, true)])
-            }),
+            pools: std::array::from_fn(|party| (party != own).then(|| pools_to(party))),
             sent: Default::default(),
             inbox: self.inboxes.open(tag, workers, ahead_bytes),
             inboxes: self.inboxes.clone(),
@@ -124,8 +117,8 @@ impl Mesh {
 pub struct Line {
     tag: Tag,
     mark: Mark,
-    /// For each other party: the pools for long and for small messages.
-    pools: [Option<[Arc<Pool>; 2]>; PARTIES],
+    /// For each other party.
+    pools: [Option<Arc<Pools>>; PARTIES],
     sent: [[AtomicU32; LANES]; PARTIES],
     inbox: Arc<Inbox>,
     inboxes: Arc<Inboxes>,
@@ -138,8 +131,7 @@ impl Line {
         let pools = self.pools[to].as_ref().expect("a party sends nothing to itself");
         let number = self.sent[to][usize::from(lane)].fetch_add(1, Ordering::Relaxed);
         let header = Header { tag: self.tag, mark: self.mark, lane, number, len: message.len() as u32 };
-        let pool = &pools[usize::from(message.len() <= SMALL_MESSAGE_BYTES)];
-        pool.send(&header.to_bytes(), message, || self.inbox.is_closed())
+        pools.choose(message.len()).send(&header.to_bytes(), message, || self.inbox.is_closed())
     }
 
     /// Waits for the next message on a lane, for at most `timeout`.
@@ -228,7 +220,8 @@ mod tests {
                 let mesh = &meshes[party];
                 scope.spawn(move || {
                     let (next, previous) = ((party + 1) % PARTIES, (party + 2) % PARTIES);
-                    let line = mesh.open([attempt; 16], addresses, attempt % 2 == 0, 1 << 30);
+                    lower_priority(2 * i32::from(attempt));
+                    let line = mesh.open([attempt; 16], addresses, 1 << 30);
                     line.send(previous, 0, b"here").unwrap();
                     line.recv(next, 0, LONG).unwrap();
                     (0..20).for_each(|n| line.send(next, 1, &message(attempt, n)).unwrap());
@@ -242,9 +235,9 @@ mod tests {
     #[test]
     fn a_line_hears_one_line_of_each_peer() {
         let ([a, b, _c], addresses) = three();
-        let listener = b.open([1; 16], addresses, false, 1000);
+        let listener = b.open([1; 16], addresses, 1000);
         for (lane, message) in [(1, b"stale"), (0, b"fresh")] {
-            a.open([1; 16], addresses, false, 0).send(1, lane, message).unwrap();
+            a.open([1; 16], addresses, 0).send(1, lane, message).unwrap();
         }
         assert_eq!(listener.recv(0, 0, LONG).unwrap(), &b"fresh"[..]);
         assert!(matches!(listener.recv(0, 1, LONG), Err(WireError::Closed)));
@@ -253,12 +246,11 @@ mod tests {
     #[test]
     fn a_flood_or_a_lost_peer_breaks_the_line() {
         let ([a, b, c], addresses) = three();
-        let (flooder, flooded) =
-            (a.open([1; 16], addresses, false, 0), b.open([1; 16], addresses, false, 1000));
+        let (flooder, flooded) = (a.open([1; 16], addresses, 0), b.open([1; 16], addresses, 1000));
         flooder.send(1, 0, &[0; 2000]).unwrap();
         assert!(matches!(flooded.recv(0, 1, LONG), Err(WireError::Closed)));
 
-        let (leaver, left) = (c.open([2; 16], addresses, false, 0), b.open([2; 16], addresses, false, 1000));
+        let (leaver, left) = (c.open([2; 16], addresses, 0), b.open([2; 16], addresses, 1000));
         leaver.send(1, 0, b"last words").unwrap();
         assert!(left.recv(2, 0, LONG).is_ok());
         drop((leaver, c));

@@ -19,15 +19,49 @@ const WRITE_BYTES: usize = 256 << 10;
 /// How often a thread that waits for a connection looks whether its attempt was cancelled.
 const CANCEL_POLL: Duration = Duration::from_millis(50);
 const FORGET_AFTER: Duration = Duration::from_secs(3600);
+/// Messages up to this long have connections of their own, so that they never wait behind long ones.
+const SMALL_MESSAGE_BYTES: usize = 16 << 10;
+/// Threads share connections only with threads of like priority, in these bands of niceness. One that seldom runs
+/// on a busy machine would otherwise hold a connection that a more urgent one needs.
+const BAND_LIMITS: [i32; 2] = [5, 10];
 
-/// What one pool carries, and where to.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) struct Route {
-    pub party: Party,
-    pub to: Address,
-    /// Background threads run seldom on a busy machine, and must not hold a connection that a query needs.
-    pub background: bool,
-    pub small: bool,
+/// All connections to one worker: for each band, a pool for long messages and one for small.
+pub(super) struct Pools([[Arc<Pool>; 2]; BAND_LIMITS.len() + 1]);
+
+impl Pools {
+    pub fn new(endpoint: &Endpoint, from: Address, (party, to): (Party, Address), size: usize) -> Arc<Self> {
+        let pool = |band: usize| {
+            let state = Mutex::new(State { idle: Vec::new(), count: 0, last_used: Instant::now() });
+            let route = Route { party, to, background: band == BAND_LIMITS.len() };
+            Arc::new(Pool { endpoint: endpoint.clone(), from, route, size, state, changed: Condvar::new() })
+        };
+        let pools = Self(std::array::from_fn(|band| [pool(band), pool(band)]));
+        // A connection takes two round trips, which no urgent gate should wait for.
+        for pool in pools.0.iter().flatten().filter(|pool| !pool.route.background) {
+            pool.fill(&mut pool.state.lock());
+        }
+        Arc::new(pools)
+    }
+
+    /// The pool for a message of `len` bytes from the calling thread.
+    pub fn choose(&self, len: usize) -> &Arc<Pool> {
+        // On Linux, each thread has its own.
+        let niceness = rustix::process::getpriority_process(None).unwrap_or(0);
+        &self.0[BAND_LIMITS.partition_point(|&limit| limit <= niceness)]
+            [usize::from(len <= SMALL_MESSAGE_BYTES)]
+    }
+
+    pub fn are_forgotten(pools: &Arc<Self>) -> bool {
+        // Every attempt begins with a small message at its worker's own priority.
+        Arc::strong_count(pools) == 1 && pools.choose(0).state.lock().last_used.elapsed() > FORGET_AFTER
+    }
+}
+
+struct Route {
+    party: Party,
+    to: Address,
+    /// Whether the reader should lower its priority too.
+    background: bool,
 }
 
 pub(super) struct Pool {
@@ -47,19 +81,6 @@ struct State {
 }
 
 impl Pool {
-    /// Dials at once: a connection takes two round trips, which no gate should wait for.
-    pub fn new(endpoint: &Endpoint, from: Address, route: Route, size: usize) -> Arc<Self> {
-        let state = Mutex::new(State { idle: Vec::new(), count: 0, last_used: Instant::now() });
-        let pool =
-            Arc::new(Self { endpoint: endpoint.clone(), from, route, size, state, changed: Condvar::new() });
-        pool.fill(&mut pool.state.lock());
-        pool
-    }
-
-    pub fn is_forgotten(pool: &Arc<Self>) -> bool {
-        Arc::strong_count(pool) == 1 && pool.state.lock().last_used.elapsed() > FORGET_AFTER
-    }
-
     fn fill(self: &Arc<Self>, state: &mut State) {
         for _ in state.count..self.size {
             let pool = self.clone();

@@ -186,7 +186,7 @@ impl World {
 
     fn obey(&mut self, order: Order) {
         match order {
-            Order::Heartbeat { .. } => {}
+            Order::Heartbeat { .. } | Order::Favour(_) => {}
             Order::Drop(id, name) => _ = self.attempts.remove(&(id, name)),
             Order::Place(id, placement) => {
                 let job = self.jobs.get_mut(&id).unwrap();
