@@ -69,3 +69,12 @@ every task's outputs to the store, with no fsync: a damaged checkpoint is just a
 halfway cost 1.62 times the usual wait at worst, and one killed 1.53 times. In 44 faults, with coordinators killed
 and paused, none of 298 queries was refused or wrong. Halfway, 1.5 is the floor for us: a scan's lost chunk has to go
 through all its rounds again.
+
+With a standby, and the coordinator of party 0 or 1 killed or paused 0.5 s into a query of 1.4 s, the answer came in
+2.1 to 2.3 s in all four cases, and the new coordinator took over 11 or 12 of the 12 tasks from the workers.
+
+## A hundred workers a party
+
+300 worker processes on one machine came up in 2.6 s, loaded 200,000 encounters and answered with no failed attempt.
+Idle, they took 2.9 cores for heartbeats, 0.75 of them in the three coordinators. That grows in proportion to the
+workers, and each chunk that needs a new home costs a look at every worker; the simulation runs 1,000 a party.

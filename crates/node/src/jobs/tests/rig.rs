@@ -83,7 +83,8 @@ impl Rig {
         let endpoint = Endpoint::node(&config.network, &config.credential, config.shaping).unwrap();
         let (listener, jobs) =
             (crate::listen(own.listen).unwrap().0, Jobs::new(&endpoint, &config.store).unwrap());
-        let listed = self.jobs.insert(party, jobs.clone()).map(|old| old.desk.lock().worker_ids()).unwrap_or_default();
+        let listed =
+            self.jobs.insert(party, jobs.clone()).map(|old| old.desk.lock().worker_ids()).unwrap_or_default();
         let (door, schedule) = scheduler::service::start(jobs.clone());
         let shared = Arc::new((jobs.clone(), door, self.false_scheduler.clone()));
         let serve = move |service, channel| {
