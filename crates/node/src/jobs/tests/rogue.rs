@@ -65,7 +65,7 @@ impl Rogue {
     /// Joins an attempt. It gives up on a message after `patience`.
     pub fn join(&self, job: JobId, at: &Placement, patience: Duration, forge: Forge) -> Arc<ForgingLink> {
         let tag = *Digest::of("trefoil line", &(job, at.name)).0.first_chunk().unwrap();
-        let line = self.mesh.open(tag, at.workers, false, 1 << 20);
+        let line = self.mesh.open(tag, at.workers, 1 << 20);
         let party = trefoil_mpc::Party::ALL[self.party];
         Arc::new(ForgingLink { party, line, patience, forge: Mutex::new(forge), counts: Mutex::default() })
     }
