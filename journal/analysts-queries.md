@@ -26,3 +26,7 @@ which is only an expression, and joining the list to the groups takes 60.
 
 A wrong guess: bounding both choices of every `LEAST` and `GREATEST` seemed enough. For an overlap of at least 7 days it leaves two
 ties that the columns' ranges do not settle, and the query still sorted. Splitting on which start is later makes one of them a window.
+
+A second set of 21 was all answered rightly. It showed that `GROUP BY (b - a) / 30` kept thousands of groups though `WHERE` bounded
+`b - a`, and that `LEAST(x, 90)` kept the whole range of `x`. With both narrowed, `days_histogram` went from 2,963 gates a row to 227,
+and `months_since_index` from 6,742 to 570.

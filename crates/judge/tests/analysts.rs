@@ -33,7 +33,9 @@ fn the_rules_that_they_called_for_still_fire() {
     let schema = Schema::parse(SCHEMA, 18).unwrap();
     let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
     for name in [
+        "days_histogram",
         "hospitals_a_patient",
+        "months_since_index",
         "overlap_by_least",
         "overlap_operator",
         "readmission_by_lead",

@@ -5,6 +5,7 @@
 mod explain;
 mod general;
 mod lower;
+mod narrow;
 mod policy;
 mod rewrite;
 mod settings;
@@ -58,6 +59,7 @@ pub fn compile(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) ->
         Some(disclosure) => disclosure.guard(rel, &fields, schema, &mut ids)?,
         None => Guarded { rel, small: None, alarms: Vec::new() },
     };
+    let query = Guarded { rel: narrow::keys(query.rel), ..query };
     let as_written = build(Lowering::new(schema, sizes, &options, ids.clone(), false), &query, &fields);
     Ok(as_written.unwrap_or_else(|NeedsRewriting| {
         let mut rewrite = |rel| rewrite::rewrite(rel, &mut ids, schema, sizes);

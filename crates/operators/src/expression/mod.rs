@@ -197,7 +197,26 @@ impl Evaluator<'_> {
         let (left, right) = (self.extreme(left, comparison), self.extreme(right, comparison));
         let wins = left.compare(self.c, comparison, &right).is_true(self.c);
         let choice = self.c.xor(wins, right.null);
-        Value::choose(self.c, choice, &left, &right)
+        let chosen = Value::choose(self.c, choice, &left, &right);
+        self.capped_by(chosen, comparison, [&left, &right])
+    }
+
+    /// A least number is no more than any operand that is never NULL, and a greatest no less.
+    fn capped_by(&mut self, chosen: Value, comparison: Comparison, operands: [&Value; 2]) -> Value {
+        if chosen.ty() != Type::Integer || operands.iter().all(|operand| operand.null != Wire::ZERO) {
+            return chosen;
+        }
+        let number = chosen.number(self.c);
+        let (mut low, mut high) = (number.low.clone(), number.high.clone());
+        for operand in operands.into_iter().filter(|operand| operand.null == Wire::ZERO) {
+            let bound = operand.number(self.c);
+            if comparison == Comparison::Lt { high = high.min(bound.high) } else { low = low.max(bound.low) }
+        }
+        let before = chosen.domain_size().map_or(number.span() + 1, Into::into);
+        if low > high || &high - &low + 1 >= before {
+            return chosen;
+        }
+        Value::exact(Type::Integer, number.within(self.c, low, high))
     }
 }
 

@@ -1,0 +1,1 @@
+SELECT (EXTRACT(YEAR FROM e.admit_date) - p.birth_year) / 10 * 10 AS age, COUNT(DISTINCT e.patient_id) FROM encounters e JOIN (SELECT patient_id, MIN(birth_year) birth_year FROM patients GROUP BY 1) p USING (patient_id) WHERE e.dx_group = 2 GROUP BY 1 ORDER BY 1

@@ -1,0 +1,1 @@
+SELECT hospital_id, COUNT(*) FROM encounters e WHERE dx_group = 2 AND admit_date = (SELECT MIN(admit_date) FROM encounters x WHERE x.patient_id = e.patient_id AND x.dx_group = 2) GROUP BY 1 ORDER BY 1

@@ -1,0 +1,1 @@
+SELECT e.enc_type, SUM(charge), COUNT(DISTINCT e.patient_id) FROM encounters e JOIN (SELECT patient_id, MAX(death_date) dd FROM patients GROUP BY 1) p USING (patient_id) WHERE e.admit_date > dd - INTERVAL '1 year' AND e.admit_date <= dd GROUP BY 1 ORDER BY 1

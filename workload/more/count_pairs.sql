@@ -1,0 +1,1 @@
+SELECT e.enc_type, COUNT(*) FROM encounters e JOIN medications m USING (patient_id) WHERE e.dx_group = 2 AND m.drug_id = 14 AND m.start_date BETWEEN e.admit_date AND e.admit_date + 30 GROUP BY 1 ORDER BY 1

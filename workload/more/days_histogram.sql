@@ -1,0 +1,1 @@
+WITH i AS (SELECT patient_id, MIN(admit_date) d FROM encounters WHERE dx_group = 2 GROUP BY 1), j AS (SELECT patient_id, MIN(start_date) s FROM medications WHERE drug_id = 14 GROUP BY 1) SELECT (s - d) / 7 AS w, COUNT(*) FROM i JOIN j USING (patient_id) WHERE s - d BETWEEN 0 AND 90 GROUP BY 1 ORDER BY 1

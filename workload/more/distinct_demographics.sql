@@ -1,0 +1,1 @@
+WITH p AS (SELECT DISTINCT patient_id, sex, birth_year FROM patients), i AS (SELECT patient_id, MIN(admit_date) d FROM encounters WHERE dx_group = 2 GROUP BY 1) SELECT sex, COUNT(*), AVG(EXTRACT(YEAR FROM d) - birth_year) FROM i JOIN p USING (patient_id) GROUP BY 1 ORDER BY 1

@@ -1,0 +1,1 @@
+SELECT COUNT(DISTINCT patient_id) FROM (SELECT patient_id, hospital_id, FIRST_VALUE(hospital_id) OVER (PARTITION BY patient_id ORDER BY admit_date, hospital_id) h FROM encounters WHERE dx_group = 2) t WHERE h <> hospital_id

@@ -1,0 +1,1 @@
+SELECT COUNT(*), SUM(f) FROM (SELECT a.patient_id, a.admit_date, MAX(CASE WHEN b.patient_id IS NOT NULL THEN 1 ELSE 0 END) f FROM encounters a LEFT JOIN encounters b ON b.patient_id = a.patient_id AND b.enc_type = 'IP' AND b.admit_date BETWEEN a.admit_date + 1 AND a.admit_date + 30 WHERE a.enc_type = 'IP' GROUP BY 1, 2) t

@@ -1,0 +1,1 @@
+SELECT a.patient_id IS NOT NULL AS dx, b.patient_id IS NOT NULL AS rx, COUNT(*) FROM (SELECT DISTINCT patient_id FROM encounters WHERE dx_group = 2) a FULL JOIN (SELECT DISTINCT patient_id FROM medications WHERE drug_id = 14) b ON a.patient_id = b.patient_id GROUP BY 1, 2 ORDER BY 1, 2

@@ -1,0 +1,1 @@
+SELECT a.hospital_id, b.hospital_id, COUNT(DISTINCT a.patient_id) FROM encounters a JOIN encounters b ON a.patient_id = b.patient_id AND b.admit_date BETWEEN a.admit_date + 1 AND a.admit_date + 30 AND a.hospital_id <> b.hospital_id WHERE a.enc_type = 'IP' AND b.enc_type = 'IP' GROUP BY 1, 2 ORDER BY 1, 2

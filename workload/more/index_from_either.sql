@@ -1,0 +1,1 @@
+WITH i AS (SELECT patient_id, MIN(d) d FROM (SELECT patient_id, admit_date d FROM encounters WHERE dx_group = 2 UNION SELECT patient_id, start_date FROM medications WHERE drug_id = 14) u GROUP BY 1) SELECT COUNT(*) FROM i WHERE EXISTS (SELECT 1 FROM encounters e WHERE e.patient_id = i.patient_id AND e.enc_type = 'IP' AND e.admit_date BETWEEN i.d + 1 AND i.d + 365)

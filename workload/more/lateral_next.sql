@@ -1,0 +1,1 @@
+SELECT COUNT(*), AVG(n.d - a.admit_date) FROM encounters a LEFT JOIN LATERAL (SELECT MIN(b.admit_date) d FROM encounters b WHERE b.patient_id = a.patient_id AND b.admit_date > a.admit_date) n ON true WHERE a.enc_type = 'IP'

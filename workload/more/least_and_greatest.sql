@@ -1,0 +1,1 @@
+SELECT LEAST(length_of_stay, 3), GREATEST(length_of_stay, 1000), GREATEST(-2, LEAST(length_of_stay - dx_group, 5, hospital_id)), LEAST(length_of_stay, NULLIF(dx_group,2)), LEAST(dx_group, -4), GREATEST(dx_group, 9000), LEAST(NULL, length_of_stay, dx_group) FROM encounters

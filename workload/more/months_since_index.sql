@@ -1,0 +1,1 @@
+WITH i AS (SELECT patient_id, MIN(admit_date) d FROM encounters WHERE dx_group = 2 GROUP BY 1) SELECT (e.admit_date - i.d) / 30 AS m, COUNT(DISTINCT e.patient_id), SUM(charge) FROM i JOIN encounters e USING (patient_id) WHERE e.admit_date BETWEEN i.d AND i.d + 359 GROUP BY 1 ORDER BY 1

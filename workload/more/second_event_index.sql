@@ -1,0 +1,1 @@
+WITH r AS (SELECT patient_id, admit_date, DENSE_RANK() OVER (PARTITION BY patient_id ORDER BY admit_date) k FROM encounters WHERE dx_group = 2) SELECT COUNT(DISTINCT r.patient_id) FROM r JOIN medications m ON m.patient_id = r.patient_id AND m.start_date BETWEEN r.admit_date AND r.admit_date + 60 WHERE k = 2 AND drug_id = 14
