@@ -21,6 +21,8 @@ dropping rows. On a mismatch DuckDB is asked again with its optimiser off.
 | cohort, before there were scan rules | 300 | 1 | | |
 | general, the same | 1,500 | 20 | | |
 | cohort, with scan rules, in two runs | 4,500 | 0 | 664 | 501 |
+| cohort, with the later rules for tie-breakers and months | 2,400 | 0 | 332 | 266 |
+| aimed at those rules by a script that was not kept, each on 3 data sets | 485 | 0 | | |
 | cohort, 30 times the rows | 600 | 0 | 137 | 44 |
 | cohort, 20 times the rows, padded to 1.2 million | 200 | 0 | 47 | 10 |
 | general, with scan rules | 1,000 | 0 | 271 | 178 |
