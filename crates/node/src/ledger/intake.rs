@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Batch, BatchName, Dataset, Digest, History, StoreError, decode, encode};
+use trefoil_store::{Batch, BatchName, Dataset, Digest, Folder, History, StoreError, decode, encode};
 
 use super::POLL;
 
@@ -165,13 +165,26 @@ impl Intake {
 
     /// Those of `digests` that this party would not merge.
     pub(super) fn not_passed(&self, mut digests: Vec<Digest>) -> Vec<Digest> {
-        digests.retain(|digest| !matches!(self.look_up(digest), Some((_, Stage::Passed))));
+        digests
+            .retain(|digest| !matches!(self.look_up(digest), Some((_, Stage::Passed | Stage::Admitted(_)))));
         digests
     }
 
     pub(super) fn fail(&self, digest: &Digest, failure: Failure) {
         self.touch(digest);
         self.advance(digest, |stage| !matches!(stage, Stage::Failed(_)), Stage::Failed(failure));
+    }
+
+    /// Both copies of some object in `folder` are gone. If that is a waiting batch, its hospital is asked
+    /// for the object again, and meanwhile no merge waits for it.
+    pub(super) fn await_again(&self, folder: Folder) {
+        self.wishes.send_modify(|wishes| {
+            for waiting in wishes.waiting.values_mut().filter(|it| !matches!(it.stage, Stage::Failed(_))) {
+                if matches!(&waiting.wish, Wish::Add(batch) if batch.folder() == folder) {
+                    waiting.stage = Stage::Arriving;
+                }
+            }
+        });
     }
 
     /// Drops a batch that has not arrived in full, and returns whether it did.

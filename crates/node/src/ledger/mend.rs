@@ -77,6 +77,7 @@ impl Ledger {
             holder.ok_or_else(|| Failure::Unavailable(format!("{id} is in no snapshot or batch")))?;
         let Some(object) = self.borrow(holder, id).await? else {
             tracing::error!(%id, holder, "an object is damaged, and its other holder has no sound copy");
+            self.intake.await_again(id.folder);
             return Ok(Condition::Lost);
         };
         self.parts.shares.put(id.folder, &object).await?;

@@ -93,6 +93,10 @@ impl Ledger {
         while self.await_restored().await.is_err() {}
         let parent = self.pin(order.parent.number).await?;
         let change = self.change_for(&order)?;
+        let raw: Vec<_> = change.added.iter().flat_map(|batch| batch.datasets.iter().cloned()).collect();
+        if !self.restore(&raw).await? {
+            return Err(Failure::Unavailable("some shares of a new batch are lost".into()));
+        }
         let Sources { old, batches, datasets } = self.sources(&parent, &change);
         let schema = self.parts.schema.clone();
         let mut timelines = datasets[..schema.families.len()].to_vec();

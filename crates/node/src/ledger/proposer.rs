@@ -155,11 +155,11 @@ impl Ledger {
         Ok(self.log.complete(snapshot, signatures.into()).await?)
     }
 
-    /// A party that has lost its catalog no longer knows that it checked a batch, and will never merge
+    /// A party that has lost a batch's shares, or the catalog that says it was checked, will never merge
     /// it. Sends such wishes back to be checked again, and says whether there were any.
     async fn readmit_forgotten(self: &Arc<Self>, order: &MergeOrder) -> bool {
         let request = Request::NotPassed(order.wishes.clone());
-        let replies = join_all(self.peers().map(|peer| self.ask::<Vec<Digest>>(peer, &request))).await;
+        let replies = join_all((0..PARTIES).map(|party| self.ask::<Vec<Digest>>(party, &request))).await;
         let forgotten: Vec<Digest> = replies.into_iter().flatten().flatten().collect();
         for wish in &forgotten {
             tracing::warn!(%wish, "a party has forgotten a wish, so it is checked again");

@@ -305,6 +305,23 @@ async fn an_upload_outlives_a_catalog_that_is_lost_during_its_merge() {
 }
 
 #[tokio::test]
+async fn a_new_batch_that_two_parties_lose_is_sent_again() {
+    let cluster = Cluster::start();
+    let catalog = trefoil_store::catalog::open(cluster.path(0, "catalog").to_str().unwrap()).await.unwrap();
+    let lose_stores = async {
+        eventually(async || catalog.get("merge/order").await.unwrap().is_some()).await;
+        (0..PARTIES).for_each(|party| cluster.kill_party(party));
+        // On a fast machine the merge may have been committed, and then there is nothing to test.
+        if catalog.list("log/").await.unwrap().is_empty() {
+            [1, 2].into_iter().for_each(|party| fs::remove_dir_all(cluster.path(party, "store")).unwrap());
+        }
+        (0..PARTIES).for_each(|party| cluster.start_party(party));
+    };
+    tokio::join!(cluster.upload(1, "first", &[1]), lose_stores).0.unwrap();
+    cluster.assert_holds(&[1]).await;
+}
+
+#[tokio::test]
 async fn a_store_that_takes_no_upload_harms_nothing() {
     refuses_and_recovers("store/uploads").await;
 }
