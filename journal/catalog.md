@@ -24,14 +24,15 @@ coordinator that was paused cannot write. The term is random and not a counter, 
 from an old disk would hand out a counter twice. A coordinator that finds its own name in the term has been
 restarted, and takes over at once.
 
-Workers are not listed in the catalog. They hold a connection to the coordinator in charge, which is both
-their registration and their heartbeat; a list in etcd would only be a slower copy of it.
+Workers do not register in the catalog. They hold a connection to the coordinator in charge, which is both
+their registration and their heartbeat; a list in etcd would only be a slower copy of it. The coordinator later
+came to keep such a list there all the same, as a hint that tells its successor whom to wait for (`jobs/roster.rs`).
 
 A write whose reply is lost may have happened. The log therefore repeats that very write until it is known,
 and signs and answers nothing meanwhile.
 
 One suite, `crates/store/tests/conformance.rs`, runs on a folder and on SeaweedFS 4.48, and on SQLite and on
-etcd 3.4 with one of its three members down. The acceptance check `history`, which kills and pauses nodes
+etcd 3.4 with one of its three members down. A check from outside this repository, which kills and pauses nodes
 under uploads and queries, refused none of 108 queries on etcd and S3 with standbys, and none of 69 embedded
 (20,000 encounters, one seed each).
 

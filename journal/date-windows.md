@@ -69,7 +69,7 @@ bits is then free, which halves a comparison with a constant. Triples would save
 ## What is left, and what we did not build
 
 - **The final counts** are 238 of comorbidity's 253, 220 of cost_by_exposure's 278, and 59 of prevalence's 76. See `grouped-counts.md`.
-  The design's 8 and 10 for these need further stored orders. Keeping a block of 4,096 rows sorted by one column would cost each
+  Our first paper estimates, 8 for comorbidity and 10 for prevalence, need further stored orders. Keeping a block of 4,096 rows sorted by one column would cost each
   night about 1,000 gates a row (paper), for each column.
 - **A narrow copy of `patients`.** Moving one bit to it through a stored butterfly is about 12 gates a row and 27 rounds, and the work
   there then costs 8% of what it does now: drug_after_diagnosis would come to about 70 (paper). It needs a second dataset in every

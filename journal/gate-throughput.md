@@ -24,7 +24,7 @@ by linear steps, twice over because a party holds two shares.
 
 ## Decisions
 
-- **The proof keeps references to the operands, not a copy.** The probe wrote a transcript of 5 bits a gate.
+- **The proof keeps references to the operands, not a copy.** Our first prototype wrote a transcript of 5 bits a gate.
   Planes are immutable and counted, so a segment just holds on to them, and the masks are made again from the key.
 - **A complemented factor is a flag.** It changes only the one term that a party computes alone, so the proof's
   kernels never see it and no complemented plane is ever made.

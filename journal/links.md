@@ -2,7 +2,7 @@
 
 ## Gate traffic does not go through the async runtime
 
-The design called for framed streams on tokio, and gRPC for control. But an attempt is a blocking thread, so each of
+Our first design called for framed streams on tokio, and gRPC for control. But an attempt is a blocking thread, so each of
 its hundred-odd rounds would have crossed to a runtime thread to be encrypted, and back. Instead the attempt's thread
 encrypts and writes its own message, on any idle connection of a small pool, and numbers it so that order does not
 depend on the connection. Small messages have a pool of their own, and so do merges, whose threads run at a low

@@ -65,8 +65,8 @@ every task's outputs to the store, with no fsync: a damaged checkpoint is just a
 
 ## Faults, measured from outside
 
-`accept stall history damage`, 100,000 encounters, 3 workers a party, on a machine at load 110 to 200: a worker paused
-halfway cost 1.62 times the usual wait at worst, and one killed 1.53 times. In 44 faults, with coordinators killed
+A check from outside this repository stalled, killed and damaged nodes, with 100,000 encounters and 3 workers a party,
+on a machine at load 110 to 200. A worker paused halfway cost 1.62 times the usual wait at worst, and one killed 1.53 times. In 44 faults, with coordinators killed
 and paused, none of 298 queries was refused or wrong. Halfway, 1.5 is the floor for us: a scan's lost chunk has to go
 through all its rounds again.
 

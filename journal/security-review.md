@@ -67,6 +67,19 @@ person's value in one query. These, and the other weaknesses that we left, are l
 
 Not read: the SIMD kernels, the planner and its operators, the catalogs, and most of the PostgreSQL proxy.
 
+## A second reading
+
+Somebody else then attacked the two remedies, the ledger's other recent repairs and its deletions. Nothing was run.
+
+- **The mark holds.** It is fixed by the first message that an attempt takes from a peer, which is the handshake. The peer's id comes under
+  the same mark and covers our nonce, and is compared before any gate is read or any proof begins, even in a task with no gates.
+- **No way was found to lose an acknowledged batch.** Shares are deleted in two places, and both spare what the log lists for the snapshots in
+  use. Two orders can share a folder, whose name has only 64 bits of their hash, but signatures are remembered by folder.
+- **Two more weaknesses**, now in docs/security.md: a signed snapshot that is held back can outlive the raw shares of its
+  unacknowledged batch; and a follower, like the proposer, can have a merge begun again without limit.
+- **Outside what the ledger survives:** all three catalogs lost or put back at once. The parties then agree on an old log, and after five
+  minutes they delete the raw batches that it lacks.
+
 ## Ten thousand forgeries
 
 Two real parties and a third that forges one of its 13 messages in a small task, each party in turn, and says "accept" to every proof. 94

@@ -14,7 +14,7 @@ forked for good.
    log, and a follower with an old disk breaks the binding anyway.
 2. **Ballots, as in Paxos.** Not built. They rest on durable promises, which is just what an old disk
    takes away. And there are no quorums to intersect: every step needs all three.
-3. **Signatures give way, and any complete entry is stored on sight.** This was the plain reading of the
+3. **Signatures give way, and any complete entry is stored on sight.** This was our first
    design. The model forks it with one lost disk: the proposer completes E, a follower's copy is still in
    flight, the proposer comes back empty and gets E' signed, and then the late E arrives.
 4. **As 3, with a ticket.** A party only takes in the answer to its own question, and drops the answer if

@@ -1,0 +1,51 @@
+# The journal
+
+One entry for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. An entry
+tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](../docs/) tell how they stand now.
+
+## The whole system
+
+- [circuits-as-data](circuits-as-data.md): why a job is one circuit, which a compiler cuts into tasks.
+- [baseline](baseline.md): the first version that worked, and what later ones are measured against.
+- [full-size](full-size.md): time, memory and disk at 75 million rows.
+
+## Gates and proofs
+
+- [proof-flights](proof-flights.md): the proof of the gates, from 14 flights to 7, or 5.
+- [gate-throughput](gate-throughput.md): what a verified product costs, and where the time goes.
+
+## Circuits and operators
+
+- [scan-trees](scan-trees.md): the shape of a scan's tree, which trades gates for rounds.
+- [date-windows](date-windows.md): windows of days by scans, and the help that is stored for them.
+- [grouped-counts](grouped-counts.md): counts, sums, maxima and percentiles by group, with no sort.
+- [arithmetic](arithmetic.md): exact fractions, division, products, and functions of one value.
+- [sorting](sorting.md): the cost of a sort, and why three general queries miss their budget.
+
+## SQL and planning
+
+- [sql-front-end](sql-front-end.md): DataFusion's planner, behind a pass that respells the query.
+- [scan-planner](scan-planner.md): a normal form in which joins on the patient become scans.
+- [joins-by-sorting](joins-by-sorting.md): the other joins; which list their pairs, and which only sum them.
+- [disclosure-policy](disclosure-policy.md): why the policy is a rewrite of the query, and what it costs.
+
+## Uploads and storage
+
+- [batch-check](batch-check.md): what a hospital sends, and what the parties check.
+- [merging](merging.md): Batcher's odd-even network, in two passes over the data.
+- [share-objects](share-objects.md): objects that are checked plane by plane, of which two in three are seeds.
+- [catalog](catalog.md): three calls on SQLite or etcd, and an election built on them.
+- [snapshot-commit](snapshot-commit.md): a commit that survives old disks, and the model that checks it.
+
+## Nodes and links
+
+- [scheduler](scheduler.md): place early, keep no recovery code, and trust it with nothing.
+- [busiest-hour](busiest-hour.md): who gets the processors when queries overlap.
+- [links](links.md): threads for gates, an imitated delay, and 40 ms of entropy.
+- [identity-and-audit](identity-and-audit.md): letting people in, and writing down what they ask.
+
+## Testing and review
+
+- [judge](judge.md): random queries over hostile data, compared with DuckDB.
+- [analysts-queries](analysts-queries.md): what 92 queries written by hand found.
+- [security-review](security-review.md): a complete break and its remedy, and the attacks that failed.
