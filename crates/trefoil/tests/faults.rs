@@ -1,23 +1,27 @@
-//! A short run of the fault suite on the real program: every kind of fault once, under load.
+//! Short runs of the fault suite on the real program: every kind of fault once, under load.
 
+use std::num::NonZero;
 use std::path::Path;
 
 use trefoil_chaos::{check, load, nemesis, record, summary};
 
 #[test]
-fn every_promise_is_kept_through_every_kind_of_fault() {
+fn every_promise_is_kept_when_the_faults_never_let_up() {
+    run(None);
+}
+
+#[test]
+fn every_promise_is_kept_when_the_faults_aim_at_commits() {
+    run(NonZero::new(3));
+}
+
+fn run(burst: Option<NonZero<usize>>) {
     let dir = tempfile::Builder::new().prefix("chaos-").tempdir().unwrap().keep();
     println!("The record and the logs stay in {} if this fails.", dir.display());
     // The patience tells a hang from a slow, shared machine. It does not judge speed.
     let load =
         load::Options { seed: 1, hospitals: 3, researchers: 1, rows: 1500, calm_s: 1, patience_s: 300 };
-    let faults = nemesis::Options {
-        faults: nemesis::KINDS,
-        burst: 3.try_into().ok(),
-        workers: 2,
-        standby: true,
-        pace_ms: 2000,
-    };
+    let faults = nemesis::Options { faults: nemesis::KINDS, burst, workers: 2, standby: true, pace_ms: 2000 };
     let path = nemesis::run(&faults, &load, Path::new(env!("CARGO_BIN_EXE_trefoil")), &dir).unwrap();
     let record = record::read(&path).unwrap();
     println!("{}", summary::summary(&record));

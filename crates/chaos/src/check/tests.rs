@@ -146,7 +146,7 @@ fn a_batch_that_was_not_yet_sent_or_never_sent_is_caught() {
     let both = [FIRST.tables(1), SECOND.tables(1)];
     assert_eq!(with_outcome(EARLY_CENSUS, answered(Question::Census, 2, &both)), [Promise::OneSnapshot]);
     let list = vec![receipt("a", 1, Some(3)), receipt("b", 2, None), receipt("c", 4, None)];
-    assert!(with_last_list(list).contains(&Promise::OneSnapshot));
+    assert_eq!(with_last_list(list), [Promise::Durable, Promise::OneSnapshot]);
 }
 
 #[test]
