@@ -8,7 +8,7 @@ for every plane. Two cases matter: 18 large batches into nothing, and 45,000 row
 The layers of a network compare rows that are up to half the table apart, while a task holds half a million rows.
 
 Gates, rounds and sizes below are counted from the compiled graphs:
-`cargo run --release -p trefoil-ingest --example costs -- 60000000`.
+`cargo run --release -p trefoil-ingest --example merge_costs -- 60000000`.
 
 ## Which network
 

@@ -24,14 +24,14 @@ fn cost(work_ms: u64, rounds: u32, output_mib: u64) -> TaskCost {
 
 /// Like a cohort query: a scan of each chunk, a carry across them, a second scan, and a sum.
 fn scan(chunks: usize, work_ms: u64) -> Arc<Outline> {
-    scan_keeping(chunks, work_ms, 8)
+    scan_keeping(chunks, work_ms, [8, 8])
 }
 
-fn scan_keeping(chunks: usize, work_ms: u64, output_mib: u64) -> Arc<Outline> {
+fn scan_keeping(chunks: usize, work_ms: u64, output_mib: [u64; 2]) -> Arc<Outline> {
     let mut outline = Outline::default();
-    outline.add_stage(cost(work_ms, 40, output_mib), vec![vec![]; chunks]);
+    outline.add_stage(cost(work_ms, 40, output_mib[0]), vec![vec![]; chunks]);
     outline.add_stage(cost(1, 8, 0), vec![(0..chunks).collect()]);
-    let second_scan = TaskCost { output_bytes: 0, ..cost(work_ms, 50, output_mib) };
+    let second_scan = cost(work_ms, 50, output_mib[1]);
     outline.add_stage(second_scan, (0..chunks).map(|chunk| vec![chunk, chunks]).collect());
     outline.add_stage(cost(1, 30, 0), vec![(chunks + 1..=2 * chunks).collect()]);
     outline.set_outputs([3].into_iter());
@@ -74,7 +74,7 @@ fn shares(world: &World, job: JobId) -> BTreeMap<WorkerId, usize> {
 #[test]
 fn a_calm_query_pays_latency_once_and_finds_its_chunks_cached() {
     // One stage fills most of the memory of the party with three workers.
-    let (mut world, outline) = (World::new([4, 3, 5]), scan_keeping(72, 20, 26));
+    let (mut world, outline) = (World::new([4, 3, 5]), scan_keeping(72, 20, [26, 0]));
     let (first, took) = ask(&mut world, &outline);
     assert_eq!(world.jobs[&first].placements.len(), outline.tasks.len());
     // 128 rounds and a proof, and twice 24 tasks of 20 ms on four cores.
@@ -87,7 +87,7 @@ fn a_calm_query_pays_latency_once_and_finds_its_chunks_cached() {
 
 #[test]
 fn with_little_memory_a_query_runs_in_waves_and_its_chunks_stay_at_home() {
-    let (mut world, outline) = (World::new([2; PARTIES]), scan_keeping(72, 20, 26));
+    let (mut world, outline) = (World::new([2; PARTIES]), scan_keeping(72, 20, [26, 0]));
     let (job, _) = ask(&mut world, &outline);
     let mut homes = BTreeMap::new();
     for placed in
@@ -180,9 +180,9 @@ fn a_crash_late_in_a_long_job_costs_little() {
 #[test]
 fn every_job_ends_whatever_fails() {
     let outlines = [scan(1, 5), scan(9, 20), scan(40, 40), butterfly(3)];
-    let seeds = std::env::var("TREFOIL_SEEDS").map_or(50, |count| count.parse().unwrap());
+    let seeds = std::env::var("TREFOIL_SEEDS").map_or(200, |count| count.parse().unwrap());
     // Seed 167 once found two jobs that each waited for the other's room.
-    for seed in (0..seeds).chain([167]) {
+    for seed in 0..seeds {
         let outcome = std::panic::catch_unwind(|| storm(seed, &outlines));
         assert!(outcome.is_ok(), "seed {seed}");
     }

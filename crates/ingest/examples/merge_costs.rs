@@ -1,6 +1,6 @@
 //! Prints what a first load and a night cost, stage by stage, without running them.
 //!
-//!     cargo run --release -p trefoil-ingest --example costs -- 60000000
+//!     cargo run --release -p trefoil-ingest --example merge_costs -- 60000000
 
 use std::time::Instant;
 
