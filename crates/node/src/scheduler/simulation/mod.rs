@@ -108,7 +108,7 @@ fn losing_a_worker_costs_less_than_twice() {
     for ((place, pause), output_mib, tenths) in
         faults.flat_map(|fault| [(fault, 8, 5), (fault, 26, 2), (fault, 26, 5)])
     {
-        let (mut world, outline) = (World::new([4; PARTIES]), scan_keeping(72, 20, output_mib));
+        let (mut world, outline) = (World::new([4; PARTIES]), scan_keeping(72, 20, [output_mib, 0]));
         let (_, usual) = ask(&mut world, &outline);
         let job = world.submit(&outline, researcher("ada"));
         world.run_for(usual * tenths / 10);
