@@ -15,7 +15,7 @@ once, an answer may rightly have any of very many sets of batches, so the check 
    are the system's own word. But every answer must be exactly right for the snapshot that it names, every row has a
    random amount that the census sums, and every receipt must agree with the lists, so a false number shows.
 
-The third was built. The right answers are 60 lines of plain Rust, so the suite needs no database.
+The third was built. The right answers are worked out in plain Rust, so the suite needs no database.
 
 ## What failed
 
@@ -46,21 +46,21 @@ Reading the code for the first of those showed two more:
 
 ## Wrong guesses
 
-- **That more faults test more.** With a fault every 4 s, the first failing run made one snapshot in its first 130 s
+- **That more faults test more.** With a fault every 4 s, the first failing run made no snapshot in its first 120 s
   of faults, so the commit was hardly tested. Bursts, with ambushes at the end of a merge, raised the uploads that got
   through from 17 to 55 on one seed, and found the second hang. They were the default for one commit. That would have
   been to change a test that had failed, so the unbroken storm is the default again, and CI runs both.
 - **The first plant for equal traffic was not caught.** It added a byte for each row of the result, and the two data
   sets gave as many rows, so the bug had no effect. It now depends on the result's digits.
 - **That a full disk ends when there is room again.** SeaweedFS went on failing some writes, with "no space left",
-  for two minutes and until it was restarted. Trefoil answered those uploads with exit 3.
+  for minutes, until it was restarted. Trefoil answered those uploads with exit 3.
 
 ## Still open
 
 - In the unbroken storm an upload can wait for nearly the whole run (91 s with seed 1), which is near the limit of
   120 s. The client waits for as long as the parties say that they are working.
-- In the run on separate machines, coordinators logged "its other holder has no sound copy" for objects of four old
-  timelines, at all three parties for two of them. No call failed by it. It looks like a leftover job that reads a
+- In the run on separate machines, coordinators logged "its other holder has no sound copy" for objects of some old
+  timelines, at all three parties for at least two of them. No call failed by it. It looks like a leftover job that reads a
   timeline which was rightly deleted, and so a false alarm, but that was not traced.
 - If a store is emptied between the end of a merge and its signing, the four tries fail within seconds, since the new
   timeline is not made again. The hospitals can get exit 3, and their next try succeeds.
