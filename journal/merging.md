@@ -83,7 +83,8 @@ gates. These figures are from before the comparator's second improvement.
 
 ## Where it stands
 
-Counted, with the present comparator, for 18 batches:
+Counted, with the present comparator, for 18 batches. Stored help has since added 75 G gates to each merge at full
+size, and the real times, in `full-size.md`, are more than twice the estimate below.
 
 | encounters | first load: G gates, rounds | night: G gates, rounds | one nightly batch: G gates, rounds |
 | --- | --- | --- | --- |
