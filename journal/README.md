@@ -43,9 +43,11 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 - [busiest-hour](busiest-hour.md): who gets the processors when queries overlap.
 - [links](links.md): threads for gates, an imitated delay, and 40 ms of entropy.
 - [identity-and-audit](identity-and-audit.md): letting people in, and writing down what they ask.
+- [postgresql-catalog](postgresql-catalog.md): what clients ask before they ask anything.
 
 ## Testing and review
 
 - [judge](judge.md): random queries over hostile data, compared with DuckDB.
 - [analysts-queries](analysts-queries.md): what 92 queries written by hand found.
+- [fault-suite](fault-suite.md): judging clients' records by snapshot numbers, and the hangs that it found.
 - [security-review](security-review.md): a complete break and its remedy, and the attacks that failed.

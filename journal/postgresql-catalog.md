@@ -1,0 +1,21 @@
+# Answering PostgreSQL clients' questions about the catalog
+
+**Problem.** Before a client runs a query of the researcher's, it runs its own. `psql` lists tables with joins of
+`pg_class`, regular expressions and casts to `regclass`; SQLAlchemy and JDBC do the like, each in its own words. None of that
+may go to the parties.
+
+**Options.**
+
+1. Recognise each client's statements, and reply with fixed tables. Not built: it breaks with every client release.
+2. Run them in DataFusion's executor. Not built: we link only its planner, which is already most of the build.
+3. Fill a few catalog tables in an in-memory SQLite, which the store links anyway, and translate the syntax tree.
+
+**Choice.** The third. The translation drops casts and collations, and respells `~` and `= ANY (ARRAY[...])`. That is sound
+for names and object numbers, and would not be for data. So a query goes this way only if it reads a catalog table, or calls
+a catalog function and reads nothing; even `SELECT 1` goes to the parties, and has PostgreSQL's arithmetic.
+
+The most exotic statements of `\d` ask about policies, statistics and publications, which Trefoil does not have. A query
+that starts from such a table has no rows, and is not translated at all.
+
+`psql` and psycopg worked at the first try. SQLAlchemy did not: on connecting it asks `to_regtype('hstore')`. Its reflection of
+columns uses JSON functions and arrays, and is not supported.
