@@ -23,6 +23,9 @@ use super::{Ledger, POLL};
 const ORDER_KEY: &str = "merge/order";
 /// A merge rewrites the whole timeline, so it waits for uploads that are under way, but only so long.
 const LONGEST_GATHERING: Duration = Duration::from_secs(60);
+/// Uploads that begin a moment apart need not overlap, and one that misses a merge pays for a second. So a merge
+/// also waits for a lull of this much for each stored row, which is about a twentieth of its own time.
+const LULL_PER_ROW: Duration = Duration::from_nanos(50);
 /// An upload whose hospital has been silent for this long is not waited for.
 const SILENCE: Duration = Duration::from_secs(5);
 /// Keeps a log entry well under etcd's limit on a value.
@@ -115,6 +118,8 @@ impl Ledger {
 
     /// Waits until there is something to merge, and nothing more is about to come.
     async fn gather(&self) -> MergeOrder {
+        let stored_rows: usize = self.newest_known().sizes.table_rows.iter().sum();
+        let lull = LULL_PER_ROW.mul_f64(stored_rows as f64);
         let mut wishes = self.intake.subscribe();
         let wishes = loop {
             let (admitted, more_to_come) = {
@@ -127,11 +132,13 @@ impl Ledger {
                     by_name.entry(wish.name().clone()).or_insert((since, digest));
                 }
             }
-            let waited = by_name.values().map(|(since, _)| since.elapsed()).max();
-            if waited.is_some_and(|waited| !more_to_come || waited > LONGEST_GATHERING) {
+            let waits = by_name.values().map(|(since, _)| since.elapsed());
+            let lull_left = waits.clone().min().and_then(|newest| lull.checked_sub(newest));
+            let is_complete = !more_to_come && lull_left.is_none();
+            if waits.max().is_some_and(|waited| is_complete || waited > LONGEST_GATHERING) {
                 break by_name.into_values().map(|(_, digest)| digest).collect();
             }
-            let _ = timeout(POLL, wishes.changed()).await;
+            let _ = timeout(lull_left.unwrap_or(POLL).min(POLL), wishes.changed()).await;
         };
         let time_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
         MergeOrder { parent: self.log.history().head(), wishes, time_s, nonce: random_number() }
