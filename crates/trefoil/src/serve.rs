@@ -9,10 +9,6 @@ use tracing_subscriber::EnvFilter;
 use crate::failure::{Blame, Failure};
 use crate::files;
 
-/// Memory that is given back between two queries must be faulted in and cleared again by the second.
-/// The allocator keeps its large areas for four times this long.
-const KEEP_FREED_MEMORY_MS: std::ffi::c_long = 5_000;
-
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The node's settings and keys
@@ -32,6 +28,5 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
         tracing::warn!(%error, "the limit on open files stays as it is");
     }
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, KEEP_FREED_MEMORY_MS);
     trefoil_node::run(files::read_toml(&arguments.config)?).await.or_unavailable("the node stopped")
 }

@@ -201,7 +201,7 @@ impl Settings {
     }
 }
 
-/// Under load the processes hold about 1.6 times what they admit, since freed memory is kept for a while.
+/// Under load the processes hold more than they admit, since the allocator returns freed memory late.
 fn default_memory_mib() -> u64 {
     let mut system = sysinfo::System::new();
     system.refresh_memory();
