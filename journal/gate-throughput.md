@@ -34,7 +34,7 @@ by linear steps, twice over because a party holds two shares.
 - **A slice of whole lines shares its parent's memory**, if it is at least a quarter of it. Counting halves its
   planes by slicing: 907 to 851 with 8 at once (with the change above, and a cheaper last fold).
 - **A prefix XOR carries between words in a bit mask**, not through memory: 15.1 to 9.0 ps a bit, in cache.
-- **Nodes keep freed memory** (for two minutes at first; now 20 s, see `full-size.md`). With 6 s of rest between runs, the kernel's part of a product was
+- **Nodes kept freed memory** for a while, until that took too much of it (`full-size.md`). With 6 s of rest between runs, the kernel's part of a product was
   38, 97, 17 and 280 ps with the allocator's default, and 69, 38, 31 and 24 when it kept memory for a minute.
 - **Gates share a message up to 128 KB.** This rests on a paper estimate (system calls and two wake-ups for a 4 KB
   plane); we have no measurement with and without.
