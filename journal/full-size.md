@@ -21,7 +21,7 @@ those stages, and 6.9 GB a party went through checkpoints to the last. Holding t
 
 We do not know why the last night took 62 GB. It differed from the one before in that a query had just run. Our
 guess: the allocator still held that query's memory, and the stage that copies a night's columns reads whole stored
-chunks while it is charged only for the third that it keeps. It was measured once, and is not mended.
+chunks while it is charged only for the third that it keeps. It was measured once; see the last section.
 
 The allocator kept freed memory for two minutes in the first row, and for 20 s since. The nine queries then peaked at
 42,135 and 35,701 MiB, but their plans had changed too.
@@ -77,3 +77,18 @@ Only less memory and smaller segments clearly differ from the noise, both for th
 thing helped: multiplying 256 bits at once where there is VPCLMULQDQ but no AVX-512 took a product of the `cohort`
 circuit from 1,627 to 1,435 ps, with 32 attempts at once. One attempt alone takes 1,025 ps, which points to memory
 bandwidth for the rest. What is left is fewer gates, and fewer passes over memory for each.
+
+## Afterwards: a split night, and the memory
+
+Two later runs, on a Xeon and checked against DuckDB, are in `docs/benchmarks.md`. They showed two things.
+
+**A night took 154 s, as two merges of 70 and 83 s.** The uploaders started about 200 ms apart. The first one's check had
+passed before the second had announced itself, so nothing was visibly under way, and a merge began for one batch. We had
+assumed that uploads "at once" overlap. A merge now also waits for a lull of 50 ns for each stored row, under 4 s at this size.
+The next run made one merge of all 18, and the night took 93 s.
+
+**The memory was mostly the allocator's.** With freed memory kept for 20 s, the nodes peaked at 57,961 MiB. We first cut a
+party's allowance from 12 to 9 GiB, expecting 43 GB, and got 53,970 MiB (with 4 workers a party), while the nine queries ran
+one after another. Then we stopped keeping freed memory. On the same stored data, with 2 workers and 9 GiB, the nine queries
+peaked at 30,757 MiB, and their geometric mean was 1.95 s. The kernel's share of the processor time rose from about a seventh
+to a fifth. So keeping it had bought nothing that we could see in the wait. The busiest hour was not run again.
