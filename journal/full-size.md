@@ -92,3 +92,9 @@ party's allowance from 12 to 9 GiB, expecting 43 GB, and got 53,970 MiB (with 4 
 one after another. Then we stopped keeping freed memory. On the same stored data, with 2 workers and 9 GiB, the nine queries
 peaked at 30,757 MiB, and their geometric mean was 1.95 s. The kernel's share of the processor time rose from about a seventh
 to a fifth. So keeping it had bought nothing that we could see in the wait. The busiest hour was not run again.
+
+## A quarter of the size
+
+At 15 million encounters, on the same Xeon and build, the load took 93 s and the nine queries 0.93 s (geometric mean), against
+369 s (an earlier build) and 1.95 s at 60 million. So the load's time for each row is flat, and a query's falls, from 50 to 26 ns,
+because its 0.6 s of rounds hardly grow. Processor time for each row is about level: `comorbidity` takes 1.6 and 1.7 microseconds.
