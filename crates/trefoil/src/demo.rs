@@ -48,8 +48,13 @@ async fn journey(arguments: &Arguments, folder: &Folder, files: &Path) -> Result
     let options = dev::Options { delay_ms: Some(arguments.delay_ms.into()), ..dev::Options::default() };
     step("Starting three parties, each a coordinator and two workers", dev::up(&folder.0, &options)).await?;
 
-    let population =
-        Population { encounters: arguments.encounters, hospitals: HOSPITALS, nights: 0, seed: 1 };
+    let population = Population {
+        encounters: arguments.encounters,
+        prescribed: Population::USUALLY_PRESCRIBED,
+        hospitals: HOSPITALS,
+        nights: 0,
+        seed: 1,
+    };
     let write = async { population.write(files, synth::Format::Parquet).or_unavailable(files.display()) };
     let batches = step(&format!("Making up the records of {HOSPITALS} hospitals"), write).await?;
     let rows: u64 = batches.iter().map(|batch| batch.rows).sum();

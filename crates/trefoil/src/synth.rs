@@ -12,12 +12,18 @@ pub struct Arguments {
     /// Where to write hospital-H/night-N/TABLE.parquet. Night 0 is the historical load
     #[arg(long)]
     dir: PathBuf,
-    /// Over all hospitals. There are about a quarter as many other rows
+    /// Over all hospitals. There are about a tenth as many rows of patients
     #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = clap::value_parser!(u64).range(1..1 << 40))]
     encounters: u64,
+    /// Medications for each encounter, from 0 to 1
+    #[arg(long, value_name = "SHARE", default_value_t = Population::USUALLY_PRESCRIBED)]
+    medications: f64,
     /// How many hospitals
     #[arg(long, value_name = "N", default_value_t = 18, value_parser = clap::value_parser!(u32).range(1..=127))]
     hospitals: u32,
+    /// Write only these hospitals' files, such as 3,4. They are the same as when all are written
+    #[arg(long, value_name = "H", value_delimiter = ',')]
+    only: Vec<u32>,
     /// How many small nightly batches follow the historical one
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=7))]
     nights: u32,
@@ -29,11 +35,20 @@ pub struct Arguments {
     csv: bool,
 }
 
-pub fn run(Arguments { dir, encounters, hospitals, nights, seed, csv }: Arguments) -> Result<(), Failure> {
-    let line = Line::new("Writing");
+pub fn run(arguments: Arguments) -> Result<(), Failure> {
+    let Arguments { dir, encounters, medications, hospitals, only, nights, seed, csv } = arguments;
+    if !(0.0..=1.0).contains(&medications) {
+        return Err(Failure::bad_input("--medications takes a number from 0 to 1"));
+    }
+    if only.iter().any(|hospital| !(1..=hospitals).contains(hospital)) {
+        return Err(Failure::bad_input(format!("--only takes hospitals from 1 to {hospitals}")));
+    }
+    let chosen =
+        Vec::from_iter((1..=hospitals).filter(|hospital| only.is_empty() || only.contains(hospital)));
+    let population = Population { encounters, prescribed: medications, hospitals, nights, seed };
     let format = if csv { Format::Csv } else { Format::Parquet };
-    let batches =
-        Population { encounters, hospitals, nights, seed }.write(&dir, format).or_bad_input(dir.display())?;
+    let line = Line::new("Writing");
+    let batches = population.write_only(&chosen, &dir, format).or_bad_input(dir.display())?;
     drop(line);
     let rows: u64 = batches.iter().map(|batch| batch.rows).sum();
     println!("Wrote {rows} rows in {} batches under {}.", batches.len(), dir.display());

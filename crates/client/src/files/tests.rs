@@ -135,7 +135,7 @@ fn parquet_values_convert_only_without_loss() {
 
 #[test]
 fn synthetic_hospitals_read_the_same_from_both_formats() {
-    let population = Population { encounters: 30_000, hospitals: 3, nights: 1, seed: 1 };
+    let population = Population { encounters: 30_000, prescribed: 0.15, hospitals: 3, nights: 1, seed: 1 };
     let (schema, folder) = (Schema::parse(SCHEMA, 3).unwrap(), TempDir::new().unwrap());
     let [csv, parquet] =
         [Format::Csv, Format::Parquet].map(|format| population.write(folder.path(), format).unwrap());

@@ -18,8 +18,10 @@ pub const SCHEMA: &str = include_str!("../../../../workload/schema.sql");
 /// A made-up network's patients. The same fields always give the same rows.
 #[derive(Clone, Copy, Debug)]
 pub struct Population {
-    /// Over all hospitals. There are about a quarter as many other rows.
+    /// Over all hospitals. There are about a tenth as many rows of patients.
     pub encounters: u64,
+    /// The share of encounters that a medication follows, from 0 to 1.
+    pub prescribed: f64,
     pub hospitals: u32,
     /// How many nightly batches, up to 7, follow the historical one. Each has 1 row in 1,750.
     pub nights: u32,
@@ -45,12 +47,24 @@ pub struct WrittenBatch {
 }
 
 impl Population {
+    /// The share of encounters that a medication follows in `workload/generate.sql`.
+    pub const USUALLY_PRESCRIBED: f64 = 0.15;
+
     /// Writes `hospital-H/night-N/TABLE.EXTENSION` under `folder`, and lists the batches by night.
     pub fn write(&self, folder: &Path, format: Format) -> io::Result<Vec<WrittenBatch>> {
+        self.write_only(&Vec::from_iter(1..=self.hospitals), folder, format)
+    }
+
+    /// Writes the same files as [`Self::write`], but only those of some `hospitals`.
+    pub fn write_only(
+        &self,
+        hospitals: &[u32],
+        folder: &Path,
+        format: Format,
+    ) -> io::Result<Vec<WrittenBatch>> {
         let schema = Schema::parse(SCHEMA, self.hospitals).map_err(io::Error::other)?;
-        let write = |hospital| self.write_hospital(&schema, hospital, folder, format);
-        let mut batches =
-            (1..=self.hospitals).into_par_iter().map(write).collect::<io::Result<Vec<_>>>()?.concat();
+        let write = |&hospital| self.write_hospital(&schema, hospital, folder, format);
+        let mut batches = hospitals.par_iter().map(write).collect::<io::Result<Vec<_>>>()?.concat();
         batches.sort_by_key(|batch| batch.night);
         Ok(batches)
     }

@@ -61,7 +61,7 @@ impl Population {
             // A few people have thousands of times the usual dozen encounters.
             let person = (self.people() as f64 * self.uniform(serial, Draw::Person).powi(2)) as u64;
             let is_here = |draw| self.hospital(person, serial, draw) == hospital;
-            let is_prescribed = self.uniform(serial, Draw::Prescribed) < 0.15;
+            let is_prescribed = self.uniform(serial, Draw::Prescribed) < self.prescribed;
             let encounter = is_here(Draw::Site).then(|| self.encounter(person, serial, hospital));
             let medication = is_prescribed && is_here(Draw::Pharmacy);
             encounter.into_iter().chain(medication.then(|| self.medication(person, serial, hospital)))
