@@ -1,38 +1,39 @@
-//! Prints what a first load and a night cost, stage by stage, without running them.
+//! Prints what a first load and a night cost, stage by stage, without running them. Sizes are of a party's
+//! two shares; the tasks and pieces that are read are those of a stage's middle task.
 //!
-//!     cargo run --release -p trefoil-ingest --example merge_costs -- 60000000
+//!     cargo run --release -p trefoil-ingest --example merge_costs -- 60000000 18
 
 use std::time::Instant;
 
-use trefoil_gates::Graph;
+use trefoil_gates::{Graph, Task};
 use trefoil_ingest::{check_graph, merge_graph, padded};
 use trefoil_schema::{Schema, Sizes};
 
-const HOSPITALS: u32 = 18;
 const NIGHTLY_SHARE: f64 = 0.004 / 7.0;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let encounters: f64 = std::env::args().nth(1).ok_or("give the number of encounters")?.parse()?;
-    let schema = Schema::parse(include_str!("../../../workload/schema.sql"), HOSPITALS)?;
-    let (history, night) = (batches(&schema, encounters), batches(&schema, encounters * NIGHTLY_SHARE));
+    let hospitals: u32 = std::env::args().nth(2).map_or(Ok(18), |count| count.parse())?;
+    let schema = Schema::parse(include_str!("../../../workload/schema.sql"), hospitals)?;
+    let [history, night] = [1.0, NIGHTLY_SHARE].map(|share| batches(&schema, hospitals, encounters * share));
 
     report("check of the largest batch", || check_graph(&schema, 1, &history[0]));
     let loaded = merge_graph(&schema, &Sizes::empty(&schema), &history).sizes;
     println!("timeline: {:?}", loaded.families[0]);
     report("first load", || merge_graph(&schema, &Sizes::empty(&schema), &history).graph);
     report("night", || merge_graph(&schema, &loaded, &night).graph);
-    report("one nightly batch", || merge_graph(&schema, &loaded, &night[17..]).graph);
+    report("one nightly batch", || merge_graph(&schema, &loaded, &night[night.len() - 1..]).graph);
     Ok(())
 }
 
 /// Hospitals of the sizes that `workload/generate.sql` gives them.
-fn batches(schema: &Schema, encounters: f64) -> Vec<Sizes> {
-    let share_up_to = |hospital: u32| (f64::from(hospital) / f64::from(HOSPITALS)).powf(1.0 / 1.5);
+fn batches(schema: &Schema, hospitals: u32, encounters: f64) -> Vec<Sizes> {
+    let share_up_to = |hospital: u32| (f64::from(hospital) / f64::from(hospitals)).powf(1.0 / 1.5);
     let batch = |hospital: u32| {
         let own = encounters * (share_up_to(hospital) - share_up_to(hospital - 1));
         Sizes::new(schema, [0.1, 1.0, 0.15].map(|share| padded((own * share) as usize)).to_vec())
     };
-    (1..=HOSPITALS).map(batch).collect()
+    (1..=hospitals).map(batch).collect()
 }
 
 fn report(name: &str, compile: impl Fn() -> Graph) {
@@ -44,13 +45,15 @@ fn report(name: &str, compile: impl Fn() -> Graph) {
         cost.gates as f64 / 1e9,
         cost.rounds
     );
-    println!("  tasks  rounds  M gates a task  peak MB a task  output MB   (a party's two shares)");
-    for stage in &graph.stages {
+    println!("  tasks  rounds  M gates a task  peak MB a task  output MB  tasks read  pieces");
+    for (number, stage) in graph.stages.iter().enumerate() {
         let (tasks, rounds, gates) =
             (stage.chunks, stage.program.rounds(), stage.program.gates() / 1_000_000);
         let megabytes = |bits: usize| 2 * bits / 8_000_000;
         let peak = megabytes(stage.program.peak_bits());
         let output = megabytes(tasks * stage.program.output_lens().iter().sum::<usize>());
-        println!("  {tasks:5}  {rounds:6}  {gates:14}  {peak:14}  {output:9}");
+        let read = graph.dependencies(Task { stage: number, chunk: tasks / 2 }).len();
+        let pieces = stage.pieces(0, tasks / 2).count();
+        println!("  {tasks:5}  {rounds:6}  {gates:14}  {peak:14}  {output:9}  {read:10}  {pieces:6}");
     }
 }
