@@ -53,7 +53,7 @@ fn report(name: &str, compile: impl Fn() -> Graph) {
         let peak = megabytes(stage.program.peak_bits());
         let output = megabytes(tasks * stage.program.output_lens().iter().sum::<usize>());
         let read = graph.dependencies(Task { stage: number, chunk: tasks / 2 }).len();
-        let pieces = stage.pieces(0, tasks / 2).count();
+        let pieces = if stage.inputs.is_empty() { 0 } else { stage.pieces(0, tasks / 2).count() };
         println!("  {tasks:5}  {rounds:6}  {gates:14}  {peak:14}  {output:9}  {read:10}  {pieces:6}");
     }
 }
