@@ -1,8 +1,10 @@
 """The right answers: DuckDB over the files of `trefoil synth`, and the comparison with Trefoil's CSV."""
 
 import csv
+import hashlib
 import io
 import math
+import pickle
 import re
 from decimal import Decimal
 
@@ -10,36 +12,39 @@ import duckdb
 
 
 class Plaintext:
-    """The union of some batches. `batches` maps each batch's folder to the snapshot that added it."""
+    """`batches` maps each batch's folder to the snapshot that added it. Answers are kept in the folder `kept`."""
 
-    def __init__(self, batches):
-        self.batches, self.answers = batches, {}
+    def __init__(self, batches, kept):
+        self.batches, self.kept = batches, kept
         self.database = duckdb.connect()
         self.database.execute("SET integer_division = true; SET default_null_order = 'postgres'")
         self.database.execute("SET enable_progress_bar = false")
+        kept.mkdir(exist_ok=True)
 
-    def see(self, snapshot):
-        """Makes the tables hold what the snapshot holds, and returns their names."""
-        tables = {}
-        for folder in (folder for folder, added in self.batches.items() if added <= snapshot):
-            files = list(folder.glob("*.parquet"))
-            if not files:
-                raise SystemExit(f"the network has a batch whose files are not in {folder}")
-            for file in files:
-                tables.setdefault(file.stem, []).append(str(file))
-        for table, files in tables.items():
-            self.database.read_parquet(files, union_by_name=True).create_view(table)
-        return list(tables)
+    def files(self, snapshot):
+        files = {folder: list(folder.glob("*.parquet")) for folder, added in self.batches.items() if added <= snapshot}
+        for folder in (folder for folder in files if not files[folder]):
+            raise SystemExit(f"the network has a batch whose files are not in {folder}")
+        return sorted(file.resolve() for some in files.values() for file in some)
+
+    def answer(self, sql, snapshot):
+        files = self.files(snapshot)
+        question = repr((sql, [(str(file), file.stat().st_mtime_ns) for file in files]))
+        kept = self.kept / hashlib.sha256(question.encode()).hexdigest()
+        if not kept.exists():
+            for table in {file.stem for file in files}:
+                own = [str(file) for file in files if file.stem == table]
+                self.database.read_parquet(own, union_by_name=True).create_view(table)
+            kept.write_bytes(pickle.dumps(self.database.execute(sql).fetchall()))
+        return pickle.loads(kept.read_bytes())
 
     def rows(self, snapshot):
-        return sum(self.database.execute(f"SELECT count(*) FROM {table}").fetchone()[0] for table in self.see(snapshot))
+        tables = sorted({file.stem for file in self.files(snapshot)})
+        return sum(self.answer(f"SELECT count(*) FROM {table}", snapshot)[0][0] for table in tables)
 
     def difference(self, sql, snapshot, text):
         """Says how the CSV `text` differs from the right answer, or returns None."""
-        if (sql, snapshot) not in self.answers:
-            self.see(snapshot)
-            self.answers[sql, snapshot] = self.database.execute(sql).fetchall()
-        right = self.answers[sql, snapshot]
+        right = self.answer(sql, snapshot)
         # The reader gives no fields for a row that is one NULL.
         unmatched = [row or [""] for row in csv.reader(io.StringIO(text))][1:]
         if len(unmatched) != len(right):
