@@ -126,7 +126,7 @@ impl Ranks {
 
 /// For each row's `number`, `2^width` rows that say whether their place is above it, or `if_equal`.
 /// One gate for each new row.
-fn thermometer(c: &mut Circuit, shape: Shape, number: &[Wire], if_equal: Wire) -> Wire {
+pub(crate) fn thermometer(c: &mut Circuit, shape: Shape, number: &[Wire], if_equal: Wire) -> Wire {
     number.iter().enumerate().fold(if_equal, |flags, (place, &bit)| {
         let clear = !c.spread(bit, 1 << place);
         let (lower, upper) = (c.and(flags, clear), c.xor(flags, clear));

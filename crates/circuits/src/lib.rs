@@ -13,6 +13,7 @@ pub mod histogram;
 pub mod maximum;
 pub mod merge;
 mod network;
+pub mod partition;
 pub mod reduce;
 pub mod scan;
 pub mod sort;

@@ -10,7 +10,7 @@ use crate::add::add;
 use crate::word::{bit, bits_for, resize};
 
 /// The length at which the groups' planes are packed together.
-const PACKED_LEN: usize = 1 << 15;
+pub(crate) const PACKED_LEN: usize = 1 << 15;
 
 /// Combines two elements. It must be associative, and for [`reduce_rows`] commutative too.
 pub type Combine<'a> = &'a dyn Fn(&mut Circuit, &[Wire], &[Wire]) -> Vec<Wire>;

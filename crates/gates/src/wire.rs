@@ -70,11 +70,13 @@ impl Wire {
         self.0 as usize >> 1
     }
 
-    pub(crate) fn is_inverted(self) -> bool {
+    /// Whether this is the complement of what an operation made.
+    pub fn is_inverted(self) -> bool {
         self.0 & 1 == 1
     }
 
-    pub(crate) fn upright(self) -> Wire {
+    /// The wire or its complement, whichever is not inverted.
+    pub fn upright(self) -> Wire {
         Wire(self.0 & !1)
     }
 }

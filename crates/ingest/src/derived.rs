@@ -7,6 +7,8 @@ use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Field, Help, Layout};
 
+use crate::partitions;
+
 /// Fills in the derived planes of merged rows.
 pub(crate) fn derive(c: &mut Circuit, layout: &Layout, shape: Shape, is_padding: Wire, planes: &mut [Wire]) {
     let mut rows = Rows { c, layout, shape, planes };
@@ -33,6 +35,7 @@ pub(crate) fn derive(c: &mut Circuit, layout: &Layout, shape: Shape, is_padding:
             latest = std::cmp::max_by_key(latest, rows.planes[plane], |&wire| rows.c.depth(wire));
         }
     }
+    partitions::derive(c, layout, shape, planes);
 }
 
 struct Rows<'a> {

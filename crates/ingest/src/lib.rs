@@ -14,6 +14,7 @@ mod derived;
 mod merge;
 mod packed;
 mod padding;
+mod partitions;
 mod reference;
 mod stored;
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use trefoil_bits::Plane;
 use trefoil_schema::{Datum, Field, Help, Layout, Schema, Sizes};
 
-use crate::{BatchBuilder, Violation};
+use crate::{BatchBuilder, Violation, partitions};
 
 /// All stored planes of a snapshot, in the clear: what tests run circuits on, and judge merges by.
 pub struct Timeline {
@@ -35,7 +35,7 @@ impl Timeline {
                 |plane: usize| Plane::concat(&chunks.iter().map(|chunk| &chunk[plane]).collect::<Vec<_>>());
             let planes = (0..layout.batch_planes).map(joined);
             if layout.key.is_some() {
-                return with_derived(layout, planes.collect());
+                return with_derived(layout, planes.collect(), chunk_len);
             }
             planes.map(|plane| with_gap(&plane, batch.rows[layout.tables[0].table] / 2, padding)).collect()
         };
@@ -56,7 +56,7 @@ fn with_gap(plane: &Plane, at: usize, gap: usize) -> Plane {
     Plane::concat(&[&plane.slice(0, at), &Plane::zeros(gap), &plane.slice(at, rest)])
 }
 
-fn with_derived(layout: &Layout, mut planes: Vec<Plane>) -> Vec<Plane> {
+fn with_derived(layout: &Layout, mut planes: Vec<Plane>, chunk_len: usize) -> Vec<Plane> {
     let first_of = |fields: &[&Option<Field>]| {
         let compared: Vec<usize> = fields.iter().copied().flatten().flat_map(Field::sort_planes).collect();
         Plane::from_fn(planes[0].len(), |row| {
@@ -79,6 +79,7 @@ fn with_derived(layout: &Layout, mut planes: Vec<Plane>) -> Vec<Plane> {
     for (help, plane) in layout.help_planes() {
         planes[plane] = help_plane(layout, &planes, help).expect("a family with help has a key and an order");
     }
+    partitions::derive_plain(layout, chunk_len, &mut planes);
     planes
 }
 

@@ -50,12 +50,23 @@ fn patients_are_counted_by_their_number_of_rows_however_large() {
     assert!(matches!(court.judge(sql).unwrap(), Verdict::Right { .. }));
 }
 
+/// Only chunks of nearly the full length have stored partitions.
+#[test]
+fn sums_in_a_stored_order_are_right() {
+    let mut court = Court::open().unwrap();
+    court.load(&Data { chunk_len: 1 << 19, ..Data::hostile(&court.schema, 5, 200) }).unwrap();
+    for sql in queries(include_str!("scans/partitioned.sql")) {
+        let verdict = court.judge(sql).unwrap();
+        assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?}:\n{sql}");
+    }
+}
+
 /// Counts, not times: a rule that stops firing shows here.
 #[test]
 fn the_workload_keeps_to_its_gates_and_rounds() {
     let budgets = [
-        ("comorbidity", 260, 110),
-        ("cost_by_exposure", 285, 195),
+        ("comorbidity", 112, 160),
+        ("cost_by_exposure", 148, 240),
         ("drug_after_diagnosis", 132, 135),
         ("feasibility", 42, 85),
         ("late_adverse_event", 98, 170),

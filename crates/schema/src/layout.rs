@@ -7,7 +7,9 @@
 
 use std::ops::Range;
 
-use crate::{Column, Encoding, Help, SchemaError, Table, Type, bits_for, calendar, help};
+use crate::{
+    Column, Encoding, Help, PartitionLayout, SchemaError, Table, Type, bits_for, calendar, help, partition,
+};
 
 /// Dates that can span more years than this get no year planes: checking them would cost too much.
 const MOST_STORED_YEARS: i32 = 256;
@@ -39,6 +41,8 @@ pub struct Layout {
     pub first_of_key: Option<usize>,
     /// Likewise for the pair (key, order): the first row of a day. Present if `order` is.
     pub first_of_order: Option<usize>,
+    /// Further orders of each chunk, for sums by group.
+    pub partitions: Vec<PartitionLayout>,
     /// What the last planes of a timeline hold.
     pub help: Vec<Help>,
     /// The number of planes in a timeline.
@@ -172,6 +176,7 @@ fn lay_out(tables: &mut [Table], mut members: Vec<usize>) -> Result<Layout, Sche
         wanted.then(|| planes - 1)
     };
     let (first_of_key, first_of_order) = (derived(key.is_some()), derived(order.is_some()));
+    let partitions = partition::for_family(tables, &layouts, &mut planes);
     let help = help::for_family(tables, &layouts, order.as_ref());
     planes += help.len();
     Ok(Layout {
@@ -182,6 +187,7 @@ fn lay_out(tables: &mut [Table], mut members: Vec<usize>) -> Result<Layout, Sche
         batch_planes,
         first_of_key,
         first_of_order,
+        partitions,
         help,
         planes,
     })

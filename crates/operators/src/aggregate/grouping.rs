@@ -2,13 +2,14 @@
 
 use trefoil_circuits::histogram::{Total, sums_by_class};
 use trefoil_circuits::maximum::maxima_by_class;
+use trefoil_circuits::partition::Partition;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_sql::{Constant, Type};
 
+use super::partitioned::{self, Digit};
 use super::{Fold, Part, Partial};
 use crate::Value;
-use crate::number::{Number, Sum};
 
 /// The most groups. Beyond them a sort is cheaper, whatever the aggregates are.
 const MOST_GROUPS: usize = 1 << 14;
@@ -18,6 +19,7 @@ const MOST_GROUPS: usize = 1 << 14;
 pub struct Grouping {
     code: Vec<Wire>,
     size: usize,
+    digits: Vec<Digit>,
     keys: Vec<(Type, Vec<Constant>)>,
 }
 
@@ -31,14 +33,14 @@ impl Grouping {
     /// `None` if the keys have too many possibilities. No keys make one group.
     pub fn new(c: &mut Circuit, keys: &[Value]) -> Option<Grouping> {
         Grouping::size_of(keys)?;
-        let (mut code, mut size, mut listed) = (Sum::default(), 1, Vec::new());
-        for key in keys.iter().rev() {
+        let (mut digits, mut listed) = (Vec::new(), Vec::new());
+        for key in keys {
             let listing = key.listing(c)?;
-            code = code.plus(&Number::new(&listing.code, 0, listing.entries.len() - 1), size);
-            size *= listing.entries.len();
-            listed.insert(0, (key.ty(), listing.entries));
+            digits.push(Digit { code: listing.code, values: listing.entries.len() });
+            listed.push((key.ty(), listing.entries));
         }
-        Some(Grouping { code: code.finish(c).bits, size, keys: listed })
+        let Digit { code, values } = Digit::joined(c, &digits);
+        Some(Grouping { code, size: values, digits, keys: listed })
     }
 
     /// The number of groups.
@@ -80,12 +82,17 @@ impl Grouping {
         shape: Shape,
         valid: Wire,
         partials: &[Partial],
+        partitions: &[Partition],
     ) -> (Wire, Vec<Partial>) {
         let is_counted = |part: &Part| part.fold == Fold::Sum || part.bits.len() == 1;
         let counted = partials.iter().flat_map(|partial| &partial.parts).filter(|part| is_counted(part));
         let mut numbers: Vec<Vec<Wire>> = counted.map(|part| part.masked(c, Wire::ONE)).collect();
         numbers.push(vec![Wire::ONE]);
-        let mut totals = sums_by_class(c, shape, valid, &self.code, self.size, &numbers).into_iter();
+        let mut totals = partitions
+            .iter()
+            .find_map(|partition| partitioned::sums(c, partition, valid, &self.digits, &numbers))
+            .unwrap_or_else(|| sums_by_class(c, shape, valid, &self.code, self.size, &numbers))
+            .into_iter();
         let mut next = || totals.next().expect("each number has a total");
         let mut total = |part: &Part| match part.fold {
             Fold::Sum => next().bits,

@@ -2,11 +2,13 @@
 
 mod grouping;
 mod partial;
+mod partitioned;
 mod percentile;
 
 use std::collections::BTreeMap;
 
 use trefoil_circuits::histogram::gates_per_row;
+use trefoil_circuits::partition::Partition;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_sql::{Aggregate, ColumnId};
@@ -14,6 +16,7 @@ use trefoil_sql::{Aggregate, ColumnId};
 use crate::{Faults, Table, Value};
 pub use grouping::Grouping;
 pub use partial::{Fold, Part, Partial};
+pub use partitioned::stored_partitions;
 use percentile::Sample;
 
 /// The most planes that are counted side by side. It bounds the plan's size.
@@ -22,20 +25,20 @@ const MOST_COUNTERS: usize = 20_000;
 /// The aggregates of each group, or `None` if the keys have so many possibilities that sorting is
 /// better. With no keys, that is so only for a `DISTINCT` aggregate of a wide value.
 ///
-/// A valid row counts `weight` times, which is not zero. Once is `&[Wire::ONE]`.
+/// The `partitions` are other orders of rows of the table's shape, which may make it cheaper.
 pub fn aggregate_small(
     c: &mut Circuit,
     faults: &mut Faults,
     table: &Table,
     keys: &[ColumnId],
     aggregates: &[(ColumnId, Aggregate)],
-    weight: &[Wire],
+    partitions: &[Partition],
 ) -> Option<Table> {
     let key_values: Vec<Value> = keys.iter().map(|key| table.columns[key].clone()).collect();
     let grouping = Grouping::new(c, &key_values)?;
     let measures: Vec<Measure> =
         aggregates.iter().map(|(_, aggregate)| Measure::new(c, faults, table, aggregate)).collect();
-    let rows = Rows { keys: &key_values, shape: table.shape, valid: table.valid, weight };
+    let rows = Rows { keys: &key_values, shape: table.shape, valid: table.valid, partitions };
     let (present, values) = rows.aggregate(c, &measures)?;
     let ids = keys.iter().copied().chain(aggregates.iter().map(|(id, _)| *id));
     let columns: BTreeMap<ColumnId, Value> = ids.zip(grouping.keys(c).into_iter().chain(values)).collect();
@@ -61,7 +64,7 @@ struct Rows<'a> {
     keys: &'a [Value],
     shape: Shape,
     valid: Wire,
-    weight: &'a [Wire],
+    partitions: &'a [Partition],
 }
 
 impl Rows<'_> {
@@ -70,14 +73,14 @@ impl Rows<'_> {
         let grouping = Grouping::new(c, self.keys)?;
         let partial = |measure: &Measure<'_>| {
             let partial = Partial::of_rows(c, measure.aggregate.function, &measure.argument, measure.when)?;
-            (!measure.aggregate.distinct).then(|| partial.weighted(c, self.weight))
+            (!measure.aggregate.distinct).then_some(partial)
         };
         let partials: Vec<Option<Partial>> = measures.iter().map(partial).collect();
         let folded: Vec<Partial> = partials.iter().flatten().cloned().collect();
         if !self.is_cheaper_than_sort(grouping.size(), &folded) {
             return None;
         }
-        let (present, folded) = grouping.fold(c, self.shape, self.valid, &folded);
+        let (present, folded) = grouping.fold(c, self.shape, self.valid, &folded, self.partitions);
         let mut folded = folded.iter();
         let value = |(measure, partial): (&Measure<'_>, &Option<Partial>)| match partial {
             Some(_) => Some(folded.next()?.finish(c)),
@@ -120,7 +123,7 @@ impl Rows<'_> {
         let mut keys = grouping.keys(c);
         let once = Aggregate { distinct: false, ..measure.aggregate.clone() };
         let measure = Measure { aggregate: &once, argument: keys.pop()?, when: Wire::ONE };
-        Rows { keys: &keys, shape: grouping.shape(), valid, weight: &[Wire::ONE] }
+        Rows { keys: &keys, shape: grouping.shape(), valid, partitions: &[] }
             .aggregate(c, &[measure])?
             .1
             .pop()
@@ -134,7 +137,7 @@ impl Rows<'_> {
             return None;
         }
         let valid = word::all(c, &[self.valid, measure.when, !measure.argument.null]);
-        let sample = Sample { grouping, shape: self.shape, valid, weight: self.weight };
+        let sample = Sample { grouping, shape: self.shape, valid };
         Some(sample.percentile(c, measure.aggregate.function, &measure.argument))
     }
 }

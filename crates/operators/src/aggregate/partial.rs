@@ -97,15 +97,6 @@ impl Partial {
         Some(Partial { function, argument, parts })
     }
 
-    /// The state if each row were there `weight` times. A row of weight zero must not be valid.
-    pub fn weighted(mut self, c: &mut Circuit, weight: &[Wire]) -> Partial {
-        for part in self.parts.iter_mut().filter(|part| part.fold == Fold::Sum && weight != [Wire::ONE]) {
-            let product = Number::unsigned(&part.bits).narrowed().times(c, &Number::unsigned(weight));
-            part.bits = product.binary(c);
-        }
-        self
-    }
-
     /// The state of groups, given the fold of each part. It can be folded again.
     pub fn with_totals(&self, totals: Vec<Vec<Wire>>) -> Partial {
         let part = |(part, mut bits): (&Part, Vec<Wire>)| {

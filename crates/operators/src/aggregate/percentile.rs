@@ -24,8 +24,6 @@ pub(super) struct Sample<'a> {
     pub grouping: &'a Grouping,
     pub shape: Shape,
     pub valid: Wire,
-    /// How many times each row counts.
-    pub weight: &'a [Wire],
 }
 
 /// The bits in a digit, and the gates a row for all passes.
@@ -42,9 +40,9 @@ impl Sample<'_> {
     /// A percentile of `argument`, which is not NULL in the valid rows.
     pub fn percentile(&self, c: &mut Circuit, function: AggregateFunction, argument: &Value) -> Value {
         let grouping = self.grouping;
-        let weight = [self.weight.to_vec()];
         let total =
-            sums_by_class(c, self.shape, self.valid, grouping.code(), grouping.size(), &weight).remove(0);
+            sums_by_class(c, self.shape, self.valid, grouping.code(), grouping.size(), &[vec![Wire::ONE]])
+                .remove(0);
         let count = Number::unsigned(&total.bits);
         let value = match function {
             AggregateFunction::PercentileDisc {
@@ -83,9 +81,11 @@ impl Sample<'_> {
         let (mut rank, mut agrees, mut found) = (rank.binary(c), self.valid, Vec::new());
         let groups = self.grouping.size();
         for digit in flip(&bits).rchunks(cheapest_digit(self.shape, groups, bits.len()).0) {
-            let (code, weight) = ([digit, self.grouping.code()].concat(), [self.weight.to_vec()]);
+            let code = [digit, self.grouping.code()].concat();
             let counts =
-                sums_by_class(c, self.shape, agrees, &code, groups << digit.len(), &weight).remove(0).bits;
+                sums_by_class(c, self.shape, agrees, &code, groups << digit.len(), &[vec![Wire::ONE]])
+                    .remove(0)
+                    .bits;
             let digits = Digits::new(c, self.grouping.shape(), digit.len());
             let before = counts_before(c, &digits, &counts);
             let chosen;

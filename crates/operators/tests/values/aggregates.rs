@@ -97,13 +97,12 @@ fn plain_groups(
     rows: &[Row],
     keys: &[ColumnId],
     aggregates: &[(ColumnId, Aggregate)],
-    weight: ColumnId,
 ) -> Result<Vec<Vec<Cell>>, Stop> {
     let mut groups: BTreeMap<Vec<Cell>, Vec<&Row>> =
         keys.is_empty().then(Default::default).into_iter().collect();
     for row in rows {
         let group = groups.entry(keys.iter().map(|key| row[key].clone()).collect()).or_default();
-        group.extend(std::iter::repeat_n(row, row[&weight].number().to_usize().unwrap()));
+        group.push(row);
     }
     let row = |(keys, rows): (Vec<Cell>, Vec<&Row>)| {
         keys.into_iter()
@@ -126,16 +125,6 @@ fn check_random_query(world: &mut World) -> bool {
         keys.push(world.ids.fresh(key.ty()));
         columns.push((keys[keys.len() - 1], key));
     }
-    let by_id = Scalar::from(world.columns[0]).arithmetic(Arithmetic::Remainder, Scalar::integer(3));
-    let weight = world.ids.fresh(Type::Integer);
-    columns.push((
-        weight,
-        world.pick(&[
-            by_id.arithmetic(Arithmetic::Add, Scalar::integer(1)),
-            Scalar::integer(1),
-            Scalar::integer(1),
-        ]),
-    ));
     let aggregates: Vec<Aggregate> =
         (0..world.random.random_range(1..4)).map(|_| random_aggregate(world)).collect();
     let aggregates: Vec<_> =
@@ -147,12 +136,10 @@ fn check_random_query(world: &mut World) -> bool {
         keys.iter().map(|&column| SortKey { column, descending: false, nulls_first: false }).collect();
     let answer = world.answer(&shown, Page { keys: &order, ..Page::default() }, |c, faults, table| {
         let table = table.filter(c, faults, &filter).project(c, faults, &columns);
-        let weight = table.columns[&weight].number(c).binary(c);
-        aggregate_small(c, faults, &table, &keys, &aggregates, &weight)
+        aggregate_small(c, faults, &table, &keys, &aggregates, &[])
     });
     let Some(answer) = answer else { return false };
-    let expected =
-        select(world, &filter, &columns).and_then(|rows| plain_groups(&rows, &keys, &aggregates, weight));
+    let expected = select(world, &filter, &columns).and_then(|rows| plain_groups(&rows, &keys, &aggregates));
     compare(answer, expected, &shown, &(&columns[world.columns.len()..], &aggregates, &filter));
     true
 }
@@ -181,7 +168,7 @@ fn a_fraction_equals_itself_as_a_maximum() {
     for (comparison, holds) in [(Comparison::Eq, true), (Comparison::Lt, false), (Comparison::Gt, false)] {
         let columns = [(verdict, Scalar::from(most).compare(comparison, fraction(last.clone())))];
         let answer = world.answer(&[verdict], Page::default(), |c, faults, table| {
-            let table = aggregate_small(c, faults, &table, &[], &aggregates, &[trefoil_gates::Wire::ONE])?;
+            let table = aggregate_small(c, faults, &table, &[], &aggregates, &[])?;
             Some(table.project(c, faults, &columns))
         });
         assert_eq!(answer, Some(Ok(vec![vec![Cell::whole(holds)]])));

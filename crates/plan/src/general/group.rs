@@ -4,7 +4,7 @@ use trefoil_circuits::scan::Direction;
 use trefoil_circuits::word::{bits_for, resize};
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_operators::segments::{self, Segments};
-use trefoil_operators::{Fold, Ordered, Part, Partial, Table, Value, aggregate_small};
+use trefoil_operators::{Fold, Ordered, Part, Partial, Table, Value, aggregate_small, stored_partitions};
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, Comparison, JoinKind, Scalar, SortKey, Type};
 
 use super::condition::Term;
@@ -109,7 +109,8 @@ impl General<'_> {
         aggregates: &[(ColumnId, Aggregate)],
     ) -> Option<Table> {
         let is_allowed = self.options.counts_small_groups || keys.is_empty();
-        is_allowed.then(|| aggregate_small(self.c, self.faults, table, keys, aggregates, &[Wire::ONE]))?
+        let partitions = stored_partitions(self.c, self.schema, self.sizes, table.shape);
+        is_allowed.then(|| aggregate_small(self.c, self.faults, table, keys, aggregates, &partitions))?
     }
 
     /// The same aggregates, each of a new column of `table` and with no filter. So only that column

@@ -10,11 +10,15 @@
 //!    So the first steps, which are the long ones, take gates at those masks only, and the other
 //!    masks follow by XOR.
 
+mod runs;
+
 use trefoil_gates::{Circuit, Shape, Wire};
 
 use crate::add::{add, add_rippled, compress};
 use crate::reduce::{adder_chain, sum_across_chunks, sum_in_chunks, sum_rows_unresolved, sum_width};
 use crate::word::{self, bits_for};
+pub(crate) use runs::ones_in_runs;
+pub use runs::sums_by_part_and_class;
 
 /// The most counters times rows in one task, which bounds its memory. Tests reach a lower bound.
 const MOST_COUNTED_BITS: usize = if cfg!(test) { 1 << 17 } else { 1 << 31 };
@@ -25,6 +29,12 @@ pub struct Total {
     pub bits: Vec<Wire>,
     /// Ready as soon as `bits` are.
     pub is_nonzero: Wire,
+}
+
+impl Total {
+    fn of(c: &mut Circuit, [a, b]: &[Vec<Wire>; 2]) -> Total {
+        Total { bits: add(c, a, b, a.len()), is_nonzero: word::any(c, &[&a[..], b].concat()) }
+    }
 }
 
 /// For each number, its sum over the valid rows of each class. In those, `code` is below `classes`.
@@ -44,21 +54,32 @@ pub fn sums_by_class(
         };
         numbers.iter().map(sum).collect()
     } else {
-        // The other rows are one more class, which saves masking the numbers.
-        let code = word::mux(c, valid, code, &word::constant(classes as u128, bits_for(classes as u128)));
+        let code = with_invalid_class(c, valid, code, classes);
         let all_classes = classes + usize::from(valid != Wire::ONE);
         let to = task_shape(shape, all_classes * numbers.iter().map(Vec::len).sum::<usize>());
         let mut moved =
             |wires: &[Wire]| wires.iter().map(|&wire| c.rechunk(shape, wire, to)).collect::<Vec<_>>();
         let (code, numbers) = (moved(&code), numbers.iter().map(|number| moved(number)).collect::<Vec<_>>());
-        let counts = Counts::new(c, to, &code, all_classes, &numbers.concat());
+        let planes = counted_planes(&numbers.concat());
+        let ones = count_parities(c, to, &code, all_classes, &planes[1..]);
+        let counts = Counts::from_parities(c, to, planes, all_classes, 1, &ones);
         numbers.iter().map(|number| counts.sum(c, number, classes)).collect()
     };
-    let total = |[a, b]: &[Vec<Wire>; 2]| Total {
-        bits: add(c, a, b, a.len()),
-        is_nonzero: word::any(c, &[&a[..], b].concat()),
-    };
-    halves.iter().map(total).collect()
+    halves.iter().map(|halves| Total::of(c, halves)).collect()
+}
+
+/// The rows that are not valid are one more class, which saves masking the numbers.
+fn with_invalid_class(c: &mut Circuit, valid: Wire, code: &[Wire], classes: usize) -> Vec<Wire> {
+    word::mux(c, valid, code, &word::constant(classes as u128, bits_for(classes as u128)))
+}
+
+/// The `wanted` wires, once each and in order. [`Wire::ONE`] comes first.
+fn counted_planes(wanted: &[Wire]) -> Vec<Wire> {
+    let mut planes: Vec<Wire> =
+        wanted.iter().copied().chain([Wire::ONE]).filter(|&wire| wire != Wire::ZERO).collect();
+    planes.sort_unstable();
+    planes.dedup();
+    planes
 }
 
 /// Chunks short enough for a task to hold so many counters.
@@ -93,31 +114,34 @@ pub fn gates_per_row(classes: usize, planes: usize) -> usize {
 /// In each chunk, for each class, how many rows have each plane set.
 struct Counts {
     shape: Shape,
-    /// [`Wire::ONE`] comes first.
+    /// As [`counted_planes`] lists them.
     planes: Vec<Wire>,
-    /// The lanes of one plane: the number of classes, rounded up to a power of two.
+    /// The lanes of one class, which are counted side by side. A power of two.
+    stride: usize,
+    /// The lanes of one plane: those of all classes, rounded up to a power of two.
     block: usize,
     bits: Vec<Wire>,
 }
 
 impl Counts {
-    fn new(c: &mut Circuit, shape: Shape, code: &[Wire], classes: usize, wanted: &[Wire]) -> Counts {
-        let mut planes: Vec<Wire> =
-            wanted.iter().copied().chain([Wire::ONE]).filter(|&w| w != Wire::ZERO).collect();
-        planes.sort_unstable();
-        planes.dedup();
-        let block = classes.next_power_of_two();
-        let ones = count_parities(c, shape, code, classes, &planes[1..]);
+    /// `ones` has the lanes of each plane and mask in turn.
+    fn from_parities(
+        c: &mut Circuit,
+        shape: Shape,
+        planes: Vec<Wire>,
+        classes: usize,
+        stride: usize,
+        ones: &[Wire],
+    ) -> Counts {
+        let (used, block) = (classes * stride, classes.next_power_of_two() * stride);
         let padded = |&bit: &Wire| {
-            let lanes = |plane: usize| {
-                [(c.slice(bit, plane * classes, classes), classes), (Wire::ZERO, block - classes)]
-            };
+            let lanes = |plane: usize| [(c.slice(bit, plane * used, used), used), (Wire::ZERO, block - used)];
             let parts: Vec<_> = (0..planes.len()).flat_map(lanes).collect();
             c.concat(shape.chunks, &parts)
         };
-        let bits = ones.iter().map(padded).collect();
-        let mut counts = Counts { shape, planes, block, bits };
-        counts.undo_transform(c, classes);
+        let bits = if used == block { ones.to_vec() } else { ones.iter().map(padded).collect() };
+        let mut counts = Counts { shape, planes, stride, block, bits };
+        counts.undo_transform(c, used);
         counts
     }
 
@@ -126,10 +150,10 @@ impl Counts {
     }
 
     /// From the ones in each parity to the rows of each class. Every step reads only lanes whose
-    /// masks are subsets of its own, so the lanes past `classes` are never missed. The adders ripple,
+    /// masks are subsets of its own, so the lanes past those `used` are never missed. The adders ripple,
     /// and so run close behind the counter, which gives its low bits first.
-    fn undo_transform(&mut self, c: &mut Circuit, classes: usize) {
-        let (lanes, width, places) = (self.lanes(), self.bits.len(), self.block.ilog2());
+    fn undo_transform(&mut self, c: &mut Circuit, used: usize) {
+        let (lanes, width, places) = (self.lanes(), self.bits.len(), self.stride.ilog2()..self.block.ilog2());
         let half = lanes.with_len(lanes.len / 2);
         // Zeros less ones, in two's complement.
         let doubled = word::not(&[&[Wire::ZERO], &self.bits[..]].concat());
@@ -142,7 +166,7 @@ impl Counts {
         let is_own = c.each_chunk(lanes, |lane| lane < self.block);
         let with_plane = half_difference(c, &copies, &balance);
         balance = word::mux(c, is_own, &balance, &with_plane);
-        for place in 0..places {
+        for place in places.clone() {
             let (without, with): (Vec<_>, Vec<_>) =
                 balance.iter().map(|&bit| c.unzip(bit, 1 << place)).unzip();
             let with = half_difference(c, &without, &with);
@@ -150,9 +174,9 @@ impl Counts {
         }
 
         // Each lane now counts the rows that have all bits of its mask. Take out those that have more.
-        let is_class = c.each_chunk(lanes, |lane| lane % self.block < classes);
+        let is_class = c.each_chunk(lanes, |lane| lane % self.block < used);
         self.bits = word::mask(c, is_class, &balance[..width]);
-        for place in 0..places {
+        for place in places {
             let (all, with): (Vec<_>, Vec<_>) = self.bits.iter().map(|&bit| c.unzip(bit, 1 << place)).unzip();
             let without = add_rippled(c, &all, &word::not(&with), Wire::ONE, width);
             self.bits = without.iter().zip(with).map(|(&a, b)| c.zip(half, a, b, 1 << place)).collect();
@@ -164,15 +188,16 @@ impl Counts {
         if number.is_empty() {
             return [Vec::new(), Vec::new()];
         }
+        let lanes = classes * self.stride;
         let mut columns = vec![Vec::new(); sum_width(number.len(), self.shape.rows())];
         for (weight, bit) in number.iter().enumerate() {
             let Ok(plane) = self.planes.binary_search(bit) else { continue };
             for (column, &count) in columns[weight..].iter_mut().zip(&self.bits) {
-                column.push(c.slice(count, plane * self.block, classes));
+                column.push(c.slice(count, plane * self.block, lanes));
             }
         }
         let halves = compress(c, columns);
-        sum_across_chunks(c, self.shape.with_len(classes), halves)
+        sum_across_chunks(c, self.shape.with_len(lanes), halves)
     }
 }
 
@@ -185,36 +210,51 @@ fn half_difference(c: &mut Circuit, a: &[Wire], b: &[Wire]) -> Vec<Wire> {
 /// A wire for each mask: first of the code alone, and then of the code with each plane.
 type Spectrum = Vec<Vec<Wire>>;
 
-/// In each chunk, a lane for each wire of the [`Spectrum`] of parities, with the number of its ones.
-fn count_parities(
-    c: &mut Circuit,
-    mut shape: Shape,
-    code: &[Wire],
-    masks: usize,
-    planes: &[Wire],
-) -> Vec<Wire> {
-    let own = (0..masks).map(|mask| word::bit(code, mask.trailing_zeros() as usize)).collect();
-    let mut spectrum: Spectrum =
-        [own].into_iter().chain(planes.iter().map(|&plane| vec![plane; masks])).collect();
+/// What is linear in one step of counting a plane: see [`adder_chain`].
+type Chain<'a> = &'a dyn Fn(&mut Circuit, Shape, Wire) -> [Wire; 4];
 
-    let (mut degree, mut low_bits) = (1, Vec::new());
-    let most_ones = masks.ilog2() + u32::from(!planes.is_empty());
-    while 2 * degree < most_ones && shape.len > 1 {
-        let lowest = halve(c, shape, &mut spectrum, degree);
-        low_bits
-            .push(c.concat(shape.chunks, &lowest.iter().flatten().map(|&bit| (bit, 1)).collect::<Vec<_>>()));
-        (degree, shape.len) = (2 * degree, shape.len.div_ceil(2));
-    }
-    complete(c, &mut spectrum, degree);
+/// In each chunk, a lane for each wire of the [`Spectrum`] of parities, with the number of its ones.
+fn count_parities(c: &mut Circuit, shape: Shape, code: &[Wire], masks: usize, planes: &[Wire]) -> Vec<Wire> {
+    let (spectrum, lowest) = polynomial_steps(c, shape, code, masks, planes, usize::MAX, &adder_chain);
+    let packed = |bits: &Spectrum| {
+        c.concat(shape.chunks, &bits.iter().flatten().map(|&bit| (bit, 1)).collect::<Vec<_>>())
+    };
+    let low_bits: Vec<Wire> = lowest.iter().map(packed).collect();
+    let shape = shape.with_len(shape.len.div_ceil(1 << lowest.len()));
     let groups: Vec<Vec<Wire>> = spectrum.iter().flatten().map(|&plane| vec![plane]).collect();
     // The halves of a count have no place in common.
     let [a, b] = sum_in_chunks(c, shape, &groups, bits_for(shape.len as u128));
     [low_bits, word::xor(c, &a, &b)].concat()
 }
 
+/// The steps of counting the parities in which their low degree saves gates, up to `most_steps`. Returns
+/// the carries that are left, and the lowest bits of each step.
+fn polynomial_steps(
+    c: &mut Circuit,
+    mut shape: Shape,
+    code: &[Wire],
+    masks: usize,
+    planes: &[Wire],
+    most_steps: usize,
+    chain: Chain<'_>,
+) -> (Spectrum, Vec<Spectrum>) {
+    let own = (0..masks).map(|mask| word::bit(code, mask.trailing_zeros() as usize)).collect();
+    let mut spectrum: Spectrum =
+        [own].into_iter().chain(planes.iter().map(|&plane| vec![plane; masks])).collect();
+
+    let (mut degree, mut lowest) = (1, Vec::new());
+    let most_ones = masks.ilog2() + u32::from(!planes.is_empty());
+    while 2 * degree < most_ones && shape.len > 1 && lowest.len() < most_steps {
+        lowest.push(halve(c, shape, &mut spectrum, degree, chain));
+        (degree, shape.len) = (2 * degree, shape.len.div_ceil(2));
+    }
+    complete(c, &mut spectrum, degree);
+    (spectrum, lowest)
+}
+
 /// One step of counting planes of `degree`, which become their carries. Returns the counts' lowest
 /// bits. Planes and carries are right only at the masks that fix them.
-fn halve(c: &mut Circuit, shape: Shape, spectrum: &mut Spectrum, degree: u32) -> Spectrum {
+fn halve(c: &mut Circuit, shape: Shape, spectrum: &mut Spectrum, degree: u32, chain: Chain<'_>) -> Spectrum {
     let (rows, masks) = (spectrum.len(), spectrum[0].len());
     let fixing = |degree: u32| {
         let all = (0..rows).flat_map(move |row| (0..masks).map(move |mask| (row, mask)));
@@ -222,7 +262,7 @@ fn halve(c: &mut Circuit, shape: Shape, spectrum: &mut Spectrum, degree: u32) ->
     };
     let mut parts: [Spectrum; 4] = std::array::from_fn(|_| spectrum.clone());
     for (row, mask) in fixing(degree) {
-        for (part, wire) in parts.iter_mut().zip(adder_chain(c, shape, spectrum[row][mask])) {
+        for (part, wire) in parts.iter_mut().zip(chain(c, shape, spectrum[row][mask])) {
             part[row][mask] = wire;
         }
     }

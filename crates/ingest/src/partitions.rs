@@ -1,0 +1,31 @@
+//! The further orders of each chunk, which a merge works out last.
+
+use trefoil_bits::Plane;
+use trefoil_circuits::partition::Partition;
+use trefoil_gates::plain::evaluate;
+use trefoil_gates::{Circuit, Shape, Wire};
+use trefoil_schema::{Layout, PartitionLayout};
+
+/// Fills in the planes of the layout's partitions, if chunks of this shape have them.
+pub(crate) fn derive(c: &mut Circuit, layout: &Layout, shape: Shape, planes: &mut [Wire]) {
+    for stored in layout.partitions.iter().filter(|_| PartitionLayout::is_kept(shape.len)) {
+        let copied: Vec<Wire> = stored.copied.iter().map(|&plane| planes[plane]).collect();
+        let partition = Partition::new(c, shape, &planes[stored.key.clone()], &copied);
+        planes[stored.planes.clone()].copy_from_slice(&partition.store(c, stored.planes.len()));
+    }
+}
+
+/// The same on plain bits. Switches have no simpler definition than the circuit that sets them.
+pub(crate) fn derive_plain(layout: &Layout, chunk_len: usize, planes: &mut [Plane]) {
+    let numbers = || layout.partitions.iter().flat_map(|partition| partition.planes.clone());
+    let (mut c, shape) = (Circuit::new(), Shape::new(planes[0].len() / chunk_len, chunk_len));
+    if shape.chunks == 0 || !PartitionLayout::is_kept(chunk_len) {
+        numbers().for_each(|number| planes[number] = Plane::zeros(shape.rows()));
+        return;
+    }
+    let mut wires: Vec<Wire> = (0..layout.planes).map(|plane| c.stored(0, plane, shape)).collect();
+    derive(&mut c, layout, shape, &mut wires);
+    let graph = c.finish(&[(shape, numbers().map(|number| wires[number]).collect())]);
+    let made = evaluate(&graph, |_, plane, chunk| planes[plane].slice(chunk * chunk_len, chunk_len));
+    numbers().zip(made.concat()).for_each(|(number, plane)| planes[number] = plane);
+}

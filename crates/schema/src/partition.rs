@@ -1,0 +1,92 @@
+//! The further orders that each merge stores. Which there are follows from the schema alone.
+//!
+//! Each costs a night about 30 gates a row for every plane that it copies, so a family has at most two,
+//! both for its widest dated table. One is by the low bits of that table's widest code, and makes counts
+//! by the code cheap. The other is by a category, with copies of the amounts, and makes their sums cheap.
+
+use std::ops::{Range, RangeInclusive};
+
+use crate::{Column, Encoding, Field, Table, TableLayout, Type};
+
+/// The bits that rows are ordered by.
+const KEY_BITS: usize = 3;
+/// Narrower codes are counted cheaply as they lie. Wider ones have too many values to be counted.
+const CODE_BITS: Range<usize> = 8..14;
+/// A wider whole number is taken for an identifier.
+const MOST_AMOUNT_BITS: usize = 16;
+const MOST_COPIED: usize = 48;
+/// With shorter chunks a timeline is so small that a partition's rounds cost more than it saves.
+const CHUNK_LENS: RangeInclusive<usize> = 1 << 19..=1 << 20;
+
+/// An order of each chunk's rows by some planes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PartitionLayout {
+    pub key: Range<usize>,
+    /// The planes that are also kept in this order.
+    pub copied: Vec<usize>,
+    /// Where the switches and the copies are. All zero unless [`PartitionLayout::is_kept`].
+    pub planes: Range<usize>,
+}
+
+impl PartitionLayout {
+    /// Whether a timeline in such chunks has its partitions.
+    pub fn is_kept(chunk_len: usize) -> bool {
+        CHUNK_LENS.contains(&chunk_len)
+    }
+}
+
+/// Lays out a family's partitions from the plane `next` on, and moves `next` past them.
+pub(crate) fn for_family(
+    tables: &[Table],
+    members: &[TableLayout],
+    next: &mut usize,
+) -> Vec<PartitionLayout> {
+    let dated = members.iter().filter(|member| tables[member.table].order_column.is_some());
+    let width = |member: &&TableLayout| member.columns.iter().flat_map(Field::planes).count();
+    let Some(member) = dated.max_by_key(width) else { return Vec::new() };
+    let table = &tables[member.table];
+    let is_payload = |&number: &usize| ![table.key_column, table.order_column].contains(&Some(number));
+    let columns = || {
+        (0..table.columns.len())
+            .filter(is_payload)
+            .map(|number| (&table.columns[number], &member.columns[number]))
+    };
+    let widest_code = |bits: Range<usize>| {
+        let codes = columns().filter(|(column, field)| is_code(column) && bits.contains(&field.value.len()));
+        codes.map(|(_, field)| field.value.clone()).max_by_key(Range::len)
+    };
+    let mut amounts = Vec::new();
+    for (_, field) in columns().filter(|(column, _)| is_amount(column)) {
+        if amounts.len() + field.sort_planes().count() <= MOST_COPIED {
+            amounts.extend(field.sort_planes());
+        }
+    }
+    let by_code =
+        widest_code(CODE_BITS).map(|code| (code.start..code.start + KEY_BITS, code.skip(KEY_BITS).collect()));
+    let by_category = widest_code(KEY_BITS..KEY_BITS + 1).filter(|_| !amounts.is_empty()).zip(Some(amounts));
+    let place = |(key, copied): (Range<usize>, Vec<usize>)| {
+        // Nine blocks of an eighth of a chunk, half a plane for each layer, and a plane for the runs.
+        let layers = (CHUNK_LENS.end() / 8).ilog2() as usize;
+        let planes = (9 * (layers * key.len() + 2 * copied.len())).div_ceil(16) + 1;
+        *next += planes;
+        PartitionLayout { key, copied, planes: *next - planes..*next }
+    };
+    by_code.into_iter().chain(by_category).map(place).collect()
+}
+
+/// Whether rows are likely to be grouped by the column.
+fn is_code(column: &Column) -> bool {
+    let is_listed = matches!(column.encoding, Encoding::Dictionary(_));
+    !column.nullable && (is_listed || matches!(column.ty, Type::SmallInt | Type::Integer | Type::BigInt))
+}
+
+/// Whether the column is likely to be summed.
+fn is_amount(column: &Column) -> bool {
+    match column.ty {
+        Type::Decimal { .. } => true,
+        Type::SmallInt | Type::Integer | Type::BigInt => {
+            column.nullable && column.encoding.bits() <= MOST_AMOUNT_BITS
+        }
+        _ => false,
+    }
+}
