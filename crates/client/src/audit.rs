@@ -168,7 +168,11 @@ mod tests {
     use super::*;
 
     fn asked(key: &PrivateKey, sql: &str) -> Question {
-        let request = Request { nonce: Digest::default(), sql: sql.into(), least_snapshot: 0 };
+        let request = Request {
+            nonce: Digest::default(),
+            sql: sql.into(),
+            reading: trefoil_node::query::Reading::Newest { at_least: 0 },
+        };
         let (researcher, signature) = ("ada".into(), request.sign(key));
         Question { researcher, key: key.public(), request, signature, snapshot: Position::default() }
     }

@@ -1,7 +1,9 @@
 //! What hospitals and researchers run: upload and query.
 
 pub mod audit;
+pub mod errands;
 pub mod explain;
+pub mod export;
 pub mod files;
 pub mod query;
 pub mod synth;

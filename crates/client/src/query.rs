@@ -1,22 +1,21 @@
 //! Asks all three parties a query, and puts the result together. It exists in the clear nowhere else.
 
-use std::time::Duration;
-
 use futures::StreamExt;
+use futures::stream::{BoxStream, SelectAll, select_all};
 use serde::Serialize;
 use trefoil_bits::Plane;
 use trefoil_mpc::Shared;
 use trefoil_node::jobs::{Delivery, Outcome};
 pub use trefoil_node::query::Progress;
-use trefoil_node::query::{Admission, Ask, Refusal, Reply, Request};
+use trefoil_node::query::{Admission, Ask, Errand, Reading, Refusal, Reply, Request, Ticket};
 use trefoil_operators::{DataError, Rows};
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
 use trefoil_wire::tether::{Heard, Tether};
 use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Sender, Service, random_bytes};
 
-/// How long a party may be silent: enough for its coordinator to restart, or a standby to take over.
-const PATIENCE: Duration = Duration::from_secs(8);
+use crate::errands::{Errands, PATIENCE};
+
 /// How often a query is sent afresh because a snapshot had reached some parties and not others.
 const MAX_SUBMISSIONS: usize = 20;
 /// A party has one result for each attempt at the last task that it has verified.
@@ -64,6 +63,16 @@ pub enum QueryError {
     Failed(#[from] Failure),
 }
 
+impl QueryError {
+    /// One party's refusal. All three find the same fault in a text, so there the party is not named.
+    pub(crate) fn at(refusal: Refusal, party: Party) -> QueryError {
+        match refusal {
+            Refusal::Failed(failure) => failure.at(party).into(),
+            sql => sql.into(),
+        }
+    }
+}
+
 impl From<Refusal> for QueryError {
     fn from(refusal: Refusal) -> QueryError {
         match refusal {
@@ -73,28 +82,105 @@ impl From<Refusal> for QueryError {
     }
 }
 
-/// Runs a query on a snapshot no older than the newest that any party has. Dropping the future cancels it.
+/// Runs a query on the kept snapshot `pinned`, or else on one no older than the newest that any party has.
+/// Dropping the future cancels it.
 pub async fn run(
     profile: &Profile,
     sql: &str,
+    pinned: Option<u64>,
     mut progress: impl FnMut(Progress),
 ) -> Result<Answer, QueryError> {
-    let endpoint = Endpoint::client(profile).map_err(Failure::from)?;
-    let mut least_snapshot = 0;
-    for _ in 0..MAX_SUBMISSIONS {
-        let request = Request { nonce: Digest(random_bytes()), sql: sql.to_owned(), least_snapshot };
-        let submit = Ask::Submit(request.clone(), request.sign(&profile.key));
-        match follow(&endpoint, &submit, &mut progress).await? {
-            Ending::Answered(answer) => return Ok(answer),
-            Ending::SnapshotsDiffer { newest } => least_snapshot = newest,
+    let mut submissions = Submissions::new(profile, sql, pinned)?;
+    loop {
+        let (submission, admission) = submissions.next_admitted(&mut progress).await?;
+        if let Some(outcomes) = submission.outcomes() {
+            return Answer::of(&admission, outcomes);
         }
     }
-    Err(Failure::Unavailable("the parties do not agree on the newest snapshot".into()).into())
 }
 
-enum Ending {
-    Answered(Answer),
-    SnapshotsDiffer { newest: u64 },
+/// Starts a query as [`run`] does, and leaves it to the parties. [`crate::errands::Errands::fetch`] gets its result.
+pub async fn detach(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result<Ticket, QueryError> {
+    let mut submissions = Submissions::new(profile, sql, pinned)?;
+    let ticket = submissions.next_admitted(&mut |_| ()).await?.0.ticket;
+    let errands = Errands::new(profile)?;
+    if let Err(failure) = errands.all::<()>(&Errand::Detach(ticket)).await {
+        // What cannot be taken back now fails for want of the third party, and expires.
+        _ = errands.discard(ticket).await;
+        return Err(failure.into());
+    }
+    Ok(ticket)
+}
+
+/// One query, which is sent afresh until all three parties have admitted it on the same snapshot.
+struct Submissions<'a> {
+    profile: &'a Profile,
+    endpoint: Endpoint,
+    sql: &'a str,
+    reading: Reading,
+    sent: usize,
+    current: Option<Submission>,
+}
+
+impl<'a> Submissions<'a> {
+    fn new(profile: &'a Profile, sql: &'a str, pinned: Option<u64>) -> Result<Self, Failure> {
+        let reading = pinned.map_or(Reading::Newest { at_least: 0 }, Reading::Kept);
+        Ok(Self { profile, endpoint: Endpoint::client(profile)?, sql, reading, sent: 0, current: None })
+    }
+
+    /// Listens until there is news after which all three parties agree on the query.
+    async fn next_admitted(
+        &mut self,
+        progress: &mut impl FnMut(Progress),
+    ) -> Result<(&Submission, Admission), QueryError> {
+        loop {
+            let mut submission = self.current.take().map_or_else(|| self.submit(), Ok)?;
+            submission.hear(progress).await?;
+            let [Some(a), Some(b), Some(c)] = submission.said.each_ref().map(|said| said.admission.as_ref())
+            else {
+                self.current = Some(submission);
+                continue;
+            };
+            let numbers = [a, b, c].map(|admission| admission.snapshot.number);
+            match &mut self.reading {
+                Reading::Kept(number) if numbers != [*number; PARTIES] => {
+                    return Err(Failure::Tampered("a party read another snapshot".into()).into());
+                }
+                Reading::Newest { at_least } if numbers != [numbers[0]; PARTIES] => {
+                    *at_least = numbers.into_iter().fold(0, u64::max);
+                }
+                _ => {
+                    let admission = alike([a, b, c])?.clone();
+                    return Ok((self.current.insert(submission), admission));
+                }
+            }
+        }
+    }
+
+    fn submit(&mut self) -> Result<Submission, Failure> {
+        self.sent += 1;
+        if self.sent > MAX_SUBMISSIONS {
+            return Err(Failure::Unavailable("the parties do not agree on the newest snapshot".into()));
+        }
+        let request = Request { nonce: Digest(random_bytes()), sql: self.sql.into(), reading: self.reading };
+        let (ticket, signature) = (request.ticket(), request.sign(&self.profile.key));
+        let replies_of = |party| {
+            let tether = Tether::new(&self.endpoint, party, Service::Query);
+            let submit = Ask::Submit(request.clone(), signature.clone());
+            let next = move |mut attachment: Attachment| async move {
+                Some(((party, attachment.next().await), attachment))
+            };
+            futures::stream::unfold(Attachment { tether, party, submit, sender: None }, next).boxed()
+        };
+        Ok(Submission { ticket, replies: select_all((0..PARTIES).map(replies_of)), said: Default::default() })
+    }
+}
+
+/// One request, on its way at the three parties. Dropping it cancels it, unless it is detached.
+struct Submission {
+    ticket: Ticket,
+    replies: SelectAll<BoxStream<'static, (Party, Result<Reply, Failure>)>>,
+    said: [Said; PARTIES],
 }
 
 /// What one party has said.
@@ -105,24 +191,11 @@ struct Said {
     outcomes: Vec<Outcome>,
 }
 
-/// Submits one request, and listens to the three parties until they have ended it.
-async fn follow(
-    endpoint: &Endpoint,
-    submit: &Ask,
-    progress: &mut impl FnMut(Progress),
-) -> Result<Ending, QueryError> {
-    let replies_of = |party| {
-        let attachment =
-            Attachment { tether: Tether::new(endpoint, party, Service::Query), party, sender: None };
-        let next = move |mut attachment: Attachment| async move {
-            Some(((party, attachment.next(submit).await), attachment))
-        };
-        Box::pin(futures::stream::unfold(attachment, next))
-    };
-    let mut replies = futures::stream::select_all((0..PARTIES).map(replies_of));
-    let mut said: [Said; PARTIES] = Default::default();
-    loop {
-        let (party, reply) = replies.next().await.expect("the streams never end");
+impl Submission {
+    /// Takes in the next reply of any party.
+    async fn hear(&mut self, progress: &mut impl FnMut(Progress)) -> Result<(), QueryError> {
+        let (party, reply) = self.replies.next().await.expect("the streams never end");
+        let said = &mut self.said;
         match reply? {
             Reply::Progress(now) => {
                 said[party].progress = now;
@@ -140,41 +213,40 @@ async fn follow(
             Reply::Shares(_) => {
                 return Err(Failure::Tampered("it sent too many results".into()).at(party).into());
             }
-            Reply::Refused(Refusal::Failed(failure)) => return Err(failure.at(party).into()),
-            Reply::Refused(refusal) => return Err(refusal.into()),
+            Reply::Refused(refusal) => return Err(QueryError::at(refusal, party)),
         }
-        if let Some(ending) = conclude(&said)? {
-            return Ok(ending);
-        }
+        Ok(())
+    }
+
+    /// Each party's outcome of the same attempts, if there is one yet.
+    fn outcomes(&self) -> Option<[&Outcome; PARTIES]> {
+        let with_the_same_lineage = |first: &Outcome| {
+            let [a, b, c] =
+                self.said.each_ref().map(|said| said.outcomes.iter().find(|it| it.lineage == first.lineage));
+            Some([a?, b?, c?])
+        };
+        self.said[0].outcomes.iter().find_map(with_the_same_lineage)
     }
 }
 
-/// How the request has ended, if it has.
-fn conclude(said: &[Said; PARTIES]) -> Result<Option<Ending>, QueryError> {
-    let [Some(a), Some(b), Some(c)] = said.each_ref().map(|said| said.admission.as_ref()) else {
-        return Ok(None);
-    };
-    let numbers = [a, b, c].map(|admission| admission.snapshot.number);
-    if numbers != [a.snapshot.number; PARTIES] {
-        return Ok(Some(Ending::SnapshotsDiffer { newest: numbers.into_iter().fold(0, u64::max) }));
+/// The admission that all three parties gave.
+pub(crate) fn alike([a, b, c]: [&Admission; PARTIES]) -> Result<&Admission, Failure> {
+    let different = || Failure::Tampered("the parties compiled the query differently".into());
+    (a == b && a == c).then_some(a).ok_or_else(different)
+}
+
+impl Answer {
+    /// Puts together three outcomes of one lineage.
+    pub(crate) fn of(admission: &Admission, outcomes: [&Outcome; PARTIES]) -> Result<Answer, QueryError> {
+        let traffic = outcomes.map(|outcome| outcome.traffic);
+        let stats = Stats {
+            snapshot: admission.snapshot.number,
+            bytes_sent: traffic.map(|traffic| traffic.bytes_sent),
+            bytes_wasted: traffic.iter().fold(0, |sum, traffic| traffic.bytes_wasted.saturating_add(sum)),
+            rounds: traffic.iter().fold(0, |most, traffic| traffic.rounds.max(most)),
+        };
+        Ok(Answer { rows: admission.layout.decode(&reconstruct(outcomes)?)?, stats })
     }
-    if a != b || a != c {
-        return Err(Failure::Tampered("the parties compiled the query differently".into()).into());
-    }
-    let with_the_same_lineage = |first: &'_ Outcome| {
-        let [a, b, c] =
-            said.each_ref().map(|said| said.outcomes.iter().find(|other| other.lineage == first.lineage));
-        Some([a?, b?, c?])
-    };
-    let Some(outcomes) = said[0].outcomes.iter().find_map(with_the_same_lineage) else { return Ok(None) };
-    let traffic = outcomes.map(|outcome| outcome.traffic);
-    let stats = Stats {
-        snapshot: a.snapshot.number,
-        bytes_sent: traffic.map(|traffic| traffic.bytes_sent),
-        bytes_wasted: traffic.iter().fold(0, |sum, traffic| traffic.bytes_wasted.saturating_add(sum)),
-        rounds: traffic.iter().fold(0, |most, traffic| traffic.rounds.max(most)),
-    };
-    Ok(Some(Ending::Answered(Answer { rows: a.layout.decode(&reconstruct(outcomes)?)?, stats })))
 }
 
 /// Gets each share from both its holders, of whom at least one is honest, and compares them.
@@ -203,15 +275,16 @@ fn shares(outcome: &Outcome) -> Option<Vec<Shared>> {
 struct Attachment {
     tether: Tether,
     party: Party,
+    submit: Ask,
     sender: Option<Sender>,
 }
 
 impl Attachment {
-    async fn next(&mut self, submit: &Ask) -> Result<Reply, Failure> {
+    async fn next(&mut self) -> Result<Reply, Failure> {
         let reply = async {
             loop {
                 match self.tether.next().await? {
-                    Heard::Connected(sender) => self.sender.insert(sender).post(submit),
+                    Heard::Connected(sender) => self.sender.insert(sender).post(&self.submit),
                     Heard::Message(reply) => return Ok(reply),
                 }
             }

@@ -52,6 +52,31 @@ pub struct CoordinatorConfig {
     /// How much each researcher may ask.
     #[serde(default)]
     pub quota: Quota,
+    /// How much it keeps for researchers.
+    #[serde(default)]
+    pub retention: Retention,
+}
+
+/// The bounds on what a party keeps at researchers' request. Each party sets its own, and the strictest binds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Retention {
+    /// The most kept snapshots. Each takes as much room as the newest.
+    pub snapshots: usize,
+    /// The most that one researcher may hold.
+    pub snapshots_each: usize,
+    /// The longest hold. It can be renewed.
+    pub snapshot_days: u32,
+    /// The most detached queries of one researcher, running or waiting to be fetched.
+    pub results_each: usize,
+    /// How long after its start a detached query is deleted.
+    pub result_days: u32,
+}
+
+impl Default for Retention {
+    fn default() -> Self {
+        Self { snapshots: 4, snapshots_each: 2, snapshot_days: 730, results_each: 32, result_days: 7 }
+    }
 }
 
 /// A worker's own settings.

@@ -12,7 +12,7 @@ use trefoil_wire::{Channel, Endpoint, Service, rpc};
 use crate::audit::Audit;
 use crate::jobs::Jobs;
 use crate::ledger::{Ledger, Parts, Pinned};
-use crate::query::Queries;
+use crate::query::{Detached, Queries};
 use crate::scheduler::service::Door;
 use crate::scheduler::{self, SCHEDULING_PARTY};
 use crate::{Config, CoordinatorConfig, NodeError, Status};
@@ -23,7 +23,7 @@ const ELECTION_PATIENCE: Duration = Duration::from_millis(1500);
 struct Coordinator {
     jobs: Jobs,
     ledger: Arc<Ledger>,
-    queries: Queries,
+    queries: Arc<Queries>,
     audit: Arc<Audit>,
     /// In the party that schedules.
     scheduler: Option<Door>,
@@ -39,6 +39,7 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, endpoint: Endpoint) -
 
     let serve = async {
         let audit = Audit::open(term.clone(), own.quota.clone()).await?;
+        let detached = Detached::open(term.clone(), &config.store, own.retention.clone()).await?;
         let jobs = Jobs::new(&endpoint, &config.store)?;
         let (endpoint, term, signing_key) = (endpoint.clone(), term.clone(), own.signing_key.clone());
         let parts = Parts {
@@ -56,19 +57,28 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, endpoint: Endpoint) -
 
         let (door, schedule) = scheduler::service::start(jobs.clone());
         let scheduler = (endpoint.party() == SCHEDULING_PARTY).then_some(door);
-        let queries =
-            Queries::new(jobs.clone(), ledger.clone(), audit.clone(), schema, config.network.policy);
+        let policy = config.network.policy;
+        let queries = Queries::new(jobs.clone(), ledger.clone(), audit.clone(), detached, schema, policy);
+        queries.resume_detached().await;
         let coordinator = Arc::new(Coordinator {
             jobs: jobs.clone(),
             ledger: ledger.clone(),
-            queries,
+            queries: queries.clone(),
             audit: audit.clone(),
             scheduler,
         });
         let listen =
             endpoint.listen(listener, move |service, channel| coordinator.clone().serve(service, channel));
         let (attend, roster) = (jobs.attend(&endpoint), jobs.keep_roster(&term));
-        tokio::join!(listen, attend, roster, schedule, ledger.run(), audit.keep_writing());
+        tokio::join!(
+            listen,
+            attend,
+            roster,
+            schedule,
+            ledger.run(),
+            audit.keep_writing(),
+            queries.sweep_detached()
+        );
         Ok(())
     };
     tokio::select! {
@@ -82,6 +92,7 @@ impl Coordinator {
         match (service, &self.scheduler) {
             (Service::Status, _) => channel.sender.post(&self.status()),
             (Service::Query, _) => self.queries.serve(channel).await,
+            (Service::Keep, _) => self.queries.serve_errands(channel).await,
             (Service::Storage, _) => self.ledger.clone().serve(channel).await,
             (Service::Work, _) => self.jobs.serve_worker(channel).await,
             (Service::Mend, _) => {

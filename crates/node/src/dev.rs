@@ -76,6 +76,7 @@ impl DevNetwork {
             catalog: self.location(party, Servers::catalog, &party_dir.join("catalog")),
             signing_key: self.signing_keys[party].clone(),
             quota: Default::default(),
+            retention: Default::default(),
         });
         self.node(party, Role::Coordinator, duty, party_dir)
     }

@@ -17,7 +17,7 @@ mod worker;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 
-pub use config::{Config, CoordinatorConfig, Duty, WorkerConfig};
+pub use config::{Config, CoordinatorConfig, Duty, Retention, WorkerConfig};
 pub use status::{Status, WorkerStatus};
 use trefoil_store::StoreError;
 use trefoil_wire::{Endpoint, Revocations, WireError};

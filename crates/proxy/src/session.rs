@@ -109,7 +109,7 @@ impl Session {
             return rows;
         }
         let (sql, prefix_len) = self.spelled_out(text, self.settings_text());
-        let answer = query::run(&self.network.profile, &sql, progress).await;
+        let answer = query::run(&self.network.profile, &sql, None, progress).await;
         Ok(answer.map_err(|error| Error::of_query(error, prefix_len, text.text))?.rows)
     }
 

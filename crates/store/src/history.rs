@@ -94,6 +94,12 @@ impl History {
         self.batches().filter(|(_, fate)| fate.withdrawn.is_none()).map(|(batch, _)| batch)
     }
 
+    /// A batch that is in the snapshot with this number, and has been withdrawn since.
+    pub fn withdrawn_from(&self, number: u64) -> Option<&BatchName> {
+        let mut withdrawn = self.after(number).flat_map(|entry| &entry.snapshot.change.withdrawn);
+        withdrawn.find(|name| self.batches.get(name).is_some_and(|(fate, _)| fate.added.number <= number))
+    }
+
     /// All that a party must hold to serve the snapshots from number `oldest` on, and to merge anew.
     pub fn datasets_since(&self, oldest: u64) -> impl Iterator<Item = &Dataset> {
         let timelines = self.after(oldest.saturating_sub(1)).flat_map(|entry| &entry.snapshot.timelines);

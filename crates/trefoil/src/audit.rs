@@ -4,15 +4,12 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use trefoil_client::audit::{Account, AuditedQuery, Ending, audit};
-use trefoil_schema::Datum;
 use trefoil_store::Position;
 use trefoil_wire::PARTIES;
 
 use crate::failure::{Exit, Failure};
 use crate::files::{self, ProfileOption};
-use crate::output::grid;
-
-const SHOWN_SQL_CHARS: usize = 70;
+use crate::output::{excerpt, grid, moment};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -56,16 +53,10 @@ fn row(query: &AuditedQuery) -> Vec<String> {
         Account::Ended(Ending::NotAnswered(_)) => "not answered",
         Account::Ended(Ending::Abandoned) => "abandoned",
     };
-    // Both come from others, and must not steer the auditor's terminal.
-    let shown = |text: &str| -> String {
-        let words = text.split(|c: char| c.is_whitespace() || c.is_control()).filter(|word| !word.is_empty());
-        words.collect::<Vec<_>>().join(" ").chars().take(SHOWN_SQL_CHARS).collect()
-    };
-    let time = Datum::Timestamp(i64::from(u32::try_from(query.time_s).unwrap_or(0)) * 1_000_000);
-    let start = [time.to_string(), shown(&query.researcher), query.snapshot.to_string()];
+    let start = [moment(query.time_s), excerpt(&query.researcher), query.snapshot.to_string()];
     start
         .into_iter()
         .chain(query.accounts.iter().map(|it| word(it).to_owned()))
-        .chain([shown(&query.sql)])
+        .chain([excerpt(&query.sql)])
         .collect()
 }

@@ -69,7 +69,7 @@ async fn journey(arguments: &Arguments, folder: &Folder, files: &Path) -> Result
         .join("\n");
     println!("\n{sql}\n");
     let started = Instant::now();
-    let answer = query::ask(&Profile::load(&folder.profile("researcher"))?, &sql).await?;
+    let answer = query::ask(&Profile::load(&folder.profile("researcher"))?, &sql, None).await?;
     let seconds = started.elapsed().as_secs_f64();
     output::print(&answer.rows, Format::Table)?;
     println!("Rows with fewer than {} patients are left out, as the query asks.", dev::MIN_CELL);

@@ -7,6 +7,7 @@ mod explain;
 mod failure;
 mod files;
 mod hospital;
+mod keeping;
 mod output;
 mod progress;
 mod proxy;
@@ -18,9 +19,10 @@ mod synth;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 
 use failure::{Blame, Failure};
+use files::ProfileOption;
 
 /// Planes are made and dropped by the million, and the system's allocator returns each to the kernel.
 #[global_allocator]
@@ -36,6 +38,15 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Ask a query
     Query(query::Arguments),
+    /// Wait for the answer of a detached query
+    Fetch(query::Fetch),
+    /// List your detached queries
+    Tickets(ProfileOption),
+    /// Cancel a detached query, or delete its answer
+    Discard(keeping::Discard),
+    /// Keep a snapshot, so that figures can be made again after later uploads
+    #[command(subcommand)]
+    Snapshots(keeping::Snapshots),
     /// Show a query's plan and what it will cost, without running it
     Explain(explain::Arguments),
     /// Serve PostgreSQL clients on this machine
@@ -68,12 +79,18 @@ enum Command {
     Synth(synth::Arguments),
     /// Start a network, load 18 hospitals, answer a query, check the answer, and clean up
     Demo(demo::Arguments),
+    /// Print a script that completes these commands in your shell
+    Completions { shell: clap_complete::Shell },
 }
 
 impl Command {
     async fn run(self) -> Result<(), Failure> {
         match self {
             Command::Query(arguments) => query::run(arguments).await,
+            Command::Fetch(arguments) => query::fetch(arguments).await,
+            Command::Tickets(profile) => keeping::tickets(profile).await,
+            Command::Discard(arguments) => keeping::discard(arguments).await,
+            Command::Snapshots(command) => keeping::snapshots(command).await,
             Command::Explain(arguments) => explain::run(arguments).await,
             Command::Proxy(arguments) => proxy::run(arguments).await,
             Command::Upload(arguments) => hospital::upload(arguments).await,
@@ -88,6 +105,11 @@ impl Command {
             Command::Dev(command) => dev::run(command).await,
             Command::Synth(arguments) => synth::run(arguments),
             Command::Demo(arguments) => demo::run(arguments).await,
+            Command::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Command::command(), "trefoil", &mut script);
+                output::print_bytes(&script)
+            }
         }
     }
 

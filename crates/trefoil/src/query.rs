@@ -1,7 +1,9 @@
-//! `trefoil query`.
+//! `trefoil query` and `trefoil fetch`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
+use trefoil_client::errands::{Errands, Ticket};
 use trefoil_client::query::{self, Answer, Progress, QueryError};
 use trefoil_wire::Profile;
 
@@ -9,6 +11,9 @@ use crate::failure::{Blame, Exit, Failure};
 use crate::files::{self, ProfileOption};
 use crate::output::{self, Format};
 use crate::progress::Line;
+
+/// Time for a cancel to leave this machine. If it does not, the parties stop the query two seconds later.
+const FAREWELL: Duration = Duration::from_millis(50);
 
 /// A query's text, given in one of two ways.
 #[derive(clap::Args)]
@@ -27,39 +32,104 @@ impl Text {
     }
 }
 
+/// Where an answer goes.
 #[derive(clap::Args)]
-pub struct Arguments {
-    #[command(flatten)]
-    profile: ProfileOption,
+struct Destination {
     /// How to write the answer
     #[arg(long, default_value = "table")]
     format: Format,
     /// Write the snapshot, bytes and rounds to this file, as JSON
     #[arg(long, value_name = "FILE")]
     stats: Option<PathBuf>,
+}
+
+impl Destination {
+    async fn write(&self, answer: impl Future<Output = Result<Answer, Failure>>) -> Result<(), Failure> {
+        self.format.check_destination()?;
+        let answer = answer.await?;
+        output::print(&answer.rows, self.format)?;
+        if let Some(path) = &self.stats {
+            let json = serde_json::to_string_pretty(&answer.stats).or_bad_input(path.display())?;
+            std::fs::write(path, json + "\n").or_bad_input(path.display())?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    profile: ProfileOption,
+    #[command(flatten)]
+    destination: Destination,
+    /// Read this kept snapshot, and not the newest
+    #[arg(long, value_name = "N")]
+    snapshot: Option<u64>,
+    /// Leave the query to the parties, and print a ticket for `trefoil fetch`
+    #[arg(long, conflicts_with_all = ["format", "stats"])]
+    detach: bool,
     #[command(flatten)]
     text: Text,
 }
 
 pub async fn run(arguments: Arguments) -> Result<(), Failure> {
-    arguments.format.check_destination()?;
-    let answer = ask(&arguments.profile.load()?, &arguments.text.read()?).await?;
-    output::print(&answer.rows, arguments.format)?;
-    if let Some(path) = arguments.stats {
-        let json = serde_json::to_string_pretty(&answer.stats).or_bad_input(path.display())?;
-        std::fs::write(&path, json + "\n").or_bad_input(path.display())?;
+    let (profile, sql) = (arguments.profile.load()?, arguments.text.read()?);
+    if !arguments.detach {
+        return arguments.destination.write(ask(&profile, &sql, arguments.snapshot)).await;
     }
+    let detach = async |_: Show<'_>| query::detach(&profile, &sql, arguments.snapshot).await;
+    let ticket = watch(CANCELLED, detach).await?.map_err(|error| explain_failure(error, &sql))?;
+    println!("{ticket}");
+    eprintln!("The query runs on. `trefoil fetch {ticket}` waits for its answer.");
     Ok(())
 }
 
+#[derive(clap::Args)]
+pub struct Fetch {
+    #[command(flatten)]
+    profile: ProfileOption,
+    #[command(flatten)]
+    destination: Destination,
+    /// As `trefoil query --detach` printed it
+    ticket: Ticket,
+}
+
+pub async fn fetch(arguments: Fetch) -> Result<(), Failure> {
+    let errands = Errands::new(&arguments.profile.load()?)?;
+    let fetch = async |show: Show<'_>| errands.fetch(arguments.ticket, show).await;
+    let answer = async {
+        let answer = watch("the query runs on; `trefoil discard` cancels it", fetch).await?;
+        answer.map_err(|error| explain_failure(error, ""))
+    };
+    arguments.destination.write(answer).await
+}
+
 /// Runs a query with a progress line. Ctrl-C cancels it on the cluster.
-pub async fn ask(profile: &Profile, sql: &str) -> Result<Answer, Failure> {
+pub async fn ask(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result<Answer, Failure> {
+    let run = async |show: Show<'_>| query::run(profile, sql, pinned, show).await;
+    watch(CANCELLED, run).await?.map_err(|error| explain_failure(error, sql))
+}
+
+/// What Ctrl-C has done to a query that is not detached.
+pub const CANCELLED: &str = "the query was cancelled";
+
+/// Takes a query's progress to the screen.
+pub type Show<'a> = &'a (dyn Fn(Progress) + Sync);
+
+/// Waits for `work` with a progress line. Ctrl-C drops it, and gives `interrupted` as the failure.
+pub async fn watch<T>(interrupted: &str, work: impl AsyncFnOnce(Show<'_>) -> T) -> Result<T, Failure> {
     let line = Line::new("Planning");
-    let show = |progress: Progress| line.advancing("Computing", progress.done as u64, progress.total as u64);
+    let show = |Progress { done, total }| {
+        if total > 0 {
+            line.advancing("Computing", done as u64, total as u64);
+        }
+    };
     tokio::select! {
-        answer = query::run(profile, sql, show) => answer.map_err(|error| explain_failure(error, sql)),
-        _ = tokio::signal::ctrl_c() => Err(Failure::new(Exit::Interrupted, "the query was cancelled")),
+        ended = work(&show) => return Ok(ended),
+        _ = tokio::signal::ctrl_c() => {}
     }
+    tokio::time::sleep(FAREWELL).await;
+    Err(Failure::new(Exit::Interrupted, interrupted))
 }
 
 pub fn explain_failure(error: QueryError, sql: &str) -> Failure {

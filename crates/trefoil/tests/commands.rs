@@ -2,19 +2,10 @@
 
 mod support;
 
-use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use support::{Ended, Network, trefoil};
 
 const COUNT: &str = "SELECT COUNT(*) AS n FROM visits";
-
-impl Ended {
-    #[track_caller]
-    fn fails(self, code: i32, words: &[&str]) {
-        assert_eq!((self.code, self.stdout.as_str()), (Some(code), ""), "{}", self.stderr);
-        assert!(words.iter().all(|word| self.stderr.contains(word)), "{words:?} in {}", self.stderr);
-    }
-}
 
 fn query(network: &Network, sql: &str) -> Ended {
     Ended::of(network.client("query", "researcher").args(["--format", "csv", sql]))
@@ -67,10 +58,7 @@ fn bad_input_is_refused_and_changes_nothing() {
 #[test]
 fn a_party_that_is_down_gives_exit_3_and_loses_nothing() {
     let network = Network::loaded(&[]);
-    let nodes = json(&Ended::of(network.dev("ps").arg("--json")).succeeds());
-    for node in nodes.as_array().unwrap().iter().filter(|node| node["party"] == 1) {
-        kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL).unwrap();
-    }
+    network.kill(|node| node["party"] == 1);
     let row = "4,1,2022-01-01,a,1\n";
     assert_eq!(Ended::of(&mut network.client("status", "researcher")).code, Some(3));
     query(&network, COUNT).fails(3, &["party 1"]);

@@ -146,6 +146,10 @@ fn three_strangers_set_up_a_network_and_each_keeps_its_own_door() {
     site.ok(&format!("{COUNT} late"));
 
     let key = site.enrol("researcher", "gone", [9; 3]);
+    let detached = site.ok("query --detach --file count.sql --profile gone");
+    let ticket = detached.lines().next().unwrap();
+    site.expect(&format!("fetch {ticket} --profile late"), 2, "no query with the ticket");
+    site.expect(&format!("fetch {ticket} --format csv --profile gone"), 0, "n\n3\n");
     site.ok(&format!("party revoke --revoked revoked-2 {key}"));
     site.expect(&format!("{COUNT} gone"), 2, "revoked");
     site.ok(&format!("party revoke --revoked revoked-1 {}", workers[1]));

@@ -40,13 +40,15 @@ pub enum Service {
     Mend,
     /// An auditor reads a coordinator's audit log.
     Audit,
+    /// A researcher's kept snapshots and detached queries, at a coordinator.
+    Keep,
 }
 
 impl Service {
     fn admits(self, peer: &Peer, own_party: Party) -> bool {
         match self {
             Self::Status => true,
-            Self::Query => matches!(peer.role, Role::Researcher(_)),
+            Self::Query | Self::Keep => matches!(peer.role, Role::Researcher(_)),
             Self::Storage => matches!(peer.role, Role::Hospital(_) | Role::Coordinator),
             Self::Work | Self::Fetch | Self::Mend => peer.role == Role::Worker && peer.party == own_party,
             Self::Audit => matches!(peer.role, Role::Auditor(_)),

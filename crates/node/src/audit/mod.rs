@@ -17,7 +17,7 @@ use trefoil_store::{Position, StoreError, decode, encode};
 pub use record::{Ending, Event, PAGE_RECORDS, Page, Question, Record};
 
 const HEAD_KEY: &str = "audit/head";
-const DAY_S: u64 = 24 * 3600;
+pub(crate) const DAY_S: u64 = 24 * 3600;
 /// A record is one value in etcd, and a write one transaction. Both must stay under 1.5 MiB.
 const MOST_SQL_BYTES: usize = 1_000_000;
 const BYTES_PER_WRITE: usize = 1_100_000;
@@ -195,6 +195,6 @@ fn key_of(number: u64) -> String {
     format!("{}{number:020}", page_prefix(number / PAGE_RECORDS))
 }
 
-fn now_s() -> u64 {
+pub(crate) fn now_s() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs())
 }

@@ -103,6 +103,7 @@ impl Ledger {
         };
         // A batch moves from the intake to the log, so in this order none is missed.
         self.intake.datasets().iter().for_each(&mut add);
+        self.timelines_held_anywhere().iter().for_each(&mut add);
         self.log.history().datasets_since(oldest_in_use).for_each(add);
         keep
     }

@@ -155,7 +155,7 @@ impl Ledger {
     /// After a start, fetches what is missing. From then on reads everything now and again, and at
     /// once when damage has been found, which seldom comes alone.
     pub(super) async fn restore_and_scrub(self: &Arc<Self>) -> Infallible {
-        while let Err(failure) = self.restore(&self.newest_datasets()).await {
+        while let Err(failure) = self.restore(&self.needed_datasets()).await {
             tracing::warn!(%failure, "cannot yet fetch the objects that this party lacks");
             sleep(POLL).await;
         }
@@ -172,11 +172,11 @@ impl Ledger {
     }
 
     async fn scrub(self: &Arc<Self>) -> Result<(), Failure> {
-        for dataset in self.newest_datasets() {
+        for dataset in self.needed_datasets() {
             for (_, id) in dataset.objects_of_party(self.party) {
                 // Pinned object by object, so that a long scrub keeps no replaced timeline alive.
                 let _pinned = self.pin_newest().await?;
-                if !self.is_newest(&dataset) {
+                if !self.is_needed(&dataset) {
                     break;
                 }
                 if let Condition::Sound(bytes) = self.examine(id).await? {
@@ -187,12 +187,16 @@ impl Ledger {
         Ok(())
     }
 
-    fn newest_datasets(&self) -> Vec<Dataset> {
-        let history = self.log.history();
-        history.datasets_since(history.head().number).cloned().collect()
+    /// What the newest snapshot and the kept ones consist of.
+    fn needed_datasets(&self) -> Vec<Dataset> {
+        let (kept, history) = (self.kept_timelines(), self.log.history());
+        history.datasets_since(history.head().number).cloned().chain(kept).collect()
     }
 
-    fn is_newest(&self, dataset: &Dataset) -> bool {
+    fn is_needed(&self, dataset: &Dataset) -> bool {
+        if self.kept_timelines().iter().any(|kept| kept.folder == dataset.folder) {
+            return true;
+        }
         let history = self.log.history();
         history.datasets_since(history.head().number).any(|newest| newest.folder == dataset.folder)
     }

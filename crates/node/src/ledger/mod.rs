@@ -9,12 +9,13 @@
 //!
 //! One party, in `proposer`, says when each step is taken. It is trusted with nothing else: every
 //! party works each step out from what the hospital itself sent it. Meanwhile `mend` makes good what
-//! the disks lose, and `collect` deletes what has been replaced.
+//! the disks lose, and `collect` deletes what has been replaced, unless it is `kept`.
 
 mod check;
 mod collect;
 mod hospital;
 mod intake;
+mod kept;
 mod mend;
 mod merge;
 mod parties;
@@ -38,10 +39,12 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Folder, Log, Shares, StoreError};
 use trefoil_wire::{Channel, Endpoint, Party, PrivateKey, Role, rpc};
 
+pub use kept::Hold;
 pub use pins::Pinned;
 
 use crate::jobs::{JobError, Jobs};
 use intake::Intake;
+use kept::Kept;
 use parties::Parties;
 use pins::Pins;
 use running::Running;
@@ -75,6 +78,7 @@ pub struct Ledger {
     parties: Parties,
     log: Log,
     pins: Pins,
+    kept: Kept,
     intake: Intake,
     checks: Running<check::BitShares>,
     verdicts: Running<()>,
@@ -101,6 +105,7 @@ impl Ledger {
             parties: Parties::new(&parts.endpoint),
             log: Log::open(parts.term.clone(), party, parts.signing_key.clone(), keys).await?,
             pins: Pins::default(),
+            kept: Kept::open(&parts.term).await?,
             intake: Intake::open(parts.term.clone()).await?,
             checks: Running::default(),
             verdicts: Running::default(),

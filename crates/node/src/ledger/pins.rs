@@ -60,6 +60,12 @@ impl Ledger {
         Ok(self.pin_in(&history, position))
     }
 
+    /// Pins the snapshot on which an earlier coordinator admitted a query, unless this catalog lacks it.
+    pub(crate) fn pin_again(&self, position: Position) -> Option<Pinned> {
+        let history = self.log.history();
+        history.contains(position).then(|| self.pin_in(&history, position))
+    }
+
     /// The oldest snapshot that a query at this party reads, or can still come to read.
     pub(super) fn oldest_in_use(&self) -> u64 {
         // The head cannot move while it is borrowed, so no pin can slip in below the answer.

@@ -1,5 +1,6 @@
 //! Keeping this party's log level with the others'.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -19,19 +20,24 @@ use super::{Ledger, POLL, RETRY_PAUSE};
 pub(super) struct Standing {
     excerpt: Excerpt,
     oldest_in_use: u64,
+    /// The snapshots that it holds for researchers.
+    held: BTreeSet<u64>,
 }
 
 impl Ledger {
     /// Given even before this party has caught up, or three that start together would wait for ever.
     pub(super) async fn standing(&self, number: u64) -> Result<Standing, Failure> {
-        Ok(Standing { oldest_in_use: self.oldest_in_use(), excerpt: self.log.excerpt(number).await? })
+        // A pin becomes a hold, so in this order neither is missed.
+        let (oldest_in_use, held) = (self.oldest_in_use(), self.held_here());
+        Ok(Standing { oldest_in_use, held, excerpt: self.log.excerpt(number).await? })
     }
 
     /// Fetches what `peer` has and this party lacks, and returns what the two then agree on.
     pub(super) async fn fetch_log(self: &Arc<Self>, peer: Party) -> Result<Agreement, Failure> {
         loop {
             let (number, ticket) = self.log.begin_fetch().await?;
-            let Standing { excerpt, oldest_in_use } = self.ask(peer, &Request::Log(number)).await?;
+            let Standing { excerpt, oldest_in_use, held } = self.ask(peer, &Request::Log(number)).await?;
+            self.kept.hear(peer, held);
             let stored = excerpt.head.number;
             if self.log.absorb(peer, ticket, excerpt).await? {
                 return Ok(Agreement { stored, oldest_in_use: oldest_in_use.min(stored) });

@@ -19,8 +19,20 @@ pub struct Request {
     pub nonce: Digest,
     /// The text.
     pub sql: String,
-    /// A party runs it on its newest snapshot, after catching up to this number if it is behind.
-    pub least_snapshot: u64,
+    /// The snapshot to run it on.
+    pub reading: Reading,
+}
+
+/// Which snapshot a query reads. The researcher signs it, so no party can put an older one in its place.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Reading {
+    /// The party's newest.
+    Newest {
+        /// It first catches up to this number, if it is behind.
+        at_least: u64,
+    },
+    /// The one with this number, which must be kept, or be the newest.
+    Kept(u64),
 }
 
 impl Request {

@@ -1,6 +1,8 @@
 //! A researcher's query at one coordinator: pin a snapshot, compile, run the job, and hand over the shares.
 
 mod compile;
+mod detached;
+mod errands;
 mod explain;
 mod messages;
 
@@ -16,8 +18,10 @@ use trefoil_store::{Digest, Position};
 use trefoil_wire::tether::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{Channel, Policy, PublicKey, Role, Sender, Signature};
 
+pub(crate) use self::detached::Detached;
+pub use self::errands::{Errand, ErrandReply, Parked, Stage, Ticket};
 pub use self::explain::Explanation;
-pub use self::messages::{Admission, Ask, Progress, Refusal, Reply, Request};
+pub use self::messages::{Admission, Ask, Progress, Reading, Refusal, Reply, Request};
 use crate::audit::{Audit, Question, Trail};
 use crate::jobs::{Jobs, View};
 use crate::ledger::{Ledger, Pinned};
@@ -34,6 +38,7 @@ pub(crate) struct Queries {
     jobs: Jobs,
     ledger: Arc<Ledger>,
     audit: Arc<Audit>,
+    detached: Detached,
     schema: Arc<Schema>,
     policy: Policy,
     /// Bounds the threads and the memory of compiling.
@@ -50,6 +55,8 @@ struct Query {
     signed: (PublicKey, Signature),
     /// Set before anything else is done for it.
     trail: Mutex<Option<Arc<Trail>>>,
+    /// The snapshot that it began on, if it was detached under an earlier coordinator.
+    resumed_on: Mutex<Option<Pinned>>,
     started: OnceCell<Result<Started, Refusal>>,
 }
 
@@ -64,11 +71,21 @@ impl Queries {
         jobs: Jobs,
         ledger: Arc<Ledger>,
         audit: Arc<Audit>,
+        detached: Detached,
         schema: Arc<Schema>,
         policy: Policy,
-    ) -> Self {
+    ) -> Arc<Self> {
         let compilers = Arc::new(Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from)));
-        Self { jobs, ledger, audit, schema, policy, compilers, by_label: Mutex::default() }
+        Arc::new(Self {
+            jobs,
+            ledger,
+            audit,
+            detached,
+            schema,
+            policy,
+            compilers,
+            by_label: Mutex::default(),
+        })
     }
 
     /// Serves one query to one client.
@@ -133,10 +150,16 @@ impl Queries {
             request,
             signed,
             trail: Mutex::new(None),
+            resumed_on: Mutex::new(None),
             started: OnceCell::new(),
         });
         by_label.insert(label, Arc::downgrade(&query));
         Ok(query)
+    }
+
+    fn find(&self, researcher: &str, ticket: Ticket) -> Option<Arc<Query>> {
+        let queries: Vec<_> = self.by_label.lock().values().filter_map(Weak::upgrade).collect();
+        queries.into_iter().find(|query| query.researcher == researcher && query.request.ticket() == ticket)
     }
 
     /// Tells the client all that there is to tell. Returns only if there will be no result.
@@ -170,11 +193,19 @@ impl Queries {
         }
     }
 
-    async fn start(&self, query: &Query) -> Result<Started, Refusal> {
-        let mut snapshot = self.ledger.pin_newest().await?;
-        if snapshot.position.number < query.request.least_snapshot {
-            snapshot = self.ledger.pin(query.request.least_snapshot).await?;
+    async fn snapshot_for(&self, query: &Query) -> Result<Pinned, Failure> {
+        let newest = self.ledger.pin_newest().await?;
+        let resumed_on = query.resumed_on.lock().clone();
+        match (resumed_on, query.request.reading) {
+            (Some(snapshot), _) => Ok(snapshot),
+            (None, Reading::Newest { at_least }) if newest.position.number >= at_least => Ok(newest),
+            (None, Reading::Newest { at_least }) => self.ledger.pin(at_least).await,
+            (None, Reading::Kept(number)) => self.ledger.pin_kept(number).await,
         }
+    }
+
+    async fn start(&self, query: &Query) -> Result<Started, Refusal> {
+        let snapshot = self.snapshot_for(query).await?;
         // A start that was cut short with its connection is begun again, perhaps on a newer snapshot.
         *query.trail.lock() = Some(self.audit.admit(query.question(snapshot.position))?.into());
         let (job, layout) = self.compile(query, &snapshot).await?;
@@ -201,6 +232,11 @@ impl Query {
             signature,
             snapshot,
         }
+    }
+
+    /// The snapshot that it was admitted on.
+    fn snapshot(&self) -> Option<Position> {
+        Some(self.started.get()?.as_ref().ok()?.admission.snapshot)
     }
 
     fn view(&self) -> Option<watch::Ref<'_, View>> {

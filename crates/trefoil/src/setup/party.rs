@@ -184,7 +184,14 @@ pub fn run(command: Command) -> Result<(), Failure> {
         Command::Coordinator(Coordinator { node, name, listen, catalog, queries_per_day }) => {
             let quota = Quota { queries_per_day: Some(queries_per_day), ..Quota::default() };
             let signing_key = node.issue.keys.load()?.signing_key;
-            let duty = Duty::Coordinator(CoordinatorConfig { name, listen, catalog, signing_key, quota });
+            let duty = Duty::Coordinator(CoordinatorConfig {
+                name,
+                listen,
+                catalog,
+                signing_key,
+                quota,
+                retention: Default::default(),
+            });
             configure(node, Role::Coordinator, duty)
         }
         Command::Worker(Worker { node, host, gate_port, fetch_port, cores, memory_mib }) => {

@@ -1,8 +1,12 @@
 //! A real local network, driven through the binary as a user would.
 
+#![allow(dead_code, reason = "each test binary uses a part of it")]
+
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
 use tempfile::TempDir;
 
 /// Nothing in the engine knows the Tidewater tables, so these tests use others.
@@ -43,6 +47,12 @@ impl Ended {
         assert_eq!(self.code, Some(0), "{}\n{}", self.stdout, self.stderr);
         self.stdout
     }
+
+    #[track_caller]
+    pub fn fails(self, code: i32, words: &[&str]) {
+        assert_eq!((self.code, self.stdout.as_str()), (Some(code), ""), "{}", self.stderr);
+        assert!(words.iter().all(|word| self.stderr.contains(word)), "{words:?} in {}", self.stderr);
+    }
 }
 
 pub struct Network(TempDir);
@@ -76,8 +86,26 @@ impl Network {
 
     pub fn client(&self, verb: &str, profile: &str) -> Command {
         let mut command = trefoil();
-        command.args([verb, "--profile"]).arg(self.path().join(format!("profiles/{profile}.toml")));
         command
+            .args(verb.split(' '))
+            .arg("--profile")
+            .arg(self.path().join(format!("profiles/{profile}.toml")));
+        command
+    }
+
+    /// Kills the nodes that `dev ps` lists and `is_doomed` picks, and waits until they are gone.
+    pub fn kill(&self, is_doomed: impl Fn(&Value) -> bool) {
+        loop {
+            let nodes = Ended::of(self.dev("ps").arg("--json")).succeeds();
+            let mut nodes: Vec<Value> = serde_json::from_str(&nodes).unwrap();
+            nodes.retain(&is_doomed);
+            if nodes.is_empty() {
+                return;
+            }
+            for node in nodes {
+                _ = kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL);
+            }
+        }
     }
 
     pub fn upload(&self, hospital: u32, batch: &str, rows: &str) -> Ended {

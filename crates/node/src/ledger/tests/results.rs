@@ -45,10 +45,10 @@ fn flip(delivery: &mut Delivery, side: usize) {
 async fn no_party_can_alter_its_shares_of_a_result() {
     let (cluster, sql) = (Cluster::start(), "SELECT COUNT(*) FROM visits WHERE person > 1");
     cluster.upload(1, "first", &[1, 2, 3]).await.unwrap();
-    let answer = run(&through_front(&cluster, 0, None).await, sql, drop).await.unwrap();
+    let answer = run(&through_front(&cluster, 0, None).await, sql, None, drop).await.unwrap();
     assert_eq!(answer.rows.rows, [[trefoil_schema::Datum::Integer(2)]]);
     for (party, side) in (0..PARTIES).flat_map(|party| [(party, 0), (party, 1)]) {
-        let error = run(&through_front(&cluster, party, Some(side)).await, sql, drop).await.err();
+        let error = run(&through_front(&cluster, party, Some(side)).await, sql, None, drop).await.err();
         assert!(matches!(error, Some(QueryError::Failed(Failure::Tampered(_)))), "party {party}: {error:?}");
     }
 }

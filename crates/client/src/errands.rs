@@ -1,0 +1,160 @@
+//! Kept snapshots and detached queries. Each thing is asked of all three parties, and holds only if all agree.
+
+use std::time::Duration;
+
+use futures::future::join3;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep};
+use trefoil_node::Status;
+use trefoil_node::jobs::Outcome;
+pub use trefoil_node::ledger::Hold;
+use trefoil_node::query::{Admission, Errand, ErrandReply, Progress};
+pub use trefoil_node::query::{Parked, Stage, Ticket};
+use trefoil_store::upload::Failure;
+use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Service, rpc};
+
+use crate::query::{Answer, QueryError, alike};
+
+/// How long a party may be silent: enough for its coordinator to restart, or a standby to take over.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(8);
+/// Enough for the largest result on a slow link.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(600);
+const POLL: Duration = Duration::from_millis(200);
+
+/// A researcher's connections to the three parties.
+pub struct Errands {
+    endpoint: Endpoint,
+    clients: [rpc::Client<Errand, ErrandReply>; PARTIES],
+}
+
+impl Errands {
+    /// Connects when first used.
+    pub fn new(profile: &Profile) -> Result<Errands, Failure> {
+        let endpoint = Endpoint::client(profile)?;
+        let clients = std::array::from_fn(|party| rpc::Client::coordinator(&endpoint, party, Service::Keep));
+        Ok(Errands { endpoint, clients })
+    }
+
+    /// The number of the newest snapshot. It is the middle one of the three parties', so no one party sets it.
+    pub async fn newest(&self) -> Result<u64, Failure> {
+        let ask = async |party| {
+            let status = Status::ask(&self.endpoint, party, PATIENCE).await;
+            status.map(|status| status.snapshot).map_err(|error| Failure::from(error).at(party))
+        };
+        let mut numbers = each_party(ask).await?;
+        numbers.sort_unstable();
+        Ok(numbers[1])
+    }
+
+    /// Has all three parties keep a snapshot for `days` from now.
+    pub async fn keep(&self, snapshot: u64, days: u32, researcher: &str) -> Result<(), Failure> {
+        let is_renewal = |hold: &Hold| hold.snapshot == snapshot && hold.researcher == researcher;
+        let had_hold = self.all::<Vec<Hold>>(&Errand::Holds).await?.iter().flatten().any(is_renewal);
+        let kept = self.all::<()>(&Errand::Keep { snapshot, days }).await;
+        if matches!(kept, Err(Failure::Refused(_))) && !had_hold {
+            // A party that agreed should not spend its room on it. Failing that, the hold expires.
+            _ = self.release(snapshot).await;
+        }
+        kept.map(drop)
+    }
+
+    /// Ends this researcher's hold on a snapshot.
+    pub async fn release(&self, snapshot: u64) -> Result<(), Failure> {
+        self.all::<()>(&Errand::Release(snapshot)).await.map(drop)
+    }
+
+    /// The holds that at least two parties have, which is what it takes for a snapshot to be read.
+    pub async fn holds(&self) -> Result<Vec<Hold>, Failure> {
+        let lists = self.all::<Vec<Hold>>(&Errand::Holds).await?;
+        let name = |hold: &Hold| (hold.snapshot, hold.researcher.clone());
+        let mut holds = lists.concat();
+        holds.sort_by_key(|hold| (name(hold), std::cmp::Reverse(hold.until_s)));
+        let copies = holds.chunk_by(|one, other| name(one) == name(other));
+        Ok(copies.filter_map(|copies| copies.get(1).cloned()).collect())
+    }
+
+    /// This researcher's detached queries, oldest first, each as far as the party that is furthest behind.
+    pub async fn parked(&self) -> Result<Vec<Parked>, Failure> {
+        let mut parked: Vec<Parked> = Vec::new();
+        for other in self.all::<Vec<Parked>>(&Errand::Parked).await?.into_iter().flatten() {
+            match parked.iter_mut().find(|known| known.ticket == other.ticket) {
+                Some(known) if readiness(&other.stage) < readiness(&known.stage) => *known = other,
+                Some(_) => {}
+                None => parked.push(other),
+            }
+        }
+        parked.sort_by_key(|parked| parked.since_s);
+        Ok(parked)
+    }
+
+    /// Waits for a detached query, and puts its result together. The parties keep their shares until they expire.
+    pub async fn fetch(&self, ticket: Ticket, progress: impl Fn(Progress)) -> Result<Answer, QueryError> {
+        loop {
+            let stages = self.all::<Stage>(&Errand::Look(ticket)).await?;
+            match stages.into_iter().enumerate().min_by_key(|(_, stage)| readiness(stage)) {
+                Some((party, Stage::Failed(refusal))) => {
+                    return Err(ended_badly(QueryError::at(refusal, party)));
+                }
+                Some((_, Stage::Running(now))) => progress(now),
+                _ => break,
+            }
+            sleep(POLL).await;
+        }
+        let shares = self.all::<(Admission, Outcome)>(&Errand::Fetch(ticket)).await?;
+        let outcomes = shares.each_ref().map(|(_, outcome)| outcome);
+        if outcomes.iter().any(|outcome| outcome.lineage != outcomes[0].lineage) {
+            let why = Failure::Unavailable("the parties kept the results of different attempts".into());
+            return Err(ended_badly(why.into()));
+        }
+        Answer::of(alike(shares.each_ref().map(|(admission, _)| admission))?, outcomes)
+    }
+
+    /// Cancels a detached query, or deletes its result.
+    pub async fn discard(&self, ticket: Ticket) -> Result<(), Failure> {
+        self.all::<()>(&Errand::Discard(ticket)).await.map(drop)
+    }
+
+    pub(crate) async fn all<T: DeserializeOwned>(&self, errand: &Errand) -> Result<[T; PARTIES], Failure> {
+        each_party(async |party| self.one(party, errand).await.map_err(|failure| failure.at(party))).await
+    }
+
+    async fn one<T: DeserializeOwned>(&self, party: Party, errand: &Errand) -> Result<T, Failure> {
+        let timeout = if matches!(errand, Errand::Fetch(_)) { FETCH_TIMEOUT } else { 2 * PATIENCE };
+        let deadline = Instant::now() + PATIENCE;
+        let reply = loop {
+            match self.clients[party].call(errand, timeout).await {
+                Err(error) if error.is_transient() && Instant::now() < deadline => sleep(POLL).await,
+                reply => break reply??,
+            }
+        };
+        trefoil_store::decode(&reply).ok_or_else(|| Failure::Unavailable("it sent a malformed reply".into()))
+    }
+}
+
+/// Waits for all three even if one fails, so that nothing is still under way when the caller undoes it.
+async fn each_party<T, F>(ask: impl Fn(Party) -> F) -> Result<[T; PARTIES], Failure>
+where
+    F: Future<Output = Result<T, Failure>>,
+{
+    let (a, b, c) = join3(ask(0), ask(1), ask(2)).await;
+    Ok([a?, b?, c?])
+}
+
+fn readiness(stage: &Stage) -> (u8, usize) {
+    match stage {
+        Stage::Failed(trefoil_node::query::Refusal::Failed(Failure::Tampered(_))) => (0, 0),
+        Stage::Failed(_) => (1, 0),
+        Stage::Running(progress) => (2, progress.done),
+        Stage::Ready => (3, 0),
+    }
+}
+
+/// Fetching again cannot help, so a script must not be told to try the same call again.
+fn ended_badly(error: QueryError) -> QueryError {
+    match error {
+        QueryError::Failed(Failure::Unavailable(why)) => {
+            Failure::Refused(format!("the detached query failed, and must be asked again: {why}")).into()
+        }
+        other => other,
+    }
+}

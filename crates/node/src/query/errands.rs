@@ -1,0 +1,127 @@
+//! What a researcher can ask a party to keep: snapshots, and the results of detached queries.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trefoil_store::encode;
+use trefoil_store::upload::Failure;
+use trefoil_wire::{Channel, Role};
+
+use super::{Progress, Queries, Refusal, Request, SUBMIT_TIMEOUT};
+
+const TICKET_DIGITS: usize = 12;
+
+/// Names a detached query among those of its researcher. It is no secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket(u64);
+
+impl Request {
+    /// The beginning of the nonce.
+    pub fn ticket(&self) -> Ticket {
+        Ticket(self.nonce.0[..TICKET_DIGITS / 2].iter().fold(0, |sum, &byte| sum << 8 | u64::from(byte)))
+    }
+}
+
+impl fmt::Display for Ticket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:0TICKET_DIGITS$x}", self.0)
+    }
+}
+
+impl FromStr for Ticket {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let number = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == TICKET_DIGITS);
+        number.map(Self).ok_or_else(|| format!("a ticket is {TICKET_DIGITS} hexadecimal digits"))
+    }
+}
+
+/// A call on [`trefoil_wire::Service::Keep`]. Each may be repeated. Who asks is known from the certificate.
+#[derive(Serialize, Deserialize)]
+pub enum Errand {
+    /// Keep this snapshot for so many days from now.
+    Keep {
+        /// Its number.
+        snapshot: u64,
+        /// At most what the party allows.
+        days: u32,
+    },
+    /// End my hold on this snapshot.
+    Release(u64),
+    /// Gives every [`crate::ledger::Hold`].
+    Holds,
+    /// Run this query on without me.
+    Detach(Ticket),
+    /// Gives each of my [`Parked`] queries.
+    Parked,
+    /// Gives this one's [`Stage`].
+    Look(Ticket),
+    /// Gives its admission and its outcome.
+    Fetch(Ticket),
+    /// Cancel it, or delete its result.
+    Discard(Ticket),
+}
+
+/// The encoding of what an errand gives.
+pub type ErrandReply = Result<Bytes, Failure>;
+
+/// A detached query, as one party has it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Parked {
+    /// Its name.
+    pub ticket: Ticket,
+    /// Its text.
+    pub sql: String,
+    /// When it was detached, in seconds since 1970.
+    pub since_s: u64,
+    /// When it will be deleted.
+    pub until_s: u64,
+    /// How far it is.
+    pub stage: Stage,
+}
+
+/// How far a detached query is at one party.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Stage {
+    /// It runs, or waits its turn.
+    Running(Progress),
+    /// The party's shares are on its disk.
+    Ready,
+    /// There will be no result.
+    Failed(Refusal),
+}
+
+impl Queries {
+    /// Runs one researcher's errands until they hang up.
+    pub async fn serve_errands(self: &Arc<Self>, channel: Channel) {
+        let Role::Researcher(researcher) = channel.peer.role.clone() else { return };
+        let Channel { sender, mut receiver, .. } = channel;
+        // One at a time and to its end: a hang-up cuts no write short, and no pile of results fills the memory.
+        while let Ok((call, errand)) = receiver.recv_within::<(u64, Errand)>(SUBMIT_TIMEOUT).await {
+            if sender.send(&(call, self.run_errand(&researcher, errand).await)).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    async fn run_errand(self: &Arc<Self>, researcher: &str, errand: Errand) -> ErrandReply {
+        let (ledger, detached) = (&self.ledger, &self.detached);
+        let encoded = match errand {
+            Errand::Keep { snapshot, days } => {
+                encode(&ledger.keep(researcher, snapshot, days, &detached.limits).await?)
+            }
+            Errand::Release(snapshot) => encode(&ledger.release(researcher, snapshot).await?),
+            Errand::Holds => encode(&ledger.holds()),
+            Errand::Detach(ticket) => encode(&self.detach(researcher, ticket).await?),
+            Errand::Parked => encode(&detached.list(researcher).await),
+            Errand::Look(ticket) => encode(&detached.look(researcher, ticket).await?),
+            Errand::Fetch(ticket) => encode(&detached.fetch(researcher, ticket).await?),
+            Errand::Discard(ticket) => encode(&detached.discard(researcher, ticket).await?),
+        };
+        Ok(encoded.into())
+    }
+}
