@@ -33,6 +33,8 @@ type Keep = BTreeMap<Folder, BTreeSet<Commitment>>;
 #[derive(Default)]
 pub(super) struct Collector {
     last_sweep: Option<(Agreement, Instant)>,
+    /// The timelines that were held for researchers at that sweep.
+    last_held: Vec<Folder>,
     /// Uploads that neither the log nor the intake knows, and since when.
     unclaimed: BTreeMap<Folder, Instant>,
 }
@@ -44,7 +46,9 @@ impl Collector {
     }
 
     pub(super) async fn collect(&mut self, ledger: &Ledger, agreed: Agreement) -> Result<(), Failure> {
-        if self.last_sweep.is_some_and(|(last, at)| last == agreed && at.elapsed() < SWEEP_PERIOD) {
+        let held: Vec<_> = ledger.timelines_held_anywhere().iter().map(|timeline| timeline.folder).collect();
+        let is_fresh = |(last, at): (_, Instant)| last == agreed && at.elapsed() < SWEEP_PERIOD;
+        if self.last_sweep.is_some_and(is_fresh) && held == self.last_held {
             return Ok(());
         }
         let newest = ledger.pin_newest().await?;
@@ -79,7 +83,7 @@ impl Collector {
                 ledger.parts.shares.retain(folder, keep.get(&folder).unwrap_or(&BTreeSet::new())).await?;
             }
         }
-        self.last_sweep = Some((agreed, Instant::now()));
+        (self.last_sweep, self.last_held) = (Some((agreed, Instant::now())), held);
         Ok(())
     }
 
