@@ -42,6 +42,7 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 
 - [scheduler](scheduler.md): place early, keep no recovery code, and trust it with nothing.
 - [busiest-hour](busiest-hour.md): who gets the processors when queries overlap.
+- [shared-scans](shared-scans.md): why waiting queries do not share a scan.
 - [links](links.md): threads for gates, an imitated delay, and 40 ms of entropy.
 - [identity-and-audit](identity-and-audit.md): letting people in, and writing down what they ask.
 - [postgresql-catalog](postgresql-catalog.md): what clients ask before they ask anything.
