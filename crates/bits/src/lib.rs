@@ -10,9 +10,11 @@ mod field;
 pub mod kernels;
 mod plane;
 mod prg;
+mod rows;
 mod simd;
 
 pub use field::Element;
 pub use plane::Plane;
 pub use prg::Prg;
+pub use rows::{RowVector, gather};
 pub use simd::{Isa, Line};

@@ -15,6 +15,7 @@ pub mod merge;
 mod network;
 pub mod partition;
 pub mod reduce;
+mod sample;
 pub mod scan;
 pub mod sort;
 pub mod tradeoff;

@@ -1,9 +1,10 @@
-//! Oblivious sorting, with nothing but the AND gate.
+//! Oblivious sorting: by a network, with nothing but the AND gate, or by a shuffle where that is allowed and cheaper.
 //!
-//! Each task sorts its own rows by Batcher's merge exchange (Knuth, volume 3, algorithm 5.2.2M),
+//! In the network, each task sorts its own rows by Batcher's merge exchange (Knuth, volume 3, algorithm 5.2.2M),
 //! which suits any number of rows, and the sorted runs are then [merged](crate::merge). A small
 //! table is sorted by comparing all pairs of rows at once, in far fewer rounds.
 
+use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Shape, Wire};
 
 use crate::add::add_rippled;
@@ -11,6 +12,8 @@ use crate::compare::{equal, less_within};
 use crate::merge::merge_all;
 use crate::network::runs::{Pool, Run};
 use crate::network::{Lanes, Packing, Tiler, Tiling, exchange};
+use crate::sample;
+use crate::tradeoff::price;
 use crate::word::bits_for;
 
 /// The most gates to spend on comparing all pairs: a quarter of a second of one core, where the
@@ -18,6 +21,8 @@ use crate::word::bits_for;
 const MOST_RANKING_GATES: usize = 1 << 28;
 /// A task that has done this many gates ends, which bounds what a crash can lose.
 const MOST_TASK_GATES: usize = 1 << 31;
+/// In smaller tasks, too much of a shuffle's slots and buckets is padding.
+const LEAST_SHUFFLED_ROWS: usize = 1 << 18;
 
 /// A table to be sorted or merged.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,9 +37,39 @@ pub struct Rows {
 
 /// The rows in ascending order of their keys, in the same shape. Equal keys come in no stated order.
 ///
-/// Takes about `n/4 * log2(n)^2` comparators, of two gates for each key bit and one for each wire.
+/// The network takes about `n/4 * log2(n)^2` comparators, of two gates for each key bit and one for each wire.
+/// After a shuffle it takes about `1.2 n * log2(n)` comparisons, of a gate for each bit of the key and of a row's number.
 pub fn sort(c: &mut Circuit, rows: &Rows) -> Rows {
-    sort_tiled(c, rows, rows.shape, &Tiling::usual, MOST_RANKING_GATES)
+    let (packing, tables) = Packing::new(&[rows]);
+    match shuffled_sizes(c, rows.shape, tables[0].key_bits, tables[0].wires.len()) {
+        Some(sizes) => packing.unpack(&sample::sort(c, &tables[0], &sizes)),
+        None => sort_tiled(c, rows, rows.shape, &Tiling::usual, MOST_RANKING_GATES),
+    }
+}
+
+/// How to sort a table by shuffling it, if that is the way to take.
+fn shuffled_sizes(c: &Circuit, shape: Shape, key_bits: usize, width: usize) -> Option<sample::Sizes> {
+    let rows = shape.rows();
+    if c.shuffles == Shuffles::Never || key_bits == 0 || rows < 2 {
+        return None;
+    }
+    // A forced shuffle spans tasks if its table does, so that small tests meet all of it.
+    let is_forced = c.shuffles == Shuffles::Always;
+    let tasks = rows.div_ceil(Tiling::usual(rows, width).rows.max(LEAST_SHUFFLED_ROWS));
+    let tasks = if is_forced { tasks.max(shape.chunks.min(4)) } else { tasks };
+    let sizes = sample::Sizes::new(rows, tasks.next_power_of_two(), key_bits, width);
+    (is_forced || sizes.price < network_price(rows, key_bits, width)).then_some(sizes)
+}
+
+/// About what the network costs.
+fn network_price(rows: usize, key_bits: usize, width: usize) -> u64 {
+    let levels = bits_for(rows as u128 - 1) as u64;
+    let (comparators, layers) =
+        (rows as u64 * levels * levels.saturating_sub(1) / 4, levels * (levels + 1) / 2);
+    price(
+        comparators * (key_bits + key_bits / 2 + width) as u64,
+        layers * (bits_for(key_bits as u128) as u64 + 2),
+    )
 }
 
 /// The first `count` rows of [`sort`], or all if there are fewer, in one chunk.

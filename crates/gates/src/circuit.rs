@@ -1,10 +1,13 @@
 //! Building a circuit: inputs and gates. Moves are in `moves.rs` and `route.rs`.
 
+use std::sync::Arc;
+
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 use trefoil_bits::Plane;
 
+use crate::rows::{RowOp, Shuffles};
 use crate::{Linear, Pattern, Route, Shape, Wire};
 
 /// What a stage boundary adds to [`Circuit::depth`]: the placement, and the workers' handshake.
@@ -21,6 +24,8 @@ pub(crate) enum Op {
     /// The XOR of the products of the operands, taken in pairs.
     Dot,
     Route(Route),
+    /// One plane of an operation on whole rows.
+    Rows(Arc<RowOp>),
 }
 
 /// Only the operands of [`Op::Dot`] may be inverted, and no operand is a constant.
@@ -64,6 +69,8 @@ pub struct Cost {
 /// Constants fold, equal operations are made once, and whatever no output needs is dropped by
 /// [`Circuit::finish`]. Mixing shapes is a bug in the caller, and panics.
 pub struct Circuit {
+    /// Whether its sorts may shuffle.
+    pub shuffles: Shuffles,
     pub(crate) nodes: Vec<Node>,
     /// The nodes that are not among any node's `readers`. Few are, and the others are found without
     /// hashing, in memory that was just used.
@@ -83,6 +90,7 @@ impl Circuit {
     /// An empty circuit.
     pub fn new() -> Circuit {
         let mut circuit = Circuit {
+            shuffles: Shuffles::Never,
             nodes: Vec::new(),
             known: FxHashMap::default(),
             products: FxHashMap::default(),
@@ -255,7 +263,7 @@ impl Circuit {
             let plane = match op {
                 Op::Public(pattern) => pattern.plane(0, shape.len),
                 Op::Linear(op) => op.apply(&operands.iter().map(|w| &known[&w.node()]).collect::<Vec<_>>()),
-                Op::Stored { .. } | Op::Dot | Op::Route(_) => return None,
+                Op::Stored { .. } | Op::Dot | Op::Route(_) | Op::Rows(_) => return None,
             };
             known.insert(node, plane);
             pending.pop();
@@ -300,6 +308,9 @@ impl Circuit {
             if *op == Op::Dot {
                 cost.gates += shape.rows() as u64;
                 cost.products += (shape.rows() * operands.len() / 2) as u64;
+            } else if let Op::Rows(op) = op {
+                cost.gates += op.sent_bits(shape.rows()) as u64;
+                cost.products += op.sent_bits(shape.rows()) as u64;
             }
             pending.extend(operands);
         }
@@ -354,6 +365,7 @@ impl Circuit {
             Op::Linear(_) => (definition.operands.iter().all(|&wire| self.is_public(wire)), ready),
             Op::Dot => (false, ready + 1),
             Op::Route(_) => (false, ready + ROUNDS_PER_ROUTE),
+            Op::Rows(ref op) => (false, ready + op.flights()),
         };
         let wire = Wire::of_node(self.nodes.len());
         let readers = definition.operands.iter().max().map(|newest| &mut self.nodes[newest.node()].readers);

@@ -16,6 +16,7 @@ mod moves;
 pub mod plain;
 mod program;
 mod route;
+pub mod rows;
 mod staging;
 mod wire;
 

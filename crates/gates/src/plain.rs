@@ -4,11 +4,16 @@ use std::convert::Infallible;
 
 use trefoil_bits::Plane;
 
+use crate::rows::{RowOp, Seed};
 use crate::{Circuit, Factor, Gates, Graph, Linear, Origin, Piece, Shape, Wire};
 
 /// Computes in the clear.
 #[derive(Default)]
 pub struct Plain {
+    /// For the passes of shuffles.
+    pub seeds: [Seed; 3],
+    /// All that the parties would have learnt so far.
+    pub opened: Vec<Plane>,
     round: Vec<Plane>,
 }
 
@@ -36,12 +41,34 @@ impl Gates for Plain {
     fn finish_round(&mut self) -> Result<Vec<Plane>, Infallible> {
         Ok(std::mem::take(&mut self.round))
     }
+
+    fn on_rows(
+        &mut self,
+        op: &RowOp,
+        chunk: usize,
+        controls: &[&Plane],
+        planes: &[&Plane],
+    ) -> Result<Vec<Plane>, Infallible> {
+        if *op == RowOp::Open {
+            self.opened.extend(planes.iter().copied().cloned());
+        }
+        Ok(op.apply(&self.seeds, chunk, controls, planes).expect("a bound was passed, against all odds"))
+    }
 }
 
 /// Runs every task of `graph` in turn. `stored(dataset, plane, chunk)` reads the store.
 ///
 /// Returns the planes of each group of outputs, with their chunks joined.
 pub fn evaluate(graph: &Graph, stored: impl Fn(usize, usize, usize) -> Plane) -> Vec<Vec<Plane>> {
+    evaluate_on(&mut Plain::default(), graph, stored)
+}
+
+/// As [`evaluate`], with the seeds of `plain`, which keeps what is opened.
+pub fn evaluate_on(
+    plain: &mut Plain,
+    graph: &Graph,
+    stored: impl Fn(usize, usize, usize) -> Plane,
+) -> Vec<Vec<Plane>> {
     let mut made: Vec<Vec<Vec<Plane>>> = vec![Vec::new(); graph.stages.len()];
     for task in graph.tasks() {
         let stage = &graph.stages[task.stage];
@@ -57,7 +84,7 @@ pub fn evaluate(graph: &Graph, stored: impl Fn(usize, usize, usize) -> Plane) ->
             let pieces: Vec<Plane> = stage.pieces(index, task.chunk).map(read).collect();
             Ok::<_, Infallible>(Plane::concat(&pieces.iter().collect::<Vec<_>>()))
         };
-        let Ok(outputs) = stage.program.run(&mut Plain::default(), task.chunk, input);
+        let Ok(outputs) = stage.program.run(plain, task.chunk, input);
         made[task.stage].push(outputs);
     }
     let joined =

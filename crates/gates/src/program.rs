@@ -1,9 +1,12 @@
 //! What one task does, and the interface that it runs on.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use trefoil_bits::Plane;
 
+use crate::rows::RowOp;
 use crate::{Label, Linear, Pattern};
 
 /// An operand of a product: `value`, or its complement.
@@ -32,6 +35,15 @@ pub trait Gates {
 
     /// Ends the round, and returns its gates' results in the order of the calls to `multiply`.
     fn finish_round(&mut self) -> Result<Vec<Self::Value>, Self::Error>;
+
+    /// An operation on whole rows of a chunk. It is asked for between rounds only.
+    fn on_rows(
+        &mut self,
+        op: &RowOp,
+        chunk: usize,
+        controls: &[&Self::Value],
+        planes: &[&Self::Value],
+    ) -> Result<Vec<Self::Value>, Self::Error>;
 }
 
 /// A value's place in a running program. Each is written once.
@@ -44,7 +56,19 @@ pub(crate) enum Step {
     Linear { to: Slot, op: Linear, from: SmallVec<[Slot; 4]> },
     Multiply { factors: SmallVec<[(Slot, bool); 2]>, len: usize, label: Label },
     FinishRound { to: Vec<Slot> },
+    Rows(Box<RowStep>),
     Release(Slot),
+}
+
+/// A call of [`Gates::on_rows`], each of whose results has `len` bits.
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+pub(crate) struct RowStep {
+    pub op: Arc<RowOp>,
+    pub controls: Vec<Slot>,
+    pub planes: Vec<Slot>,
+    pub to: Vec<Slot>,
+    pub len: usize,
+    pub label: Label,
 }
 
 impl Step {
@@ -52,6 +76,7 @@ impl Step {
         match self {
             Step::Linear { from, .. } => from.clone(),
             Step::Multiply { factors, .. } => factors.iter().map(|factor| factor.0).collect(),
+            Step::Rows(step) => step.controls.iter().chain(&step.planes).copied().collect(),
             _ => SmallVec::new(),
         }
     }
@@ -62,6 +87,7 @@ impl Step {
                 std::slice::from_ref(to)
             }
             Step::FinishRound { to } => to,
+            Step::Rows(step) => &step.to,
             Step::Multiply { .. } | Step::Release(_) => &[],
         }
     }
@@ -101,6 +127,7 @@ impl Program {
                 // A gate's result takes room from the moment that it is queued.
                 Step::Multiply { len, .. } => live_bits += len,
                 Step::FinishRound { .. } => {}
+                Step::Rows(ref step) => live_bits += step.to.len() * step.len,
                 _ => live_bits += lens[step.writes()[0] as usize],
             }
             if let Step::Input { to, .. } = *step {
@@ -145,6 +172,15 @@ impl Program {
                         slots[slot as usize] = Some(result);
                     }
                 }
+                Step::Rows(step) => {
+                    let [controls, planes] = [&step.controls, &step.planes]
+                        .map(|from| from.iter().copied().map(read).collect::<Vec<_>>());
+                    for (&slot, result) in
+                        step.to.iter().zip(gates.on_rows(&step.op, chunk, &controls, &planes)?)
+                    {
+                        slots[slot as usize] = Some(result);
+                    }
+                }
                 Step::Release(slot) => slots[*slot as usize] = None,
             }
         }
@@ -166,9 +202,15 @@ impl Program {
         self.peak_bits
     }
 
-    /// The number of rounds of gates.
+    /// The number of rounds of gates, and about the flights of the operations on rows.
     pub fn rounds(&self) -> usize {
-        self.steps.iter().filter(|step| matches!(step, Step::FinishRound { .. })).count()
+        let rounds = self.steps.iter().filter(|step| matches!(step, Step::FinishRound { .. })).count();
+        rounds + self.row_ops().map(|op| op.flights() as usize).sum::<usize>()
+    }
+
+    /// Each call of [`Gates::on_rows`].
+    pub fn row_ops(&self) -> impl Iterator<Item = &RowOp> {
+        self.steps.iter().filter_map(|step| if let Step::Rows(step) = step { Some(&*step.op) } else { None })
     }
 
     /// The bits that each party sends for gates, in one chunk.
@@ -182,9 +224,11 @@ impl Program {
     }
 
     /// Each call of [`Gates::multiply`]: who asked for it, its length, and its number of products.
+    /// An operation on rows counts as a gate for each bit that it sends.
     pub fn multiplications(&self) -> impl Iterator<Item = (Label, usize, usize)> {
         self.steps.iter().filter_map(|step| match step {
             Step::Multiply { factors, len, label } => Some((*label, *len, factors.len() / 2)),
+            Step::Rows(step) => Some((step.label, step.op.sent_bits(step.to.len() * step.len), 1)),
             _ => None,
         })
     }

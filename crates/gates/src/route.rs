@@ -107,6 +107,14 @@ impl Route {
         Route::packed(sources.to_vec(), pieces, shape)
     }
 
+    /// Every chunk sends `len` places to every chunk: to the first from its start, and to each next one from
+    /// `stride` places further on. The last piece is followed by none.
+    pub fn exchange(chunks: usize, stride: usize, len: usize) -> Route {
+        let piece = |to: usize, chunk| Piece::Range { source: 0, chunk, start: to * stride, len };
+        let pieces = (0..chunks).map(|to| (0..chunks).map(|from| piece(to, from)).collect());
+        Route::new(vec![Shape::new(chunks, (chunks - 1) * stride + len)], pieces.collect())
+    }
+
     /// The shape of the result.
     pub fn shape(&self) -> Shape {
         self.0.shape

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::circuit::{Definition, Op};
-use crate::program::{Slot, Step};
+use crate::program::{RowStep, Slot, Step};
 use crate::{Circuit, Graph, Input, Linear, Origin, Outputs, Program, Route, Shape, Stage, Wire};
 
 /// A level and a number of chunks.
@@ -97,10 +97,25 @@ fn place(circuit: &Circuit, groups: &[(usize, Vec<usize>)]) -> Vec<Placement> {
             Op::Route(_) => (level + 1, 0, true),
             Op::Linear(_) => (level, round, placed().all(|operand| operand.is_repeatable)),
             Op::Dot => (level, round + 1, false),
+            Op::Rows(_) => place_batch(circuit, &placements, index),
         };
         placements[index] = Placement { level, round, is_repeatable, ..placements[index] };
     }
     placements
+}
+
+/// The needed planes of one operation on rows wait for each other, and then take a round of their own.
+fn place_batch(circuit: &Circuit, placements: &[Placement], node: usize) -> (u32, u32, bool) {
+    let batch = circuit.batch_of(node);
+    if circuit.batch_of(node - 1) == batch {
+        return (placements[node - 1].level, placements[node - 1].round, false);
+    }
+    let nodes = (node..).take_while(|&other| circuit.batch_of(other) == batch);
+    let needed = nodes.filter(|&node| placements[node].uses > 0);
+    let operands = needed.flat_map(|node| &circuit.nodes[node].definition.operands);
+    let ready = operands.map(|wire| placements[wire.node()]).map(|operand| (operand.level, operand.round));
+    let (level, round) = ready.max().unwrap_or((0, 0));
+    (level, round + 1, false)
 }
 
 impl Staging<'_> {
@@ -140,7 +155,7 @@ impl Staging<'_> {
                 continue;
             }
             let key = self.home(node);
-            if *op == Op::Dot {
+            if matches!(op, Op::Dot | Op::Rows(_)) {
                 self.stages.entry(key).or_default().gates.push(node);
             }
             for operand in operands.iter().map(|wire| wire.node()) {
@@ -198,18 +213,12 @@ impl<'a> Emitter<'a> {
         let mut gates = duties.gates.clone();
         gates.sort_by_key(|&node| round_of(node));
         for round in gates.chunk_by(|&a, &b| round_of(a) == round_of(b)) {
-            for &node in round {
-                let Definition { operands, shape, .. } = staging.definition(node);
-                let factors =
-                    operands.iter().map(|wire| (self.emit(wire.node()), wire.is_inverted())).collect();
-                self.steps.push(Step::Multiply {
-                    factors,
-                    len: shape.len,
-                    label: staging.circuit.nodes[node].label,
-                });
+            let batch_of = |node: usize| staging.circuit.batch_of(node);
+            let (gates, rows): (Vec<_>, Vec<_>) = round.iter().partition(|&&node| batch_of(node).is_none());
+            if !gates.is_empty() {
+                self.emit_round(&gates);
             }
-            let to = round.iter().map(|&node| self.new_slot(node)).collect();
-            self.steps.push(Step::FinishRound { to });
+            rows.chunk_by(|&a, &b| batch_of(a) == batch_of(b)).for_each(|batch| self.emit_batch(batch));
         }
         let outputs = duties.exports.iter().map(|&node| self.emit(node)).collect();
         self.nodes.iter().for_each(|&node| self.slots[node] = None);
@@ -219,6 +228,36 @@ impl<'a> Emitter<'a> {
             routes: self.routes,
             program: Program::new(self.steps, &self.lens, outputs),
         }
+    }
+
+    fn emit_round(&mut self, gates: &[usize]) {
+        let staging = self.staging;
+        for &node in gates {
+            let Definition { operands, shape, .. } = staging.definition(node);
+            let factors = operands.iter().map(|wire| (self.emit(wire.node()), wire.is_inverted())).collect();
+            self.steps.push(Step::Multiply {
+                factors,
+                len: shape.len,
+                label: staging.circuit.nodes[node].label,
+            });
+        }
+        let to = gates.iter().map(|&node| self.new_slot(node)).collect();
+        self.steps.push(Step::FinishRound { to });
+    }
+
+    fn emit_batch(&mut self, batch: &[usize]) {
+        let (staging, first) = (self.staging, &self.staging.circuit.nodes[batch[0]]);
+        let (op, controls, _) = staging.circuit.batch_of(batch[0]).expect("it works on rows");
+        let planes = batch.iter().flat_map(|&node| op.split(&staging.definition(node).operands).1);
+        let step = RowStep {
+            op: op.clone(),
+            controls: controls.iter().map(|wire| self.emit(wire.node())).collect(),
+            planes: planes.map(|wire| self.emit(wire.node())).collect(),
+            to: batch.iter().map(|&node| self.new_slot(node)).collect(),
+            len: first.definition.shape.len,
+            label: first.label,
+        };
+        self.steps.push(Step::Rows(Box::new(step)));
     }
 
     /// Emits the free steps that make `wanted`. Chains can be long, so this keeps its own stack.
@@ -283,7 +322,7 @@ impl<'a> Emitter<'a> {
                 let from = operands.iter().map(|&operand| self.slot(operand)).collect();
                 return self.steps.push(Step::Linear { to, op: *op, from });
             }
-            Op::Dot => unreachable!("a gate's round comes before its uses"),
+            Op::Dot | Op::Rows(_) => unreachable!("a gate's round comes before its uses"),
         };
         let origins = sources.into_iter().map(|source| self.origin(source)).collect();
         self.steps.push(Step::Input { to, index: self.inputs.len() });

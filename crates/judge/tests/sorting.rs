@@ -1,10 +1,10 @@
 //! The operators that sort, with the timeline's scans off, give DuckDB's answers.
 
 use trefoil_judge::{Choices, Class, Court, Data, Verdict, query};
-use trefoil_plan::{Options, SortOptions};
+use trefoil_plan::{Options, Shuffles, SortOptions};
 
 /// Small tables are cut into many chunks, and are not joined by comparing all pairs. With every
-/// third seed they may take the other shortcuts.
+/// third seed they may take the other shortcuts. With half of the seeds, every sort shuffles.
 fn options(seed: u64, scans: bool) -> Options {
     let shortcuts = seed % 3 == 2;
     let sort = SortOptions {
@@ -13,6 +13,7 @@ fn options(seed: u64, scans: bool) -> Options {
         few_rows: if shortcuts { 100 } else { 0 },
         counts_small_groups: shortcuts,
         chunk_len: 32,
+        shuffles: if seed % 4 < 2 { Shuffles::Always } else { Shuffles::Never },
     };
     Options { scans, sort, disclosure: None }
 }

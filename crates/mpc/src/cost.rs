@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::mem::take;
 
 use trefoil_bits::Plane;
+use trefoil_gates::rows::RowOp;
 use trefoil_gates::{Factor, Gates, Linear, Program};
 
 use crate::gate::is_packed;
@@ -14,7 +15,8 @@ use crate::session::SETUP_BYTES;
 /// What one attempt at a program costs each party.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cost {
-    /// Exactly the bytes handed to the link: the handshake, the gates and the proofs.
+    /// Exactly the bytes handed to the link: the handshake, the gates and the proofs. The parties differ in the
+    /// passes of a shuffle, though not in all three together; this counts party 0.
     pub bytes: u64,
     /// The part of `bytes` that is proofs.
     pub proof_bytes: u64,
@@ -157,6 +159,28 @@ impl Gates for Counter {
         self.round_memory = self.round_memory.max(held.bytes());
         self.cost.rounds += 1;
         Ok(take(&mut self.result_lens).into_iter().map(|len| self.value(len)).collect())
+    }
+
+    fn on_rows(
+        &mut self,
+        op: &RowOp,
+        _: usize,
+        controls: &[&Value],
+        planes: &[&Value],
+    ) -> Result<Vec<Value>, Infallible> {
+        if *op == RowOp::Open {
+            let last = self.cutter.cut();
+            self.close_segment(last);
+            self.cost.rounds += take(&mut self.cost.proof_flights);
+            self.backlog.clear();
+        }
+        let lens: Vec<usize> = controls.iter().chain(planes).map(|value| value.len).collect();
+        let cost = crate::rows::cost(op, &lens, planes.len());
+        self.cost.bytes += cost.bytes;
+        self.cost.proof_bytes += cost.proof_bytes;
+        self.cost.rounds += cost.rounds;
+        self.round_memory = self.round_memory.max(cost.peak_memory_bytes);
+        Ok((0..planes.len().max(1)).map(|_| self.value(op.result_len(&lens))).collect())
     }
 }
 

@@ -14,6 +14,9 @@ pub enum Error {
     /// A peer was given another task or other inputs. Nothing was learnt; it counts as a broken link does.
     #[error("{0} is running a different attempt")]
     Disagreement(Party),
+    /// Trying again cannot help, but a new job has new seeds.
+    #[error("a sort was given too little room, which has a chance below 2^-40; send the query again")]
+    Overflow,
 }
 
 /// A message could not be sent or received, or the attempt was cancelled.
@@ -33,7 +36,16 @@ pub enum Tampering {
     /// The party named sent a message that the protocol has no place for.
     #[error("{0} sent a message of the wrong length")]
     Malformed(Party),
+    /// This party rejected the proof that the party named moved rows as they had agreed.
+    #[error("the proof of {0}'s shuffle is false")]
+    FalseShuffle(Party),
     /// The two holders of this share gave different copies of it.
     #[error("the two copies of share {0} differ")]
     SharesDiffer(usize),
+}
+
+impl From<trefoil_gates::rows::Overflow> for Error {
+    fn from(_: trefoil_gates::rows::Overflow) -> Error {
+        Error::Overflow
+    }
 }

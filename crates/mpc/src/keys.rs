@@ -23,6 +23,8 @@ pub(crate) enum Purpose {
     RightMask,
     /// From the key of the prover and its left verifier.
     LeftMask,
+    /// All the secrets of one move of a shuffle, which has labels of its own.
+    Move,
 }
 
 /// The secret of two parties.

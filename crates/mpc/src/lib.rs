@@ -20,6 +20,7 @@ mod party;
 mod proof;
 mod protocol;
 mod reshare;
+mod rows;
 mod session;
 mod shared;
 #[cfg(feature = "testing")]

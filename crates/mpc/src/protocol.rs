@@ -4,12 +4,14 @@ use std::mem::{replace, take};
 use std::sync::Arc;
 
 use trefoil_bits::{Isa, Plane};
+use trefoil_gates::rows::RowOp;
 use trefoil_gates::{Factor, Gates, Linear};
 
 use crate::gate::{Gate, Product, is_packed};
 use crate::keys::Keys;
 use crate::link::Lane;
 use crate::proof::Proofs;
+use crate::rows::{Proved, Rows};
 use crate::{AttemptId, Error, Peer, Shared};
 
 /// Gates share a message until it has this many bits. Every message costs system calls and wakes two threads.
@@ -29,6 +31,7 @@ enum Place {
 pub(crate) struct Protocol {
     pub id: AttemptId,
     pub keys: Arc<Keys>,
+    pub rows: Rows,
     lane: Lane,
     isa: Isa,
     is_confirmed: bool,
@@ -48,6 +51,7 @@ impl Protocol {
         let (sent, unsent, short, places) = Default::default();
         Protocol {
             id,
+            rows: Rows::new(lane.clone(), keys.clone(), isa),
             keys,
             lane,
             isa,
@@ -165,5 +169,20 @@ impl Gates for Protocol {
 
     fn finish_round(&mut self) -> Result<Vec<Shared>, Error> {
         self.exchange().map_err(|error| self.proofs.gravest(error))
+    }
+
+    fn on_rows(
+        &mut self,
+        op: &RowOp,
+        chunk: usize,
+        controls: &[&Shared],
+        planes: &[&Shared],
+    ) -> Result<Vec<Shared>, Error> {
+        let results = self.confirm().and_then(|()| match op {
+            RowOp::Permute(pass) => self.rows.permute(pass, chunk, planes),
+            RowOp::Open => self.rows.open(Proved::wait_for(&mut self.proofs)?, planes),
+            RowOp::Pick { .. } | RowOp::Steer(_) => crate::rows::alone(op, chunk, controls, planes),
+        });
+        results.map_err(|error| self.proofs.gravest(error))
     }
 }

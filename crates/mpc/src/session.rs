@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_bits::Isa;
 use trefoil_gates::Program;
+use trefoil_gates::rows::Seed;
 use zeroize::Zeroizing;
 
 use crate::keys::{Key, Keys, Purpose, random_bytes};
@@ -82,6 +83,18 @@ impl Session {
     /// A digest of a share must be salted with it before the third party may see the digest.
     pub fn salts(&self) -> [[u8; 32]; 2] {
         [&self.0.keys.first, &self.0.keys.second].map(|key| key.bytes(Purpose::Salt, 0))
+    }
+
+    /// Lets the program shuffle. Each of `seeds` must be known to the two holders of one of this party's shares
+    /// and to nobody else, be the same in every attempt of the job, and serve no other job.
+    pub fn set_seeds(&mut self, seeds: [Seed; 2]) {
+        self.0.rows.seeds = Some(Zeroizing::new(seeds));
+    }
+
+    /// Lets the program open bits. The caller vouches that this party holds [`Verified`] for every attempt
+    /// that the inputs depend on.
+    pub fn vouch_for_inputs(&mut self) {
+        self.0.rows.inputs_are_verified = true;
     }
 
     /// Runs the gates of `program` on one chunk: see [`Program::run`]. The outputs are not yet verified.

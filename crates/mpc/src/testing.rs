@@ -8,9 +8,13 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use trefoil_bits::{Isa, Plane};
+use trefoil_gates::rows::Seed;
 use trefoil_gates::{Graph, Origin, Piece, Program, Task};
 
 use crate::{Error, Handshake, LANES, Link, LinkError, Party, Peer, Shared, Verified, reconstruct, split};
+
+/// The seeds of every world's shuffles.
+pub const SEEDS: [Seed; 3] = [[1; 32], [2; 32], [3; 32]];
 
 /// Names one message of an attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,8 +80,11 @@ impl World {
         input: impl Fn(Party, usize) -> Shared + Sync,
     ) -> [Outcome; 3] {
         self.each_party(|party, link| {
-            let session =
+            let mut session =
                 Handshake::exchange(party, link)?.with_isa(self.isas[party.index()]).start(b"test")?;
+            session.set_seeds([party, party.peer(Peer::Next)].map(|share| SEEDS[share.index()]));
+            // An attempt ends, with its proofs, before the next begins.
+            session.vouch_for_inputs();
             let (outputs, proving) =
                 session.run(program, chunk, |index| Ok::<_, Error>(input(party, index)))?;
             Ok((outputs, proving.finish()?))

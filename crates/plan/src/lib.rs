@@ -21,6 +21,7 @@ pub use general::SortOptions;
 use lower::{Lowering, NeedsRewriting};
 pub use policy::Disclosure;
 use policy::Guarded;
+pub use trefoil_gates::rows::Shuffles;
 pub use trefoil_operators::{DataError, ResultLayout, Rows};
 pub use trefoil_sql::SqlError as PlanError;
 

@@ -35,7 +35,8 @@ impl<'a> Lowering<'a> {
         ids: ColumnIds,
         is_rewritten: bool,
     ) -> Lowering<'a> {
-        let (mut circuit, faults, steps) = Default::default();
+        let (mut circuit, faults, steps): (Circuit, _, _) = Default::default();
+        circuit.shuffles = options.sort.shuffles;
         let orders =
             if options.scans { Orders::stored(&mut circuit, schema, sizes) } else { Orders::default() };
         Lowering { circuit, faults, ids, steps, schema, sizes, options, orders, is_rewritten }

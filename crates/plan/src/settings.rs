@@ -1,6 +1,6 @@
 //! `SET name = value;` before a query. It is part of the text, so the researcher signs it too.
 
-use crate::{Options, PlanError};
+use crate::{Options, PlanError, Shuffles};
 
 /// No table with more rows could be held.
 const MOST_JOIN_ROWS: usize = 1 << 32;
@@ -20,7 +20,8 @@ pub fn take(text: &str, options: &Options) -> Result<(String, Options), PlanErro
             message: "this setting is not understood".to_owned(),
             span: Some(span.clone()),
             help: Some(format!(
-                "the settings are `SET join_rows = N;`, with N from 1 to {MOST_JOIN_ROWS}, and \
+                "the settings are `SET join_rows = N;`, with N from 1 to {MOST_JOIN_ROWS}, `SET sort_method = 'shuffle';`, \
+                 `'network'` or `'cheapest'`, and \
                  `SET small_cells = 'suppress';` or `'withhold'`"
             )),
         })?;
@@ -38,6 +39,9 @@ fn apply(setting: &str, options: &mut Options) -> Option<()> {
             options.sort.join_rows =
                 Some(rows.parse().ok().filter(|rows| (1..=MOST_JOIN_ROWS).contains(rows))?);
         }
+        ("sort_method", "network") => options.sort.shuffles = Shuffles::Never,
+        ("sort_method", "shuffle") => options.sort.shuffles = Shuffles::Always,
+        ("sort_method", "cheapest") => options.sort.shuffles = Shuffles::WhereCheaper,
         // On an open network no cell is small.
         ("small_cells", how @ ("suppress" | "withhold")) => {
             options.disclosure.iter_mut().for_each(|disclosure| disclosure.suppresses = how == "suppress");

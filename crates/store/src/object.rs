@@ -125,6 +125,10 @@ impl Header {
         sound.then(|| Self { size, bytes: prefix.slice(..length) })
     }
 
+    pub(crate) fn salt(&self) -> Salt {
+        *self.bytes[..FIXED_BYTES].last_chunk().expect("a header has a salt")
+    }
+
     pub(crate) fn seed(&self) -> Option<Seed> {
         let seed = self.bytes[FIXED_BYTES..].first_chunk()?;
         (self.bytes[PREAMBLE_BYTES] == FORM_SEED).then_some(Seed(*seed))

@@ -9,7 +9,7 @@ use trefoil_bits::Plane;
 
 use crate::bucket::Bucket;
 use crate::object::Header;
-use crate::{Commitment, Digest, Folder, Object, ObjectId, StoreError};
+use crate::{Commitment, Digest, Folder, Object, ObjectId, Salt, StoreError};
 
 /// Share objects, named by their commitments. Nothing is handed out unchecked.
 #[derive(Clone)]
@@ -38,10 +38,7 @@ impl Shares {
     /// Reads and checks some planes of an object, and leaves the others on the disk.
     pub async fn read(&self, id: &ObjectId, planes: &[usize]) -> Result<Vec<Plane>, StoreError> {
         assert!(planes.iter().all(|&plane| plane < id.size.planes), "no such plane in {id}");
-        let prefix = self.0.objects.get_range(&path(id), 0..id.size.header_bytes() as u64).await;
-        let prefix = self.explain(id, 1, prefix).await?;
-        let header =
-            Header::verify(id.commitment, id.size, &prefix).ok_or_else(|| StoreError::damaged(id))?;
+        let header = self.header(id).await?;
         let wanted = planes.to_vec();
         if let Some(seed) = header.seed() {
             let (streams, rows) = (seed.planes(), id.size.rows);
@@ -53,6 +50,17 @@ impl Shares {
         let bodies = self.bodies(id, planes).await?;
         check(*id, move |_| wanted.iter().zip(bodies).map(|(&p, body)| header.plane(p, &body)).collect())
             .await
+    }
+
+    /// The salt that an object's commitment covers.
+    pub async fn salt(&self, id: &ObjectId) -> Result<Salt, StoreError> {
+        Ok(self.header(id).await?.salt())
+    }
+
+    async fn header(&self, id: &ObjectId) -> Result<Header, StoreError> {
+        let prefix = self.0.objects.get_range(&path(id), 0..id.size.header_bytes() as u64).await;
+        let prefix = self.explain(id, 1, prefix).await?;
+        Header::verify(id.commitment, id.size, &prefix).ok_or_else(|| StoreError::damaged(id))
     }
 
     async fn bodies(&self, id: &ObjectId, planes: &[usize]) -> Result<Vec<Bytes>, StoreError> {

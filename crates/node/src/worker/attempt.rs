@@ -4,16 +4,20 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
+use futures::FutureExt;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
+use trefoil_gates::rows::RowOp;
 use trefoil_mpc::{AttemptId, Handshake, Party, Shared};
 use trefoil_store::Digest;
 use trefoil_wire::mesh;
 
 use super::inputs::Inputs;
 use super::link::MeshLink;
-use super::settled::Settled;
-use super::{Assignment, AttemptState, EncodedPlan, Fault, Lineage, News, Settlement, Worker, checkpoint};
+use super::settled::{Settled, SettledInputs};
+use super::{
+    Assignment, AttemptState, EncodedPlan, Fault, Lineage, News, Settlement, Worker, checkpoint, seeds,
+};
 use crate::jobs::{Class, JobId, Plan};
 use crate::scheduler::{Placement, Progress};
 
@@ -135,18 +139,27 @@ impl Run<'_> {
         let link = Hangup(self.connect(cost.working_bytes)?);
 
         let (pending, lineages) = Inputs::request(self);
+        let lineages = lineages.shared();
         let handshake = Handshake::exchange(link.0.party, link.0.clone())?;
         let mut inputs = self.wait(pending)?;
         worker.report(attempt, AttemptState::Going(Progress::Running));
         mesh::lower_priority(self.niceness(cost.work));
 
         // The job's id covers the plan and the snapshot. If a peer was given other inputs, its keys differ too.
-        let session =
+        let mut session =
             handshake.start(&Digest::of("trefoil attempt", &(attempt.job, index, &inputs.ids)).0)?;
         let (id, salts) = (session.id(), session.salts());
         let placing = if assignment.placed_late { PLACING_FLIGHTS } else { 0 };
-        let flights = inputs.flights + placing + cost.rounds;
+        let mut flights = inputs.flights + placing + cost.rounds;
         let program = &plan.spec.graph.stages[task.stage].program;
+        if program.row_ops().any(|op| matches!(op, RowOp::Permute(_))) {
+            session.set_seeds(seeds::of_job(self)?);
+        }
+        if program.row_ops().any(|op| *op == RowOp::Open) {
+            let settled = SettledInputs::new(&inputs.ids, self.wait(lineages.clone())?)?;
+            settled.allow_opening(&mut session);
+            flights = flights.max(settled.flights() + cost.rounds);
+        }
         let (outputs, proving) =
             session.run(program, task.chunk, |index| Ok::<_, Fault>(inputs.take(index)))?;
         let has_readers = plan.outline.tasks[index].first_reader.is_some();
@@ -156,8 +169,8 @@ impl Run<'_> {
         worker.report(attempt, AttemptState::Going(Progress::Computed));
 
         let verified = proving.finish()?;
-        let settled =
-            Settled::new(self, verified, &inputs.ids, &self.wait(lineages)?, flights + cost.proof_flights)?;
+        let inputs = SettledInputs::new(&inputs.ids, self.wait(lineages)?)?;
+        let settled = Settled::new(self, verified, &inputs, flights + cost.proof_flights);
         let settlement = settled.deliver(self, &outputs, salts)?;
         if attempt.placement.checkpoint {
             checkpoint::write(self, &settlement, if has_readers { &outputs } else { &[] })?;

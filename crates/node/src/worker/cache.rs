@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use trefoil_bits::Plane;
 use trefoil_mpc::Shared;
 use trefoil_store::upload::Failure;
-use trefoil_store::{ObjectId, Shares, StoreError};
+use trefoil_store::{ObjectId, Salt, Shares, StoreError};
 use trefoil_wire::{Endpoint, Service, rpc};
 
 use super::Fault;
@@ -58,7 +58,7 @@ impl StoredPlanes {
         let missing: Vec<_> =
             planes.iter().zip(&found).filter(|(_, hit)| hit.is_none()).map(|(&p, _)| p).collect();
         if !missing.is_empty() {
-            let read = self.read_or_mend(object, &missing).await?;
+            let read = self.or_mend(object, || self.shares.read(&object, &missing)).await?;
             if keep {
                 let mut cache = self.cache.lock();
                 missing.iter().zip(&read).for_each(|(&plane, bits)| cache.put((object, plane), bits.clone()));
@@ -72,13 +72,21 @@ impl StoredPlanes {
         Ok(found.into_iter().flatten().collect())
     }
 
+    /// The secret that the two holders of an object have in common.
+    pub async fn salt(&self, object: ObjectId) -> Result<Salt, Fault> {
+        self.or_mend(object, || self.shares.salt(&object)).await
+    }
+
     /// Reads from the store. A damaged object is first fetched again from the share's other holder.
-    async fn read_or_mend(&self, object: ObjectId, planes: &[usize]) -> Result<Vec<Plane>, Fault> {
-        match self.shares.read(&object, planes).await {
+    async fn or_mend<T, F>(&self, object: ObjectId, read: impl Fn() -> F) -> Result<T, Fault>
+    where
+        F: Future<Output = Result<T, StoreError>>,
+    {
+        match read().await {
             Err(StoreError::Damaged(_)) => {
                 let mended = self.coordinator.call(&object, MEND_TIMEOUT).await;
                 mended.map_err(Fault::broken)?.map_err(Fault::broken)?;
-                self.shares.read(&object, planes).await
+                read().await
             }
             read => read,
         }

@@ -133,7 +133,9 @@ impl From<trefoil_mpc::Error> for Fault {
     fn from(error: trefoil_mpc::Error) -> Self {
         match error {
             trefoil_mpc::Error::Tampering(tampering) => Self::Tampered(tampering.to_string()),
-            trefoil_mpc::Error::Link(_) | trefoil_mpc::Error::Disagreement(_) => Self::broken(error),
+            trefoil_mpc::Error::Link(_)
+            | trefoil_mpc::Error::Disagreement(_)
+            | trefoil_mpc::Error::Overflow => Self::broken(error),
         }
     }
 }

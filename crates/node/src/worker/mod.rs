@@ -7,6 +7,7 @@ mod fetch;
 mod inputs;
 mod link;
 mod messages;
+mod seeds;
 mod settled;
 mod stripes;
 

@@ -1,13 +1,37 @@
 //! The one way by which a job's outputs leave a worker.
 
 use trefoil_gates::Outputs;
-use trefoil_mpc::{AttemptId, Shared, Verified, reshare};
+use trefoil_mpc::{AttemptId, Session, Shared, Verified, reshare};
 use trefoil_store::{ChunkSize, Commitment, Digest, Folder, Object, Salt, Seed, shares_of};
 use trefoil_wire::PARTIES;
 
 use super::attempt::Run;
 use super::{Fault, Lineage, Settlement};
 use crate::jobs::{Delivery, Packed, Sink};
+
+/// The word of this party's workers that all that an attempt read is settled.
+pub struct SettledInputs(Vec<Lineage>);
+
+impl SettledInputs {
+    /// Matches `lineages` to the attempts that were `read`.
+    pub fn new(read: &[AttemptId], lineages: Vec<Lineage>) -> Result<Self, Fault> {
+        // Names are the scheduler's, and a new coordinator does not know the old ones. Ids cannot be reused.
+        if !lineages.iter().map(|input| &input.id).eq(read) {
+            return Err(Fault::broken("an input was replaced after it had been read"));
+        }
+        Ok(Self(lineages))
+    }
+
+    /// The one way by which a task gets to open bits among the parties.
+    pub fn allow_opening(&self, session: &mut Session) {
+        session.vouch_for_inputs();
+    }
+
+    /// On the longest path to the last of their verdicts.
+    pub fn flights(&self) -> u32 {
+        self.0.iter().map(|input| input.flights).max().unwrap_or(0)
+    }
+}
 
 /// This party has verified an attempt, and every attempt that it depends on.
 pub struct Settled {
@@ -16,29 +40,20 @@ pub struct Settled {
 }
 
 impl Settled {
-    /// From the attempt's own proofs, and the word of this party's workers on the attempts that it `read`.
-    pub fn new(
-        run: &Run,
-        own: Verified,
-        read: &[AttemptId],
-        inputs: &[Lineage],
-        flights: u32,
-    ) -> Result<Self, Fault> {
-        // Names are the scheduler's, and a new coordinator does not know the old ones. Ids cannot be reused.
-        if !inputs.iter().map(|input| &input.id).eq(read) {
-            return Err(Fault::broken("an input was replaced after it had been read"));
-        }
+    /// From the attempt's own proofs, and the word on its inputs.
+    pub fn new(run: &Run, own: Verified, inputs: &SettledInputs, flights: u32) -> Self {
         let (tasks, task) = (&run.plan.outline.tasks, run.attempt.placement.name.task);
         let counted = inputs
+            .0
             .iter()
             .zip(&tasks[task].inputs)
             .filter(|&(_, &input)| tasks[input].first_reader == Some(task));
         let lineage = Lineage {
             id: own.id(),
             sent_bytes: own.sent_bytes() + counted.map(|(input, _)| input.sent_bytes).sum::<u64>(),
-            flights: inputs.iter().map(|input| input.flights).fold(flights, u32::max),
+            flights: flights.max(inputs.flights()),
         };
-        Ok(Self { lineage, own })
+        Self { lineage, own }
     }
 
     /// Does with those of the attempt's `outputs` that are the job's what its sink says.

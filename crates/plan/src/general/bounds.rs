@@ -1,6 +1,7 @@
 //! The public sizes of tables between operators.
 
 use trefoil_gates::Shape;
+use trefoil_gates::rows::Shuffles;
 use trefoil_operators::Table;
 use trefoil_schema::{Extent, Sizes};
 use trefoil_sql::{JoinKind, Rel};
@@ -26,6 +27,8 @@ pub struct SortOptions {
     pub counts_small_groups: bool,
     /// The most rows in a chunk, a power of two.
     pub chunk_len: usize,
+    /// Whether sorts shuffle, or use the merging network.
+    pub shuffles: Shuffles,
 }
 
 impl Default for SortOptions {
@@ -36,6 +39,7 @@ impl Default for SortOptions {
             few_rows: 1 << 12,
             counts_small_groups: true,
             chunk_len: 1 << 20,
+            shuffles: Shuffles::Never,
         }
     }
 }

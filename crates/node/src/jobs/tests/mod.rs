@@ -5,6 +5,7 @@ mod forgeries;
 mod puppeteer;
 mod rig;
 mod rogue;
+mod shuffles;
 
 use futures::future::try_join_all;
 use trefoil_gates::{Circuit, Graph, Shape, Wire};

@@ -38,7 +38,8 @@ impl Rig {
     /// Stores the table, and starts nothing.
     pub async fn new(shape: Shape) -> Self {
         let size = ChunkSize { planes: PLANES, rows: shape.len };
-        let dataset = Dataset { folder: Folder::Upload(Digest::default()), size, chunks: Vec::new() };
+        let dataset =
+            Dataset { folder: Folder::Timelines { snapshot: 1, nonce: 0 }, size, chunks: Vec::new() };
         let keys = DevNetwork::generate(String::new(), 1, Policy::Open, 1).unwrap();
         let (jobs, coordinators, workers, false_scheduler) = Default::default();
         let folder = TempDir::new().unwrap();

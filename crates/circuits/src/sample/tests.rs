@@ -1,0 +1,131 @@
+use std::collections::BTreeMap;
+
+use proptest::prelude::*;
+use trefoil_bits::Plane;
+use trefoil_gates::Plain;
+use trefoil_gates::plain::{Bench, evaluate_on};
+
+use super::*;
+
+fn lanes(c: &mut Circuit, shape: Shape, key_bits: usize) -> Lanes {
+    Lanes { shape, wires: (0..key_bits).map(|plane| c.stored(0, plane, shape)).collect(), key_bits }
+}
+
+/// Sorts keys of 12 bits, each with its place as the payload.
+fn check(shape: Shape, sizes: &Sizes, key: impl Fn(usize) -> u128) {
+    let values: Vec<u128> = (0..shape.rows()).map(|row| key(row) % 4096 + ((row as u128) << 12)).collect();
+    let mut bench = Bench::default();
+    let rows = Lanes { shape, wires: bench.number(shape, 32, &values), key_bits: 12 };
+    let sorted = sort(&mut bench.circuit, &rows, sizes);
+    let mut expected = values;
+    expected.sort_by_key(|value| value % 4096);
+    assert!(bench.run(&[(shape, sorted.wires)])[0] == expected);
+}
+
+/// Levels that double, which only far larger tables would be given.
+fn doubling(rows: usize) -> Vec<Level> {
+    let sorted = (0..).map(|power| (1 << power) - 1).take_while(|&sorted| sorted < rows);
+    sorted.map(|sorted| Level::new(sorted, (sorted + 1).min(rows - sorted))).collect()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn sorts_any_shape_and_keeps_equal_keys_in_order(
+        (chunks, len, buckets, doubles) in (1..6usize, 2..60usize, 0..4u32, any::<bool>()),
+        keys in prop::collection::vec(prop_oneof![0..4u128, 4090..4096u128, 0..4096u128], 300),
+    ) {
+        let shape = Shape::new(chunks, len);
+        let mut sizes = Sizes::new(shape.rows(), 1 << buckets, 12, 32);
+        if doubles {
+            sizes.levels = doubling(sizes.levels.iter().map(|level| level.new).sum());
+        }
+        check(shape, &sizes, |row| keys[row]);
+    }
+}
+
+#[test]
+fn sorts_a_table_whose_bounds_are_far_below_the_worst_case() {
+    let shape = Shape::new(5, 40_001);
+    let sizes = Sizes::new(shape.rows(), 8, 12, 32);
+    assert!(sizes.buckets.as_ref().is_some_and(|buckets| buckets.room < shape.rows() / 5));
+    check(shape, &sizes, |row| (row * row) as u128);
+    check(shape, &sizes, |_| 4095);
+}
+
+#[test]
+fn what_is_opened_is_equally_likely_whatever_the_data() {
+    const TRIALS: u32 = 2400;
+    let (shape, mut c) = (Shape::new(2, 2), Circuit::new());
+    let rows = lanes(&mut c, shape, 2);
+    let mut sizes = Sizes::new(4, 2, 2, 2);
+    sizes.levels = doubling(4);
+    let sorted = sort(&mut c, &rows, &sizes);
+    let graph = c.finish(&[(shape, sorted.wires)]);
+
+    // A corrupt party knows two of the seeds, so only the one that it lacks is random.
+    let transcripts = |keys: [usize; 4], lacked: usize| {
+        let mut seen = BTreeMap::<Vec<u8>, f64>::new();
+        for trial in 0..TRIALS {
+            let mut plain = Plain::default();
+            plain.seeds[lacked][..4].copy_from_slice(&trial.to_le_bytes());
+            evaluate_on(&mut plain, &graph, |_, bit, chunk| {
+                Plane::from_fn(2, |row| keys[2 * chunk + row] >> bit & 1 == 1)
+            });
+            *seen.entry(plain.opened.iter().flat_map(Plane::to_bytes).collect()).or_default() += 1.0;
+        }
+        seen
+    };
+    let usual = transcripts([0, 1, 2, 3], 0);
+    assert!(usual.len() > 4);
+    for (keys, lacked) in [([0; 4], 0), ([3; 4], 1), ([3, 2, 1, 0], 2), ([1, 0, 0, 1], 0), ([0, 3, 3, 3], 1)]
+    {
+        let seen = transcripts(keys, lacked);
+        assert!(seen.keys().eq(usual.keys()), "{keys:?} opens other bits");
+        let chi_square: f64 = seen.values().zip(usual.values()).map(|(a, b)| (a - b).powi(2) / (a + b)).sum();
+        assert!(chi_square < 3.0 * usual.len() as f64 + 10.0, "{keys:?}: {chi_square}");
+    }
+}
+
+/// The logarithm of Chernoff's bound on the chance that a level's pairs pass their room.
+///
+/// The gaps' sizes are independent and geometric, given their sum. That sum is their mode, and so has a chance of
+/// more than one in `e (gaps + new)`. One gap is left out, and one row added to the largest, for the bucket's splitter.
+fn log_chance_of_overflow(Level { sorted, new, pairs }: Level) -> f64 {
+    let (gaps, new) = (sorted as f64, new as f64);
+    let (log_ratio, given_sum) = ((new / (new + gaps)).ln(), (gaps + new).ln() + 1.0);
+    let log_too_large = -46.0;
+    let largest = ((log_too_large - given_sum - gaps.ln()) / log_ratio).ceil();
+    let bound = |lambda: f64| {
+        let term = |size: f64| (size * log_ratio + lambda * size * (size - 1.0) / 2.0).exp();
+        let moment = (0..=largest as usize).map(|size| term(size as f64)).sum::<f64>() * gaps / (new + gaps);
+        gaps * moment.ln() - lambda * (pairs as f64 - largest) + given_sum
+    };
+    let lambdas = (0..60).map(|step| 4.0 * -log_ratio / largest * 0.85_f64.powi(step));
+    (lambdas.map(bound).fold(0.0, f64::min).exp() + log_too_large.exp()).ln()
+}
+
+#[test]
+fn the_room_for_pairs_is_passed_with_a_chance_below_2_to_the_minus_64() {
+    for sorted in (1..=24).map(|power| (1usize << power) - 1) {
+        for sixteenths in [1, 4, 9, 16, 23, 32, 48, 80, 112, 240, 496, 1008] {
+            let level = Level::new(sorted, (sorted * sixteenths).div_ceil(16));
+            let is_worst_case = level.pairs >= level.new * (level.new - 1) / 2;
+            assert!(is_worst_case || log_chance_of_overflow(level) < -44.4, "{level:?}");
+        }
+    }
+}
+
+#[test]
+fn there_is_no_cliff_past_a_power_of_two() {
+    let gates = |rows: usize| {
+        let (shape, mut c) = (Shape::single(rows), Circuit::new());
+        let (rows, chunks) = (lanes(&mut c, shape, 64), rows.div_ceil(1 << 18).next_power_of_two());
+        let sorted = sort(&mut c, &rows, &Sizes::new(shape.len, chunks, 64, 64));
+        c.finish(&[(shape, sorted.wires)]).cost().gates
+    };
+    let (at, past) = (gates(1 << 22), gates((1 << 22) + 1));
+    assert!(past < at + at / 8, "{at} and {past}");
+    assert!(at / 8 < 3_380_000_000);
+}

@@ -1,0 +1,205 @@
+//! A shuffle: three passes, each by the two holders of one share, and each uniform over the whole table.
+//!
+//! A pass deals each chunk's rows into one padded slot for every chunk. A route carries the slots there, and each
+//! chunk then takes its rows out of them in a random order. Both moves follow from the pair's seed alone.
+
+use serde::{Deserialize, Serialize};
+use trefoil_bits::{Line, Prg};
+
+use super::{Overflow, RowOp, surely_at_most};
+use crate::digest::digest;
+use crate::{Circuit, Route, Shape, Wire};
+
+/// A secret of the two holders of one share, which is the same in every attempt of a job.
+pub type Seed = [u8; 32];
+
+/// One of the two moves of a pass.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Pass {
+    /// The share whose holders make it.
+    pub share: usize,
+    /// Tells the shuffles of a job apart.
+    name: [u8; 32],
+    shape: Shape,
+    /// The room for the rows that go from one chunk to one chunk.
+    slot: usize,
+    /// Whether it fills the slots, or empties them.
+    deals: bool,
+}
+
+impl Circuit {
+    /// The rows of `key` and of `payload` in an order that is uniformly random to every party. The number of
+    /// chunks must be a power of two. Each party sends about four bits for each bit.
+    ///
+    /// The order is named after the key, so that two keys are never compared under one order.
+    pub fn shuffle(&mut self, shape: Shape, key: &[Wire], payload: &[Wire]) -> Vec<Wire> {
+        assert!(shape.chunks.is_power_of_two());
+        let slot = surely_at_most(shape.len.div_ceil(shape.chunks)).next_multiple_of(64).min(shape.len);
+        let (name, route) = (digest(&(shape, key)), Route::exchange(shape.chunks, slot, slot));
+        (0..3).fold([key, payload].concat(), |mut wires, share| {
+            let step = |deals| RowOp::Permute(Pass { share, name, shape, slot, deals });
+            if shape.chunks > 1 {
+                let dealt = self.on_rows(step(true), &[], shape, &wires);
+                wires = dealt.into_iter().map(|wire| self.route(&route, &[wire])).collect();
+            }
+            self.on_rows(step(false), &[], route.shape(), &wires)
+        })
+    }
+}
+
+impl Pass {
+    /// How often the proof of a move halves its vectors.
+    pub const FOLDS: usize = 6;
+    /// The rows, the seed of the weights, a message and a challenge for each fold, the last message, and the verdict.
+    pub const FLIGHTS: u32 = 2 * Pass::FOLDS as u32 + 4;
+
+    /// The rows in a chunk after the move.
+    pub fn result_len(&self) -> usize {
+        if self.deals { self.shape.chunks * self.slot } else { self.shape.len }
+    }
+
+    /// For each row of a chunk after the move, its place before. The padding repeats the first row.
+    pub fn places(&self, seed: &Seed, chunk: usize) -> Result<Vec<u32>, Overflow> {
+        let key = blake3::Hasher::new_keyed(seed).update(&self.name).update(&[self.share as u8]).finalize();
+        let prg = Prg::new(key.as_bytes().first_chunk().expect("a hash is longer than a key"));
+        let counts = counts(&mut Dice::new(&prg, 0), self.shape);
+        if counts.iter().flatten().any(|&count| count > self.slot) {
+            return Err(Overflow);
+        }
+        let mut dice = Dice::new(&prg, 1 + 2 * chunk as u64 + u64::from(self.deals));
+        if !self.deals {
+            let taken = counts.iter().enumerate().map(|(from, to)| (from * self.slot, to[chunk]));
+            let taken = taken.flat_map(|(start, count)| start as u32..(start + count) as u32);
+            return Ok(dice.shuffled(taken.collect()));
+        }
+        let rows = dice.shuffled((0..self.shape.len as u32).collect());
+        let (mut places, mut rest) = (vec![0; self.result_len()], &rows[..]);
+        for (slot, &count) in places.chunks_mut(self.slot).zip(&counts[chunk]) {
+            slot[..count].copy_from_slice(rest.split_off(..count).expect("the counts add up"));
+        }
+        Ok(places)
+    }
+}
+
+/// How many rows a uniform permutation takes from each chunk to each chunk.
+///
+/// Every row first goes to a random chunk. A chunk with too many turns some out at random, and those take the free
+/// places at random. No step tells one row from another, so all ways to fill the chunks are equally likely.
+fn counts(dice: &mut Dice<'_>, shape: Shape) -> Vec<Vec<usize>> {
+    let mut spray = || {
+        (0..shape.chunks.ilog2()).fold(vec![shape.len], |counts, _| {
+            counts.into_iter().map(|rows| (rows, dice.heads(rows))).flat_map(|(n, k)| [k, n - k]).collect()
+        })
+    };
+    let mut counts: Vec<Vec<usize>> = (0..shape.chunks).map(|_| spray()).collect();
+    let (mut turned_out, mut free) = (Vec::new(), Vec::new());
+    for to in 0..shape.chunks {
+        let arrived: usize = counts.iter().map(|counts| counts[to]).sum();
+        free.extend(std::iter::repeat_n(to, shape.len.saturating_sub(arrived)));
+        for rows in (shape.len + 1..=arrived).rev() {
+            let (mut row, mut from) = (dice.below(rows), 0);
+            while row >= counts[from][to] {
+                (row, from) = (row - counts[from][to], from + 1);
+            }
+            counts[from][to] -= 1;
+            turned_out.push(from);
+        }
+    }
+    dice.shuffled(turned_out).into_iter().zip(free).for_each(|(from, to)| counts[from][to] += 1);
+    counts
+}
+
+/// Exactly uniform draws from a key stream, in integers, so that all machines agree on them.
+struct Dice<'a> {
+    prg: &'a Prg,
+    stream: u64,
+    lines: [Line; Dice::LINES],
+    drawn: usize,
+}
+
+impl<'a> Dice<'a> {
+    const LINES: usize = 64;
+
+    fn new(prg: &'a Prg, stream: u64) -> Self {
+        Dice { prg, stream, lines: [Line::ZERO; Dice::LINES], drawn: 0 }
+    }
+
+    #[inline]
+    fn word(&mut self) -> u64 {
+        let at = self.drawn % (8 * Dice::LINES);
+        if at == 0 {
+            self.prg.fill(self.stream, self.drawn as u64 / 8, &mut self.lines);
+        }
+        self.drawn += 1;
+        self.lines[at / 8].0[at % 8]
+    }
+
+    /// Lemire's method (TOMACS 2019).
+    #[inline]
+    fn below(&mut self, bound: usize) -> usize {
+        let bound = bound as u64;
+        loop {
+            let product = u128::from(self.word()) * u128::from(bound);
+            if product as u64 >= bound || product as u64 >= bound.wrapping_neg() % bound {
+                return (product >> 64) as usize;
+            }
+        }
+    }
+
+    /// How many of so many coins show heads.
+    fn heads(&mut self, coins: usize) -> usize {
+        let odd_ones = self.word() & ((1 << (coins % 64)) - 1);
+        (0..coins / 64).fold(odd_ones.count_ones(), |heads, _| heads + self.word().count_ones()) as usize
+    }
+
+    /// Fisher and Yates's method.
+    fn shuffled<T>(&mut self, mut items: Vec<T>) -> Vec<T> {
+        (1..items.len()).for_each(|last| items.swap(last, self.below(last + 1)));
+        items
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    /// Where one pass takes each row of the table from.
+    fn permutation(shape: Shape, slot: usize, seed: u32) -> Result<Vec<usize>, Overflow> {
+        let seed = *blake3::hash(&seed.to_le_bytes()).as_bytes();
+        let moves = |deals| -> Result<Vec<Vec<u32>>, Overflow> {
+            let pass = Pass { share: 0, name: [0; 32], shape, slot, deals };
+            (0..shape.chunks).map(|chunk| pass.places(&seed, chunk)).collect()
+        };
+        let (dealt, taken) = (moves(true)?, moves(false)?);
+        let source = |row: usize| {
+            let (to, place) = (row / shape.len, taken[row / shape.len][row % shape.len] as usize);
+            place / slot * shape.len + dealt[place / slot][to * slot + place % slot] as usize
+        };
+        Ok((0..shape.rows()).map(source).collect())
+    }
+
+    #[test]
+    fn one_pass_makes_every_order_of_the_whole_table_equally_often() {
+        for (shape, orders) in [(Shape::new(2, 3), 720), (Shape::new(4, 1), 24), (Shape::new(2, 2), 24)] {
+            let mut seen = BTreeMap::<Vec<usize>, f64>::new();
+            for seed in 0..40 * 720 {
+                *seen.entry(permutation(shape, shape.len, seed).unwrap()).or_default() += 1.0;
+            }
+            assert_eq!(seen.len(), orders);
+            let (orders, expected) = (orders as f64, 40.0 * 720.0 / orders as f64);
+            let chi_square: f64 = seen.values().map(|count| (count - expected).powi(2) / expected).sum();
+            assert!(chi_square < orders + 5.0 * (2.0 * orders).sqrt(), "{chi_square} for {shape:?}");
+        }
+    }
+
+    #[test]
+    fn no_row_is_lost_and_a_full_slot_is_an_error() {
+        let shape = Shape::new(16, 4000);
+        let mut rows = permutation(shape, surely_at_most(250), 0).unwrap();
+        rows.sort_unstable();
+        assert!(rows.into_iter().eq(0..shape.rows()));
+        assert_eq!(permutation(shape, 260, 0), Err(Overflow));
+    }
+}

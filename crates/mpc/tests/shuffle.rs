@@ -1,0 +1,204 @@
+//! Shuffles and openings against plain bits, against their cost model, and against cheats.
+
+use std::sync::{Arc, Mutex};
+
+use trefoil_bits::{Isa, Plane, Prg};
+use trefoil_circuits::sort::{Rows, sort};
+use trefoil_gates::rows::Shuffles;
+use trefoil_gates::{Circuit, Graph, Plain, Shape, Wire, plain};
+use trefoil_mpc::testing::{Envelope, Outcome, SEEDS, World};
+use trefoil_mpc::{Error, Handshake, Party, Shared, Tampering, cost, reconstruct, split};
+
+fn secret(plane: usize, chunk: usize, len: usize) -> Plane {
+    Prg::new(&[chunk as u8; 16]).plane(plane as u64, len)
+}
+
+fn graph(shape: Shape, planes: usize, build: impl FnOnce(&mut Circuit, &[Wire]) -> Vec<Wire>) -> Graph {
+    let mut c = Circuit::new();
+    let wires: Vec<Wire> = (0..planes).map(|plane| c.stored(0, plane, shape)).collect();
+    let outputs = build(&mut c, &wires);
+    c.finish(&[(shape, outputs)])
+}
+
+fn sorting(shape: Shape, planes: usize) -> Graph {
+    graph(shape, planes, |c, wires| {
+        c.shuffles = Shuffles::Always;
+        let sorted = sort(c, &Rows { shape, key: wires[..5].to_vec(), payload: wires[5..].to_vec() });
+        [sorted.key, sorted.payload].concat()
+    })
+}
+
+const ONE_TASK: Shape = Shape::single(700);
+
+/// The three moves of a shuffle in one task. Each party is the witness of one, and a mover on each side.
+fn shuffling() -> Graph {
+    graph(ONE_TASK, 70, |c, wires| c.shuffle(ONE_TASK, wires, &[]))
+}
+
+/// A gate, and its opening.
+fn opening() -> Graph {
+    graph(ONE_TASK, 2, |c, wires| {
+        let product = c.and(wires[0], wires[1]);
+        vec![c.open(ONE_TASK, product)]
+    })
+}
+
+fn attempt(
+    graph: &Graph,
+    world: &World,
+    alter: impl Fn(Party, usize, Shared) -> Shared + Sync,
+) -> [Outcome; 3] {
+    let program = &graph.stages[0].program;
+    let inputs: Vec<_> =
+        (0..program.input_lens().len()).map(|plane| split(&secret(plane, 0, ONE_TASK.len))).collect();
+    world.attempt(program, 0, |party, index| alter(party, index, inputs[index][party.index()].clone()))
+}
+
+type Log = Arc<Mutex<Vec<(Envelope, Vec<u8>)>>>;
+
+/// A world that records all messages, after `alter` has seen them.
+fn recording(alter: impl Fn(Envelope, &mut Vec<u8>) + Send + Sync + 'static) -> (World, Log) {
+    let log = Log::default();
+    let seen = log.clone();
+    let hook = move |envelope, bytes: &mut Vec<u8>| {
+        alter(envelope, bytes);
+        seen.lock().unwrap().push((envelope, bytes.clone()));
+    };
+    (World::with_hook(hook), log)
+}
+
+/// Every message of an honest attempt after the handshake, in a fixed order.
+fn messages(graph: &Graph) -> Vec<(Envelope, Vec<u8>)> {
+    let (world, log) = recording(|_, _| {});
+    assert!(attempt(graph, &world, |_, _, shared| shared).iter().all(Result::is_ok));
+    let mut seen = log.lock().unwrap().clone();
+    seen.retain(|(envelope, _)| envelope.lane > 0 || envelope.index >= 2);
+    seen.sort();
+    seen
+}
+
+fn others(cheat: Party, outcomes: &[Outcome; 3]) -> impl Iterator<Item = &Outcome> {
+    Party::ALL.into_iter().filter(move |&party| party != cheat).map(|party| &outcomes[party.index()])
+}
+
+fn is_tampering(outcome: &Outcome) -> bool {
+    matches!(outcome, Err(Error::Tampering(_)))
+}
+
+#[test]
+fn shares_are_shuffled_and_sorted_as_plain_bits_are_on_any_instruction_set() {
+    let (isas, mut world) = (Isa::available(), World::default());
+    world.isas = [0, 1, 2].map(|party| isas[isas.len() - 1 - party % isas.len()]);
+    let spanning = Shape::new(4, 1500);
+    let shuffled = graph(spanning, 3, |c, wires| c.shuffle(spanning, wires, &[]));
+    let one_row = Shape::new(2, 1);
+    for (shape, graph) in [
+        (ONE_TASK, shuffling()),
+        (spanning, shuffled),
+        (spanning, sorting(spanning, 70)),
+        (one_row, sorting(one_row, 6)),
+    ] {
+        let stored = |_, plane, chunk| secret(plane, chunk, shape.len);
+        let mut plain = Plain::default();
+        plain.seeds = SEEDS;
+        assert_eq!(world.evaluate(&graph, stored), Ok(plain::evaluate_on(&mut plain, &graph, stored)));
+    }
+}
+
+#[test]
+fn the_counter_predicts_every_byte_of_each_party_whatever_the_data() {
+    let shape = Shape::new(3, 2100);
+    let graph = sorting(shape, 9);
+    let counted: u64 =
+        graph.stages.iter().map(|stage| stage.chunks as u64 * cost(&stage.program).bytes).sum();
+    let sizes = |stored: &dyn Fn(usize, usize, usize) -> Plane| {
+        let (world, log) = recording(|_, _| {});
+        world.evaluate(&graph, stored).unwrap();
+        let mut sizes: Vec<_> =
+            log.lock().unwrap().iter().map(|(at, bytes)| (*at, bytes.len() as u64)).collect();
+        sizes.sort();
+        sizes
+    };
+    let sent = sizes(&|_, plane, chunk| secret(plane, chunk, shape.len));
+    assert!(sent == sizes(&|_, _, _| Plane::zeros(shape.len)));
+    for party in Party::ALL {
+        assert_eq!(sent.iter().filter(|(at, _)| at.from == party).map(|(_, len)| len).sum::<u64>(), counted);
+    }
+}
+
+#[test]
+fn no_message_of_a_move_repeats_between_attempts_though_the_seeds_do() {
+    let graph = shuffling();
+    for ((envelope, first), (_, second)) in messages(&graph).into_iter().zip(messages(&graph)) {
+        assert!(first.len() == 1 || first != second, "{envelope:?}");
+    }
+}
+
+/// Every message of every party in turn, with a bit flipped at its start or in its middle, or cut short.
+#[test]
+fn every_altered_message_of_a_shuffle_or_an_opening_is_caught() {
+    for graph in [shuffling(), opening()] {
+        for (target, bytes) in messages(&graph) {
+            for place in [Some(0), Some(bytes.len() / 2), None] {
+                let world = World::with_hook(move |envelope, bytes| match place {
+                    _ if envelope != target => {}
+                    Some(place) => bytes[place] ^= 1,
+                    None => bytes.truncate(bytes.len() - 1),
+                });
+                let outcomes = attempt(&graph, &world, |_, _, shared| shared);
+                assert!(outcomes[target.to.index()].is_err(), "{target:?} at {place:?}");
+                assert!(others(target.from, &outcomes).any(is_tampering), "{target:?} at {place:?}");
+            }
+        }
+    }
+}
+
+/// The mover's proof is then as honest as can be, for rows that are not the right ones.
+#[test]
+fn a_mover_that_alters_its_share_or_uses_another_seed_is_caught() {
+    let graph = shuffling();
+    for cheat in Party::ALL {
+        // A pair of equal errors would cancel if two rows, or two planes, had the same weight.
+        for errors in [[(0, 0), (0, 1)], [(3, 9), (67, 9)], [(1, 5), (2, 5)], [(69, 699), (69, 187)]] {
+            let outcomes = attempt(&graph, &World::default(), |party, plane, shared| {
+                let error =
+                    Plane::from_fn(shared.len(), |row| party == cheat && errors.contains(&(plane, row)));
+                Shared::new(shared.shares().map(|share| share ^ &error))
+            });
+            assert!(
+                others(cheat, &outcomes).all(Result::is_err) && others(cheat, &outcomes).any(is_tampering)
+            );
+        }
+        let outcomes = World::default().each_party(|party, link| {
+            let mut session = Handshake::exchange(party, link)?.start(b"test")?;
+            let seeds = [0, 1].map(|side| SEEDS[(party.index() + side) % 3]);
+            session.set_seeds(if party == cheat { [seeds[0], [9; 32]] } else { seeds });
+            let input = |plane| Ok::<_, Error>(Shared::public(secret(plane, 0, ONE_TASK.len)));
+            let (outputs, proving) = session.run(&graph.stages[0].program, 0, input)?;
+            Ok((outputs, proving.finish()?))
+        });
+        let partner = &outcomes[(cheat.index() + 1) % 3];
+        assert!(matches!(partner, Err(Error::Tampering(Tampering::FalseShuffle(who))) if *who == cheat));
+    }
+}
+
+#[test]
+fn after_a_false_gate_no_honest_party_sends_its_part_of_an_opening() {
+    let graph = opening();
+    let outcomes =
+        attempt(&graph, &World::default(), |_, _, shared| shared).map(|outcome| outcome.unwrap().0);
+    let opened = reconstruct(outcomes.each_ref().map(|outputs| &outputs[0])).unwrap();
+    assert_eq!(opened, &secret(0, 0, ONE_TASK.len) & &secret(1, 0, ONE_TASK.len));
+    for cheat in Party::ALL {
+        let is_gate =
+            move |at: &Envelope| (at.lane, at.index, at.to.index()) == (0, 2, (at.from.index() + 2) % 3);
+        // The cheat also says that it accepts.
+        let (world, log) = recording(move |at, bytes| match bytes.len() {
+            1 if at.from == cheat => bytes[0] = 1,
+            _ => bytes[0] ^= u8::from(at.from == cheat && is_gate(&at)),
+        });
+        assert!(others(cheat, &attempt(&graph, &world, |_, _, shared| shared)).all(Result::is_err));
+        let log = log.lock().unwrap();
+        assert!(log.iter().all(|(at, _)| at.from == cheat || at.lane > 0 || at.index < 2 || is_gate(at)));
+    }
+}
