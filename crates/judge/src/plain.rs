@@ -2,7 +2,7 @@
 
 use anyhow::{Result, anyhow};
 use trefoil_ingest::Timeline;
-use trefoil_plan::{Disclosure, Options, SortOptions};
+use trefoil_plan::{Disclosure, Options, Shuffles, SortOptions};
 use trefoil_schema::{Datum, Schema};
 
 use crate::{Data, Rows};
@@ -43,6 +43,8 @@ impl Plain {
             few_rows: 4 + few_pairs.min(100),
             chunk_len: (8 * data.chunk_len).min(1 << 20),
             join_rows: Some(32 * data.tables.iter().map(Vec::len).sum::<usize>().max(64)),
+            // Nor would they ever be shuffled.
+            shuffles: if data.padding % 2 == 1 { Shuffles::Always } else { Shuffles::WhereCheaper },
             ..Default::default()
         };
         Ok(Plain { schema: schema.clone(), timeline, options: Options { sort, ..Default::default() } })

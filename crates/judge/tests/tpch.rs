@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use trefoil_judge::{Data, DuckDb, Plain, tpch};
-use trefoil_plan::{Options, SortOptions};
+use trefoil_plan::{Options, Shuffles, SortOptions};
 use trefoil_schema::{Column, Schema, Table};
 
 /// 60,000 line items, with which every query has rows.
@@ -28,9 +28,11 @@ fn equals_duckdb(number: usize) {
     assert!(!wanted.rows.is_empty());
 
     // No join here has more pairs than there are line items. The default would allow 16 times as many.
-    let sort = SortOptions { join_rows: Some(1 << 16), ..SortOptions::default() };
-    let run = ENGINE.run_with(&sql, &Options { sort, ..Options::default() }).unwrap();
-    assert_eq!(wanted.difference(&run.rows, true), None);
+    for shuffles in [Shuffles::Never, Shuffles::Always] {
+        let sort = SortOptions { join_rows: Some(1 << 16), shuffles, ..SortOptions::default() };
+        let run = ENGINE.run_with(&sql, &Options { sort, ..Options::default() }).unwrap();
+        assert_eq!(wanted.difference(&run.rows, true), None, "{shuffles:?}");
+    }
 }
 
 macro_rules! queries {

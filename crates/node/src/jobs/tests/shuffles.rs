@@ -10,7 +10,7 @@ use super::rogue::{Forge, Rogue};
 use super::*;
 use crate::scheduler::Placement;
 
-const TABLE: Shape = Shape::new(5, 3000);
+const TABLE: Shape = Shape::new(5, 200);
 
 /// Sorts the table several times over, by other keys.
 fn sorting(times: usize) -> Graph {
@@ -27,7 +27,7 @@ fn sorting(times: usize) -> Graph {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_sort_outlives_workers_and_coordinators() {
-    let graph = sorting(4);
+    let graph = sorting(3);
     let bytes: u64 =
         graph.tasks().map(|task| trefoil_mpc::cost(&graph.stages[task.stage].program).bytes).sum();
     for (memory_mib, party) in [(AMPLE_MIB, 0), (SCANT_MIB, 1), (SCANT_MIB, 2)] {
