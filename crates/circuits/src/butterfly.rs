@@ -86,9 +86,7 @@ impl Pairs {
     /// Exchanges the pairs where `swap` is set, at one gate a pair and column, and puts them back.
     pub fn exchange(mut self, c: &mut Circuit, swap: Wire) -> Butterfly {
         for (low, high) in self.low.iter_mut().zip(&mut self.high) {
-            let difference = c.xor(*low, *high);
-            let change = c.and(swap, difference);
-            (*low, *high) = (c.xor(*low, change), c.xor(*high, change));
+            (*low, *high) = exchange(c, swap, *low, *high);
         }
         let (half, sides) = (self.shape, self.low.iter().zip(&self.high));
         if !self.between_chunks {
@@ -109,4 +107,11 @@ impl Pairs {
             columns: sides.map(|(&low, &high)| vec![low, high]).collect(),
         }
     }
+}
+
+/// The two wires, exchanged where `swap` is set.
+pub(crate) fn exchange(c: &mut Circuit, swap: Wire, low: Wire, high: Wire) -> (Wire, Wire) {
+    let difference = c.xor(low, high);
+    let change = c.and(swap, difference);
+    (c.xor(low, change), c.xor(high, change))
 }

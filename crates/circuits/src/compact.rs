@@ -58,7 +58,7 @@ pub fn compact(c: &mut Circuit, from: Shape, keep: Wire, wires: &[Wire], to: Sha
 }
 
 /// The number of marked rows before each block of the next layer.
-struct Ranks {
+pub(crate) struct Ranks {
     shape: Shape,
     bits: Vec<Wire>,
     /// The number of marked rows up to the end of each chunk.
@@ -66,7 +66,7 @@ struct Ranks {
 }
 
 impl Ranks {
-    fn new(c: &mut Circuit, shape: Shape, keep: Wire, width: usize) -> Ranks {
+    pub fn new(c: &mut Circuit, shape: Shape, keep: Wire, width: usize) -> Ranks {
         let Scanned { before, through } = prefix_sum(c, shape, &[keep], width.max(1));
         let ends = through.into_iter().map(|wire| c.slice(wire, shape.len - 1, 1)).collect();
         Ranks { shape, bits: before, ends }
@@ -76,7 +76,7 @@ impl Ranks {
     ///
     /// Let `p` be the rank at a block's middle. The lower half holds the ranks just below `p`, so bit
     /// `layer` of the rank at its place `i` is that of `p` if `i < p mod 2^layer`, and otherwise not.
-    fn next_switches(&mut self, c: &mut Circuit, layer: usize, pairs: Shape) -> Wire {
+    pub fn next_switches(&mut self, c: &mut Circuit, layer: usize, pairs: Shape) -> Wire {
         let in_chunk = pairs.len.ilog2() as usize;
         let middles = self.halve(c);
         let (low, top) = (&middles[..layer], middles[layer]);

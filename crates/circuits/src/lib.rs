@@ -4,6 +4,7 @@
 //! or of SQL. A number is a list of wires, least significant first, and is unsigned.
 
 pub mod add;
+pub mod annex;
 mod butterfly;
 pub mod compact;
 pub mod compare;
@@ -17,6 +18,7 @@ pub mod partition;
 pub mod reduce;
 mod sample;
 pub mod scan;
+pub mod sieve;
 pub mod sort;
 pub mod tradeoff;
 pub mod word;

@@ -41,9 +41,10 @@ fn report(name: &str, compile: impl Fn() -> Graph) {
     let graph = compile();
     let (seconds, cost) = (start.elapsed().as_secs_f64(), graph.cost());
     println!(
-        "{name}: {:.2} G gates, {} rounds, compiled in {seconds:.2} s",
+        "{name}: {:.2} G gates, {} rounds, {} planes, compiled in {seconds:.2} s",
         cost.gates as f64 / 1e9,
-        cost.rounds
+        cost.rounds,
+        graph.outputs[0].indices.len()
     );
     println!("  tasks  rounds  M gates a task  peak MB a task  output MB  tasks read  pieces");
     for (number, stage) in graph.stages.iter().enumerate() {

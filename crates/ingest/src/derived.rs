@@ -9,43 +9,69 @@ use trefoil_schema::{Field, Help, Layout};
 
 use crate::partitions;
 
-/// Fills in the derived planes of merged rows.
-pub(crate) fn derive(c: &mut Circuit, layout: &Layout, shape: Shape, is_padding: Wire, planes: &mut [Wire]) {
-    let mut rows = Rows { c, layout, shape, planes };
+/// Fills in the derived planes of merged rows, and returns them with those that `annex` adds.
+pub(crate) fn derive(
+    c: &mut Circuit,
+    layout: &Layout,
+    shape: Shape,
+    is_padding: Wire,
+    mut planes: Vec<Wire>,
+    annex: impl FnOnce(&mut Circuit, &mut [Wire]) -> Vec<Wire>,
+) -> Vec<Wire> {
+    let mut rows = Rows { c, layout, shape, planes: &mut planes };
     let is_row_zero = rows.c.rows_below(shape, 1);
-    let mut is_first = rows.c.or(is_row_zero, is_padding);
-    for (field, flag) in [(&layout.key, layout.first_of_key), (&layout.order, layout.first_of_order)] {
-        let Some(flag) = flag else { continue };
-        let is_same = rows.is_as_before(field.iter().flat_map(Field::sort_planes));
-        is_first = rows.c.or(is_first, !is_same);
-        rows.planes[flag] = is_first;
-    }
+    let is_first = rows.c.or(is_row_zero, is_padding);
+    rows.cut(is_first, &layout.key, layout.first_of_key);
+    rows.cut_keys_into_days();
+    let annexed = annex(rows.c, rows.planes);
     // What is made in an early stage has to be kept for the last, and at full size that is gigabytes.
-    // So scans start only with the stage that has the flags, and products wait for the scans.
-    let (products, others): (Vec<_>, Vec<_>) =
-        layout.help_planes().partition(|(help, _)| matches!(help, Help::Product { .. }));
+    // So scans start only with the stage that has the flags, and products wait for all else.
+    let (products, others): (Vec<_>, Vec<_>) = layout
+        .help_planes()
+        .filter(|&(_, plane)| rows.planes[plane] == Wire::ZERO)
+        .partition(|(help, _)| matches!(help, Help::Product { .. }));
     let merged = rows.planes[..layout.batch_planes].to_vec();
     let mut latest = rows.c.shift_rows(shape, is_padding, 1);
     for group in [others, products] {
         for (plane, &wire) in merged.iter().enumerate() {
             rows.planes[plane] = rows.c.after(wire, latest);
         }
-        for (help, plane) in group {
-            rows.planes[plane] = rows.help(help).expect("a family with help has a key and an order");
-            latest = std::cmp::max_by_key(latest, rows.planes[plane], |&wire| rows.c.depth(wire));
-        }
+        group.into_iter().for_each(|(help, plane)| rows.derive(help, plane));
+        let made = rows.planes.iter().chain(&annexed).copied();
+        latest = made.max_by_key(|&wire| rows.c.depth(wire)).unwrap_or(latest);
     }
-    partitions::derive(c, layout, shape, planes);
+    partitions::derive(c, layout, shape, &mut planes);
+    [planes, annexed].concat()
 }
 
-struct Rows<'a> {
-    c: &'a mut Circuit,
-    layout: &'a Layout,
-    shape: Shape,
-    planes: &'a mut [Wire],
+/// The planes of a timeline or of a narrow copy, as far as they have been made.
+pub(crate) struct Rows<'a> {
+    pub c: &'a mut Circuit,
+    pub layout: &'a Layout,
+    pub shape: Shape,
+    pub planes: &'a mut [Wire],
 }
 
 impl Rows<'_> {
+    /// Makes [`Layout::first_of_order`] from [`Layout::first_of_key`].
+    pub fn cut_keys_into_days(&mut self) {
+        if let Some(first_of_key) = self.layout.first_of_key {
+            self.cut(self.planes[first_of_key], &self.layout.order, self.layout.first_of_order);
+        }
+    }
+
+    /// Makes a plane of help.
+    pub fn derive(&mut self, help: Help, plane: usize) {
+        self.planes[plane] = self.help(help).expect("a family with help has a key and an order");
+    }
+
+    /// Sets the plane `flag` where `is_first` is, and wherever `field` changes.
+    fn cut(&mut self, is_first: Wire, field: &Option<Field>, flag: Option<usize>) {
+        let Some(flag) = flag else { return };
+        let is_same = self.is_as_before(field.iter().flat_map(Field::sort_planes));
+        self.planes[flag] = self.c.or(is_first, !is_same);
+    }
+
     fn help(&mut self, help: Help) -> Option<Wire> {
         let (layout, first_of_key) = (self.layout, self.planes[self.layout.first_of_key?]);
         let order = layout.order.as_ref()?;

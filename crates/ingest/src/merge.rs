@@ -7,6 +7,7 @@ use trefoil_gates::{Circuit, Graph, Route, Shape, Wire};
 use trefoil_schema::{Layout, Schema, Sizes};
 
 use crate::derived::derive;
+use crate::narrow;
 use crate::stored::{Stored, rank_bits, sort_planes};
 
 /// A compiled merge.
@@ -30,9 +31,10 @@ pub fn merge_graph(schema: &Schema, old: &Sizes, batches: &[Sizes]) -> Merge {
         (0..schema.tables.len()).map(|table| sources().map(|sizes| sizes.table_rows[table]).sum());
     let mut sizes = Sizes::new(schema, table_rows.collect());
     let (mut c, mut outputs, mut families) = (Circuit::new(), Vec::new(), Vec::new());
-    for (family, extent) in sizes.families.iter_mut().enumerate() {
+    for family in 0..schema.families.len() {
+        let extent = sizes.families[family];
         if extent.rows == old.families[family].rows {
-            *extent = old.families[family];
+            sizes.families[family] = old.families[family];
             continue;
         }
         let layout = &schema.families[family].layout;
@@ -46,7 +48,12 @@ pub fn merge_graph(schema: &Schema, old: &Sizes, batches: &[Sizes]) -> Merge {
             .collect();
         let shape = Shape::new(extent.chunks, extent.len);
         let planes = match layout.key {
-            Some(_) => merged(&mut c, layout, &inputs, shape),
+            Some(_) => {
+                let (planes, is_padding) = merged(&mut c, layout, &inputs, shape);
+                let annex =
+                    |c: &mut Circuit, planes: &mut [Wire]| narrow::annex(c, schema, &sizes, family, planes);
+                derive(&mut c, layout, shape, is_padding, planes, annex)
+            }
             None => appended(&mut c, layout, &inputs, shape),
         };
         outputs.push((shape, planes));
@@ -65,8 +72,8 @@ fn appended(c: &mut Circuit, layout: &Layout, inputs: &[(Stored<'_>, usize)], to
 }
 
 /// Every plane costs a gate in every comparator. So the tags travel as a rank in the key, and what
-/// can be derived does not travel at all.
-fn merged(c: &mut Circuit, layout: &Layout, inputs: &[(Stored<'_>, usize)], to: Shape) -> Vec<Wire> {
+/// can be derived does not travel at all. Also returns which rows are padding.
+fn merged(c: &mut Circuit, layout: &Layout, inputs: &[(Stored<'_>, usize)], to: Shape) -> (Vec<Wire>, Wire) {
     let years = [&layout.key, &layout.order].into_iter().flatten().filter_map(|field| field.year.clone());
     let payload: Vec<usize> = years.flat_map(|year| year.planes).chain(layout.payload.clone()).collect();
     let rows = |(input, _): &(Stored<'_>, usize)| Rows {
@@ -88,6 +95,5 @@ fn merged(c: &mut Circuit, layout: &Layout, inputs: &[(Stored<'_>, usize)], to: 
     let mut planes = vec![Wire::ZERO; layout.planes];
     let places = layout.tables.iter().map(|table| table.tag).chain(sort_planes(layout)).chain(payload);
     places.zip([&tags, sorted, &result.payload].concat()).for_each(|(plane, wire)| planes[plane] = wire);
-    derive(c, layout, to, is_padding, &mut planes);
-    planes
+    (planes, is_padding)
 }

@@ -3,9 +3,11 @@
 use std::ops::Range;
 
 use trefoil_bits::Plane;
+use trefoil_gates::plain::evaluate;
+use trefoil_gates::{Circuit, Shape};
 use trefoil_schema::{Datum, Field, Help, Layout, Schema, Sizes};
 
-use crate::{BatchBuilder, Violation, partitions};
+use crate::{BatchBuilder, Violation, narrow, partitions};
 
 /// All stored planes of a snapshot, in the clear: what tests run circuits on, and judge merges by.
 pub struct Timeline {
@@ -16,7 +18,7 @@ pub struct Timeline {
 
 impl Timeline {
     /// The timeline of these rows of each table, from any hospitals. Each table adds `padding`
-    /// padding rows, and `chunk_len` is a power of two.
+    /// padding rows, and `chunk_len` is a power of two. Every table that can have a narrow copy has one.
     pub fn from_rows(
         schema: &Schema,
         tables: &[Vec<Vec<Datum>>],
@@ -40,7 +42,31 @@ impl Timeline {
             planes.map(|plane| with_gap(&plane, batch.rows[layout.tables[0].table] / 2, padding)).collect()
         };
         let layouts = schema.families.iter().map(|family| &family.layout);
-        Ok(Timeline { families: layouts.zip(&batch.planes).map(family).collect(), sizes: batch.sizes })
+        let families = layouts.zip(&batch.planes).map(family).collect();
+        let copyable =
+            schema.families.iter().flat_map(|family| family.layout.copyable(&batch.sizes.table_rows));
+        let mut timeline =
+            Timeline { families, sizes: Sizes { copied: copyable.collect(), ..batch.sizes.clone() } };
+        (0..schema.families.len()).for_each(|family| timeline.add_copies(schema, family));
+        Ok(timeline)
+    }
+
+    /// The switches are the circuit's own affair, so this is the one part that is made by the merge's code.
+    fn add_copies(&mut self, schema: &Schema, family: usize) {
+        let (extent, own) = (self.sizes.families[family], self.families[family].len());
+        let (mut c, shape) = (Circuit::new(), Shape::new(extent.chunks, extent.len));
+        let mut wires: Vec<_> = (0..own).map(|plane| c.stored(family, plane, shape)).collect();
+        let annexed = narrow::annex(&mut c, schema, &self.sizes, family, &mut wires);
+        if !annexed.is_empty() {
+            let graph = c.finish(&[(shape, annexed)]);
+            let annexed = evaluate(&graph, |family, plane, chunk| self.plane(family, plane, chunk));
+            self.families[family].extend(annexed.concat());
+        }
+    }
+
+    /// The number of planes in a family's dataset.
+    pub fn planes(&self, family: usize) -> usize {
+        self.families[family].len()
     }
 
     /// One chunk of one plane.
@@ -56,7 +82,8 @@ fn with_gap(plane: &Plane, at: usize, gap: usize) -> Plane {
     Plane::concat(&[&plane.slice(0, at), &Plane::zeros(gap), &plane.slice(at, rest)])
 }
 
-fn with_derived(layout: &Layout, mut planes: Vec<Plane>, chunk_len: usize) -> Vec<Plane> {
+/// The planes from hospitals, and then those that a merge should derive from them.
+pub fn with_derived(layout: &Layout, mut planes: Vec<Plane>, chunk_len: usize) -> Vec<Plane> {
     let first_of = |fields: &[&Option<Field>]| {
         let compared: Vec<usize> = fields.iter().copied().flatten().flat_map(Field::sort_planes).collect();
         Plane::from_fn(planes[0].len(), |row| {

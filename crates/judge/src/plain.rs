@@ -47,7 +47,10 @@ impl Plain {
             shuffles: if data.padding % 2 == 1 { Shuffles::Always } else { Shuffles::WhereCheaper },
             ..Default::default()
         };
-        Ok(Plain { schema: schema.clone(), timeline, options: Options { sort, ..Default::default() } })
+        // Nor would they be worked on in their narrow copies.
+        let prefers_copies = data.tables.iter().map(Vec::len).sum::<usize>() % 2 == 1;
+        let options = Options { sort, prefers_copies, ..Default::default() };
+        Ok(Plain { schema: schema.clone(), timeline, options })
     }
 
     /// The same, under a disclosure policy with this least cell, if there is one.

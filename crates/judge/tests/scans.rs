@@ -15,6 +15,7 @@ fn judge_all(file: &str, is_expected: impl Fn(Method) -> bool) {
     let mut court = Court::open().unwrap();
     for seed in 0..4 {
         court.load(&Data::hostile(&court.schema, seed, 1)).unwrap();
+        court.plain.options.prefers_copies = seed % 2 == 1;
         for sql in queries(file) {
             let verdict = court.judge(sql).unwrap();
             assert!(
@@ -67,7 +68,7 @@ fn the_workload_keeps_to_its_gates_and_rounds() {
     let budgets = [
         ("comorbidity", 112, 160),
         ("cost_by_exposure", 148, 240),
-        ("drug_after_diagnosis", 132, 135),
+        ("drug_after_diagnosis", 70, 150),
         ("feasibility", 42, 85),
         ("late_adverse_event", 98, 170),
         ("new_users", 120, 130),
@@ -104,6 +105,7 @@ const ODD_SCHEMA: &str = "
 struct Odd {
     schema: Schema,
     timeline: Timeline,
+    prefers_copies: bool,
 }
 
 impl Odd {
@@ -130,11 +132,15 @@ impl Odd {
             .enumerate()
             .map(|(table, rows)| (0..rows).map(|_| row(table)).collect())
             .collect();
-        Odd { timeline: Timeline::from_rows(&schema, &tables, 1, 16).unwrap(), schema }
+        Odd {
+            timeline: Timeline::from_rows(&schema, &tables, 1, 16).unwrap(),
+            schema,
+            prefers_copies: rng.random(),
+        }
     }
 
     fn answer(&self, sql: &str, scans: bool) -> (Query, Vec<Vec<Datum>>) {
-        let options = Options { scans, ..Options::default() };
+        let options = Options { scans, prefers_copies: self.prefers_copies, ..Options::default() };
         let query = compile(&self.schema, &self.timeline.sizes, sql, &options).unwrap();
         let planes = trefoil_gates::plain::evaluate(&query.graph, |family, plane, chunk| {
             self.timeline.plane(family, plane, chunk)

@@ -15,7 +15,7 @@ fn options(seed: u64, scans: bool) -> Options {
         chunk_len: 32,
         shuffles: if seed % 4 < 2 { Shuffles::Always } else { Shuffles::Never },
     };
-    Options { scans, sort, disclosure: None }
+    Options { scans, sort, ..Options::default() }
 }
 
 /// Each query's verdict on the data of `seed`, with the query.

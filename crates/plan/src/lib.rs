@@ -30,6 +30,8 @@ pub use trefoil_sql::SqlError as PlanError;
 pub struct Options {
     /// Whether to use the timeline's order. Without it every join sorts, which tests compare against.
     pub scans: bool,
+    /// Whether to work in a table's narrow copy even where that costs more, as it does at the sizes of tests.
+    pub prefers_copies: bool,
     pub sort: SortOptions,
     /// The disclosure policy, unless the network is open.
     pub disclosure: Option<Disclosure>,
@@ -37,7 +39,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Options {
-        Options { scans: true, sort: SortOptions::default(), disclosure: None }
+        Options { scans: true, prefers_copies: false, sort: SortOptions::default(), disclosure: None }
     }
 }
 

@@ -45,7 +45,7 @@ pub struct Layout {
     pub partitions: Vec<PartitionLayout>,
     /// What the last planes of a timeline hold.
     pub help: Vec<Help>,
-    /// The number of planes in a timeline.
+    /// The number of planes in a timeline. Its dataset has more if some tables have narrow copies.
     pub planes: usize,
 }
 

@@ -12,6 +12,7 @@ mod datum;
 mod ddl;
 mod help;
 mod layout;
+mod narrow;
 mod partition;
 mod reference;
 mod rule;

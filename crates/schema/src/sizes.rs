@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Schema;
+use crate::{Schema, narrow};
 
 /// How much is stored. It is a function of the batches' padded row counts alone.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -11,6 +11,8 @@ pub struct Sizes {
     pub families: Vec<Extent>,
     /// For each table, a bound on its real rows: the sum of the batches' padded counts.
     pub table_rows: Vec<usize>,
+    /// The tables that a snapshot of these sizes also keeps in narrow copies.
+    pub copied: Vec<usize>,
 }
 
 /// The size of one family's dataset. With no rows it has no chunks, and nothing is stored.
@@ -47,7 +49,8 @@ impl Sizes {
             assert!(len.is_power_of_two(), "a chunk of {len} rows");
             Extent { rows, chunks: rows.div_ceil(len), len }
         };
-        Sizes { families: schema.families.iter().map(extent).collect(), table_rows }
+        let families: Vec<Extent> = schema.families.iter().map(extent).collect();
+        Sizes { copied: narrow::worthwhile(schema, &families, &table_rows), families, table_rows }
     }
 }
 

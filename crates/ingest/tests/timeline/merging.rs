@@ -2,7 +2,8 @@
 
 use trefoil_bits::Plane;
 use trefoil_gates::plain::evaluate;
-use trefoil_ingest::{Batch, BatchBuilder, Timeline, help_plane, merge_graph};
+use trefoil_gates::{Circuit, Shape};
+use trefoil_ingest::{Batch, BatchBuilder, Narrow, Timeline, help_plane, merge_graph, with_derived};
 use trefoil_schema::{Schema, Sizes};
 
 use crate::decode::{self, Row};
@@ -35,7 +36,7 @@ impl Snapshot {
     fn reference(schema: &Schema, tables: &Tables) -> Snapshot {
         let timeline = Timeline::from_rows(schema, tables, 3, 1 << 10).unwrap();
         let family = |family: usize| {
-            let planes = 0..schema.families[family].layout.planes;
+            let planes = 0..timeline.planes(family);
             let chunk = |chunk| planes.clone().map(|plane| timeline.plane(family, plane, chunk)).collect();
             decode::joined(&(0..timeline.sizes.families[family].chunks).map(chunk).collect::<Vec<_>>())
         };
@@ -68,6 +69,39 @@ impl Snapshot {
         let mut expected = tables.clone();
         expected.iter_mut().chain(&mut found).for_each(|rows| rows.sort());
         assert!(found == expected, "the rows differ");
+        for family in 0..schema.families.len() {
+            Narrow::all(schema, &self.sizes, family)
+                .iter()
+                .for_each(|copy| self.assert_is_copy(schema, copy));
+        }
+    }
+
+    /// The copy has its table's rows, with the flags that a timeline of them alone would have, and its
+    /// switches lead there.
+    fn assert_is_copy(&self, schema: &Schema, copy: &Narrow) {
+        let family = schema.tables[copy.table].family;
+        let (layout, timeline, extent) =
+            (&schema.families[family].layout, &self.families[family], self.sizes.families[family]);
+        let tag = layout.member(copy.table).tag;
+        let own: Vec<usize> = (0..extent.rows).filter(|&row| timeline[tag].get(row)).collect();
+        let rows = |plane: &Plane| {
+            Plane::from_fn(copy.shape.rows(), |row| own.get(row).is_some_and(|&row| plane.get(row)))
+        };
+        let expected = with_derived(layout, timeline[..layout.batch_planes].iter().map(rows).collect(), 1);
+
+        let mut c = Circuit::new();
+        let stored = (0..layout.planes).filter_map(|plane| Some((plane, copy.plane(&mut c, plane)?)));
+        let (mut planes, mut wires): (Vec<_>, Vec<_>) = stored.unzip();
+        let column = *schema.copied_planes(copy.table).last().unwrap();
+        let [is_own, bit] =
+            [tag, column].map(|plane| c.stored(family, plane, Shape::new(extent.chunks, extent.len)));
+        let bit = c.and(is_own, bit);
+        planes.push(column);
+        wires.push(copy.narrow(&mut c, bit));
+        let read = |_, plane: usize, chunk| timeline[plane].slice(chunk * extent.len, extent.len);
+        for (plane, found) in planes.into_iter().zip(&evaluate(&c.finish(&[(copy.shape, wires)]), read)[0]) {
+            assert!(*found == expected[plane], "plane {plane} of the copy of table {}", copy.table);
+        }
     }
 }
 
@@ -103,11 +137,12 @@ fn a_night_merges_into_a_timeline_of_many_tasks() {
     let [(schema, mut rng), _] = schemas();
     let mut snapshot = Snapshot { sizes: Sizes::empty(&schema), families: vec![Vec::new()] };
     let mut all: Tables = vec![Vec::new(); 3];
-    for counts in [[1000, 2000, 140_000], [10, 100, 100]] {
+    for counts in [[1000, 2000, 262_000], [10, 100, 100]] {
         let (tables, batch) = random_batch(&mut rng, &schema, 1, &counts);
         all.iter_mut().zip(tables).for_each(|(all, rows)| all.extend(rows));
         snapshot.merge(&schema, &[batch]);
     }
+    assert_eq!(snapshot.sizes.copied, [0, 1]);
     snapshot.assert_holds(&schema, &all);
 }
 

@@ -102,9 +102,8 @@ impl Ledger {
         let schema = self.parts.schema.clone();
         let mut timelines = datasets[..schema.families.len()].to_vec();
         let merge = blocking(move || trefoil_ingest::merge_graph(&schema, &old, &batches)).await?;
-        for &family in &merge.families {
-            let planes = self.parts.schema.families[family].layout.planes;
-            let size = ChunkSize { planes, rows: merge.sizes.families[family].len };
+        for (&family, planes) in merge.families.iter().zip(&merge.graph.outputs) {
+            let size = ChunkSize { planes: planes.indices.len(), rows: merge.sizes.families[family].len };
             timelines[family] = Dataset { folder: order.folder(), size, chunks: Vec::new() };
         }
         let (graph, sink) = (merge.graph, Sink::Store(order.folder()));

@@ -117,13 +117,27 @@ impl Timeline {
     pub fn stored(c: &mut Circuit, family: usize, layout: &Layout, extent: Extent) -> Option<Timeline> {
         let is_empty = extent.chunks == 0;
         let shape = if is_empty { Shape::single(1) } else { Shape::new(extent.chunks, extent.len) };
-        let mut plane = |plane| if is_empty { Wire::ZERO } else { c.stored(family, plane, shape) };
+        Timeline::new(c, layout, shape, |c, plane| {
+            Some(if is_empty { Wire::ZERO } else { c.stored(family, plane, shape) })
+        })
+    }
+
+    /// A timeline of which `plane` gives the planes. It may lack any help, and a date that no row has.
+    pub fn new(
+        c: &mut Circuit,
+        layout: &Layout,
+        shape: Shape,
+        mut plane: impl FnMut(&mut Circuit, usize) -> Option<Wire>,
+    ) -> Option<Timeline> {
         let help: Vec<(Help, Wire)> =
-            layout.help_planes().map(|(help, number)| (help, plane(number))).collect();
+            layout.help_planes().filter_map(|(help, number)| Some((help, plane(c, number)?))).collect();
+        let mut plane = |number| plane(c, number).unwrap_or(Wire::ZERO);
         let keys = Segments { shape, first: plane(layout.first_of_key?), last: find(&help, Help::LastOfKey) };
         let last = find(&help, Help::LastOfOrder);
         let factors = |&(help, product): &(Help, Wire)| match help {
-            Help::Product { plane: first } if !is_empty => Some([plane(first), plane(first + 1), product]),
+            Help::Product { plane: first } if product != Wire::ZERO => {
+                Some([plane(first), plane(first + 1), product])
+            }
             _ => None,
         };
         let products: Vec<[Wire; 3]> = help.iter().filter_map(factors).collect();

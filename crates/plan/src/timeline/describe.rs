@@ -8,16 +8,15 @@ use super::form::{Definition, Fold, Kind, Row, Window};
 impl Planner<'_, '_> {
     /// What it takes to make a column, if that is a step of its own.
     pub(super) fn describe(&self, definition: &Definition) -> Option<String> {
-        match definition {
-            Definition::Fold(fold) => Some(self.describe_fold(fold)),
-            Definition::Window(window) => Some(self.describe_window(window)),
-            Definition::Gap { window, bits, .. } => Some(format!(
-                "days to the neighbour in {}, up to {}",
-                self.name_of(window.row),
-                1_u128 << bits
-            )),
-            _ => None,
-        }
+        let what = match definition {
+            Definition::Fold(fold) => self.describe_fold(fold),
+            Definition::Window(window) => self.describe_window(window),
+            Definition::Gap { window, bits, .. } => {
+                format!("days to the neighbour in {}, up to {}", self.name_of(window.row), 1_u128 << bits)
+            }
+            _ => return None,
+        };
+        Some(if self.site.is_some() { what + ", in the narrow copy" } else { what })
     }
 
     fn describe_fold(&self, fold: &Fold) -> String {

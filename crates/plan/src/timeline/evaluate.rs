@@ -17,7 +17,7 @@ pub(super) struct At {
     pub row: Row,
     pub table: Table,
     /// What is known to be true there. It narrows the columns' domains.
-    known: Scalar,
+    pub known: Scalar,
 }
 
 impl Planner<'_, '_> {
@@ -28,7 +28,9 @@ impl Planner<'_, '_> {
             .conjuncts([self.form.range(row).member.clone()].into_iter().chain(filter.iter().cloned()));
         let (risky, safe): (Vec<_>, Vec<_>) =
             self.sharpen_filter(terms.clone(), row).into_iter().partition(Scalar::can_fail);
+        let (imported, safe): (Vec<_>, Vec<_>) = safe.into_iter().partition(|term| self.is_imported(term));
         let mut at = self.anywhere(row);
+        at.table.valid = self.import_filter(row, imported)?;
         // What can fail comes last, and only for the rows that are left.
         for condition in [Scalar::all(safe)].into_iter().chain(risky) {
             self.read_columns(&mut at, &condition)?;
@@ -60,6 +62,7 @@ impl Planner<'_, '_> {
     /// The value of an expression that reads no row but that of `at`.
     pub(super) fn value(&mut self, at: &mut At, scalar: &Scalar) -> Planned<Value> {
         let sharpened = self.sharpen(scalar.clone(), at.row);
+        let sharpened = self.with_imports(at, sharpened)?;
         self.read_columns(at, &sharpened)?;
         let value = at.table.assuming(&at.known).evaluate(
             &mut self.lowering.circuit,
@@ -91,13 +94,24 @@ impl Planner<'_, '_> {
             return Err(NoRule);
         }
         for id in scalar.columns() {
-            if !self.values.contains_key(&(id, at.row)) {
-                let value = self.column(id, at.row)?;
-                self.values.insert((id, at.row), value);
+            if !at.table.columns.contains_key(&id) {
+                let value = self.remembered(id, at.row)?;
+                at.table.columns.insert(id, value);
             }
-            at.table.columns.entry(id).or_insert_with(|| self.values[&(id, at.row)].clone());
         }
         Ok(())
+    }
+
+    fn remembered(&mut self, id: ColumnId, row: Row) -> Planned<Value> {
+        if let Some(value) = self.values.get(&(id, row, self.site)) {
+            return Ok(value.clone());
+        }
+        let value = match self.is_foreign(id) {
+            true => self.import(row, |planner, row| planner.remembered(id, row))?,
+            false => self.column(id, row)?,
+        };
+        self.values.insert((id, row, self.site), value.clone());
+        Ok(value)
     }
 
     fn column(&mut self, id: ColumnId, row: Row) -> Planned<Value> {
@@ -121,7 +135,7 @@ impl Planner<'_, '_> {
             &Definition::Tag { table, .. } => {
                 Ok(Value::boolean(self.plane(self.lowering.schema.table_layout(table).tag)))
             }
-            Definition::Flag(_, plane) => Ok(Value::boolean(*plane)),
+            Definition::Flag(_, plane) => Ok(Value::boolean(self.plane(*plane))),
             // A condition is a filter, for which there are better rules.
             Definition::Moved { from, value: Scalar::And(terms), .. }
                 if terms[0] == self.form.range(*from).member =>
@@ -133,7 +147,17 @@ impl Planner<'_, '_> {
             Definition::Window(window) => self.window(window),
             Definition::Gap { window, bits, is_nullable: true } => self.gap(window, *bits),
             Definition::Gap { window, bits, .. } => Ok(self.gap(window, *bits)?.with_null(Wire::ZERO)),
-            Definition::Global(number) => Ok(self.globals[*number].clone()),
+            Definition::Global(number) => {
+                let (c, shape) = (&mut self.lowering.circuit, self.timeline.keys.shape);
+                Ok(self.globals[*number].map_wires(|wire| {
+                    let copies = if wire.as_constant().is_some() {
+                        wire
+                    } else {
+                        c.replicate(wire, shape.with_len(1))
+                    };
+                    c.spread(copies, shape.len)
+                }))
+            }
         }
     }
 
@@ -161,6 +185,11 @@ impl Planner<'_, '_> {
         let is_empty = self.lowering.sizes.families[self.family].chunks == 0;
         if is_empty {
             Wire::ZERO
+        } else if self.site.is_some() {
+            self.copy()
+                .clone()
+                .plane(&mut self.lowering.circuit, plane)
+                .expect("what a copy lacks is imported")
         } else {
             self.lowering.circuit.stored(self.family, plane, self.timeline.keys.shape)
         }
@@ -170,8 +199,19 @@ impl Planner<'_, '_> {
     pub(super) fn cheapest<O, T>(
         &mut self,
         options: Vec<O>,
+        build: impl FnMut(&mut Self, O) -> Planned<T>,
+        wires: impl Fn(&T) -> Vec<Wire>,
+    ) -> Planned<T> {
+        self.cheapest_with(options, build, wires, |_| 0)
+    }
+
+    /// The same, where each option will take so many `more_gates` that have not been built.
+    pub(super) fn cheapest_with<O, T>(
+        &mut self,
+        options: Vec<O>,
         mut build: impl FnMut(&mut Self, O) -> Planned<T>,
         wires: impl Fn(&T) -> Vec<Wire>,
+        more_gates: impl Fn(&T) -> u64,
     ) -> Planned<T> {
         let (mark, is_only) = (self.lowering.circuit.mark(), options.len() == 1);
         let before = (self.lowering.faults.clone(), self.values.clone());
@@ -188,6 +228,7 @@ impl Planner<'_, '_> {
             let Ok(built) = built else { continue };
             let price =
                 if is_only { 0 } else { price_of(self.lowering.circuit.cost_since(mark, &wires(&built))) };
+            let price = price + more_gates(&built);
             if best.as_ref().is_none_or(|(least, _)| price < *least) {
                 best = Some((price, (built, faults, values)));
             }

@@ -112,10 +112,9 @@ impl Planner<'_, '_> {
         let is_plain = matches!(lookup.kind, Kind::Min | Kind::Max)
             && lookup.own.is_empty()
             && lookup.days == Interval::ALL;
-        let plane = self
-            .timeline
-            .help(Help::Record { table, column, is_max: lookup.kind == Kind::Max })
-            .filter(|_| is_plain)?;
+        let record = Help::Record { table, column, is_max: lookup.kind == Kind::Max };
+        let mut planes = self.lowering.schema.families[self.family].layout.help_planes();
+        let (_, plane) = planes.find(|&(help, _)| help == record && is_plain)?;
         let is_record = self.form.define(Definition::Flag(row, plane), Type::Boolean);
         Some(self.form.define_fold(Select::of(row, vec![is_record]), Kind::Last, lookup.argument.clone()))
     }

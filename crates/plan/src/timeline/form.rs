@@ -7,7 +7,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trefoil_gates::Wire;
 use trefoil_operators::dated::Seat;
 use trefoil_sql::{ColumnId, ColumnIds, Scalar, Type, WindowFunction};
 
@@ -123,7 +122,7 @@ pub(super) enum Definition {
         table: usize,
     },
     /// A plane of the timeline that says something of the row, such as that it is the first of its key.
-    Flag(Row, Wire),
+    Flag(Row, usize),
     /// What `value` is when `from` is the very same row as `row`.
     Moved {
         row: Row,

@@ -172,7 +172,7 @@ impl Planner<'_, '_> {
 
     /// The first row of each group in a layer.
     fn many_groups(&mut self, layer: Layer, keys: &[ColumnId], parts: &Parts) -> Planned<Branch> {
-        let Layer { row, filter, keys: values, terms } = layer;
+        let Layer { row, filter, keys: values, terms, .. } = layer;
         // A window is worked out once, so only what keeps or drops whole groups may read a row outside it.
         let known: Vec<&Scalar> = values.iter().collect();
         let is_outside =

@@ -4,6 +4,7 @@ use trefoil_operators::dated::Seat;
 use trefoil_sql::{Scalar, Type};
 
 use super::algebra::{combined, unguarded_total};
+use super::copies::Site;
 use super::form::{Definition, Kind, Row, Select};
 use super::linear::Linear;
 use super::parts::{Part, Parts};
@@ -27,6 +28,7 @@ pub(super) struct Share {
 #[derive(Clone, Debug)]
 pub(super) struct Layer {
     pub row: Row,
+    pub site: Site,
     pub filter: Vec<Scalar>,
     pub keys: Vec<Scalar>,
     pub terms: Vec<Scalar>,
@@ -68,7 +70,9 @@ impl Planner<'_, '_> {
 
     /// The first row of each key. Padding rows count as such, but no filter is true of their key.
     pub(super) fn head(&mut self) -> Row {
-        let (most_rows, first) = (self.timeline.keys.shape.rows(), self.timeline.keys.first);
+        let first =
+            self.lowering.schema.families[self.family].layout.first_of_key.expect("a timeline has a key");
+        let most_rows = self.shape_at(None).rows();
         *self.head.get_or_insert_with(|| {
             self.form.new_row(Seat::HEAD, most_rows, |form, row| {
                 form.define(Definition::Flag(row, first), Type::Boolean)
@@ -103,7 +107,7 @@ impl Planner<'_, '_> {
             let guard = self.form.conjuncts(guard).into_iter().filter(|term| !filter.contains(term));
             gathered.push(guarded(guard.collect(), value));
         }
-        Layer { row: root, filter, keys: keys.clone(), terms: gathered }
+        Layer { row: root, site: None, filter, keys: keys.clone(), terms: gathered }
     }
 
     /// A share of no rows, as said at a pick that its keys have.
@@ -144,7 +148,10 @@ impl Planner<'_, '_> {
             }
             terms.push(combined(part.kind, part.id.ty(), each));
         }
-        Some(Layer { row: overlay.row, filter: Vec::new(), keys, terms })
+        // The overlay of rows of one table is of that table. That of a key's first rows is not its first row.
+        let is_with_first = |layer: &Layer| layer.site == layers[0].site && Some(layer.row) != self.head;
+        let site = layers[0].site.filter(|_| layers.iter().all(is_with_first));
+        Some(Layer { row: overlay.row, site, filter: Vec::new(), keys, terms })
     }
 
     /// The branches as one, each of whose rows is a row of the timeline.
@@ -228,7 +235,8 @@ fn merge_on_one_row(layers: Vec<Layer>, parts: &Parts) -> Layer {
     let any = Scalar::any(layers.iter().map(|layer| Scalar::all(own(layer))));
     let is_needed = layers.iter().all(|layer| !own(layer).is_empty());
     let filter = shared.iter().cloned().chain(is_needed.then_some(any)).collect();
-    Layer { row: layers[0].row, filter, keys: layers[0].keys.clone(), terms }
+    let site = layers[0].site.filter(|_| layers.iter().all(|layer| layer.site == layers[0].site));
+    Layer { row: layers[0].row, site, filter, keys: layers[0].keys.clone(), terms }
 }
 
 /// A row variable for the rows of several others.

@@ -5,12 +5,14 @@
 //! takes no decisions: [`translate`], [`joins`], [`groups`], [`partitions`], [`algebra`]. Then the values
 //! that the result needs are turned into gates, each at the rows where it is wanted ([`evaluate`]). There
 //! a fold is rewritten until scans can do it ([`folds`], [`ties`], [`split`]), and where there are
-//! several ways, each is built and counted, and the cheapest kept.
+//! several ways, each is built and counted, and the cheapest kept. Work on a small table may
+//! be done in its narrow copy ([`copies`]).
 //!
 //! No rule takes a key to be unique. Where none applies the answer is [`NoRule`], and the caller sorts.
 
 mod algebra;
 mod calendar;
+mod copies;
 mod describe;
 mod evaluate;
 mod folds;
@@ -32,12 +34,15 @@ mod translate;
 mod windows;
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
+use trefoil_ingest::Narrow;
 use trefoil_operators::dated::Timeline;
 use trefoil_operators::{Table, Value};
 use trefoil_sql::{ColumnId, ColumnSet, Rel};
 
 use crate::lower::Lowering;
+use copies::Site;
 use form::{Form, Row};
 
 /// Scans that take a larger circuit than this are no better than a sort.
@@ -52,13 +57,21 @@ type Planned<T> = Result<T, NoRule>;
 struct Planner<'a, 'b> {
     lowering: &'a mut Lowering<'b>,
     family: usize,
-    timeline: Timeline,
+    copies: Vec<Rc<Narrow>>,
+    /// Where gates are being made.
+    site: Site,
+    /// The rows there.
+    timeline: Rc<Timeline>,
+    /// The rows of each site that has been used.
+    timelines: BTreeMap<Site, Rc<Timeline>>,
+    /// For some tables, a variable for all their rows.
+    table_rows: BTreeMap<usize, Row>,
     form: Form,
     /// The variable for the first row of each key, once it is needed.
     head: Option<Row>,
     /// The columns that have been worked out, and at which rows.
-    values: BTreeMap<(ColumnId, Row), Value>,
-    /// The columns of relations with one row, copied to every row of the timeline.
+    values: BTreeMap<(ColumnId, Row, Site), Value>,
+    /// The columns of relations with one row.
     globals: Vec<Value>,
     /// The size of the circuit at which the rules give up.
     most_operations: usize,
@@ -74,6 +87,8 @@ pub(crate) fn lower(lowering: &mut Lowering<'_>, rel: &Rel, needed: &ColumnSet) 
     let family = lowering.schema.tables[*table].family;
     let layout = &lowering.schema.families[family].layout;
     let timeline = Timeline::stored(&mut lowering.circuit, family, layout, lowering.sizes.families[family])?;
+    let timeline = Rc::new(timeline);
+    let copies = Narrow::all(lowering.schema, lowering.sizes, family).into_iter().map(Rc::new).collect();
     let [is_key_nullable, is_date_nullable] =
         [&layout.key, &layout.order].map(|field| field.as_ref().is_some_and(|field| field.null.is_some()));
     let form = Form::new(lowering.ids.clone(), is_key_nullable, is_date_nullable);
@@ -83,7 +98,11 @@ pub(crate) fn lower(lowering: &mut Lowering<'_>, rel: &Rel, needed: &ColumnSet) 
     let mut planner = Planner {
         lowering,
         family,
+        copies,
+        site: None,
+        timelines: BTreeMap::from([(None, timeline.clone())]),
         timeline,
+        table_rows: BTreeMap::new(),
         form,
         head: None,
         values: BTreeMap::new(),

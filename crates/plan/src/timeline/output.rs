@@ -1,7 +1,8 @@
 //! Leaving the timeline: a relation's rows as a table, or their aggregates over all keys.
 
+use trefoil_circuits::histogram::gates_per_row;
 use trefoil_gates::Wire;
-use trefoil_operators::{Table, Value};
+use trefoil_operators::{Grouping, Table, Value};
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnSet, Constant, Rel, Scalar, Type};
 
 use super::form::{Definition, Kind, Select};
@@ -9,6 +10,7 @@ use super::groups::{apart, function_of};
 use super::layers::{Layer, Share};
 use super::parts::Parts;
 use super::scalars::{guarded, is_null, unguarded};
+use super::split::GATES_TO_SORT;
 use super::translate::Branch;
 use super::{NoRule, Planned, Planner};
 
@@ -126,37 +128,58 @@ impl Planner<'_, '_> {
         is_null(&value) || self.form.definition_of(&value) == Some(&Definition::Key)
     }
 
-    /// Each share, gathered at the row where that costs least.
+    /// Each share, gathered at the row and the site where that costs least.
     fn cheapest_layers(
         &mut self,
         shares: Vec<Share>,
         columns: &[ColumnId],
         parts: &Parts,
     ) -> Planned<Vec<Layer>> {
-        let mut layers = Vec::new();
+        let mut layers: Vec<Layer> = Vec::new();
         for share in shares {
             for share in self.split_keys(share)? {
-                let roots = self.roots(&share);
-                if let [root] = roots[..] {
-                    layers.push(self.layer(&share, root, parts));
-                    continue;
+                let mut options = Vec::new();
+                for root in self.roots(&share) {
+                    let layer = self.layer(&share, root, parts);
+                    let mut sites = [vec![None], self.copies_for(&layer)].concat();
+                    // Layers at one row have much in common, which would be made at each of their sites.
+                    if let Some(alike) =
+                        layers.iter().find(|alike| alike.row == root && sites.contains(&alike.site))
+                    {
+                        sites = vec![alike.site];
+                    }
+                    options.extend(sites.into_iter().map(|site| Layer { site, ..layer.clone() }));
                 }
-                let build = |planner: &mut Self, root| {
-                    let layer = planner.layer(&share, root, parts);
-                    Ok((planner.layer_table(&layer, columns, parts)?, layer))
-                };
-                let wires = |(table, _): &(Table, Layer)| {
-                    table
-                        .columns
-                        .values()
-                        .flat_map(|value| value.without_help().wires())
-                        .chain([table.valid])
-                        .collect()
-                };
-                layers.push(self.cheapest(roots, build, wires)?.1);
+                layers.push(self.cheapest_layer(options, columns, parts)?);
             }
         }
         Ok(layers)
+    }
+
+    fn cheapest_layer(
+        &mut self,
+        mut options: Vec<Layer>,
+        columns: &[ColumnId],
+        parts: &Parts,
+    ) -> Planned<Layer> {
+        if options.len() == 1 {
+            return Ok(options.remove(0));
+        }
+        let build = |planner: &mut Self, layer| Ok((planner.layer_table(&layer, columns, parts)?, layer));
+        let wires = |(table, _): &(Table, Layer)| {
+            table
+                .columns
+                .values()
+                .flat_map(|value| value.without_help().wires())
+                .chain([table.valid])
+                .collect()
+        };
+        let prefers_copies = self.lowering.options.prefers_copies;
+        let more_gates = |(table, layer): &(Table, Layer)| match layer.site {
+            None if prefers_copies => u64::MAX / 2,
+            _ => gates_to_total(table, columns),
+        };
+        Ok(self.cheapest_with(options, build, wires, more_gates)?.1)
     }
 
     /// Fewer layers with the same aggregates, if `can_merge`.
@@ -219,12 +242,14 @@ impl Planner<'_, '_> {
     }
 
     fn layer_table(&mut self, layer: &Layer, columns: &[ColumnId], parts: &Parts) -> Planned<Table> {
-        let mut at = self.at(layer.row, &layer.filter)?;
-        let ids = columns.iter().copied().chain(parts.parts.iter().map(|part| part.id));
-        let values = ids
-            .zip(layer.keys.iter().chain(&layer.terms))
-            .map(|(id, scalar)| Ok((id, self.value(&mut at, scalar)?)));
-        Ok(Table { columns: values.collect::<Planned<_>>()?, ..at.table })
+        self.on(layer.site, |planner| {
+            let mut at = planner.at(layer.row, &layer.filter)?;
+            let ids = columns.iter().copied().chain(parts.parts.iter().map(|part| part.id));
+            let values = ids
+                .zip(layer.keys.iter().chain(&layer.terms))
+                .map(|(id, scalar)| Ok((id, planner.value(&mut at, scalar)?)));
+            Ok(Table { columns: values.collect::<Planned<_>>()?, ..at.table })
+        })
     }
 
     /// A relation of at most one row, as columns that every key sees.
@@ -235,12 +260,6 @@ impl Planner<'_, '_> {
             .ok()
             .filter(|table| table.shape.rows() == 1)
             .ok_or(NoRule)?;
-        let (c, shape) = (&mut self.lowering.circuit, self.timeline.keys.shape);
-        let table = table.map_wires(shape, |wire| {
-            let copies =
-                if wire.as_constant().is_some() { wire } else { c.replicate(wire, shape.with_len(1)) };
-            c.spread(copies, shape.len)
-        });
         let mut column = |value: Value, ty: Type| {
             self.globals.push(value);
             self.form.define(Definition::Global(self.globals.len() - 1), ty)
@@ -252,6 +271,17 @@ impl Planner<'_, '_> {
             columns: table.columns.into_iter().map(|(id, value)| (id, column(value, id.ty()))).collect(),
         })
     }
+}
+
+/// About what it takes to sum a table's other columns by its `keys`. Building that would take too long.
+fn gates_to_total(table: &Table, keys: &[ColumnId]) -> u64 {
+    let (keys, terms): (Vec<_>, Vec<_>) = table.columns.iter().partition(|(id, _)| keys.contains(id));
+    let planes =
+        terms.iter().flat_map(|(_, value)| value.wires()).filter(|wire| wire.as_constant().is_none());
+    let keys: Vec<Value> = keys.into_iter().map(|(_, value)| value.clone()).collect();
+    let per_row =
+        Grouping::size_of(&keys).map_or(GATES_TO_SORT, |groups| gates_per_row(groups, planes.count()) as u64);
+    per_row.min(GATES_TO_SORT) * table.shape.rows() as u64
 }
 
 /// Adds to the shares' keys the argument of an aggregate that has no parts, and so needs the rows themselves.

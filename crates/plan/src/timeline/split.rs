@@ -14,7 +14,7 @@ use super::translate::MOST_BRANCHES;
 use super::{NoRule, Planned, Planner};
 
 /// About what it costs to sort a large table by the key and one more column, in gates a row.
-const GATES_TO_SORT: u64 = 25_000;
+pub(super) const GATES_TO_SORT: u64 = 25_000;
 /// Keys with fewer rows than this are counted by their number without a sort.
 const MANY_ROWS: usize = 512;
 /// So many cases are always worth it.

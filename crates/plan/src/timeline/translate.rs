@@ -82,10 +82,7 @@ impl Planner<'_, '_> {
         if described.family != self.family {
             return Err(NoRule);
         }
-        let (seat, most_rows) = (self.timeline.seat_of(table), self.lowering.sizes.table_rows[table]);
-        let row = self
-            .form
-            .new_row(seat, most_rows, |form, row| form.define(Definition::Tag { row, table }, Type::Boolean));
+        let row = self.new_row_of(table);
         let mut branch = Branch { select: Select::of(row, Vec::new()), columns: BTreeMap::new() };
         for &(id, column) in columns {
             let definition = match Some(column) {
@@ -102,6 +99,13 @@ impl Planner<'_, '_> {
             branch.columns.insert(id, value);
         }
         Ok(branch)
+    }
+
+    /// A new variable for all rows of a table.
+    pub(super) fn new_row_of(&mut self, table: usize) -> Row {
+        let (seat, most_rows) = (self.timeline.seat_of(table), self.lowering.sizes.table_rows[table]);
+        self.form
+            .new_row(seat, most_rows, |form, row| form.define(Definition::Tag { row, table }, Type::Boolean))
     }
 
     /// The rows for which `predicate` is true.

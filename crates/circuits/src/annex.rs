@@ -1,0 +1,99 @@
+//! Wires of any shapes, packed into planes of one shape, so that they can be stored with a table.
+//!
+//! Each chunk of the table takes an equal part of each wire. A wire with as many chunks as the table
+//! stays in its chunks.
+
+use std::ops::Range;
+
+use trefoil_gates::{Circuit, Piece, Route, Shape, Wire};
+
+/// The room that has been given out in the planes.
+#[derive(Clone, Debug)]
+pub struct Annex {
+    host: Shape,
+    /// The bits that are taken in each chunk, counted through its planes.
+    taken: usize,
+}
+
+/// Where one wire lies in an [`Annex`].
+#[derive(Clone, Debug)]
+pub struct Berth {
+    host: Shape,
+    shape: Shape,
+    bits: Range<usize>,
+}
+
+impl Annex {
+    /// An empty annex to a table of the shape `host`.
+    pub fn new(host: Shape) -> Annex {
+        Annex { host, taken: 0 }
+    }
+
+    /// Makes room for a wire.
+    pub fn reserve(&mut self, shape: Shape) -> Berth {
+        // Whole words are quicker to move.
+        let part = shape.rows().div_ceil(self.host.chunks).next_multiple_of(self.host.len.div_ceil(256));
+        self.taken += part;
+        Berth { host: self.host, shape, bits: self.taken - part..self.taken }
+    }
+
+    /// The planes that hold the wires, which come in the order of their berths.
+    pub fn pack(&self, c: &mut Circuit, wires: &[(&Berth, Wire)]) -> Vec<Wire> {
+        let Shape { chunks, len } = self.host;
+        let (mut parts, mut at) = (Vec::new(), 0);
+        for &(Berth { shape, bits, .. }, wire) in wires {
+            assert_eq!(std::mem::replace(&mut at, bits.end), bits.start, "a berth is out of turn");
+            parts.push((c.rechunk(*shape, wire, self.host.with_len(bits.len())), bits.len()));
+        }
+        assert_eq!(at, self.taken, "a berth is empty");
+        parts.push((Wire::ZERO, at.next_multiple_of(len) - at));
+        let all = c.concat(chunks, &parts);
+        (0..at.div_ceil(len)).map(|plane| c.slice(all, plane * len, len)).collect()
+    }
+}
+
+impl Berth {
+    /// The wire that was packed here. `plane` gives one of the annex's planes.
+    pub fn read(&self, c: &mut Circuit, mut plane: impl FnMut(&mut Circuit, usize) -> Wire) -> Wire {
+        let (Range { start, end }, len) = (self.bits.clone(), self.host.len);
+        let planes = start / len..end.div_ceil(len);
+        let in_chunk = |chunk: usize| {
+            planes.clone().enumerate().map(move |(source, plane)| {
+                let (start, end) = (start.max(plane * len), end.min((plane + 1) * len));
+                Piece::Range { source, chunk, start: start - plane * len, len: end - start }
+            })
+        };
+        let pieces = (0..self.host.chunks).flat_map(in_chunk);
+        let route = Route::packed(vec![self.host; planes.len()], pieces, self.shape);
+        let sources: Vec<Wire> = planes.map(|number| plane(c, number)).collect();
+        c.route(&route, &sources)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use trefoil_gates::plain::Bench;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn gives_back_what_was_packed(
+            host in (1..5usize, prop_oneof![1..20usize, Just(1024)]),
+            shapes in prop::collection::vec((1..6usize, 1..40usize), 1..6),
+            bits in prop::collection::vec(any::<bool>(), 250),
+        ) {
+            let (mut bench, mut annex) = (Bench::default(), Annex::new(Shape::new(host.0, host.1)));
+            let shapes: Vec<Shape> = shapes.iter().map(|&(chunks, len)| Shape::new(chunks, len)).collect();
+            let berths: Vec<Berth> = shapes.iter().map(|&shape| annex.reserve(shape)).collect();
+            let wires: Vec<Wire> = shapes.iter().zip(0..).map(|(&shape, i)| bench.bit(shape, |row| bits[row + i])).collect();
+            let planes = annex.pack(&mut bench.circuit, &berths.iter().zip(wires).collect::<Vec<_>>());
+            let read = |berth: &Berth| (berth.shape, vec![berth.read(&mut bench.circuit, |_, plane| planes[plane])]);
+            let outputs: Vec<_> = berths.iter().map(read).collect();
+            for (i, found) in bench.run(&outputs).iter().enumerate() {
+                prop_assert!(found.iter().enumerate().all(|(row, &bit)| bit == u128::from(bits[row + i])));
+            }
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Which tables are also kept in a narrow copy: their own rows alone, in the timeline's order.
+//!
+//! Work on a table that is a twelfth of its timeline costs a twelfth there. What is copied follows from
+//! the schema and the public sizes.
+
+use crate::{Extent, Help, Layout, Schema};
+
+/// A table gets a copy if its timeline is at least so many times as long...
+const LEAST_RATIO: usize = 6;
+/// ...and has so many rows. In a shorter one, gates cost less than the rounds of moving a bit.
+const LEAST_ROWS: usize = 1 << 18;
+/// Each copy takes some 20 planes of the timeline's length, and 700 gates a row in every merge.
+const MOST_COPIES: usize = 2;
+/// A copy has the narrowest columns that fit in so many planes.
+const MOST_COLUMN_PLANES: usize = 64;
+
+/// The tables that are worth a copy.
+pub(crate) fn worthwhile(schema: &Schema, families: &[Extent], table_rows: &[usize]) -> Vec<usize> {
+    let of_family = |(family, extent): (&crate::Family, &Extent)| {
+        let is_small = |&table: &usize| extent.rows >= LEAST_ROWS.max(LEAST_RATIO * table_rows[table]);
+        family.layout.copyable(table_rows).filter(is_small).take(MOST_COPIES).collect::<Vec<_>>()
+    };
+    schema.families.iter().zip(families).flat_map(of_family).collect()
+}
+
+impl Layout {
+    /// The tables that can have a copy. Those with no date come first: they describe the key, and
+    /// answers are grouped by them.
+    pub fn copyable(&self, table_rows: &[usize]) -> impl Iterator<Item = usize> {
+        let is_timeline = self.order.is_some() && self.tables.len() > 1;
+        self.tables
+            .iter()
+            .map(|member| member.table)
+            .filter(move |&table| is_timeline && table_rows[table] > 0)
+    }
+}
+
+impl Schema {
+    /// The planes from hospitals that a table's copy has: the tag, the date, and the narrower columns.
+    pub fn copied_planes(&self, table: usize) -> Vec<usize> {
+        let (described, member) = (&self.tables[table], self.table_layout(table));
+        let mut columns: Vec<usize> =
+            (0..member.columns.len()).filter(|&column| Some(column) != described.key_column).collect();
+        columns.sort_by_key(|&column| {
+            (Some(column) != described.order_column, member.columns[column].value.len())
+        });
+        let mut planes = vec![member.tag];
+        for column in columns {
+            let field = &member.columns[column];
+            if planes.len() + field.planes().count() <= MOST_COLUMN_PLANES
+                || Some(column) == described.order_column
+            {
+                planes.extend(field.planes());
+            }
+        }
+        planes
+    }
+
+    /// The help that a table's copy has, with its planes. The rest is quickly worked out on so few rows.
+    pub fn copied_help(&self, table: usize) -> Vec<(Help, usize)> {
+        let (member, planes) = (self.table_layout(table), self.copied_planes(table));
+        let is_copied = |&(help, _): &(Help, usize)| match help {
+            Help::LastOfKey | Help::LastOfOrder => true,
+            Help::FirstOfYear => self.tables[table].order_column.is_some(),
+            Help::Record { table: of, column, .. } => {
+                of == table && member.columns[column].planes().all(|plane| planes.contains(&plane))
+            }
+            Help::FirstOfSpan { .. } | Help::Product { .. } => false,
+        };
+        self.families[self.tables[table].family].layout.help_planes().filter(is_copied).collect()
+    }
+}
