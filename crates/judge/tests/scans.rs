@@ -216,3 +216,15 @@ fn windows_at_a_secret_offset_agree_with_the_general_operators() {
         assert!(odd.check(&sql), "no rule for {sql}");
     }
 }
+
+/// The count steps from the first row in the window to the next, so it matters which of a day's rows is first.
+#[test]
+fn a_count_in_a_far_window_keeps_the_order_of_a_day() {
+    let mut rng = StdRng::seed_from_u64(4);
+    let matches = "FROM b y WHERE y.k = x.k AND y.d - x.d BETWEEN 3 AND 10";
+    for _ in 0..12 {
+        assert!(
+            Odd::new(&mut rng).check(&format!("SELECT x.k, x.d, (SELECT COUNT(*) {matches}) >= 3 FROM b x"))
+        );
+    }
+}

@@ -25,6 +25,7 @@ impl Timeline {
         bits: &[Wire],
     ) -> Vec<Wire> {
         let shape = self.keys.shape;
+        let bits = self.without_ties(c, op, bits);
         // The keys' ranks order the rows as the keys do, in fewer bits.
         let rank = prefix_sum(c, shape, &[self.keys.first], bits_for(shape.rows() as u128)).through;
         let width = self.date.len().max(bits_for(days.unsigned_abs())) + 1;
@@ -42,7 +43,7 @@ impl Timeline {
                 [&[Wire::constant(is_source != is_forward)], &date[..], &[self.no_date], &rank[..]].concat();
             Rows { shape, key, payload }
         };
-        let (sources, targets) = (copy(true, bits.to_vec()), copy(false, word::resize(&[], bits.len())));
+        let (sources, targets) = (copy(true, bits.clone()), copy(false, word::resize(&[], bits.len())));
 
         let both = Shape::new(2 * shape.chunks, shape.len);
         let merged = merge(c, &[(&sources, shape.rows()), (&targets, shape.rows())], both);
@@ -50,5 +51,14 @@ impl Timeline {
         let met = keys.so_far(c, direction, op, &merged.payload).through;
         // Targets that tie may have changed places, but they have the same result.
         compact(c, both, merged.key[0].inverted_if(!is_forward), &met, shape).wires
+    }
+
+    /// A merge may exchange the rows of one day. So if their order counts, one speaks for them all.
+    fn without_ties(&self, c: &mut Circuit, op: Op, bits: &[Wire]) -> Vec<Wire> {
+        if !matches!(op, Op::First | Op::Last) {
+            return bits.to_vec();
+        }
+        let of_day = self.days.through(c, Direction::Backward, op, bits);
+        op.mask(c, self.days.first, &of_day)
     }
 }
