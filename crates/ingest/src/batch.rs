@@ -31,7 +31,7 @@ pub struct BatchBuilder<'a> {
     schema: &'a Schema,
     /// `None` for the reference timeline, which holds the rows of all hospitals.
     hospital: Option<u32>,
-    families: Vec<PackedRows<'a>>,
+    families: Vec<PackedRows>,
     rows: Vec<usize>,
 }
 
@@ -81,9 +81,19 @@ impl<'a> BatchBuilder<'a> {
         Ok(())
     }
 
-    /// Sorts and pads the rows.
+    /// The rows of each family. A caller that cannot hold them all takes them out as it goes.
+    pub fn held(&mut self) -> &mut [PackedRows] {
+        &mut self.families
+    }
+
+    /// The padded sizes of all the rows so far, held or not.
+    pub fn sizes(&self) -> Result<Sizes, BadSizes> {
+        batch_sizes(self.schema, &self.rows.iter().copied().map(padded).collect::<Vec<_>>())
+    }
+
+    /// Sorts and pads the rows, all in memory.
     pub fn finish(self) -> Result<Batch, BadSizes> {
-        let sizes = batch_sizes(self.schema, &self.rows.iter().copied().map(padded).collect::<Vec<_>>())?;
+        let sizes = self.sizes()?;
         Ok(self.finish_as(sizes))
     }
 

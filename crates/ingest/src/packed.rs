@@ -1,5 +1,7 @@
 //! Rows in the clear, a bit for each plane, and their way from rows to planes.
 
+use std::cmp::Ordering;
+
 use rayon::prelude::*;
 use trefoil_bits::Plane;
 use trefoil_schema::{Extent, Layout};
@@ -9,10 +11,16 @@ use crate::stored::sort_planes;
 /// A sort entry has the row's number in its low bits, and the head of its sort key above them.
 const ROW_NUMBER_BITS: usize = 32;
 
-/// The real rows of one family. Bit `p` of a row's words belongs in plane `p`.
-pub(crate) struct PackedRows<'a> {
-    layout: &'a Layout,
-    row_words: usize,
+/// How the rows of one family are packed and ordered. Bit `p` of a row's words belongs in plane `p`.
+pub struct RowFormat {
+    planes: usize,
+    /// The sort key as runs of at most 64 planes, most significant first: where each starts, and its length.
+    digits: Vec<(usize, usize)>,
+}
+
+/// The real rows of one family.
+pub struct PackedRows {
+    format: RowFormat,
     words: Vec<u64>,
 }
 
@@ -35,82 +43,110 @@ fn get(row: &[u64], first: usize, bits: usize) -> u64 {
     ((word(first / 64) | word(first / 64 + 1) << 64) >> (first % 64)) as u64 & !0 >> (64 - bits)
 }
 
-impl<'a> PackedRows<'a> {
-    pub fn new(layout: &'a Layout) -> PackedRows<'a> {
-        PackedRows { layout, row_words: layout.batch_planes.div_ceil(64), words: Vec::new() }
+impl RowFormat {
+    /// The format of a family's rows in a batch.
+    pub fn new(layout: &Layout) -> RowFormat {
+        // A later table has a higher tag plane, so the tags, read as a number, sort by table.
+        let key: Vec<usize> =
+            layout.tables.iter().map(|table| table.tag).chain(sort_planes(layout)).collect();
+        let runs = key.chunk_by(|a, b| a + 1 == *b).flat_map(|run| run.chunks(64));
+        RowFormat { planes: layout.batch_planes, digits: runs.map(|run| (run[0], run.len())).rev().collect() }
+    }
+
+    /// The length of a row.
+    pub fn row_words(&self) -> usize {
+        self.planes.div_ceil(64)
+    }
+
+    /// The family's order. Ties go by the whole row, so that the same rows give the same planes however
+    /// the files were ordered, and a repeated upload is known as one.
+    pub fn compare(&self, a: &[u64], b: &[u64]) -> Ordering {
+        self.key(a).cmp(self.key(b)).then_with(|| a.cmp(b))
+    }
+
+    fn key(&self, row: &[u64]) -> impl Iterator<Item = (u64, usize)> {
+        self.digits.iter().map(move |&(first, bits)| (get(row, first, bits), bits))
+    }
+
+    /// The planes of a chunk of `len` rows: `rows`, which lie end to end, and then padding.
+    pub fn planes(&self, rows: &[u64], len: usize) -> Vec<Plane> {
+        let mut planes = vec![vec![0; len.div_ceil(64)]; self.planes];
+        for (place, rows) in rows.chunks(64 * self.row_words()).enumerate() {
+            for (word, planes) in planes.chunks_mut(64).enumerate() {
+                let mut block = [0; 64];
+                block.iter_mut().zip(rows.chunks(self.row_words())).for_each(|(line, row)| *line = row[word]);
+                transpose(&mut block);
+                planes.iter_mut().zip(block).for_each(|(plane, line)| plane[place] = line);
+            }
+        }
+        planes.into_iter().map(|words| Plane::from_words(len, &words)).collect()
+    }
+}
+
+impl PackedRows {
+    pub(crate) fn new(layout: &Layout) -> PackedRows {
+        PackedRows { format: RowFormat::new(layout), words: Vec::new() }
     }
 
     /// Adds a row of zeros, to be filled in.
-    pub fn push(&mut self) -> &mut [u64] {
+    pub(crate) fn push(&mut self) -> &mut [u64] {
         let start = self.words.len();
-        self.words.resize(start + self.row_words, 0);
+        self.words.resize(start + self.format.row_words(), 0);
         &mut self.words[start..]
     }
 
     /// Takes the last row back.
-    pub fn pop(&mut self) {
-        self.words.truncate(self.words.len() - self.row_words);
+    pub(crate) fn pop(&mut self) {
+        self.words.truncate(self.words.len() - self.format.row_words());
     }
 
-    /// The planes of each chunk: the rows in the family's order, and then padding.
-    pub fn into_chunks(self, extent: Extent) -> Vec<Vec<Plane>> {
-        let order = self.order();
-        let chunk = |chunk: usize| {
-            let rows = order.chunks(extent.len).nth(chunk).unwrap_or_default();
-            self.transposed(rows, extent.len)
-        };
-        (0..extent.chunks).into_par_iter().map(chunk).collect()
+    /// Forgets the rows, and keeps their memory for the next ones.
+    pub fn clear(&mut self) {
+        self.words.clear();
     }
 
-    fn row(&self, number: u32) -> &[u64] {
-        &self.words[number as usize * self.row_words..][..self.row_words]
+    /// The memory that the rows take while they are sorted.
+    pub fn sorting_bytes(&self) -> usize {
+        size_of_val(&self.words[..]) + self.len() * size_of::<u128>()
     }
 
-    /// The rows' numbers in order. Ties go by the whole row, so that the same rows give the same
-    /// planes however the files were ordered, and a repeated upload is known as one.
-    fn order(&self) -> Vec<u32> {
-        let digits = self.sort_digits();
-        let key =
-            |number: u32| digits.iter().map(move |&(first, bits)| (get(self.row(number), first, bits), bits));
+    /// The rows in the family's order.
+    pub fn sorted(&self) -> impl Iterator<Item = &[u64]> {
         let entry = |number: u32| {
             let (mut entry, mut room) = (u128::from(number), 128 - ROW_NUMBER_BITS);
-            for (digit, bits) in key(number) {
+            for (digit, bits) in self.format.key(self.row(number)) {
                 let taken = bits.min(room);
                 room -= taken;
                 entry |= u128::from(digit) >> (bits - taken) << room << ROW_NUMBER_BITS;
             }
             entry
         };
-        let rows = u32::try_from(self.words.len() / self.row_words).expect("a batch's size is bounded");
+        let rows = u32::try_from(self.len()).expect("a batch's size is bounded");
         let mut entries: Vec<u128> = (0..rows).into_par_iter().map(entry).collect();
         entries.par_sort_unstable_by(|&a, &b| {
             let heads = (a >> ROW_NUMBER_BITS).cmp(&(b >> ROW_NUMBER_BITS));
-            let (a, b) = (a as u32, b as u32);
-            heads.then_with(|| key(a).cmp(key(b))).then_with(|| self.row(a).cmp(self.row(b)))
+            heads.then_with(|| self.format.compare(self.row(a as u32), self.row(b as u32)))
         });
-        entries.into_iter().map(|entry| entry as u32).collect()
+        entries.into_iter().map(|entry| self.row(entry as u32))
     }
 
-    /// The sort key as runs of at most 64 planes, most significant first. A later table has a
-    /// higher tag plane, so the tags, read as a number, sort by table.
-    fn sort_digits(&self) -> Vec<(usize, usize)> {
-        let planes: Vec<usize> =
-            self.layout.tables.iter().map(|table| table.tag).chain(sort_planes(self.layout)).collect();
-        let runs = planes.chunk_by(|a, b| a + 1 == *b).flat_map(|run| run.chunks(64));
-        runs.map(|run| (run[0], run.len())).rev().collect()
+    /// The planes of each chunk: the rows in the family's order, and then padding.
+    pub(crate) fn into_chunks(self, extent: Extent) -> Vec<Vec<Plane>> {
+        let mut rows = self.sorted();
+        let chunk = |_| {
+            let words: Vec<u64> = rows.by_ref().take(extent.len).flatten().copied().collect();
+            self.format.planes(&words, extent.len)
+        };
+        (0..extent.chunks).map(chunk).collect()
     }
 
-    fn transposed(&self, rows: &[u32], len: usize) -> Vec<Plane> {
-        let mut planes = vec![vec![0; len.div_ceil(64)]; self.layout.batch_planes];
-        for (place, rows) in rows.chunks(64).enumerate() {
-            for (word, planes) in planes.chunks_mut(64).enumerate() {
-                let mut block = [0; 64];
-                block.iter_mut().zip(rows).for_each(|(line, &row)| *line = self.row(row)[word]);
-                transpose(&mut block);
-                planes.iter_mut().zip(block).for_each(|(plane, line)| plane[place] = line);
-            }
-        }
-        planes.into_iter().map(|words| Plane::from_words(len, &words)).collect()
+    fn len(&self) -> usize {
+        self.words.len() / self.format.row_words()
+    }
+
+    fn row(&self, number: u32) -> &[u64] {
+        let row_words = self.format.row_words();
+        &self.words[number as usize * row_words..][..row_words]
     }
 }
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use trefoil_client::files::check_files;
-use trefoil_client::upload::{self, Acknowledgment, Progress};
+use trefoil_client::upload::{self, Acknowledgment, Progress, Workspace};
 use trefoil_schema::Datum;
 use trefoil_wire::{Profile, Role};
 
@@ -25,6 +25,12 @@ pub struct Upload {
     /// Write the acknowledgment, signed by the three parties, to this file
     #[arg(long, value_name = "FILE", conflicts_with = "check")]
     receipt: Option<PathBuf>,
+    /// The memory for rows and shares; what does not fit goes to the work folder, encrypted
+    #[arg(long, value_name = "MIB", default_value_t = 1024, value_parser = clap::value_parser!(u32).range(16..))]
+    memory_mib: u32,
+    /// The work folder, which also lets an interrupted upload resume [default: ~/.cache/trefoil]
+    #[arg(long, value_name = "DIR", env = "TREFOIL_WORK_DIR")]
+    work_dir: Option<PathBuf>,
     /// Parquet files, or CSV files with a header line
     #[arg(value_name = "TABLE=FILE", required = true, value_parser = table_and_file)]
     files: Vec<(String, PathBuf)>,
@@ -61,13 +67,19 @@ pub async fn upload(arguments: Upload) -> Result<(), Failure> {
     };
     let line = Line::new("Starting");
     let show = |progress| match progress {
-        Progress::Preparing => line.waiting("Checking and sharing the rows"),
+        Progress::Reading { rows } => line.waiting(&format!("Reading and checking: {rows} rows")),
+        Progress::Sharing { done, total } => line.advancing("Sorting and sharing", done, total),
         Progress::Sending { sent_bytes, total_bytes } => {
             line.advancing("Sending shares", sent_bytes, total_bytes)
         }
         Progress::Merging => line.waiting("The parties are checking and merging the batch"),
     };
-    let acknowledgment = upload::upload(&profile, &name, &arguments.files, show).await?;
+    let cache = || std::env::home_dir().unwrap_or_else(std::env::temp_dir).join(".cache/trefoil");
+    let workspace = Workspace {
+        folder: arguments.work_dir.unwrap_or_else(cache),
+        memory_bytes: (arguments.memory_mib as usize) << 20,
+    };
+    let acknowledgment = upload::upload(&profile, &name, &arguments.files, &workspace, show).await?;
     drop(line);
     println!("All three parties hold {name}, since snapshot {}.", acknowledgment.receipt.fate.added.number);
     if let Some(path) = arguments.receipt {

@@ -10,10 +10,10 @@ mod tests;
 
 use std::fmt;
 use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
-use trefoil_ingest::{BadSizes, Batch, BatchBuilder, Violation};
+use trefoil_ingest::{BatchBuilder, PackedRows, Violation};
 use trefoil_schema::{Datum, Schema, Table};
 
 /// Something wrong with a file. It may quote the file, so it must stay on the hospital's machine.
@@ -35,25 +35,24 @@ pub struct RowPlace {
     pub line: Option<u64>,
 }
 
-/// Why files do not make a batch.
-#[derive(Debug, thiserror::Error)]
-pub enum BadBatch {
-    #[error(transparent)]
-    File(#[from] Problem),
-    #[error(transparent)]
-    Size(#[from] BadSizes),
+/// Is given the builder after every [`STRIDE_ROWS`] good rows, to empty it in time.
+pub(crate) type Relief<'a, 'schema> = &'a mut dyn FnMut(&mut BatchBuilder<'schema>) -> io::Result<()>;
+
+pub(crate) const STRIDE_ROWS: u64 = 4096;
+
+/// Adds the rows of `files`, each with the name of its table, to `builder`. Stops at the first problem.
+pub(crate) fn read_files<'schema>(
+    schema: &Schema,
+    files: &[(String, PathBuf)],
+    builder: &mut BatchBuilder<'schema>,
+    relief: Relief<'_, 'schema>,
+) -> Result<(), Problem> {
+    files
+        .iter()
+        .try_for_each(|(table, file)| read_file(schema, table, file, builder, relief, &mut Err).map(drop))
 }
 
-/// Makes a batch of `files`, each with the name of its table. Stops at the first problem.
-pub fn read_batch(schema: &Schema, hospital: u32, files: &[(String, PathBuf)]) -> Result<Batch, BadBatch> {
-    let mut builder = BatchBuilder::new(schema, hospital);
-    for (table, file) in files {
-        read_file(schema, table, file, &mut builder, &mut Err)?;
-    }
-    Ok(builder.finish()?)
-}
-
-/// Reports every problem that would make [`read_batch`] refuse, and returns the number of good rows.
+/// Reports every problem that would make an upload refuse, and returns the number of good rows.
 pub fn check_files(
     schema: &Schema,
     hospital: u32,
@@ -66,7 +65,18 @@ pub fn check_files(
             report(problem);
             Ok(())
         };
-        match read_file(schema, table, file, &mut BatchBuilder::new(schema, hospital), &mut carry_on) {
+        let mut forget = |builder: &mut BatchBuilder| {
+            builder.held().iter_mut().for_each(PackedRows::clear);
+            Ok(())
+        };
+        match read_file(
+            schema,
+            table,
+            file,
+            &mut BatchBuilder::new(schema, hospital),
+            &mut forget,
+            &mut carry_on,
+        ) {
             Ok(rows) => good_rows += rows,
             Err(problem) => report(problem),
         }
@@ -78,11 +88,12 @@ pub fn check_files(
 type OnProblem<'a> = &'a mut dyn FnMut(Problem) -> Result<(), Problem>;
 
 /// Returns the number of good rows.
-fn read_file(
+fn read_file<'schema>(
     schema: &Schema,
     table: &str,
     file: &Path,
-    builder: &mut BatchBuilder<'_>,
+    builder: &mut BatchBuilder<'schema>,
+    relief: Relief<'_, 'schema>,
     on_problem: OnProblem<'_>,
 ) -> Result<u64, Problem> {
     let names: Vec<&str> = schema.tables.iter().map(|table| table.name.as_str()).collect();
@@ -90,7 +101,7 @@ fn read_file(
         || whole_file(file, format!("there is no table {table}; the tables are {}", names.join(", ")));
     let table_number = find_name(&names, table).ok_or_else(unknown)?;
     let table = &schema.tables[table_number];
-    let mut sink = Sink { file, table, table_number, builder, on_problem, rows: 0, good_rows: 0 };
+    let mut sink = Sink { file, table, table_number, builder, relief, on_problem, rows: 0, good_rows: 0 };
 
     let mut input =
         BufReader::with_capacity(1 << 16, File::open(file).map_err(|error| sink.unreadable(error))?);
@@ -108,6 +119,7 @@ struct Sink<'a, 'schema> {
     table: &'a Table,
     table_number: usize,
     builder: &'a mut BatchBuilder<'schema>,
+    relief: Relief<'a, 'schema>,
     on_problem: OnProblem<'a>,
     rows: u64,
     good_rows: u64,
@@ -144,6 +156,9 @@ impl Sink<'_, '_> {
         self.rows += 1;
         let Err(violations) = self.builder.push(self.table_number, values) else {
             self.good_rows += 1;
+            if self.good_rows.is_multiple_of(STRIDE_ROWS) {
+                (self.relief)(self.builder).map_err(|error| whole_file(self.file, error.to_string()))?;
+            }
             return Ok(());
         };
         violations.into_iter().try_for_each(|Violation { column, rule }| {

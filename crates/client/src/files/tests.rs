@@ -6,7 +6,7 @@ use tempfile::TempDir;
 use trefoil_ingest::{Batch, BatchBuilder};
 use trefoil_schema::{Datum, Schema};
 
-use super::{check_files, read_batch};
+use super::{Problem, check_files, read_files};
 use crate::synth::{Format, Population, SCHEMA};
 
 const DDL: &str =
@@ -48,6 +48,12 @@ impl Upload {
         let folder = format!("{}/", self.folder.path().display());
         problems.iter().map(|problem| problem.replace(&folder, "")).collect()
     }
+}
+
+fn read_batch(schema: &Schema, hospital: u32, files: &[(String, PathBuf)]) -> Result<Batch, Problem> {
+    let mut builder = BatchBuilder::new(schema, hospital);
+    read_files(schema, files, &mut builder, &mut |_| Ok(()))?;
+    Ok(builder.finish().unwrap())
 }
 
 fn assert_same(a: &Batch, b: &Batch) {

@@ -2,13 +2,19 @@
 
 mod party;
 mod sharing;
+mod sorting;
+mod spool;
+#[cfg(test)]
+mod tests;
+mod ticket;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::{try_join_all, try_join3};
 use serde::Serialize;
+use tokio::sync::watch;
 use trefoil_store::BatchName;
 use trefoil_store::commit::PROPOSER;
 pub use trefoil_store::upload::{Failure, Receipt};
@@ -21,17 +27,43 @@ use sharing::SharedBatch;
 /// How far an upload has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Progress {
-    /// The files are being read, checked and shared on this machine.
-    Preparing,
+    /// The files are being read and checked.
+    Reading {
+        /// So far.
+        rows: u64,
+    },
+    /// The rows are being sorted and shared, on this machine.
+    Sharing {
+        /// Steps, of which each chunk takes two.
+        done: u64,
+        /// All the steps.
+        total: u64,
+    },
     /// Shares are on their way.
     Sending {
-        /// To all three parties together.
+        /// What the three parties have, from this try or from one that was interrupted.
         sent_bytes: u64,
         /// What there is to send.
         total_bytes: u64,
     },
     /// The parties have the shares, and are checking and merging them.
     Merging,
+}
+
+/// What an upload may use of the hospital's machine.
+#[derive(Clone, Debug)]
+pub struct Workspace {
+    /// For rows that do not fit in memory, and for what it takes to resume. It is made if need be.
+    pub folder: PathBuf,
+    /// For rows and shares. A few chunks, of up to 2^20 rows, come on top.
+    pub memory_bytes: usize,
+}
+
+impl Workspace {
+    /// A gibibyte of memory, and this folder.
+    pub fn new(folder: impl Into<PathBuf>) -> Self {
+        Self { folder: folder.into(), memory_bytes: 1 << 30 }
+    }
 }
 
 /// All three parties' word on one batch.
@@ -55,36 +87,40 @@ impl Acknowledgment {
     }
 }
 
-/// Uploads the rows in `files`, each a table's name and a path, as one batch. It is safe to repeat.
+/// Uploads the rows in `files`, each a table's name and a path, as one batch. It is safe to repeat, and after
+/// an interruption sends only what the parties lack.
 pub async fn upload(
     profile: &Profile,
     name: &str,
     files: &[(String, PathBuf)],
+    workspace: &Workspace,
     progress: impl Fn(Progress) + Sync,
 ) -> Result<Acknowledgment, Failure> {
     let hospital = Hospital::new(profile)?;
     let name = hospital.batch_name(name)?;
-    progress(Progress::Preparing);
+    let (report, mut reported) = watch::channel(Progress::Reading { rows: 0 });
     let preparing = tokio::task::spawn_blocking({
-        let (profile, name, files) = (profile.clone(), name.clone(), files.to_vec());
-        move || prepare(&profile, name, &files)
+        let (profile, name, files, workspace) =
+            (profile.clone(), name.clone(), files.to_vec(), workspace.clone());
+        move || SharedBatch::prepare(&profile, name, &files, &workspace, &|now| _ = report.send(now))
     });
+    let prepared = async {
+        while reported.changed().await.is_ok() {
+            let now = *reported.borrow();
+            progress(now);
+        }
+        preparing.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    };
     let shared = tokio::select! {
-        prepared = preparing => prepared.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))?,
+        shared = prepared => Arc::new(shared?),
         never = hospital.parties[PROPOSER].keep_announcing() => match never {},
     };
 
-    let (sent, total_bytes) = (AtomicU64::new(0), shared.bytes_to_send());
-    let on_sent = |bytes: usize| {
-        let sent_bytes = sent.fetch_add(bytes as u64, Ordering::Relaxed) + bytes as u64;
-        progress(if sent_bytes < total_bytes {
-            Progress::Sending { sent_bytes, total_bytes }
-        } else {
-            Progress::Merging
-        });
-    };
-    let receipts = try_join_all(hospital.parties.iter().map(|party| party.submit(&shared, &on_sent))).await?;
-    let acknowledgment = agree_on(&name, receipts)?;
+    let receipts = hospital.submit(&shared, &progress).await;
+    if !matches!(receipts, Err(Failure::Unavailable(_))) {
+        shared.ticket.spend();
+    }
+    let acknowledgment = agree_on(&name, receipts?)?;
     if acknowledgment.receipt.fate.withdrawn.is_some() {
         return Err(Failure::Refused(format!(
             "{name} was withdrawn, and a name is used once; choose another"
@@ -144,16 +180,33 @@ impl Hospital {
         Ok(Self { number, parties: std::array::from_fn(|party| Conversation::new(&endpoint, party)) })
     }
 
+    async fn submit(
+        &self,
+        shared: &Arc<SharedBatch>,
+        progress: &(impl Fn(Progress) + Sync),
+    ) -> Result<Vec<SignedReceipt>, Failure> {
+        let needed: [u64; PARTIES] = std::array::from_fn(|party| shared.bytes_for(party));
+        let (total_bytes, left) = (needed.iter().sum(), &std::sync::Mutex::new(needed));
+        let submit = async |conversation: &Conversation| {
+            let on_left = |bytes| {
+                let mut left = left.lock().expect("showing progress does not panic");
+                left[conversation.party] = bytes;
+                progress(match left.iter().sum::<u64>() {
+                    0 => Progress::Merging,
+                    left => {
+                        Progress::Sending { sent_bytes: u64::saturating_sub(total_bytes, left), total_bytes }
+                    }
+                });
+            };
+            conversation.submit(shared, &on_left).await
+        };
+        let [a, b, c] = &self.parties;
+        try_join3(submit(a), submit(b), submit(c)).await.map(|(a, b, c)| vec![a, b, c])
+    }
+
     fn batch_name(&self, name: &str) -> Result<BatchName, Failure> {
         check_name(name).map(|()| BatchName { hospital: self.number, name: name.to_owned() })
     }
-}
-
-fn prepare(profile: &Profile, name: BatchName, files: &[(String, PathBuf)]) -> Result<SharedBatch, Failure> {
-    let schema = crate::schema_of(profile)?;
-    let plain = crate::files::read_batch(&schema, name.hospital, files);
-    let plain = plain.map_err(|error| Failure::Refused(error.to_string()))?;
-    Ok(SharedBatch::new(&schema, name, &profile.key, plain))
 }
 
 /// Honest parties differ only while the batch is being withdrawn, which asking again gets past.

@@ -1,11 +1,14 @@
 //! A hospital's conversation with one party.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::{Instant, sleep};
+use trefoil_store::ObjectId;
 use trefoil_store::upload::{Failure, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Reply, Request, SignedReceipt};
-use trefoil_store::{Object, ObjectId};
 use trefoil_wire::{Endpoint, Party, PublicKey, Service, rpc};
 
 use super::sharing::SharedBatch;
@@ -19,7 +22,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const ANNOUNCE_PERIOD: Duration = Duration::from_millis(500);
 
 pub(super) struct Conversation {
-    party: Party,
+    pub(super) party: Party,
     key: PublicKey,
     client: rpc::Client<Request, Result<Reply, Failure>>,
 }
@@ -38,17 +41,30 @@ impl Conversation {
         }
     }
 
-    /// Offers the batch, sends what the party lacks, and waits for its receipt.
+    /// Offers the batch, sends what the party lacks, and waits for its receipt. `on_left` hears how many bytes
+    /// the party still lacks.
     pub(super) async fn submit(
         &self,
-        shared: &SharedBatch,
-        on_sent: &(impl Fn(usize) + Sync),
+        shared: &Arc<SharedBatch>,
+        on_left: &(impl Fn(u64) + Sync),
     ) -> Result<SignedReceipt, Failure> {
-        let request = Request::Submit(shared.batch.clone());
+        let (request, least_lacked) = (Request::Submit(shared.batch.clone()), AtomicU64::new(u64::MAX));
         let step = || async {
-            match self.call(&request, CALL_TIMEOUT).await? {
-                Reply::Missing(missing) => self.send_all(shared, missing, on_sent).await.map(|()| None),
-                reply => self.receipt_in(reply),
+            let reply = self.call(&request, CALL_TIMEOUT).await?;
+            let Reply::Missing(missing) = reply else {
+                on_left(0);
+                return self.receipt_in(reply);
+            };
+            let lacked = missing.iter().map(|id| shared.bytes_of(&id.commitment)).sum();
+            let left = AtomicU64::new(lacked);
+            let on_sent = |bytes: u64| on_left(left.fetch_sub(bytes, Ordering::Relaxed) - bytes);
+            on_left(lacked);
+            // Sending can take hours, and then break off. That starts the patience afresh, as long as the
+            // party keeps what it is sent: one with a full disk asks for the same again and again.
+            let has_gained = lacked < least_lacked.fetch_min(lacked, Ordering::Relaxed);
+            match self.send_all(shared, missing, &on_sent).await {
+                Err(Failure::Unavailable(_)) if has_gained => Ok(None),
+                sent => sent.map(|()| None),
             }
         };
         self.persist(step).await
@@ -93,12 +109,14 @@ impl Conversation {
 
     async fn send_all(
         &self,
-        shared: &SharedBatch,
+        shared: &Arc<SharedBatch>,
         missing: Vec<ObjectId>,
-        on_sent: &(impl Fn(usize) + Sync),
+        on_sent: &(impl Fn(u64) + Sync),
     ) -> Result<(), Failure> {
         let send = |id: ObjectId| async move {
-            let object = shared.object_for(self.party, &id.commitment);
+            let (shared, party) = (shared.clone(), self.party);
+            let object = tokio::task::spawn_blocking(move || shared.object_for(party, &id.commitment)).await;
+            let object = object.map_err(|error| Failure::Unavailable(error.to_string()))??;
             self.send(
                 id,
                 object.ok_or_else(|| self.cheated("asked for a share that is not its own"))?,
@@ -109,18 +127,12 @@ impl Conversation {
         futures::stream::iter(missing).map(Ok).try_for_each_concurrent(OBJECTS_IN_FLIGHT, send).await
     }
 
-    async fn send(
-        &self,
-        id: ObjectId,
-        object: &Object,
-        on_sent: &(impl Fn(usize) + Sync),
-    ) -> Result<(), Failure> {
-        let whole = object.bytes();
+    async fn send(&self, id: ObjectId, whole: Bytes, on_sent: &(impl Fn(u64) + Sync)) -> Result<(), Failure> {
         for offset in (0..whole.len()).step_by(PART_BYTES) {
             let end = whole.len().min(offset + PART_BYTES);
             let part = Part { object: id, offset, bytes: whole.slice(offset..end), last: end == whole.len() };
             self.call(&Request::Put(part), PART_TIMEOUT).await?;
-            on_sent(end - offset);
+            on_sent((end - offset) as u64);
         }
         Ok(())
     }

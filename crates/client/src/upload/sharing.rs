@@ -1,76 +1,191 @@
-//! A batch becomes three shares, on the hospital's own machine.
+//! Files become three shares, on the hospital's own machine and in bounded memory.
+//!
+//! There are three passes, each from one spool to the next: files to sorted runs, runs to chunks of planes, and
+//! chunks to shares. The third waits for the second to end, because the masks depend on all of the rows.
 
 use std::collections::HashMap;
+use std::io;
+use std::path::PathBuf;
 
+use bytes::Bytes;
 use trefoil_bits::Plane;
-use trefoil_store::{Batch, BatchName, ChunkSize, Commitment, Dataset, Digest, Object, Seed, encode};
-use trefoil_wire::{PrivateKey, random_bytes};
+use trefoil_ingest::{BatchBuilder, PackedRows, RowFormat};
+use trefoil_schema::{Schema, Sizes};
+use trefoil_store::{
+    Batch, BatchName, ChunkSize, Commitment, Dataset, Digest, Object, Seed, encode, shares_of,
+};
+use trefoil_wire::{PrivateKey, Profile};
+
+use super::sorting::Runs;
+use super::spool::{Slot, Spool};
+use super::ticket::Ticket;
+use super::{Failure, Progress, Workspace};
+use crate::files::{STRIDE_ROWS, read_files};
 
 /// One try at an upload: its public description, and all three shares.
 pub(super) struct SharedBatch {
     pub(super) batch: Batch,
-    objects: HashMap<Commitment, (usize, Object)>,
+    pub(super) ticket: Ticket,
+    spool: Spool,
+    /// Each with the number of its share.
+    objects: HashMap<Commitment, (usize, Slot)>,
+}
+
+/// A batch's planes in the clear.
+struct Chunks {
+    spool: Spool,
+    families: Vec<(ChunkSize, Vec<Slot>)>,
+    table_rows: Vec<usize>,
+    content: Digest,
 }
 
 impl SharedBatch {
-    /// Shares `plain` with fresh randomness.
-    pub(super) fn new(
-        schema: &trefoil_schema::Schema,
+    pub(super) fn prepare(
+        profile: &Profile,
         name: BatchName,
-        key: &PrivateKey,
-        plain: trefoil_ingest::Batch,
-    ) -> Self {
-        let (content, nonce) = (content_mac(key, &name, &plain), Digest(random_bytes()));
-        let mut objects = HashMap::new();
-        let mut datasets = Vec::new();
-        for (family, chunks) in plain.planes.into_iter().enumerate() {
-            let planes = schema.families[family].layout.batch_planes;
-            let size = ChunkSize { planes, rows: plain.sizes.families[family].len };
-            // The one share that is not a seed takes turns, so that the parties' disks fill evenly.
-            let shared = chunks.into_iter().zip(name.hospital as usize..).map(|(planes, turn)| {
-                let shares = share_chunk(&planes, size, turn % 3);
-                let commitments = shares.each_ref().map(Object::commitment);
-                objects.extend(commitments.into_iter().zip(shares.into_iter().enumerate()));
-                commitments
-            });
-            datasets.push(Dataset { folder: name.folder(&nonce), size, chunks: shared.collect() });
+        files: &[(String, PathBuf)],
+        workspace: &Workspace,
+        progress: &dyn Fn(Progress),
+    ) -> Result<Self, Failure> {
+        let schema = crate::schema_of(profile)?;
+        let (runs, sizes) = read_runs(&schema, name.hospital, files, workspace, progress)?;
+        let (mut done, total) = (0, sizes.families.iter().map(|extent| 2 * extent.chunks as u64).sum());
+        let mut step = || {
+            done += 1;
+            progress(Progress::Sharing { done, total });
+        };
+        let mac = content_mac(&profile.key, &name, &sizes);
+        let chunks =
+            Chunks::merge(&schema, runs, sizes, mac, workspace.spool(), &mut step).map_err(refused)?;
+        let ticket = Ticket::claim(&workspace.folder, &profile.key, chunks.content);
+        Self::share(name, chunks, ticket, workspace.spool(), &mut step).map_err(refused)
+    }
+
+    fn share(
+        name: BatchName,
+        plain: Chunks,
+        ticket: Ticket,
+        mut spool: Spool,
+        step: &mut dyn FnMut(),
+    ) -> io::Result<Self> {
+        let nonce = Digest(ticket.derive(&"nonce"));
+        let (mut objects, mut datasets) = (HashMap::new(), Vec::new());
+        for (family, (size, slots)) in plain.families.into_iter().enumerate() {
+            let mut chunks = Vec::new();
+            for (chunk, slot) in slots.into_iter().enumerate() {
+                let random = |purpose: &str, share: usize| ticket.derive(&(purpose, family, chunk, share));
+                let mut shares = share_chunk(&plain.spool.get(&slot)?, size, random);
+                // The one share that is not a seed takes turns, so that the parties' disks fill evenly.
+                shares.rotate_right((name.hospital as usize + chunk) % 3);
+                chunks.push(shares.each_ref().map(Object::commitment));
+                for (share, object) in shares.into_iter().enumerate() {
+                    objects.insert(object.commitment(), (share, spool.put(object.bytes().clone())?));
+                }
+                step();
+            }
+            datasets.push(Dataset { folder: name.folder(&nonce), size, chunks });
         }
-        Self { batch: Batch { name, content, nonce, table_rows: plain.sizes.table_rows, datasets }, objects }
+        let batch = Batch { name, content: plain.content, nonce, table_rows: plain.table_rows, datasets };
+        Ok(Self { batch, ticket, spool, objects })
     }
 
     /// An object that `party` asked for, unless it is of the share which that party must not see.
-    pub(super) fn object_for(&self, party: usize, commitment: &Commitment) -> Option<&Object> {
-        let (share, object) = self.objects.get(commitment)?;
-        trefoil_store::shares_of(party).contains(share).then_some(object)
+    pub(super) fn object_for(&self, party: usize, commitment: &Commitment) -> Result<Option<Bytes>, Failure> {
+        let own = self.objects.get(commitment).filter(|(share, _)| shares_of(party).contains(share));
+        own.map(|(_, slot)| self.spool.get(slot).map_err(refused)).transpose()
     }
 
-    /// The bytes that the three parties are to receive in all.
-    pub(super) fn bytes_to_send(&self) -> u64 {
-        self.objects.values().map(|(_, object)| 2 * object.bytes().len() as u64).sum()
+    /// The length of an object, or 0 if there is none such.
+    pub(super) fn bytes_of(&self, commitment: &Commitment) -> u64 {
+        self.objects.get(commitment).map_or(0, |(_, slot)| slot.len() as u64)
+    }
+
+    /// All that `party` is to receive.
+    pub(super) fn bytes_for(&self, party: usize) -> u64 {
+        let objects = self.batch.datasets.iter().flat_map(|dataset| dataset.objects_of_party(party));
+        objects.map(|(_, id)| self.bytes_of(&id.commitment)).sum()
     }
 }
 
-/// Two shares are seeds. Share number `written_out` makes the XOR of the three equal `planes`.
-fn share_chunk(planes: &[Plane], size: ChunkSize, written_out: usize) -> [Object; 3] {
-    let seeds = [(); 2].map(|()| Seed(random_bytes()));
+impl Workspace {
+    /// Two spools are in use at a time, or one beside the rows that are being sorted.
+    fn spool(&self) -> Spool {
+        Spool::new(&self.folder, self.memory_bytes / 4)
+    }
+}
+
+fn read_runs(
+    schema: &Schema,
+    hospital: u32,
+    files: &[(String, PathBuf)],
+    workspace: &Workspace,
+    progress: &dyn Fn(Progress),
+) -> Result<(Runs, Sizes), Failure> {
+    let mut runs = Runs::new(workspace.spool(), schema.families.len());
+    let (mut builder, mut rows) = (BatchBuilder::new(schema, hospital), 0);
+    let mut relief = |builder: &mut BatchBuilder| {
+        rows += STRIDE_ROWS;
+        progress(Progress::Reading { rows });
+        let held_bytes: usize = builder.held().iter().map(PackedRows::sorting_bytes).sum();
+        if held_bytes > workspace.memory_bytes / 4 { runs.take(builder.held()) } else { Ok(()) }
+    };
+    read_files(schema, files, &mut builder, &mut relief).map_err(refused)?;
+    let sizes = builder.sizes().map_err(refused)?;
+    runs.take(builder.held()).map_err(refused)?;
+    Ok((runs, sizes))
+}
+
+impl Chunks {
+    fn merge(
+        schema: &Schema,
+        runs: Runs,
+        sizes: Sizes,
+        mut mac: blake3::Hasher,
+        mut spool: Spool,
+        step: &mut dyn FnMut(),
+    ) -> io::Result<Self> {
+        let mut families = Vec::new();
+        for (number, (family, extent)) in schema.families.iter().zip(&sizes.families).enumerate() {
+            let format = RowFormat::new(&family.layout);
+            let (mut rows, mut slots) = (runs.merge(number, &format)?, Vec::new());
+            for _ in 0..extent.chunks {
+                let bytes =
+                    rows.next_chunk(extent.len)?.iter().map(Plane::as_bytes).collect::<Vec<_>>().concat();
+                mac.update(&bytes);
+                slots.push(spool.put(bytes.into())?);
+                step();
+            }
+            families.push((ChunkSize { planes: family.layout.batch_planes, rows: extent.len }, slots));
+        }
+        Ok(Self { spool, families, table_rows: sizes.table_rows, content: Digest(mac.finalize().into()) })
+    }
+}
+
+/// The second and third shares are seeds. The first makes the XOR of the three equal `planes`, which lie end to
+/// end. `random` gives independent secrets for each purpose and share.
+fn share_chunk(planes: &[u8], size: ChunkSize, random: impl Fn(&str, usize) -> [u8; 32]) -> [Object; 3] {
+    let seeds = [1, 2].map(|share| Seed::derive(&random("seed", share)));
     let [a, b] = seeds.each_ref().map(Seed::planes);
-    let masked = planes.iter().zip(0..).map(|(plane, stream)| {
-        Plane::xor_all(&[plane, &a.plane(stream, size.rows), &b.plane(stream, size.rows)])
+    let masked = planes.chunks(size.rows.div_ceil(8)).zip(0..).map(|(bytes, stream)| {
+        let plane = Plane::from_bytes(size.rows, bytes).expect("these were a plane's bytes");
+        Plane::xor_all(&[&plane, &a.plane(stream, size.rows), &b.plane(stream, size.rows)])
     });
-    let first = Object::from_planes(&random_bytes(), &masked.collect::<Vec<_>>());
-    let [second, third] = seeds.map(|seed| Object::from_seed(&random_bytes(), &seed, size));
-    let mut shares = [first, second, third];
-    shares.rotate_right(written_out);
-    shares
+    [
+        Object::from_planes(&random("salt", 0), &masked.collect::<Vec<_>>()),
+        Object::from_seed(&random("salt", 1), &seeds[0], size),
+        Object::from_seed(&random("salt", 2), &seeds[1], size),
+    ]
 }
 
-/// The planes do not depend on the order of the rows or the format of the files, so neither does
-/// this. The name is included, so that equal rows under two names cannot be recognised.
-fn content_mac(key: &PrivateKey, name: &BatchName, plain: &trefoil_ingest::Batch) -> Digest {
+/// The start of the MAC that the planes then go into. They do not depend on the order of the rows or the format
+/// of the files, so neither does it. The name is included, so that equal rows under two names cannot be recognised.
+fn content_mac(key: &PrivateKey, name: &BatchName, sizes: &Sizes) -> blake3::Hasher {
     let mut mac = blake3::Hasher::new_keyed(&key.secret("trefoil batch content"));
-    mac.update(&encode(&(name, &plain.sizes.table_rows)));
-    for plane in plain.planes.iter().flatten().flatten() {
-        mac.update(plane.as_ref());
-    }
-    Digest(mac.finalize().into())
+    mac.update(&encode(&(name, &sizes.table_rows)));
+    mac
+}
+
+/// Bad files and a bad work folder are both for the hospital to mend.
+fn refused(error: impl ToString) -> Failure {
+    Failure::Refused(error.to_string())
 }

@@ -15,7 +15,9 @@ use super::intake::Wish;
 
 /// How often to look for leftovers when no snapshot has been replaced.
 const SWEEP_PERIOD: Duration = Duration::from_secs(30);
-/// How long an upload that is in no snapshot is kept after anybody last showed an interest in it.
+/// How long an upload that is in no snapshot can be resumed, after anybody last showed an interest in it.
+const RESUME_GRACE: Duration = Duration::from_secs(3600);
+/// How long shares are kept that no snapshot or waiting upload lists.
 const UPLOAD_GRACE: Duration = Duration::from_secs(300);
 
 /// What some parties have just said about their logs.
@@ -59,7 +61,7 @@ impl Collector {
             ));
         }
         let is_settled = |wish: &Wish| wish.is_settled_in(&ledger.log.history());
-        if let Err(error) = ledger.intake.forget(is_settled, UPLOAD_GRACE).await {
+        if let Err(error) = ledger.intake.forget(is_settled, RESUME_GRACE).await {
             // If the disk is full, what follows is the cure.
             tracing::warn!(%error, "cannot forget old uploads");
         }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use tempfile::TempDir;
 use trefoil_bits::Plane;
-use trefoil_client::upload::{Acknowledgment, Failure, upload};
+use trefoil_client::upload::{Acknowledgment, Failure, Workspace, upload};
 use trefoil_schema::Schema;
 use trefoil_store::{Dataset, Entry, Folder, Shares, Snapshot, catalog, decode};
 use trefoil_wire::{PARTIES, Party, Policy, Profile, Role};
@@ -77,7 +77,14 @@ impl Cluster {
         };
         let files =
             [file("visits", "person,hospital_id", format!(",{hospital}")), file("notes", "note", "".into())];
-        upload(&self.hospitals[&hospital], name, &files, drop).await
+        upload(
+            &self.hospitals[&hospital],
+            name,
+            &files,
+            &Workspace::new(self.folder.path().join("work")),
+            drop,
+        )
+        .await
     }
 
     /// The newest snapshot in a party's catalog.

@@ -1,0 +1,92 @@
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use tempfile::TempDir;
+use trefoil_bits::Plane;
+use trefoil_ingest::BatchBuilder;
+use trefoil_node::dev::DevNetwork;
+use trefoil_store::{BatchName, Object, Shares};
+use trefoil_wire::{Policy, Profile, Role};
+
+use super::Workspace;
+use super::sharing::SharedBatch;
+use crate::files::read_files;
+use crate::synth::{Format, Population, SCHEMA};
+
+struct Hospital {
+    profile: Profile,
+    files: Vec<(String, PathBuf)>,
+    folder: TempDir,
+}
+
+impl Hospital {
+    fn new() -> Self {
+        let profile =
+            DevNetwork::generate(SCHEMA.into(), 1, Policy::Open, 1).unwrap().profile(Role::Hospital(1));
+        let (folder, population) =
+            (TempDir::new().unwrap(), Population { encounters: 60_000, hospitals: 1, nights: 0, seed: 1 });
+        let files = population.write(folder.path(), Format::Csv).unwrap().remove(0).files;
+        Self { profile: profile.unwrap(), files, folder }
+    }
+
+    fn prepare(&self, memory_bytes: usize) -> SharedBatch {
+        let workspace = Workspace { folder: self.folder.path().join("work"), memory_bytes };
+        let name = BatchName { hospital: 1, name: "night".into() };
+        SharedBatch::prepare(&self.profile, name, &self.files, &workspace, &drop).unwrap()
+    }
+}
+
+/// The secrets in the headers of all objects: salts, seeds, and hashes of masked planes.
+fn randomness(shared: &SharedBatch) -> BTreeSet<Vec<u8>> {
+    let objects =
+        (0..3).flat_map(|party| shared.batch.datasets[0].objects_of_share(party).map(move |id| (party, id)));
+    let bytes = objects.map(|(party, id)| shared.object_for(party, &id.commitment).unwrap().unwrap());
+    bytes.flat_map(|bytes| [bytes[25..57].to_vec(), bytes[57..73].to_vec()]).collect()
+}
+
+#[tokio::test]
+async fn shares_made_through_the_disk_add_up_to_the_rows_sorted_in_memory() {
+    let hospital = Hospital::new();
+    let schema = crate::schema_of(&hospital.profile).unwrap();
+    let mut builder = BatchBuilder::new(&schema, 1);
+    read_files(&schema, &hospital.files, &mut builder, &mut |_| Ok(())).unwrap();
+    let (plain, shared) = (builder.finish().unwrap(), hospital.prepare(0));
+
+    let store = Shares::open(hospital.folder.path().join("store").to_str().unwrap()).unwrap();
+    let dataset = &shared.batch.datasets[0];
+    assert!(dataset.chunks.len() > 2 && dataset.chunks.len() == plain.planes[0].len());
+    for (chunk, expected) in plain.planes[0].iter().enumerate() {
+        let mut sum = expected.clone();
+        for share in 0..3 {
+            let id = dataset.object(chunk, share);
+            assert!(shared.object_for((share + 1) % 3, &id.commitment).unwrap().is_none());
+            let bytes = shared.object_for(share, &id.commitment).unwrap().unwrap();
+            store.put(id.folder, &Object::verify(id.commitment, id.size, bytes).unwrap()).await.unwrap();
+            let planes = store.read(&id, &Vec::from_iter(0..id.size.planes)).await.unwrap();
+            sum = sum.iter().zip(&planes).map(|(sum, plane)| Plane::xor_all(&[sum, plane])).collect();
+        }
+        assert!(sum.iter().all(|plane| *plane == Plane::zeros(plane.len())));
+    }
+}
+
+#[test]
+fn masks_are_used_again_only_for_the_same_rows_in_the_same_try() {
+    let hospital = Hospital::new();
+    let first = hospital.prepare(0);
+    assert_eq!(randomness(&first).len(), 2 * 3 * first.batch.datasets[0].chunks.len());
+    assert_eq!(hospital.prepare(1 << 30).batch, first.batch);
+
+    // One row less, and even the first try's ticket in place of the new one.
+    let (file, work) = (&hospital.files[0].1, hospital.folder.path().join("work"));
+    let text = std::fs::read_to_string(file).unwrap();
+    std::fs::write(file, text.trim_end().rsplit_once('\n').unwrap().0).unwrap();
+    let ticket = |shared: &SharedBatch| work.join(format!("{}.ticket", shared.batch.content));
+    std::fs::copy(ticket(&first), ticket(&hospital.prepare(0))).unwrap();
+    assert!(randomness(&hospital.prepare(0)).is_disjoint(&randomness(&first)));
+
+    std::fs::write(file, text).unwrap();
+    first.ticket.spend();
+    let second = hospital.prepare(0);
+    assert_eq!(second.batch.content, first.batch.content);
+    assert!(randomness(&second).is_disjoint(&randomness(&first)));
+}

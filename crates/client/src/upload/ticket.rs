@@ -1,0 +1,77 @@
+//! The randomness of one try at an upload, kept on disk so that an interrupted try can go on.
+//!
+//! Every seed and salt is derived from three things: 32 random bytes, the hospital's key, and the MAC of the
+//! batch's name and rows. The same rows then give the very same shares again, and the parties ask only for those
+//! that they lack. If one bit of the rows differs, so does every mask, whatever the file holds. The file alone
+//! tells nothing, and once it is deleted not even the hospital's key can make the masks again.
+
+use std::fs::{self, DirBuilder};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::Serialize;
+use trefoil_store::{Digest, encode};
+use trefoil_wire::{PrivateKey, random_bytes};
+
+const EXTENSION: &str = "ticket";
+/// By then the parties have long dropped what was sent.
+const LIFETIME: Duration = Duration::from_secs(48 * 3600);
+
+pub(super) struct Ticket {
+    path: PathBuf,
+    secret: [u8; 32],
+}
+
+impl Ticket {
+    /// The ticket that an interrupted try at this content has left, or a new one. If the folder cannot be
+    /// used, all that is lost is resuming.
+    pub(super) fn claim(folder: &Path, key: &PrivateKey, content: Digest) -> Self {
+        _ = remove_stale(folder);
+        let path = folder.join(format!("{content}.{EXTENSION}"));
+        let kept = fs::read(&path).ok().and_then(|bytes| bytes.try_into().ok());
+        let random: [u8; 32] = kept.unwrap_or_else(|| {
+            let fresh = random_bytes();
+            _ = keep(folder, &path, &fresh);
+            fresh
+        });
+        let secret = blake3::keyed_hash(&key.secret("trefoil upload masks"), &encode(&(random, content)));
+        Self { path, secret: secret.into() }
+    }
+
+    /// Random bytes for one `purpose`, which tell nothing of those for any other.
+    pub(super) fn derive(&self, purpose: &impl Serialize) -> [u8; 32] {
+        blake3::keyed_hash(&self.secret, &encode(purpose)).into()
+    }
+
+    /// The try is over, and the next gets fresh randomness.
+    pub(super) fn spend(&self) {
+        // Another upload of the same rows may have got there first.
+        _ = fs::remove_file(&self.path);
+    }
+}
+
+pub(super) fn make_private_folder(folder: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)
+}
+
+/// Writes a file that only its owner can read.
+fn keep(folder: &Path, path: &Path, bytes: &[u8]) -> io::Result<()> {
+    make_private_folder(folder)?;
+    let mut file = tempfile::NamedTempFile::new_in(folder)?;
+    file.write_all(bytes)?;
+    Ok(file.persist(path).map(drop)?)
+}
+
+fn remove_stale(folder: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        let is_ours = path.extension().is_some_and(|it| it == EXTENSION)
+            && path.file_stem().is_some_and(|stem| blake3::Hash::from_hex(stem.as_encoded_bytes()).is_ok());
+        if is_ours && path.metadata()?.modified()?.elapsed().is_ok_and(|age| age > LIFETIME) {
+            fs::remove_file(path)?;
+        }
+    }
+    Ok(())
+}
