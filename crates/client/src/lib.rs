@@ -14,7 +14,5 @@ use trefoil_wire::Profile;
 
 /// The tables of the profile's network.
 pub fn schema_of(profile: &Profile) -> Result<Schema, upload::Failure> {
-    let network = &profile.network;
-    let schema = Schema::parse(&network.schema, network.hospitals.iter().copied().max().unwrap_or(0));
-    schema.map_err(|error| upload::Failure::Refused(format!("the profile's schema: {error}")))
+    trefoil_node::schema_of(&profile.network).map_err(|error| upload::Failure::Refused(error.to_string()))
 }

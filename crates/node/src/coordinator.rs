@@ -3,24 +3,28 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use trefoil_schema::Schema;
+use parking_lot::Mutex;
 use trefoil_store::catalog::{self, Term};
 use trefoil_store::upload::Failure;
-use trefoil_store::{ObjectId, Shares};
+use trefoil_store::{ObjectId, Scratch, Shares};
 use trefoil_wire::{Channel, Endpoint, Service, rpc};
 
 use crate::audit::Audit;
 use crate::jobs::Jobs;
 use crate::ledger::{Ledger, Parts, Pinned};
+use crate::monitor::probes::keep_probing;
+use crate::monitor::{self, Condition, Monitor};
 use crate::query::{Detached, Queries};
 use crate::scheduler::service::Door;
 use crate::scheduler::{self, SCHEDULING_PARTY};
-use crate::{Config, CoordinatorConfig, NodeError, Status};
+use crate::{Config, CoordinatorConfig, NodeError, Probes, RELEASE, Status};
 
 /// How long a standby waits for a sign of life before it takes over.
 const ELECTION_PATIENCE: Duration = Duration::from_millis(1500);
 
 struct Coordinator {
+    name: String,
+    probes: Mutex<Probes>,
     jobs: Jobs,
     ledger: Arc<Ledger>,
     queries: Arc<Queries>,
@@ -29,13 +33,24 @@ struct Coordinator {
     scheduler: Option<Door>,
 }
 
-/// Waits to be elected, and then runs a coordinator until another has taken its place.
-pub async fn run(config: &Config, own: &CoordinatorConfig, endpoint: Endpoint) -> Result<(), NodeError> {
-    let hospitals = config.network.hospitals.iter().copied().max().unwrap_or(0);
-    let schema = Schema::parse(&config.network.schema, hospitals);
-    let schema = Arc::new(schema.map_err(|error| NodeError::Schema(error.to_string()))?);
-    let (shares, catalog) = (Shares::open(&config.store)?, catalog::open(&own.catalog).await?);
-    let term = Arc::new(Term::win(catalog, &own.name, ELECTION_PATIENCE).await);
+/// Waits to be elected, and then runs a coordinator until it is drained or another has taken its place.
+pub async fn run(
+    config: &Config,
+    own: &CoordinatorConfig,
+    endpoint: Endpoint,
+    monitor: &Monitor,
+) -> Result<(), NodeError> {
+    let schema = Arc::new(crate::schema_of(&config.network)?);
+    let (shares, scratch) = (Shares::open(&config.store)?, Scratch::open(&config.store)?);
+    let stand = async {
+        let catalog = catalog::open(&own.catalog).await?;
+        monitor.note(Condition::Standby);
+        Ok::<_, NodeError>(Term::win(catalog, &own.name, ELECTION_PATIENCE).await)
+    };
+    let term = tokio::select! {
+        term = stand => Arc::new(term?),
+        () = monitor.drain_by(async {}) => return Ok(()),
+    };
 
     let serve = async {
         let audit = Audit::open(term.clone(), own.quota.clone()).await?;
@@ -61,36 +76,47 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, endpoint: Endpoint) -
         let queries = Queries::new(jobs.clone(), ledger.clone(), audit.clone(), detached, schema, policy);
         queries.resume_detached().await;
         let coordinator = Arc::new(Coordinator {
+            name: own.name.clone(),
+            probes: Mutex::default(),
             jobs: jobs.clone(),
             ledger: ledger.clone(),
             queries: queries.clone(),
             audit: audit.clone(),
             scheduler,
         });
-        let listen =
-            endpoint.listen(listener, move |service, channel| coordinator.clone().serve(service, channel));
-        let (attend, roster) = (jobs.attend(&endpoint), jobs.keep_roster(&term));
-        tokio::join!(
-            listen,
-            attend,
-            roster,
-            schedule,
-            ledger.run(),
-            audit.keep_writing(),
-            queries.sweep_detached()
+        let listen = endpoint.listen(listener, {
+            let coordinator = coordinator.clone();
+            move |service, channel| coordinator.clone().serve(service, channel)
+        });
+        let (report, probe) = (
+            coordinator.keep_reporting(monitor),
+            keep_probing(&coordinator.probes, &endpoint, &scratch, &term),
         );
-        Ok(())
+        let (attend, roster) = (jobs.attend(&endpoint), jobs.keep_roster(&term));
+        let work = async {
+            let (write, sweep) = (audit.keep_writing(), queries.sweep_detached());
+ tokio::join!(listen, attend, roster, schedule, ledger.run(), write, sweep, report, probe)
+        };
+        tokio::select! {
+            _ = work => {}
+            () = monitor.drain_by(coordinator.finish()) => {}
+        }
+        Ok::<_, NodeError>(())
     };
     tokio::select! {
-        () = term.hold() => Err(NodeError::Replaced),
-        stopped = serve => stopped,
+        () = term.hold() => return Err(NodeError::Replaced),
+        drained = serve => drained?,
     }
+    // A standby takes over anyway, a moment later.
+    _ = tokio::time::timeout(ELECTION_PATIENCE, term.resign()).await;
+    Ok(())
 }
 
 impl Coordinator {
     async fn serve(self: Arc<Self>, service: Service, channel: Channel) {
         match (service, &self.scheduler) {
             (Service::Status, _) => channel.sender.post(&self.status()),
+            (Service::Ping, _) => rpc::serve(channel, async |(): ()| ()).await,
             (Service::Query, _) => self.queries.serve(channel).await,
             (Service::Keep, _) => self.queries.serve_errands(channel).await,
             (Service::Storage, _) => self.ledger.clone().serve(channel).await,
@@ -116,10 +142,36 @@ impl Coordinator {
         }
     }
 
+    /// Sees out the queries that it has now. Later ones are taken too, since a refusal would fail them: a successor
+    /// carries them on from what the workers hold, as it does with uploads and merges.
+    async fn finish(&self) {
+        self.queries.see_out().await;
+        self.audit.flush().await;
+    }
+
+    async fn keep_reporting(&self, monitor: &Monitor) {
+        loop {
+            monitor.note(Condition::InCharge(Arc::new(self.status())));
+            tokio::time::sleep(4 * monitor::PERIOD).await;
+        }
+    }
+
     fn status(&self) -> Status {
         let status = self.jobs.status();
         let Pinned { position, sizes, .. } = self.ledger.newest_known();
         let ready = status.ready && self.ledger.is_caught_up();
-        Status { ready, snapshot: position.number, table_rows: sizes.table_rows, ..status }
+        let (uploads, upload_wait) = self.ledger.backlog();
+        Status {
+            coordinator: self.name.clone(),
+            release: RELEASE.into(),
+            ready,
+            snapshot: position.number,
+            snapshot_time_s: self.ledger.time_of(position.number),
+            table_rows: sizes.table_rows,
+            uploads,
+            upload_wait_s: upload_wait.as_secs(),
+            probes: self.probes.lock().clone(),
+            ..status
+        }
     }
 }

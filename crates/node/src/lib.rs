@@ -6,6 +6,7 @@ mod coordinator;
 pub mod dev;
 pub mod jobs;
 pub mod ledger;
+mod monitor;
 mod outline;
 pub mod query;
 mod scheduler;
@@ -18,9 +19,13 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 
 pub use config::{Config, CoordinatorConfig, Duty, Retention, WorkerConfig};
-pub use status::{Status, WorkerStatus};
+pub use monitor::Monitor;
+pub use status::{Pace, Probe, Probes, Status, WorkerStatus};
+use trefoil_schema::Schema;
 use trefoil_store::StoreError;
-use trefoil_wire::{Endpoint, Revocations, WireError};
+use trefoil_wire::{Endpoint, Network, Revocations, WireError};
+
+const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 /// Why a node has stopped.
 #[derive(Debug, thiserror::Error)]
@@ -35,7 +40,7 @@ pub enum NodeError {
     #[error(transparent)]
     Store(#[from] StoreError),
     /// The network file's schema does not parse.
-    #[error("bad schema: {0}")]
+    #[error("the network's schema: {0}")]
     Schema(String),
     /// It was a coordinator, and may be started again as a standby.
     #[error("another coordinator has taken over")]
@@ -44,12 +49,24 @@ pub enum NodeError {
 
 /// Runs a node, on a multi-threaded runtime, until it fails or this future is dropped.
 pub async fn run(config: Config) -> Result<(), NodeError> {
+    let monitor = Monitor::new(&config);
+    run_with(config, monitor).await
+}
+
+/// Like [`run`], for a node that is watched through `monitor`. It returns `Ok` when it has been drained.
+pub async fn run_with(config: Config, monitor: Monitor) -> Result<(), NodeError> {
     let revocations = Revocations(config.revoked.clone());
     let endpoint = Endpoint::wary_node(&config.network, &config.credential, config.shaping, revocations)?;
     match &config.duty {
-        Duty::Coordinator(own) => coordinator::run(&config, own, endpoint).await,
-        Duty::Worker(own) => worker::run(&config, own, endpoint).await,
+        Duty::Coordinator(own) => coordinator::run(&config, own, endpoint, &monitor).await,
+        Duty::Worker(own) => worker::run(&config, own, endpoint, &monitor).await,
     }
+}
+
+/// The tables of a network. Nodes and clients must read them in the same way.
+pub fn schema_of(network: &Network) -> Result<Schema, NodeError> {
+    let hospitals = network.hospitals.iter().copied().max().unwrap_or(0);
+    Schema::parse(&network.schema, hospitals).map_err(|error| NodeError::Schema(error.to_string()))
 }
 
 /// Binds `address`, and tells which port that gave.

@@ -32,7 +32,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(
     name = "trefoil",
-    version,
+    version = format!("{} (protocol {})", env!("CARGO_PKG_VERSION"), trefoil_wire::PROTOCOL_VERSION).leak() as &str,
     after_help = "Exit codes: 0 done; 2 bad input or refused; 3 unavailable, try again; 4 tampering detected."
 )]
 enum Command {
@@ -68,10 +68,12 @@ enum Command {
     /// Draft, sign or verify the network file
     #[command(subcommand)]
     Network(setup::network::Command),
-    /// Show each party's snapshot, workers, queue and alarms
+    /// Show each party's nodes, queue, snapshot and alarms, and what is slow
     Status(status::Arguments),
     /// Run one coordinator or worker
     Node(serve::Arguments),
+    /// Stop a node on this machine without failing a query
+    Drain(serve::drain::Arguments),
     /// Run a whole network on this machine
     #[command(subcommand)]
     Dev(dev::Command),
@@ -102,6 +104,7 @@ impl Command {
             Command::Network(command) => setup::network::run(command),
             Command::Status(arguments) => status::run(arguments).await,
             Command::Node(arguments) => serve::run(arguments).await,
+            Command::Drain(arguments) => serve::drain::run(arguments).await,
             Command::Dev(command) => dev::run(command).await,
             Command::Synth(arguments) => synth::run(arguments),
             Command::Demo(arguments) => demo::run(arguments).await,

@@ -16,7 +16,7 @@ use crate::shaping::{self, Shaper};
 use crate::{Channel, Credential, Network, Party, Peer, Profile, Revocations, Role, Shaping, WireError, tls};
 
 /// Changes whenever a message or a circuit does. Ends that differ refuse each other.
-pub(crate) const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most connections that have yet to show a certificate.
 const MAX_HANDSHAKES: usize = 1024;
@@ -42,6 +42,8 @@ pub enum Service {
     Audit,
     /// A researcher's kept snapshots and detached queries, at a coordinator.
     Keep,
+    /// A coordinator times the way to another.
+    Ping,
 }
 
 impl Service {
@@ -52,7 +54,7 @@ impl Service {
             Self::Storage => matches!(peer.role, Role::Hospital(_) | Role::Coordinator),
             Self::Work | Self::Fetch | Self::Mend => peer.role == Role::Worker && peer.party == own_party,
             Self::Audit => matches!(peer.role, Role::Auditor(_)),
-            Self::Schedule => peer.role == Role::Coordinator,
+            Self::Schedule | Self::Ping => peer.role == Role::Coordinator,
         }
     }
 }
@@ -125,6 +127,13 @@ impl Endpoint {
 
     /// Connects to `peer` at `address`.
     pub async fn connect(&self, peer: &Peer, address: &str, service: Service) -> Result<Channel, WireError> {
+        let channel = self.dial(peer, address).await?;
+        channel.sender.post(&VERSION);
+        channel.sender.post(&service);
+        Ok(channel)
+    }
+
+    async fn dial(&self, peer: &Peer, address: &str) -> Result<Channel, WireError> {
         let handshake = async {
             let stream = TcpStream::connect(address).await?;
             configure(socket2::SockRef::from(&stream))?;
@@ -138,10 +147,7 @@ impl Endpoint {
         if !self.revocations.admit(&peer_key) {
             return Err(WireError::Refused(format!("the key of {peer} is revoked")));
         }
-        let channel = Channel::over(stream, peer.clone(), peer_key, self.shaper.clone());
-        channel.sender.post(&VERSION);
-        channel.sender.post(&service);
-        Ok(channel)
+        Ok(Channel::over(stream, peer.clone(), peer_key, self.shaper.clone()))
     }
 
     /// Connects to whichever of `party`'s coordinators answers first.
@@ -208,14 +214,19 @@ impl Endpoint {
                 service if service.admits(&channel.peer, *party) => return Ok((service, channel)),
                 service => format!("{} may not use the {service:?} service", channel.peer),
             },
-            other => format!(
-                "party {party} speaks protocol version {VERSION}, and {} version {other}",
-                channel.peer
-            ),
+            other => mismatch(*party, &channel.peer, other),
         };
         channel.refuse(reason.clone()).await;
         Err(WireError::Refused(reason))
     }
+}
+
+/// Why `party` turns away a `peer` that speaks the version `other`.
+pub(crate) fn mismatch(party: Party, peer: &Peer, other: u32) -> String {
+    let older = if other < VERSION { peer.to_string() } else { format!("party {party}") };
+    format!(
+        "party {party} speaks protocol version {VERSION}, and {peer} version {other}; {older} must upgrade trefoil"
+    )
 }
 
 /// Sends small messages at once, and notices in a dozen seconds that an idle peer's machine has gone.
@@ -255,6 +266,21 @@ mod tests {
         assert!(matches!(seen_as(&foreign_worker, 0, Service::Work).await, Err(WireError::Refused(_))));
         let no_member = Endpoint::client(&world.profile(Role::Hospital(9))).unwrap();
         assert!(seen_as(&no_member, 0, Service::Storage).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn another_version_is_told_who_must_upgrade() {
+        let world = mirror().await;
+        let hospital = Endpoint::client(&world.profile(Role::Hospital(2))).unwrap();
+        let (peer, address) =
+            (Peer { party: 0, role: Role::Coordinator }, &world.network.parties[0].coordinators[1]);
+        for (version, older) in [(VERSION - 1, "hospital 2"), (VERSION + 1, "party 0")] {
+            let mut channel = hospital.dial(&peer, address).await.unwrap();
+            channel.sender.post(&version);
+            let error = channel.receiver.recv::<String>().await.unwrap_err();
+            let expected = format!("hospital 2 version {version}; {older} must upgrade trefoil");
+            assert!(!error.is_transient() && error.to_string().ends_with(&expected), "{error}");
+        }
     }
 
     #[tokio::test]

@@ -127,6 +127,13 @@ pub struct Authority {
     key: PrivateKey,
 }
 
+impl Credential {
+    /// The certificate, without its PEM wrapping.
+    pub fn certificate_der(&self) -> Result<Vec<u8>, WireError> {
+        crate::tls::certificate(&self.certificate).map(|der| der.to_vec())
+    }
+}
+
 impl Authority {
     /// A new authority for `party`.
     pub fn generate(party: Party) -> Self {

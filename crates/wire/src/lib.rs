@@ -24,7 +24,7 @@ mod tls;
 
 pub use channel::{Channel, Receiver, Sender};
 pub use charter::Charter;
-pub use endpoint::{Endpoint, Service};
+pub use endpoint::{Endpoint, Service, VERSION as PROTOCOL_VERSION};
 pub use error::WireError;
 pub use identity::{Peer, Role};
 pub use keys::{Authority, Credential, PrivateKey, PublicKey, Signature, random_bytes};

@@ -135,6 +135,13 @@ impl Audit {
         }
     }
 
+    /// Waits for the records so far to be written.
+    pub async fn flush(&self) {
+        let newest = self.state.lock().head.number;
+        // It cannot fail: the sender is ours.
+        _ = self.written.subscribe().wait_for(|&number| number >= newest).await;
+    }
+
     fn next_group(&self) -> Vec<(Position, Vec<u8>)> {
         let (state, mut bytes) = (self.state.lock(), 0);
         let fits = |(_, record): &&(Position, Vec<u8>)| {

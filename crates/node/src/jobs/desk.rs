@@ -6,17 +6,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
-use trefoil_store::Scratch;
+use trefoil_store::{Folder, Scratch};
 use trefoil_wire::tether::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{Party, Sender};
 
 use super::job::{Job, LINGER, View};
 use super::suspicion::Suspicion;
-use super::{JobError, JobId, Plan, Prepared};
+use super::{JobError, JobId, Plan, Prepared, Sink};
 use crate::scheduler::{AttemptName, Member, Order, Placement, Progress, Report, WorkerId};
 use crate::worker::checkpoint::{self, Record};
 use crate::worker::{AttemptState, Command, Fault, Hello, News};
-use crate::{Status, WorkerStatus};
+use crate::{Pace, Status, WorkerStatus};
 
 /// A worker that has been silent this long is dropped, and so are its attempts, which hold memory at the other parties.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
@@ -31,6 +31,7 @@ struct Session {
     fetch_address: SocketAddr,
     sender: Sender,
     last_heard: Instant,
+    pace: Pace,
 }
 
 /// What workers have of a job that this coordinator has not been asked to run, or not yet.
@@ -128,6 +129,15 @@ impl Desk {
         self.close(id, Some(JobError::Tampered(why)));
     }
 
+    pub fn end_merges(&mut self, is_over: impl Fn(Folder) -> bool) {
+        let is_over = |job: &Job| matches!(job.plan.spec.sink, Sink::Store(folder) if is_over(folder));
+        let over: Vec<JobId> = self.jobs.iter().filter(|(_, job)| is_over(job)).map(|(&id, _)| id).collect();
+        for id in over {
+            let is_running = self.jobs[&id].view.borrow().ended.is_none();
+            self.close(id, is_running.then(|| JobError::Unavailable("the merge is no longer wanted".into())));
+        }
+    }
+
     pub fn plan(&self, id: JobId) -> Option<Arc<Plan>> {
         self.jobs.get(&id).map(|job| job.plan.clone())
     }
@@ -151,15 +161,19 @@ impl Desk {
             .filter(|e| matches!(e.state, AttemptState::Going(_)));
         let mut attempts = HashMap::<WorkerId, usize>::new();
         going.for_each(|entry| *attempts.entry(entry.placement.workers[self.party]).or_default() += 1);
-        let worker = |Session { member, .. }: &Session| WorkerStatus {
+        let worker = |Session { member, pace, .. }: &Session| WorkerStatus {
             address: member.id.socket,
             cores: member.capacity.cores as usize,
             suspected: member.suspected,
+            draining: member.draining,
+            pace: *pace,
             attempts: attempts.get(&member.id).copied().unwrap_or(0),
         };
+        let mut workers: Vec<_> = self.workers.values().map(worker).collect();
+        workers.sort_by_key(|worker| worker.address);
         Status {
             ready: self.last_ready.is_some(),
-            workers: self.workers.values().map(worker).collect(),
+            workers,
             queries: running().filter(|job| !job.is_background()).count(),
             background_jobs: running().filter(|job| job.is_background()).count(),
             alarms: self.alarms.iter().map(|(job, why)| format!("job {job:?}: {why}")).collect(),
@@ -285,7 +299,8 @@ impl Desk {
     /// Takes a worker in, and squares what it has with what it should have. Returns the session's number.
     pub fn welcome(&mut self, hello: Hello, sender: Sender) -> u64 {
         let now = Instant::now();
-        let member = Member { id: hello.id, capacity: hello.capacity, suspected: false };
+        let member =
+            Member { id: hello.id, capacity: hello.capacity, suspected: false, draining: hello.draining };
         tracing::info!(worker = %hello.id.socket, attempts = hello.attempts.len(), "a worker joined");
         for (&id, job) in self.jobs.iter().filter(|(id, _)| !hello.jobs.contains(id)) {
             sender.post(&Command::Job(id, job.encoded.clone()));
@@ -300,6 +315,7 @@ impl Desk {
             fetch_address: hello.fetch_address,
             sender,
             last_heard: now,
+            pace: Pace::default(),
         };
         self.workers.insert(member.id, session);
         self.report(Report::Member(member));
@@ -334,10 +350,16 @@ impl Desk {
             return;
         };
         session.last_heard = Instant::now();
+        let before = session.member;
+        if let News::Condition { draining, pace } = news {
+            (session.member.draining, session.pace) = (draining, pace);
+        }
         if std::mem::take(&mut session.member.suspected) {
             tracing::info!(worker = %worker.socket, "a suspected worker is back");
-            let member = session.member;
             self.suspicion.was_false(Instant::now());
+        }
+        let member = session.member;
+        if before.suspected || member.draining != before.draining {
             self.report(Report::Member(member));
         }
         if let News::Attempt { job: id, name, state, sent_bytes } = news {

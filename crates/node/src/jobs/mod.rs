@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use trefoil_gates::Outputs;
-use trefoil_store::{Scratch, StoreError};
+use trefoil_store::{Folder, Scratch, StoreError};
 use trefoil_wire::tether::{Heard, Tether};
 use trefoil_wire::{Channel, Endpoint, Service};
 
@@ -130,6 +130,12 @@ impl Jobs {
         let resumed = job.plan.spec.class == Class::Background || self.desk.lock().is_orphan(job.id);
         let records = if resumed { checkpoint::recover(&self.scratch, job.id).await } else { Vec::new() };
         self.desk.lock().open(job, records)
+    }
+
+    /// Closes the jobs whose outputs go to a folder that `is_over`. They would otherwise run on for a minute, in the
+    /// way of the next merge, and read timelines that are being deleted.
+    pub(crate) fn end_merges(&self, is_over: impl Fn(Folder) -> bool) {
+        self.desk.lock().end_merges(is_over);
     }
 
     pub(crate) fn plan(&self, job: JobId) -> Option<Arc<Plan>> {

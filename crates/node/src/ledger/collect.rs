@@ -53,6 +53,9 @@ impl Collector {
         if self.last_sweep.is_some_and(is_fresh) && held == self.last_held {
             return Ok(());
         }
+        let is_decided =
+            |folder| matches!(folder, Folder::Timelines { snapshot, .. } if snapshot <= agreed.stored);
+        ledger.parts.jobs.end_merges(is_decided);
         let newest = ledger.pin_newest().await?;
         if !ledger.missing(&newest.timelines).await?.is_empty() {
             ledger.damage_found.notify_one();
@@ -75,7 +78,7 @@ impl Collector {
         self.unclaimed.retain(|folder, _| !keep.contains_key(folder) && folders.contains(folder));
         for folder in folders {
             let may_delete = match folder {
-                Folder::Timelines { snapshot, .. } => snapshot <= agreed.stored,
+                Folder::Timelines { .. } => is_decided(folder),
                 Folder::Upload(_) if keep.contains_key(&folder) => false,
                 Folder::Upload(_) => withdrawn.contains(&folder) || self.has_long_been_unclaimed(folder),
             };
@@ -99,6 +102,11 @@ impl Ledger {
     pub(super) async fn discard(&self, folder: Folder) -> Result<(), StoreError> {
         let keep = self.objects_to_keep(0).remove(&folder);
         self.parts.shares.retain(folder, &keep.unwrap_or_default()).await
+    }
+
+    /// Whether this party has any use for what is in `folder`.
+    pub(super) fn keeps(&self, folder: Folder) -> bool {
+        self.objects_to_keep(self.oldest_in_use()).contains_key(&folder)
     }
 
     fn objects_to_keep(&self, oldest_in_use: u64) -> Keep {

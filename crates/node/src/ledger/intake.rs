@@ -71,9 +71,15 @@ pub(super) struct Waiting {
     pub(super) stage: Stage,
     /// When its hospital, or a merge, last showed an interest; or when it failed.
     pub(super) touched: Instant,
+    /// When this coordinator first heard of it.
+    since: Instant,
 }
 
 impl Waiting {
+    fn new(wish: Wish, stage: Stage) -> Self {
+        Self { wish, stage, touched: Instant::now(), since: Instant::now() }
+    }
+
     /// A withdrawal is the same wish each time it is asked for, so its failure must not last for ever.
     fn may_begin_again(&self) -> bool {
         matches!(self.stage, Stage::Failed(Failure::Unavailable(_)))
@@ -99,8 +105,7 @@ impl Intake {
         // The key holds the wish's digest, so damage cannot turn one batch into another.
         let sound =
             |(key, bytes): &(String, Vec<u8>)| decode(bytes).filter(|it: &Wish| *key == key_of(&it.digest()));
-        let passed =
-            |wish: Wish| (wish.digest(), Waiting { wish, stage: Stage::Passed, touched: Instant::now() });
+        let passed = |wish: Wish| (wish.digest(), Waiting::new(wish, Stage::Passed));
         let wishes =
             Wishes { waiting: cells.iter().filter_map(sound).map(passed).collect(), ..Wishes::default() };
         Ok(Self { term, wishes: watch::Sender::new(wishes) })
@@ -121,7 +126,7 @@ impl Intake {
                 None => theirs.count() < WISHES_PER_HOSPITAL,
             };
             if is_new {
-                wishes.waiting.insert(digest, Waiting { wish, stage, touched: Instant::now() });
+                wishes.waiting.insert(digest, Waiting::new(wish, stage));
             }
             is_new
         });
@@ -221,6 +226,14 @@ impl Intake {
             true => wishes.announced.insert(connection, Instant::now()).is_none(),
             false => wishes.announced.remove(&connection).is_some(),
         });
+    }
+
+    /// The wishes that wait for nothing but the parties, and how long each has been known.
+    pub(super) fn arrived(&self) -> Vec<(Wish, Duration)> {
+        let wishes = self.wishes.borrow();
+        let arrived =
+            wishes.waiting.values().filter(|it| !matches!(it.stage, Stage::Arriving | Stage::Failed(_)));
+        arrived.map(|waiting| (waiting.wish.clone(), waiting.since.elapsed())).collect()
     }
 
     /// The raw shares of the batches that may yet be merged.

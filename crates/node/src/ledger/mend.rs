@@ -15,6 +15,7 @@ use trefoil_wire::Party;
 
 use super::parties::Request;
 use super::{Ledger, POLL, blocking};
+use crate::monitor::metrics::{EVENTS, count};
 
 /// Each is held in memory whole.
 pub(super) const OBJECTS_AT_ONCE: usize = 4;
@@ -76,12 +77,18 @@ impl Ledger {
         let holder =
             holder.ok_or_else(|| Failure::Unavailable(format!("{id} is in no snapshot or batch")))?;
         let Some(object) = self.borrow(holder, id).await? else {
+            if !self.keeps(id.folder) {
+                // The reader was late, and nothing is lost.
+                return Err(Failure::Unavailable(format!("{id} has been replaced, and is deleted")));
+            }
             tracing::error!(%id, holder, "an object is damaged, and its other holder has no sound copy");
+            count(&EVENTS.damaged_objects, "lost");
             self.intake.await_again(id.folder);
             return Ok(Condition::Lost);
         };
         self.parts.shares.put(id.folder, &object).await?;
         tracing::warn!(%id, holder, "mended a missing or damaged object");
+        count(&EVENTS.damaged_objects, "mended");
         Ok(Condition::Mended)
     }
 

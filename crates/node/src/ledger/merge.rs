@@ -189,6 +189,7 @@ impl Ledger {
     /// Frees the disk of a merge that has failed. What may have been signed stays until its number
     /// is taken, since a signature cannot be called back.
     pub(super) async fn abandon(&self, order: &MergeOrder) -> Result<(), Failure> {
+        self.parts.jobs.end_merges(|folder| folder == order.folder());
         // Held throughout, so that nothing is signed while it is being deleted.
         let signed = self.signed_folders.lock().await;
         if self.merges.stop(&order.label()) && !signed.contains(&order.folder()) {

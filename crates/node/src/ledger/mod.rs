@@ -151,6 +151,20 @@ impl Ledger {
         *self.caught_up.borrow()
     }
 
+    /// The batches and withdrawals that have arrived and are in no snapshot, and the longest wait among them.
+    pub(crate) fn backlog(&self) -> (usize, Duration) {
+        let arrived = self.intake.arrived();
+        let history = self.log.history();
+        let waits: Vec<_> =
+            arrived.iter().filter(|(wish, _)| !wish.is_settled_in(&history)).map(|(_, wait)| *wait).collect();
+        (waits.len(), waits.into_iter().max().unwrap_or_default())
+    }
+
+    /// When a snapshot was made, in seconds since 1970.
+    pub(crate) fn time_of(&self, snapshot: u64) -> Option<u64> {
+        self.log.history().snapshot(snapshot).map(|snapshot| snapshot.time_s)
+    }
+
     async fn await_caught_up(&self) -> Result<(), Failure> {
         await_flag(&self.caught_up, "it has not yet heard from both other parties since it started").await
     }

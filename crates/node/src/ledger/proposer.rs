@@ -18,6 +18,7 @@ use super::intake::{Stage, Wish, Wishes};
 use super::merge::{AllCommitments, MergeOrder, OwnCommitments};
 use super::parties::Request;
 use super::{Ledger, POLL};
+use crate::monitor::metrics::{EVENTS, count};
 
 /// The merge under way, kept so that a successor can carry it on.
 const ORDER_KEY: &str = "merge/order";
@@ -88,6 +89,7 @@ impl Ledger {
             match self.persevere("a merge", attempt).await {
                 Ok(false) => self.call_off(order).await,
                 Ok(true) => {
+                    count(&EVENTS.merges, "made");
                     let (snapshot, wishes) = (self.log.history().head().number, order.wishes.len());
                     tracing::info!(
                         snapshot,
@@ -177,6 +179,7 @@ impl Ledger {
 
     async fn give_up(self: &Arc<Self>, order: MergeOrder, failure: Failure) {
         tracing::error!(%failure, "gave up a merge");
+        count(&EVENTS.merges, "given_up");
         // Whatever a party said, the batches are not at fault.
         let failure = match failure {
             Failure::Refused(why) => Failure::Unavailable(why),

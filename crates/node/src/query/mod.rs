@@ -8,7 +8,7 @@ mod messages;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore, watch};
@@ -25,6 +25,7 @@ pub use self::messages::{Admission, Ask, Progress, Reading, Refusal, Reply, Requ
 use crate::audit::{Audit, Question, Trail};
 use crate::jobs::{Jobs, View};
 use crate::ledger::{Ledger, Pinned};
+use crate::monitor::metrics::{EVENTS, count};
 
 /// The most queries that run or wait, of all researchers and of one. More are refused as unavailable.
 const MAX_QUERIES: usize = 512;
@@ -50,6 +51,7 @@ pub(crate) struct Queries {
 struct Query {
     /// Covers the researcher and the request.
     label: Digest,
+    arrived: Instant,
     researcher: String,
     request: Request,
     signed: (PublicKey, Signature),
@@ -99,7 +101,10 @@ impl Queries {
         }
         let query = match self.attach(researcher, request, (channel.peer_key, signature)) {
             Ok(query) => query,
-            Err(failure) => return channel.sender.post(&Reply::Refused(failure.into())),
+            Err(failure) => {
+                count(&EVENTS.queries, "failed");
+                return channel.sender.post(&Reply::Refused(failure.into()));
+            }
         };
         let heartbeat = async {
             loop {
@@ -118,7 +123,17 @@ impl Queries {
             }
         };
         query.trail().inspect(|trail| trail.note_refusal(&refusal.to_string()));
+        let has_failed = matches!(refusal, Refusal::Failed(Failure::Unavailable(_) | Failure::Tampered(_)));
+        count(&EVENTS.queries, if has_failed { "failed" } else { "refused" });
         channel.sender.post(&Reply::Refused(refusal));
+    }
+
+    /// Waits until the queries that are open now have been let go of.
+    pub async fn see_out(&self) {
+        let open: Vec<_> = self.by_label.lock().values().cloned().collect();
+        while open.iter().any(|query| query.strong_count() > 0) {
+            tokio::time::sleep(COORDINATOR_HEARTBEAT).await;
+        }
     }
 
     /// Finds the query, or adds it.
@@ -146,6 +161,7 @@ impl Queries {
         tracing::info!(researcher, query = ?label, sql = request.sql, "asked");
         let query = Arc::new(Query {
             label,
+            arrived: Instant::now(),
             researcher,
             request,
             signed,
@@ -177,6 +193,10 @@ impl Queries {
             };
             if let Some(error) = error {
                 return Failure::from(error).into();
+            }
+            if sent == 0 && !new.is_empty() {
+                count(&EVENTS.queries, "answered");
+                EVENTS.query_seconds.observe(query.arrived.elapsed().as_secs_f64());
             }
             sent += new.len();
             for outcome in new {

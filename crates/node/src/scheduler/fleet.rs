@@ -141,7 +141,9 @@ struct Crew {
 
 impl Crew {
     fn available(&self) -> impl Iterator<Item = &Worker> {
-        self.workers.values().filter(|worker| !worker.member.suspected)
+        let heard = || self.workers.values().filter(|worker| !worker.member.suspected);
+        let all_drain = heard().all(|worker| worker.member.draining);
+        heard().filter(move |worker| all_drain || !worker.member.draining)
     }
 
     /// A query's task waits for room at its chunk's home, where its stored planes and its inputs are.
@@ -153,7 +155,9 @@ impl Crew {
             need.chunks < self.workers.len() && worker.load.attempts[0] / 4 >= worker.member.capacity.cores
         };
         let home = home.map(|home| &self.workers[&home]);
-        if let Some(home) = home.filter(|home| !home.member.suspected && !avoided(home) && !crowded(home)) {
+        if let Some(home) = home.filter(|home| {
+            !home.member.suspected && !home.member.draining && !avoided(home) && !crowded(home)
+        }) {
             match (home.has_room(&need.claim), home.load.has_stuck) {
                 (true, _) => return Some(home.member.id),
                 (false, false) => return None,

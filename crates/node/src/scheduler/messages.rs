@@ -55,6 +55,8 @@ pub struct Member {
     pub capacity: Capacity,
     /// It has missed heartbeats, and may yet come back.
     pub suspected: bool,
+    /// It wants to stop, and gets new attempts only if its party has no other worker.
+    pub draining: bool,
 }
 
 /// A job that a party has compiled, and its attempts that the party has already.

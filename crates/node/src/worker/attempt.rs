@@ -3,6 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::sync::watch;
@@ -19,6 +20,7 @@ use super::{
     Assignment, AttemptState, EncodedPlan, Fault, Lineage, News, Settlement, Worker, checkpoint, seeds,
 };
 use crate::jobs::{Class, JobId, Plan};
+use crate::monitor::metrics::{EVENTS, count};
 use crate::scheduler::{Placement, Progress};
 
 /// From a job's opening, or an input's end, to the first gate of an attempt that is placed only then: a report to
@@ -61,12 +63,18 @@ impl Attempt {
         self.state.borrow().clone()
     }
 
+    /// Whether work would have to be done again if this worker stopped now.
+    pub fn would_be_missed(&self) -> bool {
+        matches!(*self.state.borrow(), AttemptState::Going(_)) || self.computed.get().is_some()
+    }
+
     pub fn set_state(&self, state: AttemptState) {
         self.state.send_replace(state);
     }
 
     pub fn news(&self, state: AttemptState) -> News {
         let sent_bytes = self.unreported_bytes.swap(0, Ordering::Relaxed);
+        EVENTS.sent_bytes.inc_by(sent_bytes);
         News::Attempt { job: self.job, name: self.placement.name, state, sent_bytes }
     }
 
@@ -106,6 +114,7 @@ pub fn spawn(worker: Arc<Worker>, attempt: Arc<Attempt>, plan: Arc<EncodedPlan>,
             let run = || Run { worker: &worker, attempt: &attempt, plan: plan.get(), assignment }.run();
             let outcome =
                 catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| Err(Fault::broken("it panicked")));
+            count(&EVENTS.attempts, if outcome.is_ok() { "settled" } else { "failed" });
             worker.report(&attempt, outcome.map_or_else(AttemptState::Failed, AttemptState::Settled));
         }
     });
@@ -160,8 +169,8 @@ impl Run<'_> {
             settled.allow_opening(&mut session);
             flights = flights.max(settled.flights() + cost.rounds);
         }
-        let (outputs, proving) =
-            session.run(program, task.chunk, |index| Ok::<_, Fault>(inputs.take(index)))?;
+        let gates = || session.run(program, task.chunk, |index| Ok::<_, Fault>(inputs.take(index)));
+        let (outputs, proving) = worker.stopwatch.time(Duration::from_nanos(cost.work), gates)?;
         let has_readers = plan.outline.tasks[index].first_reader.is_some();
         if has_readers && !attempt.placement.checkpoint {
             attempt.computed.get_or_init(|| Computed { id, flights, outputs: outputs.clone() });

@@ -8,6 +8,8 @@ use bytes::Bytes;
 use trefoil_mpc::{Link, LinkError, Party, Peer};
 use trefoil_wire::mesh::{self, Line};
 
+use super::pace::waiting;
+
 /// The last resort: the scheduler ends an attempt whose peer is gone long before this.
 pub const PATIENCE: Duration = Duration::from_secs(300);
 
@@ -25,15 +27,13 @@ impl Link for MeshLink {
     fn send(&self, to: Peer, lane: u8, message: Bytes) -> Result<(), LinkError> {
         let to = self.party.peer(to);
         self.sent_bytes.fetch_add(message.len() as u64, Ordering::Relaxed);
-        self.line
-            .send(to.index(), lane, &message)
+        waiting(|| self.line.send(to.index(), lane, &message))
             .map_err(|error| LinkError(format!("sending to {to}: {error}")))
     }
 
     fn recv(&self, from: Peer, lane: u8) -> Result<Bytes, LinkError> {
         let from = self.party.peer(from);
-        self.line
-            .recv(from.index(), lane, PATIENCE)
+        waiting(|| self.line.recv(from.index(), lane, PATIENCE))
             .map_err(|error| LinkError(format!("waiting for {from}: {error}")))
     }
 }

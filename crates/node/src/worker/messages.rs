@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trefoil_mpc::AttemptId;
 
+use crate::Pace;
 use crate::jobs::{Delivery, JobId};
 use crate::scheduler::{AttemptName, Capacity, Placement, Progress, WorkerId};
 
@@ -50,6 +51,11 @@ pub enum News {
     /// First on each connection.
     Hello(Hello),
     Heartbeat,
+    /// A few times a second.
+    Condition {
+        draining: bool,
+        pace: Pace,
+    },
     /// `sent_bytes`: what the attempt has sent since the last news of it.
     Attempt {
         job: JobId,
@@ -65,6 +71,7 @@ pub struct Hello {
     pub id: WorkerId,
     pub fetch_address: SocketAddr,
     pub capacity: Capacity,
+    pub draining: bool,
     pub jobs: Vec<JobId>,
     pub attempts: Vec<(JobId, Placement, AttemptState)>,
 }

@@ -7,6 +7,7 @@ mod fetch;
 mod inputs;
 mod link;
 mod messages;
+mod pace;
 mod seeds;
 mod settled;
 mod stripes;
@@ -33,7 +34,9 @@ use self::fetch::Siblings;
 pub use self::messages::{
     Assignment, AttemptState, Command, Fault, Hello, Lineage, News, Settlement, Source,
 };
+use self::pace::Stopwatch;
 use crate::jobs::{JobId, Plan};
+use crate::monitor::{self, Condition, Monitor};
 use crate::scheduler::{AttemptName, Capacity};
 use crate::{Config, NodeError, WorkerConfig};
 
@@ -41,6 +44,8 @@ use crate::{Config, NodeError, WorkerConfig};
 pub const HEARTBEAT: Duration = Duration::from_millis(20);
 /// A worker that has had no coordinator for this long forgets its jobs.
 const ORPHANED: Duration = Duration::from_secs(120);
+/// After this long without a word from a coordinator, a worker does not count as ready.
+const COORDINATOR_SILENCE: Duration = Duration::from_secs(3);
 /// One part in this many of a worker's memory is for the cache of stored planes.
 const CACHE_PART: u64 = 3;
 
@@ -53,6 +58,8 @@ struct Worker {
     stored: StoredPlanes,
     scratch: Scratch,
     siblings: Siblings,
+    monitor: Monitor,
+    stopwatch: Stopwatch,
     holdings: Mutex<Holdings>,
     favoured: Mutex<Option<JobId>>,
     /// Attempts' threads have a low priority. One that lost its processor while it held a lock would hold up all.
@@ -83,8 +90,13 @@ impl EncodedPlan {
     }
 }
 
-/// Runs a worker for ever.
-pub async fn run(config: &Config, own: &WorkerConfig, endpoint: Endpoint) -> Result<(), NodeError> {
+/// Runs a worker until it is drained.
+pub async fn run(
+    config: &Config,
+    own: &WorkerConfig,
+    endpoint: Endpoint,
+    monitor: &Monitor,
+) -> Result<(), NodeError> {
     let (gates, gate_address) = crate::listen(SocketAddr::new(own.host, own.gate_port))?;
     let (fetches, fetch_address) = crate::listen(SocketAddr::new(own.host, own.fetch_port))?;
     let memory_bytes = own.memory_mib.saturating_mul(1 << 20);
@@ -101,6 +113,8 @@ pub async fn run(config: &Config, own: &WorkerConfig, endpoint: Endpoint) -> Res
         stored: StoredPlanes::open(&config.store, &endpoint, cache_bytes)?,
         scratch: Scratch::open(&config.store)?,
         siblings: Siblings::new(&endpoint),
+        monitor: monitor.clone(),
+        stopwatch: Stopwatch::new(),
         holdings: Mutex::default(),
         favoured: Mutex::default(),
         reports,
@@ -115,12 +129,14 @@ pub async fn run(config: &Config, own: &WorkerConfig, endpoint: Endpoint) -> Res
             worker.record(&attempt, state);
         }
     };
-    tokio::join!(
-        worker.take_commands(),
-        worker.forget_when_orphaned(),
-        record,
-        fetch::serve(&worker, fetches)
-    );
+    let (commands, fetches) = (worker.take_commands(), fetch::serve(&worker, fetches));
+    let work = async {
+        tokio::join!(commands, worker.forget_when_orphaned(), worker.keep_reporting(), record, fetches)
+    };
+    tokio::select! {
+        _ = work => {}
+        () = monitor.drain_by(worker.finish()) => {}
+    }
     Ok(())
 }
 
@@ -172,6 +188,32 @@ impl Worker {
         }
     }
 
+    async fn keep_reporting(&self) {
+        loop {
+            self.report_condition();
+            tokio::time::sleep(monitor::PERIOD).await;
+        }
+    }
+
+    fn report_condition(&self) {
+        let (pace, holdings) = (self.stopwatch.pace(), self.holdings.lock());
+        holdings.tell(&News::Condition { draining: self.monitor.is_draining(), pace });
+        let has_coordinator = holdings.last_heard.is_some_and(|heard| heard.elapsed() < COORDINATOR_SILENCE);
+        self.monitor.note(Condition::Working { has_coordinator, attempts: holdings.attempts.len(), pace });
+    }
+
+    /// Asks for no more attempts, and waits until those that it has are done and their outputs read. One that is
+    /// placed at the last moment is lost as in a crash, and runs again elsewhere.
+    async fn finish(&self) {
+        self.report_condition();
+        loop {
+            tokio::time::sleep(monitor::PERIOD).await;
+            if !self.holdings.lock().attempts.values().any(|attempt| attempt.would_be_missed()) {
+                return;
+            }
+        }
+    }
+
     async fn forget_when_orphaned(&self) {
         loop {
             tokio::time::sleep(ORPHANED / 4).await;
@@ -191,6 +233,7 @@ impl Worker {
             id: self.mesh.address(),
             fetch_address: self.fetch_address,
             capacity: self.capacity,
+            draining: self.monitor.is_draining(),
             jobs: holdings.jobs.keys().copied().collect(),
             attempts: attempts.collect(),
         }));

@@ -76,6 +76,11 @@ impl Term {
         }
     }
 
+    /// Ends the term, so that a standby need not wait to be sure that its holder has gone.
+    pub async fn resign(&self) -> Result<(), StoreError> {
+        self.write(&[(TERM, None)]).await
+    }
+
     /// Checks that nobody has taken over, so that what this coordinator remembers is not stale.
     pub async fn confirm(&self) -> Result<(), StoreError> {
         let holder = self.catalog.get(TERM).await?;

@@ -35,7 +35,8 @@ pub(super) fn accept(endpoint: Endpoint, listener: TcpListener, inboxes: Weak<In
                 drop(handshake);
                 match greeted {
                     Ok((reader, peer, greeting)) => reader.run(&endpoint, &peer, &greeting, &inboxes),
-                    Err(error) => tracing::debug!(%error, "turned a gate connection away"),
+                    Err(error) if error.is_transient() => tracing::debug!(%error, "a gate connection failed"),
+                    Err(error) => tracing::warn!(%error, "turned a gate connection away"),
                 }
             });
         }
@@ -66,7 +67,7 @@ impl Reader {
         let len = reader.read(1)?[0];
         match postcard::from_bytes(&reader.read(len.into())?)? {
             greeting @ Greeting { version: VERSION, .. } => Ok((reader, peer, greeting)),
-            Greeting { version, .. } => Err(WireError::Refused(format!("{peer} speaks version {version}"))),
+            Greeting { version, .. } => Err(WireError::Refused(endpoint::mismatch(*party, &peer, version))),
         }
     }
 

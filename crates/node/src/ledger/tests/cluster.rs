@@ -63,6 +63,11 @@ impl Cluster {
         self.folder.path().join(format!("party-{party}")).join(inside)
     }
 
+    /// The hospitals'.
+    pub fn work_folder(&self) -> PathBuf {
+        self.folder.path().join("work")
+    }
+
     pub fn shares(&self, party: Party) -> Shares {
         Shares::open(self.path(party, "store").to_str().unwrap()).unwrap()
     }
@@ -77,14 +82,7 @@ impl Cluster {
         };
         let files =
             [file("visits", "person,hospital_id", format!(",{hospital}")), file("notes", "note", "".into())];
-        upload(
-            &self.hospitals[&hospital],
-            name,
-            &files,
-            &Workspace::new(self.folder.path().join("work")),
-            drop,
-        )
-        .await
+        upload(&self.hospitals[&hospital], name, &files, &Workspace::new(self.work_folder()), drop).await
     }
 
     /// The newest snapshot in a party's catalog.

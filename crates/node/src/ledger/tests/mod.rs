@@ -67,6 +67,26 @@ async fn a_withdrawn_batch_is_gone_from_the_snapshot_and_the_disks() {
 }
 
 #[tokio::test]
+async fn an_interrupted_upload_goes_on_with_the_shares_that_were_sent() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let before = cluster.shares(0).folders().await.unwrap();
+    let begun =
+        async || cluster.shares(0).folders().await.unwrap().into_iter().find(|it| !before.contains(it));
+    cluster.kill_party(2);
+    tokio::select! {
+        ended = cluster.upload(2, "second", &[2]) => panic!("{ended:?}"),
+        () = eventually(async || begun().await.is_some()) => {}
+    }
+    let begun = begun().await;
+    cluster.start_party(2);
+    cluster.upload(2, "second", &[2]).await.unwrap();
+    assert_eq!(Some(cluster.newest(0).await.change.added[0].folder()), begun);
+    cluster.assert_holds(&[1, 2]).await;
+    assert_eq!(fs::read_dir(cluster.work_folder()).unwrap().count(), 0);
+}
+
+#[tokio::test]
 async fn a_cheating_hospital_is_refused_alone() {
     let cluster = Cluster::start();
     let (as_itself, as_another, honest) =

@@ -87,7 +87,10 @@ impl World {
         self.serial += 1;
         let id = WorkerId { socket: ([127, 0, 0, 1], 1).into(), run: self.serial };
         self.machines[party].insert(id, Machine::default());
-        self.report(party, Report::Member(Member { id, capacity: CAPACITY, suspected: false }));
+        self.report(
+            party,
+            Report::Member(Member { id, capacity: CAPACITY, suspected: false, draining: false }),
+        );
     }
 
     pub fn kill_worker(&mut self, party: Party, id: WorkerId) {
@@ -98,7 +101,10 @@ impl World {
     pub fn resume_worker(&mut self, party: Party, id: WorkerId) {
         if let Some(machine) = self.machines[party].get_mut(&id) {
             machine.paused = None;
-            self.report(party, Report::Member(Member { id, capacity: CAPACITY, suspected: false }));
+            self.report(
+                party,
+                Report::Member(Member { id, capacity: CAPACITY, suspected: false, draining: false }),
+            );
         }
     }
 
@@ -123,6 +129,7 @@ impl World {
                 id,
                 capacity: CAPACITY,
                 suspected: machine.paused >= Some(SUSPECT_STEPS),
+                draining: false,
             };
             let open = self.jobs.iter().filter(|(_, job)| job.took.is_none());
             let jobs = open.map(|(&job, _)| self.opened(job)).collect();
@@ -222,9 +229,10 @@ impl World {
             };
             for (id, steps) in self.machines[party].iter_mut().filter_map(count).collect::<Vec<_>>() {
                 match steps {
-                    SUSPECT_STEPS => {
-                        self.report(party, Report::Member(Member { id, capacity: CAPACITY, suspected: true }))
-                    }
+                    SUSPECT_STEPS => self.report(
+                        party,
+                        Report::Member(Member { id, capacity: CAPACITY, suspected: true, draining: false }),
+                    ),
                     GIVE_UP_STEPS => self.kill_worker(party, id),
                     _ => {}
                 }

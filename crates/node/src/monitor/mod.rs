@@ -1,0 +1,111 @@
+//! What a node shows to its own operator, and the one order that it takes from them: to drain.
+
+pub(crate) mod metrics;
+pub(crate) mod probes;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::{Config, Pace, Status};
+
+/// How often a node says how it is.
+pub(crate) const PERIOD: Duration = Duration::from_millis(250);
+/// A node that has not said so for this long is stuck.
+const STUCK_AFTER: Duration = Duration::from_secs(30);
+
+/// What a node is doing.
+#[derive(Clone)]
+pub(crate) enum Condition {
+    /// It is opening its store or its catalog.
+    Starting,
+    /// A coordinator that waits to be elected.
+    Standby,
+    InCharge(Arc<Status>),
+    Working {
+        has_coordinator: bool,
+        attempts: usize,
+        pace: Pace,
+    },
+}
+
+/// A handle on one running node. Clones share it.
+#[derive(Clone)]
+pub struct Monitor {
+    condition: Arc<Mutex<(Condition, Instant)>>,
+    /// Once it is told to drain: the most time that it may take.
+    drain: watch::Sender<Option<Duration>>,
+    certificate_expiry_s: Option<u64>,
+}
+
+impl Monitor {
+    /// For the node that will run with these settings.
+    pub fn new(config: &Config) -> Self {
+        Self {
+            condition: Arc::new(Mutex::new((Condition::Starting, Instant::now()))),
+            drain: watch::Sender::new(None),
+            certificate_expiry_s: expiry_s(config),
+        }
+    }
+
+    /// Tells the node to finish or hand over its work, and to stop, within `patience`.
+    pub fn drain(&self, patience: Duration) {
+        self.drain.send_replace(Some(patience));
+    }
+
+    /// Fails only if a restart would help. A missing peer, store or catalog is no such case.
+    pub fn health(&self) -> Result<&'static str, &'static str> {
+        let (condition, said) = &*self.condition.lock();
+        let should_speak = matches!(condition, Condition::InCharge(_) | Condition::Working { .. });
+        if should_speak && said.elapsed() > STUCK_AFTER { Err("stuck") } else { Ok("alive") }
+    }
+
+    /// Whether the node does its own part. It does not depend on the other parties, or their outage would stop
+    /// this party's upgrades, and three that start together would wait for each other.
+    pub fn readiness(&self) -> Result<&'static str, &'static str> {
+        match self.condition() {
+            _ if self.is_draining() => Err("draining"),
+            Condition::Starting => Err("starting"),
+            Condition::Standby => Ok("standing by"),
+            Condition::InCharge(_) => Ok("in charge"),
+            Condition::Working { has_coordinator: true, .. } => Ok("working"),
+            Condition::Working { .. } => Err("has no coordinator"),
+        }
+    }
+
+    /// In Prometheus's text format.
+    pub fn metrics(&self) -> String {
+        metrics::render(self)
+    }
+
+    pub(crate) fn note(&self, condition: Condition) {
+        *self.condition.lock() = (condition, Instant::now());
+    }
+
+    pub(crate) fn is_draining(&self) -> bool {
+        self.drain.borrow().is_some()
+    }
+
+    /// Waits for the order to drain, and then for `finish`, but no longer than the order allows.
+    pub(crate) async fn drain_by(&self, finish: impl Future<Output = ()>) {
+        let patience =
+            self.drain.subscribe().wait_for(Option::is_some).await.ok().and_then(|patience| *patience);
+        tracing::info!("draining");
+        match tokio::time::timeout(patience.unwrap_or_default(), finish).await {
+            Ok(()) => tracing::info!("drained"),
+            Err(_) => tracing::warn!("the drain has run out of time, and what is left will be done again"),
+        }
+    }
+
+    fn condition(&self) -> Condition {
+        self.condition.lock().0.clone()
+    }
+}
+
+fn expiry_s(config: &Config) -> Option<u64> {
+    use x509_cert::der::Decode;
+    let certificate = x509_cert::Certificate::from_der(&config.credential.certificate_der().ok()?).ok()?;
+    Some(certificate.tbs_certificate().validity().not_after.to_unix_duration().as_secs())
+}

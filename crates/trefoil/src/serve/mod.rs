@@ -1,0 +1,99 @@
+//! `trefoil node`: one coordinator or worker, in the foreground.
+
+pub mod drain;
+mod http;
+
+use std::io::{IsTerminal, stderr};
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+use trefoil_node::{Config, Duty, Monitor};
+
+use crate::failure::{Blame, Failure};
+use crate::files;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "SIGTERM drains the node, which then exits with 0. A second SIGTERM, or Ctrl-C, ends it at once."
+)]
+pub struct Arguments {
+    /// The node's settings and keys
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Serve /healthz, /readyz and /metrics here, in plain HTTP: keep it inside the party
+    #[arg(long, value_name = "IP:PORT", env = "TREFOIL_MONITOR")]
+    monitor: Option<SocketAddr>,
+    /// The form of the log on standard error. TREFOIL_LOG sets its level
+    #[arg(long, value_name = "FORM", env = "TREFOIL_LOG_FORMAT", default_value = "text")]
+    log_format: LogFormat,
+    /// The longest that a drain takes
+    #[arg(long, value_name = "SECONDS", env = "TREFOIL_DRAIN_SECONDS", default_value_t = 60)]
+    drain_seconds: u32,
+    /// A worker's address, in place of the one in its settings, so that workers can share them
+    #[arg(long, value_name = "IP")]
+    host: Option<IpAddr>,
+    /// A coordinator's name, in place of the one in its settings
+    #[arg(long)]
+    name: Option<String>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    /// One object on each line
+    Json,
+}
+
+pub async fn run(arguments: Arguments) -> Result<(), Failure> {
+    let mut stop = signal(SignalKind::terminate()).or_unavailable("listening for SIGTERM")?;
+    start_log(arguments.log_format);
+    // Each running attempt has connections of its own, and the usual soft limit is 1,024 files.
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::warn!(%error, "the limit on open files stays as it is");
+    }
+    let config = settings(&arguments)?;
+    let monitor = Monitor::new(&config);
+    if let Some(address) = arguments.monitor {
+        let listener =
+            TcpListener::bind(address).await.or_unavailable(format!("cannot listen on {address}"))?;
+        tracing::info!(address = %listener.local_addr().or_unavailable(address)?, "serving health and metrics");
+        tokio::spawn(http::serve(listener, monitor.clone()));
+    }
+    let told_twice = async {
+        stop.recv().await;
+        monitor.drain(Duration::from_secs(arguments.drain_seconds.into()));
+        stop.recv().await;
+    };
+    tokio::select! {
+        ended = trefoil_node::run_with(config, monitor.clone()) => {
+            ended.inspect_err(|error| tracing::error!(%error, "stopped")).or_unavailable("the node stopped")
+        }
+        () = told_twice => Ok(()),
+    }
+}
+
+fn settings(arguments: &Arguments) -> Result<Config, Failure> {
+    let mut config: Config = files::read_toml(&arguments.config)?;
+    match (&mut config.duty, arguments.host, &arguments.name) {
+        (_, None, None) => {}
+        (Duty::Worker(worker), Some(host), None) => worker.host = host,
+        (Duty::Coordinator(coordinator), None, Some(name)) => coordinator.name = name.clone(),
+        _ => return Err(Failure::bad_input("--host is for a worker, and --name for a coordinator")),
+    }
+    Ok(config)
+}
+
+fn start_log(format: LogFormat) {
+    let filter = EnvFilter::try_from_env("TREFOIL_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    match format {
+        LogFormat::Text => log.with_ansi(stderr().is_terminal()).init(),
+        LogFormat::Json => log.json().flatten_event(true).init(),
+    }
+}

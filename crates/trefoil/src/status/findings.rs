@@ -1,0 +1,133 @@
+//! Which party, worker or link is at fault, by comparing what the three say. Each speaks for itself, and a
+//! corrupt one can lie: this is a guide to where to look, and never evidence.
+
+use trefoil_node::Status;
+use trefoil_wire::PARTIES;
+
+/// So many times slower than is usual among its like, a party, worker or link is named.
+const NOTABLE_RATIO: f64 = 2.0;
+/// A link must also be slower by this much.
+const NOTABLE_LINK_MS: f64 = 10.0;
+const SLOW_STORAGE_MS: f64 = 250.0;
+
+/// One sentence for each thing that is wrong.
+pub fn findings(statuses: &[Option<&Status>]) -> Vec<String> {
+    let mut found = Vec::new();
+    for (party, status) in statuses.iter().enumerate() {
+        found.extend(status.iter().flat_map(|status| within(party, status)));
+    }
+    let paces: Vec<_> =
+        statuses.iter().map(|status| status.and_then(|status| status.pace().ratio())).collect();
+    for (party, times) in outliers(&paces) {
+        found.push(format!(
+            "Party {party} is slow: its workers take {times:.1} times as long as the others'."
+        ));
+    }
+    found.extend(slow_links(statuses));
+    found
+}
+
+fn within(party: usize, status: &Status) -> Vec<String> {
+    let mut found = Vec::new();
+    if status.workers.is_empty() {
+        found.push(format!("Party {party} has no worker."));
+    }
+    for worker in status.workers.iter().filter(|worker| worker.suspected || worker.draining) {
+        found.push(format!("Party {party}'s worker {} is {}.", worker.address, worker.state()));
+    }
+    let paces: Vec<_> = status.workers.iter().map(|worker| worker.pace.ratio()).collect();
+    for (worker, times) in outliers(&paces) {
+        let address = status.workers[worker].address;
+        found.push(format!(
+            "Party {party}'s worker {address} is slow: it takes {times:.1} times as long as the others."
+        ));
+    }
+    for (peer, probe) in status.probes.links.iter().enumerate() {
+        if let Some(Err(why)) = probe {
+            found.push(format!("Party {party} cannot reach party {peer}: {why}"));
+        }
+    }
+    for (what, probe) in [("store", &status.probes.store), ("catalog", &status.probes.catalog)] {
+        match probe {
+            Some(Err(why)) => found.push(format!("Party {party}'s {what} is down: {why}")),
+            Some(Ok(ms)) if *ms > SLOW_STORAGE_MS => {
+                found.push(format!("Party {party}'s {what} is slow: {ms:.0} ms."))
+            }
+            _ => {}
+        }
+    }
+    found
+}
+
+/// Those that are notably greater than the median, and by what factor. Of two, the median is the lesser.
+fn outliers(values: &[Option<f64>]) -> Vec<(usize, f64)> {
+    let mut known: Vec<f64> = values.iter().flatten().copied().collect();
+    known.sort_by(f64::total_cmp);
+    let Some(usual) = known.get(known.len().saturating_sub(1) / 2) else { return Vec::new() };
+    let factors = values.iter().enumerate().filter_map(|(index, value)| Some((index, (*value)? / usual)));
+    factors.filter(|(_, factor)| *factor >= NOTABLE_RATIO).collect()
+}
+
+/// Against the best link and not the median, since one party's bad connection slows two of the three.
+fn slow_links(statuses: &[Option<&Status>]) -> Vec<String> {
+    let seen = |from: usize, to: usize| statuses[from]?.probes.links[to].clone()?.ok();
+    let link = |a: usize| {
+        let b = (a + 1) % PARTIES;
+        Some((a.min(b), a.max(b), seen(a, b).into_iter().chain(seen(b, a)).reduce(f64::min)?))
+    };
+    let links: Vec<_> = (0..PARTIES).filter_map(link).collect();
+    let best = links.iter().map(|(.., ms)| *ms).fold(f64::INFINITY, f64::min);
+    let slow = links.into_iter().filter(|(.., ms)| *ms >= (best * NOTABLE_RATIO).max(best + NOTABLE_LINK_MS));
+    slow.map(|(a, b, ms)| {
+        format!("The link between parties {a} and {b} is slow: {ms:.0} ms, where the best has {best:.0}.")
+    })
+    .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_node::{Pace, WorkerStatus};
+
+    use super::*;
+
+    fn healthy() -> [Status; PARTIES] {
+        let worker = |port| WorkerStatus {
+            address: ([10, 0, 0, 1], port).into(),
+            cores: 4,
+            suspected: false,
+            draining: false,
+            attempts: 0,
+            pace: Pace { taken_s: 12.0, planned_s: 10.0 },
+        };
+        std::array::from_fn(|party| {
+            let mut status = Status { workers: (1..=3).map(worker).collect(), ..Status::default() };
+            status.probes.links =
+                std::array::from_fn(|peer| (peer != party).then_some(Ok(10.0 + party as f64)));
+            status
+        })
+    }
+
+    fn found(change: impl FnOnce(&mut [Status; PARTIES])) -> Vec<String> {
+        let mut statuses = healthy();
+        change(&mut statuses);
+        findings(&statuses.each_ref().map(Some))
+    }
+
+    #[test]
+    fn the_slow_one_is_named_and_no_other() {
+        assert!(found(|_| ()).is_empty());
+        assert_eq!(
+            found(|all| all[1].workers.iter_mut().for_each(|worker| worker.pace.taken_s *= 3.0)),
+            ["Party 1 is slow: its workers take 3.0 times as long as the others'."]
+        );
+        assert_eq!(
+            found(|all| all[2].workers[0].pace.taken_s *= 3.0),
+            ["Party 2's worker 10.0.0.1:1 is slow: it takes 3.0 times as long as the others."]
+        );
+        assert_eq!(
+            found(|all| (all[0].probes.links[2], all[2].probes.links[0]) = (Some(Ok(80.0)), Some(Ok(90.0)))),
+            ["The link between parties 0 and 2 is slow: 80 ms, where the best has 10."]
+        );
+        assert!(found(|all| all[0].workers[0].pace = Pace { taken_s: 0.1, planned_s: 0.001 }).is_empty());
+    }
+}

@@ -1,0 +1,12 @@
+{{- range $role := list "coordinator" "worker" }}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ $.Release.Name }}-{{ $role }}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels:
+      {{- include "trefoil.labels" (dict "top" $ "role" $role) | nindent 6 }}
+{{- end }}
