@@ -29,8 +29,12 @@ pub const PLACING_FLIGHTS: u32 = 3;
 /// A query, or a task, of so little work need not wait for the favoured query.
 const CHEAP_QUERY_WORK: u64 = 1 << 28;
 const CHEAP_TASK_WORK: u64 = 1 << 21;
+/// A check or a merge of so little work, some seconds of one processor, can hardly delay a query. In the background
+/// it would get next to nothing of a saturated machine, and its hospitals would wait for minutes.
+const SMALL_BACKGROUND_WORK: u64 = 1 << 33;
 /// Each step costs a fifth of a thread's share of a busy processor.
 const FAVOURED_NICENESS: i32 = 1;
+const SMALL_BACKGROUND_NICENESS: i32 = 3;
 const OTHER_NICENESS: i32 = 13;
 
 /// An attempt's outputs. Later attempts may compute on them, though they may not be verified yet.
@@ -208,7 +212,9 @@ impl Run<'_> {
     /// is asked only when the gates are about to start.
     fn niceness(&self, task_work: u64) -> i32 {
         let cheap = task_work <= CHEAP_TASK_WORK || self.plan.outline.work() <= CHEAP_QUERY_WORK;
-        if self.is_background() {
+        if self.is_background() && self.plan.outline.work() <= SMALL_BACKGROUND_WORK {
+            SMALL_BACKGROUND_NICENESS
+        } else if self.is_background() {
             mesh::BACKGROUND_NICENESS
         } else if cheap || *self.worker.favoured.lock() == Some(self.attempt.job) {
             FAVOURED_NICENESS

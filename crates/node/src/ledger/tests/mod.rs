@@ -87,6 +87,23 @@ async fn an_interrupted_upload_goes_on_with_the_shares_that_were_sent() {
 }
 
 #[tokio::test]
+async fn a_late_reader_of_a_replaced_timeline_raises_no_alarm() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let old = cluster.newest(0).await;
+    cluster.upload(1, "second", &[2]).await.unwrap();
+    let new = cluster.newest(0).await;
+    let batches = [&old, &new].map(|snapshot| snapshot.change.added[0].folder());
+    cluster.await_folders([&batches[..], &[new.timelines[0].folder]].concat()).await;
+
+    let worker = cluster.keys.worker(0, 1, 64, &cluster.path(0, "")).unwrap();
+    let endpoint = Endpoint::node(&worker.network, &worker.credential, worker.shaping).unwrap();
+    let mender = rpc::Client::<_, Result<(), Failure>>::coordinator(&endpoint, 0, Service::Mend);
+    let answer = mender.call(&old.timelines[0].object(0, 0), LONG).await.unwrap();
+    assert!(matches!(answer, Err(Failure::Unavailable(why)) if why.contains("has been replaced")));
+}
+
+#[tokio::test]
 async fn a_cheating_hospital_is_refused_alone() {
     let cluster = Cluster::start();
     let (as_itself, as_another, honest) =
