@@ -95,7 +95,7 @@ pub async fn run(
         let (attend, roster) = (jobs.attend(&endpoint), jobs.keep_roster(&term));
         let work = async {
             let (write, sweep) = (audit.keep_writing(), queries.sweep_detached());
- tokio::join!(listen, attend, roster, schedule, ledger.run(), write, sweep, report, probe)
+            tokio::join!(listen, attend, roster, schedule, ledger.run(), write, sweep, report, probe)
         };
         tokio::select! {
             _ = work => {}

@@ -156,14 +156,22 @@ impl Endpoint {
         let addresses = self.network.parties[party].coordinators.iter();
         let mut tries: FuturesUnordered<_> =
             addresses.map(|address| self.connect(&peer, address, service)).collect();
-        let mut outcome = Err(WireError::credentials(format!("party {party} has no coordinator's address")));
-        while let Some(next) = tries.next().await {
-            outcome = next;
-            if outcome.is_ok() {
-                break;
+        let mut errors = Vec::new();
+        while let Some(outcome) = tries.next().await {
+            match outcome {
+                Ok(channel) => return Ok(channel),
+                Err(error) => errors.push(error),
             }
         }
-        outcome
+        // A stranger at a standby's address is no reason to give up on a coordinator that is restarting.
+        errors.sort_by_key(WireError::is_transient);
+        Err(match (errors.pop(), errors.first()) {
+            (Some(last), Some(first)) if last.is_transient() && !first.is_transient() => {
+                WireError::Io(std::io::Error::other(format!("{last}; and at another address, {first}")))
+            }
+            (Some(last), _) => last,
+            (None, _) => WireError::credentials(format!("party {party} has no coordinator's address")),
+        })
     }
 
     /// Accepts connections for ever, and runs `handle` in a new task for each whose role fits its service.

@@ -23,8 +23,10 @@ impl Hospital {
     fn new() -> Self {
         let profile =
             DevNetwork::generate(SCHEMA.into(), 1, Policy::Open, 1).unwrap().profile(Role::Hospital(1));
-        let (folder, population) =
-            (TempDir::new().unwrap(), Population { encounters: 60_000, hospitals: 1, nights: 0, seed: 1 });
+        let (folder, population) = (
+            TempDir::new().unwrap(),
+            Population { encounters: 60_000, hospitals: 1, nights: 0, seed: 1, prescribed: 0.15 },
+        );
         let files = population.write(folder.path(), Format::Csv).unwrap().remove(0).files;
         Self { profile: profile.unwrap(), files, folder }
     }

@@ -128,10 +128,11 @@ impl Queries {
         channel.sender.post(&Reply::Refused(refusal));
     }
 
-    /// Waits until the queries that are open now have been let go of.
+    /// Waits until the queries that are open now have ended, and a moment more for their shares to leave.
     pub async fn see_out(&self) {
-        let open: Vec<_> = self.by_label.lock().values().cloned().collect();
-        while open.iter().any(|query| query.strong_count() > 0) {
+        let mut open: Vec<_> = self.by_label.lock().values().cloned().collect();
+        while !open.is_empty() {
+            open.retain(|query| query.upgrade().is_some_and(|query| !query.has_ended()));
             tokio::time::sleep(COORDINATOR_HEARTBEAT).await;
         }
     }
