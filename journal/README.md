@@ -33,6 +33,7 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 ## Uploads and storage
 
 - [batch-check](batch-check.md): what a hospital sends, and what the parties check.
+- [large-uploads](large-uploads.md): sorting on the hospital's disk, and resuming without using a mask twice.
 - [merging](merging.md): Batcher's odd-even network, in two passes over the data.
 - [share-objects](share-objects.md): objects that are checked plane by plane, of which two in three are seeds.
 - [catalog](catalog.md): three calls on SQLite or etcd, and an election built on them.
@@ -44,6 +45,7 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 - [busiest-hour](busiest-hour.md): who gets the processors when queries overlap.
 - [shared-scans](shared-scans.md): why waiting queries do not share a scan.
 - [links](links.md): threads for gates, an imitated delay, and 40 ms of entropy.
+- [operating](operating.md): telling which party is slow, and stopping a node.
 - [identity-and-audit](identity-and-audit.md): letting people in, and writing down what they ask.
 - [postgresql-catalog](postgresql-catalog.md): what clients ask before they ask anything.
 

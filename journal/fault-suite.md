@@ -55,12 +55,35 @@ Reading the code for the first of those showed two more:
 - **That a full disk ends when there is room again.** SeaweedFS went on failing some writes, with "no space left",
   for minutes, until it was restarted. Trefoil answered those uploads with exit 3.
 
+## Why uploads starved
+
+An upload could wait 102 s in `--seed 2 --burst 3`. We blamed the faults, and the logs showed two other causes.
+
+- **Priority.** Checks and merges ran at the lowest priority, and on a saturated machine got next to nothing. With a load average over
+  100 on 24 cores, the first load of 20,000 rows took 45 s *with no fault at all*, and merges took 15 to 47 s. Those with under 9 s of
+  planned work now run at an ordinary priority, since they can hardly delay a query. A large merge still yields to queries.
+- **A question that was not asked again.** With that mended, one stall of 60 s was left. A party gave its shares of a check's bit, and
+  then restarted. Another still needed it to run the check, but had its answer and never asked again. So that job waited out its
+  patience, and the merge waited for that job. A party that is done is now asked again until all three are.
+
+| same seed, suite unchanged | first load | uploads in the storm: median | longest |
+| --- | --- | --- | --- |
+| before | 45 s | 38 s | 94 s |
+| priority | 6.3 s | 15 s | 68 s |
+
+The load from other work was not controlled: it was 85 to 150 in the first run, and 60 to 100 in the second.
+
+## The false alarm of a lost object
+
+On separate machines, all three coordinators had logged "no sound copy" for timelines that were rightly deleted. A merge that was called
+off lost its watcher, but a background job stays open for a minute so that a successor can take it up. So it ran on, beside the merge
+that replaced it, and could read the old timeline after that was deleted. This comes from reading the code, as the message did not
+recur here; but one run had four merges called off while they ran. Such a job is now closed at once. And an object that no party
+has any use for raises no alarm, which has a test.
+
 ## Still open
 
-- In the unbroken storm an upload can wait for nearly the whole run (91 s with seed 1), which is near the limit of
-  120 s. The client waits for as long as the parties say that they are working.
-- In the run on separate machines, coordinators logged "its other holder has no sound copy" for objects of some old
-  timelines, at all three parties for at least two of them. No call failed by it. It looks like a leftover job that reads a
-  timeline which was rightly deleted, and so a false alarm, but that was not traced.
+- Faults that never let up can still hold an upload back for as long as they last. The client waits for as long as the parties say
+  that they are working.
 - If a store is emptied between the end of a merge and its signing, the four tries fail within seconds, since the new
   timeline is not made again. The hospitals can get exit 3, and their next try succeeds.

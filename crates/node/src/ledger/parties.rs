@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, try_join3};
+use futures::future::{BoxFuture, select_all};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trefoil_store::commit::PROPOSER;
@@ -15,7 +15,7 @@ use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError, rpc};
 
 use super::check::CheckOrder;
 use super::merge::MergeOrder;
-use super::{Ledger, RETRY_PAUSE};
+use super::{Ledger, POLL, RETRY_PAUSE};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Enough for a part of an object on a slow, busy link.
@@ -118,20 +118,34 @@ impl Ledger {
 
     /// Asks all three until each is done or one has failed. A party that is out of reach is waited
     /// for: nothing can be done without it, and hospitals notice its absence for themselves.
+    ///
+    /// A party that is done is asked again until the others are. If it has restarted meanwhile, it
+    /// knows nothing of a job that they still need it for, and only the question tells it.
     pub(super) async fn poll_all<T: DeserializeOwned>(
         self: &Arc<Self>,
         request: &Request,
     ) -> Result<[T; PARTIES], Failure> {
-        let poll = |party| async move {
+        let answers = &parking_lot::Mutex::new([const { None }; PARTIES]);
+        let poll = |party: Party| async move {
             loop {
-                match self.reach(party, request).await.map(Result::transpose) {
-                    Ok(Some(ending)) => return ending,
-                    Ok(None) => {}
-                    Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
+                let Ok(answer) = self.reach::<Option<T>>(party, request).await else {
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                    continue;
+                };
+                let is_done = {
+                    let mut answers = answers.lock();
+                    answers[party] = answer?;
+                    if answers.iter().all(Option::is_some) {
+                        return Ok(answers.each_mut().map(|answer| answer.take().expect("all are there")));
+                    }
+                    answers[party].is_some()
+                };
+                if is_done {
+                    tokio::time::sleep(POLL).await;
                 }
             }
         };
-        try_join3(poll(0), poll(1), poll(2)).await.map(Into::into)
+        select_all((0..PARTIES).map(|party| Box::pin(poll(party)))).await.0
     }
 
     /// The other two parties.
