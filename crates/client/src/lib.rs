@@ -5,6 +5,7 @@ pub mod errands;
 pub mod explain;
 pub mod export;
 pub mod files;
+pub mod notes;
 pub mod query;
 pub mod synth;
 pub mod upload;

@@ -1,54 +1,82 @@
 //! Errors with PostgreSQL's SQLSTATE codes.
 
 use std::fmt::Display;
+use std::ops::Range;
 
 use pgwire::error::{ErrorInfo, PgWireError};
 use trefoil_client::query::QueryError;
 use trefoil_client::upload::Failure;
 
+/// The network is unavailable.
 pub const CONNECTION_FAILURE: &str = "08006";
 pub const NOT_SUPPORTED: &str = "0A000";
 pub const DATA_EXCEPTION: &str = "22000";
 pub const READ_ONLY: &str = "25006";
+pub const DEPENDENT_OBJECTS: &str = "2BP01";
 /// The class "syntax error or access rule violation".
 pub const BAD_QUERY: &str = "42000";
 pub const UNDEFINED_OBJECT: &str = "42704";
 pub const DUPLICATE_TABLE: &str = "42P07";
+pub const IO_ERROR: &str = "58030";
+/// Tampering was detected.
 pub const DATA_CORRUPTED: &str = "XX001";
 
 /// A statement's failure.
 #[derive(Debug)]
-pub struct Error(Box<ErrorInfo>);
+pub struct Error {
+    /// Its SQLSTATE.
+    pub code: &'static str,
+    /// What is wrong.
+    pub message: String,
+    /// How to mend it.
+    pub hint: Option<String>,
+    /// The bytes of the statement that are at fault.
+    pub span: Option<Range<usize>>,
+    /// Where they begin, in characters from 1.
+    position: Option<usize>,
+}
 
 impl Error {
-    pub fn new(code: &str, message: impl Display) -> Error {
-        Error(Box::new(ErrorInfo::new("ERROR".into(), code.into(), message.to_string())))
+    pub(crate) fn new(code: &'static str, message: impl Display) -> Error {
+        Error { code, message: message.to_string(), hint: None, span: None, position: None }
     }
 
     /// The failure of a query that was sent with `prefix_len` bytes before the client's own `text`.
-    pub fn of_query(error: QueryError, prefix_len: usize, text: &str) -> Error {
+    pub(crate) fn of_query(error: QueryError, prefix_len: usize, text: &str) -> Error {
         let code = match &error {
             QueryError::Sql { .. } | QueryError::Failed(Failure::Refused(_)) => BAD_QUERY,
             QueryError::Data(_) => DATA_EXCEPTION,
             QueryError::Failed(Failure::Unavailable(_)) => CONNECTION_FAILURE,
             QueryError::Failed(Failure::Tampered(_)) => DATA_CORRUPTED,
         };
-        let Error(mut info) = Error::new(code, &error);
-        if let QueryError::Sql { span, help, .. } = error {
-            let before = span.and_then(|span| text.get(..span.start.checked_sub(prefix_len)?));
-            (info.position, info.hint) =
-                (before.map(|before| (before.chars().count() + 1).to_string()), help);
-        }
-        Error(info)
+        let QueryError::Sql { message, span, help } = error else { return Error::new(code, error) };
+        let own =
+            |span: Range<usize>| Some(span.start.checked_sub(prefix_len)?..span.end.checked_sub(prefix_len)?);
+        let span = span.and_then(own).filter(|span| text.get(span.clone()).is_some());
+        let position = span.as_ref().map(|span| text[..span.start].chars().count() + 1);
+        Error { code, message, hint: help, span, position }
     }
 
-    pub fn into_info(self) -> Box<ErrorInfo> {
-        self.0
+    /// The same, for one who is shown another text.
+    pub fn without_place(self) -> Error {
+        Error { span: None, position: None, ..self }
+    }
+
+    pub(crate) fn into_info(self) -> Box<ErrorInfo> {
+        let mut info = ErrorInfo::new("ERROR".into(), self.code.into(), self.message);
+        (info.position, info.hint) = (self.position.map(|position| position.to_string()), self.hint);
+        Box::new(info)
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Error {
+        Error::new(IO_ERROR, error)
     }
 }
 
 impl From<Error> for PgWireError {
     fn from(error: Error) -> PgWireError {
-        PgWireError::UserError(error.0)
+        PgWireError::UserError(error.into_info())
     }
 }

@@ -3,6 +3,7 @@
 //! Results exist in the clear only where the client puts them together, so this runs beside the
 //! researcher's tools, listens on loopback alone, and asks for a password. Queries on the network's
 //! tables go to the three parties. Questions about the schema are answered here, from the profile.
+//! A [`Session`] knows nothing of the wire, and serves `trefoil shell` too.
 
 mod catalog;
 mod error;
@@ -10,6 +11,7 @@ mod handlers;
 mod session;
 mod text;
 mod values;
+mod views;
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -18,12 +20,12 @@ use std::time::Duration;
 
 use pgwire::api::ConnectionManager;
 use tokio::net::TcpListener;
-use trefoil_schema::Schema;
-use trefoil_wire::Profile;
 
-use catalog::Catalog;
+pub use error::{CONNECTION_FAILURE, DATA_CORRUPTED, Error};
 use handlers::{Handlers, Secret};
-use session::{Network, Session};
+pub use session::{Network, Outcome, Session};
+pub use text::Text;
+pub use views::View;
 
 /// A listening proxy.
 pub struct Proxy {
@@ -34,11 +36,10 @@ pub struct Proxy {
 
 impl Proxy {
     /// Listens on `port` of 127.0.0.1, or on a free one if that is 0. Any user name will do.
-    pub async fn bind(profile: Profile, schema: Schema, password: &str, port: u16) -> io::Result<Proxy> {
-        let catalog = Catalog::new(&schema).map_err(io::Error::other)?;
+    pub async fn bind(network: Network, password: &str, port: u16) -> io::Result<Proxy> {
         Ok(Proxy {
             listener: TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await?,
-            network: Arc::new(Network { profile, schema, catalog }),
+            network: Arc::new(network),
             secret: Arc::new(Secret::new(password).map_err(io::Error::other)?),
         })
     }

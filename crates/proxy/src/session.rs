@@ -1,22 +1,25 @@
-//! One connection's statements, settings and temporary views.
+//! One connection's statements and settings.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use trefoil_client::explain;
-use trefoil_client::query::{self, Progress, QueryError};
+use trefoil_client::notes::Notes;
+use trefoil_client::query::{self, Progress};
 use trefoil_operators::{Heading, Kind, Rows};
 use trefoil_schema::{Datum, Schema};
-use trefoil_sql::SqlError;
 use trefoil_wire::Profile;
 
-use crate::catalog::{Catalog, SERVER_VERSION};
-use crate::error::{DUPLICATE_TABLE, Error, NOT_SUPPORTED, READ_ONLY, UNDEFINED_OBJECT};
+use crate::catalog::{self, SERVER_VERSION};
+use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED, READ_ONLY, UNDEFINED_OBJECT};
 use crate::text::Text;
+use crate::views::{self, View, Views};
 
 /// The settings that are sent along with each query. Drivers set many others, which change nothing here.
 const QUERY_SETTINGS: [&str; 2] = ["join_rows", "small_cells"];
+/// The number of the kept snapshot that queries read. It is no part of their text, but is signed with it.
+const SNAPSHOT: &str = "snapshot";
 const FIXED_SETTINGS: [(&str, &str); 9] = [
     ("client_encoding", "UTF8"),
     ("datestyle", "ISO, YMD"),
@@ -32,29 +35,42 @@ const FIXED_SETTINGS: [(&str, &str); 9] = [
 
 /// What all connections share.
 pub struct Network {
+    /// The researcher's credentials.
     pub profile: Profile,
+    /// The tables in that profile.
     pub schema: Schema,
-    pub catalog: Catalog,
+    /// Where the lasting views are.
+    pub notes: Notes,
 }
 
+/// What a statement gives.
 pub enum Outcome {
+    /// A table.
     Rows(Rows),
-    /// With the command's tag.
+    /// Only the command's tag.
     Done(&'static str),
+    /// A transaction has begun, which changes nothing.
     Began,
+    /// It has ended, with this tag.
     Ended(&'static str),
 }
 
+/// One connection.
 pub struct Session {
     network: Arc<Network>,
     settings: Mutex<BTreeMap<String, String>>,
-    /// Each view's name and its text as a common table expression, oldest first.
-    views: Mutex<Vec<(String, String)>>,
+    views: Views,
 }
 
 impl Session {
+    /// With no settings and no temporary views.
     pub fn new(network: Arc<Network>) -> Session {
-        Session { network, settings: Mutex::default(), views: Mutex::default() }
+        Session { views: Views::new(network.notes.clone()), network, settings: Mutex::default() }
+    }
+
+    /// The lasting views, and this session's temporary ones.
+    pub fn views(&self) -> Result<Vec<View>, Error> {
+        self.views.all()
     }
 
     /// The columns that `statement` would return. Nothing is sent to the parties.
@@ -64,22 +80,24 @@ impl Session {
             "show" => Ok(self.show(&text)?.columns),
             "explain" => Ok(one_column("QUERY PLAN", []).columns),
             "" | "select" | "with" | "values" if !statement.is_empty() => {
-                match self.network.catalog.answer(statement) {
+                let (schema, views) = (&self.network.schema, self.views()?);
+                match catalog::answer(statement, schema, &views) {
                     Some(rows) => Ok(rows?.columns),
-                    None => self.columns(&text),
+                    None => views::columns(&views, &text, schema),
                 }
             }
             _ => Ok(Vec::new()),
         }
     }
 
+    /// Runs one statement. Dropping the future cancels it on the cluster.
     pub async fn execute(&self, statement: &str, progress: impl FnMut(Progress)) -> Result<Outcome, Error> {
-        let text = Text::new(statement)?;
+        let (text, schema) = (Text::new(statement)?, &self.network.schema);
         Ok(match (text.word(0).as_str(), text.word(1).as_str()) {
             ("" | "select" | "with" | "values", _) => Outcome::Rows(self.select(&text, progress).await?),
             ("explain", _) => Outcome::Rows(self.explain(&Text::new(text.from(1))?).await?),
             ("show", _) => Outcome::Rows(self.show(&text)?),
-            ("set" | "reset", _) => self.set(&text),
+            ("set" | "reset", _) => self.set(&text)?,
             ("begin" | "start", _) => Outcome::Began,
             ("commit" | "end", _) => Outcome::Ended("COMMIT"),
             ("rollback", "to") => Outcome::Done("ROLLBACK"),
@@ -87,11 +105,8 @@ impl Session {
             ("savepoint", _) => Outcome::Done("SAVEPOINT"),
             ("release", _) => Outcome::Done("RELEASE"),
             ("deallocate", _) => Outcome::Done("DEALLOCATE"),
-            ("create", "temp" | "temporary") if text.word(2) == "view" => self.create_view(&text)?,
-            ("create", _) => {
-                return Err(Error::new(NOT_SUPPORTED, "only CREATE TEMPORARY VIEW is supported"));
-            }
-            ("drop", "view") => self.drop_view(&text)?,
+            ("create", _) => self.views.create(&text, schema).map(|()| Outcome::Done("CREATE VIEW"))?,
+            ("drop", "view") => self.views.drop(&text, schema).map(|()| Outcome::Done("DROP VIEW"))?,
             ("insert" | "update" | "delete" | "copy" | "truncate" | "alter" | "drop", _) => {
                 return Err(Error::new(
                     READ_ONLY,
@@ -105,16 +120,18 @@ impl Session {
     }
 
     async fn select(&self, text: &Text<'_>, progress: impl FnMut(Progress)) -> Result<Rows, Error> {
-        if let Some(rows) = self.network.catalog.answer(text.text) {
+        let views = self.views()?;
+        if let Some(rows) = catalog::answer(text.text, &self.network.schema, &views) {
             return rows;
         }
-        let (sql, prefix_len) = self.spelled_out(text, self.settings_text());
-        let answer = query::run(&self.network.profile, &sql, None, progress).await;
+        let (sql, prefix_len) = views::spelled_out(&views, text, &self.settings_text());
+        let pinned = self.settings.lock().get(SNAPSHOT).and_then(|number| number.parse().ok());
+        let answer = query::run(&self.network.profile, &sql, pinned, progress).await;
         Ok(answer.map_err(|error| Error::of_query(error, prefix_len, text.text))?.rows)
     }
 
     async fn explain(&self, text: &Text<'_>) -> Result<Rows, Error> {
-        let (sql, _) = self.spelled_out(text, self.settings_text());
+        let (sql, _) = views::spelled_out(&self.views()?, text, &self.settings_text());
         let forecast = explain::run(&self.network.profile, &sql).await;
         let description = forecast
             .map_err(|error| Error::of_query(error, usize::MAX, ""))?
@@ -122,44 +139,28 @@ impl Session {
         Ok(one_column("QUERY PLAN", description.lines()))
     }
 
-    fn columns(&self, text: &Text<'_>) -> Result<Vec<Heading>, Error> {
-        let (sql, prefix_len) = self.spelled_out(text, String::new());
-        let parsed =
-            trefoil_sql::parse(&self.network.schema, &sql).map_err(|SqlError { message, span, help }| {
-                Error::of_query(QueryError::Sql { message, span, help }, prefix_len, text.text)
-            });
-        Ok(parsed?.fields.iter().map(Heading::of).collect())
-    }
-
-    /// The query with the views that it may use, and the length of all that comes before its own text.
-    fn spelled_out(&self, query: &Text<'_>, settings: String) -> (String, usize) {
-        let (mut words, mut used) = (query.words(), Vec::new());
-        for (name, definition) in self.views.lock().iter().rev() {
-            if words.contains(name) {
-                words.extend(Text::new(definition).iter().flat_map(Text::words));
-                used.insert(0, definition.clone());
-            }
-        }
-        let (open, close) = if used.is_empty() {
-            (String::new(), "")
-        } else {
-            (format!("WITH {} (", used.join(", ")), "\n)")
-        };
-        (format!("{settings}{open}{}{close}", query.text), settings.len() + open.len())
-    }
-
     fn settings_text(&self) -> String {
-        self.settings.lock().iter().map(|(name, value)| format!("SET {name} = {value}; ")).collect()
+        let settings = self.settings.lock();
+        let sent = settings.iter().filter(|(name, _)| *name != SNAPSHOT);
+        sent.map(|(name, value)| format!("SET {name} = {value}; ")).collect()
     }
 
-    fn set(&self, text: &Text<'_>) -> Outcome {
-        let (name, value, mut settings) = (text.word(1), text.from(3), self.settings.lock());
-        if value.is_empty() || text.word(3) == "default" {
+    /// `SET [SESSION] name = value`, or `RESET name`.
+    fn set(&self, text: &Text<'_>) -> Result<Outcome, Error> {
+        let at = if matches!(text.word(1).as_str(), "session" | "local") { 2 } else { 1 };
+        let (name, value, mut settings) = (text.word(at), text.from(at + 2), self.settings.lock());
+        // A slip here must not leave a query on another snapshot than was meant.
+        if name == SNAPSHOT && text.word(0) == "set" && text.word(at + 2) != "default" {
+            let number = value.trim_matches('\'').parse::<u64>().ok().filter(|_| text.word(1) != "local");
+            let number =
+                number.ok_or_else(|| Error::new(BAD_QUERY, "write SET snapshot = N, or RESET snapshot"))?;
+            settings.insert(name, number.to_string());
+        } else if value.is_empty() || text.word(at + 2) == "default" {
             settings.retain(|known, _| *known != name && name != "all");
         } else if QUERY_SETTINGS.contains(&name.as_str()) {
             settings.insert(name, value.to_owned());
         }
-        Outcome::Done("SET")
+        Ok(Outcome::Done("SET"))
     }
 
     fn show(&self, text: &Text<'_>) -> Result<Rows, Error> {
@@ -169,34 +170,6 @@ impl Session {
         let value = value
             .ok_or_else(|| Error::new(UNDEFINED_OBJECT, format!("the setting \"{name}\" is not set")))?;
         Ok(one_column(&name, [value]))
-    }
-
-    /// `CREATE TEMPORARY VIEW name [(columns)] AS query`.
-    fn create_view(&self, text: &Text<'_>) -> Result<Outcome, Error> {
-        let (name, keyword) = (text.word(3), text.words().iter().position(|word| word == "as").unwrap_or(0));
-        if self.views.lock().iter().any(|view| view.0 == name)
-            || self.network.schema.table_number(&name).is_some()
-        {
-            return Err(Error::new(DUPLICATE_TABLE, format!("relation \"{name}\" already exists")));
-        }
-        let (head, query) = (text.from(3), text.from(keyword + 1));
-        let definition = format!("{} ({query}\n)", head.strip_suffix(query).unwrap_or_default());
-        self.columns(&Text::new(&format!(
-            "WITH {definition} SELECT * FROM \"{}\"",
-            name.replace('"', "\"\"")
-        ))?)?;
-        self.views.lock().push((name, definition));
-        Ok(Outcome::Done("CREATE VIEW"))
-    }
-
-    /// `DROP VIEW [IF EXISTS] name`.
-    fn drop_view(&self, text: &Text<'_>) -> Result<Outcome, Error> {
-        let is_optional = text.word(2) == "if";
-        let (name, mut views) = (text.word(if is_optional { 4 } else { 2 }), self.views.lock());
-        if views.extract_if(.., |view| view.0 == name).count() == 0 && !is_optional {
-            return Err(Error::new(UNDEFINED_OBJECT, format!("view \"{name}\" does not exist")));
-        }
-        Ok(Outcome::Done("DROP VIEW"))
     }
 }
 

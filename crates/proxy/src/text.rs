@@ -9,11 +9,12 @@ use crate::error::{BAD_QUERY, Error};
 
 /// SQL text, and the place of each token that is not space or a comment.
 pub struct Text<'a> {
-    pub text: &'a str,
+    pub(crate) text: &'a str,
     tokens: Vec<(Token, Range<usize>)>,
 }
 
 impl<'a> Text<'a> {
+    /// Fails if a string, a name or a comment is left open.
     pub fn new(text: &'a str) -> Result<Text<'a>, Error> {
         let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location();
         let tokens = tokens.map_err(|error| Error::new(BAD_QUERY, error))?;
@@ -43,6 +44,11 @@ impl<'a> Text<'a> {
     pub fn statements(&self) -> impl Iterator<Item = &'a str> {
         let statements = self.tokens.split(|(token, _)| *token == Token::SemiColon);
         statements.filter_map(|tokens| Some(&self.text[tokens.first()?.1.start..tokens.last()?.1.end]))
+    }
+
+    /// Whether no statement has been begun and not ended.
+    pub fn is_finished(&self) -> bool {
+        self.tokens.last().is_none_or(|(token, _)| *token == Token::SemiColon)
     }
 
     /// Token number `index` as a name: folded to lower case unless it is quoted. Empty if it is no word.

@@ -20,18 +20,21 @@ const NEGATIVE: u16 = 0x4000;
 
 pub fn fields(columns: &[Heading], format: &Format) -> Vec<FieldInfo> {
     let field = |(index, column): (usize, &Heading)| {
-        let ty = match column.kind {
-            Kind::Boolean => Type::BOOL,
-            Kind::Integer => Type::INT8,
-            Kind::Decimal { .. } => Type::NUMERIC,
-            Kind::Double => Type::FLOAT8,
-            Kind::Date => Type::DATE,
-            Kind::Timestamp => Type::TIMESTAMP,
-            Kind::Text => Type::TEXT,
-        };
-        FieldInfo::new(column.name.clone(), None, None, ty, format_of(format, index))
+        FieldInfo::new(column.name.clone(), None, None, type_of(column.kind), format_of(format, index))
     };
     columns.iter().enumerate().map(field).collect()
+}
+
+pub fn type_of(kind: Kind) -> Type {
+    match kind {
+        Kind::Boolean => Type::BOOL,
+        Kind::Integer => Type::INT8,
+        Kind::Decimal { .. } => Type::NUMERIC,
+        Kind::Double => Type::FLOAT8,
+        Kind::Date => Type::DATE,
+        Kind::Timestamp => Type::TIMESTAMP,
+        Kind::Text => Type::TEXT,
+    }
 }
 
 /// A client may name too few formats.

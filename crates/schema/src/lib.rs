@@ -83,6 +83,17 @@ impl Schema {
         self.tables.iter().chain(self.references.iter().map(|reference| &reference.table))
     }
 
+    /// The name of the column that says which patient a row is about: the key of the first index.
+    pub fn patient_column(&self) -> Option<&str> {
+        self.tables.iter().find_map(|table| Some(table.columns[table.key_column?].name.as_str()))
+    }
+
+    /// Whether the disclosure policy keeps a column's values from being shown or tested.
+    pub fn is_identifier(&self, column: &Column) -> bool {
+        Some(column.name.as_str()) == self.patient_column()
+            || column.ty == Type::BigInt && column.name.ends_with("_id")
+    }
+
     /// Where a table's rows lie among the planes of its family.
     pub fn table_layout(&self, table: usize) -> &TableLayout {
         self.families[self.tables[table].family].layout.member(table)

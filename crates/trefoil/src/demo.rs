@@ -12,9 +12,10 @@ use trefoil_wire::Profile;
 
 use crate::dev::{self, Folder};
 use crate::failure::{Blame, Exit, Failure};
+use crate::files::network_of;
 use crate::output::{self, Format};
 use crate::progress::Line;
-use crate::query;
+use crate::{console, query};
 
 const QUERY: &str = include_str!("../../../workload/queries/cohort/drug_after_diagnosis.sql");
 const HOSPITALS: u32 = 18;
@@ -27,6 +28,9 @@ pub struct Arguments {
     /// Delay between the parties, each way
     #[arg(long, value_name = "MS", default_value_t = 5)]
     delay_ms: u16,
+    /// Then serve the web console on this network, until Ctrl-C
+    #[arg(long)]
+    console: bool,
 }
 
 pub async fn run(arguments: Arguments) -> Result<(), Failure> {
@@ -36,6 +40,10 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     let outcome = tokio::select! {
         outcome = journey(&arguments, &folder, &files) => outcome,
         _ = tokio::signal::ctrl_c() => Err(Failure::new(Exit::Interrupted, "the demo was interrupted")),
+    };
+    let outcome = match outcome {
+        Ok(()) if arguments.console => explore(&folder).await,
+        ended => ended,
     };
     let stopped = dev::down(&folder).await;
     outcome.and(stopped)?;
@@ -83,6 +91,14 @@ async fn journey(arguments: &Arguments, folder: &Folder, files: &Path) -> Result
     }
     println!("The answer equals the one computed in the clear from the same records.");
     Ok(())
+}
+
+async fn explore(folder: &Folder) -> Result<(), Failure> {
+    println!();
+    tokio::select! {
+        failed = console::serve(network_of(&folder.profile("researcher"))?, 0) => failed,
+        _ = tokio::signal::ctrl_c() => Ok(()),
+    }
 }
 
 async fn step<T>(title: &str, work: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {

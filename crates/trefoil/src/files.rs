@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use trefoil_client::notes::Notes;
+use trefoil_proxy::Network;
 use trefoil_wire::Profile;
 
 use crate::failure::{Blame, Failure};
@@ -33,6 +35,12 @@ pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), Failure> {
     write().or_bad_input(path.display())
 }
 
+/// A researcher's profile, with its tables and the researcher's notes.
+pub fn network_of(path: &Path) -> Result<Network, Failure> {
+    let profile = Profile::load(path)?;
+    Ok(Network { schema: trefoil_client::schema_of(&profile)?, profile, notes: Notes::beside(path) })
+}
+
 /// The option by which a client says who it is.
 #[derive(clap::Args)]
 pub struct ProfileOption {
@@ -44,5 +52,9 @@ pub struct ProfileOption {
 impl ProfileOption {
     pub fn load(&self) -> Result<Profile, Failure> {
         Ok(Profile::load(&self.profile)?)
+    }
+
+    pub fn network(&self) -> Result<Network, Failure> {
+        network_of(&self.profile)
     }
 }

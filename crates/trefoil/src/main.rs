@@ -1,6 +1,7 @@
 //! The `trefoil` command. Results go to standard output; progress and errors go to standard error.
 
 mod audit;
+mod console;
 mod demo;
 mod dev;
 mod explain;
@@ -14,6 +15,7 @@ mod proxy;
 mod query;
 mod serve;
 mod setup;
+mod shell;
 mod status;
 mod synth;
 
@@ -49,6 +51,10 @@ enum Command {
     Snapshots(keeping::Snapshots),
     /// Show a query's plan and what it will cost, without running it
     Explain(explain::Arguments),
+    /// Ask queries at a prompt
+    Shell(ProfileOption),
+    /// Serve a web page on this machine, with a cohort builder and an SQL editor
+    Console(console::Arguments),
     /// Serve PostgreSQL clients on this machine
     Proxy(proxy::Arguments),
     /// Upload a hospital's batch, all or nothing
@@ -94,6 +100,8 @@ impl Command {
             Command::Discard(arguments) => keeping::discard(arguments).await,
             Command::Snapshots(command) => keeping::snapshots(command).await,
             Command::Explain(arguments) => explain::run(arguments).await,
+            Command::Shell(profile) => shell::run(profile).await,
+            Command::Console(arguments) => console::run(arguments).await,
             Command::Proxy(arguments) => proxy::run(arguments).await,
             Command::Upload(arguments) => hospital::upload(arguments).await,
             Command::Batches(arguments) => hospital::batches(arguments).await,

@@ -25,10 +25,9 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     let password = password.ok_or_else(|| {
         Failure::bad_input(format!("set {PASSWORD} to the password that clients must give"))
     })?;
-    let profile = arguments.profile.load()?;
-    let schema = trefoil_client::schema_of(&profile)?;
+    let network = arguments.profile.network()?;
     let about = format!("port {}", arguments.port);
-    let proxy = Proxy::bind(profile, schema, &password, arguments.port).await.or_bad_input(&about)?;
+    let proxy = Proxy::bind(network, &password, arguments.port).await.or_bad_input(&about)?;
     eprintln!("Serving PostgreSQL clients on {}", proxy.address().or_unavailable(&about)?);
     proxy.serve().await;
     Ok(())

@@ -44,7 +44,7 @@ impl Drop for Proxy {
 }
 
 #[test]
-fn psql_python_and_jdbc() {
+fn psql_python_r_and_jdbc() {
     let network = Network::loaded(&[]);
     let proxy = Proxy::start(&network);
 
@@ -58,6 +58,39 @@ fn psql_python_and_jdbc() {
     assert!(stranger.code == Some(2) && stranger.stdout.is_empty(), "{stranger:?}");
 
     Ended::of(proxy.client("python3").arg("analysis.py")).succeeds();
+    Ended::of(proxy.client("Rscript").arg("analysis.R")).succeeds();
     Ended::of(proxy.client("java").args(["-cp", "/usr/share/java/postgresql.jar", "Analysis.java"]))
         .succeeds();
+
+    network.kill(|node| node["role"] == "worker" && node["party"] == 1);
+    Ended::of(proxy.client("python3").arg("cancel.py")).succeeds();
+}
+
+#[test]
+fn a_lasting_view_and_a_kept_snapshot_serve_the_proxy_and_the_shell() {
+    let network = Network::loaded(&[]);
+    Ended::of(&mut network.client("snapshots keep", "researcher")).succeeds();
+    network.upload(1, "second", "4,1,2022-01-01,a,7\n").succeeds();
+    let first = Proxy::start(&network);
+    first.psql("CREATE VIEW paid AS SELECT * FROM visits WHERE cost > 50").succeeds();
+    first.psql("CREATE VIEW payers AS SELECT DISTINCT person FROM paid").succeeds();
+    first.psql("CREATE OR REPLACE VIEW paid AS SELECT * FROM visits WHERE cost > 1").succeeds();
+    first.psql("DROP VIEW paid").fails(1, &["depends"]);
+    first.psql("CREATE VIEW visits AS SELECT 1").fails(1, &["already exists"]);
+    drop(first);
+
+    let proxy = Proxy::start(&network);
+    assert_eq!(proxy.psql("\\dv").succeeds(), "public|paid|view|trefoil\npublic|payers|view|trefoil\n");
+    assert_eq!(proxy.psql("\\d payers").succeeds(), "person|bigint|||\n");
+    assert_eq!(proxy.psql("SET snapshot = 2; SELECT COUNT(*) FROM payers").succeeds(), "SET\n1\n");
+    proxy.psql("SET snapshot = yesterday").fails(1, &["SET snapshot = N"]);
+
+    let shell = |script: &str| {
+        let script = std::fs::File::open(network.write("script.sql", script)).unwrap();
+        Ended::of(network.client("shell", "researcher").stdin(script))
+    };
+    let script = "\\format csv\nSELECT COUNT(*) AS \"a;\"\n  FROM payers; SET snapshot = 2;\nSELECT COUNT(*) AS b FROM payers";
+    assert_eq!(shell(script).succeeds(), "a;\n2\nb\n1\n");
+    assert!(shell("\\d visits").succeeds().contains("one of 'a', 'b,c', 'icu'"));
+    shell("SELECT wards FROM paid;\nSELECT 1;").fails(2, &["wards", "here"]);
 }

@@ -3,20 +3,9 @@
 //! Since the only other thing allowed is to copy one, no disguise can get its value into a column that is
 //! not known to be an identifier.
 
-use trefoil_schema::Column;
 use trefoil_sql::{Aggregate, AggregateFunction, Constant, Function, WindowFunction};
 
 use super::*;
-
-/// The name of the column that says which patient a row is about: the key of the first index.
-pub(super) fn patient_column(schema: &Schema) -> Option<&str> {
-    schema.tables.iter().find_map(|table| Some(table.columns[table.key_column?].name.as_str()))
-}
-
-fn is_identifier(column: &Column, schema: &Schema) -> bool {
-    Some(column.name.as_str()) == patient_column(schema)
-        || column.ty == trefoil_schema::Type::BigInt && column.name.ends_with("_id")
-}
 
 pub(super) fn misuse(name: &str, how: &str) -> PlanError {
     let help = format!("{name} may be joined on, partitioned by and counted, and nothing more");
@@ -31,7 +20,7 @@ impl<'a> Guard<'a> {
             Rel::Scan { table, columns } => {
                 let stored =
                     columns.iter().map(|&(id, place)| (id, &self.schema.tables[*table].columns[place]));
-                let found = stored.filter(|(_, column)| is_identifier(column, self.schema));
+                let found = stored.filter(|(_, column)| self.schema.is_identifier(column));
                 made.extend(found.map(|(id, column)| (id, Some(column.name.as_str()))));
             }
             Rel::Project { columns, .. } => made = each(columns, |value| self.identifier_in(value))?,

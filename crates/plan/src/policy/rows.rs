@@ -6,7 +6,6 @@
 
 use trefoil_sql::{Aggregate, AggregateFunction, Function, Type};
 
-use super::identifiers::patient_column;
 use super::*;
 
 /// A patient whom a row tells about.
@@ -90,7 +89,7 @@ impl Guard<'_> {
     /// Reads the patient, whether or not the query does.
     fn scan(&mut self, table: usize, columns: &mut Vec<(ColumnId, usize)>) -> Vec<Patient> {
         let table = &self.schema.tables[table];
-        let Some(place) = patient_column(self.schema).and_then(|name| table.column_number(name)) else {
+        let Some(place) = self.schema.patient_column().and_then(|name| table.column_number(name)) else {
             return Vec::new();
         };
         let read = columns.iter().find(|(_, read)| *read == place).map(|(id, _)| *id);

@@ -6,7 +6,6 @@ mod translate;
 
 use std::collections::HashMap;
 
-use parking_lot::Mutex;
 use pgwire::api::Type as PgType;
 use regex_lite::Regex;
 use rusqlite::functions::FunctionFlags;
@@ -16,6 +15,8 @@ use trefoil_operators::{Heading, Kind, Rows};
 use trefoil_schema::{Datum, Schema, Type};
 
 use crate::error::{Error, NOT_SUPPORTED};
+use crate::values;
+use crate::views::View;
 use translate::{Translation, translate};
 
 /// The PostgreSQL whose catalog this is a part of.
@@ -24,53 +25,66 @@ pub const SERVER_VERSION: &str = "15.0";
 const FIRST_OID: i64 = 16_384;
 
 /// The functions whose value is the same for all arguments. `None` is NULL.
-const CONSTANT_FUNCTIONS: [(&str, Option<&str>); 9] = [
+const CONSTANT_FUNCTIONS: [(&str, Option<&str>); 14] = [
     ("version", Some(concat!("PostgreSQL 15.0 (Trefoil ", env!("CARGO_PKG_VERSION"), ")"))),
     ("current_schema", Some("public")),
     ("current_database", Some("trefoil")),
     ("pg_get_userbyid", Some("trefoil")),
     ("pg_table_is_visible", Some("1")),
     ("pg_type_is_visible", Some("1")),
+    ("pg_collation_is_visible", Some("1")),
+    ("current_setting", None),
     ("pg_get_expr", None),
+    ("pg_get_constraintdef", None),
+    ("pg_get_serial_sequence", None),
+    ("pg_get_indexdef", None),
     ("obj_description", None),
     ("col_description", None),
 ];
 
-pub struct Catalog(Mutex<Connection>);
-
-impl Catalog {
-    pub fn new(schema: &Schema) -> rusqlite::Result<Catalog> {
-        let database = Connection::open_in_memory()?;
-        database.execute_batch(include_str!("tables.sql"))?;
-        for (table, oid) in schema.tables.iter().zip(FIRST_OID..) {
-            database
-                .execute("INSERT INTO pg_class (oid, relname) VALUES (?, ?)", params![oid, table.name])?;
-            for (column, number) in table.columns.iter().zip(1..) {
-                let (ty, modifier) = type_and_modifier(column.ty);
-                database.execute(
-                    "INSERT INTO pg_attribute (attrelid, attnum, attname, atttypid, atttypmod, attnotnull)
-                     VALUES (?, ?, ?, ?, ?, ?)",
-                    params![oid, number, column.name, ty.oid(), modifier, !column.nullable],
-                )?;
-            }
+/// The answer to `sql`, or `None` if it is not a question about the catalog.
+pub fn answer(sql: &str, schema: &Schema, views: &[View]) -> Option<Result<Rows, Error>> {
+    let unsupported =
+        |error| Error::new(NOT_SUPPORTED, format!("this query of the catalog is not supported: {error}"));
+    Some(match translate(sql)? {
+        Translation::Sqlite(sql) => {
+            build(schema, views).and_then(|it| select(&it, &sql)).map_err(unsupported)
         }
-        add_functions(&database)?;
-        database.execute_batch(include_str!("derived.sql"))?;
-        Ok(Catalog(Mutex::new(database)))
-    }
+        Translation::NoRows(names) => Ok(Rows {
+            columns: names.into_iter().map(|name| Heading { name, kind: Kind::Text }).collect(),
+            rows: Vec::new(),
+        }),
+    })
+}
 
-    /// The answer to `sql`, or `None` if it is not a question about the catalog.
-    pub fn answer(&self, sql: &str) -> Option<Result<Rows, Error>> {
-        let unsupported =
-            |error| Error::new(NOT_SUPPORTED, format!("this query of the catalog is not supported: {error}"));
-        Some(match translate(sql)? {
-            Translation::Sqlite(sql) => select(&self.0.lock(), &sql).map_err(unsupported),
-            Translation::NoRows(names) => Ok(Rows {
-                columns: names.into_iter().map(|name| Heading { name, kind: Kind::Text }).collect(),
-                rows: Vec::new(),
-            }),
-        })
+/// It is made for each question, since another connection may have changed the views.
+fn build(schema: &Schema, views: &[View]) -> rusqlite::Result<Connection> {
+    let tables = schema.all_tables().map(|table| {
+        let columns = table.columns.iter().map(|it| (&it.name, type_and_modifier(it.ty), !it.nullable));
+        (&table.name, "r", columns.collect::<Vec<_>>())
+    });
+    let views = views.iter().map(|view| {
+        let columns = view.columns.iter().map(|it| (&it.name, (values::type_of(it.kind), -1), false));
+        (&view.name, "v", columns.collect())
+    });
+    let database = Connection::open_in_memory()?;
+    database.execute_batch(include_str!("tables.sql"))?;
+    for ((name, kind, columns), oid) in tables.chain(views).zip(FIRST_OID..) {
+        database.execute(
+            "INSERT INTO pg_class (oid, relname, relkind) VALUES (?, ?, ?)",
+            params![oid, name, kind],
+        )?;
+        for ((name, (ty, modifier), is_required), number) in columns.into_iter().zip(1..) {
+            database.execute(
+                "INSERT INTO pg_attribute (attrelid, attnum, attname, atttypid, atttypmod, attnotnull)
+                 VALUES (?, ?, ?, ?, ?, ?)",
+                params![oid, number, name, ty.oid(), modifier, is_required],
+            )?;
+        }
     }
+    add_functions(&database)?;
+    database.execute_batch(include_str!("derived.sql"))?;
+    Ok(database)
 }
 
 /// A modifier packs a length, or a precision and a scale, and then adds 4.

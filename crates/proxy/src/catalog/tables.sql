@@ -35,9 +35,20 @@ INSERT INTO pg_type (oid, typname, sql_name) VALUES
 CREATE TABLE pg_catalog.pg_am (oid INTEGER, amname TEXT);
 CREATE TABLE pg_catalog.pg_attrdef (adrelid INTEGER, adnum INTEGER, adbin TEXT);
 CREATE TABLE pg_catalog.pg_collation (oid INTEGER, collname TEXT, collnamespace INTEGER);
+CREATE TABLE pg_catalog.pg_constraint (
+    oid INTEGER, conname TEXT, contype TEXT, conrelid INTEGER, confrelid INTEGER, contypid INTEGER
+);
+CREATE TABLE pg_catalog.pg_enum (enumtypid INTEGER, enumlabel TEXT, enumsortorder INTEGER);
+CREATE TABLE pg_catalog.pg_inherits (inhrelid INTEGER, inhparent INTEGER, inhseqno INTEGER);
+CREATE TABLE pg_catalog.pg_sequence (
+    seqrelid INTEGER, seqstart INTEGER, seqincrement INTEGER, seqmin INTEGER, seqmax INTEGER, seqcache INTEGER,
+    seqcycle BOOLEAN
+);
+CREATE TABLE pg_catalog.pg_tablespace (oid INTEGER, spcname TEXT);
 CREATE TABLE pg_catalog.pg_description (objoid INTEGER, classoid INTEGER, objsubid INTEGER, description TEXT);
 
 CREATE TABLE pg_catalog.pg_tables (schemaname TEXT, tablename TEXT, tableowner TEXT);
+CREATE TABLE pg_catalog.pg_views (schemaname TEXT, viewname TEXT, viewowner TEXT);
 CREATE TABLE information_schema.tables (table_catalog TEXT, table_schema TEXT, table_name TEXT, table_type TEXT);
 CREATE TABLE information_schema.columns (
     table_catalog TEXT, table_schema TEXT, table_name TEXT, column_name TEXT, ordinal_position INTEGER,

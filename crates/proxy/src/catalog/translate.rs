@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use sqlparser::ast::{
-    BinaryOperator, Expr, ObjectName, SelectItem, SetExpr, Statement, TableFactor, visit_expressions,
-    visit_expressions_mut, visit_relations,
+    BinaryOperator, Expr, Ident, Join, JoinOperator, ObjectName, SelectItem, SetExpr, Statement, TableFactor,
+    TableWithJoins, visit_expressions, visit_expressions_mut, visit_relations,
 };
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
@@ -12,12 +12,13 @@ use sqlparser::parser::Parser;
 use super::CONSTANT_FUNCTIONS;
 
 /// Catalogs of things that Trefoil does not have. Queries that start from one are often the most exotic.
-const ALWAYS_EMPTY: [&str; 10] = [
+const ALWAYS_EMPTY: [&str; 11] = [
     "pg_constraint",
     "pg_enum",
     "pg_extension",
     "pg_index",
     "pg_inherits",
+    "pg_opclass",
     "pg_policy",
     "pg_proc",
     "pg_publication",
@@ -70,13 +71,23 @@ fn last_part(name: &ObjectName) -> String {
 }
 
 fn columns_if_empty(body: &SetExpr) -> Option<Vec<String>> {
-    let is_empty = |table: &TableFactor| matches!(table, TableFactor::Table { name, .. } if ALWAYS_EMPTY.contains(&last_part(name).as_str()));
+    let is_empty = |table: &TableFactor| match table {
+        TableFactor::Table { name, .. } => ALWAYS_EMPTY.contains(&last_part(name).as_str()),
+        TableFactor::Derived { subquery, .. } => columns_if_empty(&subquery.body).is_some(),
+        _ => false,
+    };
+    let joins_nothing = |join: &Join| {
+        matches!(join.join_operator, JoinOperator::Join(_) | JoinOperator::Inner(_))
+            && is_empty(&join.relation)
+    };
+    let has_no_rows =
+        |from: &TableWithJoins| is_empty(&from.relation) || from.joins.iter().any(joins_nothing);
     let name = |item: &SelectItem| match item {
         SelectItem::ExprWithAlias { alias, .. } => alias.value.clone(),
         other => other.to_string().rsplit('.').next().unwrap_or_default().to_owned(),
     };
     match body {
-        SetExpr::Select(select) if select.from.iter().any(|from| is_empty(&from.relation)) => {
+        SetExpr::Select(select) if select.from.iter().any(has_no_rows) => {
             Some(select.projection.iter().map(name).collect())
         }
         SetExpr::SetOperation { left, right, .. } => columns_if_empty(right).and(columns_if_empty(left)),
@@ -113,7 +124,12 @@ fn in_sqlite(expression: &Expr) -> Option<Expr> {
         },
         Expr::Function(call) => {
             let mut call = call.clone();
-            call.name.0.drain(..call.name.0.len().saturating_sub(1));
+            let name = match last_part(&call.name).as_str() {
+                "array_agg" => "json_group_array".to_owned(),
+                "json_build_object" => "json_object".to_owned(),
+                other => other.to_owned(),
+            };
+            call.name = vec![Ident::new(name)].into();
             Some(Expr::Function(call))
         }
         _ => None,

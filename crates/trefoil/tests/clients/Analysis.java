@@ -18,6 +18,9 @@ public class Analysis {
             ResultSet tables = connection.getMetaData().getTables(null, "public", "%", new String[] {"TABLE"});
             tables.next();
             expect(tables.getString("TABLE_NAME"), "visits");
+            ResultSet columns = connection.getMetaData().getColumns(null, "public", "visits", "cost");
+            columns.next();
+            expect(columns.getString("TYPE_NAME") + " " + columns.getInt("DECIMAL_DIGITS"), "numeric 2");
         }
     }
 

@@ -32,5 +32,10 @@ with psycopg.connect(autocommit=True) as connection:
 
 engine = sqlalchemy.create_engine("postgresql+psycopg://")
 assert sqlalchemy.inspect(engine).get_table_names() == ["visits"]
+visits = sqlalchemy.Table("visits", sqlalchemy.MetaData(), autoload_with=engine)
+types = [(str(column.type), column.nullable) for column in visits.columns]
+assert types == [("INTEGER", False), ("SMALLINT", False), ("DATE", False), ("VARCHAR(3)", True), ("NUMERIC(6, 2)", True)], types
+dear = sqlalchemy.select(sqlalchemy.func.count().label("n")).where(visits.c.cost > 1, visits.c.ward.in_(["a", "icu"]))
+assert pandas.read_sql(dear, engine).n[0] == 2
 frame = pandas.read_sql("SELECT hospital_id, AVG(cost) AS mean FROM visits GROUP BY 1 ORDER BY 1", engine)
 assert frame.to_dict("list") == {"hospital_id": [1, 2], "mean": [10.5, 49.625]}, frame

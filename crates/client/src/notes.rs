@@ -1,0 +1,65 @@
+//! What a researcher's tools remember between runs: views, and the texts of past queries. Never an answer.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// A folder beside the profile, which only its owner can enter. It is made when first written to.
+#[derive(Clone, Debug)]
+pub struct Notes(PathBuf);
+
+impl Notes {
+    /// For `researcher.toml`, the folder `researcher.notes`.
+    pub fn beside(profile: &Path) -> Notes {
+        Notes(profile.with_extension("notes"))
+    }
+
+    /// Where to write the file with this name.
+    pub fn path(&self, name: &str) -> io::Result<PathBuf> {
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(&self.0)
+            .map_err(|error| about(&self.0, error))?;
+        Ok(self.0.join(name))
+    }
+
+    /// The value in a JSON file, or the default if there is no such file.
+    pub fn read<T: DeserializeOwned + Default>(&self, name: &str) -> io::Result<T> {
+        let path = self.0.join(name);
+        match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
+            read => read
+                .and_then(|bytes| Ok(serde_json::from_slice(&bytes)?))
+                .map_err(|error| about(&path, error)),
+        }
+    }
+
+    /// Changes that value, all at once and durably. Other processes that change it wait their turn.
+    pub fn change<T, R>(&self, name: &str, change: impl FnOnce(&mut T) -> R) -> io::Result<R>
+    where
+        T: DeserializeOwned + Serialize + Default,
+    {
+        let (path, draft) = (self.path(name)?, self.path("draft")?);
+        let folder = File::open(&self.0)?;
+        folder.lock()?;
+        let mut value = self.read(name)?;
+        let result = change(&mut value);
+        let write = || {
+            let mut file = File::create(&draft)?;
+            file.write_all(&serde_json::to_vec_pretty(&value)?)?;
+            file.sync_all()?;
+            fs::rename(&draft, &path)?;
+            folder.sync_all()
+        };
+        write().map(|()| result).map_err(|error| about(&path, error))
+    }
+}
+
+fn about(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}

@@ -1,0 +1,61 @@
+// A cohort's answer: how many patients each step leaves, and the strata of those who remain.
+
+import { canvas, COLOURS, saveChart, WIDTH } from "./chart.js";
+import { button, card, h, svg } from "./dom.js";
+import { count, shorten } from "./format.js";
+import { chartCard, tableCard } from "./results.js";
+
+const ROW = 52;
+const BAR = { left: 32, width: WIDTH - 32 - 150, top: 21, height: 19 };
+
+const percent = (part, whole) => `${((100 * part) / whole).toFixed(1)}%`;
+
+/** A step whose count is `null` left too few patients to be told. */
+function stepRow({ label, patients }, index, steps, minCell) {
+  const [before, entered] = [steps[index - 1]?.patients, steps[0].patients];
+  const bar = (number, fill, opacity) =>
+    svg("rect", { x: BAR.left, y: BAR.top, height: BAR.height, rx: 4, fill, opacity, width: (BAR.width * number) / (entered || 1) });
+  const figure = (x, y, words, style) => svg("text", { x, y, "text-anchor": "end", ...style }, words);
+  const colour = COLOURS[index === steps.length - 1 ? 0 : 1];
+  const isKnown = patients !== null;
+  return svg(
+    "g",
+    { transform: `translate(0 ${index * ROW})` },
+    svg("circle", { cx: 11, cy: BAR.top + 9.5, r: 10.5, fill: colour, opacity: 0.15 }),
+    svg("text", { x: 11, y: BAR.top + 13.5, "text-anchor": "middle", "font-weight": 600 }, `${index}`),
+    svg("text", { x: BAR.left, y: 14, "font-size": 12.5 }, shorten(label, 96), svg("title", {}, label)),
+    bar(entered || 1, "currentColor", 0.05),
+    before > 0 && bar(before, colour, 0.2),
+    isKnown && bar(patients, colour, 1),
+    isKnown && figure(WIDTH - 62, 35, count(patients), { "font-size": 15, "font-weight": 600 }),
+    isKnown && entered > 0 && figure(WIDTH, 35, percent(patients, entered), { opacity: 0.6 }),
+    isKnown && before != null && figure(WIDTH - 62, 14, `−${count(before - patients)}`, { opacity: 0.6 }),
+    !isKnown && figure(WIDTH, 35, `fewer than ${minCell}`, { opacity: 0.6 }),
+  );
+}
+
+/** Small groups that the answer does not list, but that a reader could work out from it. */
+function cautions(steps, strata, minCell) {
+  const isSmall = (number) => number > 0 && number < minCell;
+  const drops = steps.slice(1).map((step, before) => step.patients !== null && steps[before].patients - step.patients);
+  const unlisted = strata.length > 0 ? steps.at(-1).patients - strata.reduce((sum, row) => sum + Number(row.at(-1)), 0) : 0;
+  return [
+    unlisted > 0 && `Strata of fewer than ${minCell} patients are left out.`,
+    [...drops, unlisted].some(isSmall) && `A difference between these counts is below ${minCell}. Check before you publish them.`,
+  ].filter(Boolean);
+}
+
+export function cohortCards(answer, labels, minCell) {
+  const rowsOf = (step) => answer.rows.filter((row) => Number(row[0]) === step);
+  const steps = labels.map((label, step) => ({ label, patients: rowsOf(step).map((row) => Number(row.at(-1)))[0] ?? null }));
+  // A band's label begins with its number only so that the rows sort.
+  const strata = rowsOf(labels.length).map((row) => row.slice(2).map((value) => value && value.replace(/^\d: /, "")));
+  const rows = steps.map((step, index) => stepRow(step, index, steps, minCell));
+  const figure = h("figure", {}, canvas("Attrition", steps.length * ROW - 8, rows));
+  const notes = cautions(steps, strata, minCell);
+  return [
+    card("Attrition", button("SVG", () => saveChart("attrition.svg", figure)), figure, notes.length > 0 && h("div.footer", {}, notes.join(" "))),
+    chartCard("Strata", { columns: answer.columns.slice(2), rows: strata }),
+    tableCard(answer),
+  ];
+}

@@ -1,0 +1,107 @@
+// The cohort builder's fields. Each changes its part of the definition in place, and then tells `form`:
+// `form.changed()` if only a value changed, and `form.redraw()` if the fields did.
+
+import { button, h, iconButton, select } from "./dom.js";
+import { domain } from "./schema.js";
+
+const TESTS = {
+  is: "is",
+  is_not: "is not",
+  at_least: "is at least",
+  at_most: "is at most",
+  starts_with: "starts with",
+  is_missing: "is missing",
+  is_known: "is known",
+};
+/** A longer list of allowed values is typed, not picked. */
+const MOST_CHIPS = 12;
+
+export const usable = (table) => table.columns.filter((column) => !column.isIdentifier);
+
+/** A list whose choice changes the fields that follow it. */
+export function picker(form, label, options, chosen, choose) {
+  return select(label, options, chosen, (value) => {
+    choose(value);
+    form.redraw();
+  });
+}
+
+export function adder(form, label, list, make) {
+  const add = () => {
+    list.push(make());
+    form.redraw();
+  };
+  return button(`+ ${label}`, add, "link");
+}
+
+export function remover(form, label, list, item) {
+  return iconButton(label, "×", () => {
+    list.splice(list.indexOf(item), 1);
+    form.redraw();
+  });
+}
+
+/** A whole number at `owner[field]`. An empty field is `null`. */
+export function numberField(form, label, owner, field, { min = -32767, max = 32767, placeholder = "any" } = {}) {
+  const oninput = ({ target }) => {
+    owner[field] = target.value === "" ? null : Number(target.value);
+    form.changed();
+  };
+  return h("input.short", { type: "number", "aria-label": label, value: owner[field], min, max, placeholder, oninput });
+}
+
+/** Values with commas between them, at `owner[field]`. */
+export function listField(form, label, owner, field, placeholder, parse = String) {
+  const oninput = ({ target }) => {
+    owner[field] = target.value.split(",").map((value) => value.trim()).filter(Boolean).map(parse);
+    form.changed();
+  };
+  return h("input.wide", { "aria-label": label, value: owner[field].join(", "), placeholder, title: placeholder, oninput });
+}
+
+function testsFor({ kind, values, isNullable }) {
+  const order = kind === "boolean" || (kind === "text" && values) ? [] : ["at_least", "at_most"];
+  const prefix = kind === "text" && !values ? ["starts_with"] : [];
+  const nulls = isNullable ? ["is_missing", "is_known"] : [];
+  const isTime = kind === "date" || kind === "timestamp";
+  return isTime ? [...order, "is", ...nulls] : ["is", "is_not", ...prefix, ...order, ...nulls];
+}
+
+const filterOn = (column) => ({ column: column.name, test: testsFor(column)[0], values: [] });
+
+function valueField(form, filter, column) {
+  if (["is_missing", "is_known"].includes(filter.test)) return null;
+  const values = column.kind === "boolean" ? ["true", "false"] : column.values;
+  if (!values || values.length > MOST_CHIPS || !["is", "is_not"].includes(filter.test)) {
+    return listField(form, "Values", filter, "values", domain(column) || "values, with commas");
+  }
+  const chip = (value) => {
+    const onclick = ({ target }) => {
+      filter.values = values.filter((it) => filter.values.includes(it) !== (it === value));
+      target.setAttribute("aria-pressed", filter.values.includes(value));
+      form.changed();
+    };
+    return h("button.chip", { type: "button", "aria-pressed": `${filter.values.includes(value)}`, onclick }, value);
+  };
+  return h("span.chips", {}, values.map(chip));
+}
+
+/** The lines that narrow `events` down, and the link that adds one. */
+export function filterLines(form, events, table) {
+  const columns = usable(table);
+  const named = (name) => columns.find((column) => column.name === name);
+  const line = (filter, index) => {
+    const tests = testsFor(named(filter.column)).map((test) => [test, TESTS[test]]);
+    return h(
+      "div.line.filter",
+      {},
+      h("span.lead", {}, index === 0 ? "where" : "and"),
+      picker(form, "Column", columns.map((it) => it.name), filter.column, (name) => Object.assign(filter, filterOn(named(name)))),
+      picker(form, "Test", tests, filter.test, (test) => (filter.test = test)),
+      valueField(form, filter, named(filter.column)),
+      remover(form, "Remove this condition", events.filters, filter),
+    );
+  };
+  const more = columns.length > 0 && h("div.line", {}, h("span.lead"), adder(form, "condition", events.filters, () => filterOn(columns[0])));
+  return { lines: events.filters.map(line), more };
+}

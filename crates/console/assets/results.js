@@ -1,0 +1,57 @@
+// An answer as a table and a chart, and its export.
+
+import * as api from "./api.js";
+import { drawChart, saveChart } from "./chart.js";
+import { button, card, download, h, problemBox, select, show } from "./dom.js";
+import { bytes, count, duration, plural } from "./format.js";
+
+export function tableCard(answer) {
+  const { number, columns, rows, stats, seconds } = answer;
+  const cell = (value, at) => (value === null ? h("td.null", {}, "NULL") : h(`td.${columns[at].kind}`, {}, value));
+  const head = h("tr", {}, columns.map(({ name, kind }) => h(`th.${kind}`, {}, name)));
+  const table = h("table", {}, h("thead", {}, head), h("tbody", {}, rows.map((row) => h("tr", {}, row.map(cell)))));
+
+  const facts = [
+    answer.count > rows.length ? `the first ${count(rows.length)} of ${count(answer.count)} rows` : plural(rows.length, "row"),
+    `snapshot ${stats.snapshot}`,
+    duration(seconds),
+    `${bytes(stats.bytes_sent[0])} from each party`,
+    "every gate proved",
+  ];
+  const footer = h("div.footer", {}, facts.join(" · "));
+  const save = (format) => () =>
+    api.file(`answers/${number}/${format}`).then(
+      (blob) => download(`answer-snapshot-${stats.snapshot}.${format}`, blob),
+      (problem) => show(footer, problemBox(problem)),
+    );
+  const exports = ["CSV", "JSON", "Parquet"].map((name) => button(name, save(name.toLowerCase())));
+  return card("Answer", exports, h("div.scroll.answer", {}, table), footer);
+}
+
+/** A chart of one numeric column by another column, and perhaps by a third. `null` if there is none to draw. */
+export function chartCard(title, { columns, rows }) {
+  const numeric = columns.map((_, at) => at).filter((at) => columns[at].kind === "number");
+  if (columns.length < 2 || numeric.length === 0 || rows.length === 0) return null;
+  const y = numeric.at(-1);
+  const others = columns.map((_, at) => at).filter((at) => at !== y);
+  const distinct = (of) => new Set(rows.map((row) => JSON.stringify(of.map((at) => row[at])))).size;
+  const repeats = distinct([others[0]]) < rows.length;
+  const axes = { y, x: others[0], series: repeats && others.length > 1 ? others[1] : -1 };
+
+  const figure = h("figure");
+  const draw = () => show(figure, drawChart(columns, rows, axes));
+  const choice = (axis, label, among) => {
+    const choose = (at) => {
+      axes[axis] = at;
+      draw();
+    };
+    const options = among.map((at) => [at, columns[at]?.name ?? "nothing"]);
+    return among.length > 1 && h("label", {}, label, select(label, options, axes[axis], choose));
+  };
+  const all = columns.map((_, at) => at);
+  const tools = columns.length > 2 && [choice("y", "show", numeric), choice("x", "by", all), choice("series", "and", [-1, ...all])];
+  draw();
+  return card(title, [tools, button("SVG", () => saveChart("chart.svg", figure))], figure);
+}
+
+export const answerCards = (answer) => h("div.pair", {}, tableCard(answer), chartCard("Chart", answer));

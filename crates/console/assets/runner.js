@@ -1,0 +1,112 @@
+// The life of a query on the page: its cost before it runs, its progress, and its ending.
+
+import * as api from "./api.js";
+import { button, h, problemBox, show } from "./dom.js";
+import { bytes, count, duration } from "./format.js";
+
+function planTable({ operators, stored_rows }) {
+  const row = ({ depth, description, gates, round }) =>
+    h(
+      "tr",
+      {},
+      h("td.step", {}, "  ".repeat(depth) + description),
+      h("td.number", {}, (gates / Math.max(1, stored_rows)).toFixed(1)),
+      h("td.number", {}, count(round)),
+    );
+  const head = h("tr", {}, h("th", {}, "Operator"), h("th.number", {}, "Gates a row"), h("th.number", {}, "Round"));
+  return h("div.scroll", {}, h("table", {}, h("thead", {}, head), h("tbody", {}, operators.map(row))));
+}
+
+function costLine({ seconds, plan }, togglePlan) {
+  const sorts = plan.operators.some((operator) => operator.description.includes("by sorting"));
+  return [
+    h("span", {}, "About ", h("b", {}, duration(seconds))),
+    h("span", {}, h("b", {}, bytes(plan.bytes_sent)), " from each party"),
+    h("span", {}, h("b", {}, count(plan.rounds)), " rounds"),
+    h(`span.tag.${sorts ? "warning" : "good"}`, {}, sorts ? "has to sort" : "scans only"),
+    button("Plan", togglePlan, "link"),
+  ];
+}
+
+function progressLine({ done, total }, seconds) {
+  const left = done > 0 && seconds > 1 ? `, about ${duration((seconds * (total - done)) / done)} left` : "";
+  const words = total > 0 ? `${count(done)} of ${count(total)} tasks verified${left}` : "Planning";
+  return [h("progress", total > 0 ? { max: total, value: done } : {}), h("span", {}, words)];
+}
+
+/**
+ * `snapshot()` is the kept snapshot to read, if any. `cards(answer, order)` shows an answer, and `mark(span)` the
+ * place of an error. An order is `{sql}`, and whatever else `cards` needs.
+ */
+export function createRunner({ snapshot, cards, mark = () => {}, placeholder }) {
+  const go = button("Run", () => (running ? running.abort() : run()), "primary");
+  const [cost, progress] = [h("div.facts.cost"), h("div.facts", { role: "status", hidden: true })];
+  const [fault, plan] = [h("div"), h("div.plan", { hidden: true })];
+  const bar = h("div", {}, h("div.bar", {}, go, cost, progress), fault, plan);
+  const output = h("div.output", {}, placeholder);
+  let [order, running] = [null, null];
+  go.title = "Ctrl+Enter";
+
+  function complain(problem) {
+    show(cost);
+    show(plan);
+    show(fault, problemBox({ ...problem, title: problem.title === "Refused" ? null : problem.title }));
+    mark(problem.span);
+  }
+
+  const estimate = api.latest(350, async (signal) => {
+    if (!order) return;
+    try {
+      const forecast = await api.post("plan", { sql: order.sql }, signal);
+      show(cost, costLine(forecast, () => (plan.hidden = !plan.hidden)));
+      show(plan, planTable(forecast.plan));
+      show(fault);
+    } catch (problem) {
+      if (!signal.aborted) complain(problem);
+    }
+    if (!signal.aborted) cost.classList.remove("stale");
+  });
+
+  /** The query has changed: what is shown is no longer about it, and there is nothing to run yet. */
+  function suspend() {
+    order = null;
+    go.disabled = !running;
+    cost.classList.add("stale");
+    output.classList.toggle("stale", output.querySelector(".card") !== null);
+  }
+
+  /** Sets what Run would run. If that is nothing, `problem` may say why. */
+  function prepare(next, problem) {
+    suspend();
+    order = next;
+    go.disabled = !order && !running;
+    if (!order) [cost, plan, fault].forEach((element) => show(element));
+    if (problem) complain(problem);
+    estimate();
+  }
+
+  function setRunning(controller) {
+    running = controller;
+    [cost.hidden, progress.hidden, go.disabled] = [!!running, !running, !order && !running];
+    go.textContent = running ? "Cancel" : "Run";
+    go.className = running ? "plain" : "primary";
+  }
+
+  async function run() {
+    if (running || !order) return;
+    const [asked, started] = [order, performance.now()];
+    const report = (now) => show(progress, progressLine(now, (performance.now() - started) / 1000));
+    setRunning(new AbortController());
+    report({});
+    try {
+      const answer = await api.run({ ...asked, snapshot: snapshot() }, running.signal, report);
+      show(output, cards(answer, asked));
+    } catch (problem) {
+      show(output, running.signal.aborted ? h("p.empty", {}, "The query was cancelled.") : problemBox(problem));
+    }
+    output.classList.toggle("stale", asked !== order);
+    setRunning(null);
+  }
+
+  return { bar, output, suspend, prepare, run };
+}

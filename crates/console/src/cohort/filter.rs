@@ -1,0 +1,115 @@
+//! Which rows of a table count as events. Nothing that the researcher typed reaches the SQL but as a literal.
+
+use serde::Deserialize;
+use trefoil_schema::{Column, Datum, Type};
+
+use super::{Result, Source};
+
+/// Words that PostgreSQL reserves, and that someone might name a table or a column.
+const RESERVED: &str = "all and any array as asc case cast check column default desc distinct do else end except \
+                        false fetch for from full group having in is join left like limit natural not null offset on \
+                        only or order primary references right select some table then to true union unique user \
+                        using when where window with";
+
+#[derive(Deserialize)]
+pub struct Events {
+    pub table: String,
+    /// All must hold.
+    filters: Vec<Filter>,
+}
+
+#[derive(Deserialize)]
+struct Filter {
+    column: String,
+    test: Test,
+    values: Vec<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Test {
+    Is,
+    IsNot,
+    AtLeast,
+    AtMost,
+    StartsWith,
+    IsMissing,
+    IsKnown,
+}
+
+impl Events {
+    pub(super) fn conditions(&self, source: &Source) -> Result<Vec<String>> {
+        self.filters.iter().map(|filter| filter.condition(source.column(&filter.column)?)).collect()
+    }
+
+    pub fn label(&self) -> String {
+        let filters: Vec<String> = self.filters.iter().map(Filter::label).collect();
+        let with = if filters.is_empty() { "" } else { " with " };
+        format!("{}{with}{}", self.table, filters.join(" and "))
+    }
+}
+
+impl Filter {
+    fn condition(&self, column: &Column) -> Result<String> {
+        let name = format!("t.{}", quoted(&column.name));
+        let literals = || self.values.iter().map(|value| literal(column, value)).collect::<Result<Vec<_>>>();
+        Ok(match (self.test, &self.values[..]) {
+            (Test::IsMissing, _) => format!("{name} IS NULL"),
+            (Test::IsKnown, _) => format!("{name} IS NOT NULL"),
+            (_, []) => return Err(format!("give a value for {}", column.name)),
+            (Test::Is, [value]) => format!("{name} = {}", literal(column, value)?),
+            (Test::IsNot, [value]) => format!("{name} <> {}", literal(column, value)?),
+            (Test::Is, _) => format!("{name} IN ({})", literals()?.join(", ")),
+            (Test::IsNot, _) => format!("{name} NOT IN ({})", literals()?.join(", ")),
+            (Test::AtLeast, [value]) => format!("{name} >= {}", literal(column, value)?),
+            (Test::AtMost, [value]) => format!("{name} <= {}", literal(column, value)?),
+            (Test::AtLeast | Test::AtMost, _) => return Err(format!("give one bound for {}", column.name)),
+            (Test::StartsWith, prefixes) if matches!(column.ty, Type::Text { .. }) => {
+                let test =
+                    |prefix: &String| format!("LEFT({name}, {}) = {}", prefix.chars().count(), text(prefix));
+                format!("({})", prefixes.iter().map(test).collect::<Vec<_>>().join(" OR "))
+            }
+            (Test::StartsWith, _) => return Err(format!("{} is not text", column.name)),
+        })
+    }
+
+    fn label(&self) -> String {
+        let (column, values) = (&self.column, self.values.join(", "));
+        match self.test {
+            Test::Is => format!("{column} {values}"),
+            Test::IsNot => format!("{column} not {values}"),
+            Test::AtLeast => format!("{column} from {values}"),
+            Test::AtMost => format!("{column} up to {values}"),
+            Test::StartsWith => format!("{column} starting {values}"),
+            Test::IsMissing => format!("no {column}"),
+            Test::IsKnown => format!("a known {column}"),
+        }
+    }
+}
+
+/// A value that was typed for `column`.
+pub fn literal(column: &Column, typed: &str) -> Result<String> {
+    Ok(match column.ty.parse(typed) {
+        // It is surely a slip, and would give an empty cohort with no word of why.
+        Some(Datum::Text(value)) if !column.domain.has_text(&value) => {
+            return Err(format!("{} {}", column.name, column.rule()));
+        }
+        Some(Datum::Text(value)) => text(&value),
+        Some(Datum::Boolean(value)) => value.to_string().to_uppercase(),
+        Some(value @ (Datum::Date(_) | Datum::Timestamp(_))) => format!("{} '{value}'", column.ty),
+        Some(value) => value.to_string(),
+        None => return Err(format!("{typed:?} is no {} value for {}", column.ty, column.name)),
+    })
+}
+
+pub fn text(value: &str) -> String {
+    format!("'{}'", value.replace('\'', "''"))
+}
+
+/// A table's or a column's name as SQL needs it written.
+pub fn quoted(name: &str) -> String {
+    let is_plain = name.starts_with(|first: char| first.is_ascii_lowercase())
+        && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
+        && !RESERVED.split(' ').any(|word| word == name);
+    if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+}

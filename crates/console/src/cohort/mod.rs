@@ -1,0 +1,181 @@
+//! A cohort's definition, and the one query that counts it step by step.
+//!
+//! It follows from the schema alone. Every join is on the patient and every window is around the index date, so
+//! the planner answers by scans. Every row of the answer is a count of distinct patients, so the disclosure policy
+//! has only to compare it with the least cell.
+
+mod filter;
+mod rule;
+mod strata;
+#[cfg(test)]
+mod tests;
+
+use serde::{Deserialize, Serialize};
+use trefoil_schema::{Column, Domain, Schema, Table, Type};
+
+use filter::Events;
+pub use filter::quoted;
+use rule::Rule;
+use strata::Stratum;
+pub use strata::{MAX_GROUPS, values_of};
+
+const MAX_RULES: usize = 20;
+/// A label is a value of the answer, and a text there has a bounded width.
+const LABEL_BYTES: usize = 120;
+
+/// What is wrong with a definition, in words for the researcher.
+type Result<T> = std::result::Result<T, String>;
+
+#[derive(Deserialize)]
+pub struct Cohort {
+    /// A patient enters on the day of their first such event: the index date.
+    entry: Events,
+    /// Applied in order.
+    rules: Vec<Rule>,
+    /// What the patients who remain are counted by.
+    strata: Vec<Stratum>,
+}
+
+/// The answer has the columns `step`, `criterion`, one for each stratum, and `patients`. Step 0 is the entry, step n
+/// is what rule n leaves, and the step after the last has the strata.
+#[derive(Debug, Serialize)]
+pub struct Query {
+    sql: String,
+    /// Each step in words. The answer lacks the steps that leave too few patients.
+    steps: Vec<String>,
+}
+
+impl Cohort {
+    pub fn query(&self, schema: &Schema) -> Result<Query> {
+        if self.rules.len() > MAX_RULES {
+            return Err(format!("a cohort has at most {MAX_RULES} rules"));
+        }
+        let source = Source::of(schema, &self.entry.table)?;
+        let key = source.key();
+        let (mut views, mut steps) = (vec![self.entry_view(&source)?], vec![self.entry_label()]);
+        for (before, rule) in self.rules.iter().enumerate() {
+            let condition = rule.condition(schema).map_err(|why| format!("rule {}: {why}", before + 1))?;
+            views.push(format!(
+                "step_{} AS (\n  SELECT * FROM step_{before} c\n  WHERE {condition}\n)",
+                before + 1
+            ));
+            steps.push(rule.label());
+        }
+
+        let strata = strata::columns(&self.strata, &self.entry, schema)?;
+        let blanks: String = strata.iter().map(|it| format!("NULL AS {}, ", it.name)).collect();
+        let count = format!("COUNT(DISTINCT {key}) AS patients");
+        let step = |(number, label): (usize, &String)| {
+            let label = filter::text(&label[..label.floor_char_boundary(LABEL_BYTES)]);
+            format!("SELECT {number} AS step, {label} AS criterion,\n  {blanks}{count} FROM step_{number}")
+        };
+        let mut counts: Vec<String> = steps.iter().enumerate().map(step).collect();
+        if !strata.is_empty() {
+            let values: String =
+                strata.iter().map(|it| format!(",\n    {} AS {}", it.value, it.name)).collect();
+            views.push(format!("strata AS (\n  SELECT {key}{values}\n  FROM step_{} c\n)", self.rules.len()));
+            let groups: String = strata.iter().map(|it| format!("\n  {},", it.group())).collect();
+            let by = places(3..3 + strata.len());
+            counts.push(format!(
+                "SELECT {}, 'Stratum',{groups}\n  {count} FROM strata GROUP BY {by}",
+                steps.len()
+            ));
+        }
+        let (views, counts) = (views.join(", "), counts.join("\nUNION ALL "));
+        let order = places([1].into_iter().chain(3..3 + strata.len()));
+        Ok(Query {
+            sql: format!("SET small_cells = 'suppress';\nWITH {views}\n{counts}\nORDER BY {order}"),
+            steps,
+        })
+    }
+
+    fn entry_view(&self, source: &Source) -> Result<String> {
+        let date = source.date().ok_or_else(|| format!("{} is not kept by date", self.entry.table))?;
+        let (key, table, date) = (source.key(), quoted(&self.entry.table), quoted(&date.name));
+        let mut terms = self.entry.conditions(source).map_err(|why| format!("entry event: {why}"))?;
+        // An event without a date is no entry.
+        terms.extend(source.date().filter(|date| date.nullable).map(|_| format!("t.{date} IS NOT NULL")));
+        let filter =
+            if terms.is_empty() { String::new() } else { format!("\n  WHERE {}", terms.join(" AND ")) };
+        Ok(format!(
+            "step_0 AS (\n  SELECT {key}, MIN({date}) AS index_date FROM {table} t{filter}\n  GROUP BY {key}\n)"
+        ))
+    }
+
+    fn entry_label(&self) -> String {
+        format!("First in {}", self.entry.label())
+    }
+}
+
+/// Columns of the answer, by their numbers.
+fn places(numbers: impl Iterator<Item = usize>) -> String {
+    numbers.map(|number| number.to_string()).collect::<Vec<_>>().join(", ")
+}
+
+/// A table whose rows belong to patients. In the SQL its row is `t`, and the cohort's row is `c`.
+struct Source<'a> {
+    schema: &'a Schema,
+    table: &'a Table,
+}
+
+impl<'a> Source<'a> {
+    fn of(schema: &'a Schema, name: &str) -> Result<Source<'a>> {
+        let table = schema.tables.iter().find(|table| table.name == name && is_about_patients(table, schema));
+        Ok(Source { schema, table: table.ok_or_else(|| format!("{name} is no table of patients' rows"))? })
+    }
+
+    fn key(&self) -> String {
+        quoted(self.schema.patient_column().expect("the table is about patients"))
+    }
+
+    /// The date that its rows are kept in the order of.
+    fn date(&self) -> Option<&'a Column> {
+        Some(&self.table.columns[self.table.order_column?]).filter(|column| column.ty == Type::Date)
+    }
+
+    fn column(&self, name: &str) -> Result<&'a Column> {
+        let number = self.table.column_number(name);
+        let column =
+            &self.table.columns[number.ok_or_else(|| format!("{} has no {name}", self.table.name))?];
+        if self.schema.is_identifier(column) {
+            return Err(format!("{name} is an identifier, which cannot be tested or shown"));
+        }
+        Ok(column)
+    }
+
+    /// A query of those of the patient's rows that meet `terms`.
+    fn select(&self, what: &str, terms: &[String]) -> String {
+        let (key, table) = (self.key(), quoted(&self.table.name));
+        let terms: String = terms.iter().map(|term| format!("\n      AND {term}")).collect();
+        format!("SELECT {what} FROM {table} t WHERE t.{key} = c.{key}{terms}")
+    }
+
+    /// The column in the earliest of those rows. If several are of that day, the least value counts.
+    fn first(&self, column: &Column, date: &Column, terms: &[String]) -> String {
+        let (column, date) = (format!("t.{}", quoted(&column.name)), quoted(&date.name));
+        format!("({}\n      ORDER BY t.{date}, {column} LIMIT 1)", self.select(&column, terms))
+    }
+
+    /// One value for the patient. Hospitals can disagree about a person, and then the least counts.
+    fn least(&self, column: &Column, terms: &[String]) -> String {
+        let function = if column.ty == Type::Boolean { "BOOL_AND" } else { "MIN" };
+        format!("({})", self.select(&format!("{function}(t.{})", quoted(&column.name)), terms))
+    }
+
+    /// The years from a column that holds a year to the index date.
+    fn age(&self, name: &str) -> Result<String> {
+        let column = Some(self.column(name)?).filter(|column| holds_years(column));
+        let column = column.ok_or_else(|| format!("{name} does not hold years"))?;
+        Ok(format!("EXTRACT(YEAR FROM c.index_date) - {}", self.least(column, &[])))
+    }
+}
+
+/// Whether the table is kept in the order of the patient.
+pub fn is_about_patients(table: &Table, schema: &Schema) -> bool {
+    table.key_column.is_some_and(|key| Some(table.columns[key].name.as_str()) == schema.patient_column())
+}
+
+/// Whether a column's domain is that of a year, such as that of birth.
+pub fn holds_years(column: &Column) -> bool {
+    column.ty.scale() == Some(0) && matches!(column.domain, Domain::Range { min: 1700.., max: ..=2300 })
+}

@@ -1,0 +1,125 @@
+//! Inclusion and exclusion rules.
+
+use std::num::NonZeroU8;
+
+use serde::Deserialize;
+use trefoil_schema::{Schema, Type};
+
+use super::{Events, Result, Source, quoted};
+
+#[derive(Deserialize)]
+pub struct Rule {
+    /// Whether those who meet it leave the cohort. If not, the others do.
+    excludes: bool,
+    #[serde(flatten)]
+    criterion: Criterion,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+enum Criterion {
+    /// The patient has so many such events.
+    Events { events: Events, at_least: NonZeroU8, window: Option<Window> },
+    /// The year of the index date, less a column that holds a year, is in a range.
+    Age { table: String, column: String, years: Range },
+}
+
+/// Days from the index date to the date in a column. Those before it are negative.
+#[derive(Deserialize)]
+struct Window {
+    column: String,
+    days: Range,
+}
+
+/// Both ends are included, and either may be open.
+#[derive(Clone, Copy, Deserialize)]
+struct Range {
+    from: Option<i16>,
+    to: Option<i16>,
+}
+
+impl Rule {
+    /// What a patient must meet to stay.
+    pub fn condition(&self, schema: &Schema) -> Result<String> {
+        let (events, at_least, window) = match &self.criterion {
+            Criterion::Events { events, at_least, window } => (events, at_least.get(), window),
+            Criterion::Age { table, column, years } => {
+                let age = Source::of(schema, table)?.age(column)?;
+                return Ok(self.if_known(years.test(&age, |years| years.to_string())?));
+            }
+        };
+        let source = Source::of(schema, &events.table)?;
+        let mut terms = events.conditions(&source)?;
+        if let Some(Window { column, days }) = window {
+            let date = source.column(column)?;
+            if source.date() == Some(date) {
+                terms.push(days.test(&format!("t.{}", quoted(column)), day)?);
+            } else if source.table.order_column.is_none() && date.ty == Type::Date && at_least == 1 {
+                // Such a date, of death for one, is a fact about the person. It is cheap once there is only one.
+                return Ok(self.if_known(days.test(&source.least(date, &terms), day)?));
+            } else {
+                return Err(format!(
+                    "events are counted in a window only of the date that orders {}",
+                    events.table
+                ));
+            }
+        }
+        Ok(match (at_least, self.excludes) {
+            (1, false) => format!("EXISTS ({})", source.select("1", &terms)),
+            (1, true) => format!("NOT EXISTS ({})", source.select("1", &terms)),
+            (_, false) => format!("({}) >= {at_least}", source.select("COUNT(*)", &terms)),
+            (_, true) => format!("({}) < {at_least}", source.select("COUNT(*)", &terms)),
+        })
+    }
+
+    /// A patient of whom `test` is not known is not included by it, and not excluded by it either.
+    fn if_known(&self, test: String) -> String {
+        if self.excludes { format!("({test}) IS NOT TRUE") } else { test }
+    }
+
+    pub fn label(&self) -> String {
+        match &self.criterion {
+            Criterion::Events { events, at_least, window } => {
+                let how_many = match (at_least.get(), self.excludes) {
+                    (1, false) => "Any".to_owned(),
+                    (1, true) => "None".to_owned(),
+                    (count, false) => format!("At least {count}"),
+                    (count, true) => format!("Fewer than {count}"),
+                };
+                let when = |Window { column, days }: &Window| format!(", {column} on day {}", days.label());
+                format!("{how_many} in {}{}", events.label(), window.as_ref().map(when).unwrap_or_default())
+            }
+            Criterion::Age { years, .. } => {
+                format!("{} {} at entry", if self.excludes { "Not aged" } else { "Aged" }, years.label())
+            }
+        }
+    }
+}
+
+impl Range {
+    fn test(self, value: &str, bound: impl Fn(i16) -> String) -> Result<String> {
+        Ok(match (self.from, self.to) {
+            (Some(from), Some(to)) if from > to => return Err(format!("the range {from} to {to} is empty")),
+            (Some(from), Some(to)) => format!("{value} BETWEEN {} AND {}", bound(from), bound(to)),
+            (Some(from), None) => format!("{value} >= {}", bound(from)),
+            (None, Some(to)) => format!("{value} <= {}", bound(to)),
+            (None, None) => return Err("give at least one end of the range".to_owned()),
+        })
+    }
+
+    fn label(self) -> String {
+        match (self.from, self.to) {
+            (Some(from), Some(to)) => format!("{from} to {to}"),
+            (Some(from), None) => format!("{from} and up"),
+            (None, to) => format!("up to {}", to.unwrap_or_default()),
+        }
+    }
+}
+
+fn day(offset: i16) -> String {
+    match offset {
+        0 => "c.index_date".to_owned(),
+        1.. => format!("c.index_date + {offset}"),
+        _ => format!("c.index_date - {}", offset.unsigned_abs()),
+    }
+}

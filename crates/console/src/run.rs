@@ -1,0 +1,120 @@
+//! Running a query for the page, and exporting its answer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hyper::body::Sender;
+use hyper::{Body, Response, StatusCode};
+use parking_lot::Mutex;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use trefoil_client::export;
+use trefoil_client::query::{self, Answer, Progress};
+use trefoil_operators::{Heading, Kind, Rows};
+use trefoil_schema::Datum;
+
+use crate::api::Api;
+use crate::history::Entry;
+use crate::problem::Problem;
+
+const PROGRESS_PERIOD: Duration = Duration::from_millis(100);
+/// The page gets so many rows. An export has all.
+const SHOWN_ROWS: usize = 2000;
+const KEPT_ANSWERS: usize = 16;
+
+#[derive(Deserialize)]
+pub struct Order {
+    sql: String,
+    snapshot: Option<u64>,
+    /// What the cohort builder held, if the query is its work. It is only stored in the history.
+    cohort: Option<Value>,
+}
+
+impl Api {
+    /// Sends a line of JSON for each bit of progress, and one for the ending. If the page hangs up, the query is
+    /// dropped, and so cancelled on the cluster.
+    pub fn run(self: Arc<Self>, Order { sql, snapshot, cohort }: Order) -> Response<Body> {
+        let (mut page, body) = Body::channel();
+        tokio::spawn(async move {
+            let (started, progress) = (Instant::now(), Mutex::new(Progress::default()));
+            let ending = tokio::select! {
+                ending = query::run(&self.profile, &sql, snapshot, |now| *progress.lock() = now) => {
+                    ending.map_err(|error| Problem::of_query(error, &sql))
+                }
+                () = report_until_gone(&mut page, &progress) => Err(Problem::bad_input("cancelled")),
+            };
+            let seconds = started.elapsed().as_secs_f64();
+            if let Err(error) = self.history.add(Entry::new(sql, cohort, seconds, &ending)) {
+                eprintln!("The history cannot be saved: {error}");
+            }
+            let line = match ending {
+                Ok(answer) => json!({"answer": self.answers.show(answer, seconds)}),
+                Err(problem) => json!({"problem": problem}),
+            };
+            send(&mut page, &line).await;
+        });
+        crate::response("application/x-ndjson", body)
+    }
+}
+
+async fn report_until_gone(page: &mut Sender, progress: &Mutex<Progress>) {
+    let now = || json!({"progress": *progress.lock()});
+    while send(page, &now()).await {
+        tokio::time::sleep(PROGRESS_PERIOD).await;
+    }
+}
+
+/// Returns whether the page is still there.
+async fn send(page: &mut Sender, line: &Value) -> bool {
+    page.send_data(format!("{line}\n").into()).await.is_ok()
+}
+
+/// The last few answers, by number. They are in memory alone, for export, and never answer another query.
+#[derive(Default)]
+pub struct Answers(Mutex<BTreeMap<u64, Rows>>);
+
+impl Answers {
+    /// Keeps an answer, and gives what the page shows of it. Values go as text, so that no digit is lost.
+    fn show(&self, Answer { rows, stats }: Answer, seconds: f64) -> Value {
+        let column = |Heading { name, kind }: &Heading| {
+            let kind = match kind {
+                Kind::Integer | Kind::Decimal { .. } | Kind::Double => "number",
+                Kind::Date | Kind::Timestamp => "date",
+                Kind::Boolean | Kind::Text => "text",
+            };
+            json!({"name": name, "kind": kind})
+        };
+        let cell = |datum: &Datum| (*datum != Datum::Null).then(|| datum.to_string());
+        let shown = rows.rows.iter().take(SHOWN_ROWS).map(|row| row.iter().map(cell).collect::<Value>());
+
+        let mut kept = self.0.lock();
+        let number = kept.last_key_value().map_or(0, |(last, _)| last + 1);
+        let answer = json!({
+            "number": number,
+            "columns": rows.columns.iter().map(column).collect::<Value>(),
+            "rows": shown.collect::<Value>(),
+            "count": rows.rows.len(),
+            "stats": stats,
+            "seconds": seconds,
+        });
+        kept.insert(number, rows);
+        if kept.len() > KEPT_ANSWERS {
+            kept.pop_first();
+        }
+        answer
+    }
+
+    pub fn export(&self, number: &str, format: &str) -> Result<Response<Body>, Problem> {
+        let kept = self.0.lock();
+        let rows = number.parse().ok().and_then(|number: u64| kept.get(&number));
+        let rows = rows.ok_or_else(|| Problem::new(StatusCode::GONE, "this answer is gone; run it again"))?;
+        let bytes = match format {
+            "csv" => export::csv(rows).into_bytes(),
+            "json" => export::json(rows).into_bytes(),
+            "parquet" => export::parquet(rows).map_err(Problem::bad_input)?,
+            _ => return Err(Problem::bad_input("the formats are csv, json and parquet")),
+        };
+        Ok(crate::response("application/octet-stream", bytes))
+    }
+}

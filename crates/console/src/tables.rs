@@ -1,0 +1,62 @@
+//! The schema, as the page browses it and builds cohorts from it.
+
+use serde_json::{Value, json};
+use trefoil_schema::{Column, Domain, Schema, Table, Type};
+use trefoil_wire::{Policy, Profile, Role};
+
+use crate::cohort::{MAX_GROUPS, holds_years, is_about_patients, quoted};
+
+pub fn describe(profile: &Profile, schema: &Schema) -> Value {
+    let researcher = if let Role::Researcher(name) = &profile.role { Some(name) } else { None };
+    let min_cell =
+        if let Policy::Guarded { min_cell } = profile.network.policy { Some(min_cell) } else { None };
+    json!({
+        "researcher": researcher,
+        "hospitals": profile.network.hospitals.len(),
+        "minCell": min_cell,
+        "tables": schema.all_tables().map(|it| table(it, schema)).collect::<Value>(),
+    })
+}
+
+fn table(table: &Table, schema: &Schema) -> Value {
+    let name_of = |number: Option<usize>| number.map(|number| &table.columns[number].name);
+    json!({
+        "name": table.name,
+        "sql": quoted(&table.name),
+        "isPublic": schema.reference(&table.name).is_some(),
+        "isAboutPatients": is_about_patients(table, schema),
+        "key": name_of(table.key_column),
+        "order": name_of(table.order_column),
+        "columns": table.columns.iter().map(|it| column(it, schema)).collect::<Value>(),
+    })
+}
+
+fn column(column: &Column, schema: &Schema) -> Value {
+    let show = |ordinal: &i128| column.ty.datum(*ordinal).map(|datum| datum.to_string());
+    let (range, values) = match &column.domain {
+        &Domain::Range { min, max } if column.ty.ordinals() == Some((min, max)) => (None, None),
+        Domain::Range { min, max } => (Some([show(min), show(max)]), None),
+        Domain::Ordinals(list) => (None, Some(list.iter().filter_map(show).collect())),
+        Domain::Strings(strings) => (None, Some(strings.clone())),
+        Domain::Text { .. } => (None, None),
+    };
+    let kind = match column.ty {
+        Type::Text { .. } => "text",
+        Type::Date => "date",
+        Type::Timestamp => "timestamp",
+        Type::Boolean => "boolean",
+        Type::SmallInt | Type::Integer | Type::BigInt | Type::Decimal { .. } => "number",
+    };
+    json!({
+        "name": column.name,
+        "sql": quoted(&column.name),
+        "type": column.ty.to_string().to_lowercase(),
+        "kind": kind,
+        "isNullable": column.nullable,
+        "isIdentifier": schema.is_identifier(column),
+        "holdsYears": holds_years(column),
+        "hasFewValues": crate::cohort::values_of(column) <= MAX_GROUPS,
+        "range": range,
+        "values": values,
+    })
+}

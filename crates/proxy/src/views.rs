@@ -1,0 +1,150 @@
+//! Views. The parties know nothing of them: each is spelled out in the queries that use it, so that the text which
+//! the researcher signs, and which the audit log has, says all that was asked.
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use trefoil_client::notes::Notes;
+use trefoil_client::query::QueryError;
+use trefoil_operators::Heading;
+use trefoil_schema::Schema;
+use trefoil_sql::SqlError;
+
+use crate::error::{BAD_QUERY, DEPENDENT_OBJECTS, DUPLICATE_TABLE, Error, NOT_SUPPORTED, UNDEFINED_OBJECT};
+use crate::text::Text;
+
+const FILE: &str = "views.json";
+
+/// A named query.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct View {
+    /// Folded to lower case unless it was quoted.
+    pub name: String,
+    /// As a common table expression.
+    pub definition: String,
+    /// What it gives.
+    pub columns: Vec<Heading>,
+}
+
+/// The researcher's lasting views, which are in a file, and one connection's temporary ones.
+pub struct Views {
+    notes: Notes,
+    temporary: Mutex<Vec<View>>,
+}
+
+impl Views {
+    pub fn new(notes: Notes) -> Views {
+        Views { notes, temporary: Mutex::default() }
+    }
+
+    /// The lasting views and then the temporary ones. Each may use those before it.
+    pub fn all(&self) -> Result<Vec<View>, Error> {
+        let (mut views, temporary) = (self.notes.read::<Vec<View>>(FILE)?, self.temporary.lock());
+        // Another connection may have taken a name since. As in PostgreSQL, the temporary view is the one meant.
+        views.retain(|lasting| temporary.iter().all(|view| view.name != lasting.name));
+        Ok([&views[..], &temporary[..]].concat())
+    }
+
+    /// `CREATE [OR REPLACE] [TEMPORARY] VIEW name [(columns)] AS query`.
+    pub fn create(&self, text: &Text<'_>, schema: &Schema) -> Result<(), Error> {
+        let words = text.words();
+        let replaces = words[1..].starts_with(&["or".into(), "replace".into()]);
+        let kind = if replaces { 3 } else { 1 };
+        let is_temporary = matches!(text.word(kind).as_str(), "temp" | "temporary");
+        let at = kind + usize::from(is_temporary) + 1;
+        if text.word(at - 1) != "view" {
+            return Err(Error::new(NOT_SUPPORTED, "only views can be created"));
+        }
+        let keyword = words.iter().skip(at + 1).position(|word| word == "as");
+        let keyword = keyword.ok_or_else(|| Error::new(BAD_QUERY, "write CREATE VIEW name AS query"))?;
+        let (name, query) = (text.word(at), text.from(at + keyword + 2));
+        let definition = format!("{}({query}\n)", text.from(at).strip_suffix(query).unwrap_or_default());
+
+        let taken = || Error::new(DUPLICATE_TABLE, format!("relation \"{name}\" already exists"));
+        let exists = self.all()?.iter().any(|view| view.name == name);
+        if schema.all_tables().any(|table| table.name == name) {
+            return Err(taken());
+        }
+        self.change(is_temporary, schema, |views| {
+            let view = View { name: name.clone(), definition, columns: Vec::new() };
+            match views.iter_mut().find(|view| view.name == name) {
+                Some(old) if replaces => *old = view,
+                None if !exists => views.push(view),
+                _ => return Err(taken()),
+            }
+            Ok(())
+        })
+    }
+
+    /// `DROP VIEW [IF EXISTS] name`.
+    pub fn drop(&self, text: &Text<'_>, schema: &Schema) -> Result<(), Error> {
+        let is_optional = text.word(2) == "if";
+        let at = if is_optional { 4 } else { 2 };
+        let name = text.word(at);
+        if !text.from(at + 1).is_empty() {
+            return Err(Error::new(NOT_SUPPORTED, "drop one view at a time, by its plain name"));
+        }
+        if self.all()?.iter().all(|view| view.name != name) {
+            let missing = Error::new(UNDEFINED_OBJECT, format!("view \"{name}\" does not exist"));
+            return if is_optional { Ok(()) } else { Err(missing) };
+        }
+        let is_temporary = self.temporary.lock().iter().any(|view| view.name == name);
+        let dropped = self.change(is_temporary, schema, |views| {
+            views.retain(|view| view.name != name);
+            Ok(())
+        });
+        dropped.map_err(|error| match error.code {
+            BAD_QUERY => Error::new(DEPENDENT_OBJECTS, format!("another view depends on \"{name}\"")),
+            _ => error,
+        })
+    }
+
+    /// Changes the temporary views or the lasting ones, if all views still make sense afterwards.
+    fn change(
+        &self,
+        is_temporary: bool,
+        schema: &Schema,
+        change: impl FnOnce(&mut Vec<View>) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let mut temporary = self.temporary.lock();
+        let apply = |lasting: &mut Vec<View>| {
+            let mut lists = [lasting.clone(), temporary.clone()];
+            change(&mut lists[usize::from(is_temporary)])?;
+            let mut views = lists.concat();
+            for last in 0..views.len() {
+                let select = format!("SELECT * FROM \"{}\"", views[last].name.replace('"', "\"\""));
+                let columns = columns(&views[..=last], &Text::new(&select)?, schema);
+                views[last].columns = columns.map_err(Error::without_place)?;
+            }
+            *temporary = views.split_off(lists[0].len());
+            *lasting = views;
+            Ok(())
+        };
+        if is_temporary {
+            return apply(&mut self.notes.read(FILE)?);
+        }
+        self.notes.change(FILE, apply)?
+    }
+}
+
+/// The query with those of the `views` that it may use, and the length of all that comes before its own text.
+pub fn spelled_out(views: &[View], query: &Text<'_>, settings: &str) -> (String, usize) {
+    let (mut words, mut used) = (query.words(), Vec::new());
+    for View { name, definition, .. } in views.iter().rev() {
+        if words.contains(name) {
+            words.extend(Text::new(definition).iter().flat_map(Text::words));
+            used.insert(0, definition.as_str());
+        }
+    }
+    let (open, close) =
+        if used.is_empty() { (String::new(), "") } else { (format!("WITH {} (", used.join(", ")), "\n)") };
+    (format!("{settings}{open}{}{close}", query.text), settings.len() + open.len())
+}
+
+/// The columns that a query would return.
+pub fn columns(views: &[View], query: &Text<'_>, schema: &Schema) -> Result<Vec<Heading>, Error> {
+    let (sql, prefix_len) = spelled_out(views, query, "");
+    let parsed = trefoil_sql::parse(schema, &sql).map_err(|SqlError { message, span, help }| {
+        Error::of_query(QueryError::Sql { message, span, help }, prefix_len, query.text)
+    });
+    Ok(parsed?.fields.iter().map(Heading::of).collect())
+}

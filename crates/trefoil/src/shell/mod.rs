@@ -1,0 +1,163 @@
+//! `trefoil shell`. It takes the same statements as the proxy, and has the same lasting views.
+
+mod input;
+
+use std::io::IsTerminal;
+use std::sync::Arc;
+use std::time::Instant;
+
+use clap::ValueEnum;
+use rustyline::error::ReadlineError;
+use rustyline::history::FileHistory;
+use rustyline::{CompletionType, Config, Editor};
+use trefoil_proxy::{Network, Outcome, Session, Text};
+use trefoil_schema::{Column, Domain, Schema};
+
+use crate::failure::{Blame, Exit, Failure};
+use crate::files::ProfileOption;
+use crate::output::{self, Format, excerpt, grid};
+use crate::query::{CANCELLED, Show, watch};
+use input::Input;
+
+const HISTORY_FILE: &str = "shell-history";
+const HISTORY_ENTRIES: usize = 2000;
+const HELP: &str = r"SELECT ...;          ask a query; Tab completes, and Ctrl-C cancels it on the cluster
+EXPLAIN SELECT ...;  its plan and its cost, without running it
+CREATE VIEW ...;     name a query for later; with TEMPORARY, for this run alone
+SET small_cells = 'suppress';  leave out rows that the policy would withhold the answer for
+SET snapshot = N;    read a kept snapshot, until RESET snapshot
+\d                   list the tables and views
+\d NAME              a table's columns, and the values that they may hold
+\format table|csv|json
+\q                   leave, as Ctrl-D does";
+
+struct Shell {
+    network: Arc<Network>,
+    session: Session,
+    format: Format,
+}
+
+pub async fn run(profile: ProfileOption) -> Result<(), Failure> {
+    let network = Arc::new(profile.network()?);
+    let mut shell = Shell { session: Session::new(network.clone()), network, format: Format::Table };
+    let config = Config::builder().completion_type(CompletionType::List).max_history_size(HISTORY_ENTRIES);
+    let editor = config.and_then(|config| Editor::<Input, FileHistory>::with_config(config.build()));
+    let mut editor = editor.or_unavailable("the terminal")?;
+
+    // A script stops at its first error, and leaves no history.
+    let is_interactive = std::io::stdin().is_terminal();
+    let history = is_interactive.then(|| shell.network.notes.path(HISTORY_FILE)).and_then(Result::ok);
+    // There is none at first, and the shell is of use without.
+    _ = history.as_ref().map(|history| editor.load_history(history));
+    if is_interactive {
+        eprintln!("End a statement with a semicolon. \\? is for help, and \\q to leave.");
+    }
+    loop {
+        editor.set_helper(Some(Input::new(&shell.network.schema, &shell.session.views()?)));
+        let entry = match tokio::task::block_in_place(|| input::read(&mut editor)) {
+            Ok(entry) if entry.trim() == "\\q" => return Ok(()),
+            Ok(entry) => entry,
+            Err(ReadlineError::Interrupted) => continue,
+            Err(ReadlineError::Eof) => return Ok(()),
+            Err(error) => return Err(error).or_bad_input("standard input"),
+        };
+        if let Some(history) = &history {
+            _ = editor.add_history_entry(entry.trim()).and_then(|_| editor.append_history(history));
+        }
+        match shell.obey(entry.trim()).await {
+            Err(failure) if is_interactive => _ = failure.report(),
+            ending => ending?,
+        }
+    }
+}
+
+impl Shell {
+    async fn obey(&mut self, entry: &str) -> Result<(), Failure> {
+        let Some(command) = entry.strip_prefix('\\') else {
+            for statement in Text::new(entry)?.statements() {
+                self.execute(statement).await?;
+            }
+            return Ok(());
+        };
+        match command.trim_end_matches(';').split_whitespace().collect::<Vec<_>>()[..] {
+            ["?" | "h"] => println!("{HELP}"),
+            ["d" | "dt" | "dv"] => println!("{}", self.relations()?.trim_fmt()),
+            ["d", name] => println!("{}", self.columns(name)?.trim_fmt()),
+            ["format", name] => {
+                let format = Format::from_str(name, true).ok().filter(|&format| format != Format::Parquet);
+                self.format =
+                    format.ok_or_else(|| Failure::bad_input("the formats are table, csv and json"))?;
+            }
+            _ => return Err(Failure::bad_input(format!("there is no command \\{command}; \\? lists them"))),
+        }
+        Ok(())
+    }
+
+    async fn execute(&self, statement: &str) -> Result<(), Failure> {
+        let started = Instant::now();
+        let execute = async |show: Show<'_>| self.session.execute(statement, show).await;
+        match watch(CANCELLED, execute).await?.map_err(|error| failure_in(statement, error))? {
+            Outcome::Rows(rows) => {
+                output::print(&rows, self.format)?;
+                eprintln!("Time: {:.2} s", started.elapsed().as_secs_f64());
+            }
+            Outcome::Done(tag) | Outcome::Ended(tag) => eprintln!("{tag}"),
+            Outcome::Began => eprintln!("BEGIN"),
+        }
+        Ok(())
+    }
+
+    fn relations(&self) -> Result<comfy_table::Table, Failure> {
+        let schema = &self.network.schema;
+        let tables = schema.all_tables().map(|table| {
+            let order = [table.key_column, table.order_column].into_iter().flatten();
+            let order: Vec<_> = order.map(|column| table.columns[column].name.as_str()).collect();
+            let kind = if schema.reference(&table.name).is_some() { "public table" } else { "table" };
+            vec![table.name.clone(), kind.to_owned(), order.join(", ")]
+        });
+        let views =
+            self.session.views()?.into_iter().map(|view| vec![view.name, "view".into(), String::new()]);
+        Ok(grid(["name", "kind", "kept in the order of"], tables.chain(views)))
+    }
+
+    fn columns(&self, name: &str) -> Result<comfy_table::Table, Failure> {
+        let schema = &self.network.schema;
+        if let Some(table) = schema.all_tables().find(|table| table.name == name) {
+            let rows = table.columns.iter().map(|column| describe(column, schema));
+            return Ok(grid(["column", "type", "null", "values"], rows));
+        }
+        let view = self.session.views()?.into_iter().find(|view| view.name == name);
+        let view = view.ok_or_else(|| Failure::bad_input(format!("there is no table or view {name}")))?;
+        println!("{}\n", view.definition);
+        Ok(grid(["column"], view.columns.into_iter().map(|column| vec![column.name])))
+    }
+}
+
+fn describe(column: &Column, schema: &Schema) -> Vec<String> {
+    let values = match column.domain {
+        _ if schema.is_identifier(column) => "an identifier".to_owned(),
+        Domain::Range { min, max } if column.ty.ordinals() == Some((min, max)) => String::new(),
+        Domain::Text { .. } => String::new(),
+        _ => excerpt(column.rule().trim_start_matches("must be ")),
+    };
+    vec![
+        column.name.clone(),
+        column.ty.to_string(),
+        if column.nullable { "yes" } else { "no" }.into(),
+        values,
+    ]
+}
+
+fn failure_in(statement: &str, error: trefoil_proxy::Error) -> Failure {
+    match error.code {
+        trefoil_proxy::CONNECTION_FAILURE => Failure::new(Exit::Unavailable, error.message),
+        trefoil_proxy::DATA_CORRUPTED => Failure::new(Exit::Tampered, error.message),
+        _ => Failure::in_text(error.message, error.hint, statement, error.span),
+    }
+}
+
+impl From<trefoil_proxy::Error> for Failure {
+    fn from(error: trefoil_proxy::Error) -> Failure {
+        failure_in("", error.without_place())
+    }
+}
