@@ -48,6 +48,8 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 - [operating](operating.md): telling which party is slow, and stopping a node.
 - [identity-and-audit](identity-and-audit.md): letting people in, and writing down what they ask.
 - [postgresql-catalog](postgresql-catalog.md): what clients ask before they ask anything.
+- [kept-and-detached](kept-and-detached.md): snapshots that are kept for a paper, and results that wait as shares.
+- [console](console.md): a page with no build step, and a cohort builder whose SQL never sorts.
 
 ## Testing and review
 

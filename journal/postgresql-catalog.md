@@ -17,5 +17,11 @@ a catalog function and reads nothing; even `SELECT 1` goes to the parties, and h
 The most exotic statements of `\d` ask about policies, statistics and publications, which Trefoil does not have. A query
 that starts from such a table has no rows, and is not translated at all.
 
-`psql` and psycopg worked at the first try. SQLAlchemy did not: on connecting it asks `to_regtype('hstore')`. Its reflection of
-columns uses JSON functions and arrays, and is not supported.
+`psql` and psycopg worked at the first try. SQLAlchemy did not: on connecting it asks `to_regtype('hstore')`.
+
+**Later.** SQLAlchemy's reflection of columns looked out of reach, for its JSON functions and arrays. But those are only applied to
+identity columns, domains and enums, of which there are none. It took five empty tables, a few functions, and the rule above
+extended to subqueries and inner joins. R's DBI and JDBC's `getColumns` then needed nothing more.
+
+The catalog is now built for each question, since views are in it. A lasting view is kept on the researcher's machine and not at
+the parties: there it would need agreement among three catalogs, and the text in the audit log would no longer say all that was asked.

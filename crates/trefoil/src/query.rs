@@ -119,10 +119,10 @@ pub type Show<'a> = &'a (dyn Fn(Progress) + Sync);
 /// Waits for `work` with a progress line. Ctrl-C drops it, and gives `interrupted` as the failure.
 pub async fn watch<T>(interrupted: &str, work: impl AsyncFnOnce(Show<'_>) -> T) -> Result<T, Failure> {
     let line = Line::new("Planning");
-    let show = |Progress { done, total }| {
-        if total > 0 {
-            line.advancing("Computing", done as u64, total as u64);
-        }
+    let show = |Progress { done, total }| match (done, total) {
+        (_, 0) => {}
+        (0, _) => line.waiting("Computing"),
+        _ => line.advancing("Computing", done as u64, total as u64),
     };
     tokio::select! {
         ended = work(&show) => return Ok(ended),

@@ -1,6 +1,6 @@
 //! Reading a statement: when it is complete, and what Tab offers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use rustyline::completion::Completer;
 use rustyline::error::ReadlineError;
@@ -17,15 +17,21 @@ const KEYWORDS: &str = "AND AS AVG BETWEEN BY CASE COALESCE COUNT CREATE DATE DE
                         WHERE WITH YEAR";
 const SETTINGS: [&str; 3] = ["join_rows", "small_cells", "snapshot"];
 
-/// Reads lines until they make a command or end in a semicolon.
-pub fn read(editor: &mut Editor<Input, FileHistory>) -> Result<String, ReadlineError> {
+/// Reads lines until they make a command or end in a semicolon. The rest of a pasted text waits in `pending`.
+pub fn read(
+    editor: &mut Editor<Input, FileHistory>,
+    pending: &mut VecDeque<String>,
+) -> Result<String, ReadlineError> {
     let mut entry = String::new();
     loop {
-        match editor.readline(if entry.is_empty() { "trefoil=> " } else { "trefoil-> " }) {
-            Ok(line) => entry += &(line + "\n"),
-            Err(ReadlineError::Eof) if !entry.is_empty() => return Ok(entry),
-            Err(error) => return Err(error),
+        if pending.is_empty() {
+            match editor.readline(if entry.is_empty() { "trefoil=> " } else { "trefoil-> " }) {
+                Ok(text) => pending.extend(text.split('\n').map(|line| format!("{line}\n"))),
+                Err(ReadlineError::Eof) if !entry.is_empty() => return Ok(entry),
+                Err(error) => return Err(error),
+            }
         }
+        entry.extend(pending.pop_front());
         // A text with an open string has no tokens, and goes on.
         if entry.trim_start().starts_with('\\') || Text::new(&entry).is_ok_and(|text| text.is_finished()) {
             return Ok(entry);

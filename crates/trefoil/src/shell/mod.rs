@@ -2,6 +2,7 @@
 
 mod input;
 
+use std::collections::VecDeque;
 use std::io::IsTerminal;
 use std::sync::Arc;
 use std::time::Instant;
@@ -21,15 +22,15 @@ use input::Input;
 
 const HISTORY_FILE: &str = "shell-history";
 const HISTORY_ENTRIES: usize = 2000;
-const HELP: &str = r"SELECT ...;          ask a query; Tab completes, and Ctrl-C cancels it on the cluster
-EXPLAIN SELECT ...;  its plan and its cost, without running it
-CREATE VIEW ...;     name a query for later; with TEMPORARY, for this run alone
-SET small_cells = 'suppress';  leave out rows that the policy would withhold the answer for
-SET snapshot = N;    read a kept snapshot, until RESET snapshot
-\d                   list the tables and views
-\d NAME              a table's columns, and the values that they may hold
-\format table|csv|json
-\q                   leave, as Ctrl-D does";
+const HELP: &str = r"SELECT ...;                    ask a query; Tab completes, and Ctrl-C cancels it on the cluster
+EXPLAIN SELECT ...;            its plan and its cost, without running it
+CREATE VIEW name AS ...;       name a query for later; with TEMPORARY, for this run alone
+SET small_cells = 'suppress';  leave out the rows that the policy would withhold the answer for
+SET snapshot = N;              read a kept snapshot, until RESET snapshot
+\d                             list the tables and views
+\d NAME                        a table's columns, and the values that they may hold
+\format table|csv|json         how to write answers
+\q                             leave, as Ctrl-D does";
 
 struct Shell {
     network: Arc<Network>,
@@ -52,9 +53,10 @@ pub async fn run(profile: ProfileOption) -> Result<(), Failure> {
     if is_interactive {
         eprintln!("End a statement with a semicolon. \\? is for help, and \\q to leave.");
     }
+    let mut pending = VecDeque::new();
     loop {
         editor.set_helper(Some(Input::new(&shell.network.schema, &shell.session.views()?)));
-        let entry = match tokio::task::block_in_place(|| input::read(&mut editor)) {
+        let entry = match tokio::task::block_in_place(|| input::read(&mut editor, &mut pending)) {
             Ok(entry) if entry.trim() == "\\q" => return Ok(()),
             Ok(entry) => entry,
             Err(ReadlineError::Interrupted) => continue,
@@ -65,7 +67,11 @@ pub async fn run(profile: ProfileOption) -> Result<(), Failure> {
             _ = editor.add_history_entry(entry.trim()).and_then(|_| editor.append_history(history));
         }
         match shell.obey(entry.trim()).await {
-            Err(failure) if is_interactive => _ = failure.report(),
+            Err(failure) if is_interactive => {
+                // What was pasted after it may depend on it, as a query does on its `SET snapshot`.
+                pending.clear();
+                _ = failure.report();
+            }
             ending => ending?,
         }
     }
