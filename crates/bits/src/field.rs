@@ -5,7 +5,7 @@ use std::ops::{Add, Mul};
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::simd::{Line, Vector};
+use crate::simd::{Isa, Line, Vector, dispatch};
 
 /// A field element. Bit `j` is the coefficient of X^j, and addition is XOR.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
@@ -22,6 +22,18 @@ impl Element {
     pub fn dot(a: &[Element], b: &[Element]) -> Element {
         assert_eq!(a.len(), b.len());
         reduce(a.iter().zip(b).fold(0, |sum, (x, y)| sum ^ carryless_product(x.0, y.0)))
+    }
+
+    /// The same for long vectors, of eight elements to a line.
+    pub fn dot_lines(isa: Isa, a: &[Line], b: &[Line]) -> Element {
+        assert_eq!(a.len(), b.len());
+        finish_dot(&dispatch!(isa, V => {
+            let mut sum = V::splat(0);
+            for (a, b) in a.iter().zip(b) {
+                sum = sum ^ dot_lanes(V::load(a), V::load(b));
+            }
+            sum.line()
+        }))
     }
 }
 
@@ -98,7 +110,6 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::simd::{Isa, dispatch};
 
     fn schoolbook(a: u64, b: u64) -> u64 {
         (0..64).rev().fold(0u64, |sum, j| (sum << 1) ^ ((sum >> 63) * 0x1B) ^ ((b >> j & 1) * a))
@@ -113,6 +124,8 @@ mod tests {
             for isa in Isa::available() {
                 let lanes = dispatch!(isa, V => mul_lanes(V::load(&Line(a)), V::load(&Line(b))).line());
                 prop_assert_eq!(lanes.0, expected);
+                let dot = Element::dot_lines(isa, &[Line(a), Line(b), Line(a)], &[Line(b); 3]);
+                prop_assert_eq!(dot, Element::dot(&b.map(Element), &b.map(Element)));
             }
         }
     }

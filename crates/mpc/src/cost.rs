@@ -71,7 +71,7 @@ struct Held {
 impl Held {
     fn add(&mut self, gate: &Gate) {
         self.factors.extend(&gate.factors);
-        self.message_bytes += bytes(gate.len);
+        self.message_bytes += 2 * bytes(gate.len);
     }
 
     fn bytes(&self) -> u64 {
@@ -106,7 +106,7 @@ impl Counter {
         let plan = Plan::new(pages);
         self.cost.proofs += 1;
         self.cost.proof_bytes += plan.bytes();
-        self.cost.proof_flights = plan.flights();
+        self.cost.proof_flights = Plan::FLIGHTS;
         // While this segment filled, the backlog before it was within its bound.
         while self.backlog.iter().map(|&(pages, _)| pages).sum::<usize>() > BACKLOG_PAGES {
             self.backlog.pop_front();

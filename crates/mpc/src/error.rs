@@ -30,6 +30,9 @@ pub enum Tampering {
     /// This party rejected the proof of the party named.
     #[error("the proof of {0}'s gates is false")]
     FalseProof(Party),
+    /// One peer released a share of a proof's coin, and the other vouched for another.
+    #[error("the two peers gave different coins for a proof")]
+    FalseCoin,
     /// The party named rejected the proof that it checks.
     #[error("{0} rejected a proof")]
     Rejected(Party),

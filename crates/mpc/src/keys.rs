@@ -10,19 +10,19 @@ pub(crate) fn random_bytes<const N: usize>() -> [u8; N] {
     bytes
 }
 
-/// What a key is used for. On any one key, each purpose serves the proof of only one prover.
+/// What a key is used for.
 #[derive(Clone, Copy)]
 pub(crate) enum Purpose {
     GateMasks,
     Salt,
-    /// The seed of a proof's weights, and its challenges: from the key that the prover lacks.
+    /// Shares of a proof's two coins.
     Weights,
-    Challenges,
-    /// From the key of the prover and its right verifier.
+    FirstChallenge,
+    /// The point at which the key's holders check the third party.
+    SecondChallenge,
+    /// These hide a proof's messages, and its openings.
     Pads,
-    RightMask,
-    /// From the key of the prover and its left verifier.
-    LeftMask,
+    RowMasks,
     /// All the secrets of one move of a shuffle, which has labels of its own.
     Move,
 }
@@ -60,15 +60,15 @@ impl Key {
         bytes
     }
 
-    /// Field elements that are independent for each purpose, segment and history.
-    pub fn elements(&self, purpose: Purpose, segment: u64, history: &[u8], count: usize) -> Vec<Element> {
+    /// Field elements that are independent for each purpose, segment and detail.
+    pub fn elements(&self, purpose: Purpose, segment: u64, detail: &[u8], count: usize) -> Vec<Element> {
         let mut elements = vec![Element::ZERO; count];
-        derive(&self.secret, purpose, segment, history, bytemuck::cast_slice_mut(&mut elements));
+        derive(&self.secret, purpose, segment, detail, bytemuck::cast_slice_mut(&mut elements));
         elements
     }
 }
 
-fn derive(secret: &[u8; 32], purpose: Purpose, segment: u64, history: &[u8], out: &mut [u8]) {
+fn derive(secret: &[u8; 32], purpose: Purpose, segment: u64, detail: &[u8], out: &mut [u8]) {
     let mut hasher = blake3::Hasher::new_keyed(secret);
-    hasher.update(&[purpose as u8]).update(&segment.to_le_bytes()).update(history).finalize_xof().fill(out);
+    hasher.update(&[purpose as u8]).update(&segment.to_le_bytes()).update(detail).finalize_xof().fill(out);
 }

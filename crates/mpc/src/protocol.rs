@@ -112,8 +112,9 @@ impl Protocol {
             let lens: Vec<usize> = batch.iter().map(|(gate, _)| gate.len()).collect();
             for ((gate, share), received) in batch.into_iter().zip(self.lane.recv_planes(Peer::Next, &lens)?)
             {
-                self.proofs.record(gate, received.clone())?;
-                results.push(Shared::new([share, received]));
+                let result = Shared::new([share, received]);
+                self.proofs.record(gate, result.clone())?;
+                results.push(result);
             }
         }
         self.proofs.end_round()?;

@@ -1,6 +1,7 @@
 //! The protocol against plain bits, against its own cost model, and against cheats.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use trefoil_bits::{Isa, Plane, Prg};
 use trefoil_gates::{Circuit, Graph, Shape, Wire, plain};
@@ -65,9 +66,9 @@ impl Case {
     }
 }
 
-/// Lengths that make a packed gate, a gate with a partial page, and a proof of two rounds.
+/// Lengths that make a packed gate, a gate with a partial page, and a proof with small groups.
 const SMALL: &[usize] = &[1, 77, 40_001];
-/// One segment whose proof has three rounds.
+/// One segment whose proof has the largest groups.
 const MEDIUM: &[usize] = &[5, 1_300_000];
 /// More segments than lanes, and messages that have to be cut.
 const LARGE: &[usize] = &[100, 9_000_001, 1 << 23, 1 << 22];
@@ -103,10 +104,10 @@ fn parties_on_different_instruction_sets_agree() {
 
 #[test]
 fn the_counter_predicts_every_byte() {
-    for (lens, proofs, flights) in [(&[3][..], 1, 5), (SMALL, 1, 5), (MEDIUM, 1, 7), (LARGE, 4, 7)] {
+    for (lens, proofs) in [(&[3][..], 1), (SMALL, 1), (MEDIUM, 1), (LARGE, 4)] {
         let case = Case::new(lens);
         let cost = cost(&case.graph.stages[0].program);
-        assert_eq!((cost.rounds, cost.proofs, cost.proof_flights), (2, proofs, flights));
+        assert_eq!((cost.rounds, cost.proofs, cost.proof_flights), (2, proofs, 5));
         for outcome in case.attempt(&World::default()) {
             assert_eq!(outcome.unwrap().1.sent_bytes(), cost.bytes);
         }
@@ -179,6 +180,59 @@ fn pairs_of_wrong_bits_do_not_cancel() {
     };
     (0..22).for_each(|log| alter([log % 2; 2], [0, 1 << log]));
     alter([0, 1], [0, 0]);
+}
+
+/// A prover that knew a coin early could fit its errors to it. However slow its message is, nothing that
+/// depends on the coin may be sent to it before.
+#[test]
+fn a_coin_is_released_only_to_a_prover_that_is_bound() {
+    let (case, cheat) = (Case::new(&[40_001]), Party::One);
+    let to_left = |lane, index| Envelope { from: cheat, to: Party::Zero, lane, index };
+    let last_gate = case.messages().into_iter().map(|(e, _)| e).rfind(|e| *e == to_left(0, e.index));
+    // The left verifier sends it two shares of coins, the opening, and a claim. The right one sends it
+    // a hash, a message, a hash, a message, and last a verdict, which is its first use of the opening.
+    let [weights, challenge] = [0, 1].map(|index| Envelope { from: Party::Zero, to: cheat, lane: 1, index });
+    let verdict = Envelope { from: Party::Two, to: cheat, lane: 1, index: 4 };
+    for (slow, releases) in [(last_gate.unwrap(), vec![weights]), (to_left(1, 1), vec![challenge, verdict])] {
+        let sent = Arc::new(Mutex::new(Vec::new()));
+        let log = sent.clone();
+        let outcomes = case.attempt(&World::with_hook(move |envelope, _| {
+            std::thread::sleep(Duration::from_millis(if envelope == slow { 200 } else { 0 }));
+            log.lock().unwrap().push(envelope);
+        }));
+        assert!(outcomes.iter().all(Result::is_ok));
+        let place = |envelope| sent.lock().unwrap().iter().position(|&e| e == envelope).unwrap();
+        assert!(releases.into_iter().all(|release| place(slow) < place(release)), "{slow:?}");
+    }
+}
+
+/// Honest parties with different coins would send messages that, together, give shares away.
+#[test]
+fn a_party_sends_nothing_that_depends_on_a_false_coin() {
+    let case = Case::new(&[40_001]);
+    for coin in 0..2 {
+        let release = Envelope { from: Party::Zero, to: Party::One, lane: 1, index: coin };
+        let answer = Envelope { from: Party::One, to: Party::Zero, lane: 1, index: 2 * coin + 1 };
+        let outcomes = case.attempt(&World::with_hook(move |envelope, bytes| {
+            assert_ne!(envelope, answer);
+            bytes[0] ^= u8::from(envelope == release);
+        }));
+        assert_eq!(outcomes[1].as_ref().err(), Some(&Tampering::FalseCoin.into()));
+    }
+}
+
+/// With shares that are all zero, a message would be zero too, but for its masks.
+#[test]
+fn every_element_of_a_proof_is_masked() {
+    let (mut c, shape) = (Circuit::new(), Shape::new(1, 1 << 20));
+    let [x, y] = [0, 1].map(|plane| c.stored(0, plane, shape));
+    let gates = vec![c.and(x, y)];
+    let case = Case { lens: vec![shape.len], graph: c.finish(&[(shape, gates)]) };
+    let world = World::with_hook(|envelope, bytes| {
+        assert!(!bytes.as_chunks().0.contains(&[0; 8]), "{envelope:?}");
+    });
+    let outcomes = case.attempt_on(&world, |_, _, _| Shared::public(Plane::zeros(shape.len)));
+    assert!(outcomes.iter().all(Result::is_ok));
 }
 
 #[test]

@@ -1,11 +1,15 @@
 //! Random linear combinations: of bits into field elements, and of field elements into fewer.
 
-use super::{PAGE_LINES, Page};
+use super::grid::{EMPTY_ROW, ROW_LINES, Row};
+use super::{Lookahead, PAGE_LINES, Page, TILES};
 use crate::field::{Element, mul_lanes, reduce_lanes};
-use crate::simd::{ByteMap, Isa, Line, Vector, dispatch, prefetch};
+use crate::simd::{ByteMap, Isa, Line, Vector, dispatch};
+
+/// Lines that hold the words of one tile, at eight positions to a byte.
+const TILE_LINES: usize = PAGE_LINES / TILES;
 
 /// The weights `rho[p / 8] X^(8 (p % 8))` of a page's 64 byte places `p`, in the order of [`Fold`].
-pub struct Weights([Line; 8]);
+pub(super) struct Weights([Line; 8]);
 
 impl Weights {
     /// Spreads a page's random line over its byte places.
@@ -23,31 +27,68 @@ impl Weights {
     }
 }
 
-/// A linear map from the bits at one byte place of a page to a field element.
+/// A linear map from each word of a page to a field element.
 ///
-/// The elements of the 64 byte places fill eight lines: lane `2 h + e` of line `q` belongs to
+/// The elements of a tile's 64 byte places fill eight lines: lane `2 h + e` of line `q` belongs to
 /// `p = 16 h + 2 q + e`, which is the order that costs the fewest shuffles.
-pub struct Fold {
+pub(super) struct Fold {
     isa: Isa,
-    maps: Vec<ByteMap>,
+    /// For every tile, or one for all.
+    maps: Vec<[ByteMap; TILE_LINES]>,
+    /// Bit `b` of byte `p` of `tiles[T][k]` is position `8 k + b` of the word `(T, p)`.
+    tiles: Box<[[Line; TILE_LINES]; TILES]>,
 }
 
 impl Fold {
-    /// The map in which position `s` of tile `T` counts `coefficients[64 T + s]`.
-    pub fn new(isa: Isa, coefficients: &[Element]) -> Fold {
-        assert_eq!(coefficients.len(), 8 * PAGE_LINES);
-        let (bytes, _) = coefficients.as_chunks::<8>();
-        Fold { isa, maps: bytes.iter().map(|images| ByteMap::new(images.map(|image| image.0))).collect() }
+    /// The map in which position `s` counts `positions[s]`.
+    pub fn plain(isa: Isa, positions: &[Element]) -> Fold {
+        Fold::new(isa, positions, 1)
     }
 
-    /// Folds `page` into `out`, times `weights` if there are any. If `out` has 8 lines it takes the
-    /// sum over the tiles; if it has 64, each tile gets 8 lines of its own.
-    pub fn apply(&self, page: &Page, weights: Option<&Weights>, out: &mut [Line]) {
-        assert!(out.len() == 8 || out.len() == PAGE_LINES);
-        let span = 8 * PAGE_LINES / out.len();
-        let parts = page.chunks_exact(span).zip(self.maps.chunks_exact(span)).zip(out.as_chunks_mut::<8>().0);
-        dispatch!(self.isa, V => for ((lines, maps), out) in parts {
-            let elements = fold_lines::<V>(lines, maps);
+    /// The same, times `X^T` in tile `T`: the part of a word's weight that [`Weights`] leaves out.
+    pub fn weighted(isa: Isa, positions: &[Element]) -> Fold {
+        Fold::new(isa, positions, TILES)
+    }
+
+    fn new(isa: Isa, positions: &[Element], powers: usize) -> Fold {
+        assert_eq!(positions.len(), PAGE_LINES);
+        let map = |power: usize, k: usize| {
+            ByteMap::new(std::array::from_fn(|b| (positions[8 * k + b] * Element(1 << power)).0))
+        };
+        let maps = (0..powers).map(|power| std::array::from_fn(|k| map(power, k))).collect();
+        Fold { isa, maps, tiles: Box::new([[Line::ZERO; TILE_LINES]; TILES]) }
+    }
+
+    /// Takes in the XOR of two pages.
+    pub fn load(&mut self, [first, second]: [&Page; 2], ahead: &mut Lookahead) {
+        dispatch!(self.isa, V => for k in 0..TILE_LINES {
+            ahead.step();
+            let mut lines = [V::splat(0); 8];
+            for (b, line) in lines.iter_mut().enumerate() {
+                *line = V::load(&first[8 * k + b]) ^ V::load(&second[8 * k + b]);
+            }
+            swap_bits::<V, 1>(&mut lines, 0x5555_5555_5555_5555);
+            swap_bits::<V, 2>(&mut lines, 0x3333_3333_3333_3333);
+            swap_bits::<V, 4>(&mut lines, 0x0F0F_0F0F_0F0F_0F0F);
+            for (tile, line) in self.tiles.iter_mut().zip(lines) {
+                tile[k] = line.line();
+            }
+        })
+    }
+
+    /// Folds the words of one tile of what was loaded into `out`, times `weights` if there are any.
+    pub fn apply(
+        &self,
+        tile: usize,
+        weights: Option<&Weights>,
+        out: &mut [Line; ROW_LINES],
+        ahead: &mut Lookahead,
+    ) {
+        let maps = self.maps.get(tile).unwrap_or(&self.maps[0]);
+        dispatch!(self.isa, V => {
+            ahead.step();
+            let elements = fold_lines::<V>(&self.tiles[tile], maps);
+            ahead.step();
             for q in 0..8 {
                 out[q] = match weights {
                     Some(weights) => mul_lanes(elements[q], V::load(&weights.0[q])).line(),
@@ -58,14 +99,23 @@ impl Fold {
     }
 }
 
+/// One of the three steps that, in every byte, move bit T of line b to bit b of line T.
 #[inline(always)]
-fn fold_lines<V: Vector>(lines: &[Line], maps: &[ByteMap]) -> [V; 8] {
+fn swap_bits<V: Vector, const STEP: usize>(lines: &mut [V; 8], mask: u64) {
+    let mask = V::splat(mask);
+    for pair in 0..4 {
+        let i = pair / STEP * 2 * STEP + pair % STEP;
+        let (low, high) = (lines[i], lines[i + STEP]);
+        lines[i] = mask.select(low, high.shl(STEP as u32));
+        lines[i + STEP] = mask.select(low.shr(STEP as u32), high);
+    }
+}
+
+#[inline(always)]
+fn fold_lines<V: Vector>(lines: &[Line; TILE_LINES], maps: &[ByteMap; TILE_LINES]) -> [V; 8] {
     let mut bytes = [V::splat(0); 8];
     // Two lines at a time, because AVX-512 has a three-way XOR.
     for (pair, maps) in lines.as_chunks::<2>().0.iter().zip(maps.as_chunks::<2>().0) {
-        // The next page of the same plane is almost always wanted soon.
-        prefetch(pair.as_ptr().wrapping_add(PAGE_LINES));
-        prefetch(pair.as_ptr().wrapping_add(PAGE_LINES + 1));
         let (first, second) = (V::load(&pair[0]), V::load(&pair[1]));
         for (byte, sum) in bytes.iter_mut().enumerate() {
             *sum = *sum ^ first.map_bytes(&maps[0], byte) ^ second.map_bytes(&maps[1], byte);
@@ -85,14 +135,22 @@ fn fold_lines<V: Vector>(lines: &[Line], maps: &[ByteMap]) -> [V; 8] {
     elements
 }
 
-/// The sum of `lines[i] * coefficients[i]`, lane by lane, up to the end of the shorter of the two.
-pub fn combine(isa: Isa, lines: &[Line], coefficients: &[Element]) -> Line {
-    dispatch!(isa, V => {
-        let mut sums = [V::splat(0); 2];
-        for (line, coefficient) in lines.iter().zip(coefficients) {
-            let [even, odd] = V::load(line).clmul(V::splat(coefficient.0));
-            sums = [sums[0] ^ even, sums[1] ^ odd];
+/// The sum of `rows[i] * coefficients[i]`, lane by lane.
+pub(super) fn combine(isa: Isa, rows: &[Row], coefficients: &[Element], ahead: &mut Lookahead) -> Row {
+    let mut combined = EMPTY_ROW;
+    dispatch!(isa, V => for (operand, combined) in combined.iter_mut().enumerate() {
+        let mut sums = [[V::splat(0); 2]; ROW_LINES];
+        for (rows, coefficients) in rows.as_chunks::<2>().0.iter().zip(coefficients.as_chunks::<2>().0) {
+            ahead.step();
+            for (line, sums) in sums.iter_mut().enumerate() {
+                let first = V::load(&rows[0][operand][line]).clmul(V::splat(coefficients[0].0));
+                let second = V::load(&rows[1][operand][line]).clmul(V::splat(coefficients[1].0));
+                *sums = [sums[0] ^ first[0] ^ second[0], sums[1] ^ first[1] ^ second[1]];
+            }
         }
-        reduce_lanes(sums).line()
-    })
+        for (line, sums) in combined.iter_mut().zip(sums) {
+            *line = reduce_lanes(sums).line();
+        }
+    });
+    combined
 }

@@ -11,13 +11,6 @@ pub fn add_product_share(isa: Isa, sum: &mut [Line], [a, b, c, d]: [&[Line]; 4],
     })
 }
 
-/// `sum += (a + i)(b + j)`, where `[i, j]` are the `flips`.
-pub fn add_product(isa: Isa, sum: &mut [Line], [a, b]: [&[Line]; 2], flips: [bool; 2]) {
-    dispatch!(isa, V => for ((sum, a), b) in sum.iter_mut().zip(a).zip(b) {
-        *sum = (V::load(sum) ^ flipped_product(V::load(a), V::load(b), flips)).line();
-    })
-}
-
 /// `sum += a`.
 pub fn add_to(isa: Isa, sum: &mut [Line], a: &[Line]) {
     dispatch!(isa, V => for (sum, a) in sum.iter_mut().zip(a) {

@@ -1,24 +1,59 @@
-//! Every kernel, on every instruction set of this processor, against its definition bit by bit.
+//! Both rounds, on every instruction set of this processor, against their definitions bit by bit.
 
 use std::array::from_fn;
 
-use bytemuck::cast_slice;
+use bytemuck::{cast_slice, cast_slice_mut};
 
 use super::*;
 use crate::{Element, Isa, Prg};
 
-fn random_page(stream: u64) -> Page {
-    let mut page = [Line::ZERO; PAGE_LINES];
-    Prg::new(&[1; 16]).fill(stream, 0, &mut page);
-    page
+const WORDS: usize = Line::BITS;
+
+/// Random pages a, b, c, d, z and z', and their random line.
+struct Sample {
+    pages: [Page; 6],
+    flips: [bool; 2],
+    rho: Line,
 }
 
-fn bit(page: &Page, tile: usize, place: usize, position: usize) -> bool {
-    cast_slice::<u64, u8>(&page[8 * tile + position / 8].0)[place] >> (position % 8) & 1 == 1
+impl Sample {
+    fn new(number: usize) -> Sample {
+        let prg = Prg::new(&[number as u8; 16]);
+        let mut pages = [[Line::ZERO; PAGE_LINES]; 6];
+        prg.fill(0, 0, pages.as_flattened_mut());
+        Sample { pages, flips: [number % 2 == 1, number % 4 >= 2], rho: prg.lines(1, 1)[0] }
+    }
+
+    fn product(&self) -> ProductPage<'_> {
+        let [a, b, c, d, own, next] = self.pages.each_ref();
+        ProductPage { operands: [a, b, c, d], flips: self.flips, results: [own, next] }
+    }
+
+    /// Word number `8 p + T` is `(T, p)`.
+    fn bit(&self, page: usize, word: usize, position: usize) -> bool {
+        self.pages[page][position].0[word / 64] >> (word % 64) & 1 == 1
+    }
+
+    /// A bit of `u` or of `v`.
+    fn operand(&self, operand: usize, word: usize, position: usize) -> bool {
+        self.bit(operand, word, position) ^ self.bit(operand + 2, word, position)
+    }
+
+    fn weight(&self, word: usize) -> Element {
+        Element(self.rho.0[word / 64]) * Element(1 << (word % 64))
+    }
+
+    fn weigh(&self, is_set: impl Fn(usize) -> bool) -> Element {
+        (0..WORDS).filter(|&word| is_set(word)).map(|word| self.weight(word)).sum()
+    }
 }
 
-fn weight(rho: &Line, tile: usize, place: usize) -> Element {
-    Element(rho.0[place / 8]) * Element(1 << (8 * (place % 8) + tile))
+fn lookahead(samples: &[Sample]) -> Lookahead {
+    Lookahead::new(samples.iter().map(|sample| sample.pages.each_ref().map(|page| &page[..])))
+}
+
+fn random_elements(stream: u64, count: usize) -> Vec<Element> {
+    cast_slice(&Prg::new(&[99; 16]).lines(stream, count / 8)).to_vec()
 }
 
 /// The points of {0, 1}^vars whose XOR gives an operand at `point` of the grid.
@@ -29,68 +64,81 @@ fn corners(point: usize, vars: usize) -> Vec<usize> {
 }
 
 #[test]
-fn folds_follow_their_definition() {
-    let (page, rho, source) = (random_page(0), random_page(1)[0], random_page(2));
-    let coefficients: &[Element] = cast_slice(&source);
-    let expected = |tile: usize, i: usize| -> Element {
-        let place = 16 * (i % 8 / 2) + 2 * (i / 8) + i % 2;
-        let set = (0..64).filter(|&position| bit(&page, tile, place, position));
-        set.map(|position| coefficients[64 * tile + position]).sum::<Element>() * weight(&rho, 0, place)
-    };
-    for isa in Isa::available() {
-        let (fold, weights) = (Fold::new(isa, coefficients), Weights::new(isa, &rho));
-        let (mut apart, mut summed) = ([Line::ZERO; 64], [Line::ZERO; 8]);
-        fold.apply(&page, Some(&weights), &mut apart);
-        fold.apply(&page, Some(&weights), &mut summed);
-        assert_eq!(cast_slice::<Line, Element>(&apart), from_fn::<_, 512, _>(|i| expected(i / 64, i % 64)));
-        let sums: [Element; 64] = from_fn(|i| (0..8).map(|tile| expected(tile, i)).sum());
-        assert_eq!(cast_slice::<Line, Element>(&summed), sums);
-    }
-}
-
-#[test]
-fn the_bit_grid_follows_its_definition() {
-    let (pages, rho) = ([0, 1, 2, 3].map(random_page), random_page(4)[0]);
+fn the_first_round_follows_its_definition() {
+    // One more than a grid takes at once.
+    let samples: Vec<_> = (0..=grid::ROW_LINES).map(Sample::new).collect();
     let at = |point: usize| -> Element {
         let corners = corners(point, POSITION_VARS);
-        let words = (0..512).map(|word| (word / 64, word % 64)).filter(|&(tile, place)| {
-            let operand = |page| corners.iter().fold(false, |sum, &s| sum ^ bit(page, tile, place, s));
-            let [a, b, c, d] = pages.each_ref().map(operand);
-            (a & d) ^ (b & c)
-        });
-        words.map(|(tile, place)| weight(&rho, tile, place)).sum()
+        let is_set = |sample: &Sample, word: usize| {
+            (0..2).all(|operand| corners.iter().fold(false, |sum, &s| sum ^ sample.operand(operand, word, s)))
+        };
+        samples.iter().map(|sample| sample.weigh(|word| is_set(sample, word))).sum()
     };
-    let expected: Vec<Element> = (0..729).map(at).collect();
+    let target = |share: usize, position: usize| -> Element {
+        let is_set = |sample: &Sample, word: usize| {
+            let [a, b] = [0, 1].map(|f| sample.bit(2 * share + f, word, position) ^ sample.flips[f]);
+            sample.bit(4 + share, word, position) ^ (a & b)
+        };
+        samples.iter().map(|sample| sample.weigh(|word| is_set(sample, word))).sum()
+    };
+    let grid = (0..3usize.pow(POSITION_VARS as u32)).map(at).collect();
+    let expected = (grid, [0, 1].map(|share| (0..PAGE_LINES).map(|s| target(share, s)).collect()));
     for isa in Isa::available() {
-        let mut grid = BitGrid::new(isa);
-        grid.add(pages.each_ref(), &rho);
-        assert_eq!(grid.finish(), expected);
+        let mut round = FirstRound::new(isa, lookahead(&samples));
+        samples.iter().for_each(|sample| round.add(&sample.product(), &sample.rho));
+        assert_eq!(round.finish(), expected);
     }
 }
 
 #[test]
-fn the_field_grid_follows_its_definition() {
-    let operands = [0, 1, 2, 3].map(random_page);
-    let at = |point: usize, lane: usize| {
-        let operand =
-            |page: &Page| corners(point, 5).iter().map(|&s| Element(page[s].0[lane])).sum::<Element>();
-        let [a, b, c, d] = operands.each_ref().map(operand);
-        a * d + b * c
-    };
-    let expected: Vec<Element> = (0..243).map(|point| (0..8).map(|lane| at(point, lane)).sum()).collect();
-    for isa in Isa::available() {
-        let mut grid = FieldGrid::new(isa, 5);
-        grid.add(|point, operand| &operands[operand][point]);
-        assert_eq!(grid.finish(), expected);
-    }
-}
+fn the_second_round_follows_its_definition() {
+    const VARS: usize = 4;
+    const DATA_ROWS: usize = (1 << VARS) - MASK_ROWS;
+    type Elements = [[Element; 64]; 2];
+    let (samples, positions) = ([0, 1, 2].map(Sample::new), random_elements(0, PAGE_LINES));
+    let openings = [1, 2].map(|stream| random_elements(stream, 1 << VARS));
+    let masks =
+        |group: usize, rows: &mut [Row]| Prg::new(&[7; 16]).fill(group as u64, 0, cast_slice_mut(rows));
 
-#[test]
-fn combine_follows_its_definition() {
-    let (lines, coefficients) = (random_page(0), random_page(1)[0].0.map(Element));
-    let expected =
-        from_fn(|lane| (0..8).map(|i| Element(lines[i].0[lane]) * coefficients[i]).sum::<Element>().0);
+    let element = |sample: &Sample, tile: usize, operand: usize, i: usize| {
+        let word = 8 * (16 * (i % 8 / 2) + 2 * (i / 8) + i % 2) + tile;
+        let set = (0..PAGE_LINES).filter(|&position| sample.operand(operand, word, position));
+        let sum: Element = set.map(|position| positions[position]).sum();
+        if operand == 0 { sum * sample.weight(word) } else { sum }
+    };
+    let row =
+        |row: usize| from_fn(|operand| from_fn(|i| element(&samples[row / TILES], row % TILES, operand, i)));
+    let rows: Vec<Elements> = (0..samples.len() * TILES).map(row).collect();
+    let group = |(number, data): (usize, &[Elements])| {
+        let mut group = data.to_vec();
+        group.resize(1 << VARS, [[Element::ZERO; 64]; 2]);
+        let mut mask_rows = [grid::EMPTY_ROW; MASK_ROWS];
+        masks(number, &mut mask_rows);
+        group[DATA_ROWS..].copy_from_slice(cast_slice(&mask_rows));
+        group
+    };
+    let groups: Vec<Vec<Elements>> = rows.chunks(DATA_ROWS).enumerate().map(group).collect();
+    let at = |point: usize, group: &[Elements], i: usize| {
+        let [u, v] =
+            [0, 1].map(|operand| corners(point, VARS).iter().map(|&r| group[r][operand][i]).sum::<Element>());
+        u * v
+    };
+    let sum = |point| groups.iter().flat_map(|group| (0..64).map(move |i| at(point, group, i))).sum();
+    let grid: Vec<Element> = (0..3usize.pow(VARS as u32)).map(sum).collect();
+    let opened = |coefficients: &[Element], group: &[Elements]| -> Elements {
+        from_fn(|operand| {
+            from_fn(|i| group.iter().zip(coefficients).map(|(row, &c)| row[operand][i] * c).sum())
+        })
+    };
+
     for isa in Isa::available() {
-        assert_eq!(combine(isa, &lines, &coefficients).0, expected);
+        let mut round = SecondRound::new(isa, lookahead(&samples), &positions, openings.clone(), masks);
+        samples.iter().for_each(|sample| round.add(&sample.product(), &sample.rho));
+        let (sums, rows) = round.finish();
+        assert_eq!(sums, grid);
+        for (rows, coefficients) in rows.iter().zip(&openings) {
+            let expected: Vec<_> = groups.iter().map(|group| opened(coefficients, group)).collect();
+            assert_eq!(cast_slice::<Row, Elements>(rows), expected);
+        }
     }
 }

@@ -1,19 +1,20 @@
-//! The messages of one segment's three proofs, as one party sees them.
+//! The messages of one segment's proof, as one party sees them.
 //!
 //! The party proves to the previous one, is the left verifier of the next one, and the right verifier of
 //! the previous one, whose left verifier is the next one. The order of these lines is the security.
 
-use trefoil_bits::kernels::BitGrid;
+use bytemuck::cast_slice;
+use trefoil_bits::kernels::{POSITION_VARS, Row};
 use trefoil_bits::{Element, Isa};
 
 use super::Plan;
-use super::algebra::{Side, off_cube, pad};
-use super::plan::SEED_BYTES;
+use super::algebra::{Shares, off_cube};
+use super::coins::Coin;
 use super::prover::Prover;
+use super::secrets::Secrets;
 use super::segment::Segment;
-use super::verifier::{Opening, Verifier, expand_weights};
 use crate::Peer::{self, Next, Previous};
-use crate::keys::Keys;
+use crate::keys::{Keys, Purpose};
 use crate::link::Lane;
 use crate::{Error, Tampering};
 
@@ -23,60 +24,43 @@ const REJECT: [u8; 1] = [0];
 /// Succeeds if this party accepts the next one's proof, and both peers say that they accept too.
 pub(super) fn run(isa: Isa, lane: &Lane, keys: &Keys, number: u64, segment: Segment) -> Result<(), Error> {
     let plan = Plan::new(segment.pages());
-    let mut left = Verifier::new(isa, Side::Left, plan, keys, number);
-    let mut right = Verifier::new(isa, Side::Right, plan, keys, number);
-
-    // Only the left verifier knows that the prover is bound, so only it may release anything.
-    lane.send(Next, left.seed)?;
-    let seed: [u8; SEED_BYTES] = lane.recv_array(Previous)?;
-    let prover = Prover { isa, plan, segment: &segment, rho: expand_weights(&seed, &plan) };
-    let prove = |challenges: &[Vec<Element>], message: &[Element]| {
-        let pad = pad(&keys.second, number, &seed, challenges, message.len());
-        lane.send_elements(Previous, &message.iter().zip(pad).map(|(&m, p)| m + p).collect::<Vec<_>>())
+    let secrets = Secrets { party: lane.party, keys, segment: number };
+    let prove = |round: usize, message: &[Element]| {
+        let padded = secrets.pad(round, message);
+        lane.send_elements(Previous, &padded).map(|()| padded)
     };
-    prove(&[], &off_cube(first_pass(&prover, [&mut left, &mut right])))?;
 
-    let rounds = plan.rounds();
-    let right_shares: Vec<_> = (0..rounds.len())
-        .map(|round| pad(right.key, number, &right.seed, &right.challenges[..round], plan.message_len(round)))
-        .collect();
-    let Opening { side, claim } = right.open(&right_shares);
-    lane.send_elements(Next, &[side, vec![claim]].concat())?;
+    // The next party is bound to its gates, because all their messages are here.
+    let weights = Coin::vouch(lane, keys, Purpose::Weights, number)?.toss(lane)?;
+    let prover = Prover { isa, rho: weights.lines(0, plan.pages), segment };
+    let (grid, [own_targets, next_targets]) = prover.first_round();
+    let own_first = prove(0, &off_cube(grid))?;
 
-    let mut left_shares = vec![lane.recv_elements(Next, plan.message_len(0))?];
-    lane.send_elements(Next, &left.challenges[0])?;
-    let theirs = lane.recv_elements(Previous, plan.side_len() + 1)?;
-    let mut challenges = vec![lane.recv_elements(Previous, rounds[0])?];
-    if plan.binds_tiles {
-        prove(&challenges, &prover.tile_grid(&challenges[0])[1..])?;
-        left_shares.push(lane.recv_elements(Next, plan.message_len(1))?);
-        lane.send_elements(Next, &left.challenges[1])?;
-        challenges.push(lane.recv_elements(Previous, rounds[1])?);
-    }
-    let masks =
-        [Side::Left.masks(&keys.first, number, &plan), Side::Right.masks(&keys.second, number, &plan)];
-    prove(&challenges, &prover.last_grid(&challenges, masks)[1..])?;
-    drop(segment);
+    let coin = Coin::vouch(lane, keys, Purpose::FirstChallenge, number)?;
+    let next_first = lane.recv_elements(Next, plan.message_len(0))?;
+    let first_challenge = bytemuck::cast::<_, [Element; 8]>(coin.toss(lane)?.lines(0, 1)[0]);
+    let first_challenge = &first_challenge[..POSITION_VARS];
 
-    // The last challenge is never released: the prover has nothing more to say.
-    left_shares.push(lane.recv_elements(Next, plan.message_len(rounds.len() - 1))?);
-    let ours = left.open(&left_shares);
-    let (their_side, their_claim) = (&theirs[..plan.side_len()], theirs[plan.side_len()]);
-    swap_verdicts(lane, Element::dot(&ours.side, their_side) == ours.claim + their_claim)
+    // The second challenges are never released: a prover has nothing more to say.
+    let [as_left, as_right] = Peer::BOTH.map(|peer| secrets.second_challenge(peer, plan.row_vars));
+    let (grid, [left_rows, right_rows]) =
+        prover.second_round(first_challenge, [&as_left, &as_right], secrets.masks());
+    let own = Shares { targets: own_targets, first: own_first, second: prove(1, &grid[1..])? };
+    lane.send(Next, cast_slice::<Row, u8>(&right_rows).to_vec())?;
+    lane.send_elements(Next, &[own.claim(first_challenge, &as_right)])?;
+
+    let second = lane.recv_elements(Next, plan.message_len(1))?;
+    let next = Shares { targets: next_targets, first: next_first, second };
+    let previous_rows = lane.recv_plane(Previous, 8 * plan.opening_bytes())?;
+    let previous_claim = lane.recv_elements(Previous, 1)?[0];
+    let claim = own.plus(&next).claim(first_challenge, &as_left) + previous_claim;
+    swap_verdicts(lane, cross_product(isa, &left_rows, cast_slice(previous_rows.lines())) == claim)
 }
 
-/// The grid of the first round, and all that the verifiers need of the gates, in one pass over memory.
-fn first_pass(prover: &Prover<'_>, mut verifiers: [&mut Verifier<'_>; 2]) -> Vec<Element> {
-    let mut grid = BitGrid::new(prover.isa);
-    for page in prover.segment.gate_pages() {
-        verifiers.iter_mut().for_each(|verifier| verifier.begin_page(&page));
-        page.for_each_product(|product, operands| {
-            verifiers.iter_mut().for_each(|verifier| verifier.add_product(product, operands));
-            grid.add(operands, &prover.rho[page.index]);
-        });
-        verifiers.iter_mut().for_each(|verifier| verifier.end_page(&page));
-    }
-    grid.finish()
+/// The sum of `u v` over the three parties, given the rows of two. The third's are the sum of those.
+fn cross_product(isa: Isa, ours: &[Row], theirs: &[Row]) -> Element {
+    let dot = |u, v| Element::dot_lines(isa, u, v);
+    ours.iter().zip(theirs).map(|([u, v], [their_u, their_v])| dot(u, their_v) + dot(their_u, v)).sum()
 }
 
 fn swap_verdicts(lane: &Lane, is_accepted: bool) -> Result<(), Error> {

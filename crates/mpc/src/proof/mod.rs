@@ -1,20 +1,21 @@
 //! Each party proves to the other two that it computed its gates' messages honestly.
 //!
 //! A distributed zero-knowledge proof (Boneh et al., CRYPTO 2019; Boyle et al., CCS 2019), as a sumcheck
-//! over GF(2^64) that binds several variables a round; `docs/protocol.md` has the algebra. The prover's
-//! *left* verifier is the previous party, which knows its a, b and z. Its *right* verifier is the next
-//! party, which knows its c and d. The claim is that `a d + b c = t_left + t_right` for every bit, where
-//! `t_left = z + a b + r` and `t_right = r'`.
+//! over GF(2^64) that binds several variables a round; `docs/protocol.md` has the algebra. The claim is
+//! that, summed over the three parties, `(a + c)(b + d) = z + a b` for every bit. Each party sends its
+//! part of the sumcheck to its *left* verifier, the previous party, which checks the whole with help from
+//! its *right* verifier, the next party.
 //!
 //! Gates are proved in segments, on threads of their own, while later gates run.
 
 mod algebra;
+mod coins;
 mod exchange;
 mod plan;
 mod prover;
 mod queue;
+mod secrets;
 mod segment;
-mod verifier;
 
 pub(crate) use plan::{Cutter, Plan};
 pub(crate) use queue::{BACKLOG_PAGES, Proofs};

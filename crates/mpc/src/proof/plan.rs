@@ -3,18 +3,19 @@
 use std::mem::take;
 
 use trefoil_bits::Line;
-use trefoil_bits::kernels::{PAGE_BITS, PAGE_LINES, POSITION_VARS, TILE_VARS};
+use trefoil_bits::kernels::{MASK_ROWS, PAGE_BITS, POSITION_VARS, Row, TILES};
+
+use super::coins::COIN_BYTES;
 
 /// A segment is closed once it has this many pages of products: 2^25 products.
 const SEGMENT_PAGES: usize = 1024;
 /// A round is a lull if the open segment is this many times as large.
 const LULL_RATIO: usize = 64;
-/// Up to this many pages, a proof saves two flights by skipping the round that binds the tiles.
+/// A lull closes only a segment of more pages than this, because each proof has a fixed cost.
 const SMALL_PAGES: usize = 256;
-/// The soundness bound counts on the upper end.
-const LAST_VARS: std::ops::RangeInclusive<usize> = 3..=8;
-/// The length of the seed of the weights.
-pub(super) const SEED_BYTES: usize = 16;
+/// Each more halves the opening, and makes the second round half as dear again. The soundness bound
+/// counts on the upper end.
+const ROW_VARS: std::ops::RangeInclusive<usize> = 3..=7;
 
 /// The pages of a gate's products.
 pub(super) fn pages_of(len: usize, products: usize) -> usize {
@@ -46,71 +47,50 @@ impl Cutter {
     }
 }
 
-/// A proof binds a word's positions, then (unless it is small) a page's tiles, and then `last_vars`
-/// variables that number the rows in a group.
+/// A proof binds a word's positions, and then `row_vars` variables that number the rows in a group.
 #[derive(Clone, Copy)]
 pub(crate) struct Plan {
     pub(super) pages: usize,
-    pub(super) binds_tiles: bool,
-    pub(super) last_vars: usize,
+    pub(super) row_vars: usize,
 }
 
 impl Plan {
+    /// The weights, a message, the challenge, a message with the opening, and the verdict.
+    pub const FLIGHTS: u32 = 5;
+
     pub fn new(pages: usize) -> Plan {
-        let plans = LAST_VARS.map(|last_vars| Plan { pages, binds_tiles: pages > SMALL_PAGES, last_vars });
+        let plans = ROW_VARS.map(|row_vars| Plan { pages, row_vars });
         plans.min_by_key(Plan::bytes).expect("the range is not empty")
     }
 
-    /// The lines that a page of one operand has been folded to when the last round begins.
-    pub(super) fn rows_per_page(&self) -> usize {
-        if self.binds_tiles { PAGE_LINES >> TILE_VARS } else { PAGE_LINES }
+    /// An opening has one row for each group.
+    pub(super) fn opening_bytes(&self) -> usize {
+        (self.pages * TILES).div_ceil((1 << self.row_vars) - MASK_ROWS) * size_of::<Row>()
     }
 
-    /// The rows of operands in a group. One more row, the last, holds the group's masks.
-    pub(super) fn group_rows(&self) -> usize {
-        (1 << self.last_vars) - 1
-    }
-
-    pub(super) fn groups(&self) -> usize {
-        (self.pages * self.rows_per_page()).div_ceil(self.group_rows())
-    }
-
-    /// The elements on each side of the last inner product: two lines for each group.
-    pub(super) fn side_len(&self) -> usize {
-        2 * 8 * self.groups()
-    }
-
-    /// The variables that each round binds.
-    pub(super) fn rounds(&self) -> Vec<usize> {
-        let tiles = self.binds_tiles.then_some(TILE_VARS);
-        [POSITION_VARS].into_iter().chain(tiles).chain([self.last_vars]).collect()
-    }
-
-    /// The elements of the prover's message in `round`: the grid, less what the verifiers can work out.
+    /// The elements of a party's message in `round`: the grid, less what the verifiers can work out.
     pub(super) fn message_len(&self, round: usize) -> usize {
-        let vars = self.rounds()[round] as u32;
-        3usize.pow(vars) - if round == 0 { 2usize.pow(vars) } else { 1 }
+        match round {
+            0 => grid_points(POSITION_VARS) - (1 << POSITION_VARS),
+            _ => grid_points(self.row_vars) - 1,
+        }
     }
 
     /// The bytes that each party sends, in its three roles together.
     pub fn bytes(&self) -> u64 {
-        let rounds = self.rounds();
-        let messages: usize = (0..rounds.len()).map(|round| self.message_len(round)).sum();
-        let challenges: usize = rounds[..rounds.len() - 1].iter().sum();
-        let (opening, verdicts) = (self.side_len() + 1, 2);
-        (SEED_BYTES + 8 * (messages + challenges + opening) + verdicts) as u64
+        let (coins, claims, verdicts) = (2, 1, 2);
+        let elements = self.message_len(0) + self.message_len(1) + claims;
+        (coins * COIN_BYTES + 8 * elements + self.opening_bytes() + verdicts) as u64
     }
 
-    /// The seed, a message for each round with a challenge between every two, and the verdict.
-    pub fn flights(&self) -> u32 {
-        2 * self.rounds().len() as u32 + 1
-    }
-
-    /// The memory of the folded rows (four operands as prover, two as each verifier), weights and grids.
+    /// The memory of the weights, the lists of pages, the larger grid, and the openings with their copies.
     pub fn memory_bytes(&self) -> u64 {
-        let grid = |vars: usize| 3usize.pow(vars as u32) + (8 << vars);
-        let lines =
-            self.pages * (8 * self.rows_per_page() + 3) + self.rounds().into_iter().map(grid).sum::<usize>();
-        (lines * size_of::<Line>()) as u64
+        let vars = self.row_vars.max(POSITION_VARS);
+        let lines = 2 * self.pages + grid_points(vars);
+        (lines * size_of::<Line>() + (2 << vars) * size_of::<Row>() + 6 * self.opening_bytes()) as u64
     }
+}
+
+fn grid_points(vars: usize) -> usize {
+    3usize.pow(vars as u32)
 }

@@ -6,14 +6,14 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread;
 
-use trefoil_bits::{Isa, Plane};
+use trefoil_bits::Isa;
 
 use super::segment::Segment;
 use super::{Cutter, exchange};
 use crate::gate::Gate;
 use crate::keys::Keys;
 use crate::link::{LANES, Lane};
-use crate::{Error, LinkError};
+use crate::{Error, LinkError, Shared};
 
 /// The gates wait while closed segments with more pages than this are unproved. It bounds their memory.
 pub(crate) const BACKLOG_PAGES: usize = 3072;
@@ -48,11 +48,11 @@ impl Proofs {
         Proofs { lane, keys, isa, cutter, open, closed: 0, backlog_pages: 0, queues, report, reports }
     }
 
-    /// Adds a gate, with the next party's message for it. That the message has arrived is what makes it
+    /// Adds a gate, with its result. That the next party's share of it has arrived is what makes it
     /// safe to release the segment's weights.
-    pub fn record(&mut self, gate: Gate, received: Plane) -> Result<(), Error> {
+    pub fn record(&mut self, gate: Gate, result: Shared) -> Result<(), Error> {
         let is_cut = self.cutter.after_gate(gate.len(), gate.products.len()).is_some();
-        self.open.push(gate, received);
+        self.open.push(gate, result);
         if is_cut {
             self.close()?;
         }
