@@ -5,7 +5,7 @@
 
 use bytemuck::{cast_slice, cast_slice_mut};
 
-use crate::field::{dot_lanes, finish_dot, mul_lanes};
+use crate::field::mul_lanes;
 use crate::simd::{Isa, Line, Vector, dispatch};
 use crate::{Element, Plane, Prg};
 
@@ -154,14 +154,7 @@ impl RowVector {
 
     /// The inner product.
     pub fn dot(&self, isa: Isa, other: &RowVector) -> Element {
-        assert_eq!(self.0.len(), other.0.len());
-        finish_dot(&dispatch!(isa, V => {
-            let mut sum = V::splat(0);
-            for (a, b) in self.0.iter().zip(&other.0) {
-                sum = sum ^ dot_lanes(V::load(a), V::load(b));
-            }
-            sum.line()
-        }))
+        Element::dot_lines(isa, &self.0, &other.0)
     }
 }
 

@@ -214,7 +214,7 @@ fn a_party_sends_nothing_that_depends_on_a_false_coin() {
         let release = Envelope { from: Party::Zero, to: Party::One, lane: 1, index: coin };
         let answer = Envelope { from: Party::One, to: Party::Zero, lane: 1, index: 2 * coin + 1 };
         let outcomes = case.attempt(&World::with_hook(move |envelope, bytes| {
-            assert_ne!(envelope, answer);
+            assert!(envelope != answer || bytes == &[0]);
             bytes[0] ^= u8::from(envelope == release);
         }));
         assert_eq!(outcomes[1].as_ref().err(), Some(&Tampering::FalseCoin.into()));

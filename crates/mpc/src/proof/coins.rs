@@ -5,7 +5,8 @@
 
 use trefoil_bits::Prg;
 
-use crate::Peer::{Next, Previous};
+use super::REJECT;
+use crate::Peer::{self, Next, Previous};
 use crate::keys::{Keys, Purpose};
 use crate::link::Lane;
 use crate::{Error, Tampering};
@@ -32,6 +33,8 @@ impl Coin {
         let vouched = lane.recv_array(Next)?;
         let third = lane.recv_array(Previous)?;
         if hash_of(&third) != vouched {
+            // Out of its place this is malformed, so the honest peer raises the alarm too.
+            Peer::BOTH.into_iter().for_each(|peer| _ = lane.send(peer, REJECT));
             return Err(Tampering::FalseCoin.into());
         }
         let sum: [u8; SHARE_BYTES] = std::array::from_fn(|i| first[i] ^ second[i] ^ third[i]);

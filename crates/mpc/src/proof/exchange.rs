@@ -7,19 +7,16 @@ use bytemuck::cast_slice;
 use trefoil_bits::kernels::{POSITION_VARS, Row};
 use trefoil_bits::{Element, Isa};
 
-use super::Plan;
 use super::algebra::{Shares, off_cube};
 use super::coins::Coin;
 use super::prover::Prover;
 use super::secrets::Secrets;
 use super::segment::Segment;
+use super::{ACCEPT, Plan, REJECT};
 use crate::Peer::{self, Next, Previous};
 use crate::keys::{Keys, Purpose};
 use crate::link::Lane;
 use crate::{Error, Tampering};
-
-const ACCEPT: [u8; 1] = [1];
-const REJECT: [u8; 1] = [0];
 
 /// Succeeds if this party accepts the next one's proof, and both peers say that they accept too.
 pub(super) fn run(isa: Isa, lane: &Lane, keys: &Keys, number: u64, segment: Segment) -> Result<(), Error> {

@@ -20,6 +20,10 @@ mod segment;
 pub(crate) use plan::{Cutter, Plan};
 pub(crate) use queue::{BACKLOG_PAGES, Proofs};
 
+/// The verdicts. No other message of a proof is one byte long.
+const ACCEPT: [u8; 1] = [1];
+const REJECT: [u8; 1] = [0];
+
 /// The most attempts that one job may make, over all its tasks and tries.
 ///
 /// An attempt with a wrong gate is verified only if the first false proof in it is accepted, which has

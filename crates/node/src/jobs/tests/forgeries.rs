@@ -24,10 +24,11 @@ const LONG: Duration = Duration::from_secs(60);
 /// All that a party sends in an attempt at [`Duel::job`].
 const HANDSHAKE: [Slot; 4] = [(Previous, 0, 0), (Next, 0, 0), (Previous, 0, 1), (Next, 0, 1)];
 const GATES: [Slot; 2] = [(Previous, 0, 2), (Previous, 0, 3)];
-/// Its own proof, and its opening as a right verifier.
-const PROOFS: [Slot; 3] = [(Previous, 1, 0), (Previous, 1, 1), (Next, 1, 1)];
-const SEED_AND_CHALLENGE: [Slot; 2] = [(Next, 1, 0), (Next, 1, 2)];
-const VERDICTS: [Slot; 2] = [(Previous, 1, 2), (Next, 1, 3)];
+/// Its own two rounds, and its opening and claim as a right verifier.
+const PROOFS: [Slot; 4] = [(Previous, 1, 1), (Previous, 1, 3), (Next, 1, 2), (Next, 1, 3)];
+/// The hashes and the shares of the two coins.
+const COINS: [Slot; 4] = [(Previous, 1, 0), (Previous, 1, 2), (Next, 1, 0), (Next, 1, 1)];
+const VERDICTS: [Slot; 2] = [(Previous, 1, 4), (Next, 1, 4)];
 
 struct Duel {
     scheduler: Puppeteer,
@@ -134,13 +135,10 @@ async fn an_altered_gate_or_proof_message_releases_nothing_wrong() {
     for cheat in 0..PARTIES {
         let mut run = |forge| duel.run(numbers.next().unwrap(), cheat, LONG, forge);
         assert_eq!(run(honest()).await, ANSWERED);
-        for slot in GATES.into_iter().chain(PROOFS) {
+        for slot in GATES.into_iter().chain(PROOFS).chain(COINS) {
             assert_eq!(run(flip(slot, 77)).await, CAUGHT, "{slot:?} of party {cheat}");
         }
-        // These spoil only the check that the cheat itself makes, or stop a party whose gates were right.
-        for slot in SEED_AND_CHALLENGE {
-            assert_eq!(run(flip(slot, 77)).await, ANSWERED, "{slot:?} of party {cheat}");
-        }
+        // These stop a party whose gates were right.
         for slot in VERDICTS {
             assert_eq!(run(flip(slot, 0)).await, Ending { released: 1, alarmed: 1 });
         }
@@ -167,7 +165,7 @@ async fn an_earlier_attempts_verdict_does_not_count_for_a_later_one() {
     let withholding = |mut forge: Forge| -> Forge {
         let withheld = withheld.clone();
         Box::new(move |slot, message| match slot {
-            (Previous, 1, 1..) => (withheld.lock().push(message), Vec::new()).1,
+            (Previous, 1, 3..) => (withheld.lock().push(message), Vec::new()).1,
             _ => forge(slot, message),
         })
     };
@@ -212,7 +210,7 @@ async fn ten_thousand_forgeries_release_nothing_wrong() {
         Box::new(move |slot, message: Vec<u8>| (log.lock().push((slot, message.clone())), vec![message]).1);
     assert_eq!(duel.run(usize::MAX, 0, LONG, recording).await, ANSWERED);
     let (duel, seen) = (&duel, &seen.lock().clone());
-    assert_eq!(seen.len(), [&HANDSHAKE[..], &GATES, &PROOFS, &SEED_AND_CHALLENGE, &VERDICTS].concat().len());
+    assert_eq!(seen.len(), [&HANDSHAKE[..], &GATES, &PROOFS, &COINS, &VERDICTS].concat().len());
 
     let trial = |number: usize| async move {
         let mut random = StdRng::seed_from_u64(number as u64);
