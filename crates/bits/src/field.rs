@@ -3,7 +3,7 @@
 use std::iter::Sum;
 use std::ops::{Add, Mul};
 
-use bytemuck::{Pod, Zeroable};
+use bytemuck::{Pod, Zeroable, cast};
 
 use crate::simd::{Isa, Line, Vector, dispatch};
 
@@ -21,20 +21,27 @@ impl Element {
     /// The inner product of two equally long vectors.
     pub fn dot(a: &[Element], b: &[Element]) -> Element {
         assert_eq!(a.len(), b.len());
-        reduce(a.iter().zip(b).fold(0, |sum, (x, y)| sum ^ carryless_product(x.0, y.0)))
+        let (whole_a, rest_a) = a.as_chunks::<8>();
+        let (whole_b, rest_b) = b.as_chunks::<8>();
+        let whole = dispatch!(Isa::best(), V => sum_products::<V, _>(whole_a, whole_b));
+        whole + rest_a.iter().zip(rest_b).map(|(&a, &b)| a * b).sum()
     }
 
-    /// The same for long vectors, of eight elements to a line.
+    /// The same for vectors of eight elements to a line.
     pub fn dot_lines(isa: Isa, a: &[Line], b: &[Line]) -> Element {
         assert_eq!(a.len(), b.len());
-        finish_dot(&dispatch!(isa, V => {
-            let mut sum = V::splat(0);
-            for (a, b) in a.iter().zip(b) {
-                sum = sum ^ dot_lanes(V::load(a), V::load(b));
-            }
-            sum.line()
-        }))
+        dispatch!(isa, V => sum_products::<V, _>(a, b))
     }
+}
+
+/// The inner product of pieces that are each as long as a line.
+#[inline(always)]
+fn sum_products<V: Vector, Piece: Pod>(a: &[Piece], b: &[Piece]) -> Element {
+    let mut sum = V::splat(0);
+    for (&a, &b) in a.iter().zip(b) {
+        sum = sum ^ dot_lanes(V::load(&cast(a)), V::load(&cast(b)));
+    }
+    finish_dot(&sum.line())
 }
 
 impl Add for Element {
@@ -102,7 +109,7 @@ pub(crate) fn dot_lanes<V: Vector>(a: V, b: V) -> V {
 }
 
 pub(crate) fn finish_dot(sum: &Line) -> Element {
-    reduce(bytemuck::cast::<Line, [u128; 4]>(*sum).iter().fold(0, |total, block| total ^ block))
+    reduce(cast::<Line, [u128; 4]>(*sum).iter().fold(0, |total, block| total ^ block))
 }
 
 #[cfg(test)]
@@ -125,7 +132,11 @@ mod tests {
                 let lanes = dispatch!(isa, V => mul_lanes(V::load(&Line(a)), V::load(&Line(b))).line());
                 prop_assert_eq!(lanes.0, expected);
                 let dot = Element::dot_lines(isa, &[Line(a), Line(b), Line(a)], &[Line(b); 3]);
-                prop_assert_eq!(dot, Element::dot(&b.map(Element), &b.map(Element)));
+                let squares: Element = b.iter().map(|&b| Element(schoolbook(b, b))).sum();
+                prop_assert_eq!(dot, squares);
+                let (ones, b) = ([Element::ONE; 3], b.map(Element));
+                let odd = [&b[..], &ones].concat();
+                prop_assert_eq!(isa.as_best(|| Element::dot(&odd, &odd)), squares + Element::ONE);
             }
         }
     }

@@ -3,8 +3,9 @@
 use super::PAGE_LINES;
 use crate::simd::{Line, prefetch};
 
-/// Lines asked for at a time. Small steps between the arithmetic let the waiting overlap the work.
-const STEP_LINES: usize = 4;
+/// Pages that are fetched side by side, a line of each at a time. Small steps between the arithmetic let
+/// the waiting overlap the work.
+const STREAMS: usize = 4;
 /// A grid takes eight products in a burst, and then computes; the next eight should arrive meanwhile.
 const PRODUCTS_AHEAD: usize = 9;
 
@@ -12,35 +13,40 @@ const PRODUCTS_AHEAD: usize = 9;
 pub struct Lookahead {
     pages: Vec<*const Line>,
     pages_per_product: usize,
-    /// These count lines from the start of the first page.
+    /// These count pages.
     read: usize,
-    fetched: usize,
-    limit: usize,
+    begun: usize,
+    /// The pages that are being fetched, and their next line.
+    streams: [*const Line; STREAMS],
+    line: usize,
 }
 
 impl Lookahead {
-    /// For a pass that reads the start of these planes, one product after another.
+    /// For a pass that reads the first page of each of these, one product after another.
     pub fn new<'a, const N: usize>(products: impl Iterator<Item = [&'a [Line]; N]>) -> Lookahead {
         let pages = products.flatten().map(<[Line]>::as_ptr).collect();
-        Lookahead { pages, pages_per_product: N, read: 0, fetched: 0, limit: 0 }
+        let streams = [std::ptr::null(); STREAMS];
+        Lookahead { pages, pages_per_product: N, read: 0, begun: 0, streams, line: PAGE_LINES }
     }
 
     /// The pass is about to read its next product.
     pub(super) fn begin_product(&mut self) {
-        let lines = self.pages_per_product * PAGE_LINES;
-        self.read += lines;
-        self.fetched = self.fetched.max(self.read);
-        self.limit = (self.read + PRODUCTS_AHEAD * lines).min(self.pages.len() * PAGE_LINES);
+        self.read += self.pages_per_product;
+        self.begun = self.begun.max(self.read);
     }
 
     #[inline(always)]
     pub(super) fn step(&mut self) {
-        if self.fetched < self.limit {
-            let first = self.pages[self.fetched / PAGE_LINES].wrapping_add(self.fetched % PAGE_LINES);
-            for line in 0..STEP_LINES {
-                prefetch(first.wrapping_add(line));
+        if self.line < PAGE_LINES {
+            for page in self.streams {
+                prefetch(page.wrapping_add(self.line));
             }
-            self.fetched += STEP_LINES;
+            self.line += 1;
+        } else if self.begun < self.read + PRODUCTS_AHEAD * self.pages_per_product
+            && let Some(&streams) = self.pages.get(self.begun..).and_then(<[_]>::first_chunk)
+        {
+            (self.streams, self.line) = (streams, 0);
+            self.begun += STREAMS;
         }
     }
 }

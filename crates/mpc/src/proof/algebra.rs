@@ -18,6 +18,14 @@ fn grid_coefficients(point: &[Element]) -> Vec<Element> {
     })
 }
 
+/// The polynomial of `grid` at `point`. It takes half the variables at a time, which saves most coefficients.
+fn evaluate(grid: &[Element], point: &[Element]) -> Element {
+    let (outer, inner) = point.split_at(point.len() / 2);
+    let inner = grid_coefficients(inner);
+    let parts: Vec<_> = grid.chunks(inner.len()).map(|part| Element::dot(part, &inner)).collect();
+    Element::dot(&parts, &grid_coefficients(outer))
+}
+
 /// Whether the grid's point number `index` lies in {0, 1}^m.
 fn is_on_cube(index: usize) -> bool {
     index == 0 || (index % 3 != 2 && is_on_cube(index / 3))
@@ -52,16 +60,18 @@ impl Shares {
     /// A party never sends the values that the usual checks would compare with a claim. They are
     /// derived from that claim, so those checks hold by construction, and only the last is left.
     pub fn claim(&self, first_challenge: &[Element], second_challenge: &[Element]) -> Element {
-        let first_grid = grid_coefficients(first_challenge);
-        let on_cube = first_grid.iter().enumerate().filter_map(|(point, &x)| is_on_cube(point).then_some(x));
-        let claim = Element::dot(&on_cube.collect::<Vec<_>>(), &self.targets)
-            + Element::dot(&off_cube(first_grid), &self.first);
+        let (mut on_cube, mut off_cube) = (self.targets.iter(), self.first.iter());
+        let first_grid: Vec<Element> = (0..self.targets.len() + self.first.len())
+            .filter_map(|point| if is_on_cube(point) { on_cube.next() } else { off_cube.next() })
+            .copied()
+            .collect();
+        let claim = evaluate(&first_grid, first_challenge);
 
         let mut grid = [&[claim], &self.second[..]].concat();
         let cube: Vec<usize> = (1..grid.len()).filter(|&point| is_on_cube(point)).collect();
         // The last points of the cube are the masks', and no part of the claim.
         grid[0] = claim + cube[..cube.len() - MASK_ROWS].iter().map(|&point| grid[point]).sum();
-        Element::dot(&grid_coefficients(second_challenge), &grid)
+        evaluate(&grid, second_challenge)
     }
 }
 

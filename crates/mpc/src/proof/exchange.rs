@@ -29,7 +29,7 @@ pub(super) fn run(isa: Isa, lane: &Lane, keys: &Keys, number: u64, segment: Segm
 
     // The next party is bound to its gates, because all their messages are here.
     let weights = Coin::vouch(lane, keys, Purpose::Weights, number)?.toss(lane)?;
-    let prover = Prover { isa, rho: weights.lines(0, plan.pages), segment };
+    let prover = Prover { isa, rho: weights.lines(0, plan.pages), parts: segment.parts() };
     let (grid, [own_targets, next_targets]) = prover.first_round();
     let own_first = prove(0, &off_cube(grid))?;
 
@@ -45,6 +45,7 @@ pub(super) fn run(isa: Isa, lane: &Lane, keys: &Keys, number: u64, segment: Segm
     let own = Shares { targets: own_targets, first: own_first, second: prove(1, &grid[1..])? };
     lane.send(Next, cast_slice::<Row, u8>(&right_rows).to_vec())?;
     lane.send_elements(Next, &[own.claim(first_challenge, &as_right)])?;
+    drop(segment);
 
     let second = lane.recv_elements(Next, plan.message_len(1))?;
     let next = Shares { targets: next_targets, first: next_first, second };

@@ -5,37 +5,38 @@ use trefoil_bits::kernels::{FirstRound, Lookahead, Row, SecondRound};
 use trefoil_bits::{Element, Isa, Line};
 
 use super::algebra::cube_coefficients;
-use super::segment::Segment;
+use super::segment::Part;
 
-pub(super) struct Prover {
+pub(super) struct Prover<'a> {
     pub isa: Isa,
-    pub segment: Segment,
+    pub parts: Vec<Part<'a>>,
     /// The random line of each page of gates.
     pub rho: Vec<Line>,
 }
 
-impl Prover {
+impl Prover<'_> {
     /// The grid that binds the positions, and the targets of this party's two shares.
     pub fn first_round(&self) -> (Vec<Element>, [Vec<Element>; 2]) {
-        let ahead = Lookahead::new(self.segment.parts().map(|part| part.lines()));
+        let ahead = Lookahead::new(self.parts.iter().map(|part| part.lines));
         let mut round = FirstRound::new(self.isa, ahead);
-        for part in self.segment.parts() {
+        for part in &self.parts {
             part.with_page(|page| round.add(page, &self.rho[part.gate_page]));
         }
         round.finish()
     }
 
-    /// The grid that binds the rows of a group, and the groups at each of two points. It frees the gates.
+    /// The grid that binds the rows of a group, and the groups at each of two points.
     pub fn second_round(
         self,
         first_challenge: &[Element],
         points: [&[Element]; 2],
         masks: impl FnMut(usize, &mut [Row]),
     ) -> (Vec<Element>, [Vec<Row>; 2]) {
-        let ahead = Lookahead::new(self.segment.parts().map(|part| part.operands()));
+        let ahead =
+            Lookahead::new(self.parts.iter().map(|&Part { lines: [a, b, c, d, ..], .. }| [a, b, c, d]));
         let (positions, openings) = (cube_coefficients(first_challenge), points.map(cube_coefficients));
         let mut round = SecondRound::new(self.isa, ahead, &positions, openings, masks);
-        for part in self.segment.parts() {
+        for part in &self.parts {
             part.with_page(|page| round.add(page, &self.rho[part.gate_page]));
         }
         round.finish()

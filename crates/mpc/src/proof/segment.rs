@@ -1,13 +1,14 @@
 //! The gates that one proof covers.
 
 use std::array::from_fn;
+use std::mem::replace;
 
 use trefoil_bits::kernels::{PAGE_BITS, PAGE_LINES, Page, ProductPage, add_to};
 use trefoil_bits::{Isa, Line};
 
 use super::plan::pages_of;
 use crate::Shared;
-use crate::gate::{Gate, Product};
+use crate::gate::Gate;
 
 static ZEROS: Page = [Line::ZERO; PAGE_LINES];
 static ONES: Page = [Line([!0; 8]); PAGE_LINES];
@@ -24,10 +25,12 @@ pub(super) struct Part<'a> {
     /// Counts the pages of the segment's gates, and picks the weights. The products of a gate share
     /// them, because only their sum was sent.
     pub gate_page: usize,
-    product: &'a Product,
-    /// The gate's result is counted with its first product.
-    result: Option<&'a Shared>,
-    first_line: usize,
+    /// a, b, c and d, and then the two shares of the gate's result, from this page on. The result is
+    /// counted with the gate's first product, and the others have zeros.
+    pub lines: [&'a [Line]; 6],
+    flips: [bool; 2],
+    /// The gate's bits from this page on.
+    len: usize,
 }
 
 impl Segment {
@@ -42,39 +45,28 @@ impl Segment {
         self.pages
     }
 
-    pub fn parts(&self) -> impl Iterator<Item = Part<'_>> {
-        let gate_pages = self.gates.iter().flat_map(|(gate, result)| {
-            (0..pages_of(gate.len(), 1)).map(move |page| (gate, result, page * PAGE_LINES))
-        });
-        gate_pages.enumerate().flat_map(|(gate_page, (gate, result, first_line))| {
-            gate.products.iter().enumerate().map(move |(index, product)| Part {
-                gate_page,
-                product,
-                result: (index == 0).then_some(result),
-                first_line,
-            })
-        })
+    pub fn parts(&self) -> Vec<Part<'_>> {
+        let (mut parts, mut gate_page) = (Vec::with_capacity(self.pages), 0);
+        for (gate, result) in &self.gates {
+            for first_line in (0..gate.len().div_ceil(Line::BITS)).step_by(PAGE_LINES) {
+                let len = gate.len() - first_line * Line::BITS;
+                let mut results = result.shares().map(|plane| &plane.lines()[first_line..]);
+                for product in &gate.products {
+                    let [a, b, c, d] = product.operands().map(|plane| &plane.lines()[first_line..]);
+                    let [own, next] = replace(&mut results, [&ZEROS[..]; 2]);
+                    parts.push(Part { gate_page, lines: [a, b, c, d, own, next], flips: product.flips, len });
+                }
+                gate_page += 1;
+            }
+        }
+        parts
     }
 }
 
-impl<'a> Part<'a> {
-    /// a, b, c and d, from this page on.
-    pub fn operands(&self) -> [&'a [Line]; 4] {
-        self.product.operands().map(|plane| &plane.lines()[self.first_line..])
-    }
-
-    /// The same, and then the two shares of the result.
-    pub fn lines(&self) -> [&'a [Line]; 6] {
-        let [a, b, c, d] = self.operands();
-        let of_result = |result: &'a Shared| result.shares().map(|plane| &plane.lines()[self.first_line..]);
-        let [own, next] = self.result.map_or([&ZEROS[..]; 2], of_result);
-        [a, b, c, d, own, next]
-    }
-
+impl Part<'_> {
     /// Lends the page to `visit`. In a gate's last page, both factors are zero past the gate's end.
     pub fn with_page(&self, visit: impl FnOnce(&ProductPage<'_>)) {
-        let (lines, flips) = (self.lines(), self.product.flips);
-        let len = self.product.factors[0].len() - self.first_line * Line::BITS;
+        let Part { lines, flips, len, .. } = *self;
         if len >= PAGE_BITS {
             return visit(&product_page(
                 lines.map(|lines| lines.first_chunk().expect("the page is whole")),
