@@ -61,22 +61,50 @@ fn shuffled_sizes(c: &Circuit, shape: Shape, key_bits: usize, width: usize) -> O
     (is_forced || sizes.price < network_price(rows, key_bits, width)).then_some(sizes)
 }
 
+/// Whether [`sort`] would shuffle a table of this shape, with so many wires in its key and in all.
+pub fn would_shuffle(c: &Circuit, shape: Shape, key_bits: usize, width: usize) -> bool {
+    shuffled_sizes(c, shape, key_bits, width).is_some()
+}
+
+fn comparator_price(key_bits: usize, width: usize) -> usize {
+    key_bits + key_bits / 2 + width
+}
+
 /// About what the network costs.
 fn network_price(rows: usize, key_bits: usize, width: usize) -> u64 {
     let levels = bits_for(rows as u128 - 1) as u64;
     let (comparators, layers) =
         (rows as u64 * levels * levels.saturating_sub(1) / 4, levels * (levels + 1) / 2);
     price(
-        comparators * (key_bits + key_bits / 2 + width) as u64,
+        comparators * comparator_price(key_bits, width) as u64,
         layers * (bits_for(key_bits as u128) as u64 + 2),
     )
 }
 
 /// The first `count` rows of [`sort`], or all if there are fewer, in one chunk.
 ///
-/// Takes about `n/4 * log2(2 * count)^2` comparators.
+/// Takes about `n/4 * log2(2 * count)^2` comparators, or after a shuffle one comparison for each row.
 pub fn smallest(c: &mut Circuit, rows: &Rows, count: usize) -> Rows {
-    sort_tiled(c, rows, Shape::single(count.min(rows.shape.rows())), &Tiling::usual, MOST_RANKING_GATES)
+    let to = Shape::single(count.min(rows.shape.rows()));
+    let (packing, tables) = Packing::new(&[rows]);
+    let Some(sieve) = sieve(c, &tables[0], count) else {
+        return sort_tiled(c, rows, to, &Tiling::usual, MOST_RANKING_GATES);
+    };
+    let Lanes { shape, mut wires, key_bits } = sample::sift(c, &tables[0], &sieve);
+    let (payload, tag_bits) = (wires.split_off(key_bits), key_bits - tables[0].key_bits);
+    let Rows { key, payload, .. } =
+        sort_tiled(c, &Rows { shape, key: wires, payload }, to, &Tiling::usual, MOST_RANKING_GATES);
+    packing.unpack(&Lanes { shape: to, wires: [&key[tag_bits..], &payload].concat(), ..tables[0] })
+}
+
+/// How to drop most rows before the network looks for the smallest, if that is the way to take.
+fn sieve(c: &Circuit, rows: &Lanes, count: usize) -> Option<sample::Sieve> {
+    let (key_bits, width) = (rows.key_bits, rows.wires.len());
+    (c.shuffles != Shuffles::Never && key_bits > 0 && count > 0).then_some(())?;
+    let sieve = sample::Sieve::new(rows.shape, count, key_bits, width)?;
+    let (dropped, levels) = (rows.shape.chunks * (rows.shape.len - sieve.room), bits_for(count as u128));
+    let saved = dropped * (levels * (levels + 1) + 2) / 4 * comparator_price(key_bits, width);
+    (c.shuffles == Shuffles::Always || sieve.price < saved as u64).then_some(sieve)
 }
 
 /// The same rows, dealt into blocks of `block` rows that are each in order. Chunks and blocks are a

@@ -7,7 +7,7 @@ use trefoil_circuits::merge::merge;
 use trefoil_circuits::scan::{Direction, latest};
 use trefoil_circuits::sort::{Rows, sort, sort_blocks};
 use trefoil_circuits::word::{self, bits_for};
-use trefoil_gates::{Circuit, Shape, Wire};
+use trefoil_gates::{Circuit, Route, Shape, Wire};
 
 use crate::Table;
 use crate::segments::Segments;
@@ -100,15 +100,52 @@ impl Ordered {
 
     /// Merges two tables with equally wide keys into the shape `to`, which holds both.
     pub fn merge(c: &mut Circuit, earlier: &Ordered, later: &Ordered, to: Shape) -> Merged {
-        let sides = [earlier, later];
-        let payloads = sides.map(|side| to_carry(&side.table, &joined(&side.keys)));
+        let sides = [earlier, later].map(|side| (&side.table, &side.keys[..]));
+        Merged::by(sides, |runs| merge(c, &runs.each_ref().map(|run| (run, run.shape.rows())), to))
+    }
+}
+
+/// A table, and the numbers to sort it by.
+pub type Unsorted<'a> = (&'a Table, &'a [Vec<Wire>]);
+
+impl Merged {
+    /// As [`Ordered::merge`], for tables in no order: appends the later to the earlier, and sorts them at once.
+    pub fn sort_appended(c: &mut Circuit, sides: [Unsorted<'_>; 2], to: Shape) -> Merged {
+        let route = Route::append(&sides.map(|side| side.0.shape), to);
+        Merged::by(sides, |[earlier, later]| {
+            let mut append = |(&a, &b): (&Wire, &Wire)| c.route(&route, &[a, b]);
+            let is_fixed = |(a, b): (&Wire, &Wire)| a == b && a.as_constant().is_some();
+            let key = earlier
+                .key
+                .iter()
+                .zip(&later.key)
+                .map(|bits| if is_fixed(bits) { *bits.0 } else { append(bits) });
+            let key = key.collect();
+            let payload = earlier.payload.iter().zip(&later.payload).map(append).collect();
+            sort(c, &Rows { shape: to, key, payload })
+        })
+    }
+
+    /// The same for two tables of one shape, in which no row is valid in both. They are sorted where they lie.
+    pub fn sort_overlaid(c: &mut Circuit, sides: [Unsorted<'_>; 2]) -> Merged {
+        Merged::by(sides, |[earlier, later]| {
+            let key =
+                earlier.key.iter().zip(&later.key).map(|(&a, &b)| c.mux(sides[1].0.valid, b, a)).collect();
+            let payload = word::xor(c, &earlier.payload, &later.payload);
+            sort(c, &Rows { shape: earlier.shape, key, payload })
+        })
+    }
+
+    /// `arrange` gets each side's rows, with zeros in the other's payload, and puts all in order.
+    fn by(sides: [Unsorted<'_>; 2], arrange: impl FnOnce(&[Rows; 2]) -> Rows) -> Merged {
+        let payloads = sides.map(|(table, keys)| to_carry(table, &joined(keys)));
         let runs = [0, 1].map(|side| {
             let mut payload = payloads.clone();
             payload[1 - side].fill(Wire::ZERO);
-            let key = [vec![Wire::constant(side == 1)], joined(&sides[side].keys)].concat();
-            Rows { shape: sides[side].table.shape, key, payload: payload.concat() }
+            let key = [vec![Wire::constant(side == 1)], joined(sides[side].1)].concat();
+            Rows { shape: sides[side].0.shape, key, payload: payload.concat() }
         });
-        let merged = merge(c, &runs.each_ref().map(|run| (run, run.shape.rows())), to);
+        let merged = arrange(&runs);
         let moved: [&[Wire]; 2] = merged.payload.split_at(payloads[0].len()).into();
         // A bit that is the same constant on both sides stays one, also in the rows left over.
         let settled = |place: usize| match runs.each_ref().map(|run| run.key[place]) {
@@ -118,13 +155,11 @@ impl Ordered {
         let key: Vec<Wire> = (1..merged.key.len()).map(settled).collect();
         let [earlier_rows, later_rows] = [0, 1].map(|side| {
             let (old, new) = ([&payloads[side], &runs[side].key[1..]].concat(), [moved[side], &key].concat());
-            sides[side].table.rewired(to, moved[side][0], &old, &new)
+            sides[side].0.rewired(merged.shape, moved[side][0], &old, &new)
         });
-        Merged { earlier: earlier_rows, later: later_rows, keys: split(&key, &earlier.keys) }
+        Merged { earlier: earlier_rows, later: later_rows, keys: split(&key, sides[0].1) }
     }
-}
 
-impl Merged {
     /// Gives each row the columns of the last valid row of `earlier` that has the same first `depth`
     /// keys. The table is valid where there is one.
     pub fn carry(&self, c: &mut Circuit, depth: usize) -> Table {

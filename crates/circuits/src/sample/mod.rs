@@ -17,8 +17,8 @@ mod tests;
 use trefoil_gates::rows::{PLACE_BITS, Steer, list};
 use trefoil_gates::{Circuit, Pattern, Piece, Route, Shape, Wire};
 
-pub(crate) use self::sizes::Sizes;
 use self::sizes::{Buckets, Level};
+pub(crate) use self::sizes::{Sieve, Sizes};
 use crate::compare::less;
 use crate::network::Lanes;
 
@@ -31,7 +31,7 @@ pub(crate) fn sort(c: &mut Circuit, rows: &Lanes, sizes: &Sizes) -> Lanes {
     let tag_bits = shuffled.key_bits - rows.key_bits;
     let wires: Vec<Wire> = match &sizes.buckets {
         None => {
-            let bounds = all_rows(c, sizes.shape.len);
+            let bounds = all_rows(c, 1, sizes.shape.len);
             let order = order(c, &shuffled, bounds, &sizes.levels);
             let sorted = c.pick(order, 0, sizes.shape, &shuffled.wires[tag_bits..]);
             sorted.into_iter().map(|wire| c.rechunk(sizes.shape, wire, rows.shape)).collect()
@@ -53,13 +53,31 @@ pub(crate) fn sort(c: &mut Circuit, rows: &Lanes, sizes: &Sizes) -> Lanes {
     Lanes { wires, ..*rows }
 }
 
+/// Fewer rows, among which are each chunk's smallest: those up to some row of a sample, and then any others.
+/// Their numbers are left at the low end of their keys, so that ties need not be broken by the shuffle.
+pub(crate) fn sift(c: &mut Circuit, rows: &Lanes, sieve: &Sieve) -> Lanes {
+    let (shape, (key, payload)) = (rows.shape, rows.wires.split_at(rows.key_bits));
+    let tagged = [&tags(c, shape), key].concat();
+    let rows = Lanes { shape, wires: c.shuffle_chunks(shape, &tagged, payload), key_bits: tagged.len() };
+    let (sample, bounds) = (keys(&rows).resized(c, sieve.sampled), all_rows(c, shape.chunks, sieve.sampled));
+    let order = order(c, &sample, bounds, &sieve.levels);
+    let last = sieve.count as isize - 1;
+    let limit = pick(c, &sample, order, 0).window(c, last..last + 1);
+    let gaps = search(c, &keys(&rows), &limit);
+    let kept = c.steer(Steer::Front { room: sieve.room }, &[gaps]);
+    pick(c, &rows, kept, 0)
+}
+
+fn tags(c: &mut Circuit, shape: Shape) -> Vec<Wire> {
+    (0..sizes::tag_bits(shape) as u32).map(|bit| c.row_index_bit(shape, bit)).collect()
+}
+
 /// The rows with their numbers at the low end of their keys, shuffled. The rows that `shape` adds sort last.
 fn shuffle(c: &mut Circuit, rows: &Lanes, shape: Shape) -> Lanes {
     let (route, is_added) = (Route::append(&[rows.shape], shape), !c.rows_below(shape, rows.shape.rows()));
     let moved: Vec<Wire> = rows.wires.iter().map(|&wire| c.route(&route, &[wire])).collect();
     let (key, payload) = moved.split_at(rows.key_bits);
-    let mut tagged: Vec<Wire> =
-        (0..sizes::tag_bits(shape) as u32).map(|bit| c.row_index_bit(shape, bit)).collect();
+    let mut tagged = tags(c, shape);
     tagged.extend(key.iter().map(|&wire| c.xor(wire, is_added)));
     Lanes { shape, wires: c.shuffle(shape, &tagged, payload), key_bits: tagged.len() }
 }
@@ -88,10 +106,10 @@ fn splitters(c: &mut Circuit, rows: &Lanes, buckets: &Buckets) -> Lanes {
     let shape = Shape::single(count * each);
     let route = Route::append(&[rows.shape], shape);
     let sample = Lanes { shape, ..keys(rows).map(shape.len, |wire| c.route(&route, &[wire])) };
-    let bounds = all_rows(c, shape.len);
+    let bounds = all_rows(c, 1, shape.len);
     let order = order(c, &sample, bounds, &buckets.sample_levels);
     let sorted = pick(c, &sample, order, 0);
-    let ends = fixed_list(c, &(1..count).map(|bucket| (bucket * each - 1) as u32).collect::<Vec<_>>());
+    let ends = fixed_list(c, 1, &(1..count).map(|bucket| (bucket * each - 1) as u32).collect::<Vec<_>>());
     let to = Shape::new(count, count - 1);
     Lanes { shape: to, ..pick(c, &sorted, ends, 0).map(to.len, |wire| c.replicate(wire, to)) }
 }
@@ -164,12 +182,12 @@ fn zeros(shape: Shape) -> List {
     (Wire::ZERO, shape.with_len(shape.len * PLACE_BITS))
 }
 
-fn fixed_list(c: &mut Circuit, places: &[u32]) -> List {
-    let shape = Shape::single(places.len() * PLACE_BITS);
+fn fixed_list(c: &mut Circuit, chunks: usize, places: &[u32]) -> List {
+    let shape = Shape::new(chunks, places.len() * PLACE_BITS);
     (c.public(shape, Pattern::EachChunk(list(places))), shape)
 }
 
-/// The bounds of a table of one chunk, all of whose rows count.
-fn all_rows(c: &mut Circuit, rows: usize) -> List {
-    fixed_list(c, &[0, rows as u32])
+/// The bounds of chunks in which all rows count.
+fn all_rows(c: &mut Circuit, chunks: usize, rows: usize) -> List {
+    fixed_list(c, chunks, &[0, rows as u32])
 }

@@ -81,14 +81,43 @@ impl Sizes {
 impl Buckets {
     fn new(shape: Shape, sampled: usize, sample_levels: Vec<Level>) -> Buckets {
         let (rows, sample) = (shape.rows(), shape.chunks * sampled);
-        // Rows among which so many are expected to be in the sample surely have more than `sampled` of it.
-        let enough = sampled + SURETY + (SURETY * SURETY + 2 * SURETY * sampled).isqrt() + 1;
-        let room = (enough * rows).div_ceil(sample).next_multiple_of(512).min(rows);
+        let room = rows_with(sampled, sample, rows);
         let mean = (shape.len * (room - sampled)).div_ceil((rows - sample).max(1)).max(1);
         let slot = surely_at_most(mean).next_multiple_of(64).min(shape.len);
         let stray = (SURETY * sample / 2).isqrt() + 2;
         let margin = (stray * rows).div_ceil(sample).next_multiple_of(64).min(rows);
         Buckets { sampled, sample_levels, room, slot, margin }
+    }
+}
+
+/// So many of `rows` rows surely have more than `count` of a random `sample` of them.
+fn rows_with(count: usize, sample: usize, rows: usize) -> usize {
+    let expected = count + SURETY + (SURETY * SURETY + 2 * SURETY * count).isqrt() + 1;
+    (expected * rows).div_ceil(sample).next_multiple_of(512).min(rows)
+}
+
+/// How to find the rows that may be among the `count` smallest of their chunk.
+pub(crate) struct Sieve {
+    pub(super) count: usize,
+    pub(super) sampled: usize,
+    pub(super) levels: Vec<Level>,
+    /// The rows that are left of each chunk.
+    pub room: usize,
+    /// About what it costs, as by [`price`].
+    pub price: u64,
+}
+
+impl Sieve {
+    /// The sample is about as large as what is left. `None` unless that is less than there was.
+    pub fn new(shape: Shape, count: usize, key_bits: usize, width: usize) -> Option<Sieve> {
+        let sampled = (surely_at_most(count) * shape.len).isqrt().clamp(1, shape.len);
+        let (room, tag_bits) = (rows_with(count, sampled, shape.len), tag_bits(shape));
+        (room < shape.len).then(|| {
+            let (levels, sorting) = levels(sampled, (shape.chunks * (key_bits + tag_bits)) as u64);
+            let gates = shape.rows() * (3 * (width + tag_bits) + key_bits + tag_bits);
+            let price = sorting + price(gates as u64, 3 * u64::from(Pass::FLIGHTS) + COMPARISON_FLIGHTS);
+            Sieve { count, sampled, levels, room, price }
+        })
     }
 }
 

@@ -4,8 +4,10 @@ use proptest::prelude::*;
 use trefoil_bits::Plane;
 use trefoil_gates::Plain;
 use trefoil_gates::plain::{Bench, evaluate_on};
+use trefoil_gates::rows::Shuffles;
 
 use super::*;
+use crate::sort::{Rows, smallest};
 
 fn lanes(c: &mut Circuit, shape: Shape, key_bits: usize) -> Lanes {
     Lanes { shape, wires: (0..key_bits).map(|plane| c.stored(0, plane, shape)).collect(), key_bits }
@@ -128,4 +130,22 @@ fn there_is_no_cliff_past_a_power_of_two() {
     let (at, past) = (gates(1 << 22), gates((1 << 22) + 1));
     assert!(past < at + at / 8, "{at} and {past}");
     assert!(at / 8 < 3_380_000_000);
+}
+
+#[test]
+fn sifting_keeps_the_smallest_rows_and_breaks_ties_by_place() {
+    let shape = Shape::new(3, 20_001);
+    let keys: [fn(usize) -> u128; 3] =
+        [|row| (row * row % 4093) as u128, |_| 4095, |row| 4095 - row as u128 / 15];
+    for (key, count) in keys.into_iter().zip([1, 20, 300]) {
+        let mut values: Vec<u128> = (0..shape.rows()).map(|row| key(row) + ((row as u128) << 12)).collect();
+        let mut bench = Bench::default();
+        bench.circuit.shuffles = Shuffles::Always;
+        let wires = bench.number(shape, 28, &values);
+        assert!(Sieve::new(shape, count, 12, 28).is_some_and(|sieve| sieve.room < shape.len / 4));
+        let rows = Rows { shape, key: wires[..12].to_vec(), payload: wires[12..].to_vec() };
+        let Rows { shape, key, payload } = smallest(&mut bench.circuit, &rows, count);
+        values.sort_by_key(|value| value % 4096);
+        assert_eq!(bench.run(&[(shape, [key, payload].concat())])[0], values[..count]);
+    }
 }

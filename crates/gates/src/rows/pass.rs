@@ -20,6 +20,7 @@ pub struct Pass {
     pub share: usize,
     /// Tells the shuffles of a job apart.
     name: [u8; 32],
+    /// Of the rows that are mixed. If that is one chunk, every chunk is mixed by itself.
     shape: Shape,
     /// The room for the rows that go from one chunk to one chunk.
     slot: usize,
@@ -45,6 +46,16 @@ impl Circuit {
             self.on_rows(step(false), &[], route.shape(), &wires)
         })
     }
+
+    /// As [`Circuit::shuffle`], but each row stays in its chunk, at half the cost and in one stage.
+    /// **Only rows of one chunk may then be compared.**
+    pub fn shuffle_chunks(&mut self, shape: Shape, key: &[Wire], payload: &[Wire]) -> Vec<Wire> {
+        let (name, each) = (digest(&("each chunk alone", shape, key)), Shape::single(shape.len));
+        (0..3).fold([key, payload].concat(), |wires, share| {
+            let pass = Pass { share, name, shape: each, slot: shape.len, deals: false };
+            self.on_rows(RowOp::Permute(pass), &[], shape, &wires)
+        })
+    }
 }
 
 impl Pass {
@@ -68,7 +79,7 @@ impl Pass {
         }
         let mut dice = Dice::new(&prg, 1 + 2 * chunk as u64 + u64::from(self.deals));
         if !self.deals {
-            let taken = counts.iter().enumerate().map(|(from, to)| (from * self.slot, to[chunk]));
+            let taken = counts.iter().enumerate().map(|(from, to)| (from * self.slot, to[chunk % to.len()]));
             let taken = taken.flat_map(|(start, count)| start as u32..(start + count) as u32);
             return Ok(dice.shuffled(taken.collect()));
         }

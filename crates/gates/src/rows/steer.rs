@@ -29,6 +29,8 @@ pub enum Steer {
     Advance { by: usize },
     /// From gaps: for each gap in turn, a slot with its rows.
     Deal { gaps: usize, slot: usize },
+    /// From gaps, of which there are two: the rows of the first, and as many of the second as fill the room.
+    Front { room: usize },
     /// From gaps: how many rows lie before each, and then how many there are.
     Starts { gaps: usize },
     /// From bounds: the rows that the slots hold.
@@ -50,7 +52,7 @@ impl Steer {
             Steer::Advance { .. } => lens[1],
             Steer::Deal { gaps, slot } => gaps * slot,
             Steer::Starts { gaps } => gaps + 1,
-            Steer::Collect { room, .. } => room,
+            Steer::Front { room } | Steer::Collect { room, .. } => room,
             Steer::Pairs { room, .. } => 2 * room,
             Steer::Insert { sorted } => sorted + lens[1] / PLACE_BITS,
             Steer::Lay { stride, margin } => stride + 2 * margin,
@@ -71,6 +73,10 @@ impl Steer {
                 let groups = Groups::new(first, gaps);
                 let slots = groups.iter().map(|rows| padded(rows.to_vec(), slot));
                 Ok(slots.collect::<Result<Vec<_>, _>>()?.concat())
+            }
+            Steer::Front { room } => {
+                let Groups { starts, rows } = Groups::new(first, 2);
+                if starts[1] as usize <= room { Ok(rows[..room].to_vec()) } else { Err(Overflow) }
             }
             Steer::Starts { gaps } => Ok(starts(first, gaps)),
             Steer::Collect { slot, room } => {
@@ -187,6 +193,8 @@ mod tests {
         let (gaps, bounds, none) = (&[1, 0, 1, 1][..], &[2, 4, 3, 6][..], u32::MAX);
         assert_eq!(apply(Steer::Deal { gaps: 2, slot: 3 }, 0, &[gaps]), Ok(vec![1, 0, 0, 0, 2, 3]));
         assert_eq!(apply(Steer::Deal { gaps: 2, slot: 2 }, 0, &[gaps]), Err(Overflow));
+        assert_eq!(apply(Steer::Front { room: 2 }, 0, &[gaps]), Ok(vec![1, 0]));
+        assert_eq!(apply(Steer::Front { room: 0 }, 0, &[gaps]), Err(Overflow));
         assert_eq!(apply(Steer::Collect { slot: 3, room: 5 }, 0, &[bounds]), Ok(vec![0, 1, 3, 4, 5]));
         assert_eq!(apply(Steer::Collect { slot: 3, room: 4 }, 0, &[bounds]), Err(Overflow));
         assert_eq!(

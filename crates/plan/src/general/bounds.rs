@@ -1,5 +1,6 @@
 //! The public sizes of tables between operators.
 
+use trefoil_circuits::sort::would_shuffle;
 use trefoil_gates::Shape;
 use trefoil_gates::rows::Shuffles;
 use trefoil_operators::Table;
@@ -12,6 +13,8 @@ use super::{General, Side};
 /// ones, or as many wide ones as have the same bits in all.
 const LEAST_JOIN_ROWS: usize = 1 << 20;
 const NARROW_ROW_BITS: usize = 160;
+/// Stands in for the key of a sort that is yet to come.
+const USUAL_KEY_BITS: usize = 32;
 
 /// What steers the operators that sort. Only `join_rows` can change a query's outcome.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,7 +42,7 @@ impl Default for SortOptions {
             few_rows: 1 << 12,
             counts_small_groups: true,
             chunk_len: 1 << 20,
-            shuffles: Shuffles::Never,
+            shuffles: Shuffles::WhereCheaper,
         }
     }
 }
@@ -81,15 +84,16 @@ impl General<'_> {
         Shape::new(rows.div_ceil(len).max(1), len)
     }
 
-    /// Compacts a table with at most `rows` valid rows, if that makes it much smaller. For each row,
-    /// compacting costs less than a tenth of sorting.
+    /// Compacts a table with at most `rows` valid rows, if that makes it much smaller.
     pub(super) fn tighten(&mut self, table: Table, rows: usize) -> Table {
         let to = self.shape_for(rows);
-        if to.rows() < table.shape.rows() - table.shape.rows() / 10 {
-            table.compact(self.c, to)
-        } else {
-            table
-        }
+        if self.is_worth_compacting(table.shape, to) { table.compact(self.c, to) } else { table }
+    }
+
+    /// For each row, compacting costs less than a tenth of the network, and about a third of a sort that shuffles.
+    pub(super) fn is_worth_compacting(&self, from: Shape, to: Shape) -> bool {
+        let part = if would_shuffle(self.c, from, USUAL_KEY_BITS, 2 * USUAL_KEY_BITS) { 3 } else { 10 };
+        to.rows() < from.rows() - from.rows() / part
     }
 }
 

@@ -12,6 +12,9 @@ use trefoil_sql::{ColumnId, ColumnIds, Scalar, SortKey, Type};
 use super::condition::Term;
 use super::{General, Side, unsigned};
 
+/// How far to look for a table's tag among the conditions on its rows.
+const MOST_FACTORS: usize = 64;
+
 /// The orders that valid rows are known to have, each a list of columns that ascend with NULLs last.
 ///
 /// A column is known by its wires. So an order outlives filters, projections and adding constants,
@@ -21,6 +24,8 @@ pub struct Orders {
     known: Vec<Vec<Vec<Wire>>>,
     /// For the key of each timeline, the shape and the plane that marks the first row of each value.
     timelines: Vec<(Vec<Wire>, Shape, Wire)>,
+    /// For each stored table, its family and the plane that marks its rows.
+    tags: Vec<(usize, Wire)>,
     /// How many orders have had to be made by a sort.
     pub sorts: usize,
 }
@@ -35,6 +40,7 @@ impl Orders {
             let keys: Vec<SortKey> = columns.iter().map(|&(id, _)| ascending(id)).collect();
             let stored = Table::stored(c, schema, sizes, number, &columns);
             orders.note(&stored, &keys);
+            orders.tags.push((table.family, stored.valid));
             let firsts = schema.families[table.family].layout.first_of_key;
             if let Some(plane) = firsts.filter(|_| sizes.families[table.family].chunks > 0) {
                 let key = stored.columns[&keys[0].column].without_help().wires();
@@ -51,6 +57,23 @@ impl Orders {
         let &(_, shape, first) = self.timelines.iter().find(|timeline| timeline.0 == name)?;
         let width = bits_for(shape.rows() as u128);
         (width + 1 < name.len()).then(|| unsigned(&prefix_sum(c, shape, &[first], width).through))
+    }
+
+    /// Whether the tables are parts of two stored tables that still lie in one timeline, and so share no row.
+    pub fn are_disjoint(&self, c: &Circuit, tables: [&Table; 2]) -> bool {
+        let tag_of = |table: &Table| {
+            // A filter only ANDs something to the tag.
+            let mut factors = vec![table.valid];
+            for _ in 0..MOST_FACTORS {
+                let wire = factors.pop()?;
+                match self.tags.iter().find(|tag| tag.1 == wire && c.is_stored(wire)) {
+                    Some(tag) => return Some(tag),
+                    None => factors.splice(0..0, c.factors(wire).into_iter().flatten()),
+                };
+            }
+            None
+        };
+        matches!(tables.map(tag_of), [Some(a), Some(b)] if a.0 == b.0 && a.1 != b.1)
     }
 
     pub fn note(&mut self, table: &Table, keys: &[SortKey]) {
@@ -146,7 +169,12 @@ impl General<'_> {
     }
 
     pub(super) fn order_keyed(&mut self, keyed: &Keyed<'_>) -> Ordered {
-        self.order_from(self.orders.depth(&keyed.keys, &keyed.originals), &keyed.side, &keyed.keys)
+        self.order_from(self.known_depth(keyed), &keyed.side, &keyed.keys)
+    }
+
+    /// How many of its keys the side is in order of.
+    pub(super) fn known_depth(&self, keyed: &Keyed<'_>) -> usize {
+        self.orders.depth(&keyed.keys, &keyed.originals)
     }
 
     /// Sorts rows that are in the order of the first `depth` keys already.
@@ -161,9 +189,7 @@ impl General<'_> {
 
     /// The side's table, with no more rows or wires than it needs.
     pub(super) fn ready_to_move(&mut self, side: &Side<'_>) -> Table {
-        let mut table = side.table.clone();
-        table.columns.values_mut().for_each(|value| *value = value.without_help());
-        self.tighten(table, side.rows)
+        self.tighten(side.without_help(), side.rows)
     }
 
     /// The numbers to sort by. The columns of `keys` are put on their wires, so that they do not move twice.

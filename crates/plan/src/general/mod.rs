@@ -14,6 +14,7 @@ mod join;
 mod keys;
 mod pairs;
 mod summary;
+mod together;
 mod window;
 
 use trefoil_gates::{Circuit, Wire};
@@ -51,6 +52,13 @@ struct Side<'a> {
 impl Side<'_> {
     fn of(table: Table) -> Side<'static> {
         Side { rows: table.shape.rows(), stored_rows: table.shape.rows(), table, rel: None }
+    }
+
+    /// Its table, without the stored help that is not worth moving.
+    fn without_help(&self) -> Table {
+        let mut table = self.table.clone();
+        table.columns.values_mut().for_each(|value| *value = value.without_help());
+        table
     }
 
     fn columns(&self) -> ColumnSet {

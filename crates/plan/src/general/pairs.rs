@@ -6,7 +6,7 @@ use trefoil_circuits::scan::Direction;
 use trefoil_circuits::word::bits_for;
 use trefoil_gates::{Shape, Wire};
 use trefoil_operators::segments::{Op, Segments};
-use trefoil_operators::{Ordered, Table};
+use trefoil_operators::{Merged, Ordered, Table};
 use trefoil_sql::{
     Aggregate, AggregateFunction, ColumnId, ColumnSet, Function, JoinKind, Scalar, SortKey, Type,
 };
@@ -69,8 +69,8 @@ impl General<'_> {
             table.columns.extend(probe.side.table.columns);
             (probe.side.table.valid, table, Vec::new())
         } else {
-            let (sorted_source, sorted_probe) = (self.order_keyed(&source), self.order_keyed(&probe));
-            let (_, probes, table) = self.carry(&sorted_source, &sorted_probe, keys.len());
+            let merged = self.merged([&source, &probe]);
+            let (_, probes, table) = self.carry(merged, keys.len());
             (probes, table, probe.order())
         };
         Pairs { table, first: Wire::ONE, heads, right_columns, left_rows: rows, rows, order }
@@ -104,8 +104,8 @@ impl General<'_> {
     pub(super) fn fan_out<'r>(&mut self, source: Side<'r>, probe: Side<'r>, keys: &[Term]) -> Pairs {
         let (right_columns, left_rows, rows) = (probe.columns(), source.rows, probe.rows);
         let (source, probe) = self.keyed(source, probe, keys);
-        let (sorted_source, sorted_probe) = (self.order_keyed(&source), self.order_keyed(&probe));
-        let (heads, _, table) = self.carry(&sorted_source, &sorted_probe, keys.len());
+        let merged = self.merged([&source, &probe]);
+        let (heads, _, table) = self.carry(merged, keys.len());
         Pairs { table, first: heads, heads, right_columns, left_rows, rows, order: source.order() }
     }
 
@@ -124,8 +124,8 @@ impl General<'_> {
         let (count, start) = (self.ids.fresh(Type::Integer), self.ids.fresh(Type::Integer));
         let band = condition.take_band();
         let counted =
-            self.summarise(source, probe, &condition.keys, band, &[(count, Aggregate::count_rows())]);
-        let (sorted_source, mut probes) = (counted.source, counted.probes);
+            self.summarise(source, probe, &condition.keys, band, &[(count, Aggregate::count_rows())], true);
+        let (sorted_source, mut probes) = (counted.source.expect("it was asked for"), counted.probes);
 
         let width = bits_for(left_rows as u128);
         let matches = probes.columns[&count].number(self.c).binary(self.c);
@@ -141,7 +141,8 @@ impl General<'_> {
         let sorted_copies = Ordered::sort(self.c, &table, &[wanted]);
         let ranks = prefix_sum(self.c, sorted_source.table.shape, &[sorted_source.table.valid], width).before;
         let ranked = Ordered { table: sorted_source.table, keys: vec![ranks] };
-        let (heads, _, mut table) = self.carry(&ranked, &sorted_copies, 0);
+        let merged = self.merge(&ranked, &sorted_copies);
+        let (heads, _, mut table) = self.carry(merged, 0);
         // A key that is a column on both sides need not travel with the copies.
         for key in &condition.keys {
             if let (Some(ours), Some(theirs)) = (key.source.as_column(), key.probe.as_column()) {
@@ -154,11 +155,9 @@ impl General<'_> {
         (pairs, condition.residual())
     }
 
-    /// Merges two tables. Returns which rows are the source's, which are the probe's, and the probes
+    /// Of a source merged with probes: which rows are the source's, which are the probe's, and the probes
     /// that follow a row of the source with the same first `depth` keys, beside that row.
-    fn carry(&mut self, source: &Ordered, probe: &Ordered, depth: usize) -> (Wire, Wire, Table) {
-        let to = self.shape_for(source.table.shape.rows() + probe.table.shape.rows());
-        let merged = Ordered::merge(self.c, source, probe, to);
+    fn carry(&mut self, merged: Merged, depth: usize) -> (Wire, Wire, Table) {
         let mut table = merged.carry(self.c, depth);
         table.valid = self.c.and(table.valid, merged.later.valid);
         table.columns.extend(merged.later.columns);

@@ -25,13 +25,15 @@ pub struct Summary {
     pub probes: Table,
     /// For each probe, how many rows of `source` come before the end of its matches.
     pub end_rank: Vec<Wire>,
-    pub source: Ordered,
+    /// `None` if it was not asked for, and was sorted only together with the probes.
+    pub source: Option<Ordered>,
     pub source_keys: Vec<SortKey>,
 }
 
 /// What both ends of a band have in common.
 struct Sweep<'a> {
-    source: &'a Ordered,
+    /// A bound on the rows of the source.
+    source_rows: usize,
     /// How many of its keys are equalities.
     depth: usize,
     aggregates: &'a [(ColumnId, Aggregate)],
@@ -81,7 +83,7 @@ impl General<'_> {
         let counted =
             if band.is_none() { self.look_up_counted(left, right, &on.keys, &aggregates) } else { None };
         let table = counted.unwrap_or_else(|| {
-            self.summarise(right.clone(), left.clone(), &on.keys, band, &aggregates).probes
+            self.summarise(right.clone(), left.clone(), &on.keys, band, &aggregates, false).probes
         });
         let exists = table.predicate(self.c, self.faults, &exists);
         Some(self.by_existence(kind, table, exists))
@@ -144,6 +146,7 @@ impl General<'_> {
         keys: &[Term],
         band: Option<Band>,
         aggregates: &[(ColumnId, Aggregate)],
+        wants_source: bool,
     ) -> Summary {
         let aggregates = self.with_arguments(&mut source.table, aggregates);
         let (mut source, mut probe) = self.keyed(source, probe, keys);
@@ -153,38 +156,46 @@ impl General<'_> {
             let choices: Vec<&Scalar> = ends.iter().map(|end| &end.probe).collect();
             limits = self.add_key((&mut source, &far.source), (&mut probe, &choices), far.is_lower_bound());
         }
-        let (sorted, mut probes) = (self.order_keyed(&source), self.order_keyed(&probe));
         let sweep = Sweep {
-            source: &sorted,
+            source_rows: source.side.rows,
             depth: keys.len(),
             aggregates: &aggregates,
             probe_rows: probe.side.rows,
             is_subtracted: ends.len() == 2,
         };
-        let mut near = None;
-        if let ([near_end, _], [(_, near_limit), (far_key, far_limit)]) = (&ends[..], &limits[..]) {
-            let end = self.total_up_to(&sweep, &probes, near_end.is_strict());
-            probe.keys[keys.len()] = *far_key;
-            let depth = keys.len() + usize::from(agree(near_limit, far_limit));
-            probes = self.order_from(depth, &Side::of(end.probes.clone()), &probe.keys);
-            near = Some(end);
-        }
-        let far = self.total_up_to(&sweep, &probes, ends.last().is_none_or(|far| !far.is_strict()));
+        let takes_ties = ends.last().is_none_or(|far| !far.is_strict());
+        let needs_source = wants_source || sweep.is_subtracted;
+        let together =
+            if needs_source { None } else { self.sorted_together(in_turn(&source, &probe, takes_ties)) };
+        let (mut near, mut sorted_source) = (None, None);
+        let merged = together.unwrap_or_else(|| {
+            let (sorted, mut probes) =
+                (&*sorted_source.insert(self.order_keyed(&source)), self.order_keyed(&probe));
+            if let ([near_end, _], [(_, near_limit), (far_key, far_limit)]) = (&ends[..], &limits[..]) {
+                let [earlier, later] = in_turn(sorted, &probes, near_end.is_strict());
+                let merged = self.merge(earlier, later);
+                let end = near.insert(self.total_up_to(&sweep, merged, near_end.is_strict()));
+                probe.keys[keys.len()] = *far_key;
+                let depth = keys.len() + usize::from(agree(near_limit, far_limit));
+                probes = self.order_from(depth, &Side::of(end.probes.clone()), &probe.keys);
+            }
+            let [earlier, later] = in_turn(sorted, &probes, takes_ties);
+            self.merge(earlier, later)
+        });
+        let far = self.total_up_to(&sweep, merged, takes_ties);
         let nulls: Vec<Wire> = limits.iter().map(|(key, _)| far.probes.columns[&key.column].null).collect();
         let values = between(self.c, near.as_ref(), &far, &nulls);
         let (end_rank, mut probes) = (far.bits(self.c, far.rank), far.probes);
         probes.columns.extend(aggregates.iter().map(|(id, _)| *id).zip(values));
         self.orders.note(&probes, &probe.order());
-        Summary { probes, end_rank, source: sorted, source_keys: source.order() }
+        Summary { probes, end_rank, source: sorted_source, source_keys: source.order() }
     }
 
     /// Totals the source's rows that have a probe's keys and come before it, or also tie with it.
-    fn total_up_to(&mut self, sweep: &Sweep<'_>, probes: &Ordered, takes_ties: bool) -> End {
-        let source_rows = sweep.source.table.shape.rows();
-        let shape = self.shape_for(source_rows + probes.table.shape.rows());
-        let (earlier, later) = if takes_ties { (sweep.source, probes) } else { (probes, sweep.source) };
-        let Merged { earlier, later, keys } = Ordered::merge(self.c, earlier, later, shape);
-        let (source, mut probes) = if takes_ties { (earlier, later) } else { (later, earlier) };
+    fn total_up_to(&mut self, sweep: &Sweep<'_>, merged: Merged, takes_ties: bool) -> End {
+        let (Merged { earlier, later, keys }, source_rows) = (merged, sweep.source_rows);
+        let [source, mut probes] = in_turn(earlier, later, takes_ties);
+        let shape = source.shape;
         let runs = Segments::of_equal(self.c, shape, &keys[..sweep.depth].concat());
 
         let rank = self.ids.fresh(Type::Integer);
@@ -206,6 +217,11 @@ impl General<'_> {
         }
         End { probes: self.tighten(probes, sweep.probe_rows), partials, totals, rank }
     }
+}
+
+/// The two as they are if the source comes first among equal keys, and otherwise swapped.
+fn in_turn<T>(a: T, b: T, takes_ties: bool) -> [T; 2] {
+    if takes_ties { [a, b] } else { [b, a] }
 }
 
 impl End {
