@@ -6,7 +6,8 @@
 use bytemuck::{cast_slice, cast_slice_mut};
 
 use crate::field::mul_lanes;
-use crate::simd::{Isa, Line, Vector, dispatch};
+use crate::plane::Growing;
+use crate::simd::{Isa, Line, Vector, dispatch, prefetch};
 use crate::{Element, Plane, Prg};
 
 /// The words of 512 rows, or one line of each of 64 planes.
@@ -49,7 +50,11 @@ fn transpose<V: Vector>(block: &mut Block) {
 #[inline(always)]
 fn words<V: Vector>(planes: &[&Plane], line: usize, block: &mut Block) {
     for (plane, place) in block.iter_mut().enumerate() {
-        *place = planes.get(plane).map_or(Line::ZERO, |plane| plane.lines()[line]);
+        *place = planes.get(plane).map_or(Line::ZERO, |plane| {
+            // No processor follows 64 streams by itself.
+            prefetch(plane.lines().as_ptr().wrapping_add(line + 2));
+            plane.lines()[line]
+        });
     }
     transpose::<V>(block);
 }
@@ -60,31 +65,46 @@ pub fn gather(planes: &[&Plane], places: &[u32]) -> Vec<Plane> {
     assert!(planes.iter().all(|plane| plane.len() == len));
     // The row after the last is there, and is zero.
     let mut table = vec![[Line::ZERO; 64]; len / Line::BITS + 1];
-    let mut lines = vec![Vec::with_capacity(places.len().div_ceil(Line::BITS)); planes.len().min(64)];
-    let mut gathered = Vec::with_capacity(planes.len());
-    for group in planes.chunks(64) {
+    let mut sources = vec![[0; Line::BITS]; places.len().div_ceil(Line::BITS)];
+    for (sources, places) in sources.iter_mut().zip(places.chunks(Line::BITS)) {
+        for (row, &place) in places.iter().enumerate() {
+            sources[word_of(row) % Line::BITS] = word_of(len.min(place as usize)) as u32;
+        }
+    }
+    let gather_group = |group: &[&Plane]| {
+        let mut gathered: Vec<Growing> = group.iter().map(|_| Growing::new(places.len())).collect();
         dispatch!(Isa::best(), V => {
             for (line, block) in table.iter_mut().enumerate().take(len.div_ceil(Line::BITS)) {
                 words::<V>(group, line, block);
             }
-            let (table, mut block) = (cast_slice::<Block, u64>(&table), [Line::ZERO; 64]);
-            for places in places.chunks(Line::BITS) {
-                let words = cast_slice_mut::<Line, u64>(&mut block);
-                for (row, &place) in places.iter().enumerate() {
-                    words[word_of(row)] = table[word_of(len.min(place as usize))];
-                }
-                transpose::<V>(&mut block);
-                for (lines, line) in lines[..group.len()].iter_mut().zip(&block) {
-                    lines.push(*line);
-                }
-            }
+            gather_words::<V>(cast_slice(&table), &sources, &mut gathered)
         });
-        for lines in &mut lines[..group.len()] {
-            gathered.push(Plane::from_words(places.len(), cast_slice(lines)));
-            lines.clear();
+        gathered.into_iter().map(Growing::finish)
+    };
+    planes.chunks(64).flat_map(gather_group).collect()
+}
+
+/// Adds to the planes the rows whose words lie at `sources` in `table`.
+#[inline(always)]
+fn gather_words<V: Vector>(table: &[u64], sources: &[[u32; Line::BITS]], planes: &mut [Growing]) {
+    /// Long planes all begin in one set of the cache, so each is written several lines at a time.
+    const STRIP_BLOCKS: usize = 8;
+    /// How many words ahead the table is asked for.
+    const AHEAD: usize = 32;
+    let (mut strip, mut later) =
+        ([[Line::ZERO; 64]; STRIP_BLOCKS], sources.as_flattened().iter().skip(AHEAD));
+    for sources in sources.chunks(STRIP_BLOCKS) {
+        for (block, sources) in strip.iter_mut().zip(sources) {
+            for (word, &source) in cast_slice_mut::<Line, u64>(block).iter_mut().zip(sources) {
+                prefetch(table.as_ptr().wrapping_add(*later.next().unwrap_or(&0) as usize).cast());
+                *word = table[source as usize];
+            }
+            transpose::<V>(block);
+        }
+        for (number, plane) in planes.iter_mut().enumerate() {
+            plane.extend(strip[..sources.len()].iter().map(|block| block[number]));
         }
     }
-    gathered
 }
 
 /// A field element for each row, in an order of its own, and then some up to a multiple of 512.

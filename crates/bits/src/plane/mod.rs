@@ -1,6 +1,7 @@
 //! A vector of bits, and the operations on it that cost no gate.
 
 mod blocks;
+mod growing;
 mod moves;
 #[cfg(test)]
 mod tests;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 
 use bytemuck::{cast_slice, cast_slice_mut};
 
+pub(crate) use self::growing::Growing;
 use crate::kernels::{PAGE_LINES, add_to};
 use crate::simd::{Isa, Line, Vector, dispatch};
 

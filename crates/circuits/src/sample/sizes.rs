@@ -10,12 +10,14 @@ use crate::word::bits_for;
 
 /// The sample is this part of the table, or else about [`SAMPLE_ROWS`] rows: one task sorts it while all others wait.
 const SAMPLED_PART: usize = 32;
-const SAMPLE_ROWS: usize = 1 << 19;
+const SAMPLE_ROWS: usize = 1 << 20;
 /// With fewer sampled rows for each bucket, the buckets need over a quarter more room than they use.
 const LEAST_SAMPLED: usize = 2048;
 /// A level compares at most so many pairs for each row, or else [`FEW_PAIRS`]. That bounds its memory.
 const MOST_PAIRS_PER_ROW: usize = 3;
 const FEW_PAIRS: usize = 1 << 20;
+/// A sort's gates count so many times over against its rounds: they hold up other queries, and its rounds do not.
+const THRIFT: u64 = 4;
 /// The flights of one comparison in the clear, with its proof.
 const COMPARISON_FLIGHTS: u64 = 12 + RowOp::OPENING_FLIGHTS as u64;
 
@@ -123,23 +125,28 @@ impl Sieve {
 
 /// The cheapest levels that sort `rows` rows, if one comparison takes `gates`; and their price.
 fn levels(rows: usize, gates: u64) -> (Vec<Level>, u64) {
-    // For each power of two, the cheapest way to have one row fewer than that sorted.
-    let mut best = vec![(Vec::new(), 0)];
-    for target in (1..=bits_for(rows as u128)).map(|power| rows.min((1 << power) - 1)) {
-        let way = |(steps, (levels, before)): (usize, &(Vec<Level>, u64))| {
-            let level = Level::new((1 << steps) - 1, target + 1 - (1 << steps));
-            let fits =
-                level.pairs <= FEW_PAIRS.max(MOST_PAIRS_PER_ROW * rows) || level.new <= level.sorted + 1;
-            fits.then(|| {
-                let comparisons = (steps * level.new + level.pairs) as u64;
-                let own = price(comparisons * gates, (steps as u64 + 1) * COMPARISON_FLIGHTS);
-                ([&levels[..], &[level]].concat(), before + own)
-            })
+    let price_of = |levels: &[Level], gates: u64| -> u64 {
+        let own = |level: &Level| {
+            let steps = (level.sorted + 1).ilog2() as usize;
+            price((steps * level.new + level.pairs) as u64 * gates, (steps as u64 + 1) * COMPARISON_FLIGHTS)
         };
-        let cheapest = best.iter().enumerate().filter_map(way).min_by_key(|way| way.1);
+        levels.iter().map(own).sum()
+    };
+    // For each power of two, the cheapest way to have one row fewer than that sorted.
+    let mut best = vec![Vec::new()];
+    for target in (1..=bits_for(rows as u128)).map(|power| rows.min((1 << power) - 1)) {
+        let way = |(power, before): (usize, &Vec<Level>)| {
+            let level = Level::new((1 << power) - 1, target + 1 - (1 << power));
+            let fits = level.pairs <= FEW_PAIRS.max(MOST_PAIRS_PER_ROW * rows);
+            (fits || level.new <= level.sorted + 1).then(|| [&before[..], &[level]].concat())
+        };
+        let cheapest =
+            best.iter().enumerate().filter_map(way).min_by_key(|way| price_of(way, THRIFT * gates));
         best.push(cheapest.expect("doubling always fits"));
     }
-    best.pop().expect("it is never empty")
+    let levels = best.pop().expect("it is never empty");
+    let price = price_of(&levels, gates);
+    (levels, price)
 }
 
 impl Level {
