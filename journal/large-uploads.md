@@ -14,7 +14,7 @@ was not fully optimised, so only the ratios of the times mean anything:
 | encounters | CSV | before | after, default of 1,024 MiB | after, `--memory-mib 64` |
 | --- | --- | --- | --- | --- |
 | 4 million | 0.25 GB | 418 MB, 14 s | 473 MB, 14 s | |
-| 32 million | 2.0 GB | 3,019 MB, 115 s | 782 MB, 148 s | |
+| 32 million | 2.0 GB | 3,019 MB, 115 s | 782 MB, 148 s | 534 MB, 169 s |
 
 The floor is a few chunks of 2^20 rows, of 32 MB each here: two are in flight to each party. A wide schema raises it.
 

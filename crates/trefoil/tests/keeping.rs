@@ -2,9 +2,7 @@
 
 mod support;
 
-use std::time::{Duration, Instant};
-
-use support::{Ended, Network};
+use support::{Ended, Network, eventually};
 
 const COUNT: &str = "SELECT COUNT(*) AS n FROM visits";
 
@@ -20,15 +18,6 @@ fn count_in(network: &Network, snapshot: &str) -> Ended {
 fn stored(network: &Network, party: usize) -> usize {
     let folder = network.path().join(format!("party-{party}/store/timelines"));
     std::fs::read_dir(folder).map_or(0, Iterator::count)
-}
-
-#[track_caller]
-fn eventually(holds: impl Fn() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(120);
-    while !holds() {
-        assert!(Instant::now() < deadline, "it never happened");
-        std::thread::sleep(Duration::from_millis(50));
-    }
 }
 
 #[test]

@@ -6,10 +6,10 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use serde_json::Value;
-use support::{Ended, Network};
+use support::{Ended, Network, eventually};
 
 const COUNT: &str = "SELECT COUNT(DISTINCT person) AS n FROM visits";
 const ALERTS: &str = include_str!("../../../deploy/prometheus/alerts.yml");
@@ -48,15 +48,6 @@ fn get(network: &Network, party: usize, node: &str, path: &str) -> (u16, String)
     write!(stream, "GET {path} HTTP/1.1\r\nHost: node\r\n\r\n").unwrap();
     stream.read_to_string(&mut response).unwrap();
     (response[9..12].parse().unwrap(), response.split_once("\r\n\r\n").unwrap().1.to_owned())
-}
-
-#[track_caller]
-fn eventually(condition: impl Fn() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(120);
-    while !condition() {
-        assert!(Instant::now() < deadline, "it never came about");
-        std::thread::sleep(Duration::from_millis(20));
-    }
 }
 
 fn in_charge(network: &Network, party: usize) -> &'static str {

@@ -186,6 +186,14 @@ impl Ledger {
         Ok(self.log.sign(&self.vouch_for(order, commitments).await?).await?)
     }
 
+    /// Whether a merge has ended here, and some of what it stored is gone. Nothing can fetch that again, since no
+    /// signed snapshot lists it.
+    pub(super) async fn has_lost_draft(&self, order: &MergeOrder) -> Result<bool, Failure> {
+        let Some(draft) = self.merges.result(&order.label()) else { return Ok(false) };
+        let present = self.parts.shares.list(order.folder()).await?;
+        Ok(draft.own.iter().flatten().flatten().any(|commitment| !present.contains(commitment)))
+    }
+
     /// Frees the disk of a merge that has failed. What may have been signed stays until its number
     /// is taken, since a signature cannot be called back.
     pub(super) async fn abandon(&self, order: &MergeOrder) -> Result<(), Failure> {

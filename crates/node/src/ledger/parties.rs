@@ -41,6 +41,8 @@ pub(super) enum Request {
     Sign { order: MergeOrder, commitments: Vec<Vec<[Commitment; 3]>> },
     /// From the proposer: which of these wishes have not passed here?
     NotPassed(Vec<Digest>),
+    /// From the proposer: has what that merge made been lost here?
+    HasLost(MergeOrder),
     /// From the proposer: that merge will never be signed.
     Abandon(MergeOrder),
     /// From the proposer: there is a new entry to fetch.
@@ -84,6 +86,7 @@ impl Ledger {
                 Request::Merge { order, round } => reply(self.poll_merge(order, round).await),
                 Request::Sign { order, commitments } => reply(self.sign(&order, commitments).await),
                 Request::NotPassed(wishes) => reply(Ok(self.intake.not_passed(wishes))),
+                Request::HasLost(order) => reply(self.has_lost_draft(&order).await),
                 Request::Abandon(order) => reply(self.abandon(&order).await),
                 Request::Learn => reply(self.fetch_log(PROPOSER).await.map(drop)),
             }

@@ -83,6 +83,7 @@ impl Ledger {
             let attempt = || async {
                 match self.commit(&order).await {
                     Err(Failure::Unavailable(_)) if self.readmit_forgotten(&order).await => Ok(false),
+                    Err(Failure::Unavailable(_)) if self.is_draft_lost(&order).await => Ok(false),
                     ending => ending.map(|()| true),
                 }
             };
@@ -175,6 +176,14 @@ impl Ledger {
             self.intake.advance(wish, |it| matches!(it, Stage::Admitted(_)), Stage::Passed);
         }
         !forgotten.is_empty()
+    }
+
+    /// Whether some party has lost its new timeline before the signing, so that only a new merge will do.
+    async fn is_draft_lost(self: &Arc<Self>, order: &MergeOrder) -> bool {
+        let request = Request::HasLost(order.clone());
+        let replies = join_all((0..PARTIES).map(|party| self.ask::<bool>(party, &request))).await;
+        let loser = replies.iter().position(|reply| *reply == Ok(true));
+        loser.inspect(|party| tracing::warn!(party, "a new timeline is lost, and is made again")).is_some()
     }
 
     async fn give_up(self: &Arc<Self>, order: MergeOrder, failure: Failure) {
