@@ -70,8 +70,19 @@ An upload could wait 102 s in `--seed 2 --burst 3`. We blamed the faults, and th
 | --- | --- | --- | --- |
 | before | 45 s | 38 s | 94 s |
 | priority | 6.3 s | 15 s | 68 s |
+| and asking again | 8.6 s | 14 s | 37 s |
 
-The load from other work was not controlled: it was 85 to 150 in the first run, and 60 to 100 in the second.
+The load from other work was not controlled: it was 85 to 150 in the first run, 60 to 100 in the second, and about 160 in the third.
+
+**The unbroken storm then failed**, with `--seed 1 --standby`, beside that third run: six uploads passed 120 s. A merge needed about
+7 s, and a fault came every 4. When one did end, a store lost its new timeline before the signing. Nothing can fetch such objects again, so
+four tries failed alike, and the batches were set aside for 20 s. Now the proposer asks who has lost the draft, and merges again at
+once. The next run of that seed, at a like load, took that path once and kept every promise, with 97 s for the longest upload. Timing
+differs between runs, and this fix has no test of its own.
+
+The failed run also reported wrong answers, and they were not. When no upload of a name is acknowledged, the checker takes the first
+content that was sent. Here the second had won, and its uploader was killed for hanging. With the two first tries taken out of a copy of
+the record, only the six hangs remain. The checker is unchanged.
 
 ## The false alarm of a lost object
 
@@ -84,6 +95,5 @@ has any use for raises no alarm, which has a test.
 ## Still open
 
 - Faults that never let up can still hold an upload back for as long as they last. The client waits for as long as the parties say
-  that they are working.
-- If a store is emptied between the end of a merge and its signing, the four tries fail within seconds, since the new
-  timeline is not made again. The hospitals can get exit 3, and their next try succeeds.
+  that they are working. On an overloaded machine that is still near the limit of 120 s.
+- After a hang, the checker can guess a batch's content wrongly, and then reports wrong answers as well.
