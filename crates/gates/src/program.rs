@@ -15,6 +15,8 @@ pub struct Factor<'a, V> {
     pub value: &'a V,
     /// Whether to take their complement.
     pub inverted: bool,
+    /// Factors of one run that have the same name have the same `value`.
+    pub name: u32,
 }
 
 /// The gate interface.
@@ -163,7 +165,7 @@ impl Program {
                     slots[*to as usize] = Some(result);
                 }
                 Step::Multiply { factors, .. } => {
-                    let factor = |(slot, inverted)| Factor { value: read(slot), inverted };
+                    let factor = |(slot, inverted)| Factor { value: read(slot), inverted, name: slot };
                     let products = factors.as_chunks().0.iter().map(|pair| pair.map(factor));
                     gates.multiply(&products.collect::<SmallVec<[_; 2]>>())?;
                 }

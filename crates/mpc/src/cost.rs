@@ -89,6 +89,8 @@ struct Counter {
     result_lens: Vec<usize>,
     round_memory: u64,
     segment: Held,
+    /// The length of each of the segment's products, and the ids of its factors.
+    products: Vec<(usize, Option<[usize; 2]>)>,
     cutter: Cutter,
     /// The pages and the memory of the latest segments.
     backlog: VecDeque<(usize, u64)>,
@@ -103,7 +105,8 @@ impl Counter {
 
     fn close_segment(&mut self, pages: Option<usize>) {
         let Some(pages) = pages else { return };
-        let plan = Plan::new(pages);
+        let (lens, names): (Vec<_>, Vec<_>) = self.products.drain(..).unzip();
+        let plan = Plan::of_products(&lens, &names);
         self.cost.proofs += 1;
         self.cost.proof_bytes += plan.bytes();
         self.cost.proof_flights = Plan::FLIGHTS;
@@ -151,6 +154,8 @@ impl Gates for Counter {
             self.cost.bytes += bytes(gate.len);
             held.add(&gate);
             self.segment.add(&gate);
+            self.products
+                .extend(gate.factors.as_chunks().0.iter().map(|[x, y]| (gate.len, Some([x.id, y.id]))));
             let cut = self.cutter.after_gate(gate.len, gate.factors.len() / 2);
             self.close_segment(cut);
         }

@@ -24,6 +24,8 @@ pub(crate) fn is_packed(len: usize) -> bool {
 pub(crate) struct Product {
     pub factors: [Shared; 2],
     pub flips: [bool; 2],
+    /// The program's names for the factors. A packed product has none.
+    pub names: Option<[u32; 2]>,
 }
 
 impl Product {
@@ -31,6 +33,7 @@ impl Product {
         Product {
             factors: factors.each_ref().map(|factor| factor.value.clone()),
             flips: factors.each_ref().map(|factor| factor.inverted),
+            names: Some(factors.each_ref().map(|factor| factor.name)),
         }
     }
 
@@ -41,7 +44,11 @@ impl Product {
                 products.iter().map(move |p| (p.factors[factor].shares()[side], p.flips[factor])),
             )
         };
-        Product { factors: [0, 1].map(|f| Shared::new([share(f, 0), share(f, 1)])), flips: [false; 2] }
+        Product {
+            factors: [0, 1].map(|f| Shared::new([share(f, 0), share(f, 1)])),
+            flips: [false; 2],
+            names: None,
+        }
     }
 
     /// The shares a, b, c and d.

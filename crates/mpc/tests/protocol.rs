@@ -182,6 +182,26 @@ fn pairs_of_wrong_bits_do_not_cancel() {
     alter([0, 1], [0, 0]);
 }
 
+/// The products of a family share their rows in the proof, but not their weights.
+#[test]
+fn errors_in_a_family_do_not_cancel() {
+    let (mut c, shape) = (Circuit::new(), Shape::new(1, 70_000));
+    let [x, flag, y, z] = [0, 1, 2, 3].map(|plane| c.stored(0, plane, shape));
+    let gates = vec![c.and(x, flag), c.and(!flag, y), c.and(flag, !z)];
+    let case = Case { lens: vec![shape.len], graph: c.finish(&[(shape, gates)]) };
+    case.check(&World::default());
+    for (pair, byte) in [([0, 1], 0), ([0, 2], 5000), ([1, 2], 8749)] {
+        // The three gates share one message.
+        let outcomes = case.attempt(&World::with_hook(move |envelope, bytes| {
+            if envelope == (Envelope { from: Party::Two, to: Party::One, lane: 0, index: 2 }) {
+                let gate_bytes = bytes.len() / 3;
+                pair.into_iter().for_each(|gate| bytes[gate * gate_bytes + byte] ^= 1);
+            }
+        }));
+        assert_eq!(outcomes[1].as_ref().err(), Some(&Tampering::FalseProof(Party::Two).into()));
+    }
+}
+
 /// A prover that knew a coin early could fit its errors to it. However slow its message is, nothing that
 /// depends on the coin may be sent to it before.
 #[test]

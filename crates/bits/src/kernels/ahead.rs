@@ -6,13 +6,13 @@ use crate::simd::{Line, prefetch};
 /// Pages that are fetched side by side, a line of each at a time. Small steps between the arithmetic let
 /// the waiting overlap the work.
 const STREAMS: usize = 4;
-/// A grid takes eight products in a burst, and then computes; the next eight should arrive meanwhile.
-const PRODUCTS_AHEAD: usize = 9;
+/// The first round takes eight products of six pages in a burst, and then computes. The next eight should
+/// arrive meanwhile.
+const PAGES_AHEAD: usize = 52;
 
 /// The pages that a pass will read, and how far it has got. It changes no result, only the speed.
 pub struct Lookahead {
     pages: Vec<*const Line>,
-    pages_per_product: usize,
     /// These count pages.
     read: usize,
     begun: usize,
@@ -22,16 +22,16 @@ pub struct Lookahead {
 }
 
 impl Lookahead {
-    /// For a pass that reads the first page of each of these, one product after another.
-    pub fn new<'a, const N: usize>(products: impl Iterator<Item = [&'a [Line]; N]>) -> Lookahead {
-        let pages = products.flatten().map(<[Line]>::as_ptr).collect();
+    /// For a pass that reads the first page of each of these, in this order.
+    pub fn new<'a>(pages: impl Iterator<Item = &'a [Line]>) -> Lookahead {
+        let pages = pages.map(<[Line]>::as_ptr).collect();
         let streams = [std::ptr::null(); STREAMS];
-        Lookahead { pages, pages_per_product: N, read: 0, begun: 0, streams, line: PAGE_LINES }
+        Lookahead { pages, read: 0, begun: 0, streams, line: PAGE_LINES }
     }
 
-    /// The pass is about to read its next product.
-    pub(super) fn begin_product(&mut self) {
-        self.read += self.pages_per_product;
+    /// The pass is about to read so many more pages.
+    pub(super) fn advance(&mut self, pages: usize) {
+        self.read += pages;
         self.begun = self.begun.max(self.read);
     }
 
@@ -42,7 +42,7 @@ impl Lookahead {
                 prefetch(page.wrapping_add(self.line));
             }
             self.line += 1;
-        } else if self.begun < self.read + PRODUCTS_AHEAD * self.pages_per_product
+        } else if self.begun < self.read + PAGES_AHEAD
             && let Some(&streams) = self.pages.get(self.begun..).and_then(<[_]>::first_chunk)
         {
             (self.streams, self.line) = (streams, 0);

@@ -37,7 +37,7 @@ impl FirstRound {
 
     /// Adds one page of a product, whose weights come from `rho`.
     pub fn add(&mut self, product: &ProductPage<'_>, rho: &Line) {
-        self.ahead.begin_product();
+        self.ahead.advance(product.operands.len() + product.results.len());
         let (place, ahead) = (self.rhos.len(), &mut self.ahead);
         assert!(place < ROW_LINES);
         let (cube, targets) = (&mut self.grid.cube[..PAGE_LINES], &mut self.targets[..PAGE_LINES]);

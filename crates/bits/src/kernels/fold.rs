@@ -25,6 +25,12 @@ impl Weights {
         });
         Weights(weights)
     }
+
+    /// Line `q` of a tile's elements, times their weights.
+    #[inline(always)]
+    pub fn times<V: Vector>(&self, q: usize, elements: V) -> V {
+        mul_lanes(elements, V::load(&self.0[q]))
+    }
 }
 
 /// A linear map from each word of a page to a field element.
@@ -32,7 +38,6 @@ impl Weights {
 /// The elements of a tile's 64 byte places fill eight lines: lane `2 h + e` of line `q` belongs to
 /// `p = 16 h + 2 q + e`, which is the order that costs the fewest shuffles.
 pub(super) struct Fold {
-    isa: Isa,
     /// For every tile, or one for all.
     maps: Vec<[ByteMap; TILE_LINES]>,
     /// Bit `b` of byte `p` of `tiles[T][k]` is position `8 k + b` of the word `(T, p)`.
@@ -41,27 +46,29 @@ pub(super) struct Fold {
 
 impl Fold {
     /// The map in which position `s` counts `positions[s]`.
-    pub fn plain(isa: Isa, positions: &[Element]) -> Fold {
-        Fold::new(isa, positions, 1)
+    pub fn plain(positions: &[Element]) -> Fold {
+        Fold::new(positions, 1)
     }
 
     /// The same, times `X^T` in tile `T`: the part of a word's weight that [`Weights`] leaves out.
-    pub fn weighted(isa: Isa, positions: &[Element]) -> Fold {
-        Fold::new(isa, positions, TILES)
+    pub fn weighted(positions: &[Element]) -> Fold {
+        Fold::new(positions, TILES)
     }
 
-    fn new(isa: Isa, positions: &[Element], powers: usize) -> Fold {
+    fn new(positions: &[Element], powers: usize) -> Fold {
         assert_eq!(positions.len(), PAGE_LINES);
         let map = |power: usize, k: usize| {
             ByteMap::new(std::array::from_fn(|b| (positions[8 * k + b] * Element(1 << power)).0))
         };
         let maps = (0..powers).map(|power| std::array::from_fn(|k| map(power, k))).collect();
-        Fold { isa, maps, tiles: Box::new([[Line::ZERO; TILE_LINES]; TILES]) }
+        Fold { maps, tiles: Box::new([[Line::ZERO; TILE_LINES]; TILES]) }
     }
 
     /// Takes in the XOR of two pages.
-    pub fn load(&mut self, [first, second]: [&Page; 2], ahead: &mut Lookahead) {
-        dispatch!(self.isa, V => for k in 0..TILE_LINES {
+    #[inline(always)]
+    pub fn load<V: Vector>(&mut self, [first, second]: [&Page; 2], ahead: &mut Lookahead) {
+        ahead.advance(2);
+        for k in 0..TILE_LINES {
             ahead.step();
             let mut lines = [V::splat(0); 8];
             for (b, line) in lines.iter_mut().enumerate() {
@@ -73,29 +80,13 @@ impl Fold {
             for (tile, line) in self.tiles.iter_mut().zip(lines) {
                 tile[k] = line.line();
             }
-        })
+        }
     }
 
-    /// Folds the words of one tile of what was loaded into `out`, times `weights` if there are any.
-    pub fn apply(
-        &self,
-        tile: usize,
-        weights: Option<&Weights>,
-        out: &mut [Line; ROW_LINES],
-        ahead: &mut Lookahead,
-    ) {
-        let maps = self.maps.get(tile).unwrap_or(&self.maps[0]);
-        dispatch!(self.isa, V => {
-            ahead.step();
-            let elements = fold_lines::<V>(&self.tiles[tile], maps);
-            ahead.step();
-            for q in 0..8 {
-                out[q] = match weights {
-                    Some(weights) => mul_lanes(elements[q], V::load(&weights.0[q])).line(),
-                    None => elements[q].line(),
-                };
-            }
-        })
+    /// The elements of one tile of what was loaded.
+    #[inline(always)]
+    pub fn tile<V: Vector>(&self, tile: usize) -> [V; ROW_LINES] {
+        fold_lines(&self.tiles[tile], self.maps.get(tile).unwrap_or(&self.maps[0]))
     }
 }
 

@@ -1,10 +1,12 @@
 //! The second pass over the gates, in which each word has become a field element.
 
+use std::mem::{replace, take};
+
 use super::fold::{Fold, Weights, combine};
-use super::grid::{EMPTY_ROW, Grid, Row, Term};
-use super::{Lookahead, ProductPage, TILES};
+use super::grid::{EMPTY_ROW, Grid, ROW_LINES, Row, Term};
+use super::{Lookahead, Page, TILES};
 use crate::field::{Element, dot_lanes};
-use crate::simd::{Isa, Line, Vector};
+use crate::simd::{Isa, Line, Vector, dispatch};
 
 /// The last rows of each group are masks: one for each of the points at which the group is opened.
 pub const MASK_ROWS: usize = 2;
@@ -14,6 +16,9 @@ pub struct SecondRound<Masks> {
     isa: Isa,
     ahead: Lookahead,
     folds: [Fold; 2],
+    /// The sum of the terms since the last rows. Most rows have none, and need not read it.
+    terms: Box<[[Line; ROW_LINES]; TILES]>,
+    has_terms: bool,
     masks: Masks,
     grid: Grid,
     /// The rows of the present group.
@@ -45,7 +50,9 @@ impl<Masks: FnMut(usize, &mut [Row])> SecondRound<Masks> {
         SecondRound {
             isa,
             ahead,
-            folds: [Fold::weighted(isa, positions), Fold::plain(isa, positions)],
+            folds: [Fold::weighted(positions), Fold::plain(positions)],
+            terms: Box::new([[Line::ZERO; ROW_LINES]; TILES]),
+            has_terms: false,
             masks,
             grid: Grid::new(isa, openings[0].len().ilog2() as usize),
             filled: 0,
@@ -54,21 +61,52 @@ impl<Masks: FnMut(usize, &mut [Row])> SecondRound<Masks> {
         }
     }
 
-    /// Adds one page of a product. Its weights come from `rho`, and go into `u`.
-    pub fn add(&mut self, product: &ProductPage<'_>, rho: &Line) {
-        self.ahead.begin_product();
-        let ([a, b, c, d], weights) = (product.operands, Weights::new(self.isa, rho));
-        self.folds[0].load([a, c], &mut self.ahead);
-        self.folds[1].load([b, d], &mut self.ahead);
-        for tile in 0..TILES {
-            let [u, v] = &mut self.grid.cube[self.filled];
-            self.folds[0].apply(tile, Some(&weights), u, &mut self.ahead);
-            self.folds[1].apply(tile, None, v, &mut self.ahead);
-            self.filled += 1;
-            if self.filled + MASK_ROWS == self.grid.cube.len() {
-                self.close_group();
+    /// Adds the XOR of two pages, under the weights that come from `rho`, to the `u` of the next rows.
+    pub fn add_term(&mut self, shares: [&Page; 2], rho: &Line) {
+        let weights = Weights::new(self.isa, rho);
+        dispatch!(self.isa, V => {
+            self.folds[0].load::<V>(shares, &mut self.ahead);
+            for (tile, sums) in self.terms.iter_mut().enumerate() {
+                self.ahead.step();
+                let elements = self.folds[0].tile::<V>(tile);
+                for (q, sum) in sums.iter_mut().enumerate() {
+                    if q % 4 == 0 {
+                        self.ahead.step();
+                    }
+                    *sum = (V::load(sum) ^ weights.times(q, elements[q])).line();
+                }
             }
-        }
+        });
+        self.has_terms = true;
+    }
+
+    /// Adds a row for each tile. Its `u` is the terms so far and one more, and its `v` is the XOR of `common`.
+    pub fn add_rows(&mut self, shares: [&Page; 2], rho: &Line, common: [&Page; 2]) {
+        let (weights, has_terms) = (Weights::new(self.isa, rho), take(&mut self.has_terms));
+        dispatch!(self.isa, V => {
+            self.folds[0].load::<V>(shares, &mut self.ahead);
+            self.folds[1].load::<V>(common, &mut self.ahead);
+            for tile in 0..TILES {
+                let [u, v] = &mut self.grid.cube[self.filled];
+                self.ahead.step();
+                let elements = self.folds[0].tile::<V>(tile);
+                for q in 0..ROW_LINES {
+                    let mut sum = weights.times(q, elements[q]);
+                    if has_terms {
+                        sum = sum ^ V::load(&replace(&mut self.terms[tile][q], Line::ZERO));
+                    }
+                    u[q] = sum.line();
+                }
+                self.ahead.step();
+                for (place, elements) in v.iter_mut().zip(self.folds[1].tile::<V>(tile)) {
+                    *place = elements.line();
+                }
+                self.filled += 1;
+                if self.filled + MASK_ROWS == self.grid.cube.len() {
+                    self.close_group();
+                }
+            }
+        })
     }
 
     fn close_group(&mut self) {

@@ -49,7 +49,7 @@ impl Sample {
 }
 
 fn lookahead(samples: &[Sample]) -> Lookahead {
-    Lookahead::new(samples.iter().map(|sample| sample.pages.each_ref().map(|page| &page[..])))
+    Lookahead::new(samples.iter().flat_map(|sample| sample.pages.each_ref().map(|page| &page[..])))
 }
 
 fn random_elements(stream: u64, count: usize) -> Vec<Element> {
@@ -106,8 +106,12 @@ fn the_second_round_follows_its_definition() {
         let sum: Element = set.map(|position| positions[position]).sum();
         if operand == 0 { sum * sample.weight(word) } else { sum }
     };
-    let row =
-        |row: usize| from_fn(|operand| from_fn(|i| element(&samples[row / TILES], row % TILES, operand, i)));
+    // Each sample's `v` multiplies the sum of its own `u` and of those before it.
+    let row = |row: usize| -> Elements {
+        let (last, tile) = (row / TILES, row % TILES);
+        let u = from_fn(|i| samples[..=last].iter().map(|sample| element(sample, tile, 0, i)).sum());
+        [u, from_fn(|i| element(&samples[last], tile, 1, i))]
+    };
     let rows: Vec<Elements> = (0..samples.len() * TILES).map(row).collect();
     let group = |(number, data): (usize, &[Elements])| {
         let mut group = data.to_vec();
@@ -133,7 +137,12 @@ fn the_second_round_follows_its_definition() {
 
     for isa in Isa::available() {
         let mut round = SecondRound::new(isa, lookahead(&samples), &positions, openings.clone(), masks);
-        samples.iter().for_each(|sample| round.add(&sample.product(), &sample.rho));
+        for (last, Sample { pages, rho, .. }) in samples.iter().enumerate() {
+            for Sample { pages, rho, .. } in &samples[..last] {
+                round.add_term([&pages[0], &pages[2]], rho);
+            }
+            round.add_rows([&pages[0], &pages[2]], rho, [&pages[1], &pages[3]]);
+        }
         let (sums, rows) = round.finish();
         assert_eq!(sums, grid);
         for (rows, coefficients) in rows.iter().zip(&openings) {

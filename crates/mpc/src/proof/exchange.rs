@@ -12,7 +12,7 @@ use super::coins::Coin;
 use super::prover::Prover;
 use super::secrets::Secrets;
 use super::segment::Segment;
-use super::{ACCEPT, Plan, REJECT};
+use super::{ACCEPT, REJECT};
 use crate::Peer::{self, Next, Previous};
 use crate::keys::{Keys, Purpose};
 use crate::link::Lane;
@@ -20,7 +20,7 @@ use crate::{Error, Tampering};
 
 /// Succeeds if this party accepts the next one's proof, and both peers say that they accept too.
 pub(super) fn run(isa: Isa, lane: &Lane, keys: &Keys, number: u64, segment: Segment) -> Result<(), Error> {
-    let plan = Plan::new(segment.pages());
+    let (plan, parts) = segment.lay_out();
     let secrets = Secrets { party: lane.party, keys, segment: number };
     let prove = |round: usize, message: &[Element]| {
         let padded = secrets.pad(round, message);
@@ -29,7 +29,7 @@ pub(super) fn run(isa: Isa, lane: &Lane, keys: &Keys, number: u64, segment: Segm
 
     // The next party is bound to its gates, because all their messages are here.
     let weights = Coin::vouch(lane, keys, Purpose::Weights, number)?.toss(lane)?;
-    let prover = Prover { isa, rho: weights.lines(0, plan.pages), parts: segment.parts() };
+    let prover = Prover { isa, rho: weights.lines(0, plan.pages), parts };
     let (grid, [own_targets, next_targets]) = prover.first_round();
     let own_first = prove(0, &off_cube(grid))?;
 

@@ -11,6 +11,7 @@
 mod algebra;
 mod coins;
 mod exchange;
+mod families;
 mod plan;
 mod prover;
 mod queue;

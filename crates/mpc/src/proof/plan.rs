@@ -1,11 +1,13 @@
 //! Where segments end, and the rounds and sizes of their proofs. All follow from the program alone.
 
+use std::hash::Hash;
 use std::mem::take;
 
 use trefoil_bits::Line;
 use trefoil_bits::kernels::{MASK_ROWS, PAGE_BITS, POSITION_VARS, Row, TILES};
 
 use super::coins::COIN_BYTES;
+use super::families::{Member, families};
 
 /// A segment is closed once it has this many pages of products: 2^25 products.
 const SEGMENT_PAGES: usize = 1024;
@@ -51,6 +53,8 @@ impl Cutter {
 #[derive(Clone, Copy)]
 pub(crate) struct Plan {
     pub(super) pages: usize,
+    /// The pages that are left when each family counts as one product.
+    family_pages: usize,
     pub(super) row_vars: usize,
 }
 
@@ -58,14 +62,21 @@ impl Plan {
     /// The weights, a message, the challenge, a message with the opening, and the verdict.
     pub const FLIGHTS: u32 = 5;
 
-    pub fn new(pages: usize) -> Plan {
-        let plans = ROW_VARS.map(|row_vars| Plan { pages, row_vars });
+    /// For products of these lengths, whose factors have these names.
+    pub fn of_products<Name: Copy + Eq + Hash>(lens: &[usize], names: &[Option<[Name; 2]>]) -> Plan {
+        Plan::of_families(lens, &families(names))
+    }
+
+    pub(super) fn of_families(lens: &[usize], families: &[Vec<Member>]) -> Plan {
+        let pages = lens.iter().map(|&len| pages_of(len, 1)).sum();
+        let family_pages = families.iter().map(|family| pages_of(lens[family[0].0], 1)).sum();
+        let plans = ROW_VARS.map(|row_vars| Plan { pages, family_pages, row_vars });
         plans.min_by_key(Plan::bytes).expect("the range is not empty")
     }
 
     /// An opening has one row for each group.
     pub(super) fn opening_bytes(&self) -> usize {
-        (self.pages * TILES).div_ceil((1 << self.row_vars) - MASK_ROWS) * size_of::<Row>()
+        (self.family_pages * TILES).div_ceil((1 << self.row_vars) - MASK_ROWS) * size_of::<Row>()
     }
 
     /// The elements of a party's message in `round`: the grid, less what the verifiers can work out.
@@ -86,7 +97,7 @@ impl Plan {
     /// The memory of the weights, the lists of pages, the larger grid, and the openings with their copies.
     pub fn memory_bytes(&self) -> u64 {
         let vars = self.row_vars.max(POSITION_VARS);
-        let lines = 2 * self.pages + grid_points(vars);
+        let lines = 4 * self.pages + grid_points(vars);
         (lines * size_of::<Line>() + (2 << vars) * size_of::<Row>() + 6 * self.opening_bytes()) as u64
     }
 }

@@ -1,7 +1,7 @@
 //! A party's two passes over the gates. They give its messages, before those are padded, and all that it
 //! needs as a verifier.
 
-use trefoil_bits::kernels::{FirstRound, Lookahead, Row, SecondRound};
+use trefoil_bits::kernels::{FirstRound, Lookahead, ProductPage, Row, SecondRound};
 use trefoil_bits::{Element, Isa, Line};
 
 use super::algebra::cube_coefficients;
@@ -17,7 +17,7 @@ pub(super) struct Prover<'a> {
 impl Prover<'_> {
     /// The grid that binds the positions, and the targets of this party's two shares.
     pub fn first_round(&self) -> (Vec<Element>, [Vec<Element>; 2]) {
-        let ahead = Lookahead::new(self.parts.iter().map(|part| part.lines));
+        let ahead = Lookahead::new(self.parts.iter().flat_map(|part| part.lines));
         let mut round = FirstRound::new(self.isa, ahead);
         for part in &self.parts {
             part.with_page(|page| round.add(page, &self.rho[part.gate_page]));
@@ -32,12 +32,17 @@ impl Prover<'_> {
         points: [&[Element]; 2],
         masks: impl FnMut(usize, &mut [Row]),
     ) -> (Vec<Element>, [Vec<Row>; 2]) {
-        let ahead =
-            Lookahead::new(self.parts.iter().map(|&Part { lines: [a, b, c, d, ..], .. }| [a, b, c, d]));
+        let pages = self.parts.iter().flat_map(|&Part { lines: [a, b, c, d, ..], is_last, .. }| {
+            [a, c, b, d].into_iter().take(if is_last { 4 } else { 2 })
+        });
+        let ahead = Lookahead::new(pages);
         let (positions, openings) = (cube_coefficients(first_challenge), points.map(cube_coefficients));
         let mut round = SecondRound::new(self.isa, ahead, &positions, openings, masks);
         for part in &self.parts {
-            part.with_page(|page| round.add(page, &self.rho[part.gate_page]));
+            part.with_page(|&ProductPage { operands: [a, b, c, d], .. }| {
+                let rho = &self.rho[part.gate_page];
+                if part.is_last { round.add_rows([a, c], rho, [b, d]) } else { round.add_term([a, c], rho) }
+            });
         }
         round.finish()
     }
