@@ -8,13 +8,14 @@ compile_error!("planes and field elements are sent and stored as little-endian m
 
 mod field;
 pub mod kernels;
+pub mod lines;
 mod plane;
 mod prg;
 mod rows;
 mod simd;
 
 pub use field::Element;
-pub use plane::Plane;
+pub use plane::{Assembly, Plane};
 pub use prg::Prg;
 pub use rows::{RowVector, gather};
 pub use simd::{Isa, Line};

@@ -11,6 +11,8 @@ use crate::word::{bit, bits_for, resize};
 
 /// The length at which the groups' planes are packed together.
 pub(crate) const PACKED_LEN: usize = 1 << 15;
+/// Long planes pair rows that are this far apart, so that a step can be taken on one stretch of a plane at a time.
+const PAIRED_BLOCK: usize = 512;
 
 /// Combines two elements. It must be associative, and for [`reduce_rows`] commutative too.
 pub type Combine<'a> = &'a dyn Fn(&mut Circuit, &[Wire], &[Wire]) -> Vec<Wire>;
@@ -172,9 +174,12 @@ impl Counter {
     }
 }
 
-/// The two halves of each lane. A lone lane may have an odd length, and gets a zero.
+/// Deals each lane's rows into two halves. A lone lane may have an odd length, and gets a zero.
 fn halves(c: &mut Circuit, shape: Shape, lanes: usize, plane: Wire) -> (Wire, Wire) {
     let len = shape.len.div_ceil(2);
+    if shape.len.is_multiple_of(2 * PAIRED_BLOCK) {
+        return c.unzip(plane, PAIRED_BLOCK);
+    }
     if lanes > 1 {
         return c.unzip(plane, len);
     }

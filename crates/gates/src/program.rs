@@ -95,6 +95,29 @@ impl Step {
     }
 }
 
+/// Moves each step that takes a few bits from a long value to just behind that value, which then need not wait.
+fn with_short_results_first(steps: Vec<Step>, lens: &[usize]) -> Vec<Step> {
+    const LEAST_RATIO: usize = 64;
+    // For each slot, the place of the step that writes it or that this step now follows.
+    let mut places = vec![0; lens.len()];
+    let mut order = Vec::with_capacity(steps.len());
+    for (own, step) in steps.iter().enumerate() {
+        let place = match step {
+            Step::Linear { to, from, .. }
+                if from.len() == 1 && lens[*to as usize] * LEAST_RATIO <= lens[from[0] as usize] =>
+            {
+                places[from[0] as usize]
+            }
+            _ => own,
+        };
+        step.writes().iter().for_each(|&slot| places[slot as usize] = place);
+        order.push((place, own));
+    }
+    order.sort();
+    let mut steps: Vec<_> = steps.into_iter().map(Some).collect();
+    order.into_iter().filter_map(|(_, own)| steps[own].take()).collect()
+}
+
 /// The steps of one stage, the same for each of its chunks.
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub struct Program {
@@ -109,6 +132,7 @@ pub struct Program {
 impl Program {
     /// Adds to `steps` the release of each value after its last use. Slot `i` has `lens[i]` bits.
     pub(crate) fn new(steps: Vec<Step>, lens: &[usize], outputs: Vec<Slot>) -> Program {
+        let steps = with_short_results_first(steps, lens);
         let mut needed_later = vec![false; lens.len()];
         outputs.iter().for_each(|&slot| needed_later[slot as usize] = true);
         let mut all = Vec::with_capacity(steps.len() + lens.len());

@@ -7,9 +7,10 @@
 //! A complemented factor changes only the first term, to `(a + 1) b`: summed over the parties that adds
 //! `y`. For a sum of products, the terms of all of them go into one `z`.
 
-use trefoil_bits::kernels::{PAGE_BITS, PAGE_LINES, add_product_share, add_to};
+use std::sync::Arc;
+
+use trefoil_bits::kernels::{PAGE_BITS, PAGE_LINES, Page, add_product_share, add_to};
 use trefoil_bits::{Isa, Line, Plane};
-use trefoil_gates::Factor;
 
 use crate::Shared;
 use crate::keys::Keys;
@@ -29,14 +30,6 @@ pub(crate) struct Product {
 }
 
 impl Product {
-    pub fn new(factors: &[Factor<'_, Shared>; 2]) -> Product {
-        Product {
-            factors: factors.each_ref().map(|factor| factor.value.clone()),
-            flips: factors.each_ref().map(|factor| factor.inverted),
-            names: Some(factors.each_ref().map(|factor| factor.name)),
-        }
-    }
-
     /// The products end to end.
     pub fn pack(products: &[Product]) -> Product {
         let share = |factor: usize, side: usize| {
@@ -60,8 +53,6 @@ impl Product {
 
 /// The XOR of one or more equally long products.
 pub(crate) struct Gate {
-    /// Counts the gates of the attempt, and names the key streams of this one's masks.
-    pub number: u64,
     pub products: Vec<Product>,
 }
 
@@ -69,22 +60,55 @@ impl Gate {
     pub fn len(&self) -> usize {
         self.products[0].factors[0].len()
     }
+}
 
-    /// This party's `z`.
-    pub fn share(&self, isa: Isa, keys: &Keys) -> Plane {
-        let mut mask = [Line::ZERO; PAGE_LINES];
-        Plane::from_pages(self.len(), |first, z| {
-            keys.first.masks.fill(self.number, first as u64, z);
-            keys.second.masks.fill(self.number, first as u64, &mut mask[..z.len()]);
-            add_to(isa, z, &mask);
-            for product in &self.products {
-                add_product_share(
-                    isa,
-                    z,
-                    product.operands().map(|plane| &plane.lines()[first..]),
-                    product.flips,
-                );
-            }
+/// Names the key streams of one gate's masks. It cannot be copied, since a mask that is used twice leaks.
+pub(crate) struct GateNumber(u64);
+
+/// Computes this party's `z`, a few lines at a time.
+pub(crate) struct Masker {
+    isa: Isa,
+    keys: Arc<Keys>,
+    gates_made: u64,
+    mask: Box<Page>,
+}
+
+impl Masker {
+    pub fn new(isa: Isa, keys: Arc<Keys>) -> Masker {
+        Masker { isa, keys, gates_made: 0, mask: Box::new([Line::ZERO; PAGE_LINES]) }
+    }
+
+    /// All parties must number their gates in the same order.
+    pub fn next_number(&mut self) -> GateNumber {
+        self.gates_made += 1;
+        GateNumber(self.gates_made - 1)
+    }
+
+    /// All of a gate's `z`.
+    pub fn share(&mut self, gate: &Gate) -> Plane {
+        let number = self.next_number();
+        Plane::from_pages(gate.len(), |first, z| {
+            let products = gate
+                .products
+                .iter()
+                .map(|product| (product.operands().map(|plane| &plane.lines()[first..]), product.flips));
+            self.write(&number, first, z, products);
         })
+    }
+
+    /// The lines of a gate's `z` from `first` on, given the same lines of each product's a, b, c and d.
+    pub fn write<'a>(
+        &mut self,
+        number: &GateNumber,
+        first: usize,
+        z: &mut [Line],
+        products: impl Iterator<Item = ([&'a [Line]; 4], [bool; 2])>,
+    ) {
+        for (z, first) in z.chunks_mut(PAGE_LINES).zip((first as u64..).step_by(PAGE_LINES)) {
+            self.keys.first.masks.fill(number.0, first, z);
+            self.keys.second.masks.fill(number.0, first, &mut self.mask[..z.len()]);
+            add_to(self.isa, z, &self.mask[..]);
+        }
+        products.for_each(|(operands, flips)| add_product_share(self.isa, z, operands, flips));
     }
 }

@@ -23,6 +23,7 @@ mod reshare;
 mod rows;
 mod session;
 mod shared;
+mod sweep;
 #[cfg(feature = "testing")]
 pub mod testing;
 

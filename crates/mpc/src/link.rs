@@ -99,7 +99,7 @@ impl Lane {
     /// Receives what [`Lane::send_planes`] sent.
     pub fn recv_planes(&self, from: Peer, lens: &[usize]) -> Result<Vec<Plane>, Error> {
         let mut bytes = self.recv(from, lens.iter().map(|len| len.div_ceil(8)).sum())?;
-        let plane = |&len: &usize| Plane::from_bytes(len, &bytes.split_to(len.div_ceil(8)));
+        let plane = |&len: &usize| Plane::adopt(len, bytes.split_to(len.div_ceil(8)));
         Ok(lens.iter().map(plane).collect::<Option<_>>().expect("the length was checked"))
     }
 

@@ -1,13 +1,13 @@
-//! The gate interface on shares: rounds of gates on the calling thread, and their proofs on others.
+//! The messages of the gates: their rounds on the calling thread, and their proofs on others.
 
 use std::mem::{replace, take};
 use std::sync::Arc;
 
 use trefoil_bits::{Isa, Plane};
+use trefoil_gates::Linear;
 use trefoil_gates::rows::RowOp;
-use trefoil_gates::{Factor, Gates, Linear};
 
-use crate::gate::{Gate, Product, is_packed};
+use crate::gate::{Gate, Masker, Product, is_packed};
 use crate::keys::Keys;
 use crate::link::Lane;
 use crate::proof::Proofs;
@@ -32,10 +32,9 @@ pub(crate) struct Protocol {
     pub id: AttemptId,
     pub keys: Arc<Keys>,
     pub rows: Rows,
+    pub masker: Masker,
     lane: Lane,
-    isa: Isa,
     is_confirmed: bool,
-    gates_made: u64,
     /// The present round's gates, and its products that wait to be packed.
     sent: Vec<Batch>,
     unsent: Batch,
@@ -52,11 +51,10 @@ impl Protocol {
         Protocol {
             id,
             rows: Rows::new(lane.clone(), keys.clone(), isa),
+            masker: Masker::new(isa, keys.clone()),
             keys,
             lane,
-            isa,
             is_confirmed: false,
-            gates_made: 0,
             sent,
             unsent,
             short,
@@ -84,10 +82,40 @@ impl Protocol {
         Ok(())
     }
 
-    fn add_gate(&mut self, products: Vec<Product>) -> Result<(), Error> {
-        let gate = Gate { number: self.gates_made, products };
-        self.gates_made += 1;
-        let share = gate.share(self.isa, &self.keys);
+    /// Adds a gate to the present round, with this party's `share` of it if that has been computed.
+    pub fn multiply(&mut self, gate: Gate, share: Option<Plane>) -> Result<(), Error> {
+        if is_packed(gate.len()) {
+            self.places.push(Place::Packed { len: gate.len(), products: gate.products.len() });
+            self.short.extend(gate.products);
+            return Ok(());
+        }
+        self.places.push(Place::Alone);
+        self.add_gate(gate, share).map_err(|error| self.proofs.gravest(error))
+    }
+
+    /// Ends the round, and returns its gates' results in order.
+    pub fn finish_round(&mut self) -> Result<Vec<Shared>, Error> {
+        self.exchange().map_err(|error| self.proofs.gravest(error))
+    }
+
+    /// See [`trefoil_gates::Gates::on_rows`].
+    pub fn on_rows(
+        &mut self,
+        op: &RowOp,
+        chunk: usize,
+        controls: &[&Shared],
+        planes: &[&Shared],
+    ) -> Result<Vec<Shared>, Error> {
+        let results = self.confirm().and_then(|()| match op {
+            RowOp::Permute(pass) => self.rows.permute(pass, chunk, planes),
+            RowOp::Open => self.rows.open(Proved::wait_for(&mut self.proofs)?, planes),
+            RowOp::Pick { .. } | RowOp::Steer(_) => crate::rows::alone(op, chunk, controls, planes),
+        });
+        results.map_err(|error| self.proofs.gravest(error))
+    }
+
+    fn add_gate(&mut self, gate: Gate, share: Option<Plane>) -> Result<(), Error> {
+        let share = share.unwrap_or_else(|| self.masker.share(&gate));
         self.unsent.push((gate, share));
         let unsent_bits: usize = self.unsent.iter().map(|(gate, _)| gate.len()).sum();
         if unsent_bits >= MESSAGE_BITS { self.flush() } else { Ok(()) }
@@ -103,7 +131,7 @@ impl Protocol {
     fn exchange(&mut self) -> Result<Vec<Shared>, Error> {
         let short = take(&mut self.short);
         if !short.is_empty() {
-            self.add_gate(vec![Product::pack(&short)])?;
+            self.add_gate(Gate { products: vec![Product::pack(&short)] }, None)?;
         }
         self.flush()?;
         self.confirm()?;
@@ -142,48 +170,4 @@ fn unpack(places: Vec<Place>, alone: Vec<Shared>, packed: &Shared) -> Vec<Shared
         }
     };
     places.into_iter().map(result).collect::<Option<_>>().expect("every place has its result")
-}
-
-impl Gates for Protocol {
-    type Value = Shared;
-    type Error = Error;
-
-    fn public(&mut self, plane: Plane) -> Shared {
-        Shared::public(plane)
-    }
-
-    fn linear(&mut self, op: Linear, operands: &[&Shared]) -> Shared {
-        Shared::linear(op, operands)
-    }
-
-    fn multiply(&mut self, products: &[[Factor<'_, Shared>; 2]]) -> Result<(), Error> {
-        let len = products[0][0].value.len();
-        assert!(products.as_flattened().iter().all(|factor| factor.value.len() == len));
-        if is_packed(len) {
-            self.places.push(Place::Packed { len, products: products.len() });
-            self.short.extend(products.iter().map(Product::new));
-            return Ok(());
-        }
-        self.places.push(Place::Alone);
-        self.add_gate(products.iter().map(Product::new).collect()).map_err(|error| self.proofs.gravest(error))
-    }
-
-    fn finish_round(&mut self) -> Result<Vec<Shared>, Error> {
-        self.exchange().map_err(|error| self.proofs.gravest(error))
-    }
-
-    fn on_rows(
-        &mut self,
-        op: &RowOp,
-        chunk: usize,
-        controls: &[&Shared],
-        planes: &[&Shared],
-    ) -> Result<Vec<Shared>, Error> {
-        let results = self.confirm().and_then(|()| match op {
-            RowOp::Permute(pass) => self.rows.permute(pass, chunk, planes),
-            RowOp::Open => self.rows.open(Proved::wait_for(&mut self.proofs)?, planes),
-            RowOp::Pick { .. } | RowOp::Steer(_) => crate::rows::alone(op, chunk, controls, planes),
-        });
-        results.map_err(|error| self.proofs.gravest(error))
-    }
 }

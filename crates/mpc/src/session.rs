@@ -11,6 +11,7 @@ use zeroize::Zeroizing;
 use crate::keys::{Key, Keys, Purpose, random_bytes};
 use crate::link::Lane;
 use crate::protocol::Protocol;
+use crate::sweep::{Deferring, Value};
 use crate::{Error, Link, Party, Peer, Shared};
 
 /// What a party sends to each peer before the gates: a nonce, its half of their key, and the attempt's id.
@@ -102,9 +103,11 @@ impl Session {
         mut self,
         program: &Program,
         chunk: usize,
-        input: impl FnMut(usize) -> Result<Shared, E>,
+        mut input: impl FnMut(usize) -> Result<Shared, E>,
     ) -> Result<(Vec<Shared>, Proving), E> {
-        let outputs = program.run(&mut self.0, chunk, input)?;
+        let mut gates = Deferring::new(&mut self.0);
+        let outputs = program.run(&mut gates, chunk, |index| input(index).map(Value::Ready))?;
+        let outputs = gates.finish(outputs);
         Ok((outputs, Proving(self.0)))
     }
 }

@@ -33,6 +33,7 @@ impl Shared {
     }
 
     /// The number of secret bits.
+    #[inline]
     pub fn len(&self) -> usize {
         self.first.len()
     }

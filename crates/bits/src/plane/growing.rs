@@ -3,7 +3,7 @@
 use std::mem::MaybeUninit;
 use std::sync::Arc;
 
-use super::Plane;
+use super::{Memory, Plane};
 use crate::simd::{Line, prefetch};
 
 pub(crate) struct Growing {
@@ -38,6 +38,6 @@ impl Growing {
         // SAFETY: `written` counts the lines that are initialised.
         let mut lines = unsafe { self.lines.assume_init() };
         Line::clear_from(Arc::get_mut(&mut lines).expect("it has one owner"), self.len);
-        Plane { memory: lines, first: 0, len: self.len }
+        Plane { memory: Memory::Own(lines), first: 0, len: self.len }
     }
 }

@@ -1,5 +1,6 @@
 //! A vector of bits, and the operations on it that cost no gate.
 
+mod assembly;
 mod blocks;
 mod growing;
 mod moves;
@@ -9,14 +10,20 @@ mod tests;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::mem::MaybeUninit;
-use std::ops::{BitAnd, BitXor, Not};
+use std::ops::{BitAnd, BitXor, Deref, Not};
 use std::sync::Arc;
 
 use bytemuck::{cast_slice, cast_slice_mut};
+use bytes::Bytes;
 
+pub use self::assembly::Assembly;
 pub(crate) use self::growing::Growing;
-use crate::kernels::{PAGE_LINES, add_to};
-use crate::simd::{Isa, Line, Vector, dispatch};
+use crate::kernels::PAGE_LINES;
+use crate::lines;
+use crate::simd::{Isa, Line, Vector, dispatch, prefetch};
+
+/// How far ahead of its writing a new plane's memory is asked for. It is seldom in the cache.
+const AHEAD_LINES: usize = 32;
 
 /// One bit of every row of a chunk. Immutable, and cheap to clone.
 ///
@@ -24,9 +31,40 @@ use crate::simd::{Isa, Line, Vector, dispatch};
 #[derive(Clone)]
 pub struct Plane {
     /// The plane is the lines from number `first` on. Slices may share the memory of a longer plane.
-    memory: Arc<[Line]>,
+    memory: Memory,
     first: usize,
     len: usize,
+}
+
+#[derive(Clone)]
+enum Memory {
+    Own(Arc<[Line]>),
+    /// Whole lines, at a line's alignment.
+    Adopted(Arc<Bytes>),
+}
+
+impl Deref for Memory {
+    type Target = [Line];
+
+    #[inline]
+    fn deref(&self) -> &[Line] {
+        match self {
+            Memory::Own(lines) => lines,
+            Memory::Adopted(bytes) => cast_slice(bytes),
+        }
+    }
+}
+
+/// A plane of so many bits, as the output of an operation on lines.
+struct New(usize);
+
+impl lines::Output for New {
+    type Made = Plane;
+
+    #[inline(always)]
+    fn write(self, line: impl FnMut(usize) -> Line) -> Plane {
+        Plane::from_line_fn(self.0, line)
+    }
 }
 
 impl PartialEq for Plane {
@@ -93,6 +131,14 @@ impl Plane {
         (bytes.len() == len.div_ceil(8)).then(|| Plane::copied(len, bytes))
     }
 
+    /// As [`Plane::from_bytes`], but whole lines that an [`Assembly`] made are not copied.
+    pub fn adopt(len: usize, bytes: Bytes) -> Option<Plane> {
+        if len == 8 * bytes.len() && bytemuck::try_cast_slice::<u8, Line>(&bytes).is_ok() {
+            return Some(Plane { memory: Memory::Adopted(Arc::new(bytes)), first: 0, len });
+        }
+        Plane::from_bytes(len, &bytes)
+    }
+
     /// Lets `fill(first, lines)` write each page in turn: zeroed lines, of which the first is line
     /// number `first`. A page stays in the fastest cache however many times `fill` passes over it.
     #[inline(always)]
@@ -121,7 +167,9 @@ impl Plane {
                 len,
                 #[inline(always)]
                 |lines| {
+                    let last = lines.as_ptr_range().end.wrapping_sub(1);
                     for (index, place) in lines.iter_mut().enumerate() {
+                        prefetch(std::ptr::from_ref(place).wrapping_add(AHEAD_LINES).min(last).cast());
                         place.write(line(index));
                     }
                 },
@@ -151,7 +199,7 @@ impl Plane {
         // SAFETY: the caller's promise, both times.
         unsafe {
             Line::clear_from(unique.assume_init_mut(), len);
-            Plane { memory: lines.assume_init(), first: 0, len }
+            Plane { memory: Memory::Own(lines.assume_init()), first: 0, len }
         }
     }
 }
@@ -161,6 +209,7 @@ static ZERO_PAGE: [Line; PAGE_LINES] = [Line::ZERO; PAGE_LINES];
 /// Reading planes.
 impl Plane {
     /// The number of bits.
+    #[inline]
     pub fn len(&self) -> usize {
         self.len
     }
@@ -213,33 +262,15 @@ pub(crate) fn all(bit: bool) -> u64 {
     u64::from(bit).wrapping_neg()
 }
 
-/// The plane whose every line is `$line`, in terms of the same line of each operand.
-macro_rules! linewise {
-    ($first:ident $(, $other:ident)*; $vector:ident => $line:expr) => {{
-        let len = $first.len;
-        $(assert_eq!($other.len, len);)*
-        let ($first, $($other),*) = ($first.lines(), $($other.lines()),*);
-        dispatch!(Isa::best(), $vector => Plane::from_line_fn(len, #[inline(always)] |i| {
-            let ($first, $($other),*) = ($vector::load(&$first[i]), $($vector::load(&$other[i])),*);
-            $line.line()
-        }))
-    }};
-}
-
 impl Plane {
     /// The XOR of one or more planes of equal length.
     pub fn xor_all(planes: &[&Plane]) -> Plane {
+        let len = planes[0].len;
+        assert!(planes.iter().all(|plane| plane.len == len));
         match *planes {
             [a] => a.clone(),
-            [a, b] => a ^ b,
-            [a, b, c] => linewise!(a, b, c; V => a ^ b ^ c),
-            [a, b, c, d] => linewise!(a, b, c, d; V => a ^ b ^ c ^ d),
-            _ => {
-                assert!(planes.iter().all(|plane| plane.len == planes[0].len));
-                Plane::from_pages(planes[0].len, |first, sum| {
-                    planes.iter().for_each(|plane| add_to(Isa::best(), sum, &plane.lines()[first..]));
-                })
-            }
+            [a, b] => lines::xor(New(len), &[a.lines(), b.lines()]),
+            _ => lines::xor(New(len), &planes.iter().map(|plane| plane.lines()).collect::<Vec<_>>()),
         }
     }
 }
@@ -247,18 +278,17 @@ impl Plane {
 impl BitXor for &Plane {
     type Output = Plane;
 
-    fn bitxor(self, b: &Plane) -> Plane {
-        let a = self;
-        linewise!(a, b; V => a ^ b)
+    fn bitxor(self, other: &Plane) -> Plane {
+        Plane::xor_all(&[self, other])
     }
 }
 
 impl BitAnd for &Plane {
     type Output = Plane;
 
-    fn bitand(self, b: &Plane) -> Plane {
-        let a = self;
-        linewise!(a, b; V => a & b)
+    fn bitand(self, other: &Plane) -> Plane {
+        assert_eq!(self.len, other.len);
+        lines::and(New(self.len), self.lines(), other.lines())
     }
 }
 
@@ -266,7 +296,6 @@ impl Not for &Plane {
     type Output = Plane;
 
     fn not(self) -> Plane {
-        let a = self;
-        linewise!(a; V => a ^ V::splat(!0))
+        lines::not(New(self.len), self.lines())
     }
 }

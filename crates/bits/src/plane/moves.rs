@@ -2,7 +2,8 @@
 
 use bytemuck::cast_slice_mut;
 
-use super::{Plane, all};
+use super::{New, Plane, all};
+use crate::lines;
 use crate::simd::{Isa, Line, Vector, dispatch};
 
 impl Plane {
@@ -81,18 +82,7 @@ impl Plane {
 
     /// Bit `i` becomes the XOR of bits `0..=i`.
     pub fn prefix_xor(&self) -> Plane {
-        let (lines, mut carry) = (self.lines(), 0);
-        dispatch!(Isa::best(), V => Plane::from_line_fn(self.len, #[inline(always)] |i| {
-            let mut sums = V::load(&lines[i]);
-            for step in 0..6 {
-                sums = sums ^ sums.shl(1 << step);
-            }
-            // Each word now ends in its parity, and is flipped by the parity of all before it.
-            let through = (0..3).fold(sums.top_bits(), |bits, step| bits ^ bits << (1 << step));
-            let line = sums.flip_lanes(through << 1 ^ carry).line();
-            carry ^= (through >> 7).wrapping_neg();
-            line
-        }))
+        lines::prefix_xor(New(self.len), self.lines(), &mut false)
     }
 }
 

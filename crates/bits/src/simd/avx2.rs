@@ -103,6 +103,11 @@ impl<const WIDE: bool> Vector for Avx2<WIDE> {
     }
 
     #[inline(always)]
+    fn shuffle_bytes(self, order: [u8; 16]) -> Self {
+        halves!(_mm256_shuffle_epi8, self, table(order))
+    }
+
+    #[inline(always)]
     fn top_bits(self) -> u8 {
         let (low, high) = unsafe { (_mm256_castsi256_pd(self.0[0]), _mm256_castsi256_pd(self.0[1])) };
         unsafe { (_mm256_movemask_pd(low) | _mm256_movemask_pd(high) << 4) as u8 }

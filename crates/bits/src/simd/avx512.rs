@@ -95,6 +95,13 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
+    fn shuffle_bytes(self, order: [u8; 16]) -> Self {
+        Avx512(unsafe {
+            _mm512_shuffle_epi8(self.0, _mm512_broadcast_i32x4(transmute::<[u8; 16], __m128i>(order)))
+        })
+    }
+
+    #[inline(always)]
     fn top_bits(self) -> u8 {
         unsafe { _mm512_cmplt_epi64_mask(self.0, _mm512_setzero_si512()) }
     }

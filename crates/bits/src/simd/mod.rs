@@ -139,6 +139,9 @@ pub(crate) trait Vector: Copy + BitXor<Output = Self> + BitAnd<Output = Self> {
     /// Half-word `i` of the result is half-word number `picks[i]`, below 32, of `self` and then `other`.
     fn pick(self, other: Self, picks: &Line) -> Self;
 
+    /// In each block, byte `i` of the result is byte number `order[i]`, below 16.
+    fn shuffle_bytes(self, order: [u8; 16]) -> Self;
+
     /// Bit `i` is the top bit of lane `i`.
     fn top_bits(self) -> u8;
     /// Complements each lane `i` for which bit `i` of `lanes` is set.

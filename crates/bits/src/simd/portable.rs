@@ -72,6 +72,12 @@ impl Vector for Portable {
     }
 
     #[inline]
+    fn shuffle_bytes(self, order: [u8; 16]) -> Self {
+        let blocks: [[u8; 16]; 4] = cast(self.0);
+        Portable(cast(blocks.map(|block| order.map(|at| block[usize::from(at) % 16]))))
+    }
+
+    #[inline]
     fn top_bits(self) -> u8 {
         self.0.iter().rev().fold(0, |bits, lane| bits << 1 | (lane >> 63) as u8)
     }

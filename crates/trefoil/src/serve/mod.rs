@@ -2,6 +2,7 @@
 
 pub mod drain;
 mod http;
+mod memory;
 
 use std::io::{IsTerminal, stderr};
 use std::net::{IpAddr, SocketAddr};
@@ -58,6 +59,9 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
         tracing::warn!(%error, "the limit on open files stays as it is");
     }
     let config = settings(&arguments)?;
+    if let Duty::Worker(worker) = &config.duty {
+        memory::keep_freed_within(worker.memory_mib).or_unavailable("cannot start a thread")?;
+    }
     let monitor = Monitor::new(&config);
     if let Some(address) = arguments.monitor {
         let listener =

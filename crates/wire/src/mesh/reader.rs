@@ -6,7 +6,9 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rustls::ServerConnection;
+use trefoil_bits::Assembly;
 
 use super::inbox::{Inboxes, Message};
 use super::{BACKGROUND_NICENESS, Greeting, Header, lower_priority};
@@ -17,6 +19,8 @@ use crate::{Endpoint, Peer, Role, WireError, tls};
 const MAX_HANDSHAKES: usize = 1024;
 /// rustls reads 4 KiB at a time, which would be a system call each.
 const READ_BYTES: usize = 128 << 10;
+/// A message of this length goes straight to memory, where its planes can stay.
+const LONG_BYTES: usize = 4 << 10;
 
 /// Starts a thread that accepts connections for as long as `inboxes` lives.
 pub(super) fn accept(endpoint: Endpoint, listener: TcpListener, inboxes: Weak<Inboxes>) -> io::Result<()> {
@@ -80,32 +84,43 @@ impl Reader {
             let Some(inboxes) = inboxes.upgrade() else { return };
             let Ok((header, bytes)) = message else { return inboxes.lost(peer.party, greeting.from) };
             let due = endpoint.shaper.arrival(peer, Header::BYTES + bytes.len());
-            inboxes.deliver(peer.party, Message { header, due, bytes: bytes.into() });
+            inboxes.deliver(peer.party, Message { header, due, bytes });
         }
     }
 
-    fn message(&mut self) -> Result<(Header, Vec<u8>), WireError> {
+    fn message(&mut self) -> Result<(Header, Bytes), WireError> {
         let header = Header::parse(self.read(Header::BYTES)?.try_into().expect("that many bytes were read"))?;
-        let bytes = self.read(header.len as usize)?;
-        Ok((header, bytes))
+        let len = header.len as usize;
+        if len < LONG_BYTES {
+            return Ok((header, self.read(len)?.into()));
+        }
+        let mut assembly = Assembly::new(len);
+        self.read_pieces(len, |piece| assembly.push(piece))?;
+        Ok((header, assembly.finish()))
     }
 
     fn read(&mut self, len: usize) -> Result<Vec<u8>, WireError> {
         let mut bytes = Vec::with_capacity(len);
-        while bytes.len() < len {
+        self.read_pieces(len, |piece| bytes.extend_from_slice(piece))?;
+        Ok(bytes)
+    }
+
+    fn read_pieces(&mut self, mut len: usize, mut take: impl FnMut(&[u8])) -> Result<(), WireError> {
+        while len > 0 {
             let mut plaintext = self.tls.reader();
             match plaintext.fill_buf() {
                 Ok([]) => return Err(WireError::Closed),
                 Ok(piece) => {
-                    let taken = piece.len().min(len - bytes.len());
-                    bytes.extend_from_slice(&piece[..taken]);
+                    let taken = piece.len().min(len);
+                    take(&piece[..taken]);
                     plaintext.consume(taken);
+                    len -= taken;
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.decrypt_more()?,
                 Err(error) => return Err(error.into()),
             }
         }
-        Ok(bytes)
+        Ok(())
     }
 
     fn decrypt_more(&mut self) -> Result<(), WireError> {

@@ -1,0 +1,151 @@
+//! Writing memory that will not be read before it has left the cache.
+//!
+//! An ordinary store first fetches the line that it is about to replace, and pushes another out of the cache.
+//! A streaming store does neither, and takes about a quarter of the time.
+#![expect(unsafe_code)]
+
+use std::marker::PhantomData;
+use std::mem::MaybeUninit;
+
+use bytemuck::{cast_slice, cast_slice_mut};
+use bytes::Bytes;
+
+use crate::Line;
+
+const LINE_BYTES: usize = size_of::<Line>();
+
+/// Bytes that are given piece by piece, and go straight to memory. [`Plane::adopt`](crate::Plane::adopt) makes
+/// planes of them.
+pub struct Assembly {
+    /// Not to be read, moved or freed before the [`Fence`] has been dropped. Fields are dropped in order.
+    fence: Fence,
+    lines: Vec<Line>,
+    /// The bytes past the last whole line.
+    partial: [Line; 1],
+    partial_bytes: usize,
+}
+
+impl Assembly {
+    /// Room for `bytes`, and no more.
+    pub fn new(bytes: usize) -> Assembly {
+        let lines = Vec::with_capacity(bytes.div_ceil(LINE_BYTES));
+        Assembly { fence: Fence(PhantomData), lines, partial: [Line::ZERO], partial_bytes: 0 }
+    }
+
+    /// Adds `bytes` at the end.
+    pub fn push(&mut self, mut bytes: &[u8]) {
+        if self.partial_bytes > 0 {
+            let (head, rest) = bytes.split_at(bytes.len().min(LINE_BYTES - self.partial_bytes));
+            self.add_to_partial(head);
+            if self.partial_bytes < LINE_BYTES {
+                return;
+            }
+            self.push_whole(&[bytemuck::cast(self.partial)]);
+            (self.partial_bytes, bytes) = (0, rest);
+        }
+        let (whole, rest) = bytes.as_chunks();
+        self.push_whole(whole);
+        if !rest.is_empty() {
+            self.add_to_partial(rest);
+        }
+    }
+
+    /// All that was pushed.
+    pub fn finish(self) -> Bytes {
+        let Assembly { fence, mut lines, partial, partial_bytes } = self;
+        drop(fence);
+        let len = lines.len() * LINE_BYTES + partial_bytes;
+        lines.extend(partial.into_iter().filter(|_| partial_bytes > 0));
+        Bytes::from_owner(Lines(lines)).slice(..len)
+    }
+
+    fn add_to_partial(&mut self, bytes: &[u8]) {
+        cast_slice_mut(&mut self.partial)[self.partial_bytes..][..bytes.len()].copy_from_slice(bytes);
+        self.partial_bytes += bytes.len();
+    }
+
+    fn push_whole(&mut self, whole: &[[u8; LINE_BYTES]]) {
+        for (place, bytes) in self.lines.spare_capacity_mut()[..whole.len()].iter_mut().zip(whole) {
+            // SAFETY: nothing touches `lines` while `fence` lives, and both stay on this thread.
+            unsafe { stream(place, bytes) };
+        }
+        // SAFETY: that many more have been written.
+        unsafe { self.lines.set_len(self.lines.len() + whole.len()) };
+    }
+}
+
+struct Lines(Vec<Line>);
+
+impl AsRef<[u8]> for Lines {
+    fn as_ref(&self) -> &[u8] {
+        cast_slice(&self.0)
+    }
+}
+
+/// Completes its thread's streaming stores when it is dropped. It cannot be sent to another thread.
+struct Fence(PhantomData<*const ()>);
+
+impl Drop for Fence {
+    fn drop(&mut self) {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: SSE is part of x86-64.
+        unsafe {
+            std::arch::x86_64::_mm_sfence();
+        }
+    }
+}
+
+/// # Safety
+/// This thread must drop a [`Fence`] before anything else touches `place`.
+#[inline(always)]
+unsafe fn stream(place: &mut MaybeUninit<Line>, bytes: &[u8; LINE_BYTES]) {
+    #[cfg(target_arch = "x86_64")]
+    for (index, quarter) in
+        bytemuck::cast::<_, [std::arch::x86_64::__m128i; 4]>(*bytes).into_iter().enumerate()
+    {
+        // SAFETY: SSE2 is part of x86-64, and a line is four aligned quarters.
+        unsafe {
+            std::arch::x86_64::_mm_stream_si128(
+                place.as_mut_ptr().cast::<std::arch::x86_64::__m128i>().add(index),
+                quarter,
+            )
+        };
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    place.write(bytemuck::cast(*bytes));
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::Plane;
+
+    proptest! {
+        #[test]
+        fn pieces_of_any_length_come_out_end_to_end(
+            pieces in prop::collection::vec(prop::collection::vec(any::<u8>(), 0..200), 0..8),
+        ) {
+            let expected = pieces.concat();
+            let mut assembly = Assembly::new(expected.len());
+            pieces.iter().for_each(|piece| assembly.push(piece));
+            let bytes = assembly.finish();
+            prop_assert_eq!(&bytes, &expected);
+            let len = 8 * expected.len();
+            prop_assert_eq!(Plane::adopt(len, bytes), Plane::from_bytes(len, &expected));
+        }
+    }
+
+    #[test]
+    fn only_whole_aligned_lines_are_adopted_in_place() {
+        let mut assembly = Assembly::new(256);
+        assembly.push(&[0xFF; 256]);
+        let bytes = assembly.finish();
+        for (start, len, is_in_place) in [(64, 1024, true), (8, 1024, false), (64, 1023, false)] {
+            let plane = Plane::adopt(len, bytes.slice(start..start + 128)).unwrap();
+            assert_eq!(plane, Plane::filled(len, true));
+            assert_eq!(plane.as_bytes().as_ptr() == bytes[start..].as_ptr(), is_in_place);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! When a worker gives freed memory back to the system.
+//!
+//! Memory that is given back after one query must be faulted in and cleared for the next, which takes longer than
+//! computing on it. So a worker keeps what it has freed, but only while it is within its allowance.
+
+use std::ffi::c_long;
+use std::time::Duration;
+
+use mimalloc::sys::mi_option_purge_delay;
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+
+/// The allocator keeps its large areas for four times this long.
+const KEEP_MS: c_long = 150_000;
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// A worker that really uses more than its allowance must not fault all of it in again and again.
+const REST_AFTER_GIVING_BACK: Duration = Duration::from_secs(2);
+
+/// Starts a thread that gives all free memory back whenever the process holds more than `allowance_mib`.
+/// Where its size cannot be read, the allocator is left as it is.
+pub fn keep_freed_within(allowance_mib: u64) -> std::io::Result<()> {
+    let mut system = System::new();
+    if resident_mib(&mut system).is_none() {
+        return Ok(());
+    }
+    mimalloc::option_set(mi_option_purge_delay, KEEP_MS);
+    let watch = move || {
+        loop {
+            let is_over = resident_mib(&mut system).is_none_or(|mib| mib > allowance_mib);
+            mimalloc::collect(is_over);
+            std::thread::sleep(if is_over { REST_AFTER_GIVING_BACK } else { LOOK_EVERY });
+        }
+    };
+    std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+}
+
+fn resident_mib(system: &mut System) -> Option<u64> {
+    let own = sysinfo::get_current_pid().ok()?;
+    let memory_alone = ProcessRefreshKind::nothing().without_tasks().with_memory();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[own]), false, memory_alone);
+    Some(system.process(own)?.memory() >> 20)
+}
