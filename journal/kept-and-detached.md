@@ -38,6 +38,7 @@ checksum: without one a rotten disk would reach the client as two holders who di
 
 A new coordinator pins the recorded snapshot before its ledger starts, and opens the job again. The job's name is the same, so
 it takes up what its workers still have. The test kills all three coordinators just after the detach, and again after the end.
+By hand, a sort at 15% also outlasted the kill of one coordinator, and failed clearly when a whole party was away for 17 s.
 
 A party that is away for over 15 s still fails the job, and we left it so. Opening it again without the researcher would reset each
 party's count of tries, on which the soundness sum rests. The failure is stored, and `fetch` gives exit 2 and not 3, since the same

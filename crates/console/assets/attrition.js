@@ -29,7 +29,7 @@ function stepRow({ label, patients }, index, steps, minCell) {
     isKnown && bar(patients, colour, 1),
     isKnown && figure(WIDTH - 62, 35, count(patients), { "font-size": 15, "font-weight": 600 }),
     isKnown && entered > 0 && figure(WIDTH, 35, percent(patients, entered), { opacity: 0.6 }),
-    isKnown && before != null && figure(WIDTH - 62, 14, `−${count(before - patients)}`, { opacity: 0.6 }),
+    isKnown && before > patients && figure(WIDTH - 62, 14, `−${count(before - patients)}`, { opacity: 0.6 }),
     !isKnown && figure(WIDTH, 35, `fewer than ${minCell}`, { opacity: 0.6 }),
   );
 }
