@@ -18,6 +18,7 @@ pub mod partition;
 pub mod reduce;
 mod sample;
 pub mod scan;
+pub mod segment_count;
 pub mod sieve;
 pub mod sort;
 pub mod tradeoff;

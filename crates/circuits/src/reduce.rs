@@ -70,6 +70,22 @@ pub(crate) fn sum_across_chunks(c: &mut Circuit, lanes: Shape, halves: [Vec<Wire
     Counter::new(shape, lanes.len, planes).finish(c, width)
 }
 
+/// Two numbers in each chunk that add up to the ones in all `levels`. The first has the given shape,
+/// and each is half as long as the one before, so it may be ready a round later at no cost.
+pub(crate) fn count_by_levels(
+    c: &mut Circuit,
+    shape: Shape,
+    levels: &[Wire],
+    width: usize,
+) -> [Vec<Wire>; 2] {
+    let mut counter = Counter::new(shape, 1, vec![bit(levels, 0)]);
+    for &level in levels.iter().skip(1) {
+        counter.halve(c);
+        counter.planes[0] = level;
+    }
+    counter.finish(c, width)
+}
+
 /// What is linear in one step of counting a plane: each chunk's lowest bit of the count, and `x`, `a`
 /// and `b`, half as long, such that the carries are `x XOR a AND b`.
 pub(crate) fn adder_chain(c: &mut Circuit, shape: Shape, plane: Wire) -> [Wire; 4] {

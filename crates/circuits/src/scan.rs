@@ -129,9 +129,15 @@ impl<'a> Tree<'a> {
         Tree { direction, combine, fold, gates: cost_of(element, combine).gates }
     }
 
-    /// Whether a work-efficient level that leaves `shape` saves more than its round on the way down is worth.
-    fn is_worth_a_level(&self, shape: Shape) -> bool {
-        self.gates * shape.rows() as u64 * u64::from(shape.len.ilog2()) / 2 >= GATES_PER_ROUND
+    /// Whether it is worth a round on the way down to make the shallow part of the tree `times` shorter.
+    fn is_worth_a_level(&self, shape: Shape, times: usize) -> bool {
+        let saved = shape.rows() - shape.rows() / times;
+        self.gates * saved as u64 * u64::from((shape.len / times).max(1).ilog2()) / 2 >= GATES_PER_ROUND
+    }
+
+    /// Whether a node of four rows should take one round on the way down, for two more products a bit and two gates.
+    fn is_worth_flattening(&self, quarter: Shape) -> bool {
+        self.gates * quarter.rows() as u64 <= 2 * GATES_PER_ROUND
     }
 
     /// The combination of all that comes before each row.
@@ -142,12 +148,12 @@ impl<'a> Tree<'a> {
         let half = shape.with_len(shape.len.div_ceil(2));
         if let Some(fold) = self.fold
             && shape.len.is_multiple_of(4)
-            && shape.len / 4 >= SHORTEST_SUM
-            && self.is_worth_a_level(shape.with_len(shape.len / 4))
+            && (shape.len / 4 >= SHORTEST_SUM || self.is_worth_flattening(shape))
+            && self.is_worth_a_level(shape, 4)
         {
             return self.sweep_by_fours(c, shape, element, fold, carry_in);
         }
-        if !self.is_worth_a_level(half) {
+        if !self.is_worth_a_level(shape, 2) {
             return self.sweep_shallow(c, shape, element, carry_in);
         }
         let padded = pad(c, shape, element, 2 * half.len);
@@ -175,7 +181,10 @@ impl<'a> Tree<'a> {
         let before_first = self.sweep(c, quarter, &all, carry_in);
         let before_second = fold(c, &[&before_first, &first]);
         let before_third = fold(c, &[&before_first, &first, &second]);
-        let before_fourth = fold(c, &[&before_third, &third]);
+        let before_fourth = match self.is_worth_flattening(quarter) {
+            true => fold(c, &[&before_first, &first, &second, &third]),
+            false => fold(c, &[&before_third, &third]),
+        };
         let odd_ones = self.weave(c, quarter, &before_first, &before_third, 1);
         let even_ones = self.weave(c, quarter, &before_second, &before_fourth, 1);
         self.weave(c, half, &odd_ones, &even_ones, 1)
@@ -254,19 +263,36 @@ fn pad(c: &mut Circuit, shape: Shape, wires: &[Wire], len: usize) -> Vec<Wire> {
 /// those of the first row. Two gates a row for each value, or 1.4 in long chunks,
 /// and about one for `stop`.
 pub fn latest(c: &mut Circuit, shape: Shape, direction: Direction, stop: Wire, values: &[Wire]) -> Scanned {
-    // Each element's difference from the one before counts if it, or any after it, stops.
+    scan_wide(c, shape, direction, &[&[stop], values].concat(), &latest_of).without_first()
+}
+
+/// What [`latest`] brings to each row from before it, for several pairs of a stop and a value. They
+/// wait for their rounds together, so their tree is leaner than each would choose alone.
+pub fn latest_of_each(c: &mut Circuit, shape: Shape, direction: Direction, pairs: &[[Wire; 2]]) -> Vec<Wire> {
     let fold = |c: &mut Circuit, elements: &[&[Wire]]| {
-        let stops = stops_from(c, elements);
-        let value = |place: usize| {
-            let steps =
-                (1..elements.len()).map(|i| (stops[i], c.xor(elements[i][place], elements[i - 1][place])));
-            let steps: Vec<_> = steps.collect();
-            let change = c.dot(&steps);
-            c.xor(elements[0][place], change)
-        };
-        [stops[0]].into_iter().chain((1..=values.len()).map(value)).collect()
+        let pair = |at: usize| elements.iter().map(|element| &element[2 * at..][..2]).collect::<Vec<_>>();
+        (0..pairs.len()).flat_map(|at| latest_of(c, &pair(at))).collect()
     };
-    scan_wide(c, shape, direction, &[&[stop], values].concat(), &fold).without_first()
+    scan_wide(c, shape, direction, pairs.as_flattened(), &fold)
+        .before
+        .into_iter()
+        .skip(1)
+        .step_by(2)
+        .collect()
+}
+
+/// The last of the elements whose first wire is set, or else the first of them.
+fn latest_of(c: &mut Circuit, elements: &[&[Wire]]) -> Vec<Wire> {
+    // Each element's difference from the one before counts if it, or any after it, stops.
+    let stops = stops_from(c, elements);
+    let value = |place: usize| {
+        let steps =
+            (1..elements.len()).map(|i| (stops[i], c.xor(elements[i][place], elements[i - 1][place])));
+        let steps: Vec<_> = steps.collect();
+        let change = c.dot(&steps);
+        c.xor(elements[0][place], change)
+    };
+    [stops[0]].into_iter().chain((1..elements[0].len()).map(value)).collect()
 }
 
 /// [`latest`], in the rows where `stop` is clear. Of two such neighbours, one has what came before

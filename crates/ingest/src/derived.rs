@@ -2,7 +2,7 @@
 
 use trefoil_circuits::compare::{equal, less};
 use trefoil_circuits::greatest::greater;
-use trefoil_circuits::scan::{Direction, scan};
+use trefoil_circuits::scan::{Direction, any_so_far, scan};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Field, Help, Layout};
@@ -87,11 +87,22 @@ impl Rows<'_> {
                     is_max,
                 ));
             }
+            Help::HasRow { table } => {
+                return Some(self.in_key(first_of_key, self.planes[layout.member(table).tag]));
+            }
             Help::Product { plane } => return Some(self.c.and(self.planes[plane], self.planes[plane + 1])),
             Help::FirstOfYear => self.is_as_before(order.year.clone()?.planes.chain(order.null)),
             Help::FirstOfSpan { bits, is_odd } => self.is_in_span_as_before(order, bits, is_odd),
         };
         Some(self.c.or(first_of_key, !stays))
+    }
+
+    /// Whether any row of the key has `flag`.
+    fn in_key(&mut self, first_of_key: Wire, flag: Wire) -> Wire {
+        let last_of_key = self.before_each(first_of_key);
+        let [earlier, later] = [(Direction::Forward, first_of_key), (Direction::Backward, last_of_key)]
+            .map(|(direction, entry)| any_so_far(self.c, self.shape, direction, entry, flag).through[0]);
+        self.c.or(earlier, later)
     }
 
     fn before_each(&mut self, flag: Wire) -> Wire {

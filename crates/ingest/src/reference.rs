@@ -128,6 +128,13 @@ pub fn help_plane(layout: &Layout, planes: &[Plane], help: Help) -> Option<Plane
         Help::Product { plane } => {
             Plane::from_fn(rows, |row| planes[plane].get(row) && planes[plane + 1].get(row))
         }
+        Help::HasRow { table } => {
+            let (tag, all) = (&planes[layout.member(table).tag], Vec::from_iter(0..rows));
+            let keys = all.chunk_by(|_, &row| !first_of_key.get(row));
+            let has_row: Vec<bool> =
+                keys.flat_map(|key| vec![key.iter().any(|&row| tag.get(row)); key.len()]).collect();
+            Plane::from_fn(rows, |row| has_row[row])
+        }
         Help::FirstOfYear => {
             let year = order.year.as_ref()?;
             first_of(&|row| (number(year.planes.clone(), row), is_null(order, row)))

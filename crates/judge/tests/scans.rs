@@ -68,13 +68,13 @@ fn the_workload_keeps_to_its_gates_and_rounds() {
     let budgets = [
         ("comorbidity", 112, 160),
         ("cost_by_exposure", 148, 240),
-        ("drug_after_diagnosis", 70, 150),
-        ("feasibility", 42, 85),
-        ("late_adverse_event", 98, 170),
-        ("new_users", 120, 130),
+        ("drug_after_diagnosis", 65, 150),
+        ("feasibility", 35, 78),
+        ("late_adverse_event", 91, 132),
+        ("new_users", 113, 122),
         ("prevalence_by_year", 80, 90),
         ("readmission", 76, 125),
-        ("recurrence", 54, 130),
+        ("recurrence", 51, 86),
     ];
     let schema = Schema::parse(SCHEMA, 18).unwrap();
     let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);

@@ -30,6 +30,8 @@ pub enum Help {
     /// The rows of a table with no date whose value in a column is greater, or less, than in all earlier
     /// rows of their key. So the last such row has the key's extreme. NULL sets no record.
     Record { table: usize, column: usize, is_max: bool },
+    /// The rows of the keys that have a row in this table, which has no date.
+    HasRow { table: usize },
     /// The rows in which this plane and the next are both set. It halves the gates of a comparison with
     /// a constant.
     Product { plane: usize },
@@ -45,6 +47,7 @@ pub(crate) fn for_family(tables: &[Table], members: &[TableLayout], order: Optio
         help.extend(bits.flat_map(|bits| [false, true].map(|is_odd| Help::FirstOfSpan { bits, is_odd })));
     }
     for member in members.iter().filter(|member| tables[member.table].order_column.is_none()) {
+        help.push(Help::HasRow { table: member.table });
         let is_narrow = |&column: &usize| {
             Some(column) != tables[member.table].key_column
                 && (1..=MOST_NARROW_BITS).contains(&member.columns[column].value.len())

@@ -65,7 +65,7 @@ impl Schema {
             Help::Record { table: of, column, .. } => {
                 of == table && member.columns[column].planes().all(|plane| planes.contains(&plane))
             }
-            Help::FirstOfSpan { .. } | Help::Product { .. } => false,
+            Help::FirstOfSpan { .. } | Help::HasRow { .. } | Help::Product { .. } => false,
         };
         self.families[self.tables[table].family].layout.help_planes().filter(is_copied).collect()
     }

@@ -108,8 +108,8 @@ impl Timeline {
                 let met = self.nearest_in(c, side, source, 0, far);
                 c.or(met, later_that_day)
             }
-            _ if is_single => self.nearest_in(c, side, source, near, far),
             1 if side.sources_trail => self.nearest_in(c, side, source, 0, far),
+            _ if is_single => self.nearest_in(c, side, source, near, far),
             1 => {
                 // A source of the same day would hide the one that counts, so each speaks from its day's end.
                 let that_day = self.days.through(c, direction, Op::Max, &[source])[0];
@@ -149,17 +149,24 @@ impl Timeline {
     fn any_by_runs(&self, c: &mut Circuit, side: Side, source: Wire, near: u128, far: u128) -> Wire {
         let direction = side.direction;
         let gap = self.gap(c, direction, source, bits_for(far));
-        let is_in_reach = less_than_constant(c, &gap, far + 1);
-        let follows_closely = less_than_constant(c, &gap, far - near + 2);
+        let (bits, (&is_far, gap)) = (bits_for(near - 1), gap.split_last().expect("a gap has its flag"));
+        // How many more days the nearest source covers. At a start they fit in `bits`.
+        let mut days_left = subtract(c, &word::constant(far, gap.len()), gap, gap.len() + 1);
+        let is_past = days_left.pop().expect("a difference has its sign");
+        let is_in_reach = c.and(!is_far, !is_past);
+        // A power of two is the cheaper bound. It starts more runs, each still `near` days after the last.
+        let is_spent = less_than_constant(
+            c,
+            &days_left,
+            if near + (1 << bits) <= far + 1 { 1 << bits } else { near - 1 },
+        );
+        let follows_closely = c.and(is_in_reach, !is_spent);
         let start = c.and(source, !follows_closely);
 
-        let bits = bits_for(near - 1);
         let since_start = self.gap_from(c, direction, start, bits, side.is_apart());
         let is_too_near = less_than_constant(c, &since_start, near);
-        // At a start, how many more days the run before covers. It is less than `near`.
-        let days_left = subtract(c, &word::constant(far, bits), &gap[..bits], bits);
         let before =
-            self.carry(c, direction, start, &[&[is_in_reach], &days_left[..]].concat(), side.is_apart());
+            self.carry(c, direction, start, &[&[is_in_reach], &days_left[..bits]].concat(), side.is_apart());
         let has_ended = less(c, &before[1..], &since_start[..bits]);
         let is_still_covered = c.and(before[0], !has_ended);
         c.mux(is_too_near, is_still_covered, is_in_reach)

@@ -4,7 +4,7 @@
 //! other, and then only the blocks need scans.
 
 use trefoil_circuits::compare::equal;
-use trefoil_circuits::scan::{Direction, latest};
+use trefoil_circuits::scan::{Direction, latest_of_each};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 
@@ -91,15 +91,15 @@ fn met_before_block(
     };
     let passed_on: Vec<_> = lanes.iter().enumerate().map(passed_on).collect();
     let is_cut = !passes(c, lanes);
-    let met = |kind: usize| {
+    let stop_and_flag = |kind: usize| {
         // No two of these rows are of one kind, so their XOR is their OR.
         let terms: Vec<_> =
             passed_on.iter().map(|(low, high)| (low[kind % low.len()], high[kind / low.len()])).collect();
         let has_kind = c.dot(&terms);
-        let stop = c.or(is_cut, has_kind);
-        latest(c, shape, direction, stop, &[has_kind]).before[0]
+        [c.or(is_cut, has_kind), has_kind]
     };
-    (0..kinds).map(met).collect()
+    let pairs: Vec<[Wire; 2]> = (0..kinds).map(stop_and_flag).collect();
+    latest_of_each(c, shape, direction, &pairs)
 }
 
 /// Whether a scan passes on from all these rows. Ranges that overlap share their gates.

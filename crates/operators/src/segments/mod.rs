@@ -11,6 +11,7 @@ mod windows;
 
 use trefoil_circuits::compare::less_than_constant;
 use trefoil_circuits::scan::{self, Direction, Scanned};
+use trefoil_circuits::segment_count::count_segments;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 
@@ -140,6 +141,12 @@ impl Segments {
         let is_first_row = c.rows_below(self.shape, 1);
         let entry = if direction == Direction::Forward { c.or(entry, is_first_row) } else { entry };
         scan::latest(c, self.shape, direction, entry, bits).through
+    }
+
+    /// In one row, the number of segments that have `flag` in any row.
+    pub fn count_with(self, c: &mut Circuit, flag: Wire) -> Vec<Wire> {
+        let last = self.entry(c, Direction::Backward);
+        count_segments(c, self.shape, last, flag)
     }
 
     /// Set in the first row of each segment, as a scan meets them, that has `flag`.

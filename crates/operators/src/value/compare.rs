@@ -3,6 +3,7 @@
 use num_bigint::BigInt;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
+use trefoil_schema::calendar;
 use trefoil_sql::{Comparison, Type};
 
 use super::{Form, Set, Value};
@@ -63,6 +64,10 @@ impl Value {
                 lookup::list(c, code, entries.iter().map(|entry| BigInt::from(set.contains(entry))), 1)[0]
             }
             Form::Bytes(bits) => lookup::evaluate(c, bits, vec![set.flips_among_texts(bits.len() / 8)])[0],
+            // A date's year has half its bits.
+            Form::Exact { year: Some(year), .. } if let Some(years) = set.renumbered(year_beginning_on) => {
+                Value::exact(Type::Integer, year.clone()).is_in(c, &years)
+            }
             Form::Exact { .. } | Form::Ratio(_) => {
                 let Number { bits, low, high } = self.number(c);
                 lookup::evaluate(c, &bits, vec![set.flips_among_numbers(&low, &high)])[0]
@@ -107,4 +112,9 @@ impl Value {
             key.iter().enumerate().map(|(place, bit)| bit.inverted_if(flip(place))).collect();
         self.ordered(c).1.with_wires(&wires).known_zeroed()
     }
+}
+
+fn year_beginning_on(day: &BigInt) -> Option<i32> {
+    let (year, month, day) = calendar::civil(day.try_into().ok()?)?;
+    ((month, day) == (1, 1)).then_some(year)
 }

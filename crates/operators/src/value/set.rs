@@ -75,7 +75,7 @@ impl Set {
         Set(vec![Point::Bytes(prefix.to_vec()), Point::Bytes([most, &[last.saturating_add(1)]].concat())])
     }
 
-    /// The same ranges in finer units. `first` gives the first of those in each of the old ones.
+    /// The same ranges in other units. `first` gives the one of those that begins with an old one.
     pub fn renumbered(&self, first: impl Fn(&BigInt) -> Option<i32>) -> Option<Set> {
         let point = |point: &Point| match point {
             Point::Number(number) => Some(Point::Number(first(number)?.into())),

@@ -87,6 +87,9 @@ impl Planner<'_, '_> {
         if !lookup.ties.is_empty() || !self.form.reads_only(&lookup.argument, lookup.source) {
             return self.untie(&lookup);
         }
+        if let Some(has_row) = self.by_stored_presence(&lookup) {
+            return Ok(Value::boolean(has_row));
+        }
         if let Some(last_record) = self.by_record(&lookup) {
             let value = self.value_at(lookup.target, &last_record)?;
             if !self.form.is_never_null(&lookup.argument) {
@@ -101,6 +104,17 @@ impl Planner<'_, '_> {
             Some(rewritten) => self.value_at(lookup.target, &rewritten),
             None => self.scan_for(&lookup, None),
         }
+    }
+
+    /// Whether the key has any row of a table at all, if the merge has stored that.
+    fn by_stored_presence(&self, lookup: &Lookup) -> Option<Wire> {
+        let &Definition::Tag { table, .. } =
+            self.form.definition_of(&self.form.range(lookup.source).member)?
+        else {
+            return None;
+        };
+        let is_plain = lookup.kind == Kind::Exists && lookup.own.is_empty() && lookup.days == Interval::ALL;
+        self.timeline.help(Help::HasRow { table }).filter(|_| is_plain)
     }
 
     /// The extreme of a column over all of a table's rows is in the last row that set a record.
@@ -191,6 +205,12 @@ impl Planner<'_, '_> {
             Kind::CountTo(cap) => segments::total_to(c, &argument, valid, cap, &reach),
             Kind::Total | Kind::Min | Kind::Max => None,
         };
+        if let Some(has_any) =
+            value.as_ref().filter(|_| kind == Kind::Exists && !is_by_date && Some(target) == self.head)
+        {
+            let has_any = has_any.is_true(c);
+            self.flagged_keys.insert(c.and(timeline.keys.first, has_any), (timeline.keys, valid));
+        }
         let by_parts = || {
             let partial = Partial::of_rows(c, function_of(kind), &argument, Wire::ONE)?;
             let mut value = segments::aggregate(c, &partial, valid, most_rows, &reach)?.finish(c);

@@ -36,8 +36,10 @@ mod windows;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use trefoil_gates::Wire;
 use trefoil_ingest::Narrow;
 use trefoil_operators::dated::Timeline;
+use trefoil_operators::segments::Segments;
 use trefoil_operators::{Table, Value};
 use trefoil_sql::{ColumnId, ColumnSet, Rel};
 
@@ -71,6 +73,8 @@ struct Planner<'a, 'b> {
     head: Option<Row>,
     /// The columns that have been worked out, and at which rows.
     values: BTreeMap<(ColumnId, Row, Site), Value>,
+    /// For a wire that is set in the first row of each key with a flagged row: those keys, and the flag.
+    flagged_keys: BTreeMap<Wire, (Segments, Wire)>,
     /// The columns of relations with one row.
     globals: Vec<Value>,
     /// The size of the circuit at which the rules give up.
@@ -106,6 +110,7 @@ pub(crate) fn lower(lowering: &mut Lowering<'_>, rel: &Rel, needed: &ColumnSet) 
         form,
         head: None,
         values: BTreeMap::new(),
+        flagged_keys: BTreeMap::new(),
         globals: Vec::new(),
         most_operations,
     };

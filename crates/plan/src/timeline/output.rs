@@ -1,14 +1,14 @@
 //! Leaving the timeline: a relation's rows as a table, or their aggregates over all keys.
 
 use trefoil_circuits::histogram::gates_per_row;
-use trefoil_gates::Wire;
-use trefoil_operators::{Grouping, Table, Value};
+use trefoil_gates::{Shape, Wire};
+use trefoil_operators::{Grouping, Number, Table, Value};
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnSet, Constant, Rel, Scalar, Type};
 
 use super::form::{Definition, Kind, Select};
 use super::groups::{apart, function_of};
 use super::layers::{Layer, Share};
-use super::parts::Parts;
+use super::parts::{Part, Parts};
 use super::scalars::{guarded, is_null, unguarded};
 use super::split::GATES_TO_SORT;
 use super::translate::Branch;
@@ -202,7 +202,28 @@ impl Planner<'_, '_> {
     ) -> Planned<Table> {
         let table = self.appended(layers, columns, parts)?;
         let most_rows = layers.iter().map(|layer| self.form.range(layer.row).most_rows).sum();
-        Ok(self.group_table(table, most_rows, keys, parts, calls))
+        let counted = columns.is_empty().then(|| self.count_keys(&table, parts)).flatten();
+        Ok(counted.unwrap_or_else(|| self.group_table(table, most_rows, keys, parts, calls)))
+    }
+
+    /// If the parts only count the keys that have a flagged row, those need not be marked first.
+    fn count_keys(&mut self, table: &Table, parts: &Parts) -> Option<Table> {
+        let (keys, flag) = *self.flagged_keys.get(&table.valid)?;
+        let c = &mut self.lowering.circuit;
+        let is_count = |part: &Part| {
+            let term = &table.columns[&part.id];
+            part.kind == Kind::Total
+                && term.ty() == Type::Integer
+                && term.null == Wire::ZERO
+                && term.number(c).as_constant() == Some(&1.into())
+        };
+        parts.parts.iter().all(is_count).then_some(())?;
+        let step = self.lowering.begin("count the keys".to_owned());
+        let count = keys.count_with(&mut self.lowering.circuit, flag);
+        self.lowering.end(step, count.iter().copied());
+        let count = Value::exact(Type::Integer, Number::new(&count, 0, keys.shape.rows()));
+        let columns = parts.parts.iter().map(|part| (part.id, count.clone())).collect();
+        Some(Table { shape: Shape::single(1), valid: Wire::ONE, columns })
     }
 
     fn group_table(
