@@ -411,3 +411,7 @@ SELECT COUNT(DISTINCT a.patient_id) FROM encounters a JOIN medications b ON a.pa
 -- same_year
 SELECT COUNT(DISTINCT a.patient_id) FROM encounters a JOIN medications b ON a.patient_id = b.patient_id AND EXTRACT(YEAR FROM
     b.start_date) = EXTRACT(YEAR FROM a.admit_date) WHERE a.dx_group <= 3 AND b.drug_id <= 21;
+SELECT e.enc_type, COUNT(*) FROM encounters e WHERE e.dx_group=3 AND patient_id IN (SELECT patient_id FROM medications WHERE drug_id = 21 GROUP BY 1 HAVING SUM(days_supply) >= 60) GROUP BY 1;
+SELECT COUNT(DISTINCT patient_id) FROM encounters e WHERE e.dx_group=3 AND patient_id IN (SELECT patient_id FROM medications GROUP BY 1 HAVING COUNT(DISTINCT drug_id) >= 3);
+WITH f AS (SELECT patient_id, start_date, start_date - LAG(start_date) OVER (PARTITION BY patient_id, drug_id ORDER BY start_date) gap FROM medications WHERE drug_id IN (21, 14, 7)) SELECT COUNT(DISTINCT f.patient_id) FROM f JOIN encounters e ON e.patient_id=f.patient_id AND e.admit_date BETWEEN f.start_date AND f.start_date+30 WHERE gap > 6 AND e.enc_type='ED';
+SELECT p.sex, COUNT(DISTINCT patient_id) FROM patients p WHERE patient_id IN (SELECT patient_id FROM medications WHERE drug_id = 21 GROUP BY 1 HAVING COUNT(*) >= 3) GROUP BY 1;

@@ -201,13 +201,38 @@ impl Timeline {
         Some(total)
     }
 
+    /// Whether the rows `a` of a key come before all its rows `b`, or else are its first.
+    pub fn precedes(&self, a: Seat, b: Seat) -> bool {
+        a == Seat::HEAD || a.is_apart_from(b) && a < b && a.last <= self.undated
+    }
+
+    /// [`Op::First`] over the whole key, which has one source at most, or all of them after the target.
+    /// Then the nearest source will do, and that is the cheapest to bring.
+    pub fn first_in_key(&self, c: &mut Circuit, window: Window, bits: &[Wire]) -> Vec<Wire> {
+        let Window { source, target, .. } = window;
+        if self.precedes(target, source) {
+            return self.fold_key(c, window, Op::First, bits);
+        }
+        if source != Seat::HEAD && self.precedes(source, target) {
+            return self.fold_key(c, window, Op::Last, bits);
+        }
+        let [earlier, later] = [Direction::Forward, Direction::Backward].map(|direction| {
+            let nearest = Op::nearest(direction);
+            match source.is_apart_from(target) {
+                true => met_by_others(c, self.keys, direction, nearest, bits),
+                false => self.keys.through(c, direction, nearest, bits),
+            }
+        });
+        Op::First.combine(c, &earlier, &later)
+    }
+
     fn fold_key(&self, c: &mut Circuit, window: Window, op: Op, bits: &[Wire]) -> Vec<Wire> {
         let Window { source, target, .. } = window;
-        let precedes = |a: Seat, b: Seat| a.is_apart_from(b) && a < b && a.last <= self.undated;
         match target {
             Seat::HEAD => self.keys.through(c, Direction::Backward, op, bits),
-            _ if precedes(source, target) => met_by_others(c, self.keys, Direction::Forward, op, bits),
-            _ if precedes(target, source) => met_by_others(c, self.keys, Direction::Backward, op, bits),
+            _ if source == Seat::HEAD => self.keys.whole(c, op, bits),
+            _ if self.precedes(source, target) => met_by_others(c, self.keys, Direction::Forward, op, bits),
+            _ if self.precedes(target, source) => met_by_others(c, self.keys, Direction::Backward, op, bits),
             _ => self.keys.whole(c, op, bits),
         }
     }

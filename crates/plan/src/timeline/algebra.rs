@@ -172,9 +172,14 @@ impl Form {
     /// A pick of each key's first row in `order`, among the rows `row` that pass `filter`.
     pub fn first_by(&mut self, row: Row, filter: Vec<Scalar>, order: Vec<Ordering>) -> Row {
         let presence = self.exists(Select::of(row, filter.clone()));
+        let is_earliest = matches!(&order[..], [Ordering { value, descending: false, nulls_first: false }] if self.date_of(value) == Some(row));
         let number = self.window(row, &filter, Vec::new(), order, WindowFunction::RowNumber);
         let is_first = number.compare(Comparison::Eq, Scalar::integer(1));
-        self.new_pick(row, filter.into_iter().chain([is_first]).collect(), Some(presence))
+        let pick = self.new_pick(row, filter.iter().cloned().chain([is_first]).collect(), Some(presence));
+        if is_earliest {
+            self.note_earliest(pick, row, filter);
+        }
+        pick
     }
 
     /// A window function's column. It is right at the rows that pass `filter`.

@@ -47,29 +47,39 @@ impl Planner<'_, '_> {
 
     /// The copies that hold all the rows of a layer. At the first row of a key, those whose table the key must have.
     pub(super) fn copies_for(&self, layer: &Layer) -> Vec<Site> {
-        let required = |term: &Scalar| match self.form.definition_of(term) {
-            Some(Definition::Fold(fold)) if fold.kind == Kind::Exists => {
-                Vec::from_iter(fold.select.rows.clone())
-            }
-            _ => Vec::new(),
+        // The key would be dear to move, and rows that keep it are known to be in its order.
+        let is_key = |id| *self.form.definition(id) == Definition::Key;
+        if layer.keys.iter().flat_map(Scalar::columns).any(is_key) {
+            return Vec::new();
+        }
+        let holds_all = |&table: &usize| match Some(layer.row) == self.head {
+            true => layer.filter.iter().any(|term| self.requires(term, table)),
+            false => self.is_of(layer.row, table),
         };
-        let rows = match Some(layer.row) == self.head {
-            true => layer.filter.iter().flat_map(required).collect(),
-            false => vec![layer.row],
-        };
-        let tables = self.copies.iter().map(|copy| copy.table);
-        tables.filter(|&table| rows.iter().any(|&row| self.is_of(row, table))).map(Some).collect()
+        self.copies.iter().map(|copy| copy.table).filter(holds_all).map(Some).collect()
     }
 
-    fn is_of(&self, row: Row, table: usize) -> bool {
+    /// Whether `term` is true only of keys that have a row in the table.
+    pub(super) fn requires(&self, term: &Scalar, table: usize) -> bool {
+        matches!(self.form.definition_of(term), Some(Definition::Fold(fold))
+            if fold.kind == Kind::Exists && fold.select.rows.iter().any(|&row| self.is_of(row, table)))
+    }
+
+    /// Whether all the rows `row` are the table's.
+    pub(super) fn is_of(&self, row: Row, table: usize) -> bool {
         self.form.range(row).seat == self.timeline.seat_of(table)
     }
 
     /// Whether the present site cannot make a column from its own rows.
     pub(super) fn is_foreign(&self, column: ColumnId) -> bool {
-        let Some(table) = self.site else { return false };
+        self.site.is_some() && !self.is_native(column, self.copy())
+    }
+
+    /// Whether a copy has the rows that a column is made from. Its conditions may still have to be moved there.
+    pub(super) fn is_native(&self, column: ColumnId, copy: &Narrow) -> bool {
+        let table = copy.table;
         let is_here = |row: Row| self.is_of(row, table) || Some(row) == self.head;
-        !match self.form.definition(column) {
+        match self.form.definition(column) {
             Definition::Key => false,
             Definition::Global(_) => true,
             &Definition::Date(row) => {
@@ -77,10 +87,10 @@ impl Planner<'_, '_> {
             }
             &Definition::Stored { table: of, column, .. } => {
                 let field = &self.lowering.schema.table_layout(of).columns[column];
-                of == table && field.planes().all(|plane| self.copy().has_plane(plane))
+                of == table && field.planes().all(|plane| copy.has_plane(plane))
             }
             &Definition::Tag { table: of, .. } => of == table,
-            &Definition::Flag(row, plane) => is_here(row) && self.copy().has_plane(plane),
+            &Definition::Flag(row, plane) => is_here(row) && copy.has_plane(plane),
             &Definition::Moved { from, .. } => is_here(from),
             Definition::Fold(fold) => fold.select.rows.iter().all(|&row| self.is_of(row, table)),
             Definition::Window(window) | Definition::Gap { window, .. } => self.is_of(window.row, table),
@@ -94,7 +104,11 @@ impl Planner<'_, '_> {
         }
         let columns = scalar.columns();
         let foreign = columns.iter().filter(|&&column| self.is_foreign(column)).count();
-        foreign > 0 && (foreign == columns.len() || scalar.ty() == Type::Boolean)
+        // What the copy has found by its own scans should not be found again on the timeline.
+        let is_divisible =
+            matches!(scalar, Scalar::And(_) | Scalar::Or(_) | Scalar::Not(_) | Scalar::Case { .. })
+                && columns.iter().any(|&column| !self.is_foreign(column) && self.is_dear(column));
+        foreign > 0 && (foreign == columns.len() || scalar.ty() == Type::Boolean && !is_divisible)
     }
 
     /// The expression with a column, which `at` then has, in place of each part that is imported.
@@ -104,7 +118,7 @@ impl Planner<'_, '_> {
         }
         if !self.is_imported(&scalar) {
             let mut all_went_well = Ok(());
-            let scalar = scalar.map_children(&mut |child| {
+            let scalar = self.with_imports_together(scalar).map_children(&mut |child| {
                 self.with_imports(at, child.clone())
                     .map_err(|error| all_went_well = Err(error))
                     .unwrap_or(child)
@@ -119,6 +133,16 @@ impl Planner<'_, '_> {
         let named = self.form.define(Definition::Moved { row: at.row, from: at.row, value: scalar }, ty);
         at.table.columns.insert(named.as_column().expect("a definition makes a column"), value);
         Ok(named)
+    }
+
+    /// A conjunction whose imported terms are one, since one bit does for them all.
+    fn with_imports_together(&self, scalar: Scalar) -> Scalar {
+        let Scalar::And(terms) = &scalar else { return scalar };
+        let (imported, others): (Vec<_>, Vec<_>) =
+            terms.iter().cloned().partition(|term| self.is_imported(term));
+        let together = Scalar::And(imported.clone());
+        let is_better = imported.len() > 1 && !scalar.can_fail() && self.is_imported(&together);
+        if is_better { Scalar::And([vec![together], others].concat()) } else { scalar }
     }
 
     /// In the present copy, where all of `terms` are true.

@@ -29,6 +29,7 @@ impl Planner<'_, '_> {
         let (risky, safe): (Vec<_>, Vec<_>) =
             self.sharpen_filter(terms.clone(), row).into_iter().partition(Scalar::can_fail);
         let (imported, safe): (Vec<_>, Vec<_>) = safe.into_iter().partition(|term| self.is_imported(term));
+        let safe = self.with_exports(row, safe)?;
         let mut at = self.anywhere(row);
         at.table.valid = self.import_filter(row, imported)?;
         // What can fail comes last, and only for the rows that are left.

@@ -175,6 +175,16 @@ impl Planner<'_, '_> {
         groups.map_or(all_rows, |groups| groups.clamp(1, all_rows.max(1)))
     }
 
+    /// If the source is the earliest of some rows, and the target lies before them all, those rows. The
+    /// nearest of them is the source, so nobody need wait for the scan that picks it.
+    fn candidates(&self, lookup: &Lookup) -> Option<(Row, Vec<Scalar>)> {
+        let [source, target] = [lookup.source, lookup.target].map(|row| self.form.range(row));
+        source
+            .earliest_of
+            .clone()
+            .filter(|_| lookup.own.is_empty() && self.timeline.precedes(target.seat, source.seat))
+    }
+
     /// The fold over the window of days, or else over the target's own run of `periods`.
     fn scan_for(&mut self, lookup: &Lookup, periods: Option<Segments>) -> Planned<Value> {
         let &Lookup { source, target, days, kind, ref argument, .. } = lookup;
@@ -183,6 +193,10 @@ impl Planner<'_, '_> {
         let own: Vec<Scalar> = lookup.own.iter().cloned().chain(dated(self, source)).collect();
         let mut sources = self.at(source, &own)?;
         let argument = self.value(&mut sources, argument)?;
+        let is_picked = self.form.is_pick(source) && !is_by_date && matches!(kind, Kind::First | Kind::Last);
+        if let Some((row, filter)) = self.candidates(lookup).filter(|_| is_picked) {
+            sources.table.valid = self.at(row, &filter)?.table.valid;
+        }
         let most_rows = self.most_rows_of_key(source, &own);
         let has_date = dated(self, target).map(|has_date| self.value_at(target, &has_date)).transpose()?;
 
@@ -194,6 +208,7 @@ impl Planner<'_, '_> {
             let folded = match (periods, op, bits) {
                 (Some(periods), ..) => periods.whole(c, op, bits),
                 (None, Op::Max, &[flag]) => vec![timeline.any(c, window, flag, is_single)],
+                _ if is_picked => timeline.first_in_key(c, window, bits),
                 _ => timeline.fold(c, window, op, bits)?,
             };
             Some(op.mask(c, has_date, &folded))

@@ -27,6 +27,8 @@ pub(super) struct Range {
     pub most_rows: usize,
     /// If no key can have two such rows, what is true of the keys that have one.
     pub presence: Option<Vec<Scalar>>,
+    /// If it is each key's first row in the timeline that passes a filter, the rows and the filter.
+    pub earliest_of: Option<(Row, Vec<Scalar>)>,
 }
 
 /// The combinations of `rows` that share a key, and for which all of `filter` is true.
@@ -171,7 +173,7 @@ impl Form {
         member: impl FnOnce(&mut Form, Row) -> Scalar,
     ) -> Row {
         let row = Row(self.ranges.len());
-        self.ranges.push(Range { member: Scalar::FALSE, seat, most_rows, presence: None });
+        self.ranges.push(Range { member: Scalar::FALSE, seat, most_rows, presence: None, earliest_of: None });
         self.ranges[row.0].member = member(self, row);
         row
     }
@@ -203,6 +205,11 @@ impl Form {
     /// Says that `row` ranges over no more than so many rows.
     pub fn bound(&mut self, row: Row, most_rows: usize) {
         self.ranges[row.0].most_rows = most_rows;
+    }
+
+    /// See [`Range::earliest_of`].
+    pub fn note_earliest(&mut self, pick: Row, row: Row, filter: Vec<Scalar>) {
+        self.ranges[pick.0].earliest_of = Some((row, filter));
     }
 
     /// The rows of which no key has two.

@@ -6,7 +6,7 @@
 //! that the result needs are turned into gates, each at the rows where it is wanted ([`evaluate`]). There
 //! a fold is rewritten until scans can do it ([`folds`], [`ties`], [`split`]), and where there are
 //! several ways, each is built and counted, and the cheapest kept. Work on a small table may
-//! be done in its narrow copy ([`copies`]).
+//! be done in its narrow copy ([`copies`], [`exports`]).
 //!
 //! No rule takes a key to be unique. Where none applies the answer is [`NoRule`], and the caller sorts.
 
@@ -15,6 +15,7 @@ mod calendar;
 mod copies;
 mod describe;
 mod evaluate;
+mod exports;
 mod folds;
 mod form;
 mod groups;

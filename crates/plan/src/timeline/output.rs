@@ -10,12 +10,14 @@ use super::groups::{apart, function_of};
 use super::layers::{Layer, Share};
 use super::parts::{Part, Parts};
 use super::scalars::{guarded, is_null, unguarded};
-use super::split::GATES_TO_SORT;
+use super::split::FEW_CASES;
 use super::translate::Branch;
 use super::{NoRule, Planned, Planner};
 
 /// Each layer is as long as the timeline. A join by sorting makes fewer rows than more of them would.
 const MOST_APPENDED: usize = 8;
+/// About the gates a row that it takes to bring one bit of the valid rows to the front of a large table.
+const GATES_TO_COMPACT: usize = 12;
 
 impl Planner<'_, '_> {
     /// The rows of `rel`.
@@ -142,11 +144,10 @@ impl Planner<'_, '_> {
                 for root in self.roots(&share) {
                     let layer = self.layer(&share, root, parts);
                     let mut sites = [vec![None], self.copies_for(&layer)].concat();
-                    // Layers at one row have much in common, which would be made at each of their sites.
-                    if let Some(alike) =
-                        layers.iter().find(|alike| alike.row == root && sites.contains(&alike.site))
-                    {
-                        sites = vec![alike.site];
+                    // Many layers are cases of one, and building each twice would take too long.
+                    let last = layers.last().filter(|last| last.row == root && layers.len() >= FEW_CASES);
+                    if let Some(last) = last.filter(|last| sites.contains(&last.site)) {
+                        sites = vec![last.site];
                     }
                     options.extend(sites.into_iter().map(|site| Layer { site, ..layer.clone() }));
                 }
@@ -296,13 +297,17 @@ impl Planner<'_, '_> {
 
 /// About what it takes to sum a table's other columns by its `keys`. Building that would take too long.
 fn gates_to_total(table: &Table, keys: &[ColumnId]) -> u64 {
-    let (keys, terms): (Vec<_>, Vec<_>) = table.columns.iter().partition(|(id, _)| keys.contains(id));
     let planes =
-        terms.iter().flat_map(|(_, value)| value.wires()).filter(|wire| wire.as_constant().is_none());
+        |value: &Value| value.wires().into_iter().filter(|wire| wire.as_constant().is_none()).count();
+    let (keys, terms): (Vec<_>, Vec<_>) = table.columns.iter().partition(|(id, _)| keys.contains(id));
     let keys: Vec<Value> = keys.into_iter().map(|(_, value)| value.clone()).collect();
-    let per_row =
-        Grouping::size_of(&keys).map_or(GATES_TO_SORT, |groups| gates_per_row(groups, planes.count()) as u64);
-    per_row.min(GATES_TO_SORT) * table.shape.rows() as u64
+    let summed = terms.into_iter().map(|(_, value)| planes(value)).sum();
+    let per_row = match Grouping::size_of(&keys) {
+        Some(groups) => gates_per_row(groups, summed),
+        // The sort is as long at any site, since the rows are first brought together.
+        None => GATES_TO_COMPACT * (summed + keys.iter().map(planes).sum::<usize>()),
+    };
+    (per_row * table.shape.rows()) as u64
 }
 
 /// Adds to the shares' keys the argument of an aggregate that has no parts, and so needs the rows themselves.

@@ -14,11 +14,11 @@ use super::translate::MOST_BRANCHES;
 use super::{NoRule, Planned, Planner};
 
 /// About what it costs to sort a large table by the key and one more column, in gates a row.
-pub(super) const GATES_TO_SORT: u64 = 25_000;
+const GATES_TO_SORT: u64 = 25_000;
 /// Keys with fewer rows than this are counted by their number without a sort.
 const MANY_ROWS: usize = 512;
 /// So many cases are always worth it.
-const FEW_CASES: usize = 4;
+pub(super) const FEW_CASES: usize = 4;
 
 /// One value for each of some expressions.
 #[derive(Clone, Default)]
