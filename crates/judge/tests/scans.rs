@@ -71,9 +71,9 @@ fn the_workload_keeps_to_its_gates_and_rounds() {
         ("drug_after_diagnosis", 65, 150),
         ("feasibility", 35, 78),
         ("late_adverse_event", 91, 132),
-        ("new_users", 113, 122),
+        ("new_users", 113, 91),
         ("prevalence_by_year", 80, 90),
-        ("readmission", 76, 125),
+        ("readmission", 72, 114),
         ("recurrence", 51, 86),
     ];
     let schema = Schema::parse(SCHEMA, 18).unwrap();

@@ -111,11 +111,10 @@ impl Timeline {
             1 if side.sources_trail => self.nearest_in(c, side, source, 0, far),
             _ if is_single => self.nearest_in(c, side, source, near, far),
             1 => {
-                // A source of the same day would hide the one that counts, so each speaks from its day's end.
-                let that_day = self.days.through(c, direction, Op::Max, &[source])[0];
-                let day_end = self.days.entry(c, direction.opposite());
-                let days = c.and(that_day, day_end);
-                self.nearest_in(c, Side { sources_lead: false, ..side }, days, 0, far)
+                // A source of the same day would hide the one that counts, so each day's first row looks.
+                let anywhere = Side { sources_lead: false, ..side };
+                let met = self.nearest_in(c, anywhere, source, 0, far);
+                self.days.spread(c, direction, &[met])[0]
             }
             _ if near <= far - near + 2 => self.any_by_runs(c, side, source, near, far),
             _ => self.any_by_classes(c, side, source, near, far).unwrap_or_else(|| {

@@ -5,7 +5,7 @@
 
 use trefoil_sql::{Arithmetic, Comparison, Function, Scalar, Type, WindowFunction};
 
-use super::form::{Definition, Fold, Form, Kind, Ordering, Row, Rows, Select, Window};
+use super::form::{Candidates, Definition, Fold, Form, Kind, Ordering, Row, Rows, Select, Window};
 use super::linear::Linear;
 use super::scalars::{
     as_is_true, guarded, is_null, is_true, not_null, or_zero, replaced, rises_with, times, unguarded, zero,
@@ -172,12 +172,17 @@ impl Form {
     /// A pick of each key's first row in `order`, among the rows `row` that pass `filter`.
     pub fn first_by(&mut self, row: Row, filter: Vec<Scalar>, order: Vec<Ordering>) -> Row {
         let presence = self.exists(Select::of(row, filter.clone()));
-        let is_earliest = matches!(&order[..], [Ordering { value, descending: false, nulls_first: false }] if self.date_of(value) == Some(row));
+        // Rows with no date are a key's last, and in no window of days.
+        let by_date = |key: &Ordering| {
+            self.date_of(&key.value) == Some(row)
+                && !(self.is_date_nullable && (key.descending || key.nulls_first))
+        };
+        let is_last = if let [key] = &order[..] { by_date(key).then_some(key.descending) } else { None };
         let number = self.window(row, &filter, Vec::new(), order, WindowFunction::RowNumber);
         let is_first = number.compare(Comparison::Eq, Scalar::integer(1));
         let pick = self.new_pick(row, filter.iter().cloned().chain([is_first]).collect(), Some(presence));
-        if is_earliest {
-            self.note_earliest(pick, row, filter);
+        if let Some(is_last) = is_last {
+            self.note_candidates(pick, Candidates { row, filter, is_last });
         }
         pick
     }

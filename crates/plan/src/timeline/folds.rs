@@ -87,6 +87,13 @@ impl Planner<'_, '_> {
         if !lookup.ties.is_empty() || !self.form.reads_only(&lookup.argument, lookup.source) {
             return self.untie(&lookup);
         }
+        if let Some(unpicked) = self.without_picking(&lookup) {
+            let build = |planner: &mut Self, way: Option<Scalar>| match way {
+                Some(way) => planner.value_at(lookup.target, &way),
+                None => planner.scan_for(&lookup, None),
+            };
+            return self.cheapest(vec![None, Some(unpicked)], build, Value::wires);
+        }
         if let Some(has_row) = self.by_stored_presence(&lookup) {
             return Ok(Value::boolean(has_row));
         }
@@ -175,16 +182,6 @@ impl Planner<'_, '_> {
         groups.map_or(all_rows, |groups| groups.clamp(1, all_rows.max(1)))
     }
 
-    /// If the source is the earliest of some rows, and the target lies before them all, those rows. The
-    /// nearest of them is the source, so nobody need wait for the scan that picks it.
-    fn candidates(&self, lookup: &Lookup) -> Option<(Row, Vec<Scalar>)> {
-        let [source, target] = [lookup.source, lookup.target].map(|row| self.form.range(row));
-        source
-            .earliest_of
-            .clone()
-            .filter(|_| lookup.own.is_empty() && self.timeline.precedes(target.seat, source.seat))
-    }
-
     /// The fold over the window of days, or else over the target's own run of `periods`.
     fn scan_for(&mut self, lookup: &Lookup, periods: Option<Segments>) -> Planned<Value> {
         let &Lookup { source, target, days, kind, ref argument, .. } = lookup;
@@ -194,8 +191,8 @@ impl Planner<'_, '_> {
         let mut sources = self.at(source, &own)?;
         let argument = self.value(&mut sources, argument)?;
         let is_picked = self.form.is_pick(source) && !is_by_date && matches!(kind, Kind::First | Kind::Last);
-        if let Some((row, filter)) = self.candidates(lookup).filter(|_| is_picked) {
-            sources.table.valid = self.at(row, &filter)?.table.valid;
+        if let Some(all) = self.nearest_is_picked(lookup).filter(|_| is_picked) {
+            sources.table.valid = self.at(all.row, &all.filter)?.table.valid;
         }
         let most_rows = self.most_rows_of_key(source, &own);
         let has_date = dated(self, target).map(|has_date| self.value_at(target, &has_date)).transpose()?;

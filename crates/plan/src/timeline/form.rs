@@ -27,8 +27,16 @@ pub(super) struct Range {
     pub most_rows: usize,
     /// If no key can have two such rows, what is true of the keys that have one.
     pub presence: Option<Vec<Scalar>>,
-    /// If it is each key's first row in the timeline that passes a filter, the rows and the filter.
-    pub earliest_of: Option<(Row, Vec<Scalar>)>,
+    /// If they are picked by their dates, from what.
+    pub candidates: Option<Candidates>,
+}
+
+/// The rows `row` that pass `filter`, of which a pick is each key's first in the timeline, or its last.
+#[derive(Clone, Debug)]
+pub(super) struct Candidates {
+    pub row: Row,
+    pub filter: Vec<Scalar>,
+    pub is_last: bool,
 }
 
 /// The combinations of `rows` that share a key, and for which all of `filter` is true.
@@ -173,7 +181,7 @@ impl Form {
         member: impl FnOnce(&mut Form, Row) -> Scalar,
     ) -> Row {
         let row = Row(self.ranges.len());
-        self.ranges.push(Range { member: Scalar::FALSE, seat, most_rows, presence: None, earliest_of: None });
+        self.ranges.push(Range { member: Scalar::FALSE, seat, most_rows, presence: None, candidates: None });
         self.ranges[row.0].member = member(self, row);
         row
     }
@@ -207,9 +215,9 @@ impl Form {
         self.ranges[row.0].most_rows = most_rows;
     }
 
-    /// See [`Range::earliest_of`].
-    pub fn note_earliest(&mut self, pick: Row, row: Row, filter: Vec<Scalar>) {
-        self.ranges[pick.0].earliest_of = Some((row, filter));
+    /// Says what a pick was picked from.
+    pub fn note_candidates(&mut self, pick: Row, candidates: Candidates) {
+        self.ranges[pick.0].candidates = Some(candidates);
     }
 
     /// The rows of which no key has two.

@@ -26,6 +26,7 @@ mod offsets;
 mod output;
 mod partitions;
 mod parts;
+mod picks;
 mod scalars;
 mod sharpen;
 mod split;
