@@ -3,6 +3,8 @@
 **Problem.** A full-size query is tens of billions of products on all cores at once, so the time of one
 product, through `Program::run`, is most of the wait.
 
+The proof has since changed ([one-proof](one-proof.md)); the figures here are from before.
+
 **How measured.** `cargo run --release -p trefoil-mpc --example throughput`: real circuits on 2^20 rows, three
 parties in one process, no sockets or TLS. Figures are picoseconds of processor time for one party and one
 product, on a shared 32-vCPU Xeon (Emerald Rapids) on which other work was running; repeats differ by about 5%.

@@ -1,5 +1,7 @@
 # The proof of the gates: from 14 flights to 7, or 5
 
+This is the first design of the proof. [one-proof](one-proof.md) has what replaced its rounds, pads and masks.
+
 **Problem.** Nothing may be opened until the last task's proof has ended, so that proof's flights are in
 every query's wait. Our first prototype of the proof (one thread, no network) took 14 one-way flights for 2^26
 gates: 70 ms at 5 ms a flight, in a query whose gates should take about 750.
