@@ -73,6 +73,6 @@ bits is then free, which halves a comparison with a constant. Triples would save
   night about 1,000 gates a row (paper), for each column.
 - **A narrow copy of `patients`.** Moving one bit to it through a stored butterfly is about 12 gates a row and 27 rounds, and the work
   there then costs 8% of what it does now: drug_after_diagnosis would come to about 70 (paper). It needs a second dataset in every
-  snapshot. This is the next thing to build.
+  snapshot. This is the next thing to build. (It was built: see [narrow-copies](narrow-copies.md).)
 - **Counting patients on the way up a scan's tree** would save about 25 rounds (paper) in two of the nine, both light.
 - **Fusing the index date's scan with its window's** would save 45 rounds for 20 more gates a row (paper). Under load, gates are dearer.

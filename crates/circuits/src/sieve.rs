@@ -54,16 +54,21 @@ impl Sieve {
         switches
     }
 
-    /// The marked rows of `wire`, in their order, and then zeros. It must be zero in the other rows.
-    pub fn narrow(&self, c: &mut Circuit, switches: &[Wire], wire: Wire) -> Wire {
+    /// The marked rows of each wire, in their order, and then zeros. It must be zero in the other rows.
+    pub fn narrow(&self, c: &mut Circuit, switches: &[Wire], wires: &[Wire]) -> Vec<Wire> {
         let (inner, outer) = switches.split_at(self.inner);
-        let wire = through(c, self.wide, 1, inner.iter().copied().enumerate(), wire);
-        // Each place is now taken in one block at most.
-        let wire = overlaid(c, self.wide, wire, 1 << self.inner);
-        let wire = c.route(&self.in_strips(self.wide.with_len(1 << self.inner), self.lines()), &[wire]);
-        let wire = through(c, self.strips(), self.strip, outer.iter().copied().enumerate(), wire);
-        let wire = overlaid(c, self.strips(), wire, self.strip << self.outer);
-        c.route(&self.out_of_strips(1 << self.outer, self.narrow), &[wire])
+        let in_strips = self.in_strips(self.wide.with_len(1 << self.inner), self.lines());
+        let out_of_strips = self.out_of_strips(1 << self.outer, self.narrow);
+        let narrowed = |&wire: &Wire| {
+            let wire = through(c, self.wide, 1, inner.iter().copied().enumerate(), wire);
+            // Each place is now taken in one block at most.
+            let wire = overlaid(c, self.wide, wire, 1 << self.inner);
+            let wire = c.route(&in_strips, &[wire]);
+            let wire = through(c, self.strips(), self.strip, outer.iter().copied().enumerate(), wire);
+            let wire = overlaid(c, self.strips(), wire, self.strip << self.outer);
+            c.route(&out_of_strips, &[wire])
+        };
+        wires.iter().map(narrowed).collect()
     }
 
     /// The inverse of [`Sieve::narrow`]. It leaves anything in the rows that are not marked.
@@ -175,7 +180,7 @@ mod tests {
             let (c, sieve) = (&mut bench.circuit, Sieve::new(wide, narrow));
             let switches = sieve.switches(c, marked);
             prop_assert!(switches.iter().zip(sieve.switch_shapes()).all(|(&w, shape)| c.shape(w).is_none_or(|own| own == shape)));
-            let there = sieve.narrow(c, &switches, wire);
+            let there = sieve.narrow(c, &switches, &[wire])[0];
             let back = sieve.widen(c, &switches, there);
             let back = c.and(marked, back);
             let found = bench.run(&[(narrow, vec![there]), (wide, vec![back])]);

@@ -6,6 +6,7 @@
 use trefoil_circuits::annex::{Annex, Berth};
 use trefoil_circuits::scan::{Direction, any_so_far};
 use trefoil_circuits::sieve::Sieve;
+use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Help, Schema, Sizes};
 
@@ -17,6 +18,8 @@ pub struct Narrow {
     pub table: usize,
     /// The table's rows come first, and then padding.
     pub shape: Shape,
+    /// The plane that marks those rows in the timeline.
+    tag: usize,
     sieve: Sieve,
     switches: Vec<Berth>,
     planes: Vec<(usize, Berth)>,
@@ -47,16 +50,20 @@ impl Narrow {
         self.planes.iter().find(|(number, _)| *number == plane).map(|(_, berth)| self.read(c, berth))
     }
 
-    /// The table's rows of a wire of the timeline, which must be zero in all others.
-    pub fn narrow(&self, c: &mut Circuit, wire: Wire) -> Wire {
-        let switches = self.stored_switches(c);
-        self.sieve.narrow(c, &switches, wire)
+    /// The table's rows of some wires of the timeline.
+    pub fn narrow(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
+        let (switches, tag) =
+            (self.stored_switches(c), c.stored(self.dataset.family, self.tag, self.dataset.shape));
+        let own = word::mask(c, tag, wires);
+        self.sieve.narrow(c, &switches, &own)
     }
 
-    /// A wire of the copy, in the table's rows of the timeline. The others may hold anything.
+    /// A wire of the copy in the table's rows of the timeline, and zero in the others.
     pub fn widen(&self, c: &mut Circuit, wire: Wire) -> Wire {
-        let switches = self.stored_switches(c);
-        self.sieve.widen(c, &switches, wire)
+        let (switches, tag) =
+            (self.stored_switches(c), c.stored(self.dataset.family, self.tag, self.dataset.shape));
+        let wide = self.sieve.widen(c, &switches, wire);
+        c.and(tag, wide)
     }
 
     fn stored_switches(&self, c: &mut Circuit) -> Vec<Wire> {
@@ -73,21 +80,19 @@ impl Narrow {
     fn make(&self, c: &mut Circuit, schema: &Schema, timeline: &mut [Wire]) -> Vec<Wire> {
         let (layout, wide) = (&schema.families[self.dataset.family].layout, self.dataset.shape);
         let first_of_key = layout.first_of_key.expect("a family with copies has a key");
-        let tag = timeline[layout.member(self.table).tag];
+        let tag = timeline[self.tag];
         let switches = self.sieve.switches(c, tag);
         let has_earlier = any_so_far(c, wide, Direction::Forward, timeline[first_of_key], tag).before[0];
-        let mut narrowed = |wire: Wire| {
-            // A masked plane that was made any sooner would wait between stages.
-            let wire = c.after(wire, has_earlier);
-            let own = c.and(tag, wire);
-            self.sieve.narrow(c, &switches, own)
-        };
+        let copied = schema.copied_planes(self.table);
+        // A masked plane that was made any sooner would wait between stages.
+        let wires = copied.iter().map(|&plane| c.after(timeline[plane], has_earlier));
+        let wires: Vec<Wire> = wires.chain([has_earlier]).collect();
+        let own = word::mask(c, tag, &wires);
         let mut planes = vec![Wire::ZERO; layout.planes];
-        schema
-            .copied_planes(self.table)
-            .into_iter()
-            .for_each(|plane| planes[plane] = narrowed(timeline[plane]));
-        planes[first_of_key] = !narrowed(has_earlier);
+        for (&plane, wire) in copied.iter().chain([&first_of_key]).zip(self.sieve.narrow(c, &switches, &own))
+        {
+            planes[plane] = wire.inverted_if(plane == first_of_key);
+        }
 
         let mut rows = Rows { c, layout, shape: self.shape, planes: &mut planes };
         rows.cut_keys_into_days();
@@ -138,7 +143,7 @@ fn lay_out(schema: &Schema, sizes: &Sizes, family: usize) -> (Annex, Vec<Narrow>
             .chain(help);
         let planes = planes.map(|plane| (plane, annex.reserve(shape))).collect();
         let dataset = Dataset { family, shape: wide, first_annexed: layout.planes };
-        Narrow { table, shape, sieve, switches, planes, dataset }
+        Narrow { table, shape, tag: layout.member(table).tag, sieve, switches, planes, dataset }
     };
     let copies =
         sizes.copied.iter().filter(|&&table| schema.tables[table].family == family).map(copy).collect();

@@ -93,11 +93,9 @@ impl Snapshot {
         let stored = (0..layout.planes).filter_map(|plane| Some((plane, copy.plane(&mut c, plane)?)));
         let (mut planes, mut wires): (Vec<_>, Vec<_>) = stored.unzip();
         let column = *schema.copied_planes(copy.table).last().unwrap();
-        let [is_own, bit] =
-            [tag, column].map(|plane| c.stored(family, plane, Shape::new(extent.chunks, extent.len)));
-        let bit = c.and(is_own, bit);
+        let whole = c.stored(family, column, Shape::new(extent.chunks, extent.len));
         planes.push(column);
-        wires.push(copy.narrow(&mut c, bit));
+        wires.extend(copy.narrow(&mut c, &[whole]));
         let read = |_, plane: usize, chunk| timeline[plane].slice(chunk * extent.len, extent.len);
         for (plane, found) in planes.into_iter().zip(&evaluate(&c.finish(&[(copy.shape, wires)]), read)[0]) {
             assert!(*found == expected[plane], "plane {plane} of the copy of table {}", copy.table);

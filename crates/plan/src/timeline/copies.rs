@@ -168,17 +168,15 @@ impl Planner<'_, '_> {
         let row = if Some(row) == self.head { self.any_row_of(copy.table) } else { row };
         self.on(None, |planner| {
             let value = work(planner, row)?;
-            let tag = planner.plane(planner.lowering.schema.table_layout(copy.table).tag);
             let name = &planner.lowering.schema.tables[copy.table].name;
             let step = planner.lowering.begin(format!("move to the narrow copy of {name}"));
-            let c = &mut planner.lowering.circuit;
-            let value = value.map_wires(|wire| {
-                if wire.as_constant().is_some() {
-                    return wire;
-                }
-                let own = c.and(tag, wire);
-                copy.narrow(c, own)
-            });
+            let is_secret = |wire: &Wire| wire.as_constant().is_none();
+            let secret: Vec<Wire> = value.wires().into_iter().filter(is_secret).collect();
+            let mut moved = copy.narrow(&mut planner.lowering.circuit, &secret).into_iter();
+            let value =
+                value.map_wires(
+                    |wire| if is_secret(&wire) { moved.next().expect("each was moved") } else { wire },
+                );
             planner.lowering.end(step, value.wires());
             Ok(value)
         })

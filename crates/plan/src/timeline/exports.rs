@@ -85,12 +85,10 @@ impl Planner<'_, '_> {
             true => Ok(planner.value_at(row, &Scalar::all(terms))?.is_true(&mut planner.lowering.circuit)),
             false => Ok(planner.at(head, &terms)?.table.valid),
         })?;
-        let tag = self.plane(self.lowering.schema.table_layout(copy.table).tag);
         let name = &self.lowering.schema.tables[copy.table].name;
         let step = self.lowering.begin(format!("move from the narrow copy of {name}"));
         let c = &mut self.lowering.circuit;
-        let holds = copy.widen(c, holds);
-        let mut holds = c.and(tag, holds);
+        let mut holds = copy.widen(c, holds);
         if !is_at_own_rows {
             let (source, target) = (self.timeline.seat_of(copy.table), self.form.range(row).seat);
             holds = self.timeline.any(c, Window { source, target, days: Interval::ALL }, holds, true);
