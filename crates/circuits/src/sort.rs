@@ -23,6 +23,8 @@ const MOST_RANKING_GATES: usize = 1 << 28;
 const MOST_TASK_GATES: usize = 1 << 31;
 /// In smaller tasks, too much of a shuffle's slots and buckets is padding.
 const LEAST_SHUFFLED_ROWS: usize = 1 << 18;
+/// A table that shrinks by more than this is compacted before it is sorted.
+const MOST_THINNING: usize = 2;
 
 /// A table to be sorted or merged.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,6 +47,19 @@ pub fn sort(c: &mut Circuit, rows: &Rows) -> Rows {
         Some(sizes) => packing.unpack(&sample::sort(c, &tables[0], &sizes)),
         None => sort_tiled(c, rows, rows.shape, &Tiling::usual, MOST_RANKING_GATES),
     }
+}
+
+/// As [`sort`], for a table of which only the `valid` rows matter, and which has no more of them than fit in `most`.
+/// Others are dropped on the way, so that the result has about that shape. `None` unless it pays, which takes a shuffle.
+pub fn sort_thinned(c: &mut Circuit, rows: &Rows, valid: Wire, most: Shape) -> Option<Rows> {
+    let (packing, tables) = Packing::new(&[rows]);
+    let sizes = shuffled_sizes(c, most, tables[0].key_bits, tables[0].wires.len())?;
+    let (kept, all) = (sizes.shape.rows(), rows.shape.rows());
+    // Each task shuffles the rows that are to be dropped too, which must not make it too large.
+    (kept < all - all / 10 && all <= MOST_THINNING * kept).then(|| {
+        let to = Shape::new(kept.div_ceil(most.len), most.len);
+        packing.unpack(&sample::sort_thinned(c, &tables[0], valid, &sizes, to))
+    })
 }
 
 /// How to sort a table by shuffling it, if that is the way to take.

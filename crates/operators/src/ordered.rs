@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use trefoil_circuits::compact::prefix_sum;
 use trefoil_circuits::merge::merge;
 use trefoil_circuits::scan::{Direction, latest};
-use trefoil_circuits::sort::{Rows, sort, sort_blocks};
+use trefoil_circuits::sort::{Rows, sort, sort_blocks, sort_thinned};
 use trefoil_circuits::word::{self, bits_for};
 use trefoil_gates::{Circuit, Route, Shape, Wire};
 
@@ -32,6 +32,12 @@ impl Ordered {
     /// Sorts `table`. Rows that are not valid lie anywhere, which saves a bit of the key.
     pub fn sort(c: &mut Circuit, table: &Table, keys: &[Vec<Wire>]) -> Ordered {
         Ordered::sort_by(table, keys, &[], |rows| sort(c, rows))
+    }
+
+    /// Sorts a table whose valid rows fit in `most`, into about that shape, if [`sort_thinned`] can.
+    pub fn sort_thinned(c: &mut Circuit, table: &Table, keys: &[Vec<Wire>], most: Shape) -> Option<Ordered> {
+        let rows = unsorted(table, keys, &[]);
+        Some(Ordered::of(table, keys, &rows, &sort_thinned(c, &rows, table.valid, most)?))
     }
 
     /// Sorts a table whose valid rows already ascend by the first `depth` keys. Those stay where they
@@ -73,9 +79,13 @@ impl Ordered {
         fixed: &[Wire],
         sort: impl FnOnce(&Rows) -> Rows,
     ) -> Ordered {
-        let payload = to_carry(table, fixed);
-        let sorted = sort(&Rows { shape: table.shape, key: joined(keys), payload: payload.clone() });
-        let table = table.rewired(table.shape, sorted.payload[0], &payload, &sorted.payload);
+        let rows = unsorted(table, keys, fixed);
+        Ordered::of(table, keys, &rows, &sort(&rows))
+    }
+
+    /// The table, once its `rows` have become `sorted`.
+    fn of(table: &Table, keys: &[Vec<Wire>], rows: &Rows, sorted: &Rows) -> Ordered {
+        let table = table.rewired(sorted.shape, sorted.payload[0], &rows.payload, &sorted.payload);
         Ordered { table, keys: split(&sorted.key, keys) }
     }
 
@@ -171,6 +181,10 @@ impl Merged {
         let carried = latest(c, shape, Direction::Forward, stop, &payload).through;
         source.rewired(shape, carried[0], &payload, &carried)
     }
+}
+
+fn unsorted(table: &Table, keys: &[Vec<Wire>], fixed: &[Wire]) -> Rows {
+    Rows { shape: table.shape, key: joined(keys), payload: to_carry(table, fixed) }
 }
 
 /// Whether each row is valid, and then its other wires but for those in `known`.

@@ -19,38 +19,99 @@ use trefoil_gates::{Circuit, Pattern, Piece, Route, Shape, Wire};
 
 use self::sizes::{Buckets, Level};
 pub(crate) use self::sizes::{Sieve, Sizes};
+use crate::add::subtract;
+use crate::compact::prefix_sum;
 use crate::compare::less;
 use crate::network::Lanes;
+use crate::word::{self, constant};
 
 /// Opened places or counts, and their shape in bits.
 type List = (Wire, Shape);
 
 /// The rows in ascending order of their keys, in the same shape. Equal keys keep their order.
 pub(crate) fn sort(c: &mut Circuit, rows: &Lanes, sizes: &Sizes) -> Lanes {
-    let shuffled = shuffle(c, rows, sizes.shape);
-    let tag_bits = shuffled.key_bits - rows.key_bits;
-    let wires: Vec<Wire> = match &sizes.buckets {
+    let shuffled = shuffle(c, rows, &[], sizes.shape);
+    Lanes { wires: sort_shuffled(c, &shuffled, rows.key_bits, sizes, rows.shape), ..*rows }
+}
+
+/// As [`sort`], but only as many rows as `sizes` is for are left, which is fewer than there are. All `valid` rows
+/// are among them: the caller vouches that they fit. Rows left over in `to` have a key of all ones.
+pub(crate) fn sort_thinned(c: &mut Circuit, rows: &Lanes, valid: Wire, sizes: &Sizes, to: Shape) -> Lanes {
+    let shape = sizes.shape.with_len(rows.shape.rows().div_ceil(sizes.shape.chunks));
+    let is_kept = !marks(c, rows.shape, valid, sizes.shape.rows());
+    let mut shuffled = shuffle(c, rows, &[is_kept], shape);
+
+    // After the shuffle the marks lie in uniformly random places, so they too tell nothing. Added rows are not kept.
+    let is_kept = shuffled.wires.remove(shuffled.key_bits);
+    let gaps = (c.open(shape, !is_kept), shape);
+    let gaps = c.steer(Steer::Advance { by: 1 }, &[zeros(shape), gaps]);
+    let (order, starts) =
+        (c.steer(Steer::Front { room: shape.len }, &[gaps]), c.steer(Steer::Starts { gaps: 2 }, &[gaps]));
+    let route = bounds_route(starts.1);
+    let bounds = (c.route(&route, &[starts.0]), route.shape());
+    let kept =
+        close(c, &shuffled, [bounds, order], (sizes.shape.len, sizes::stray(shape.rows())), sizes.shape);
+
+    let mut wires = sort_shuffled(c, &kept, rows.key_bits, sizes, to);
+    let is_left_over = !c.rows_below(to, sizes.shape.rows());
+    wires[..rows.key_bits].iter_mut().for_each(|wire| *wire = c.xor(*wire, is_left_over));
+    Lanes { shape: to, wires, key_bits: rows.key_bits }
+}
+
+/// Marks all but exactly `kept` rows, **whatever the data**: the first rows that are not valid, and if there are too few
+/// of those, the last valid ones. A query that is going to fail can have more valid rows than its plan allows.
+fn marks(c: &mut Circuit, shape: Shape, valid: Wire, kept: usize) -> Wire {
+    let (row, width) = (tags(c, shape), sizes::tag_bits(shape));
+    let gaps_before = prefix_sum(c, shape, &[!valid], width).before;
+    // A valid row comes after `kept` others just if `gaps_before < row + 1 - kept`. That side is public, and free.
+    let (is_late, excess) =
+        (!c.rows_below(shape, kept), subtract(c, &row, &constant(kept as u128 - 1, width), width));
+    let excess = word::mask(c, is_late, &excess);
+    let limit = word::mux(c, valid, &excess, &constant((shape.rows() - kept) as u128, width));
+    less(c, &gaps_before, &limit)
+}
+
+/// From each chunk's [`Steer::Starts`] of two gaps, to the bounds of its first gap's rows among those of all chunks.
+fn bounds_route(starts: Shape) -> Route {
+    let count = |chunk| Piece::Range { source: 0, chunk, start: PLACE_BITS, len: PLACE_BITS };
+    let count_if = |counts: bool, chunk| if counts { count(chunk) } else { Piece::Zeros(PLACE_BITS) };
+    let bounds =
+        |own| (0..starts.chunks).flat_map(|at| [count_if(at < own, at), count_if(at <= own, at)]).collect();
+    Route::new(vec![starts], (0..starts.chunks).map(bounds).collect())
+}
+
+/// The wires in the shape `to`, without the tags below the key's own `key_bits`.
+fn sort_shuffled(c: &mut Circuit, rows: &Lanes, key_bits: usize, sizes: &Sizes, to: Shape) -> Vec<Wire> {
+    let mut wires = match &sizes.buckets {
         None => {
             let bounds = all_rows(c, 1, sizes.shape.len);
-            let order = order(c, &shuffled, bounds, &sizes.levels);
-            let sorted = c.pick(order, 0, sizes.shape, &shuffled.wires[tag_bits..]);
-            sorted.into_iter().map(|wire| c.rechunk(sizes.shape, wire, rows.shape)).collect()
+            let order = order(c, rows, bounds, &sizes.levels);
+            pick(c, rows, order, 0).map(to.len, |wire| c.rechunk(sizes.shape, wire, to)).wires
         }
         Some(buckets) => {
-            let (dealt, bounds) = deal(c, &shuffled, buckets);
+            let (dealt, bounds) = deal(c, rows, buckets);
             let order = order(c, &dealt, bounds, &sizes.levels);
-            let lay = Steer::Lay { stride: sizes.shape.len, margin: buckets.margin };
-            let places = c.steer(lay, &[bounds, order]);
-            let routes = closing_routes(sizes.shape, buckets.margin, rows.shape);
-            let windows = pick(c, &dealt, places, 0).wires.split_off(tag_bits);
-            let close = |window: Wire| {
-                let layers: Vec<Wire> = routes.iter().map(|route| c.route(route, &[window])).collect();
-                c.xor_all(&layers)
-            };
-            windows.into_iter().map(close).collect()
+            close(c, &dealt, [bounds, order], (sizes.shape.len, buckets.margin), to).wires
         }
     };
-    Lanes { wires, ..*rows }
+    wires.split_off(rows.key_bits - key_bits)
+}
+
+/// Lays the rows of all chunks end to end in `to`, given each chunk's bounds and order as for [`Steer::Lay`].
+fn close(
+    c: &mut Circuit,
+    rows: &Lanes,
+    controls: [List; 2],
+    (stride, margin): (usize, usize),
+    to: Shape,
+) -> Lanes {
+    let places = c.steer(Steer::Lay { stride, margin }, &controls);
+    let routes = closing_routes(rows.shape.with_len(stride), margin, to);
+    let closed = pick(c, rows, places, 0).map(to.len, |window| {
+        let layers: Vec<Wire> = routes.iter().map(|route| c.route(route, &[window])).collect();
+        c.xor_all(&layers)
+    });
+    Lanes { shape: to, ..closed }
 }
 
 /// Fewer rows, among which are each chunk's smallest: those up to some row of a sample, and then any others.
@@ -73,13 +134,18 @@ fn tags(c: &mut Circuit, shape: Shape) -> Vec<Wire> {
 }
 
 /// The rows with their numbers at the low end of their keys, shuffled. The rows that `shape` adds sort last.
-fn shuffle(c: &mut Circuit, rows: &Lanes, shape: Shape) -> Lanes {
+/// The `marks` come after the key. They are to be opened, and so the shuffle is named after them too.
+fn shuffle(c: &mut Circuit, rows: &Lanes, marks: &[Wire], shape: Shape) -> Lanes {
     let (route, is_added) = (Route::append(&[rows.shape], shape), !c.rows_below(shape, rows.shape.rows()));
-    let moved: Vec<Wire> = rows.wires.iter().map(|&wire| c.route(&route, &[wire])).collect();
-    let (key, payload) = moved.split_at(rows.key_bits);
+    let [key, marks, payload] = [rows.key(), marks, &rows.wires[rows.key_bits..]]
+        .map(|wires| wires.iter().map(|&wire| c.route(&route, &[wire])).collect::<Vec<_>>());
     let mut tagged = tags(c, shape);
     tagged.extend(key.iter().map(|&wire| c.xor(wire, is_added)));
-    Lanes { shape, wires: c.shuffle(shape, &tagged, payload), key_bits: tagged.len() }
+    Lanes {
+        shape,
+        wires: c.shuffle(shape, &[&tagged[..], &marks].concat(), &payload),
+        key_bits: tagged.len(),
+    }
 }
 
 /// Each bucket in a chunk of its own, still shuffled; and the buckets' bounds.
@@ -143,7 +209,7 @@ fn search(c: &mut Circuit, rows: &Lanes, pivots: &Lanes) -> List {
     })
 }
 
-/// Whether each of `a` is less than its row of `b`, in the clear. **This is the only opening.** Both sides must be
+/// Whether each of `a` is less than its row of `b`, in the clear. Both sides must be
 /// whole keys of one shuffle, and nothing else: not even zeros.
 fn compare(c: &mut Circuit, a: &Lanes, b: &Lanes) -> List {
     let is_less = less(c, a.key(), b.key());

@@ -24,7 +24,7 @@ const COMPARISON_FLIGHTS: u64 = 12 + RowOp::OPENING_FLIGHTS as u64;
 /// How a table is cut up and sorted.
 pub(crate) struct Sizes {
     /// Of the shuffled table. It has a chunk for each bucket.
-    pub(super) shape: Shape,
+    pub shape: Shape,
     /// `None` if one task sorts all.
     pub(super) buckets: Option<Buckets>,
     /// For each bucket.
@@ -86,10 +86,14 @@ impl Buckets {
         let room = rows_with(sampled, sample, rows);
         let mean = (shape.len * (room - sampled)).div_ceil((rows - sample).max(1)).max(1);
         let slot = surely_at_most(mean).next_multiple_of(64).min(shape.len);
-        let stray = (SURETY * sample / 2).isqrt() + 2;
-        let margin = (stray * rows).div_ceil(sample).next_multiple_of(64).min(rows);
+        let margin = (stray(sample) * rows).div_ceil(sample).next_multiple_of(64).min(rows);
         Buckets { sampled, sample_levels, room, slot, margin }
     }
+}
+
+/// How far from its mean the number of hits in so many draws can be, by Hoeffding's inequality.
+pub(super) fn stray(draws: usize) -> usize {
+    (SURETY * draws / 2).isqrt() + 2
 }
 
 /// So many of `rows` rows surely have more than `count` of a random `sample` of them.

@@ -149,3 +149,41 @@ fn sifting_keeps_the_smallest_rows_and_breaks_ties_by_place() {
         assert_eq!(bench.run(&[(shape, [key, payload].concat())])[0], values[..count]);
     }
 }
+
+#[test]
+fn thinning_keeps_every_valid_row_and_opens_equally_many_marks_whatever_the_data() {
+    for (shape, most) in [(Shape::new(7, 9), Shape::new(5, 8)), (Shape::new(5, 9001), Shape::new(4, 8192))] {
+        let patterns: [&dyn Fn(usize) -> bool; 6] = [
+            &|_| true,
+            &|row| row % 10 > 0,
+            &|_| false,
+            &|row| row < most.rows(),
+            &|row| row >= shape.rows() - most.rows(),
+            &|row| row % 3 == 0,
+        ];
+        for is_valid in patterns {
+            let value = |row: usize| (row * row % 61) << 17 | row << 1 | usize::from(is_valid(row));
+            let mut c = Circuit::new();
+            c.shuffles = Shuffles::Always;
+            let wires = lanes(&mut c, shape, 23).wires;
+            let rows = Rows { shape, key: wires[17..].to_vec(), payload: wires[..17].to_vec() };
+            let sorted = crate::sort::sort_thinned(&mut c, &rows, wires[0], most).unwrap();
+            let graph = c.finish(&[(sorted.shape, [sorted.payload, sorted.key].concat())]);
+            let mut plain = Plain::default();
+            let planes = evaluate_on(&mut plain, &graph, |_, bit, chunk| {
+                Plane::from_fn(shape.len, |row| value(chunk * shape.len + row) >> bit & 1 == 1)
+            });
+            let number = |row| {
+                planes[0].iter().rev().fold(0, |number, plane| number << 1 | usize::from(plane.get(row)))
+            };
+            let found: Vec<usize> = (0..sorted.shape.rows()).map(number).collect();
+            let mut expected: Vec<usize> =
+                (0..shape.rows()).filter(|&row| is_valid(row)).take(most.rows()).map(value).collect();
+            expected.sort_unstable();
+            assert!(found.is_sorted() && found.into_iter().filter(|value| value % 2 == 1).eq(expected));
+            let kept =
+                plain.opened[..4].iter().flat_map(|marks| (0..marks.len()).filter(|&row| !marks.get(row)));
+            assert_eq!(kept.count(), most.rows());
+        }
+    }
+}

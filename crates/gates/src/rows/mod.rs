@@ -54,8 +54,8 @@ pub enum RowOp {
 }
 
 impl RowOp {
-    /// From the last gate to the opened bits, if the gates' proof is a large one.
-    pub const OPENING_FLIGHTS: u32 = 8;
+    /// From the last gate to the opened bits: the gates' proof, and one more.
+    pub const OPENING_FLIGHTS: u32 = 6;
 
     /// The results on plain bits, or on shares where they are moved alike. A pass takes its `seeds` from the share's number.
     pub fn apply(
@@ -113,7 +113,7 @@ impl RowOp {
 impl Circuit {
     /// **Tells every party these bits**, once all that they depend on is verified.
     ///
-    /// The caller must show that they tell nothing. Only comparisons of the keys of one [`Circuit::shuffle`] are known to.
+    /// The caller must show that they tell nothing. See `docs/shuffle.md` for what is known to.
     pub fn open(&mut self, shape: Shape, wire: Wire) -> Wire {
         self.on_rows(RowOp::Open, &[], shape, &[wire])[0]
     }

@@ -32,7 +32,8 @@ impl Circuit {
     /// The rows of `key` and of `payload` in an order that is uniformly random to every party. The number of
     /// chunks must be a power of two. Each party sends about four bits for each bit.
     ///
-    /// The order is named after the key, so that two keys are never compared under one order.
+    /// The order is named after the key, so that two keys are never compared under one order. Whatever is opened
+    /// afterwards must follow from `key` alone.
     pub fn shuffle(&mut self, shape: Shape, key: &[Wire], payload: &[Wire]) -> Vec<Wire> {
         assert!(shape.chunks.is_power_of_two());
         let slot = surely_at_most(shape.len.div_ceil(shape.chunks)).next_multiple_of(64).min(shape.len);

@@ -182,7 +182,9 @@ impl General<'_> {
         let mut table = self.ready_to_move(side);
         let bits = self.sort_keys(&mut table, keys);
         self.orders.sorts += usize::from(depth < keys.len());
-        let ordered = Ordered::sort_within(self.c, &table, &bits, depth);
+        let most = self.shape_for(side.rows);
+        let thinned = if depth == 0 { Ordered::sort_thinned(self.c, &table, &bits, most) } else { None };
+        let ordered = thinned.unwrap_or_else(|| Ordered::sort_within(self.c, &table, &bits, depth));
         self.orders.note(&ordered.table, keys);
         ordered
     }
