@@ -1,6 +1,8 @@
 //! What a query will cost. It follows from public facts alone, so a client can work it out.
 
 use serde::Serialize;
+use trefoil_gates::rows::RowOp;
+use trefoil_gates::{Graph, Stage};
 use trefoil_plan::{Operator, Query as Plan};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_store::upload::Failure;
@@ -46,7 +48,7 @@ impl Explanation {
                 stages: outline.stages.len(),
                 tasks: needed().count(),
                 bytes_sent: needed().map(|task| bytes[outline.tasks[task].stage]).sum(),
-                rounds: flights(&outline),
+                rounds: flights(&outline, &graph),
                 core_seconds: outline.work() as f64 / 1e9,
             })
         };
@@ -65,15 +67,20 @@ impl Explanation {
 }
 
 /// The longest path, if each task is placed before its inputs are ready, as it is when there is room.
-fn flights(outline: &Outline) -> u32 {
-    let (mut computed_at, mut last_verdict) = (Vec::<u32>::new(), 0);
+fn flights(outline: &Outline, graph: &Graph) -> u32 {
+    let opens = |stage: &Stage| stage.program.row_ops().any(|op| *op == RowOp::Open);
+    let opens: Vec<bool> = graph.stages.iter().map(opens).collect();
+    let (mut computed_at, mut settled_at) = (Vec::<u32>::new(), Vec::<u32>::new());
     for (index, task) in outline.tasks.iter().enumerate() {
-        let cost = outline.stage_of(index).cost;
-        let ready_at = task.inputs.iter().map(|&input| computed_at[input]).max().unwrap_or(PLACING_FLIGHTS);
+        let latest =
+            |times: &[u32]| task.inputs.iter().map(|&input| times[input]).max().unwrap_or(PLACING_FLIGHTS);
+        // A task that opens bits waits for the verdicts on its inputs.
+        let (cost, ready_at) = (
+            outline.stage_of(index).cost,
+            latest(if opens[task.stage] { &settled_at } else { &computed_at }),
+        );
+        settled_at.push(latest(&settled_at).max(ready_at + cost.rounds + cost.proof_flights));
         computed_at.push(ready_at + cost.rounds);
-        if outline.is_needed(index) {
-            last_verdict = last_verdict.max(ready_at + cost.rounds + cost.proof_flights);
-        }
     }
-    last_verdict
+    outline.finals.iter().map(|&task| settled_at[task]).max().unwrap_or(0)
 }

@@ -90,9 +90,14 @@ impl General<'_> {
         if self.is_worth_compacting(table.shape, to) { table.compact(self.c, to) } else { table }
     }
 
+    /// Whether a sort of a table of this shape is likely to shuffle.
+    pub(super) fn is_shuffled(&self, shape: Shape) -> bool {
+        would_shuffle(self.c, shape, USUAL_KEY_BITS, 2 * USUAL_KEY_BITS)
+    }
+
     /// For each row, compacting costs less than a tenth of the network, and about a third of a sort that shuffles.
     pub(super) fn is_worth_compacting(&self, from: Shape, to: Shape) -> bool {
-        let part = if would_shuffle(self.c, from, USUAL_KEY_BITS, 2 * USUAL_KEY_BITS) { 3 } else { 10 };
+        let part = if self.is_shuffled(from) { 3 } else { 10 };
         to.rows() < from.rows() - from.rows() / part
     }
 }

@@ -14,6 +14,8 @@ use super::{General, Side, is_holistic, unsigned};
 const ROWS_PER_GROUP: usize = 8;
 /// With fewer blocks, sorting them is nearly as dear as sorting the whole.
 const LEAST_BLOCKS: usize = 64;
+/// The network sorts longer blocks at a higher price than a shuffle sorts the whole.
+const CHEAP_BLOCK_ROWS: usize = 1 << 10;
 
 impl General<'_> {
     pub(super) fn aggregate(
@@ -35,6 +37,7 @@ impl General<'_> {
         let values: Vec<Value> = order.iter().map(|key| input.table.columns[&key.column].clone()).collect();
         let block = most_groups.next_power_of_two() * ROWS_PER_GROUP;
         if block <= self.options.chunk_len.min(input.rows / LEAST_BLOCKS)
+            && (block <= CHEAP_BLOCK_ROWS || !self.is_shuffled(input.table.shape))
             && self.orders.depth(&order, &values) < keys.len()
         {
             return self.aggregate_in_blocks(&input, &order, &aggregates, most_groups);
