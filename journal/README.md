@@ -24,7 +24,8 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 - [grouped-counts](grouped-counts.md): counts, sums, maxima and percentiles by group, with no sort.
 - [stored-orders](stored-orders.md): rows partitioned at night, so that a bit is counted once and not once for each group.
 - [arithmetic](arithmetic.md): exact fractions, division, products, and functions of one value.
-- [sorting](sorting.md): the cost of a sort, and why three general queries miss their budget.
+- [sorting](sorting.md): the cost of the merging network, and why three general queries missed their budget.
+- [shuffle](shuffle.md): a sort that opens comparisons, in a graph that is fixed beforehand; a proof in place of MACs.
 
 ## SQL and planning
 

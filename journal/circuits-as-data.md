@@ -39,6 +39,7 @@ What came with it:
 - A gate runs in the first round that it can. That is best for rounds and worst for memory.
 - A stage is a barrier within a chunk: a shallow branch waits for a deep one at the next route.
 - Data-dependent steps, such as opening comparisons after a shuffle, do not fit, and need a step of their own.
+  (They did fit in the end: see [shuffle.md](shuffle.md).)
 
 ## Gates against rounds
 

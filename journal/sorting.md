@@ -1,4 +1,6 @@
-# The cost of a sort, and why three general queries miss their budget
+# The cost of the merging network, and why three general queries missed their budget
+
+This was written when the network was the only sort. [shuffle.md](shuffle.md) has what came next.
 
 ## The problem
 

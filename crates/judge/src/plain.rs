@@ -44,7 +44,7 @@ impl Plain {
             chunk_len: (8 * data.chunk_len).min(1 << 20),
             join_rows: Some(32 * data.tables.iter().map(Vec::len).sum::<usize>().max(64)),
             // Nor would they ever be shuffled.
-            shuffles: if data.padding % 2 == 1 { Shuffles::Always } else { Shuffles::WhereCheaper },
+            shuffles: if data.padding > 1 { Shuffles::Always } else { Shuffles::WhereCheaper },
             ..Default::default()
         };
         // Nor would they be worked on in their narrow copies.
