@@ -57,6 +57,8 @@ A party sees one opening, and can learn one bit about another from a verdict. Wi
 have unmasked the second. Two rows are enough only if the two challenges differ in their last coordinate. A party knows both
 keys and contributes to both, so it could have found a collision in 2^32 tries. The key's number is now part of that coordinate.
 
+The 10,000 forgeries on real nodes (`docs/security.md`) were run again on the new messages, and released nothing wrong.
+
 ## What did not work
 
 We were sure that the waiting for memory could be hidden behind the arithmetic. In a toy loop it can: fetching took 12,
