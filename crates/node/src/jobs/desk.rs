@@ -12,7 +12,7 @@ use trefoil_wire::{Party, Sender};
 
 use super::job::{Job, LINGER, View};
 use super::suspicion::Suspicion;
-use super::{JobError, JobId, Plan, Prepared, Sink};
+use super::{JobError, JobId, Parcel, Plan, Prepared, Sink};
 use crate::scheduler::{AttemptName, Member, Order, Placement, Progress, Report, WorkerId};
 use crate::worker::checkpoint::{self, Record};
 use crate::worker::{AttemptState, Command, Fault, Hello, News};
@@ -81,6 +81,7 @@ impl Desk {
     pub fn open(
         &mut self,
         prepared: &Prepared,
+        parcel: Parcel,
         records: Vec<Record>,
     ) -> Result<watch::Receiver<View>, JobError> {
         let id = prepared.id;
@@ -92,14 +93,18 @@ impl Desk {
         }
         let memories = self.workers.values().map(|session| session.member.capacity.memory_bytes);
         prepared.check_size(memories.max().unwrap_or(u64::MAX))?;
-        let mut job = Job::new(prepared);
+        let mut job = Job::new(prepared, parcel);
         let brought = self.orphans.remove(&id).into_iter().flat_map(|orphan| orphan.attempts.into_values());
         let recovered =
             records.into_iter().map(|record| (record.placement, AttemptState::Settled(record.settlement)));
         brought.chain(recovered).for_each(|(placement, state)| job.record(placement, state));
-        tracing::info!(job = ?id, class = ?job.plan.spec.class, tasks = job.plan.outline.tasks.len(), resumed = job.attempts.len(), "opened");
+        tracing::info!(job = ?id, class = ?job.plan.spec.class, tasks = job.plan.outline.tasks.len(), plan_bytes = prepared.compressed.len(), resumed = job.attempts.len(), "opened");
         self.report(Report::Opened(job.opened(id)));
-        self.command_all(&Command::Job(id, job.encoded.clone()));
+        // A query's plan is unpacked while the parties agree to start. Others go only to the workers that get a task.
+        if !job.is_background() {
+            job.told = self.workers.keys().copied().collect();
+            self.command_all(&Command::Job(id, job.parcel.clone()));
+        }
         Ok(self.jobs.entry(id).or_insert(job).view.subscribe())
     }
 
@@ -111,7 +116,7 @@ impl Desk {
         }
         self.report(Report::Closed(id));
         self.command_all(&Command::End(id));
-        if job.has_checkpoints {
+        if job.has_scratch {
             let scratch = self.scratch.clone();
             // What cannot be deleted now is swept later.
             tokio::spawn(async move { scratch.delete_job(&id.to_string()).await });
@@ -269,6 +274,9 @@ impl Desk {
             return self.close(id, Some(error));
         }
         job.record(assignment.placement.clone(), AttemptState::Going(Progress::Placed));
+        if job.told.insert(session.member.id) {
+            session.sender.post(&Command::Job(id, job.parcel.clone()));
+        }
         session.sender.post(&Command::Start(id, assignment));
     }
 
@@ -302,8 +310,8 @@ impl Desk {
         let member =
             Member { id: hello.id, capacity: hello.capacity, suspected: false, draining: hello.draining };
         tracing::info!(worker = %hello.id.socket, attempts = hello.attempts.len(), "a worker joined");
-        for (&id, job) in self.jobs.iter().filter(|(id, _)| !hello.jobs.contains(id)) {
-            sender.post(&Command::Job(id, job.encoded.clone()));
+        for (_, job) in self.jobs.iter_mut().filter(|(id, _)| !hello.jobs.contains(id)) {
+            job.told.remove(&hello.id);
         }
         for &id in hello.jobs.iter().filter(|id| !self.jobs.contains_key(id)) {
             self.orphans.entry(id).or_insert_with(|| Orphan { since: now, attempts: HashMap::new() });

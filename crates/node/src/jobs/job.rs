@@ -5,13 +5,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use tokio::sync::watch;
 use trefoil_gates::Task;
 use trefoil_store::Digest;
 
-use super::{Class, JobError, JobId, Outcome, Plan, Prepared, Traffic};
-use crate::scheduler::{AttemptName, Opened, Placement, Progress};
+use super::{Class, JobError, JobId, Outcome, Parcel, Plan, Prepared, Traffic};
+use crate::scheduler::{AttemptName, Opened, Placement, Progress, WorkerId};
 use crate::worker::{Assignment, AttemptState, Settlement, Source};
 
 /// The most attempts at one task. A cheat can pose as a crash, so each party counts for itself.
@@ -20,6 +19,7 @@ const MAX_TRIES: u8 = 32;
 const PATIENCE: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(60)];
 /// How long a background job stays open with nobody watching it.
 pub const LINGER: Duration = Duration::from_secs(60);
+const TASKS_PER_LOG_LINE: usize = 1000;
 
 /// How a job stands.
 #[derive(Default)]
@@ -40,12 +40,14 @@ pub struct Entry {
 
 pub struct Job {
     pub plan: Arc<Plan>,
-    pub encoded: Bytes,
+    pub parcel: Parcel,
+    /// The workers that have been sent the parcel.
+    pub told: HashSet<WorkerId>,
     pub attempts: HashMap<AttemptName, Entry>,
     pub view: watch::Sender<View>,
     /// Since when it has not been open and manned at all three parties.
     pub stalled_since: Option<Instant>,
-    pub has_checkpoints: bool,
+    pub has_scratch: bool,
     pub last_fault: Option<String>,
     /// By all attempts.
     pub sent_bytes: u64,
@@ -57,17 +59,18 @@ pub struct Job {
 }
 
 impl Job {
-    pub fn new(prepared: &Prepared) -> Self {
+    pub fn new(prepared: &Prepared, parcel: Parcel) -> Self {
         let outline = &prepared.plan.outline;
         let tasks = outline.tasks.len();
         let needed = (0..tasks).filter(|&task| outline.is_needed(task)).count();
         Self {
             plan: prepared.plan.clone(),
-            encoded: prepared.encoded.clone(),
+            has_scratch: matches!(parcel, Parcel::Stored(_)),
+            parcel,
+            told: HashSet::new(),
             attempts: HashMap::new(),
             view: watch::Sender::new(View { tasks: (0, needed), ..View::default() }),
             stalled_since: Some(Instant::now()),
-            has_checkpoints: false,
             last_fault: None,
             sent_bytes: 0,
             last_watched: Instant::now(),
@@ -114,7 +117,8 @@ impl Job {
         let inputs =
             placement.inputs.iter().map(|input| self.attempts.get(input)).collect::<Option<Vec<_>>>()?;
         let source = |input: &&Entry| match input.placement.checkpoint {
-            true => matches!(input.state, AttemptState::Settled(_)).then_some(Source::Checkpoint),
+            true => matches!(input.state, AttemptState::Settled(_))
+                .then(|| Source::Checkpoint(holder(&input.placement).filter(|_| input.placement.cached))),
             false => holder(&input.placement).map(Source::Worker),
         };
         Some(Assignment {
@@ -138,13 +142,16 @@ impl Job {
     /// Adds an attempt, or moves one on.
     pub fn record(&mut self, placement: Placement, state: AttemptState) {
         let (name, settled) = (placement.name, matches!(state, AttemptState::Settled(_)));
-        self.has_checkpoints |= placement.checkpoint;
+        self.has_scratch |= placement.checkpoint;
         let before = self.attempts.insert(name, Entry { placement, state });
         if settled && !before.is_some_and(|before| matches!(before.state, AttemptState::Settled(_))) {
             let first = !std::mem::replace(&mut self.settled[name.task], true);
-            let candidate = self.outcome(&[name]);
+            let (candidate, is_background) = (self.outcome(&[name]), self.is_background());
             self.view.send_if_modified(|view| {
                 view.tasks.0 += usize::from(first);
+                if first && is_background && view.tasks.0.is_multiple_of(TASKS_PER_LOG_LINE) {
+                    tracing::info!(done = view.tasks.0, of = view.tasks.1, "a long job goes on");
+                }
                 // Progress alone wakes nobody.
                 candidate.map(|candidate| view.candidates.push(candidate)).is_some()
             });

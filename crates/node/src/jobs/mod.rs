@@ -6,6 +6,7 @@
 
 mod desk;
 mod job;
+mod parcel;
 mod roster;
 mod spec;
 mod suspicion;
@@ -25,6 +26,7 @@ use trefoil_wire::{Channel, Endpoint, Service};
 
 use self::desk::Desk;
 pub(crate) use self::job::View;
+pub(crate) use self::parcel::Parcel;
 pub use self::spec::{Class, Delivery, JobError, JobId, JobSpec, Outcome, Packed, Sink, Traffic};
 use crate::Status;
 use crate::outline::Outline;
@@ -49,14 +51,16 @@ pub(crate) struct Plan {
 pub(crate) struct Prepared {
     pub id: JobId,
     plan: Arc<Plan>,
-    encoded: bytes::Bytes,
+    encoded_bytes: usize,
+    compressed: bytes::Bytes,
 }
 
 impl Prepared {
     pub fn new(spec: JobSpec) -> Self {
         let id = spec.id();
         let plan = Arc::new(Plan { outline: Arc::new(Outline::of(&spec.graph, &spec.class)), spec });
-        Self { id, encoded: trefoil_store::encode(&plan).into(), plan }
+        let encoded = trefoil_store::encode(&plan);
+        Self { id, encoded_bytes: encoded.len(), compressed: parcel::compress(&encoded), plan }
     }
 
     /// Refuses a job that would break a connection or kill a worker, and so harm other jobs.
@@ -73,9 +77,12 @@ impl Prepared {
         let result_bytes =
             spec.graph.outputs.iter().filter(|_| matches!(spec.sink, Sink::Return)).map(returned).sum();
         let task_bytes = outline.stages.iter().map(|stage| stage.cost.working_bytes).max().unwrap_or(0);
+        // Every worker unpacks the plan. A merge's may be larger than a researcher's, since no one chooses it.
+        let plan_bytes =
+            if spec.class == Class::Background { self.compressed.len() } else { self.encoded_bytes };
         let limits = [
             ("the padded result", result_bytes, MAX_MESSAGE_BYTES, "aggregate it further, or add a LIMIT"),
-            ("the plan", self.encoded.len() as u64, MAX_MESSAGE_BYTES, "split the query"),
+            ("the plan", plan_bytes as u64, MAX_MESSAGE_BYTES, "split the query"),
             (
                 "one task",
                 task_bytes,
@@ -129,7 +136,9 @@ impl Jobs {
         // A query is spared the look into the store, unless an earlier coordinator may have begun it.
         let resumed = job.plan.spec.class == Class::Background || self.desk.lock().is_orphan(job.id);
         let records = if resumed { checkpoint::recover(&self.scratch, job.id).await } else { Vec::new() };
-        self.desk.lock().open(job, records)
+        let workers = self.desk.lock().worker_ids().len();
+        let parcel = Parcel::of(&job.compressed, workers, &self.scratch, job.id).await;
+        self.desk.lock().open(job, parcel, records)
     }
 
     /// Closes the jobs whose outputs go to a folder that `is_over`. They would otherwise run on for a minute, in the

@@ -41,6 +41,11 @@ impl Wish {
         }
     }
 
+    /// The padded rows that it adds.
+    pub(super) fn rows(&self) -> usize {
+        if let Self::Add(batch) = self { batch.table_rows.iter().sum() } else { 0 }
+    }
+
     /// Whether there is nothing left to do: it has been done, or the name has gone to another batch.
     pub(super) fn is_settled_in(&self, history: &History) -> bool {
         let found = history.batch(self.name());

@@ -24,9 +24,13 @@ use crate::monitor::metrics::{EVENTS, count};
 const ORDER_KEY: &str = "merge/order";
 /// A merge rewrites the whole timeline, so it waits for uploads that are under way, but only so long.
 const LONGEST_GATHERING: Duration = Duration::from_secs(60);
+/// Large batches take longer to arrive, and far longer to merge. So it may wait this long for each row that is ready.
+const GATHERING_PER_ROW: Duration = Duration::from_micros(1);
 /// Uploads that begin a moment apart need not overlap, and one that misses a merge pays for a second. So a merge
 /// also waits for a lull of this much for each stored row, which is about a twentieth of its own time.
 const LULL_PER_ROW: Duration = Duration::from_nanos(50);
+/// A network with more rows has more workers too, and its merges are not longer in proportion.
+const LONGEST_LULL: Duration = Duration::from_secs(10);
 /// An upload whose hospital has been silent for this long is not waited for.
 const SILENCE: Duration = Duration::from_secs(5);
 /// Keeps a log entry well under etcd's limit on a value.
@@ -122,13 +126,15 @@ impl Ledger {
     /// Waits until there is something to merge, and nothing more is about to come.
     async fn gather(&self) -> MergeOrder {
         let stored_rows: usize = self.newest_known().sizes.table_rows.iter().sum();
-        let lull = LULL_PER_ROW.mul_f64(stored_rows as f64);
+        let lull = LULL_PER_ROW.mul_f64(stored_rows as f64).min(LONGEST_LULL);
         let mut wishes = self.intake.subscribe();
         let wishes = loop {
             let (admitted, more_to_come) = {
                 let wishes = wishes.borrow_and_update();
                 (admitted(&wishes), is_more_to_come(&wishes))
             };
+            let ready_rows: usize = admitted.iter().map(|(.., wish)| wish.rows()).sum();
+            let patience = GATHERING_PER_ROW.mul_f64(ready_rows as f64).max(LONGEST_GATHERING);
             let mut by_name = BTreeMap::new();
             for (since, digest, wish) in admitted {
                 if by_name.len() < WISHES_PER_MERGE && !wish.is_settled_in(&self.log.history()) {
@@ -138,7 +144,7 @@ impl Ledger {
             let waits = by_name.values().map(|(since, _)| since.elapsed());
             let lull_left = waits.clone().min().and_then(|newest| lull.checked_sub(newest));
             let is_complete = !more_to_come && lull_left.is_none();
-            if waits.max().is_some_and(|waited| is_complete || waited > LONGEST_GATHERING) {
+            if waits.max().is_some_and(|waited| is_complete || waited > patience) {
                 break by_name.into_values().map(|(_, digest)| digest).collect();
             }
             let _ = timeout(lull_left.unwrap_or(POLL).min(POLL), wishes.changed()).await;

@@ -12,7 +12,7 @@ use crate::jobs::JobId;
 const MAX_ATTEMPTS: u32 = 1024;
 /// The share of a worker's memory that background attempts may take. The rest is ready for queries.
 const BACKGROUND_SHARE: f64 = 0.6;
-/// The share up to which attempts are placed before their inputs exist.
+/// The share up to which attempts are placed in the background, or before their inputs exist.
 const EARLY_SHARE: f64 = 0.8;
 /// A worker counts as slow or fast if its tasks take this many times longer or shorter than the others'.
 const NOTABLE_RATIO: f64 = 1.5;
@@ -121,11 +121,13 @@ impl Worker {
         let (attempts, early) = (load.attempts[usize::from(claim.background)], claim.ahead > 0);
         // One attempt of each kind is always taken, so that too little memory means slow and never stuck.
         (attempts == 0 && !early)
-            || within(load.bytes, if early && extra_bytes > 0 { EARLY_SHARE } else { 1.0 })
-                && match claim.background {
-                    true => within(load.background_bytes, BACKGROUND_SHARE) && attempts / 8 <= capacity.cores,
-                    false => attempts < MAX_ATTEMPTS,
-                }
+            || within(
+                load.bytes,
+                if claim.background || early && extra_bytes > 0 { EARLY_SHARE } else { 1.0 },
+            ) && match claim.background {
+                true => within(load.background_bytes, BACKGROUND_SHARE) && attempts / 8 <= capacity.cores,
+                false => attempts < MAX_ATTEMPTS,
+            }
     }
 }
 

@@ -24,6 +24,10 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// After this many attempts a task is no longer placed early: each new attempt at any input would need another.
 const EARLY_TRIES: u32 = 3;
 const HEDGING_TRIES: u32 = 8;
+/// A review follows every link between two tasks, and a large merge has millions. So a background job rests this
+/// long for each between two reviews, and queries need not wait for the scheduler.
+const REST_PER_LINK: Duration = Duration::from_nanos(50);
+const MAX_REST: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Health {
@@ -126,6 +130,8 @@ pub struct Job {
     /// Whether its outputs go to the store. `None` until it is admitted.
     pub checkpoint: Option<bool>,
     pub peak_output_bytes: u64,
+    rest: Duration,
+    next_review: Time,
     outline: Arc<Outline>,
     class: Option<Class>,
     /// In the order of their tasks, and so each after its inputs.
@@ -141,6 +147,10 @@ impl Job {
         self.tasks = vec![TaskState::default(); outline.tasks.len()];
         self.stages = vec![StageState::default(); outline.stages.len()];
         self.peak_output_bytes = outline.peak_output_bytes();
+        if class == Class::Background {
+            let links: usize = outline.tasks.iter().map(|task| task.inputs.len()).sum();
+            self.rest = REST_PER_LINK.mul_f64(links as f64).min(MAX_REST);
+        }
         (self.outline, self.class, self.due) = (outline, Some(class), due);
     }
 
@@ -158,6 +168,10 @@ impl Job {
 
     pub fn is_open_everywhere(&self) -> bool {
         self.class.is_some() && self.open == [true; PARTIES]
+    }
+
+    pub fn is_to_be_reviewed(&self, now: Time) -> bool {
+        !self.finished && now >= self.next_review
     }
 
     pub fn has_begun(&self) -> bool {
@@ -242,9 +256,17 @@ impl Job {
         Claim { job: id, bytes, output_bytes, background: self.is_background(), ahead }
     }
 
+    /// The size of its checkpoints that are, or will be, in the workers' memory too.
+    pub fn cached_bytes(&self) -> u64 {
+        let cached = self.attempts.values().filter(|attempt| attempt.placement.cached);
+        let tasks = cached.filter_map(|attempt| self.outline.tasks.get(attempt.placement.name.task));
+        tasks.map(|task| self.outline.stages[task.stage].cost.output_bytes).sum()
+    }
+
     /// Adds what its attempts take to their workers' loads.
     pub fn charge(&self, id: JobId, fleet: &mut Fleet) {
-        for (name, attempt) in self.attempts.iter().filter(|(_, attempt)| !self.is_durable(attempt)) {
+        let takes_memory = |attempt: &Attempt| attempt.placement.cached || !self.is_durable(attempt);
+        for (name, attempt) in self.attempts.iter().filter(|(_, attempt)| takes_memory(attempt)) {
             let Some(task) = self.outline.tasks.get(name.task) else { continue };
             let cost = self.outline.stages[task.stage].cost;
             let charge = match attempt.health {
@@ -257,6 +279,7 @@ impl Job {
     }
 
     pub fn review(&mut self, fleet: &mut Fleet, now: Time) -> Review {
+        self.next_review = now + self.rest;
         self.time_stages(fleet);
         self.tasks.iter_mut().for_each(|task| task.best = None);
         for name in self.attempts.keys().copied().collect::<Vec<_>>() {

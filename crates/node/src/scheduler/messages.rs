@@ -23,8 +23,17 @@ pub struct Placement {
     pub workers: [WorkerId; PARTIES],
     /// One for each task that this one reads from.
     pub inputs: Vec<AttemptName>,
-    /// Whether the outputs go to the party's store, and not into the worker's memory.
+    /// Whether the outputs go to the party's store. Otherwise they are only in the worker's memory.
     pub checkpoint: bool,
+    /// Whether the worker keeps a checkpoint in its memory too, so that the store is read only if the worker is lost.
+    pub cached: bool,
+}
+
+impl Placement {
+    /// Whether the worker holds the outputs until the attempt is dropped.
+    pub fn stays_in_memory(&self) -> bool {
+        self.cached || !self.checkpoint
+    }
 }
 
 /// How far an attempt has come at one party.

@@ -36,6 +36,8 @@ type Time = Duration;
 
 /// A job that is expected to take longer than this checkpoints every task.
 const LONG_JOB: Duration = Duration::from_secs(15);
+/// The share of the workers' memory in which checkpoints may be cached.
+const CACHED_SHARE: f64 = 0.5;
 /// How many stages ahead of the gates an attempt may be placed. It then meets its peers while it waits, and a
 /// stage boundary costs no flight between parties.
 const STAGES_AHEAD: u32 = 4;
@@ -128,7 +130,7 @@ impl Scheduler {
         self.fleet.begin_pass(now);
         let mut queue = Vec::new();
         for (&id, job) in &mut self.jobs {
-            if ready && job.is_open_everywhere() && !job.finished {
+            if ready && job.is_open_everywhere() && job.is_to_be_reviewed(now) {
                 let review = job.review(&mut self.fleet, now);
                 self.orders.extend(review.dropped.into_iter().map(|name| Order::Drop(id, name)));
                 self.orders.extend(review.winners.map(|winners| Order::Finish(id, winners)));
@@ -187,8 +189,20 @@ impl Scheduler {
         admitted
     }
 
+    /// How much more of a job's checkpoints may stay in memory. A job that could keep only a small part of them
+    /// there has more use for the room to work in.
+    fn cache_room_bytes(&self, id: JobId) -> u64 {
+        let (job, memory_bytes) = (&self.jobs[&id], self.fleet.memory_bytes());
+        if job.checkpoint != Some(true) || job.peak_output_bytes > memory_bytes {
+            return 0;
+        }
+        ((CACHED_SHARE * memory_bytes as f64) as u64)
+            .saturating_sub(self.jobs.values().map(Job::cached_bytes).sum())
+    }
+
     /// Places what it can of the `missing` tasks. Returns whether there was room for all whose inputs are ready.
     fn place(&mut self, id: JobId, missing: Vec<TaskIndex>, now: Time) -> bool {
+        let mut cache_room_bytes = self.cache_room_bytes(id);
         let job = self.jobs.get_mut(&id).expect("the job was just reviewed");
         let outline = job.outline().clone();
         let mut all_fitted = true;
@@ -210,7 +224,11 @@ impl Scheduler {
             };
             let name = AttemptName { task, serial: self.next_serial };
             self.next_serial += 1;
-            let placement = Placement { name, workers, inputs, checkpoint: job.checkpoint == Some(true) };
+            let checkpoint = job.checkpoint == Some(true);
+            let is_read = outline.tasks[task].first_reader.is_some();
+            let cached = checkpoint && is_read && need.claim.output_bytes < cache_room_bytes;
+            cache_room_bytes -= if cached { need.claim.output_bytes } else { 0 };
+            let placement = Placement { name, workers, inputs, checkpoint, cached };
             job.add(placement.clone(), ahead, now);
             self.orders.push(Order::Place(id, placement));
         }

@@ -14,6 +14,8 @@ const TICK: Duration = Duration::from_millis(25);
 /// A coordinator that says nothing for this long is taken to be gone.
 const SILENCE: Duration = Duration::from_secs(5);
 const MAX_EVENTS: usize = 1 << 16;
+/// A stage's placements can be many megabytes, and a coordinator takes a message that is long in coming for silence.
+const ORDERS_PER_MESSAGE: usize = 64;
 
 struct Event {
     party: Party,
@@ -71,8 +73,8 @@ impl Service {
                 last_heartbeat = Instant::now();
             }
             // The far parties first.
-            for (_, sender) in self.parties.iter().rev().flatten().filter(|_| !orders.is_empty()) {
-                sender.post(&orders);
+            for (_, sender) in self.parties.iter().rev().flatten() {
+                orders.chunks(ORDERS_PER_MESSAGE).for_each(|some| sender.post(&some));
             }
         }
     }

@@ -115,7 +115,10 @@ pub fn spawn(worker: Arc<Worker>, attempt: Arc<Attempt>, plan: Arc<EncodedPlan>,
     let thread = std::thread::Builder::new().name("attempt".into()).spawn({
         let (worker, attempt) = (worker.clone(), attempt.clone());
         move || {
-            let run = || Run { worker: &worker, attempt: &attempt, plan: plan.get(), assignment }.run();
+            let run = || {
+                let plan = worker.runtime.block_on(plan.get(&worker.scratch))?;
+                Run { worker: &worker, attempt: &attempt, plan, assignment }.run()
+            };
             let outcome =
                 catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| Err(Fault::broken("it panicked")));
             count(&EVENTS.attempts, if outcome.is_ok() { "settled" } else { "failed" });
@@ -176,7 +179,7 @@ impl Run<'_> {
         let gates = || session.run(program, task.chunk, |index| Ok::<_, Fault>(inputs.take(index)));
         let (outputs, proving) = worker.stopwatch.time(Duration::from_nanos(cost.work), gates)?;
         let has_readers = plan.outline.tasks[index].first_reader.is_some();
-        if has_readers && !attempt.placement.checkpoint {
+        if has_readers && attempt.placement.stays_in_memory() {
             attempt.computed.get_or_init(|| Computed { id, flights, outputs: outputs.clone() });
         }
         worker.report(attempt, AttemptState::Going(Progress::Computed));

@@ -26,6 +26,8 @@ const START_PATIENCE: Duration = Duration::from_secs(5);
 const BATCH_BITS: usize = 16 << 20;
 /// Fewer bits than this are packed without a change of thread.
 const INLINE_BITS: usize = 1 << 18;
+/// Answers this long have a connection of their own, so that a query's carries never wait behind a merge's rows.
+const BULK_BITS: usize = 1 << 16;
 
 #[derive(Serialize, Deserialize)]
 struct Request {
@@ -54,7 +56,8 @@ pub struct Siblings {
 }
 
 struct Sibling {
-    client: rpc::Client<Request, Answer>,
+    /// For small answers, and for those of [`BULK_BITS`] or more.
+    clients: [rpc::Client<Request, Answer>; 2],
     forgotten: CancellationToken,
 }
 
@@ -73,11 +76,14 @@ impl Siblings {
     async fn ask(&self, holder: SocketAddr, request: Request) -> Result<Answer, Fault> {
         let connect = || {
             let peer = Peer { party: self.endpoint.party(), role: Role::Worker };
-            let client = rpc::Client::at(&self.endpoint, peer, holder.to_string(), Service::Fetch);
-            Arc::new(Sibling { client, forgotten: CancellationToken::new() })
+            let client =
+                |_| rpc::Client::at(&self.endpoint, peer.clone(), holder.to_string(), Service::Fetch);
+            Arc::new(Sibling { clients: std::array::from_fn(client), forgotten: CancellationToken::new() })
         };
         let sibling = self.known.lock().entry(holder).or_insert_with(connect).clone();
-        let answer = sibling.forgotten.run_until_cancelled(sibling.client.call(&request, PATIENCE)).await;
+        let bits: usize = request.spans.iter().flatten().map(|span| span.len).sum();
+        let client = &sibling.clients[usize::from(bits >= BULK_BITS)];
+        let answer = sibling.forgotten.run_until_cancelled(client.call(&request, PATIENCE)).await;
         answer
             .ok_or_else(|| gone(request.name))?
             .map_err(|error| Fault::InputLost(request.name, error.to_string()))
@@ -94,12 +100,12 @@ pub async fn outputs(
     holder: SocketAddr,
     job: JobId,
     name: AttemptName,
-    spans: Vec<Span>,
+    spans: &[Span],
 ) -> Result<Fetched, Fault> {
     if holder == worker.fetch_address {
         let attempt = find(worker, job, name).await.ok_or_else(|| gone(name))?;
         let computed = attempt.computed().await.ok_or_else(|| gone(name))?;
-        return Ok(Fetched { id: computed.id, flights: computed.flights, spans: cut(computed, &spans) });
+        return Ok(Fetched { id: computed.id, flights: computed.flights, spans: cut(computed, spans) });
     }
     let longest = spans.iter().map(|span| span.len).max().unwrap_or(0);
     let batch = async |spans: &[Span]| {

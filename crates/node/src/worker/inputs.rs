@@ -2,15 +2,17 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use futures::future::{try_join, try_join_all};
+use futures::future::{OptionFuture, try_join, try_join_all};
 use serde::{Deserialize, Serialize};
 use trefoil_bits::Plane;
 use trefoil_gates::{Origin, Piece, Stage, Task};
 use trefoil_mpc::{AttemptId, Shared};
 
 use super::attempt::Run;
-use super::{Fault, Lineage, Source, checkpoint, fetch};
+use super::{Fault, Lineage, Source, Worker, checkpoint, fetch};
+use crate::jobs::JobId;
 use crate::outline::{Outline, TaskIndex};
+use crate::scheduler::AttemptName;
 
 /// Some places of one plane of a chunk, or of one output of a task.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -117,19 +119,9 @@ impl<'a> Inputs<'a> {
         for (&name, &source) in placement.inputs.iter().zip(&run.assignment.sources) {
             let spans = spans.remove(&Chunk::Made(name.task)).expect("the coordinator checked the inputs");
             let (worker, job) = (run.worker.clone(), run.attempt.job);
-            made.push(async move {
-                match source {
-                    Source::Worker(holder) => fetch::outputs(run.worker, holder, job, name, spans).await,
-                    Source::Checkpoint => checkpoint::read(run, name, &spans).await,
-                }
-            });
+            made.push(read_made(run, source, name, spans));
             // Asked for at once, so that it is here even if the input's worker dies after settling.
-            lineages.push(run.spawn(async move {
-                match source {
-                    Source::Worker(holder) => fetch::lineage(&worker, holder, job, name).await,
-                    Source::Checkpoint => checkpoint::lineage(&worker.scratch, job, name).await,
-                }
-            }));
+            lineages.push(run.spawn(async move { read_lineage(&worker, source, job, name).await }));
         }
         let stored = try_join_all(spans.into_iter().map(|(chunk, spans)| read_stored(run, chunk, spans)));
 
@@ -160,6 +152,38 @@ impl<'a> Inputs<'a> {
             [whole] => whole.clone(),
             pieces => Shared::concat(&pieces.iter().collect::<Vec<_>>()),
         }
+    }
+}
+
+async fn read_made(
+    run: &Run<'_>,
+    source: Source,
+    name: AttemptName,
+    spans: Vec<Span>,
+) -> Result<Fetched, Fault> {
+    let fetch_from = |holder| fetch::outputs(run.worker, holder, run.attempt.job, name, &spans);
+    match source {
+        Source::Worker(holder) => fetch_from(holder).await,
+        Source::Checkpoint(holder) => match OptionFuture::from(holder.map(fetch_from)).await {
+            Some(Ok(fetched)) => Ok(fetched),
+            _ => checkpoint::read(run, name, &spans).await,
+        },
+    }
+}
+
+async fn read_lineage(
+    worker: &Worker,
+    source: Source,
+    job: JobId,
+    name: AttemptName,
+) -> Result<Lineage, Fault> {
+    let fetch_from = |holder| fetch::lineage(worker, holder, job, name);
+    match source {
+        Source::Worker(holder) => fetch_from(holder).await,
+        Source::Checkpoint(holder) => match OptionFuture::from(holder.map(fetch_from)).await {
+            Some(Ok(lineage)) => Ok(lineage),
+            _ => checkpoint::lineage(&worker.scratch, job, name).await,
+        },
     }
 }
 

@@ -2,20 +2,19 @@
 
 use std::net::SocketAddr;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trefoil_mpc::AttemptId;
 
 use crate::Pace;
-use crate::jobs::{Delivery, JobId};
+use crate::jobs::{Delivery, JobId, Parcel};
 use crate::scheduler::{AttemptName, Capacity, Placement, Progress, WorkerId};
 
 /// From a coordinator to a worker.
 #[derive(Serialize, Deserialize)]
 pub enum Command {
     Heartbeat,
-    /// A job's encoded [`Plan`](crate::jobs::Plan). It comes before any attempt of the job.
-    Job(JobId, Bytes),
+    /// A job's plan. It comes before any attempt of the job.
+    Job(JobId, Parcel),
     /// The query whose attempts get the processors first.
     Favour(Option<JobId>),
     Start(JobId, Assignment),
@@ -42,7 +41,8 @@ pub struct Assignment {
 pub enum Source {
     /// In the memory of the worker that takes fetches at this address.
     Worker(SocketAddr),
-    Checkpoint,
+    /// In the store, and perhaps in the memory of such a worker too.
+    Checkpoint(Option<SocketAddr>),
 }
 
 /// From a worker to its coordinator.

@@ -14,13 +14,12 @@ mod stripes;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, OnceCell, mpsc};
 use tokio::task::JoinSet;
 use trefoil_store::Scratch;
 use trefoil_wire::mesh::Mesh;
@@ -35,7 +34,7 @@ pub use self::messages::{
     Assignment, AttemptState, Command, Fault, Hello, Lineage, News, Settlement, Source,
 };
 use self::pace::Stopwatch;
-use crate::jobs::{JobId, Plan};
+use crate::jobs::{JobId, Parcel, Plan};
 use crate::monitor::{self, Condition, Monitor};
 use crate::scheduler::{AttemptName, Capacity};
 use crate::{Config, NodeError, WorkerConfig};
@@ -77,16 +76,16 @@ struct Holdings {
     attempts: HashMap<(JobId, AttemptName), Arc<Attempt>>,
 }
 
-/// A plan, decoded by whichever thread needs it first.
+/// A plan, unpacked by whoever needs it first.
 struct EncodedPlan {
-    bytes: Bytes,
-    decoded: OnceLock<Plan>,
+    job: JobId,
+    parcel: Parcel,
+    decoded: OnceCell<Plan>,
 }
 
 impl EncodedPlan {
-    fn get(&self) -> &Plan {
-        self.decoded
-            .get_or_init(|| trefoil_store::decode(&self.bytes).expect("our own coordinator encoded it"))
+    async fn get(&self, scratch: &Scratch) -> Result<&Plan, Fault> {
+        self.decoded.get_or_try_init(|| self.parcel.open(scratch, self.job)).await.map_err(Fault::Broken)
     }
 }
 
@@ -245,11 +244,12 @@ impl Worker {
         holdings.last_heard = Some(Instant::now());
         match command {
             Command::Heartbeat => {}
-            Command::Job(job, bytes) => {
-                let plan = Arc::new(EncodedPlan { bytes, decoded: OnceLock::new() });
+            Command::Job(job, parcel) => {
+                let plan = Arc::new(EncodedPlan { job, parcel, decoded: OnceCell::new() });
                 holdings.jobs.insert(job, plan.clone());
                 // It is decoded while the parties agree to start.
-                tokio::task::spawn_blocking(move || _ = plan.get());
+                let scratch = self.scratch.clone();
+                tokio::spawn(async move { _ = plan.get(&scratch).await });
             }
             Command::Start(job, assignment) => {
                 let Some(plan) = holdings.jobs.get(&job).cloned() else { return };
@@ -286,7 +286,7 @@ impl Worker {
         if held || matches!(state, AttemptState::Failed(Fault::Tampered(_))) {
             holdings.tell(&attempt.news(state.clone()));
         }
-        if held && attempt.placement.checkpoint && matches!(state, AttemptState::Settled(_)) {
+        if held && !attempt.placement.stays_in_memory() && matches!(state, AttemptState::Settled(_)) {
             holdings.attempts.remove(&key);
         }
         attempt.set_state(state);

@@ -68,8 +68,13 @@ async fn a_scheduler_cannot_mix_attempts_skip_or_repeat_a_chunk_or_declare_a_job
 async fn a_party_counts_tries_itself() {
     let (cheat, job, mut views) = puppeteer().await;
     for serial in 0..40 {
-        let placement =
-            Placement { name: name(0, serial), workers: cheat.workers, inputs: vec![], checkpoint: false };
+        let placement = Placement {
+            name: name(0, serial),
+            workers: cheat.workers,
+            inputs: vec![],
+            checkpoint: false,
+            cached: false,
+        };
         cheat.order(1, Order::Place(job, placement));
         cheat.order(1, Order::Drop(job, name(0, serial)));
     }

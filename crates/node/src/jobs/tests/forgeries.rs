@@ -64,7 +64,8 @@ impl Duel {
     async fn begin(&self, number: usize, cheat: Party, patience: Duration, forge: Forge) -> Trial {
         let (job, mut workers, mut views) = (self.job(number), self.scheduler.workers, Vec::new());
         workers[cheat] = self.rogues[cheat].id();
-        let placement = Placement { name: name(0, 0), workers, inputs: vec![], checkpoint: false };
+        let placement =
+            Placement { name: name(0, 0), workers, inputs: vec![], checkpoint: false, cached: false };
         let link = self.rogues[cheat].join(job.id, &placement, patience, forge);
         for party in (0..PARTIES).filter(|&party| party != cheat) {
             views.push((party, self.scheduler.rig.jobs[&party].open(&job).await.unwrap()));

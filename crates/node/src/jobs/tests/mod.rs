@@ -17,6 +17,8 @@ use crate::testing::eventually;
 
 /// Little enough for the outputs of [`stirring`] to go to the store.
 const SCANT_MIB: u64 = 1;
+/// Enough for them to stay in memory as well, where a party has two workers.
+const MIDDLING_MIB: u64 = 8;
 const AMPLE_MIB: u64 = 1024;
 const SHAPE: Shape = Shape { chunks: 6, len: 1 << 16 };
 
@@ -65,7 +67,9 @@ async fn answers_and_bytes_are_the_same_in_memory_and_through_checkpoints() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_job_outlives_workers_and_coordinators() {
     let graph = stirring(30);
-    for (memory_mib, party) in [(AMPLE_MIB, 0), (AMPLE_MIB, 2), (SCANT_MIB, 0), (SCANT_MIB, 1)] {
+    for (memory_mib, party) in
+        [(AMPLE_MIB, 0), (AMPLE_MIB, 2), (SCANT_MIB, 0), (SCANT_MIB, 1), (MIDDLING_MIB, 1)]
+    {
         let mut rig = Rig::new(SHAPE).await.start([2; PARTIES], memory_mib);
         let job = Prepared::new(rig.spec(&graph, 0, Class::Background));
         let views = try_join_all(rig.jobs.values().map(|jobs| jobs.open(&job))).await.unwrap();

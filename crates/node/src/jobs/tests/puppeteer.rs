@@ -61,8 +61,13 @@ impl Puppeteer {
     ) -> [bool; PARTIES] {
         let mut settled = [false; PARTIES];
         for party in 0..PARTIES {
-            let placement =
-                Placement { name, workers: self.workers, inputs: inputs(party), checkpoint: false };
+            let placement = Placement {
+                name,
+                workers: self.workers,
+                inputs: inputs(party),
+                checkpoint: false,
+                cached: false,
+            };
             self.order(party, Order::Place(job, placement));
         }
         let mut endings = futures::stream::select_all(self.channels.iter_mut().map(|(&party, channel)| {

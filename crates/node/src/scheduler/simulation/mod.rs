@@ -178,6 +178,20 @@ fn a_crash_late_in_a_long_job_costs_little() {
 }
 
 #[test]
+fn checkpoints_stay_in_memory_too_as_far_as_there_is_room() {
+    let outline = butterfly(6);
+    for (workers, expected) in [(2, 0..1), (8, 64..6 * 64), (16, 6 * 64..6 * 64 + 1)] {
+        let mut world = World::new([workers; PARTIES]);
+        let job = world.submit(&outline, Class::Background);
+        world.finish(job);
+        let placements = &world.jobs[&job].placements;
+        let cached = placements.iter().filter(|placed| placed.cached).count();
+        assert!(placements.iter().all(|placed| placed.checkpoint) && expected.contains(&cached), "{cached}");
+        assert!(world.peak_bytes <= CAPACITY.memory_bytes);
+    }
+}
+
+#[test]
 fn every_job_ends_whatever_fails() {
     let outlines = [scan(1, 5), scan(9, 20), scan(40, 40), butterfly(3)];
     let seeds = std::env::var("TREFOIL_SEEDS").map_or(200, |count| count.parse().unwrap());

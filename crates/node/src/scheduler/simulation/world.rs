@@ -271,7 +271,7 @@ impl World {
         let (mut busy, mut bytes) = (BTreeMap::<WorkerId, u64>::new(), BTreeMap::<WorkerId, u64>::new());
         for ((job, name), real) in &self.attempts {
             let cost = self.jobs[job].outline.stage_of(name.task).cost;
-            let held_bytes = if real.placement.checkpoint { 0 } else { cost.output_bytes };
+            let held_bytes = if real.placement.stays_in_memory() { cost.output_bytes } else { 0 };
             let computes =
                 real.progress == Progress::Running && real.work_left > 0 && self.running(real).is_some();
             for worker in real.placement.workers {
