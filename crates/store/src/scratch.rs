@@ -43,6 +43,15 @@ impl Scratch {
         Ok(self.0.objects.get_ranges(&path(job, name), ranges).await?)
     }
 
+    /// After a read has failed: whether the file is known to be missing or shorter than `least_bytes`. If not, the
+    /// store may only have been slow.
+    pub async fn lacks(&self, job: &str, name: &str, least_bytes: u64) -> bool {
+        match self.0.objects.head(&path(job, name)).await {
+            Ok(meta) => meta.size < least_bytes,
+            Err(error) => matches!(error, object_store::Error::NotFound { .. }),
+        }
+    }
+
     /// The names of a job's files.
     pub async fn list(&self, job: &str) -> Result<Vec<String>, StoreError> {
         Ok(last_parts(self.0.files_in(&format!("{ROOT}/{job}")).await?))

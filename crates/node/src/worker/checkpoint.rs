@@ -32,10 +32,31 @@ fn file(name: AttemptName, suffix: &str) -> String {
 }
 
 /// The record's file begins with the hash of the rest.
-async fn record(scratch: &Scratch, job: JobId, file: &str) -> Result<Record, String> {
-    let bytes = scratch.get(&job.to_string(), file).await.map_err(|error| error.to_string())?;
-    let checked = bytes.split_first_chunk().filter(|(hash, rest)| blake3::hash(rest) == **hash);
-    checked.and_then(|(_, rest)| trefoil_store::decode(rest)).ok_or_else(|| "the record is damaged".into())
+fn checked(bytes: &[u8]) -> Option<Record> {
+    let (_, rest) = bytes.split_first_chunk().filter(|(hash, rest)| blake3::hash(rest) == **hash)?;
+    trefoil_store::decode(rest)
+}
+
+async fn record(scratch: &Scratch, job: JobId, name: AttemptName) -> Result<Record, Fault> {
+    match scratch.get(&job.to_string(), &file(name, RECORD)).await {
+        Ok(bytes) => checked(&bytes).ok_or_else(|| Fault::InputLost(name, "the record is damaged".into())),
+        Err(error) => Err(blame(scratch, job, name, (RECORD, 0), error).await),
+    }
+}
+
+/// Making a checkpoint again can mean making all before it again, since its own inputs are gone. So a store that is
+/// only slow fails the reader, and not the checkpoint.
+async fn blame(
+    scratch: &Scratch,
+    job: JobId,
+    name: AttemptName,
+    (suffix, least_bytes): (&str, u64),
+    error: StoreError,
+) -> Fault {
+    match scratch.lacks(&job.to_string(), &file(name, suffix), least_bytes).await {
+        true => Fault::InputLost(name, error.to_string()),
+        false => Fault::broken(error),
+    }
 }
 
 pub(super) fn write(run: &Run, settlement: &Settlement, outputs: &[Shared]) -> Result<(), Fault> {
@@ -52,16 +73,18 @@ pub(super) fn write(run: &Run, settlement: &Settlement, outputs: &[Shared]) -> R
 }
 
 pub(super) async fn read(run: &Run<'_>, name: AttemptName, spans: &[Span]) -> Result<Fetched, Fault> {
-    let lost = move |why: String| Fault::InputLost(name, why);
     let lens = run.plan.spec.graph.stages[run.plan.outline.tasks[name.task].stage].program.output_lens();
     let layout = Stripes::new(lens);
     let (wanted, ranges): (Vec<_>, Vec<_>) = layout.holding(spans).into_iter().unzip();
     let (scratch, job) = (run.worker.scratch.clone(), run.attempt.job);
     let (record, parts) = run
         .spawn(async move {
-            let record = record(&scratch, job, &file(name, RECORD)).await.map_err(lost)?;
-            let parts = scratch.get_ranges(&job.to_string(), &file(name, ""), &ranges).await;
-            Ok((record, parts.map_err(|error| lost(error.to_string()))?))
+            let record = record(&scratch, job, name).await?;
+            let end = ranges.last().map_or(0, |range| range.end);
+            match scratch.get_ranges(&job.to_string(), &file(name, ""), &ranges).await {
+                Ok(parts) => Ok((record, parts)),
+                Err(error) => Err(blame(&scratch, job, name, ("", end), error).await),
+            }
         })
         .await?;
 
@@ -69,21 +92,22 @@ pub(super) async fn read(run: &Run<'_>, name: AttemptName, spans: &[Span]) -> Re
         record.hashes.get(stripe).is_some_and(|hash| blake3::hash(&bytes) == *hash).then_some((stripe, bytes))
     };
     let stripes = wanted.into_iter().zip(parts).map(check).collect::<Option<_>>();
-    let stripes = stripes.ok_or_else(|| lost("the checkpoint is damaged".into()))?;
+    let stripes = stripes.ok_or_else(|| Fault::InputLost(name, "the checkpoint is damaged".into()))?;
     let Lineage { id, flights, .. } = record.settlement.lineage;
     Ok(Fetched { id, flights, spans: layout.read(&stripes, spans) })
 }
 
 pub(super) async fn lineage(scratch: &Scratch, job: JobId, name: AttemptName) -> Result<Lineage, Fault> {
-    let record = record(scratch, job, &file(name, RECORD)).await;
-    Ok(record.map_err(|why| Fault::InputLost(name, why))?.settlement.lineage)
+    Ok(record(scratch, job, name).await?.settlement.lineage)
 }
 
 /// The records of a job that can still be read.
 pub async fn recover(scratch: &Scratch, job: JobId) -> Vec<Record> {
     let files = scratch.list(&job.to_string()).await.unwrap_or_default();
     let files = futures::stream::iter(files.into_iter().filter(|file| file.ends_with(RECORD)));
-    let records = files.map(|file| async move { record(scratch, job, &file).await.ok() }).buffered(32);
+    let records = files
+        .map(|file| async move { checked(&scratch.get(&job.to_string(), &file).await.ok()?) })
+        .buffered(32);
     records.collect::<Vec<_>>().await.into_iter().flatten().collect()
 }
 

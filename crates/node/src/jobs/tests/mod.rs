@@ -89,12 +89,15 @@ async fn damaged_checkpoints_are_made_again() {
     let job = Prepared::new(rig.spec(&graph, 0, Class::Background));
     let views = try_join_all(rig.jobs.values().map(|jobs| jobs.open(&job))).await.unwrap();
     eventually(async || views[1].borrow().tasks.0 >= 20).await;
-    for file in
-        std::fs::read_dir(rig.party_dir(1).join(format!("store/scratch/{}", job.id))).unwrap().flatten()
-    {
+    let files = std::fs::read_dir(rig.party_dir(1).join(format!("store/scratch/{}", job.id))).unwrap();
+    for (number, file) in files.flatten().enumerate() {
         // The file may have been read and deleted meanwhile.
         if let Ok(bytes) = std::fs::read(file.path()) {
-            _ = std::fs::write(file.path(), bytes.iter().map(|byte| byte ^ 4).collect::<Vec<_>>());
+            _ = match number % 3 {
+                0 => std::fs::write(file.path(), bytes.iter().map(|byte| byte ^ 4).collect::<Vec<_>>()),
+                1 => std::fs::write(file.path(), &bytes[..bytes.len() / 2]),
+                _ => std::fs::remove_file(file.path()),
+            };
         }
     }
     run(&rig, &graph, 0).await;
