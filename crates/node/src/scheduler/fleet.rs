@@ -16,6 +16,8 @@ const BACKGROUND_SHARE: f64 = 0.6;
 const EARLY_SHARE: f64 = 0.8;
 /// A worker counts as slow or fast if its tasks take this many times longer or shorter than the others'.
 const NOTABLE_RATIO: f64 = 1.5;
+/// A worker's usual partner is passed over only if it is this many times as busy as another.
+const PARTNER_SLACK: f64 = 1.5;
 const MAX_SLOWNESS: f64 = 64.0;
 /// How soon a worker's slowness is forgotten, if nothing confirms it.
 const SLOWNESS_HALF_LIFE: Duration = Duration::from_secs(30);
@@ -148,8 +150,9 @@ impl Crew {
         heard().filter(move |worker| all_drain || !worker.member.draining)
     }
 
-    /// A query's task waits for room at its chunk's home, where its stored planes and its inputs are.
-    fn choose(&mut self, need: &Need) -> Option<WorkerId> {
+    /// A query's task waits for room at its chunk's home, where its stored planes and its inputs are. Other tasks
+    /// go to the worker at the place `partner` if they can: each new pair of workers costs a dozen connections.
+    fn choose(&mut self, need: &Need, partner: Option<usize>) -> Option<WorkerId> {
         let home = if need.claim.background { None } else { self.home(need.chunk, need.chunks) };
         let avoided = |worker: &Worker| need.avoid.contains(&worker.member.id);
         // With fewer chunks than workers, homes alone would leave some idle while others queue.
@@ -169,9 +172,12 @@ impl Crew {
         }
         let busy = |worker: &Worker| f64::from(worker.load.attempts.iter().sum::<u32>() + 1) / worker.speed();
         let candidates = self.available().filter(|worker| worker.has_room(&need.claim));
-        let least_busy =
-            candidates.min_by(|a, b| avoided(a).cmp(&avoided(b)).then(busy(a).total_cmp(&busy(b))));
-        least_busy.map(|worker| worker.member.id)
+        let partner = partner.and_then(|place| self.workers.keys().nth(place % self.workers.len().max(1)));
+        let cost = |worker: &Worker| {
+            busy(worker) / if Some(&worker.member.id) == partner { PARTNER_SLACK } else { 1.0 }
+        };
+        let best = candidates.min_by(|a, b| avoided(a).cmp(&avoided(b)).then(cost(a).total_cmp(&cost(b))));
+        best.map(|worker| worker.member.id)
     }
 
     /// A chunk's home. It moves only if its worker has gone, or has more than its share.
@@ -270,7 +276,9 @@ impl Fleet {
     /// Takes room on one worker of each party, or on none.
     pub fn reserve(&mut self, need: &Need) -> Option<[WorkerId; PARTIES]> {
         let [a, b, c] = &mut self.crews;
-        let workers = [a.choose(need)?, b.choose(need)?, c.choose(need)?];
+        let first = a.choose(need, None)?;
+        let place = Some(a.workers.range(..first).count());
+        let workers = [first, b.choose(need, place)?, c.choose(need, place)?];
         self.charge(&workers, &Charge::Working(need.claim));
         Some(workers)
     }

@@ -2,7 +2,7 @@
 
 mod world;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -189,6 +189,22 @@ fn checkpoints_stay_in_memory_too_as_far_as_there_is_room() {
         assert!(placements.iter().all(|placed| placed.checkpoint) && expected.contains(&cached), "{cached}");
         assert!(world.peak_bytes <= CAPACITY.memory_bytes);
     }
+}
+
+#[test]
+fn workers_keep_to_their_partners_after_a_stall() {
+    let mut world = World::new([16; PARTIES]);
+    let job = world.submit(&butterfly(8), Class::Background);
+    for place in 0..8 {
+        let (party, stalled) = (place % PARTIES, worker(&world, place % PARTIES, place));
+        world.machines[party].get_mut(&stalled).unwrap().paused = Some(0);
+        world.run_for(Duration::from_millis(700));
+        world.resume_worker(party, stalled);
+    }
+    world.finish(job);
+    let pairs: BTreeSet<_> =
+        world.jobs[&job].placements.iter().map(|it| (it.workers[1], it.workers[2])).collect();
+    assert!(pairs.len() < 4 * 16, "{} pairs", pairs.len());
 }
 
 #[test]
