@@ -14,8 +14,11 @@ const MAX_ATTEMPTS: u32 = 1024;
 const BACKGROUND_SHARE: f64 = 0.6;
 /// The share up to which attempts are placed in the background, or before their inputs exist.
 const EARLY_SHARE: f64 = 0.8;
-/// A worker counts as slow or fast if its tasks take this many times longer or shorter than the others'.
+/// A worker is notably slow if its tasks take this many times as long as the others'.
 const NOTABLE_RATIO: f64 = 1.5;
+/// One slow stage among many workers is chance, and moving a chunk costs a read of the store. So a worker counts as
+/// slow only after this many in a row.
+const SLOW_STAGES: u32 = 3;
 /// A worker's usual partner is passed over only if it is this many times as busy as another.
 const PARTNER_SLACK: f64 = 1.5;
 const MAX_SLOWNESS: f64 = 64.0;
@@ -101,6 +104,8 @@ struct Worker {
     member: Member,
     /// 1 for a worker as fast as the others.
     slowness: f64,
+    /// In how many of its last stages it was notably slow.
+    slow_stages: u32,
     /// How many chunks are at home here, by the number of chunks in their table.
     homes: BTreeMap<usize, u32>,
     load: Load,
@@ -213,7 +218,13 @@ impl Fleet {
     }
 
     pub fn update(&mut self, party: Party, member: Member) {
-        let new = || Worker { member, slowness: 1.0, homes: BTreeMap::new(), load: Load::default() };
+        let new = || Worker {
+            member,
+            slowness: 1.0,
+            slow_stages: 0,
+            homes: BTreeMap::new(),
+            load: Load::default(),
+        };
         self.crews[party].workers.entry(member.id).or_insert_with(new).member = member;
     }
 
@@ -292,10 +303,13 @@ impl Fleet {
                 (*sum, *count) = (*sum + *time, *count + 1);
             }
             for (id, (sum, count)) in totals {
-                let ratio = (sum / count).div_duration_f64(usual);
                 let Some(worker) = crew.workers.get_mut(&id) else { continue };
-                // Noise must not move chunks away from their caches; but a known laggard's share is tuned finely.
-                if worker.slowness > NOTABLE_RATIO || ratio.max(1.0 / ratio) > NOTABLE_RATIO {
+                // Shares are rounded to whole chunks, and one that has more than its due is slower through no fault.
+                let excess = f64::from(count) / (timings.len() as f64 * worker.speed() / crew.speed).max(1.0);
+                let ratio = (sum / count).div_duration_f64(usual) / excess.max(1.0);
+                worker.slow_stages = if ratio > NOTABLE_RATIO { worker.slow_stages + 1 } else { 0 };
+                // A known laggard's share is tuned finely.
+                if worker.slowness > NOTABLE_RATIO || worker.slow_stages >= SLOW_STAGES {
                     worker.slowness = (worker.slowness * ratio).clamp(1.0, MAX_SLOWNESS);
                 }
             }

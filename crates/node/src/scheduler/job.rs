@@ -130,6 +130,8 @@ pub struct Job {
     /// Whether its outputs go to the store. `None` until it is admitted.
     pub checkpoint: Option<bool>,
     pub peak_output_bytes: u64,
+    /// Another query is favoured. Its tasks then take as long as that one leaves them, and doubling them only adds load.
+    pub yields: bool,
     rest: Duration,
     next_review: Time,
     outline: Arc<Outline>,
@@ -170,6 +172,10 @@ impl Job {
         self.class.is_some() && self.open == [true; PARTIES]
     }
 
+    pub fn may_be_favoured(&self) -> bool {
+        self.checkpoint == Some(false) && self.is_open_everywhere() && !self.is_background() && !self.finished
+    }
+
     pub fn is_to_be_reviewed(&self, now: Time) -> bool {
         !self.finished && now >= self.next_review
     }
@@ -201,7 +207,12 @@ impl Job {
         let Some(attempt) = self.attempts.get_mut(&name).filter(|attempt| !attempt.is_settled()) else {
             return;
         };
+        let had_inputs = attempt.has_reached(Progress::Running);
         attempt.progress[party] = attempt.progress[party].max(Some(progress));
+        // The time that a cold cache took tells nothing of the workers' speed.
+        if !had_inputs && attempt.has_reached(Progress::Running) {
+            attempt.ready_since = attempt.ready_since.and(Some(now));
+        }
         if let Some(since) = attempt.ready_since.filter(|_| attempt.is_settled()) {
             let stage = &mut self.stages[self.outline.tasks[name.task].stage];
             stage.timings.push((now - since, attempt.placement.workers));
@@ -296,6 +307,8 @@ impl Job {
 
     /// Finds each stage's usual time once half of it has settled, and learns from it once all of it has.
     fn time_stages(&mut self, fleet: &mut Fleet) {
+        // Background tasks get the processors too unevenly to learn from.
+        let teaches = !self.is_background();
         for (stage, outline) in self.stages.iter_mut().zip(&self.outline.stages) {
             let tasks = outline.tasks.len();
             if stage.usual.is_none() && tasks > 1 && 2 * stage.settled >= tasks {
@@ -305,7 +318,7 @@ impl Job {
                 let mut timings = std::mem::take(&mut stage.timings);
                 timings.sort_unstable();
                 let median = timings[(timings.len() - 1) / 2].0;
-                if timings.len() >= tasks && !median.is_zero() {
+                if teaches && timings.len() >= tasks && !median.is_zero() {
                     fleet.learn(&timings, median);
                 }
             }
@@ -323,7 +336,7 @@ impl Job {
                 && inputs().all(|input| input.is_some_and(Attempt::is_settled));
         let ahead = if independent { None } else { inputs().flatten().map(Attempt::reader_ahead).max() };
         let ahead = ahead.unwrap_or(0);
-        let first_late = !attempt.late && self.is_late(attempt, task.stage, fleet, now);
+        let first_late = !attempt.late && !self.yields && self.is_late(attempt, task.stage, fleet, now);
         let mut health = self.own_health(attempt, fleet);
         if !independent {
             health = inputs()

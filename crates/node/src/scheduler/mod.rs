@@ -131,6 +131,7 @@ impl Scheduler {
         let mut queue = Vec::new();
         for (&id, job) in &mut self.jobs {
             if ready && job.is_open_everywhere() && job.is_to_be_reviewed(now) {
+                job.yields = job.may_be_favoured() && self.favoured.is_some_and(|other| other != id);
                 let review = job.review(&mut self.fleet, now);
                 self.orders.extend(review.dropped.into_iter().map(|name| Order::Drop(id, name)));
                 self.orders.extend(review.winners.map(|winners| Order::Finish(id, winners)));
@@ -155,14 +156,11 @@ impl Scheduler {
     /// Queries that share saturated processors equally all end late. So one at a time is favoured until it ends,
     /// and the others use what it leaves. Long ones never are.
     fn favour(&mut self) {
-        let may_be = |job: &Job| {
-            job.checkpoint == Some(false) && job.is_open_everywhere() && !job.is_background() && !job.finished
-        };
-        if !self.favoured.and_then(|id| self.jobs.get(&id)).is_some_and(may_be) {
+        if !self.favoured.and_then(|id| self.jobs.get(&id)).is_some_and(Job::may_be_favoured) {
             let next = self
                 .jobs
                 .iter()
-                .filter(|(_, job)| may_be(job))
+                .filter(|(_, job)| job.may_be_favoured())
                 .min_by_key(|(_, job)| job.due)
                 .map(|(&id, _)| id);
             if std::mem::replace(&mut self.favoured, next) != next {
