@@ -66,6 +66,7 @@ async fn nothing_is_opened_before_the_tasks_upstream_are_verified() {
             workers,
             inputs,
             checkpoint: false,
+            cached: false,
         });
         let patience = if proves { Duration::from_secs(60) } else { Duration::from_secs(1) };
         let links = placements.each_ref().map(|placement| {
