@@ -57,7 +57,7 @@ impl SharedBatch {
         let mac = content_mac(&profile.key, &name, &sizes);
         let chunks =
             Chunks::merge(&schema, runs, sizes, mac, workspace.spool(), &mut step).map_err(refused)?;
-        let ticket = Ticket::claim(&workspace.folder, &profile.key, chunks.content);
+        let ticket = Ticket::claim(&workspace.folder, profile, chunks.content);
         Self::share(name, chunks, ticket, workspace.spool(), &mut step).map_err(refused)
     }
 

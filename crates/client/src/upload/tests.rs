@@ -92,3 +92,12 @@ fn masks_are_used_again_only_for_the_same_rows_in_the_same_try() {
     assert_eq!(second.batch.content, first.batch.content);
     assert!(randomness(&second).is_disjoint(&randomness(&first)));
 }
+
+/// Whoever is party 0 of one network and party 1 of another would otherwise be sent all three shares.
+#[test]
+fn a_try_that_was_interrupted_lends_no_mask_to_another_network() {
+    let mut hospital = Hospital::new();
+    let first = hospital.prepare(1 << 30);
+    hospital.profile.network.parties.rotate_left(1);
+    assert!(randomness(&hospital.prepare(1 << 30)).is_disjoint(&randomness(&first)));
+}

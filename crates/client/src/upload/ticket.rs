@@ -1,9 +1,9 @@
 //! The randomness of one try at an upload, kept on disk so that an interrupted try can go on.
 //!
-//! Every seed and salt is derived from three things: 32 random bytes, the hospital's key, and the MAC of the
-//! batch's name and rows. The same rows then give the very same shares again, and the parties ask only for those
-//! that they lack. If one bit of the rows differs, so does every mask, whatever the file holds. The file alone
-//! tells nothing, and once it is deleted not even the hospital's key can make the masks again.
+//! Every seed and salt is derived from four things: 32 random bytes, the hospital's key, the network, and the MAC of
+//! the batch's name and rows. The same rows then give the very same shares again, and the parties ask only for those
+//! that they lack. If one bit of the rows differs, or a party does, so does every mask, whatever the file holds. The
+//! file alone tells nothing, and once it is deleted not even the hospital's key can make the masks again.
 
 use std::fs::{self, DirBuilder};
 use std::io::{self, Write};
@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use trefoil_store::{Digest, encode};
-use trefoil_wire::{PrivateKey, random_bytes};
+use trefoil_wire::{Profile, random_bytes};
 
 const EXTENSION: &str = "ticket";
 /// By then the parties have long dropped what was sent.
@@ -27,7 +27,7 @@ pub(super) struct Ticket {
 impl Ticket {
     /// The ticket that an interrupted try at this content has left, or a new one. If the folder cannot be
     /// used, all that is lost is resuming.
-    pub(super) fn claim(folder: &Path, key: &PrivateKey, content: Digest) -> Self {
+    pub(super) fn claim(folder: &Path, profile: &Profile, content: Digest) -> Self {
         _ = remove_stale(folder);
         let path = folder.join(format!("{content}.{EXTENSION}"));
         let kept = fs::read(&path).ok().and_then(|bytes| bytes.try_into().ok());
@@ -36,7 +36,8 @@ impl Ticket {
             _ = keep(folder, &path, &fresh);
             fresh
         });
-        let secret = blake3::keyed_hash(&key.secret("trefoil upload masks"), &encode(&(random, content)));
+        let key = profile.key.secret("trefoil upload masks");
+        let secret = blake3::keyed_hash(&key, &encode(&(random, content, &profile.network)));
         Self { path, secret: secret.into() }
     }
 
