@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore, watch};
+use tokio_util::task::AbortOnDropHandle;
 use trefoil_schema::Schema;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position};
@@ -65,7 +66,16 @@ struct Query {
 struct Started {
     admission: Admission,
     view: watch::Receiver<View>,
-    _snapshot: Pinned,
+    _pin: AbortOnDropHandle<()>,
+}
+
+/// Keeps a snapshot only while the job may read it. A client can stay connected for ever, and must not put off
+/// the erasure of a withdrawn batch that way.
+fn pin_until_ended(snapshot: Pinned, mut view: watch::Receiver<View>) -> AbortOnDropHandle<()> {
+    AbortOnDropHandle::new(tokio::spawn(async move {
+        _ = view.wait_for(|view| view.ended.is_some()).await;
+        drop(snapshot);
+    }))
 }
 
 impl Queries {
@@ -231,10 +241,11 @@ impl Queries {
         *query.trail.lock() = Some(self.audit.admit(query.question(snapshot.position))?.into());
         let (job, layout) = self.compile(query, &snapshot).await?;
         let view = self.jobs.open(&job).await.map_err(Failure::from)?;
+        query.resumed_on.lock().take();
         Ok(Started {
             admission: Admission { snapshot: snapshot.position, job: job.id, layout },
+            _pin: pin_until_ended(snapshot, view.clone()),
             view,
-            _snapshot: snapshot,
         })
     }
 }

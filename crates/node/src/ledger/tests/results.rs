@@ -1,4 +1,4 @@
-//! A real query, one of whose parties alters its shares of the result on their way to the client.
+//! Real queries: a party alters its shares of the result on their way to the client, or the client never hangs up.
 
 use tokio::net::TcpListener;
 use trefoil_client::query::{QueryError, run};
@@ -6,7 +6,7 @@ use trefoil_wire::{Channel, Party, Profile, Role};
 
 use super::*;
 use crate::jobs::{Delivery, Packed};
-use crate::query::{Ask, Reply};
+use crate::query::{Ask, Reading, Reply, Request};
 
 /// A profile that reaches `party` through a front with that party's own certificate. The front flips a bit of
 /// the share on `side`, if there is one.
@@ -51,4 +51,22 @@ async fn no_party_can_alter_its_shares_of_a_result() {
         let error = run(&through_front(&cluster, party, Some(side)).await, sql, None, drop).await.err();
         assert!(matches!(error, Some(QueryError::Failed(Failure::Tampered(_)))), "party {party}: {error:?}");
     }
+}
+
+#[tokio::test]
+async fn a_researcher_who_stays_connected_keeps_no_withdrawn_batch_alive() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "taken", &[1, 2, 3]).await.unwrap();
+    let profile = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+    let (endpoint, sql) = (Endpoint::client(&profile).unwrap(), "SELECT COUNT(*) FROM visits".into());
+    let request = Request { nonce: Digest::default(), sql, reading: Reading::Newest { at_least: 0 } };
+    let ask = async |party| {
+        let mut channel = endpoint.connect_coordinator(party, Service::Query).await.unwrap();
+        channel.sender.post(&Ask::Submit(request.clone(), request.sign(&profile.key)));
+        while !matches!(channel.receiver.recv().await.unwrap(), Reply::Shares(_)) {}
+        channel
+    };
+    let _connected = tokio::join!(ask(0), ask(1), ask(2));
+    withdraw(&cluster.hospitals[&1], "taken").await.unwrap();
+    cluster.await_folders(Vec::new()).await;
 }
