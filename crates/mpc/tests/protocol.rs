@@ -255,6 +255,50 @@ fn every_element_of_a_proof_is_masked() {
     assert!(outcomes.iter().all(Result::is_ok));
 }
 
+/// A mask that is used twice gives right answers, and gives shares away. Here each gate has a factor whose shares are
+/// zero, so its message is its masks alone: for packed, whole and swept gates, in two rounds and several segments.
+#[test]
+fn no_mask_pad_or_coin_is_used_twice_in_an_attempt() {
+    let (mut c, lens) = (Circuit::new(), vec![128, 40_064, 1 << 16, 1 << 23]);
+    let group = |(dataset, &len)| {
+        let shape = Shape::new(1, len);
+        let zeros: [Wire; 5] = std::array::from_fn(|plane| c.stored(dataset, plane, shape));
+        let first = [1, 2, 3].map(|plane| c.and(zeros[0], zeros[plane]));
+        (shape, first.map(|product| c.and(product, zeros[4])).to_vec())
+    };
+    let outputs: Vec<_> = lens.iter().enumerate().map(group).collect();
+    let case = Case { lens, graph: c.finish(&outputs) };
+    assert!(cost(&case.graph.stages[0].program).proofs > 1);
+
+    let blocks = Arc::new(Mutex::new(Vec::new()));
+    let log = blocks.clone();
+    let world = World::with_hook(move |envelope, bytes| {
+        // The nonce and the id go to both peers.
+        if envelope.lane > 0 || envelope.index >= 2 {
+            log.lock().unwrap().extend(bytes.as_chunks().0.iter().copied().map(u128::from_le_bytes));
+        }
+    });
+    let outcomes = case.attempt_on(&world, |_, _, shared| Shared::public(Plane::zeros(shared.len())));
+    assert!(outcomes.iter().all(Result::is_ok));
+    let mut blocks = blocks.lock().unwrap();
+    blocks.sort_unstable();
+    assert!(blocks.array_windows().all(|[one, next]| one != next));
+}
+
+/// No proof covers the bits that fill a message's last byte. Kept, they would turn up in a parity or a longer plane.
+#[test]
+fn the_spare_bits_of_a_gates_message_are_dropped() {
+    let world = World::with_hook(|envelope, bytes| {
+        if envelope.from == Party::One && envelope.lane == 0 && envelope.index >= 2 {
+            *bytes.last_mut().unwrap() |= 0x80;
+        }
+    });
+    // The last of these fills whole lines, and so could be used where it lies.
+    for len in [77, 40_001, 65_535] {
+        Case::new(&[len]).check(&world);
+    }
+}
+
 #[test]
 fn an_altered_stored_share_is_caught() {
     let case = Case::new(&[40_001]);

@@ -1,5 +1,6 @@
 //! Shuffles and openings against plain bits, against their cost model, and against cheats.
 
+use std::collections::HashSet;
 use std::sync::{Arc, Mutex};
 
 use trefoil_bits::{Isa, Plane, Prg};
@@ -132,6 +133,26 @@ fn no_message_of_a_move_repeats_between_attempts_though_the_seeds_do() {
     for ((envelope, first), (_, second)) in messages(&graph).into_iter().zip(messages(&graph)) {
         assert!(first.len() == 1 || first != second, "{envelope:?}");
     }
+}
+
+/// Two keys that were opened in one order would pair each row's rank by the one with its rank by the other.
+#[test]
+fn another_key_another_chunk_or_another_lacking_seed_gives_another_order() {
+    let shape = Shape::new(2, 64);
+    let shuffles = graph(shape, 3, |c, wires| {
+        let (keys, payload) = ([&wires[..1], &wires[1..2]], &wires[2..]);
+        let each =
+            keys.map(|key| [c.shuffle(shape, key, payload)[1], c.shuffle_chunks(shape, key, payload)[1]]);
+        each.concat()
+    });
+    let mut orders = HashSet::new();
+    for changed in 0..3 {
+        let mut plain = Plain::default();
+        plain.seeds[changed] = [9; 32];
+        let payloads = plain::evaluate_on(&mut plain, &shuffles, |_, _, _| secret(0, 0, shape.len)).remove(0);
+        orders.extend(payloads.iter().flat_map(|payload| [0, 64].map(|start| payload.slice(start, 64))));
+    }
+    assert_eq!(orders.len(), 3 * 4 * 2);
 }
 
 /// Every message of every party in turn, with a bit flipped at its start or in its middle, or cut short.

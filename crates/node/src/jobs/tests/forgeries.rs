@@ -157,7 +157,8 @@ async fn an_altered_stored_share_releases_nothing() {
 
 /// A researcher has a job opened twice, and the scheduler gives its attempt the same name both times. The first
 /// time the cheat is honest, and has its verifier's "accept" reach the third party late. The second time it
-/// computes on a false share, and keeps its verifier waiting.
+/// sends a false last gate, and keeps its verifier waiting. Only that verifier can tell: a false share would spoil
+/// the third party's own check too, and this test would then pass whatever became of the old verdict.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_earlier_attempts_verdict_does_not_count_for_a_later_one() {
     let (duel, patience) = (Duel::new().await, Duration::from_millis(700));
@@ -180,8 +181,8 @@ async fn an_earlier_attempts_verdict_does_not_count_for_a_later_one() {
     drop(first);
     eventually(async || duel.scheduler.rig.jobs.values().all(|jobs| jobs.status().queries == 0)).await;
 
-    let mut second = duel.begin(0, cheat, patience, withholding(honest())).await;
-    assert_eq!(second.play(duel.rogues[cheat].with_false_share(1), patience / 4).await.released, 0);
+    let mut second = duel.begin(0, cheat, patience, withholding(flip(GATES[1], 77))).await;
+    assert_eq!(second.play(duel.rogues[cheat].stored.clone(), patience / 4).await.released, 0);
 }
 
 const WAYS: [&str; 6] = ["altered", "cut short", "dropped", "sent twice", "replayed", "reordered"];

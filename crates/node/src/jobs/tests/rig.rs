@@ -6,9 +6,10 @@ use std::sync::Arc;
 use tempfile::TempDir;
 use tokio::sync::mpsc;
 use trefoil_bits::{Plane, Prg};
-use trefoil_gates::{Graph, Shape};
+use trefoil_gates::plain::evaluate_on;
+use trefoil_gates::{Graph, Plain, Shape};
 use trefoil_mpc::Shared;
-use trefoil_store::{ChunkSize, Dataset, Digest, Folder, Object, Shares, holders_of};
+use trefoil_store::{ChunkSize, Dataset, Digest, Folder, Object, Salt, Shares, holders_of};
 use trefoil_wire::{Channel, Endpoint, PARTIES, Party, Policy, Service};
 
 use crate::dev::DevNetwork;
@@ -34,6 +35,11 @@ pub fn secret(plane: usize, chunk: usize, len: usize) -> Plane {
     Prg::new(&[chunk as u8; 16]).plane(plane as u64, len)
 }
 
+/// The salt of every object of a share.
+pub fn salt(share: usize) -> Salt {
+    [share as u8 + 1; 32]
+}
+
 impl Rig {
     /// Stores the table, and starts nothing.
     pub async fn new(shape: Shape) -> Self {
@@ -49,7 +55,7 @@ impl Rig {
                 (0..PLANES).map(|plane| trefoil_mpc::split(&secret(plane, chunk, shape.len))).collect();
             let share =
                 |share: usize| split.iter().map(|held| held[share].shares()[0].clone()).collect::<Vec<_>>();
-            let objects = [0, 1, 2].map(|number| Object::from_planes(&[0; 32], &share(number)));
+            let objects = [0, 1, 2].map(|number| Object::from_planes(&salt(number), &share(number)));
             for (object, party) in
                 objects.iter().enumerate().flat_map(|(n, o)| holders_of(n).map(|party| (o, party)))
             {
@@ -112,9 +118,13 @@ impl Rig {
 
     /// Checks that the three parties' outcomes belong together, and add up to what plain bits give.
     pub fn assert_right(&self, graph: &Graph, outcomes: &[Outcome]) {
+        self.assert_as_on(Plain::default(), graph, outcomes);
+    }
+
+    /// The same, where the outcome depends on the seeds that `plain` has.
+    pub fn assert_as_on(&self, mut plain: Plain, graph: &Graph, outcomes: &[Outcome]) {
         assert!(outcomes.iter().all(|outcome| outcome.lineage == outcomes[0].lineage));
-        let expected =
-            trefoil_gates::plain::evaluate(graph, |_, plane, chunk| secret(plane, chunk, self.shape.len));
+        let expected = evaluate_on(&mut plain, graph, |_, plane, chunk| secret(plane, chunk, self.shape.len));
         for (group, planes) in expected.iter().enumerate() {
             for (number, plane) in planes.iter().enumerate() {
                 let held = |party: Party| {

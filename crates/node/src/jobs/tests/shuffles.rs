@@ -1,11 +1,13 @@
 //! Sorts that shuffle, on real workers: with crashes, and with a party that wants something opened too soon.
 
 use trefoil_circuits::sort::{Rows, sort};
+use trefoil_gates::Plain;
 use trefoil_gates::rows::Shuffles;
 use trefoil_mpc::{Error, Handshake, Peer};
 use trefoil_store::Digest;
 
 use super::puppeteer::{Puppeteer, name};
+use super::rig::salt;
 use super::rogue::{Forge, Rogue};
 use super::*;
 use crate::scheduler::Placement;
@@ -42,6 +44,25 @@ async fn a_sort_outlives_workers_and_coordinators() {
         for outcome in run(&rig, &graph, 0).await {
             assert_eq!(outcome.traffic.bytes_sent, bytes);
         }
+    }
+}
+
+/// A sort gives the same rows under any seeds, even public ones, or ones that another query has opened ranks under.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pass_follows_from_the_job_and_from_the_salt_of_its_share() {
+    let mut c = Circuit::new();
+    let wires: Vec<Wire> = (0..PLANES).map(|plane| c.stored(0, plane, TABLE)).collect();
+    let shuffled = c.shuffle_chunks(TABLE, &wires, &[]);
+    let graph = c.finish(&[(TABLE, shuffled)]);
+    let rig = Rig::new(TABLE).await.start([1; PARTIES], AMPLE_MIB);
+    let spec = |label| rig.spec(&graph, label, Class::Background);
+    for label in 0..2 {
+        let outcomes = try_join_all(rig.jobs.values().map(|jobs| jobs.run(spec(label)))).await.unwrap();
+        let mut plain = Plain::default();
+        plain.seeds = std::array::from_fn(|share| {
+            Digest::of("trefoil shuffle seed", &(spec(label).id(), share, vec![salt(share)])).0
+        });
+        rig.assert_as_on(plain, &graph, &outcomes);
     }
 }
 
