@@ -60,4 +60,4 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 - [judge](judge.md): random queries over hostile data, compared with DuckDB.
 - [analysts-queries](analysts-queries.md): what 92 queries written by hand found.
 - [fault-suite](fault-suite.md): judging clients' records by snapshot numbers, and the hangs that it found.
-- [security-review](security-review.md): a complete break and its remedy, and the attacks that failed.
+- [security-review](security-review.md): a complete break and its remedy; three readings, what they found, and the attacks that failed.

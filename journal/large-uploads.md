@@ -26,7 +26,7 @@ and never to put the same masks on other rows: the XOR of two such shares is the
 | keep the shares on disk | all three shares at rest, to be guarded and deleted; and are the files still the same? |
 | derive the masks from the hospital's key and the rows alone | no state, but a key stolen years later opens every old batch with one party's help |
 | derive each chunk's masks from that chunk and a random ticket | one pass less, but a party would see which chunks of a changed batch are unchanged |
-| **derive all masks from the key, a random ticket, and the MAC of all the rows** | chosen |
+| **derive all masks from the key, a random ticket, and the MAC of all the rows** | chosen. The network file went in [later](security-review.md#a-third-reading) |
 
 Whatever is in the ticket's file, other rows get other masks, and a test plants the old ticket to show it. The ticket is deleted when
 the try ends. The price is that a resumed upload reads and sorts its files again; only the sending is saved. Killed with 119 of 273 MB

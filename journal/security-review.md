@@ -97,3 +97,72 @@ seconds on a busy machine. No wrong result was released, and nothing was release
 
 A right answer is possible where the cheat spoils only the check that it makes itself, or only a verdict. These trials cover one task's messages,
 not those of uploads, commits or repairs. And they would not have found the break above, which takes several steps in the right order.
+
+## A third reading
+
+**Problem.** Four things were new, and only their authors had read them: the proof with common coins, the shuffle, resumable uploads with
+detached queries and kept snapshots, and the gates run tile by tile. Somebody who wrote none of them read each as a corrupt party with a
+researcher and a hospital on its side. **No way was found to learn a row or to change an answer within one network.** It was again a short
+reading, not an audit. Three things were wrong, and a test showed each before it was mended.
+
+### The test of the old break had stopped testing it
+
+The test of the replayed verdict still passed after the proof was rewritten, and its edits looked stricter. Reading agreed. Then we took the
+check of a line's mark out, and **the test still passed**. Its cheat computed on a false share. In the new proof a party does its work once for all
+three roles, so that share also spoiled its opening, and the third party raised the alarm before it ever looked at the old verdict.
+
+The cheat now sends a false last gate, which only its left verifier can see. Without the mark the third party then releases its shares, and
+the test fails. The guard itself was never broken. The lesson: when a protocol changes, take each guard out and see that its test fails.
+
+### Any researcher could put off an erasure
+
+A query pinned its snapshot for as long as a client was connected, also after the answer. A pin keeps every later timeline too, and the raw shares of
+batches that are withdrawn. So a researcher who never hung up kept withdrawn data, and filled the disks, outside all limits on kept snapshots. The
+flaw is older than those. In the test the batch was still there after two minutes.
+
+| remedy | |
+| --- | --- |
+| hang up some time after the answer | a second connection with the same request takes the query over |
+| **the pin ends with the job** | chosen. A party that restarts and runs the job again has a pin of its own, and one party's pin holds all three |
+
+### A ticket served any network
+
+An upload's masks followed from the key, the ticket and the rows. One party can interrupt an upload, which leaves the ticket. If the hospital then sent the
+same batch to another network, with the same key and work folder, it sent the same shares. An institution that is party 0 in the one and party 1 in the other
+had all three. The network file now goes into the masks. The price is that an upload starts afresh if that file changes.
+
+### Attacked, and held
+
+By reading the code against its argument, and working the argument through again.
+
+| the gates' proof | |
+| --- | --- |
+| a coin released early to the right verifier | it gets only padded messages; that verifier's opening goes to the other honest party |
+| two coins for the two honest parties | of the two who vouch for a share one is honest, and nothing is sent after a mismatch |
+| a false opening, to read the verdict as a test of a guess | the second row of masks hides it, whichever key halves the cheat has searched for |
+| the honest party's part of the last claim | the cheat could work it out, also after false gates |
+| families, sums, complements, the last page | every gate keeps its own weights. A wrong family would fail honest parties, and not pass a cheat |
+| the bound | 1 + 12 + 20 in 2^64, as stated |
+
+| the shuffle | |
+| --- | --- |
+| a partner that lies about a seed or a challenge; a witness that alters its opening | pads that part ways; a fresh mask under a challenge that is never zero |
+| a comparison with something that is no row of the table | every padded list names row 0, and no window passes its end, in a sort, a sift or a thinning |
+| the number of marks in a thinning | exact for any data, also when the plan's bound is false |
+| the seeds | a salt leaves a party only by repair, to its other holder. No circuit is renumbered, so a shuffle's name fixes its key |
+| an opening before a checkpoint's lineage is verified | a checkpoint is written only once settled, and is matched by id |
+
+Also: another researcher's ticket opens nothing; an old snapshot needs the researcher's signature; the spool never uses a key stream twice; a gate's
+masks are numbered by the program and placed by line, whatever the tiles; a received plane is used in place only if it has no spare bits; and no
+recycled or unwritten memory is sent.
+
+### Guards that no test watched
+
+Each of these could have been lost with every answer still right. They have tests now.
+
+- No 16 bytes of an attempt's gates and proofs are sent twice, when all of them are masks.
+- The spare bits of a gate's message, which no proof covers, are dropped.
+- A shuffle's order changes with its key, its chunk and each seed.
+- On real workers a pass follows from the job and from its own share's salt. The tests' three salts had all been zero.
+
+Not read: the SIMD backends, and the planner's new rules. Not measured: whether a mover's timing tells the witness anything about its pass.
