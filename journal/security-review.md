@@ -123,7 +123,7 @@ flaw is older than those. In the test the batch was still there after two minute
 | remedy | |
 | --- | --- |
 | hang up some time after the answer | a second connection with the same request takes the query over |
-| **the pin ends with the job** | chosen. A party that restarts and runs the job again has a pin of its own, and one party's pin holds all three |
+| **the pin ends five seconds after the job** | chosen. A party that restarts and runs the job again has a pin of its own, and one party's pin holds all three |
 
 ### A ticket served any network
 

@@ -33,6 +33,8 @@ const MAX_QUERIES: usize = 512;
 const MAX_QUERIES_EACH: usize = 128;
 /// How long a query runs on without its client, who may attach again.
 const LINGER: Duration = Duration::from_secs(2);
+/// Time to store a detached result. A coordinator that falls before that runs the job again, on the same snapshot.
+const PIN_AFTER_END: Duration = Duration::from_secs(5);
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The queries at one coordinator.
@@ -74,6 +76,7 @@ struct Started {
 fn pin_until_ended(snapshot: Pinned, mut view: watch::Receiver<View>) -> AbortOnDropHandle<()> {
     AbortOnDropHandle::new(tokio::spawn(async move {
         _ = view.wait_for(|view| view.ended.is_some()).await;
+        tokio::time::sleep(PIN_AFTER_END).await;
         drop(snapshot);
     }))
 }
