@@ -165,4 +165,8 @@ Each of these could have been lost with every answer still right. They have test
 - A shuffle's order changes with its key, its chunk and each seed.
 - On real workers a pass follows from the job and from its own share's salt. The tests' three salts had all been zero.
 
+Then we broke twelve guards of the protocol, one at a time, and ran its tests. Four were caught by older tests. Three (a tile's masks, and coins used twice in two
+ways) were caught only by the first test above. **Five passed every test**, all in a shuffle's move: one mask for all moves, the weights released early, no pads,
+pads that ignore a partner's lies, and no mask on the witness's vector. Three more tests now catch all five.
+
 Not read: the SIMD backends, and the planner's new rules. Not measured: whether a mover's timing tells the witness anything about its pass.

@@ -2,10 +2,11 @@
 
 use std::collections::HashSet;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use trefoil_bits::{Isa, Plane, Prg};
 use trefoil_circuits::sort::{Rows, sort};
-use trefoil_gates::rows::Shuffles;
+use trefoil_gates::rows::{Pass, Shuffles};
 use trefoil_gates::{Circuit, Graph, Plain, Shape, Wire, plain};
 use trefoil_mpc::testing::{Envelope, Outcome, SEEDS, World};
 use trefoil_mpc::{Error, Handshake, Party, Shared, Tampering, cost, reconstruct, split};
@@ -132,6 +133,38 @@ fn no_message_of_a_move_repeats_between_attempts_though_the_seeds_do() {
     let graph = shuffling();
     for ((envelope, first), (_, second)) in messages(&graph).into_iter().zip(messages(&graph)) {
         assert!(first.len() == 1 || first != second, "{envelope:?}");
+    }
+}
+
+/// The shares are zero. So in the first move of each shuffle, all that is sent is masks, pads and challenges.
+#[test]
+fn every_word_of_a_move_is_masked_and_no_two_moves_share_a_mask() {
+    let two = graph(ONE_TASK, 4, |c, wires| {
+        wires.chunks(2).flat_map(|key| c.shuffle(ONE_TASK, key, &[])).collect()
+    });
+    let (world, log) = recording(|_, _| {});
+    let outcomes = attempt(&two, &world, |_, _, shared| Shared::public(Plane::zeros(shared.len())));
+    assert!(outcomes.iter().all(Result::is_ok));
+    let mut seen = HashSet::from([[0; 8]]);
+    for (envelope, bytes) in log.lock().unwrap().iter().filter(|(envelope, _)| envelope.index >= 2) {
+        assert!(bytes.as_chunks().0.iter().all(|&word| seen.insert(word)), "{envelope:?}");
+    }
+}
+
+/// A mover that knew the weights, or a challenge, before its message had arrived could fit its errors to them.
+#[test]
+fn a_mover_is_told_the_weights_and_each_challenge_only_once_it_is_bound() {
+    let graph = shuffling();
+    // In the first move parties 0 and 2 swap rows, and then in turn something random and a message of the proof.
+    for index in (2..).step_by(2).take(1 + Pass::FOLDS) {
+        let slow = Envelope { from: Party::Zero, to: Party::Two, lane: 0, index };
+        let release = Envelope { from: slow.to, to: slow.from, lane: 0, index: index + 1 };
+        let (world, log) = recording(move |envelope, _| {
+            std::thread::sleep(Duration::from_millis(if envelope == slow { 100 } else { 0 }));
+        });
+        assert!(attempt(&graph, &world, |_, _, shared| shared).iter().all(Result::is_ok));
+        let place = |envelope| log.lock().unwrap().iter().position(|(at, _)| *at == envelope).unwrap();
+        assert!(place(slow) < place(release), "{slow:?}");
     }
 }
 

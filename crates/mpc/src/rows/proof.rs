@@ -243,3 +243,24 @@ impl<'a> Checker<'a> {
         challenge
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Under the true pads, the witness's share of the claim would tell a lying partner about the rows.
+    #[test]
+    fn a_false_seed_or_challenge_changes_the_pads_that_follow() {
+        let secrets = Secrets::new(&Key::new(&[0; 32], [&[1; 32]; 2]), 0);
+        let statement = Statement { isa: Isa::best(), planes: 1, from: 512, to: 512 };
+        let (places, zeros) = (Vec::from_iter(0..512), Plane::zeros(512));
+        // The rows are zero, so a message is its pad.
+        let [usual, false_seed, false_challenge] = [(0, 1), (9, 1), (0, 9)].map(|(seed, challenge)| {
+            let mut prover = Prover::new(statement, [seed; 16], &places, &[&zeros], &secrets);
+            prover.halve();
+            prover.fold(Element(challenge));
+            prover.halve()
+        });
+        assert!(usual != false_seed && usual != false_challenge);
+    }
+}
