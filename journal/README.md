@@ -60,4 +60,7 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 - [judge](judge.md): random queries over hostile data, compared with DuckDB.
 - [analysts-queries](analysts-queries.md): what 92 queries written by hand found.
 - [fault-suite](fault-suite.md): judging clients' records by snapshot numbers, and the hangs that it found.
+- [fuzzing](fuzzing.md): four targets for an hour, and a budget of steps for the planner.
+- [cheating-party](cheating-party.md): a relay with everybody's keys, which forges messages and records traffic.
+- [floods-and-tries](floods-and-tries.md): floods, the count of tries for a whole query, new root keys, and weighted sums.
 - [security-review](security-review.md): a complete break and its remedy; three readings, what they found, and the attacks that failed.

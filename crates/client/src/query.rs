@@ -119,13 +119,23 @@ struct Submissions<'a> {
     sql: &'a str,
     reading: Reading,
     sent: usize,
+    /// See [`Request::series`].
+    series: [u8; 16],
     current: Option<Submission>,
 }
 
 impl<'a> Submissions<'a> {
     fn new(profile: &'a Profile, sql: &'a str, pinned: Option<u64>) -> Result<Self, Failure> {
         let reading = pinned.map_or(Reading::Newest { at_least: 0 }, Reading::Kept);
-        Ok(Self { profile, endpoint: Endpoint::client(profile)?, sql, reading, sent: 0, current: None })
+        Ok(Self {
+            profile,
+            endpoint: Endpoint::client(profile)?,
+            sql,
+            reading,
+            sent: 0,
+            series: random_bytes(),
+            current: None,
+        })
     }
 
     /// Listens until there is news after which all three parties agree on the query.
@@ -162,7 +172,8 @@ impl<'a> Submissions<'a> {
         if self.sent > MAX_SUBMISSIONS {
             return Err(Failure::Unavailable("the parties do not agree on the newest snapshot".into()));
         }
-        let request = Request { nonce: Digest(random_bytes()), sql: self.sql.into(), reading: self.reading };
+        let nonce = Digest([random_bytes(), self.series].as_flattened().try_into().expect("two halves"));
+        let request = Request { nonce, sql: self.sql.into(), reading: self.reading };
         let (ticket, signature) = (request.ticket(), request.sign(&self.profile.key));
         let replies_of = |party| {
             let tether = Tether::new(&self.endpoint, party, Service::Query);

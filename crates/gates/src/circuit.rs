@@ -6,6 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 use trefoil_bits::Plane;
+use trefoil_budget as budget;
 
 use crate::rows::{RowOp, Shuffles};
 use crate::{Linear, Pattern, Route, Shape, Wire};
@@ -34,6 +35,19 @@ pub(crate) struct Definition {
     pub op: Op,
     pub operands: SmallVec<[Wire; 4]>,
     pub shape: Shape,
+}
+
+impl Definition {
+    /// Roughly, the words that are read to compare it with another.
+    fn words(&self) -> usize {
+        let bits = match &self.op {
+            Op::Public(Pattern::EachChunk(plane) | Pattern::PerChunk(plane) | Pattern::Rows(plane)) => {
+                plane.len()
+            }
+            _ => 0,
+        };
+        1 + self.operands.len() + bits / 64
+    }
 }
 
 pub(crate) struct Node {
@@ -145,6 +159,7 @@ impl Circuit {
 
     /// Public: `bit(i)` at place `i` of every chunk.
     pub fn each_chunk(&mut self, shape: Shape, bit: impl FnMut(usize) -> bool) -> Wire {
+        budget::spend(shape.len / 8);
         self.public(shape, Pattern::EachChunk(Plane::from_fn(shape.len, bit)))
     }
 
@@ -260,6 +275,7 @@ impl Circuit {
                 self.nodes[node].is_public.then(|| pending.push(operand.node()))?;
                 continue;
             }
+            budget::spend(1 + shape.len / 64);
             let plane = match op {
                 Op::Public(pattern) => pattern.plane(0, shape.len),
                 Op::Linear(op) => op.apply(&operands.iter().map(|w| &known[&w.node()]).collect::<Vec<_>>()),
@@ -301,6 +317,7 @@ impl Circuit {
         let mut seen = FxHashSet::default();
         let mut pending = wires.to_vec();
         while let Some(wire) = pending.pop() {
+            budget::spend(1);
             if wire.node() < mark.0 || !seen.insert(wire.node()) {
                 continue;
             }
@@ -355,9 +372,11 @@ impl Circuit {
 
     pub(crate) fn add(&mut self, op: Op, operands: SmallVec<[Wire; 4]>, shape: Shape) -> Wire {
         let definition = Definition { op, operands, shape };
+        budget::spend(definition.words());
         if let Some(wire) = self.find(&definition) {
             return wire;
         }
+        budget::spend(size_of::<Node>() / 8);
         let ready = definition.operands.iter().map(|&wire| self.depth(wire)).max().unwrap_or(0);
         let (is_public, depth) = match definition.op {
             Op::Stored { .. } => (false, 0),

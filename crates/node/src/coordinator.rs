@@ -92,7 +92,7 @@ pub async fn run(
             coordinator.keep_reporting(monitor),
             keep_probing(&coordinator.probes, &endpoint, &scratch, &term),
         );
-        let (attend, roster) = (jobs.attend(&endpoint), jobs.keep_roster(&term));
+        let (attend, roster) = (jobs.attend(&endpoint), jobs.keep_records(&term));
         let work = async {
             let (write, sweep) = (audit.keep_writing(), queries.sweep_detached());
             tokio::join!(listen, attend, roster, schedule, ledger.run(), write, sweep, report, probe)

@@ -40,13 +40,9 @@ impl DevNetwork {
         let signing_keys: [_; PARTIES] = std::array::from_fn(|_| PrivateKey::generate());
         let mut taken = Vec::new();
         let [a, b, c] = std::array::from_fn(|party| -> Result<_, WireError> {
-            Ok(PartyInfo {
-                root: authorities[party].root()?,
-                signing_key: signing_keys[party].public(),
-                coordinators: (0..coordinators)
-                    .map(|_| free_address(&mut taken).map(|address| address.to_string()))
-                    .collect::<Result<_, _>>()?,
-            })
+            let addresses = (0..coordinators).map(|_| free_address(&mut taken).map(|it| it.to_string()));
+            let addresses = addresses.collect::<Result<_, _>>()?;
+            Ok(PartyInfo::new(authorities[party].root()?, signing_keys[party].public(), addresses))
         });
         let network = Network { hospitals: (1..=hospitals).collect(), schema, policy, parties: [a?, b?, c?] };
         Ok(Self { network, servers: None, authorities, signing_keys })

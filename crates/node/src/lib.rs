@@ -4,6 +4,8 @@ pub mod audit;
 mod config;
 mod coordinator;
 pub mod dev;
+#[cfg(any(test, feature = "testing"))]
+pub mod fuzzing;
 pub mod jobs;
 pub mod ledger;
 mod monitor;
@@ -13,6 +15,8 @@ mod scheduler;
 mod status;
 #[cfg(test)]
 mod testing;
+#[cfg(test)]
+mod tests;
 mod worker;
 
 use std::io;

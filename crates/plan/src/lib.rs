@@ -11,6 +11,7 @@ mod rewrite;
 mod settings;
 mod timeline;
 
+use trefoil_budget as budget;
 use trefoil_gates::Graph;
 use trefoil_operators::{Finished, Page, Withholding, finish};
 use trefoil_schema::{Schema, Sizes};
@@ -54,8 +55,23 @@ pub struct Query {
     pub operators: Vec<Operator>,
 }
 
+/// The work of planning one query: three times what the dearest in `workload/` takes, which is 6 s and 1 GB.
+const MOST_STEPS: u64 = 1 << 28;
+
 /// Compiles a query for a snapshot of these sizes.
 pub fn compile(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) -> Result<Query, PlanError> {
+    budget::within(MOST_STEPS, || plan(schema, sizes, text, options)).unwrap_or_else(|budget::Exhausted| {
+        Err(PlanError {
+            message: "the query is too large to plan".to_owned(),
+            span: None,
+            help: Some(
+                "split it into several queries, or make it compute on fewer or narrower values".to_owned(),
+            ),
+        })
+    })
+}
+
+fn plan(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) -> Result<Query, PlanError> {
     let (text, options) = settings::take(text, options)?;
     let Statement { rel, fields, mut ids } = trefoil_sql::parse(schema, &text)?;
     let query = match options.disclosure {

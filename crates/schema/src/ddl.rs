@@ -1,11 +1,15 @@
 //! Reads tables and indexes from standard SQL.
 
+use std::mem::take;
+
 use sqlparser::ast::{
     CharacterLength, ColumnDef, ColumnOption, CreateIndex, CreateTable, DataType, ExactNumberInfo, Expr,
     Ident, IndexColumn, Insert, ObjectName, Statement, TableConstraint, TableObject, TimezoneInfo,
 };
 use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
+use sqlparser::tokenizer::{Token, Tokenizer};
 
 use crate::{Column, Domain, HOSPITAL_COLUMN, Reference, Table, Type, check};
 
@@ -13,6 +17,8 @@ use crate::{Column, Domain, HOSPITAL_COLUMN, Reference, Table, Type, check};
 const LONGEST_TEXT_BYTES: u64 = 1024;
 /// The difference of any two ordinals must fit an `i128`.
 const MOST_DIGITS: u64 = 37;
+/// A chain such as `a + a + ...` is a tree as deep as it is long, and trees are walked on the stack.
+const LONGEST_EXPRESSION_TOKENS: usize = 1000;
 
 /// Why a DDL file cannot be a network's schema.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,6 +33,7 @@ impl SchemaError {
 
 /// The secret tables of a DDL file, not yet put in families, and its public ones.
 pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<(Vec<Table>, Vec<Reference>), SchemaError> {
+    check_depth(ddl)?;
     let statements =
         Parser::parse_sql(&PostgreSqlDialect {}, ddl).map_err(|error| SchemaError(error.to_string()))?;
     let (mut tables, mut inserts) = (Vec::<Table>::new(), Vec::new());
@@ -57,6 +64,33 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<(Vec<Table>, Vec<Refer
         return Err(SchemaError("there is no CREATE TABLE in it for hospitals to fill".to_owned()));
     }
     Ok((tables, references))
+}
+
+/// Refuses what would overflow the stack. Of a list in brackets, only the longest item counts.
+fn check_depth(ddl: &str) -> Result<(), SchemaError> {
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, ddl).tokenize();
+    // For each open bracket, the longest of its items so far, and the length of the last.
+    let (mut enclosing, mut longest, mut length) = (Vec::new(), 0, 0);
+    for token in tokens.map_err(|error| SchemaError(error.to_string()))? {
+        match token {
+            Token::Whitespace(_) => {}
+            Token::Comma | Token::SemiColon => (longest, length) = (longest.max(length), 0),
+            Token::LParen | Token::LBracket => enclosing.push((take(&mut longest), take(&mut length))),
+            Token::RParen | Token::RBracket => {
+                let outside = enclosing.pop().unwrap_or_default();
+                (longest, length) = (outside.0, outside.1 + longest.max(length) + 1);
+            }
+            // Its chains run on across commas.
+            Token::Word(word) if word.keyword == Keyword::SELECT => {
+                return Err(SchemaError("it may have no SELECT".to_owned()));
+            }
+            _ => length += 1,
+        }
+        if length > LONGEST_EXPRESSION_TOKENS {
+            return Err(SchemaError("an expression is too long; use IN, or several CHECKs".to_owned()));
+        }
+    }
+    Ok(())
 }
 
 /// Takes out of `tables` those that `inserts` fill.

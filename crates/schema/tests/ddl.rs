@@ -100,3 +100,15 @@ fn only_small_tables_of_long_timelines_have_narrow_copies() {
     assert_eq!(copied([0, 60_000, 9000]), [2]);
     assert!(copied([6, 60, 9]).is_empty());
 }
+
+#[test]
+fn an_endless_expression_is_refused_and_a_long_list_is_not() {
+    let table = |check: String| Schema::parse(&format!("CREATE TABLE t (a INT CHECK ({check}))"), 1);
+    for link in [" AND a > 0", " + 1"] {
+        assert!(
+            table(format!("a > 0{}", link.repeat(200_000))).unwrap_err().to_string().contains("too long")
+        );
+    }
+    table(format!("a > 0{}", " AND a > 0".repeat(200))).unwrap();
+    table(format!("a IN (0{})", (1..5000).map(|code| format!(", {code}")).collect::<String>())).unwrap();
+}

@@ -56,11 +56,15 @@ pub struct Field {
     pub timestamp: bool,
 }
 
-/// Reads one query, and brings it to normal form (see [`normalize()`]).
+/// Reads one query, and brings it to normal form (see [`normalize()`]), within the caller's budget.
 pub fn parse(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
+    let steps = trefoil_budget::left();
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().stack_size(STACK_BYTES);
-        let parsing = thread.spawn_scoped(scope, || parse_here(schema, text));
+        let parsing = thread.spawn_scoped(scope, || {
+            let parsed = trefoil_budget::within(steps, || parse_here(schema, text));
+            parsed.unwrap_or_else(|_| Err(SqlError::too_complex()))
+        });
         let parsing =
             parsing.map_err(|error| SqlError::new(format!("cannot start to read the query: {error}")))?;
         parsing

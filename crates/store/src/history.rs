@@ -26,10 +26,12 @@ pub struct Entry {
 }
 
 impl Entry {
-    /// Whether each signature is its party's.
-    pub fn is_signed_by(&self, keys: &[PublicKey; 3]) -> bool {
+    /// Whether each signature is by one of its party's keys.
+    pub fn is_signed_by(&self, keys: &[Vec<PublicKey>; 3]) -> bool {
         let message = encode(&self.snapshot.position());
-        keys.iter().zip(&self.signatures).all(|(key, mark)| key.verifies(SIGNING_CONTEXT, &message, mark))
+        keys.iter()
+            .zip(&self.signatures)
+            .all(|(keys, mark)| keys.iter().any(|key| key.verifies(SIGNING_CONTEXT, &message, mark)))
     }
 }
 

@@ -50,7 +50,7 @@ struct State {
 pub struct Log {
     term: Arc<Term>,
     key: PrivateKey,
-    keys: [PublicKey; 3],
+    keys: [Vec<PublicKey>; 3],
     state: Mutex<State>,
     history: watch::Sender<History>,
 }
@@ -61,7 +61,7 @@ impl Log {
         term: Arc<Term>,
         party: usize,
         key: PrivateKey,
-        keys: [PublicKey; 3],
+        keys: [Vec<PublicKey>; 3],
     ) -> Result<Self, StoreError> {
         let mut history = History::default();
         for (name, bytes) in term.catalog().list(PREFIX).await? {

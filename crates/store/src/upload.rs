@@ -143,8 +143,8 @@ impl SignedReceipt {
         Self { signature: key.sign(RECEIPT_CONTEXT, &encode(&receipt)), receipt }
     }
 
-    /// Whether the signature is that of the party with this key.
-    pub fn is_signed_by(&self, key: &PublicKey) -> bool {
-        key.verifies(RECEIPT_CONTEXT, &encode(&self.receipt), &self.signature)
+    /// Whether the signature is that of the party with these keys.
+    pub fn is_signed_by(&self, keys: &[PublicKey]) -> bool {
+        keys.iter().any(|key| key.verifies(RECEIPT_CONTEXT, &encode(&self.receipt), &self.signature))
     }
 }

@@ -167,7 +167,7 @@ async fn elects_one_and_fences_the_rest(location: &str) -> Arc<Term> {
 async fn keeps_a_log_and_mends_it(location: &str, term: Arc<Term>) {
     let keys = [(); 3].map(|()| PrivateKey::generate());
     let log = |party: usize, term| {
-        Log::open(term, party, keys[party].clone(), keys.each_ref().map(PrivateKey::public))
+        Log::open(term, party, keys[party].clone(), keys.each_ref().map(|key| vec![key.public()]))
     };
     let folders = [(); 2].map(|()| TempDir::new().unwrap());
     let mut logs = vec![log(0, term.clone()).await.unwrap()];

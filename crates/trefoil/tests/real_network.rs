@@ -155,8 +155,50 @@ fn three_strangers_set_up_a_network_and_each_keeps_its_own_door() {
     site.ok(&format!("party revoke --revoked revoked-1 {}", workers[1]));
     site.start(1, "worker");
 
+    a_party_replaces_its_root_while_queries_go_on(&mut site);
     quota_outlasts_a_restart(&mut site);
     audit_finds_a_lost_log(&mut site);
+}
+
+/// At each step, nodes and clients with the last network file work with those that have the next.
+fn a_party_replaces_its_root_while_queries_go_on(site: &mut Site) {
+    let agree = |site: &Site| {
+        site.ok("network draft --schema schema.sql --hospitals 2 --min-cell 0 --out network party-0 party-1 party-2");
+        let new_keys = if site.folder.path().join("new-keys").exists() { "new-keys" } else { "keys-1" };
+        for keys in ["keys-0", new_keys, "keys-2"] {
+            site.ok(&format!("network sign --keys {keys} network"));
+        }
+    };
+    let roll = |site: &mut Site, parties: &[usize], asker: &str| {
+        for &party in parties {
+            for role in ["coordinator", "worker"] {
+                site.start(party, role);
+                site.ok(&format!("{COUNT} {asker}"));
+            }
+        }
+    };
+    let renew = |site: &Site| ["1", "ada", "eve", "late", "rota"].map(|name| site.certify(name, [9; 3]));
+    site.enrol("researcher", "rota", [9; 3]);
+    let port = site.ports[1];
+    site.ok(&format!(
+        "party init --party 1 --coordinator 127.0.0.1:{port} --keys new-keys --replaces party-1 --out party-1"
+    ));
+    agree(site);
+    roll(site, &[0, 1, 2], "rota");
+    renew(site);
+    let folder = site.folder.path().to_owned();
+    fs::copy(folder.join("rota"), folder.join("stale")).unwrap();
+    fs::rename(folder.join("new-keys"), folder.join("keys-1")).unwrap();
+    roll(site, &[1], "stale");
+    site.write("none.csv", "person\n");
+    site.ok("upload --profile 1 --batch second visits=none.csv");
+
+    renew(site);
+    site.ok("party retire party-1");
+    agree(site);
+    roll(site, &[1, 2], "late");
+    site.expect(&format!("{COUNT} stale"), 2, "party 1");
+    site.expect("batches --profile 1", 0, "first");
 }
 
 fn quota_outlasts_a_restart(site: &mut Site) {

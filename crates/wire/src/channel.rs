@@ -16,10 +16,12 @@ use crate::{Peer, PublicKey, Role, WireError};
 const MAX_FRAME_BYTES: usize = 256 << 20;
 /// The longest message from a researcher, who sends nothing but SQL.
 const MAX_RESEARCHER_FRAME_BYTES: usize = 4 << 20;
+/// The longest from a hospital, which sends its shares in parts.
+const MAX_HOSPITAL_FRAME_BYTES: usize = 16 << 20;
 /// What a waiting frame costs beside its bytes, so that empty ones are bounded too.
 const FRAME_OVERHEAD_BYTES: usize = 64;
 /// Set in a length: the frame is the reason why its sender is hanging up.
-const REFUSAL: u32 = 1 << 31;
+pub(crate) const REFUSAL: u32 = 1 << 31;
 /// A peer that takes no frame for this long is given up.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -143,10 +145,10 @@ async fn read_frames(
     shaper: Arc<Shaper>,
     out: mpsc::UnboundedSender<Arrival>,
 ) {
-    let most = if matches!(peer.role, Role::Researcher(_) | Role::Auditor(_)) {
-        MAX_RESEARCHER_FRAME_BYTES
-    } else {
-        MAX_FRAME_BYTES
+    let most = match peer.role {
+        Role::Researcher(_) | Role::Auditor(_) => MAX_RESEARCHER_FRAME_BYTES,
+        Role::Hospital(_) => MAX_HOSPITAL_FRAME_BYTES,
+        Role::Coordinator | Role::Worker => MAX_FRAME_BYTES,
     };
     let room = room(most);
     let mut stream = std::pin::pin!(BufReader::new(stream));

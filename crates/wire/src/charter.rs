@@ -54,7 +54,8 @@ impl Charter {
     pub fn agreed(self) -> Result<Network, WireError> {
         let parties = &self.network.parties;
         for (one, next) in parties.iter().zip(parties.iter().cycle().skip(1)) {
-            if one.signing_key == next.signing_key || one.root == next.root {
+            let same_key = one.signing_keys().iter().any(|key| next.signing_keys().contains(key));
+            if same_key || one.roots().iter().any(|root| next.roots().contains(root)) {
                 return Err(WireError::credentials("the network file names one party twice"));
             }
         }

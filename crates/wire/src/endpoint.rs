@@ -2,24 +2,25 @@
 
 use std::future::Future;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rustls::{ClientConfig, ServerConfig};
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::oneshot;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::crowd::{Guests, Lobby};
 use crate::shaping::{self, Shaper};
 use crate::{Channel, Credential, Network, Party, Peer, Profile, Revocations, Role, Shaping, WireError, tls};
 
 /// Changes whenever a message or a circuit does. Ends that differ refuse each other.
 pub const VERSION: u32 = 3;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// The most connections that have yet to show a certificate.
-const MAX_HANDSHAKES: usize = 1024;
+/// Anybody can be turned away, so that is logged at most this often.
+const WARNING_PERIOD: Duration = Duration::from_secs(1);
 
 /// What a connection is for. It settles which messages follow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -183,30 +184,41 @@ impl Endpoint {
     ) where
         F: Future<Output = ()> + Send,
     {
-        let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+        let (lobby, guests, mut next_warning) = (Lobby::default(), Guests::default(), Instant::now());
         let mut connections = tokio::task::JoinSet::new();
-        while let Ok(permit) = handshakes.clone().acquire_owned().await {
-            while connections.try_join_next().is_some() {}
-            let Ok((stream, from)) = listener.accept().await else {
+        loop {
+            let accepted = tokio::select! {
+                accepted = listener.accept() => accepted,
+                Some(ended) = connections.join_next() => {
+                    if let Ok(Err((from, error))) = ended {
+                        note_failed_handshake(from, &error, &mut next_warning);
+                    }
+                    continue;
+                }
+            };
+            let Ok((stream, from)) = accepted else {
                 // Most likely there are no file descriptors left.
                 tokio::time::sleep(Duration::from_millis(50)).await;
                 continue;
             };
-            let (endpoint, handle) = (self.clone(), handle.clone());
+            let (endpoint, handle, guests) = (self.clone(), handle.clone(), guests.clone());
+            let (push_out, pushed_out) = oneshot::channel();
+            let seat = lobby.enter(from.ip(), || _ = push_out.send(()));
             connections.spawn(async move {
-                let accepted = tokio::time::timeout(HANDSHAKE_TIMEOUT, endpoint.accept(stream)).await;
-                drop(permit);
-                match accepted.unwrap_or(Err(WireError::Timeout)) {
-                    Ok((service, channel)) => {
-                        let key = channel.peer_key;
-                        tokio::select! {
-                            () = handle(service, channel) => {}
-                            () = endpoint.revocations.await_listing(&key) => tracing::warn!(%from, "a key was revoked"),
-                        }
-                    }
-                    Err(error) if error.is_transient() => tracing::debug!(%from, %error, "handshake failed"),
-                    Err(error) => tracing::warn!(%from, %error, "turned a connection away"),
+                let accepted = tokio::select! {
+                    accepted = endpoint.accept(stream) => accepted,
+                    _ = tokio::time::timeout(HANDSHAKE_TIMEOUT, pushed_out) => Err(WireError::Timeout),
+                };
+                drop(seat);
+                let (service, channel) = accepted.map_err(|error| (from, error))?;
+                // It is not refused, since the client should try again.
+                let _counted = guests.admit(&channel.peer).ok_or((from, WireError::Closed))?;
+                let key = channel.peer_key;
+                tokio::select! {
+                    () = handle(service, channel) => {}
+                    () = endpoint.revocations.await_listing(&key) => tracing::warn!(%from, "a key was revoked"),
                 }
+                Ok(())
             });
         }
     }
@@ -235,6 +247,14 @@ pub(crate) fn mismatch(party: Party, peer: &Peer, other: u32) -> String {
     format!(
         "party {party} speaks protocol version {VERSION}, and {peer} version {other}; {older} must upgrade trefoil"
     )
+}
+
+fn note_failed_handshake(from: std::net::SocketAddr, error: &WireError, next_warning: &mut Instant) {
+    if error.is_transient() || Instant::now() < *next_warning {
+        return tracing::debug!(%from, %error, "handshake failed");
+    }
+    *next_warning = Instant::now() + WARNING_PERIOD;
+    tracing::warn!(%from, %error, "turned a connection away");
 }
 
 /// Sends small messages at once, and notices in a dozen seconds that an idle peer's machine has gone.

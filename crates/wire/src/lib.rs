@@ -8,8 +8,11 @@
 
 mod channel;
 mod charter;
+mod crowd;
 mod endpoint;
 mod error;
+#[cfg(any(test, feature = "testing"))]
+pub mod fuzzing;
 mod identity;
 mod keys;
 pub mod mesh;
@@ -17,6 +20,8 @@ mod network;
 mod revocation;
 pub mod rpc;
 mod shaping;
+#[cfg(feature = "testing")]
+pub mod tap;
 #[cfg(test)]
 mod testing;
 pub mod tether;

@@ -30,6 +30,29 @@ pub struct PartyInfo {
     pub signing_key: PublicKey,
     /// `host:port` of the coordinator and of its standbys. Only the one in charge listens.
     pub coordinators: Vec<String>,
+    /// Roots that are being replaced, and are believed meanwhile.
+    #[serde(default)]
+    pub earlier_roots: Vec<String>,
+    /// Keys that it has signed with before. The log keeps their signatures for ever.
+    #[serde(default)]
+    pub earlier_signing_keys: Vec<PublicKey>,
+}
+
+impl PartyInfo {
+    /// A party that has never changed its keys.
+    pub fn new(root: String, signing_key: PublicKey, coordinators: Vec<String>) -> Self {
+        Self { root, signing_key, coordinators, earlier_roots: Vec::new(), earlier_signing_keys: Vec::new() }
+    }
+
+    /// Every root that is believed.
+    pub fn roots(&self) -> Vec<String> {
+        [std::slice::from_ref(&self.root), &self.earlier_roots].concat()
+    }
+
+    /// Every key whose signature counts as this party's.
+    pub fn signing_keys(&self) -> Vec<PublicKey> {
+        [&[self.signing_key][..], &self.earlier_signing_keys].concat()
+    }
 }
 
 /// The disclosure policy that each party enforces.

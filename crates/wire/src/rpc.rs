@@ -15,8 +15,9 @@ use tokio::task::{AbortHandle, JoinSet};
 
 use crate::{Channel, Endpoint, Party, Peer, Receiver, Sender, Service, WireError};
 
-/// The most calls that one connection has in progress. Further ones wait.
-const MAX_CALLS: usize = 1 << 16;
+/// The most calls that one connection of a node, and of a client, has in progress. Further ones wait.
+const MAX_NODE_CALLS: usize = 1 << 16;
+const MAX_CLIENT_CALLS: usize = 8;
 
 /// Answers each `Request` on `channel` with `handle`, concurrently, until the caller hangs up. Calls in progress
 /// are then dropped at their next `await`: work that must be finished has to be spawned.
@@ -26,11 +27,12 @@ where
     Response: Serialize + Send + Sync,
     F: Future<Output = Response> + Send + 'static,
 {
-    let Channel { sender, mut receiver, .. } = channel;
+    let Channel { sender, mut receiver, peer, .. } = channel;
+    let most = if peer.role.is_node() { MAX_NODE_CALLS } else { MAX_CLIENT_CALLS };
     let mut calls = JoinSet::new();
     loop {
         tokio::select! {
-            message = receiver.recv::<(u64, Request)>(), if calls.len() < MAX_CALLS => {
+            message = receiver.recv::<(u64, Request)>(), if calls.len() < most => {
                 let Ok((id, request)) = message else { return };
                 let (response, sender) = (handle(request), sender.clone());
                 calls.spawn(async move { sender.send(&(id, response.await)).await });

@@ -11,10 +11,8 @@ impl World {
     /// Every party claims to be at `coordinators`.
     pub fn new(coordinators: Vec<String>) -> Self {
         let authorities: [_; PARTIES] = std::array::from_fn(Authority::generate);
-        let parties = authorities.each_ref().map(|authority| PartyInfo {
-            root: authority.root().unwrap(),
-            signing_key: PrivateKey::generate().public(),
-            coordinators: coordinators.clone(),
+        let parties = authorities.each_ref().map(|authority| {
+            PartyInfo::new(authority.root().unwrap(), PrivateKey::generate().public(), coordinators.clone())
         });
         let policy = Policy::Guarded { min_cell: 11 };
         Self {

@@ -30,7 +30,9 @@ pub(crate) fn certificate(pem: &str) -> Result<CertificateDer<'static>, WireErro
 
 fn root_of(party: &PartyInfo) -> Result<RootCertStore, WireError> {
     let mut roots = RootCertStore::empty();
-    roots.add(certificate(&party.root)?).map_err(WireError::credentials)?;
+    for root in party.roots() {
+        roots.add(certificate(&root)?).map_err(WireError::credentials)?;
+    }
     Ok(roots)
 }
 
@@ -87,7 +89,7 @@ pub(crate) fn authenticated(connection: &CommonState) -> Result<(Peer, PublicKey
 }
 
 /// Only Ed25519 handshakes are accepted, and such a key is the end of its description.
-fn key_in(certificate: &CertificateDer) -> Option<PublicKey> {
+pub(crate) fn key_in(certificate: &CertificateDer) -> Option<PublicKey> {
     let key_info = webpki::EndEntityCert::try_from(certificate).ok()?.subject_public_key_info();
     key_info.last_chunk().copied().map(PublicKey)
 }

@@ -12,6 +12,8 @@ use super::{Problem, Sink, whole_file};
 
 /// A quote that is never closed must not pull a whole file into memory.
 const LONGEST_RECORD_BYTES: usize = 1 << 24;
+/// Nor must a file with no line breaks.
+const MOST_FIELDS: usize = 1 << 16;
 
 pub(super) fn read(input: impl BufRead, sink: &mut Sink<'_, '_>) -> Result<(), Problem> {
     let mut records =
@@ -117,8 +119,16 @@ impl<R: BufRead> Records<R> {
             self.input.consume(1);
         }
         (self.record.line, self.record.blank_lines) = (self.line, self.line - line_before);
-        while !self.read_field()? {}
+        while !self.read_field()? {
+            if self.record.ends.len() > MOST_FIELDS || self.record.bytes.len() > LONGEST_RECORD_BYTES {
+                return Err(self.endless());
+            }
+        }
         Ok(&self.record)
+    }
+
+    fn endless(&self) -> io::Error {
+        io::Error::other(format!("the row on line {} never ends", self.record.line))
     }
 
     /// Returns whether the record has ended.
@@ -145,7 +155,7 @@ impl<R: BufRead> Records<R> {
                     return Ok(record_end);
                 }
                 _ if self.record.bytes.len() > LONGEST_RECORD_BYTES => {
-                    return Err(io::Error::other(format!("the row on line {} never ends", self.record.line)));
+                    return Err(self.endless());
                 }
                 ReadFieldResult::InputEmpty | ReadFieldResult::OutputFull => {}
             }

@@ -155,3 +155,9 @@ fn synthetic_hospitals_read_the_same_from_both_formats() {
     let error = read_batch(&schema, 2, &csv[0].files).err().unwrap().to_string();
     assert!(error.contains("column hospital_id: must be 2"), "{error}");
 }
+
+#[test]
+fn a_row_of_endless_commas_is_not_kept() {
+    let problems = Upload::new("t", &[b"n,s,d\n", &[b','; 1 << 20][..]].concat()).problems();
+    assert!(problems[0].ends_with("the row on line 2 never ends"), "{problems:?}");
+}

@@ -23,14 +23,14 @@ const ANNOUNCE_PERIOD: Duration = Duration::from_millis(500);
 
 pub(super) struct Conversation {
     pub(super) party: Party,
-    key: PublicKey,
+    keys: Vec<PublicKey>,
     client: rpc::Client<Request, Result<Reply, Failure>>,
 }
 
 impl Conversation {
     pub(super) fn new(endpoint: &Endpoint, party: Party) -> Self {
-        let key = endpoint.network().parties[party].signing_key;
-        Self { party, key, client: rpc::Client::coordinator(endpoint, party, Service::Storage) }
+        let keys = endpoint.network().parties[party].signing_keys();
+        Self { party, keys, client: rpc::Client::coordinator(endpoint, party, Service::Storage) }
     }
 
     /// Keeps saying that a batch is on its way. It is only a hint, so failures do not matter.
@@ -83,7 +83,7 @@ impl Conversation {
             let request = Request::List(all.last().map(|last| last.receipt.name.name.clone()));
             match self.persist(|| async { self.call(&request, CALL_TIMEOUT).await.map(Some) }).await? {
                 Reply::Receipts(page) if page.is_empty() => return Ok(all),
-                Reply::Receipts(page) if page.iter().all(|one| one.is_signed_by(&self.key)) => {
+                Reply::Receipts(page) if page.iter().all(|one| one.is_signed_by(&self.keys)) => {
                     all.extend(page)
                 }
                 _ => return Err(self.cheated("sent a list that it had not signed")),
@@ -140,7 +140,7 @@ impl Conversation {
     fn receipt_in(&self, reply: Reply) -> Result<Option<SignedReceipt>, Failure> {
         match reply {
             Reply::Noted => Ok(None),
-            Reply::Done(receipt) if receipt.is_signed_by(&self.key) => Ok(Some(*receipt)),
+            Reply::Done(receipt) if receipt.is_signed_by(&self.keys) => Ok(Some(*receipt)),
             _ => Err(self.cheated("sent something other than a signed receipt")),
         }
     }

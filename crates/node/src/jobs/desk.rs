@@ -10,6 +10,7 @@ use trefoil_store::{Folder, Scratch};
 use trefoil_wire::tether::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{Party, Sender};
 
+use super::accounts::Accounts;
 use super::job::{Job, LINGER, View};
 use super::suspicion::Suspicion;
 use super::{JobError, JobId, Parcel, Plan, Prepared, Sink};
@@ -41,6 +42,7 @@ struct Orphan {
 }
 
 pub struct Desk {
+    pub(super) accounts: Accounts,
     party: Party,
     scratch: Scratch,
     workers: HashMap<WorkerId, Session>,
@@ -63,6 +65,7 @@ impl Desk {
         let (workers, sessions, suspicion, jobs, orphans, alarms, scheduler, last_ready) = Default::default();
         let (last_tick, last_heartbeat) = (Instant::now(), Instant::now());
         Self {
+            accounts: Accounts::default(),
             party,
             scratch,
             workers,
@@ -273,6 +276,10 @@ impl Desk {
         if let Err(error) = job.count_try(name) {
             return self.close(id, Some(error));
         }
+        if !self.accounts.charge(job.plan.spec.account) {
+            tracing::error!(job = ?id, "ALARM: so many attempts have failed that a party may be guessing at proofs");
+            return self.close(id, Some(JobError::TooLarge("too many of its attempts have failed".into())));
+        }
         job.record(assignment.placement.clone(), AttemptState::Going(Progress::Placed));
         if job.told.insert(session.member.id) {
             session.sender.post(&Command::Job(id, job.parcel.clone()));
@@ -391,6 +398,9 @@ impl Desk {
         let Some(entry) = job.attempts.get(&name) else { return false };
         if let Some(progress) = state.progress() {
             tracing::trace!(job = ?id, task = ?job.plan.outline.task(name.task), ?progress);
+            if progress == Progress::Settled && entry.state.progress() != Some(progress) {
+                self.accounts.refund(job.plan.spec.account);
+            }
             job.record(entry.placement.clone(), state);
             self.report(Report::Progress(id, name, progress));
         } else if let AttemptState::Failed(fault) = state {

@@ -4,7 +4,8 @@
 //! then checked against that plan and passed to the party's workers, and their news goes back to the scheduler.
 //! Outputs come only from this party's own workers, never on the scheduler's word.
 
-mod desk;
+mod accounts;
+pub(crate) mod desk;
 mod job;
 mod parcel;
 mod roster;

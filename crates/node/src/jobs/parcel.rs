@@ -65,6 +65,7 @@ mod tests {
         let (label, graph) = (JobId::default(), c.finish(&[(shape, vec![wire])]));
         let job = Prepared::new(JobSpec {
             label,
+            account: label,
             graph,
             datasets: vec![],
             sink: Sink::Return,

@@ -20,8 +20,13 @@ const RETURN_PATIENCE: Duration = Duration::from_millis(1200);
 const WRITE_PERIOD: Duration = Duration::from_millis(500);
 
 impl Jobs {
+    /// Keeps what the next coordinator must know of workers and tries, for ever.
+    pub(crate) async fn keep_records(&self, term: &Term) {
+        tokio::join!(self.keep_accounts(term), self.keep_roster(term));
+    }
+
     /// Lets jobs be opened once the listed workers are back or late, and then keeps the list true for ever.
-    pub(crate) async fn keep_roster(&self, term: &Term) {
+    async fn keep_roster(&self, term: &Term) {
         let stored = term.catalog().get(KEY).await.ok().flatten();
         let mut listed: BTreeSet<WorkerId> = stored.and_then(|bytes| decode(&bytes)).unwrap_or_default();
         self.await_workers(&listed).await;

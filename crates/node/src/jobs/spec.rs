@@ -14,6 +14,8 @@ pub type JobId = Digest;
 pub struct JobSpec {
     /// Covers the request and the snapshot. The same again after a restart, so that the job carries on.
     pub label: Digest,
+    /// Names what was asked for. Failed tries are counted under it, however often a job is opened for that.
+    pub account: Digest,
     /// What to compute.
     pub graph: Graph,
     /// The stored planes, by the graph's dataset numbers.

@@ -17,7 +17,7 @@ use crate::jobs::{Class, Delivery, JobSpec, Outcome, Sink};
 
 /// The proposer's word to check a batch.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct CheckOrder {
+pub(crate) struct CheckOrder {
     pub(super) wish: Digest,
     pub(super) nonce: u64,
 }
@@ -30,7 +30,7 @@ impl CheckOrder {
 
 /// One party's two shares of the bit. They exist only once the whole check is verified there.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct BitShares {
+pub(crate) struct BitShares {
     lineage: Digest,
     bits: [bool; 2],
 }
@@ -86,8 +86,14 @@ impl Ledger {
         let sizes = sizes_of(&schema, &batch)?;
         let graph = blocking(move || trefoil_ingest::check_graph(&schema, hospital, &sizes)).await?;
         let datasets = batch.datasets.clone();
-        let job =
-            JobSpec { label: order.label(), graph, datasets, sink: Sink::Return, class: Class::Background };
+        let job = JobSpec {
+            label: order.label(),
+            account: order.wish,
+            graph,
+            datasets,
+            sink: Sink::Return,
+            class: Class::Background,
+        };
         let outcome = self.parts.jobs.run(job).await?;
         BitShares::of(&outcome).ok_or_else(|| Failure::Unavailable("a batch's check gave no bit".into()))
     }

@@ -207,7 +207,7 @@ impl Visit {
 }
 
 /// A batch's sizes, if its datasets are just what the schema makes of its padded row counts.
-pub(super) fn sizes_of(schema: &Schema, batch: &Batch) -> Result<Sizes, Failure> {
+pub(crate) fn sizes_of(schema: &Schema, batch: &Batch) -> Result<Sizes, Failure> {
     let sizes = trefoil_ingest::batch_sizes(schema, &batch.table_rows);
     let sizes = sizes.map_err(|error| Failure::Refused(error.to_string()))?;
     let expected = schema.families.iter().zip(&sizes.families).map(|(family, extent)| {

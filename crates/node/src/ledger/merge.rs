@@ -18,9 +18,9 @@ use crate::jobs::{Class, Delivery, JobSpec, Outcome, Sink};
 
 /// The proposer's word to make a snapshot. It names the wishes, but cannot make any up.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct MergeOrder {
-    pub(super) parent: Position,
-    pub(super) wishes: Vec<Digest>,
+pub(crate) struct MergeOrder {
+    pub(crate) parent: Position,
+    pub(crate) wishes: Vec<Digest>,
     pub(super) time_s: u64,
     pub(super) nonce: u64,
 }
@@ -39,9 +39,9 @@ impl MergeOrder {
 }
 
 /// For each new timeline and each of its chunks, the commitments to one party's two shares.
-pub(super) type OwnCommitments = Vec<Vec<[Commitment; 2]>>;
+pub(crate) type OwnCommitments = Vec<Vec<[Commitment; 2]>>;
 /// Likewise, to all three shares.
-pub(super) type AllCommitments = Vec<Vec<[Commitment; 3]>>;
+pub(crate) type AllCommitments = Vec<Vec<[Commitment; 3]>>;
 
 /// A merge that has ended here: a snapshot that lacks only the commitments to the third shares.
 pub(super) struct Draft {
@@ -107,7 +107,14 @@ impl Ledger {
             timelines[family] = Dataset { folder: order.folder(), size, chunks: Vec::new() };
         }
         let (graph, sink) = (merge.graph, Sink::Store(order.folder()));
-        let job = JobSpec { label: order.label(), graph, datasets, sink, class: Class::Background };
+        let job = JobSpec {
+            label: order.label(),
+            account: order.parent.digest,
+            graph,
+            datasets,
+            sink,
+            class: Class::Background,
+        };
         let own = if merge.families.is_empty() {
             Vec::new()
         } else {

@@ -11,20 +11,20 @@
 //! party works each step out from what the hospital itself sent it. Meanwhile `mend` makes good what
 //! the disks lose, and `collect` deletes what has been replaced, unless it is `kept`.
 
-mod check;
+pub(crate) mod check;
 mod collect;
-mod hospital;
+pub(crate) mod hospital;
 mod intake;
 mod kept;
 mod mend;
-mod merge;
-mod parties;
+pub(crate) mod merge;
+pub(crate) mod parties;
 mod pins;
-mod proposer;
+pub(crate) mod proposer;
 mod running;
-mod sync;
+pub(crate) mod sync;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -99,7 +99,7 @@ impl Ledger {
     /// Reads what the catalog has. Nothing is signed or answered until [`Ledger::run`] has caught up.
     pub async fn open(parts: Parts) -> Result<Arc<Self>, StoreError> {
         let party = parts.endpoint.party();
-        let keys = parts.endpoint.network().parties.each_ref().map(|party| party.signing_key);
+        let keys = parts.endpoint.network().parties.each_ref().map(|party| party.signing_keys());
         Ok(Arc::new(Self {
             party,
             parties: Parties::new(&parts.endpoint),

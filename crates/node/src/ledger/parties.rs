@@ -24,7 +24,7 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(120);
 /// Each may be repeated. Those that take long answer `None` until they are done. A `round` changes
 /// when the work is to be tried again.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) enum Request {
+pub(crate) enum Request {
     /// The log's entries after this number.
     Log(u64),
     /// Part of an object that both parties hold.

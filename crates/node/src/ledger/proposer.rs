@@ -250,7 +250,7 @@ fn is_more_to_come(wishes: &Wishes) -> bool {
 }
 
 /// All the commitments, if the two holders of each share agree.
-pub(super) fn assemble(own: &[OwnCommitments; PARTIES]) -> Option<AllCommitments> {
+pub(crate) fn assemble(own: &[OwnCommitments; PARTIES]) -> Option<AllCommitments> {
     let side = |party: usize, which: usize| -> Vec<Vec<_>> {
         own[party].iter().map(|chunks| chunks.iter().map(|pair| pair[which]).collect()).collect()
     };

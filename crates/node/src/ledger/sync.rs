@@ -17,7 +17,7 @@ use super::{Ledger, POLL, RETRY_PAUSE};
 
 /// Where a party's log stands.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Standing {
+pub(crate) struct Standing {
     excerpt: Excerpt,
     oldest_in_use: u64,
     /// The snapshots that it holds for researchers.

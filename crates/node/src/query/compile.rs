@@ -21,15 +21,19 @@ impl Queries {
         query: &Query,
         snapshot: &Pinned,
     ) -> Result<(Prepared, ResultLayout), Refusal> {
-        let turn = self.compilers.clone().acquire_owned().await;
+        let turn = self.compilers.take(&query.researcher).await;
         let (schema, policy, sql) = (self.schema.clone(), self.policy, query.request.sql.clone());
         let (sizes, datasets) = (snapshot.sizes.clone(), snapshot.timelines.clone());
         let label = Digest::of("trefoil query on a snapshot", &(query.label, snapshot.position));
+        let account = Digest::of("trefoil query's tries", &(&query.researcher, query.request.series()));
         let class = Class::Query(query.researcher.clone());
         let compile = move || {
             let _turn = turn;
             let Plan { graph, result: layout, .. } = plan(&schema, &sizes, &sql, policy)?;
-            Ok((Prepared::new(JobSpec { label, graph, datasets, sink: Sink::Return, class }), layout))
+            Ok((
+                Prepared::new(JobSpec { label, account, graph, datasets, sink: Sink::Return, class }),
+                layout,
+            ))
         };
 
         let (done, compiled) = oneshot::channel();

@@ -36,6 +36,11 @@ pub enum Reading {
 }
 
 impl Request {
+    /// The second half of the nonce. A client that has to send its query afresh keeps it, so that all tries count.
+    pub fn series(&self) -> &[u8] {
+        &self.nonce.0[16..]
+    }
+
     /// The researcher's signature, which a party can show to others.
     pub fn sign(&self, key: &PrivateKey) -> Signature {
         key.sign(SIGNING_CONTEXT, &trefoil_store::encode(self))

@@ -5,13 +5,14 @@ mod detached;
 mod errands;
 mod explain;
 mod messages;
+mod turns;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, Semaphore, watch};
+use tokio::sync::{OnceCell, watch};
 use tokio_util::task::AbortOnDropHandle;
 use trefoil_schema::Schema;
 use trefoil_store::upload::Failure;
@@ -45,8 +46,7 @@ pub(crate) struct Queries {
     detached: Detached,
     schema: Arc<Schema>,
     policy: Policy,
-    /// Bounds the threads and the memory of compiling.
-    compilers: Arc<Semaphore>,
+    compilers: turns::Turns,
     by_label: Mutex<HashMap<Digest, Weak<Query>>>,
 }
 
@@ -90,7 +90,7 @@ impl Queries {
         schema: Arc<Schema>,
         policy: Policy,
     ) -> Arc<Self> {
-        let compilers = Arc::new(Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from)));
+        let compilers = turns::Turns::new(std::thread::available_parallelism().map_or(1, usize::from));
         Arc::new(Self {
             jobs,
             ledger,

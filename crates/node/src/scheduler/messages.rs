@@ -16,6 +16,14 @@ pub struct AttemptName {
     pub serial: u64,
 }
 
+impl AttemptName {
+    /// What its messages on the mesh go by.
+    pub fn tag(self, job: JobId) -> mesh::Tag {
+        let digest = trefoil_store::Digest::of("trefoil line", &(job, self));
+        *digest.0.first_chunk().expect("a digest is longer than a tag")
+    }
+}
+
 /// An attempt: who runs it, and on which earlier attempts' outputs. Those need not exist yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {

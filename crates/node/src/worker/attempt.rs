@@ -196,8 +196,7 @@ impl Run<'_> {
 
     fn connect(&self, working_bytes: u64) -> Result<Arc<MeshLink>, Fault> {
         let Attempt { job, placement, .. } = &**self.attempt;
-        let tag = Digest::of("trefoil line", &(job, placement.name)).0;
-        let tag = *tag.first_chunk().expect("a digest is longer than a tag");
+        let tag = placement.name.tag(*job);
         // A peer's gates can be two rounds ahead, and a round's messages are smaller than its operands.
         let line = self.worker.mesh.open(tag, placement.workers, 2 * working_bytes as usize);
         let party = Party::ALL[self.worker.endpoint.party()];

@@ -67,6 +67,7 @@ impl Estimates {
 
     /// The rows of a join, after whether it is a product: those wait until nothing else is left.
     fn join_rows(&self, block: &Block, left: usize, right: usize) -> (bool, u128) {
+        trefoil_budget::spend(block.leaves.len());
         let (shared, sides) = (block.shared(left, right), [&block.leaves[left], &block.leaves[right]]);
         let [a, b] = sides.map(|side| self.rows(side).max(1));
         if sides[1].is_unique_on(&shared.iter().map(|pair| pair.1).collect()) {

@@ -4,6 +4,9 @@ use std::collections::BTreeMap;
 
 use super::{Aggregate, ColumnId, ColumnIds, ColumnSet, Constant, Scalar, WindowFunction};
 
+/// What a look at one node is charged. Every pass over a tree takes these looks, so each pass is bounded.
+const NODE_STEPS: usize = 4;
+
 /// A bag of rows. Columns are named by id, so their order means nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Rel {
@@ -126,6 +129,7 @@ impl Rel {
 
     /// The output columns.
     pub fn columns(&self) -> ColumnSet {
+        trefoil_budget::spend(NODE_STEPS);
         let mut columns = match self {
             Rel::Scan { .. } | Rel::Values { .. } | Rel::UnionAll { .. } => ColumnSet::new(),
             Rel::Project { columns, .. } => return columns.iter().map(|(id, _)| *id).collect(),
@@ -144,6 +148,7 @@ impl Rel {
 
     /// The columns that this node itself makes.
     pub fn columns_made(&self) -> Vec<ColumnId> {
+        trefoil_budget::spend(NODE_STEPS);
         fn ids<T>(pairs: &[(ColumnId, T)]) -> Vec<ColumnId> {
             pairs.iter().map(|(id, _)| *id).collect()
         }
@@ -216,6 +221,7 @@ impl Rel {
 
     /// The relations that this node reads.
     pub fn inputs(&self) -> Vec<&Rel> {
+        trefoil_budget::spend(NODE_STEPS);
         match self {
             Rel::Scan { .. } | Rel::Values { .. } => Vec::new(),
             Rel::Filter { input, .. }
@@ -230,6 +236,7 @@ impl Rel {
 
     /// The same node with `change` applied to each of its inputs.
     pub fn map_inputs(mut self, change: &mut dyn FnMut(Rel) -> Rel) -> Rel {
+        trefoil_budget::spend(NODE_STEPS);
         let inputs: Vec<&mut Rel> = match &mut self {
             Rel::Scan { .. } | Rel::Values { .. } => Vec::new(),
             Rel::Filter { input, .. }

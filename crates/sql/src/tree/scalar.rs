@@ -272,6 +272,7 @@ impl Scalar {
 
     /// The operands, from left to right.
     pub fn children(&self) -> Vec<&Scalar> {
+        trefoil_budget::spend(1);
         match self {
             Scalar::Column(_) | Scalar::Literal(..) => Vec::new(),
             Scalar::Not(x) | Scalar::IsNull(x) | Scalar::InList(x, _) | Scalar::Like(x, _) => vec![x],
@@ -286,6 +287,7 @@ impl Scalar {
 
     /// The same node with `change` applied to each operand.
     pub fn map_children(self, change: &mut dyn FnMut(Scalar) -> Scalar) -> Scalar {
+        trefoil_budget::spend(1);
         let mut boxed = |x: Box<Scalar>| Box::new(change(*x));
         match self {
             Scalar::Column(_) | Scalar::Literal(..) => self,

@@ -98,5 +98,8 @@ fn describe(charter: &Charter) {
             String::from(party.signing_key),
             party.coordinators.join(", ")
         );
+        if !party.earlier_roots.is_empty() {
+            println!("             its earlier root is still believed");
+        }
     }
 }

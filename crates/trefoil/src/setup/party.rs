@@ -23,6 +23,11 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 pub enum Command {
     /// Make a party's keys, and the public file that describes it
     Init(Init),
+    /// Take the roots that have been replaced out of a party's public file
+    Retire {
+        /// The public file, which is changed in place
+        file: PathBuf,
+    },
     /// Make a coordinator's settings, with a fresh key and certificate
     Coordinator(Coordinator),
     /// Make a worker's settings, with a fresh key and certificate
@@ -43,6 +48,9 @@ pub struct Init {
     coordinators: Vec<String>,
     #[command(flatten)]
     keys: KeysOption,
+    /// The party's present public file, if these keys are to replace its present ones. Those stay good meanwhile
+    #[arg(long, value_name = "FILE")]
+    replaces: Option<PathBuf>,
     /// The public file to write, for `trefoil network draft`
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -158,7 +166,8 @@ impl Keys {
     /// Checks that a network has this party, with its own keys and in its own place.
     pub fn find_self_in(&self, network: &Network) -> Result<(), Failure> {
         let (party, listed) = (self.party(), &network.parties[self.party()]);
-        if listed.root != self.root || listed.signing_key != self.signing_key.public() {
+        if !listed.roots().contains(&self.root) || !listed.signing_keys().contains(&self.signing_key.public())
+        {
             return Err(Failure::bad_input(format!(
                 "party {party} of that network file has other keys than these"
             )));
@@ -199,14 +208,20 @@ pub fn run(command: Command) -> Result<(), Failure> {
                 Duty::Worker(WorkerConfig { host, gate_port, fetch_port, cores: cores.into(), memory_mib });
             configure(node, Role::Worker, duty)
         }
+        Command::Retire { file } => {
+            files::write_toml(&file, &PartyInfo { earlier_roots: Vec::new(), ..files::read_toml(&file)? })
+        }
         Command::Certify(arguments) => certify(arguments),
         Command::Revoke(Revoke { revoked, key }) => revoke(&revoked, key),
     }
 }
 
-fn init(Init { party, coordinators, keys, out }: Init) -> Result<(), Failure> {
+fn init(Init { party, coordinators, keys, replaces, out }: Init) -> Result<(), Failure> {
     let (authority, signing_key) = (Authority::generate(party.into()), PrivateKey::generate());
-    let public = PartyInfo { root: authority.root()?, signing_key: signing_key.public(), coordinators };
+    let mut public = PartyInfo::new(authority.root()?, signing_key.public(), coordinators);
+    if let Some(earlier) = replaces.as_deref().map(files::read_toml::<PartyInfo>).transpose()? {
+        (public.earlier_roots, public.earlier_signing_keys) = (earlier.roots(), earlier.signing_keys());
+    }
     write_new(&keys.path, &Keys { signing_key, root: public.root.clone(), authority })?;
     files::write_toml(&out, &public)
 }

@@ -9,6 +9,8 @@
 //! random mark, and a line hears only one line of each peer. Otherwise an honest party's late "accept" from one
 //! attempt would pass for its verdict on another.
 
+#[cfg(any(test, feature = "testing"))]
+pub(crate) mod fuzzing;
 mod inbox;
 mod pool;
 mod reader;
@@ -160,18 +162,19 @@ struct Greeting {
 }
 
 /// What comes before each message.
-struct Header {
-    tag: Tag,
-    mark: Mark,
-    lane: u8,
-    number: u32,
-    len: u32,
+#[derive(Clone)]
+pub(crate) struct Header {
+    pub tag: Tag,
+    pub mark: Mark,
+    pub lane: u8,
+    pub number: u32,
+    pub len: u32,
 }
 
 impl Header {
-    const BYTES: usize = 33;
+    pub const BYTES: usize = 33;
 
-    fn to_bytes(&self) -> [u8; Self::BYTES] {
+    pub fn to_bytes(&self) -> [u8; Self::BYTES] {
         let mut bytes = [0; Self::BYTES];
         bytes[..16].copy_from_slice(&self.tag);
         bytes[16..24].copy_from_slice(&self.mark);
@@ -181,7 +184,7 @@ impl Header {
         bytes
     }
 
-    fn parse(bytes: [u8; Self::BYTES]) -> Result<Self, WireError> {
+    pub fn parse(bytes: [u8; Self::BYTES]) -> Result<Self, WireError> {
         let [tag @ .., m0, m1, m2, m3, m4, m5, m6, m7, lane, n0, n1, n2, n3, l0, l1, l2, l3] = bytes;
         let (number, len) = (u32::from_le_bytes([n0, n1, n2, n3]), u32::from_le_bytes([l0, l1, l2, l3]));
         if usize::from(lane) >= LANES || len as usize > MAX_MESSAGE_BYTES {

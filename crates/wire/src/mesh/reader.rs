@@ -1,8 +1,8 @@
 //! The threads that take messages off incoming connections.
 
 use std::io::{self, BufRead, BufReader, Read};
-use std::net::{TcpListener, TcpStream};
-use std::sync::{Arc, Weak};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::Weak;
 use std::thread;
 use std::time::Duration;
 
@@ -12,11 +12,10 @@ use trefoil_bits::Assembly;
 
 use super::inbox::{Inboxes, Message};
 use super::{BACKGROUND_NICENESS, Greeting, Header, lower_priority};
+use crate::crowd::Lobby;
 use crate::endpoint::{self, HANDSHAKE_TIMEOUT, VERSION};
 use crate::{Endpoint, Peer, Role, WireError, tls};
 
-/// The most connections, each a thread, that have yet to show a certificate.
-const MAX_HANDSHAKES: usize = 1024;
 /// rustls reads 4 KiB at a time, which would be a system call each.
 const READ_BYTES: usize = 128 << 10;
 /// A message of this length goes straight to memory, where its planes can stay.
@@ -24,19 +23,21 @@ const LONG_BYTES: usize = 4 << 10;
 
 /// Starts a thread that accepts connections for as long as `inboxes` lives.
 pub(super) fn accept(endpoint: Endpoint, listener: TcpListener, inboxes: Weak<Inboxes>) -> io::Result<()> {
-    let handshakes = Arc::new(());
+    let lobby = Lobby::default();
     let accept = move || {
         for socket in listener.incoming().take_while(|_| inboxes.strong_count() > 0) {
-            let Some(socket) = socket.ok().filter(|_| Arc::strong_count(&handshakes) <= MAX_HANDSHAKES)
-            else {
+            let Ok((handle, socket)) = socket.and_then(|socket| Ok((socket.try_clone()?, socket))) else {
+                // Most likely there are no file descriptors left.
                 thread::sleep(Duration::from_millis(10));
                 continue;
             };
-            let (endpoint, inboxes, handshake) = (endpoint.clone(), inboxes.clone(), handshakes.clone());
+            let Ok(from) = socket.peer_addr() else { continue };
+            let seat = lobby.enter(from.ip(), move || _ = handle.shutdown(Shutdown::Both));
+            let (endpoint, inboxes) = (endpoint.clone(), inboxes.clone());
             // If no thread can be had the connection is dropped, and the peer's attempt fails.
             _ = thread::Builder::new().name("gate reader".into()).spawn(move || {
                 let greeted = Reader::greet(&endpoint, socket);
-                drop(handshake);
+                drop(seat);
                 match greeted {
                     Ok((reader, peer, greeting)) => reader.run(&endpoint, &peer, &greeting, &inboxes),
                     Err(error) if error.is_transient() => tracing::debug!(%error, "a gate connection failed"),

@@ -81,3 +81,26 @@ async fn a_party_counts_tries_itself() {
     let view = views[1].wait_for(|view| view.ended.is_some()).await.unwrap();
     assert!(matches!(&view.ended, Some(Err(JobError::Unavailable(why))) if why.contains("too often")));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tries_count_on_when_a_job_is_opened_again_under_another_name() {
+    let (cheat, job, _views) = puppeteer().await;
+    let (jobs, first) = (&cheat.rig.jobs[&1], prepare(&cheat.rig, false, 0));
+    let account = first.plan.spec.account;
+    (1..trefoil_mpc::MAX_ATTEMPTS).for_each(|_| assert!(jobs.desk.lock().accounts.charge(account)));
+    let again = cheat.rig.spec(&gathered_products(false), 1, Class::Query("ada".into()));
+    let again = Prepared::new(JobSpec { account, ..again });
+    let mut view = jobs.open(&again).await.unwrap();
+    for job in [job, again.id] {
+        let placement = Placement {
+            name: name(0, 0),
+            workers: cheat.workers,
+            inputs: vec![],
+            checkpoint: false,
+            cached: false,
+        };
+        cheat.order(1, Order::Place(job, placement));
+    }
+    let view = view.wait_for(|view| view.ended.is_some()).await.unwrap();
+    assert!(matches!(&view.ended, Some(Err(JobError::TooLarge(why))) if why.contains("too many")));
+}

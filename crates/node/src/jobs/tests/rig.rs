@@ -113,7 +113,7 @@ impl Rig {
 
     pub fn spec(&self, graph: &Graph, label: u8, class: Class) -> JobSpec {
         let (label, datasets) = (Digest([label; 32]), vec![self.dataset.clone()]);
-        JobSpec { label, graph: graph.clone(), datasets, sink: Sink::Return, class }
+        JobSpec { label, account: label, graph: graph.clone(), datasets, sink: Sink::Return, class }
     }
 
     /// Checks that the three parties' outcomes belong together, and add up to what plain bits give.

@@ -9,13 +9,14 @@ use trefoil_bits::Plane;
 use trefoil_client::upload::{Acknowledgment, Failure, Workspace, upload};
 use trefoil_schema::Schema;
 use trefoil_store::{Dataset, Entry, Folder, Shares, Snapshot, catalog, decode};
-use trefoil_wire::{PARTIES, Party, Policy, Profile, Role};
+use trefoil_wire::{Network, PARTIES, Party, Policy, Profile, Role};
 
+use crate::Config;
 use crate::dev::DevNetwork;
 use crate::testing::{Node, eventually};
 
 pub const HOSPITALS: u32 = 4;
-const SCHEMA: &str = "
+pub const SCHEMA: &str = "
     CREATE TABLE visits (person INT NOT NULL CHECK (person BETWEEN 0 AND 1000), hospital_id INT NOT NULL);
     CREATE INDEX ON visits (person);
     CREATE TABLE notes (note INT NOT NULL CHECK (note BETWEEN 0 AND 1000));";
@@ -23,6 +24,8 @@ const SCHEMA: &str = "
 pub struct Cluster {
     nodes: parking_lot::Mutex<BTreeMap<(Party, &'static str), Node>>,
     pub keys: DevNetwork,
+    /// The network as the nodes are told it.
+    pub network: Network,
     pub schema: Schema,
     pub hospitals: BTreeMap<u32, Profile>,
     folder: TempDir,
@@ -30,12 +33,16 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start() -> Self {
-        let keys = DevNetwork::generate(SCHEMA.into(), HOSPITALS, Policy::Open, 2).unwrap();
-        let hospitals = (1..=HOSPITALS).map(|k| (k, keys.profile(Role::Hospital(k)).unwrap())).collect();
-        let (schema, folder) = (Schema::parse(SCHEMA, HOSPITALS).unwrap(), TempDir::new().unwrap());
-        let cluster = Self { nodes: Default::default(), keys, schema, hospitals, folder };
+        let cluster = Self::stopped(SCHEMA, Policy::Open);
         (0..PARTIES).for_each(|party| cluster.start_party(party));
         cluster
+    }
+
+    pub fn stopped(ddl: &str, policy: Policy) -> Self {
+        let keys = DevNetwork::generate(ddl.into(), HOSPITALS, policy, 2).unwrap();
+        let hospitals = (1..=HOSPITALS).map(|k| (k, keys.profile(Role::Hospital(k)).unwrap())).collect();
+        let (schema, folder) = (Schema::parse(ddl, HOSPITALS).unwrap(), TempDir::new().unwrap());
+        Self { nodes: Default::default(), network: keys.network.clone(), keys, schema, hospitals, folder }
     }
 
     pub fn start_party(&self, party: Party) {
@@ -48,7 +55,8 @@ impl Cluster {
             "worker" => self.keys.worker(party, 2, 256, &self.path(party, "")),
             _ => self.keys.coordinator(party, usize::from(role == "standby"), &self.path(party, "")),
         };
-        self.nodes.lock().insert((party, role), Node::start(config.unwrap()));
+        let config = Config { network: self.network.clone(), ..config.unwrap() };
+        self.nodes.lock().insert((party, role), Node::start(config));
     }
 
     pub fn kill_node(&self, party: Party, role: &'static str) {
@@ -74,22 +82,38 @@ impl Cluster {
 
     /// Uploads a visit and a note for each of `people`.
     pub async fn upload(&self, hospital: u32, name: &str, people: &[u64]) -> Result<Acknowledgment, Failure> {
+        self.upload_tables(hospital, name, [people; 2]).await
+    }
+
+    /// Uploads these visits and these notes.
+    pub async fn upload_tables(
+        &self,
+        hospital: u32,
+        name: &str,
+        [visits, notes]: [&[u64]; 2],
+    ) -> Result<Acknowledgment, Failure> {
         let folder = TempDir::new().unwrap();
-        let file = |table: &str, header: &str, suffix: String| {
+        let file = |table: &str, header: &str, people: &[u64], suffix: String| {
             let rows: String = people.iter().map(|person| format!("{person}{suffix}\n")).collect();
             fs::write(folder.path().join(format!("{table}.csv")), format!("{header}\n{rows}")).unwrap();
             (table.to_owned(), folder.path().join(format!("{table}.csv")))
         };
-        let files =
-            [file("visits", "person,hospital_id", format!(",{hospital}")), file("notes", "note", "".into())];
+        let files = [
+            file("visits", "person,hospital_id", visits, format!(",{hospital}")),
+            file("notes", "note", notes, "".into()),
+        ];
         upload(&self.hospitals[&hospital], name, &files, &Workspace::new(self.work_folder()), drop).await
     }
 
     /// The newest snapshot in a party's catalog.
     pub async fn newest(&self, party: Party) -> Snapshot {
+        self.log(party).await.pop().expect("the log is empty")
+    }
+
+    pub async fn log(&self, party: Party) -> Vec<Snapshot> {
         let catalog = catalog::open(self.path(party, "catalog").to_str().unwrap()).await.unwrap();
-        let (_, bytes) = catalog.list("log/").await.unwrap().pop().expect("the log is empty");
-        Snapshot::clone(&decode::<Entry>(&bytes).unwrap().snapshot)
+        let entries = catalog.list("log/").await.unwrap();
+        entries.iter().map(|(_, bytes)| Snapshot::clone(&decode::<Entry>(bytes).unwrap().snapshot)).collect()
     }
 
     /// Checks that all three parties have one newest snapshot, hold all of it, and that it has just `people`.
@@ -102,7 +126,8 @@ impl Cluster {
         assert_eq!(notes, people);
     }
 
-    async fn first_column(&self, table: usize, timeline: &Dataset) -> Vec<u64> {
+    /// From the disks, on which both copies of each share must be sound.
+    pub async fn first_column(&self, table: usize, timeline: &Dataset) -> Vec<u64> {
         let layout = self.schema.table_layout(table);
         let wanted: Vec<usize> = layout.columns[0].value.clone().chain([layout.tag]).collect();
         let mut values = Vec::new();

@@ -1,6 +1,6 @@
 //! The ledger of three real parties, under honest and cheating callers and failing disks.
 
-mod cluster;
+pub mod cluster;
 mod results;
 
 use std::fs;
@@ -106,8 +106,11 @@ async fn a_late_reader_of_a_replaced_timeline_raises_no_alarm() {
 #[tokio::test]
 async fn a_cheating_hospital_is_refused_alone() {
     let cluster = Cluster::start();
-    let (as_itself, as_another, honest) =
-        tokio::join!(send_ones(&cluster, 1, 1), send_ones(&cluster, 1, 2), cluster.upload(2, "x", &[9]));
+    let (as_itself, as_another, honest) = tokio::join!(
+        send_ones(&cluster, 1, 1, 0),
+        send_ones(&cluster, 1, 2, 0),
+        cluster.upload(2, "x", &[9])
+    );
     assert!(matches!(as_itself, Failure::Refused(why) if why.contains("breaks the schema's rules")));
     assert!(matches!(as_another, Failure::Refused(why) if why.contains("only as itself")));
     honest.unwrap();
@@ -117,8 +120,8 @@ async fn a_cheating_hospital_is_refused_alone() {
 }
 
 /// Uploads well-formed shares of a batch in which every bit is set, and returns how that ends.
-async fn send_ones(cluster: &Cluster, sender: u32, hospital: u32) -> Failure {
-    let (name, nonce) = (BatchName { hospital, name: "x".into() }, Digest::default());
+pub async fn send_ones(cluster: &Cluster, sender: u32, hospital: u32, name: u64) -> Failure {
+    let (name, nonce) = (BatchName { hospital, name: name.to_string() }, Digest::default());
     let sizes = trefoil_ingest::batch_sizes(&cluster.schema, &[16, 16]).unwrap();
     let (mut objects, mut datasets) = (Vec::new(), Vec::new());
     for (family, extent) in cluster.schema.families.iter().zip(&sizes.families) {
@@ -144,8 +147,8 @@ async fn send_ones(cluster: &Cluster, sender: u32, hospital: u32) -> Failure {
             let Ok(reply) = client.call(&submit, LONG).await else { continue };
             let Reply::Missing(missing) = reply? else { continue };
             for object in missing {
-                let bytes =
-                    objects.iter().find(|it| it.commitment() == object.commitment).unwrap().bytes().clone();
+                let found = objects.iter().find(|it| it.commitment() == object.commitment);
+                let bytes = found.map(|it| it.bytes().clone()).unwrap_or_default();
                 client
                     .call(&upload::Request::Put(Part { object, offset: 0, bytes, last: true }), LONG)
                     .await??;

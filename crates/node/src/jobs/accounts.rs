@@ -1,0 +1,95 @@
+//! The attempts that did not settle, counted across all the jobs that are opened for one purpose.
+//!
+//! A cheat who sees that its proof will fail can pose as a crash, and can then have the job opened again under
+//! another name. But each such try is an attempt that never settles here. So at most 2^18 of them are allowed for one
+//! query, one batch's check or one snapshot, however many jobs that takes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use trefoil_store::catalog::Term;
+use trefoil_store::{Digest, decode, encode};
+
+use super::Jobs;
+use crate::audit::{DAY_S, now_s};
+
+const KEY: &str = "tries";
+const WRITE_PERIOD: Duration = Duration::from_secs(1);
+/// Accounts are written down rounded up to a multiple of this, once they have reached it. Few ever do.
+const STEP: u64 = 1 << 12;
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Account {
+    unsettled: u64,
+    last_try_s: u64,
+}
+
+#[derive(Default)]
+pub struct Accounts(BTreeMap<Digest, Account>);
+
+impl Accounts {
+    /// Counts an attempt that is about to start. Returns whether it may.
+    pub fn charge(&mut self, account: Digest) -> bool {
+        let account = self.0.entry(account).or_default();
+        let has_room = account.unsettled < trefoil_mpc::MAX_ATTEMPTS;
+        if has_room {
+            *account = Account { unsettled: account.unsettled + 1, last_try_s: now_s() };
+        }
+        has_room
+    }
+
+    /// An attempt has settled, so it was no failed try.
+    pub fn refund(&mut self, account: Digest) {
+        self.0.entry(account).and_modify(|account| account.unsettled = account.unsettled.saturating_sub(1));
+    }
+
+    /// Forgets what has not been tried for a day, so that a store which was broken bars no merge for ever.
+    /// Returns what must outlast this coordinator.
+    fn review(&mut self, now_s: u64) -> BTreeMap<Digest, u64> {
+        self.0.retain(|_, account| account.unsettled > 0 && account.last_try_s + DAY_S > now_s);
+        let large = self.0.iter().filter(|(_, account)| account.unsettled >= STEP);
+        large.map(|(&name, account)| (name, account.unsettled.next_multiple_of(STEP))).collect()
+    }
+
+    fn resume(&mut self, written: &BTreeMap<Digest, u64>) {
+        self.0.extend(
+            written.iter().map(|(&name, &unsettled)| (name, Account { unsettled, last_try_s: now_s() })),
+        );
+    }
+}
+
+impl Jobs {
+    /// Takes over the last coordinator's accounts, and then keeps the catalog's copy true for ever.
+    pub(super) async fn keep_accounts(&self, term: &Term) {
+        let stored = term.catalog().get(KEY).await.ok().flatten();
+        let mut written = stored.and_then(|bytes| decode(&bytes)).unwrap_or_default();
+        self.desk.lock().accounts.resume(&written);
+        loop {
+            let large = self.desk.lock().accounts.review(now_s());
+            if large != written && term.write(&[(KEY, Some(&encode(&large)))]).await.is_ok() {
+                written = large;
+            }
+            tokio::time::sleep(WRITE_PERIOD).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_failed_tries_count_and_they_outlast_a_coordinator_but_not_a_day() {
+        let (mut accounts, [honest, cheated]) = (Accounts::default(), [1, 2].map(|byte| Digest([byte; 32])));
+        for _ in 0..trefoil_mpc::MAX_ATTEMPTS {
+            assert!(accounts.charge(honest) && accounts.charge(cheated));
+            accounts.refund(honest);
+        }
+        let mut successor = Accounts::default();
+        successor.resume(&accounts.review(now_s()));
+        assert!(successor.charge(honest) && !successor.charge(cheated));
+        successor.review(now_s() + DAY_S);
+        assert!(successor.charge(cheated));
+    }
+}

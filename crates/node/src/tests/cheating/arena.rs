@@ -1,0 +1,169 @@
+//! A network in which trials are run one after another, and what it must hold after each.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trefoil_client::errands::Errands;
+use trefoil_client::query::{self, Answer, QueryError};
+use trefoil_client::upload::withdraw;
+use trefoil_schema::Datum;
+use trefoil_store::upload::Failure;
+use trefoil_store::{ObjectId, Snapshot};
+use trefoil_wire::{PARTIES, Party, Policy};
+
+use crate::ledger::tests::cluster::SCHEMA;
+use crate::ledger::tests::send_ones;
+use crate::tests::tapped::Tapped;
+
+/// Enough visits for two chunks, so that there are tasks to mix, skip and repeat; and few, for quick trials.
+pub const MANY_VISITS: u64 = 17_000;
+pub const FEW_VISITS: u64 = 40;
+/// A batch that is never withdrawn, and whose raw shares are lost and mended.
+const SMALL: &str = "small";
+
+/// What the clients do in a trial.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Errand {
+    Query,
+    /// The result is stored, and fetched later.
+    DetachedQuery,
+    Upload,
+    /// By a hospital that is on the cheat's side.
+    BadUpload,
+    Withdrawal,
+    /// The cheat borrows one object, and lends another.
+    Repair,
+}
+
+pub struct Arena {
+    pub network: Tapped,
+    pub newest: Snapshot,
+    /// The visits and the notes of every honest batch that was ever sent.
+    sent: BTreeMap<String, [Vec<u64>; 2]>,
+    /// Those that were acknowledged, and that nobody has asked to withdraw.
+    kept: BTreeSet<String>,
+    withdrawn: BTreeSet<String>,
+    /// The three shares of the small batch.
+    pub raw: Vec<ObjectId>,
+}
+
+impl Arena {
+    pub async fn open(visits: u64) -> Self {
+        let network = Tapped::start(SCHEMA, Policy::Open).await;
+        let (newest, sent, kept, withdrawn, raw) = Default::default();
+        let mut arena = Self { network, newest, sent, kept, withdrawn, raw };
+        arena.upload("large", [(0..visits).map(|row| row * row % 997).collect(), vec![]]).await.unwrap();
+        arena.upload(SMALL, [vec![], vec![7]]).await.unwrap();
+        arena.newest = arena.network.cluster.newest(0).await;
+        arena.raw =
+            (0..PARTIES).map(|share| arena.newest.change.added[0].datasets[1].object(0, share)).collect();
+        arena
+    }
+
+    async fn upload(&mut self, name: &str, rows: [Vec<u64>; 2]) -> Result<(), Failure> {
+        self.sent.insert(name.into(), rows.clone());
+        self.network.cluster.upload_tables(1, name, [&rows[0], &rows[1]]).await?;
+        self.kept.insert(name.into());
+        Ok(())
+    }
+
+    pub fn batches(&self) -> usize {
+        self.sent.len()
+    }
+
+    /// What has to be done, with no cheating, before `errand`.
+    pub async fn prepare(&mut self, errand: Errand, cheat: Party, number: u64) {
+        if errand == Errand::Withdrawal {
+            self.upload(&format!("taken-{number}"), [vec![], vec![number % 1000]]).await.unwrap();
+            self.newest = self.network.cluster.newest(0).await;
+        }
+        if errand == Errand::Repair {
+            let (next, cluster) = ((cheat + 1) % PARTIES, &self.network.cluster);
+            for (party, share) in [(cheat, cheat), (next, next)] {
+                _ = std::fs::remove_file(cluster.path(party, &format!("store/{}", self.raw[share])));
+            }
+        }
+    }
+
+    /// A query, and its right answer.
+    pub fn question(&self, number: u64) -> (String, Vec<Vec<Datum>>) {
+        let least = number % 800;
+        let visits = self.kept.iter().flat_map(|name| &self.sent[name][0]).filter(|&&person| person > least);
+        let (count, sum) = visits.fold((0, 0), |(count, sum), &person| (count + 1, sum + person as i64));
+        let sql = format!("SELECT COUNT(*), SUM(person) FROM visits WHERE person > {least} -- {number}");
+        (sql, vec![vec![Datum::Integer(count), Datum::Integer(sum)]])
+    }
+
+    async fn ask(&self, sql: &str, detached: bool) -> Result<Answer, QueryError> {
+        let researcher = &self.network.researcher;
+        if !detached {
+            return query::run(researcher, sql, None, drop).await;
+        }
+        let (ticket, errands) = (query::detach(researcher, sql, None).await?, Errands::new(researcher)?);
+        let answer = errands.fetch(ticket, drop).await;
+        _ = errands.discard(ticket).await;
+        answer
+    }
+
+    /// Does the errand as a client would, and checks what the client is told.
+    pub async fn run(&mut self, errand: Errand, number: u64) -> Result<(), Failure> {
+        match errand {
+            Errand::Query | Errand::DetachedQuery => {
+                let (sql, right) = self.question(number);
+                let answer =
+                    self.ask(&sql, errand == Errand::DetachedQuery).await.map_err(|error| match error {
+                        QueryError::Failed(failure) => failure,
+                        QueryError::Sql { message, .. } => Failure::Refused(message),
+                        QueryError::Data(error) => panic!("a false error of the data: {error}"),
+                    })?;
+                assert_eq!((answer.rows.rows, answer.stats.snapshot), (right, self.newest.position().number));
+                Ok(())
+            }
+            Errand::Upload => {
+                self.upload(&format!("new-{number}"), [(); 2].map(|()| vec![number % 1000])).await
+            }
+            Errand::BadUpload => match send_ones(&self.network.cluster, 2, 2, number).await {
+                Failure::Refused(_) => Ok(()),
+                other => Err(other),
+            },
+            Errand::Withdrawal => {
+                let name = format!("taken-{number}");
+                self.kept.remove(&name);
+                withdraw(&self.network.cluster.hospitals[&1], &name).await?;
+                self.withdrawn.insert(name);
+                Ok(())
+            }
+            // A party gives its receipt again only when it has all its shares.
+            Errand::Repair => self.upload(SMALL, self.sent[SMALL].clone()).await,
+        }
+    }
+
+    /// Checks the honest parties' logs, and opens the timelines. Nothing may be under way.
+    pub async fn assert_sound(&mut self, cheat: Party) {
+        let cluster = &self.network.cluster;
+        let mut logs = [cluster.log((cheat + 1) % PARTIES).await, cluster.log((cheat + 2) % PARTIES).await];
+        logs.sort_by_key(Vec::len);
+        assert!(logs[1].starts_with(&logs[0]), "the honest parties' logs have forked");
+        let mut live = BTreeSet::new();
+        for change in logs[0].iter().map(|snapshot| &snapshot.change) {
+            live.extend(change.added.iter().map(|batch| batch.name.name.clone()));
+            live.retain(|name| change.withdrawn.iter().all(|gone| gone.name != *name));
+        }
+        assert!(self.kept.is_subset(&live), "an acknowledged batch is missing");
+        assert!(self.withdrawn.is_disjoint(&live), "a withdrawn batch is still there");
+        assert!(live.iter().all(|name| self.sent.contains_key(name)), "a bad batch was merged");
+        self.newest = logs[0].last().unwrap().clone();
+        for table in 0..2 {
+            let mut right: Vec<u64> = live.iter().flat_map(|name| self.sent[name][table].clone()).collect();
+            let mut stored = cluster.first_column(table, &self.newest.timelines[table]).await;
+            assert!(table == 1 || stored.is_sorted(), "the visits are out of order");
+            [&mut right, &mut stored].into_iter().for_each(|rows| rows.sort());
+            assert!(stored == right, "a timeline holds other rows than its batches");
+        }
+        for id in &self.raw {
+            for party in 0..PARTIES {
+                let exists = cluster.path(party, &format!("store/{id}")).exists();
+                assert!(!exists || cluster.shares(party).get(id).await.is_ok(), "a false object was stored");
+            }
+        }
+    }
+}

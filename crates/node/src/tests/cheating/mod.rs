@@ -1,0 +1,230 @@
+//! One party, in each of the three places, forges every kind of message that it sends, in every way.
+//!
+//! The kinds are not listed here. They are taken from honest runs, so a new message is attacked as soon as it is sent.
+
+mod arena;
+mod forger;
+mod trial;
+mod witness;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use tokio::task::JoinSet;
+use trefoil_wire::PARTIES;
+
+use self::arena::{Arena, Errand, FEW_VISITS, MANY_VISITS};
+use self::forger::{Earlier, Way};
+use self::trial::{Ending, Mishap, Report, Setting, Target};
+
+const SCENES: [(Errand, Option<Mishap>); 10] = [
+    (Errand::DetachedQuery, None),
+    (Errand::Query, None),
+    (Errand::Query, Some(Mishap::Break)),
+    (Errand::Query, Some(Mishap::Cut)),
+    (Errand::Upload, None),
+    (Errand::Upload, Some(Mishap::Break)),
+    (Errand::Upload, Some(Mishap::Amnesia)),
+    (Errand::BadUpload, None),
+    (Errand::Withdrawal, None),
+    (Errand::Repair, None),
+];
+/// Every batch makes the later merges dearer.
+const BATCHES_PER_ARENA: usize = 12;
+/// A query is the main job, and its trials are the cheapest.
+const PLAIN_QUERY_WEIGHT: usize = 12;
+/// One lane in so many has two chunks.
+const LANES_PER_LARGE: usize = 6;
+const LARGE_TRIALS_FROM: u64 = 1_000_000;
+
+type Case = (Setting, Target);
+
+/// Trials one after another, each in the arena that the last one left, if that is fit for it.
+struct Lane {
+    visits: u64,
+    last: Option<(Arena, Earlier)>,
+}
+
+impl Lane {
+    async fn run(&mut self, setting: Setting, target: Option<&Target>, number: u64) -> Report {
+        let (mut arena, mut earlier) = match self.last.take() {
+            Some(last) => last,
+            None => (Arena::open(self.visits).await, Earlier::new()),
+        };
+        if target.is_some_and(|it| it.way == Way::Replayed) {
+            // Something to replay, from a trial whose number no other has.
+            let rehearsal = trial::run(&mut arena, &mut earlier, setting, None, number | 1 << 40).await;
+            if !rehearsal.may_go_on {
+                return rehearsal;
+            }
+        }
+        let report = trial::run(&mut arena, &mut earlier, setting, target, number).await;
+        self.last = (report.may_go_on && arena.batches() < BATCHES_PER_ARENA).then_some((arena, earlier));
+        report
+    }
+}
+
+/// Runs each scene with no cheating, and makes a case of each way to forge each kind of message that was sent.
+async fn cases() -> Vec<Case> {
+    let of_party = async |cheat| {
+        let (mut lane, mut cases) = (Lane { visits: FEW_VISITS, last: None }, Vec::new());
+        for (number, (errand, mishap)) in (0..).zip(SCENES) {
+            let setting = Setting { errand, mishap, cheat };
+            let report = lane.run(setting, None, number).await;
+            assert_eq!(report.ending, Ending::Right, "{setting:?}, with no cheat");
+            for (kind, count) in report.said {
+                // These are the same in every scene, and how many there are depends on timing.
+                let is_periodic = kind.ends_with("Heartbeat") || kind.ends_with("Log");
+                let (count, copies) = match (is_periodic, errand, mishap) {
+                    (true, Errand::Upload, None) => (1, 1),
+                    (true, ..) => (1, 0),
+                    (false, Errand::Query, None) => (count, PLAIN_QUERY_WEIGHT),
+                    (false, ..) => (count, 1),
+                };
+                for way in Way::all_for(&kind) {
+                    cases.extend(vec![(setting, Target { kind: kind.clone(), count, way }); copies]);
+                }
+            }
+        }
+        cases
+    };
+    let mut cases = futures::future::join_all((0..PARTIES).map(of_party)).await.concat();
+    cases.shuffle(&mut StdRng::seed_from_u64(0));
+    cases
+}
+
+/// The trials in which the forged message was really sent.
+#[derive(Default)]
+struct Tally {
+    fired: Vec<(Case, Ending)>,
+    false_gates: usize,
+}
+
+/// Takes the cases in turn, round and round, until `is_enough`. Each size of arena has its own round.
+async fn attack(
+    cases: Vec<Case>,
+    lanes: usize,
+    is_enough: impl Fn(&Tally) -> bool + Send + Sync + 'static,
+) -> Tally {
+    let needs_chunks = |case: &Case| (Way::MixedAttempts..=Way::RepeatedChunk).contains(&case.1.way);
+    let (of_chunks, small): (Vec<_>, Vec<_>) = cases.into_iter().partition(needs_chunks);
+    let large =
+        of_chunks.iter().cycle().zip(small.iter().rev()).flat_map(|(a, b)| [a.clone(), b.clone()]).collect();
+    let rounds: [(Vec<Case>, _); 2] =
+        [(small, AtomicU64::new(0)), (large, AtomicU64::new(LARGE_TRIALS_FROM))];
+    let (shared, mut running) = (Arc::new((rounds, Mutex::new(Tally::default()), is_enough)), JoinSet::new());
+    for is_large in (0..lanes).map(|lane| lane % LANES_PER_LARGE == 0) {
+        let shared = shared.clone();
+        running.spawn(async move {
+            let (rounds, tally, is_enough) = &*shared;
+            let (cases, next) = &rounds[usize::from(is_large)];
+            let mut lane = Lane { visits: if is_large { MANY_VISITS } else { FEW_VISITS }, last: None };
+            while !is_enough(&tally.lock()) {
+                let number = next.fetch_add(1, Ordering::Relaxed);
+                let case = &cases[number as usize % cases.len()];
+                let _named = Named(number, case);
+                let report = lane.run(case.0, Some(&case.1), number).await;
+                tally.lock().add(case, &report);
+            }
+        });
+    }
+    running.join_all().await;
+    std::mem::take(&mut shared.1.lock())
+}
+
+/// Says which trial failed.
+struct Named<'a>(u64, &'a Case);
+
+impl Drop for Named<'_> {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("in trial {}: {:?}", self.0, self.1);
+        }
+    }
+}
+
+impl Tally {
+    fn add(&mut self, case: &Case, report: &Report) {
+        self.false_gates += usize::from(report.had_a_false_gate);
+        self.fired.extend(report.has_fired.then(|| (case.clone(), report.ending)));
+        if report.has_fired && self.fired.len().is_multiple_of(250) {
+            eprintln!("{} trials have fired", self.fired.len());
+        }
+    }
+
+    /// A table in Markdown, with a row for each name that `row` gives.
+    fn print(&self, heading: &str, row: impl Fn(&Case) -> String) {
+        let mut rows = BTreeMap::<String, [usize; 10]>::new();
+        for (case, ending) in &self.fired {
+            for name in [row(case), "~ all".into()] {
+                let counts = rows.entry(name).or_default();
+                counts[(case.1.way as usize).min(6)] += 1;
+                counts[7 + *ending as usize] += 1;
+            }
+        }
+        println!(
+            "\n| {heading} | altered | cut short | dropped | doubled | replayed | reordered | schemes | right | alarm | stopped |"
+        );
+        println!("{}|", "| --- ".repeat(11));
+        for (name, counts) in rows {
+            println!(
+                "| {} | {} |",
+                name.trim_start_matches("~ "),
+                counts.map(|count| count.to_string()).join(" | ")
+            );
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_few_cheats_give_no_wrong_answer() {
+    // One for each way, and one for each kind of message that carries a share or a signature.
+    let mut chosen = BTreeMap::new();
+    for case in cases().await.into_iter().filter(|(setting, _)| setting.mishap.is_none()) {
+        let Target { kind, way, .. } = &case.1;
+        let weighty = kind.starts_with("mesh")
+            || ["Shares", "Check", "Sign", "Fetch", "Done"].iter().any(|it| kind.ends_with(it));
+        if (weighty && *way == Way::Altered) || (kind == "mesh: gate") || *way > Way::Reordered {
+            chosen.insert((kind.clone(), *way), (case.0, Target { count: 1, ..case.1 }));
+        }
+    }
+    let trials = chosen.len();
+    let is_enough = move |tally: &Tally| tally.fired.len() >= trials && tally.false_gates > 0;
+    attack(chosen.into_values().collect(), 4, is_enough).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes a quarter of an hour"]
+async fn ten_thousand_cheats_give_no_wrong_answer() {
+    let setting = |name, usual| std::env::var(name).map_or(usual, |value| value.parse().unwrap());
+    let (cases, panics) = (cases().await, Arc::new(AtomicU64::new(0)));
+    let (hook, counter) = (std::panic::take_hook(), panics.clone());
+    std::panic::set_hook(Box::new(move |panic| {
+        // A node that a test kills loses its runtime, and keeps its attempts' threads.
+        if !panic.to_string().contains("it is being shutdown") {
+            counter.fetch_add(1, Ordering::Relaxed);
+            hook(panic);
+        }
+    }));
+    println!("{} cases", cases.len());
+    let (trials, began, most_s) =
+        (setting("TRIALS", 10_000), Instant::now(), setting("MOST_SECONDS", usize::MAX));
+    let is_enough =
+        move |tally: &Tally| tally.fired.len() >= trials || began.elapsed().as_secs() as usize > most_s;
+    let tally = attack(cases, setting("LANES", 24), is_enough).await;
+    tally.print("message", |(_, target)| target.kind.clone());
+    tally.print("errand", |(setting, _)| format!("{:?} {:?}", setting.errand, setting.mishap));
+    tally.print("cheat", |(setting, _)| format!("party {}", setting.cheat));
+    tally.print("way", |(_, target)| format!("{:?}", target.way));
+    println!(
+        "\n{} trials had a false or missing gate, and none of those attempts was settled",
+        tally.false_gates
+    );
+    assert_eq!(panics.load(Ordering::Relaxed), 0, "a node has panicked");
+}

@@ -1,0 +1,9 @@
+//! Whole networks of real nodes, seen and attacked from outside. `docs/security.md` says what each test shows.
+
+mod cheating;
+#[cfg(target_os = "linux")]
+mod floods;
+mod independence;
+mod message;
+mod tapped;
+mod traffic;

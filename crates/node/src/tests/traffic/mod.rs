@@ -1,0 +1,210 @@
+//! The whole workload makes the same traffic on very different data of one padded size, with faults and without.
+
+mod transcript;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use trefoil_client::query::{self, QueryError};
+use trefoil_client::synth::{Population, SCHEMA};
+use trefoil_client::upload::{Workspace, upload};
+use trefoil_schema::Datum;
+use trefoil_wire::Policy;
+
+use self::transcript::{Recorder, Transcript};
+use super::message::Message;
+use super::tapped::Tapped;
+
+/// What a hospital's rows are like.
+#[derive(Clone, Copy)]
+enum Data {
+    /// Made-up patients, who fill each table to its padded size.
+    Lifelike,
+    /// One patient, with one row again and again that is NULL wherever it may be. There are as few as fit the size.
+    OnePatient,
+}
+
+/// What happens to the first gate of each upload and query.
+#[derive(Clone, Copy, PartialEq)]
+enum Fault {
+    None,
+    /// It comes twice, which breaks its attempt.
+    Break,
+    /// It is lost, and then so are all connections to the coordinators.
+    Cut,
+}
+
+struct Run {
+    data: Data,
+    /// Padded, for each table of each of two hospitals.
+    rows: [usize; 3],
+    policy: Policy,
+    fault: Fault,
+    queries: Vec<PathBuf>,
+}
+
+impl Run {
+    fn csv(&self, network: &Tapped, hospital: u32, table: usize) -> String {
+        let (padded, columns) = (self.rows[table], &network.cluster.schema.tables[table].columns);
+        let population = Population {
+            encounters: 8 * self.rows[1] as u64,
+            hospitals: 2,
+            nights: 0,
+            seed: 1,
+            prescribed: 0.15,
+        };
+        let field = |value: &Datum| if *value == Datum::Null { String::new() } else { value.to_string() };
+        let records = population.records(hospital).filter(|record| record.table == table);
+        let rows: Vec<String> = match self.data {
+            Data::Lifelike => records
+                .take(padded)
+                .map(|it| it.values.iter().map(field).collect::<Vec<_>>().join(","))
+                .collect(),
+            Data::OnePatient => {
+                let row = ["1,H,2155,U,,,", "1,H,0,1990-01-01,,TH,530,Z,,", "1,H,,2069-12-31,4095,"][table];
+                let fewest = (1..=padded).find(|&rows| trefoil_ingest::padded(rows) == padded).unwrap();
+                vec![row.replace(",H,", &format!(",{hospital},")); fewest]
+            }
+        };
+        let header: Vec<_> = columns.iter().map(|column| column.name.as_str()).collect();
+        format!("{}\n{}\n", header.join(","), rows.join("\n"))
+    }
+
+    /// A transcript of each upload and each query, and what the researcher got.
+    async fn record(&self) -> (Vec<(String, Transcript)>, Vec<String>) {
+        let (network, folder) = (Tapped::start(SCHEMA, self.policy).await, tempfile::tempdir().unwrap());
+        let (mut transcripts, mut answers) = (Vec::new(), Vec::new());
+        for hospital in [1, 2] {
+            let write = |(number, table): (usize, &trefoil_schema::Table)| {
+                let path = folder.path().join(&table.name);
+                std::fs::write(&path, self.csv(&network, hospital, number)).unwrap();
+                (table.name.clone(), path)
+            };
+            let files: Vec<_> = network.cluster.schema.tables.iter().enumerate().map(write).collect();
+            let workspace = Workspace::new(network.cluster.work_folder());
+            let uploading = upload(&network.cluster.hospitals[&hospital], "first", &files, &workspace, drop);
+            let fault = if self.fault == Fault::Cut { Fault::Break } else { self.fault };
+            let (acknowledged, transcript) = watched(&network, fault, uploading).await;
+            acknowledged.unwrap();
+            transcripts.push((format!("upload {hospital}"), transcript));
+        }
+        for path in &self.queries {
+            let sql = std::fs::read_to_string(path).unwrap();
+            let (answer, transcript) =
+                watched(&network, self.fault, query::run(&network.researcher, &sql, None, drop)).await;
+            answers.push(match answer {
+                Ok(answer) => format!("{:?}", answer.rows.rows),
+                Err(QueryError::Data(error)) => error.to_string(),
+                Err(error) => panic!("{}: {error}", path.display()),
+            });
+            assert!(transcript.messages > 0);
+            transcripts.push((path.display().to_string(), transcript));
+        }
+        (transcripts, answers)
+    }
+}
+
+async fn watched<T>(network: &Tapped, mut fault: Fault, step: impl Future<Output = T>) -> (T, Transcript) {
+    let (recorder, lost) = (Arc::new(Mutex::new(Recorder::default())), Arc::new(Notify::new()));
+    let shared = (recorder.clone(), lost.clone());
+    network.watch(move |message| {
+        shared.0.lock().record(&message);
+        match if message.kind == "mesh: gate" {
+            std::mem::replace(&mut fault, Fault::None)
+        } else {
+            Fault::None
+        } {
+            Fault::None => message.pass(),
+            Fault::Break => [message.clone(), message].into_iter().for_each(Message::pass),
+            Fault::Cut => shared.1.notify_one(),
+        }
+    });
+    let cut = async {
+        lost.notified().await;
+        network.cutter()();
+        std::future::pending().await
+    };
+    let outcome = tokio::select! { outcome = step => outcome, never = cut => never };
+    network.ready().await;
+    network.watch(Message::pass);
+    let recorder = std::mem::take(&mut *recorder.lock());
+    (outcome, recorder.finish())
+}
+
+fn workload(folders: &[&str]) -> Vec<PathBuf> {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workload");
+    let files = folders.iter().flat_map(|folder| std::fs::read_dir(root.join(folder)).unwrap());
+    let mut queries: Vec<_> = files.map(|file| file.unwrap().path()).collect();
+    queries.sort();
+    queries
+}
+
+/// The first difference between the traffic of two runs, whose answers must differ.
+async fn compare(one: Run, other: Run) -> Option<String> {
+    let ((first, answers), (second, other_answers)) = tokio::join!(one.record(), other.record());
+    assert_ne!(answers, other_answers);
+    let sum =
+        |count: fn(&Transcript) -> usize| first.iter().chain(&second).map(|(_, it)| count(it)).sum::<usize>();
+    assert!(one.fault == Fault::None || sum(|it| it.broken) > 0, "the faults broke nothing");
+    println!(
+        "{} steps, {} messages on the mesh, {} broken attempts",
+        first.len(),
+        sum(|it| it.messages),
+        sum(|it| it.broken)
+    );
+    first.iter().zip(&second).find_map(|((step, a), (_, b))| Some(format!("{step}: {}", a.difference(b)?)))
+}
+
+async fn assert_equal_traffic(rows: [usize; 3], policy: Policy, fault: Fault, queries: &[PathBuf]) {
+    let run = |data| Run { data, rows, policy, fault, queries: queries.to_vec() };
+    assert_eq!(compare(run(Data::Lifelike), run(Data::OnePatient)).await, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_workload_makes_the_same_traffic_on_other_data() {
+    let queries = workload(&["queries/cohort", "queries/general"]);
+    assert_equal_traffic([16, 96, 16], Policy::Open, Fault::Break, &queries).await;
+}
+
+/// The leak is a hospital that pads less, and so gives away how many rows it has.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_size_that_follows_the_data_is_noticed() {
+    let queries = workload(&["queries/cohort"])[..1].to_vec();
+    let run =
+        |data, rows| Run { data, rows, policy: Policy::Open, fault: Fault::None, queries: queries.clone() };
+    assert!(compare(run(Data::Lifelike, [16, 96, 16]), run(Data::OnePatient, [16, 80, 16])).await.is_some());
+}
+
+/// Under the policy, one network's answers are all withheld, and some of the other's are not.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes minutes"]
+async fn the_workload_makes_the_same_traffic_under_each_policy_and_fault() {
+    let (queries, guarded) =
+        (workload(&["queries/cohort", "queries/general"]), Policy::Guarded { min_cell: 11 });
+    let (small, two_chunks) = ([128, 1024, 128], [768, 8192, 1024]);
+    assert_equal_traffic(small, guarded, Fault::Break, &queries).await;
+    assert_equal_traffic(small, Policy::Open, Fault::Cut, &queries).await;
+    assert_equal_traffic(two_chunks, Policy::Open, Fault::None, &queries).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes minutes"]
+async fn the_analysts_queries_make_the_same_traffic_on_other_data() {
+    assert_equal_traffic([16, 96, 16], Policy::Open, Fault::None, &workload(&["more"])).await;
+}
+
+/// At these sizes the planner would not choose to shuffle. What a shuffle opens is random, and must change no length.
+#[tokio::test(flavor = "multi_thread")]
+async fn sorts_by_shuffling_make_the_same_traffic_on_other_data() {
+    let folder = tempfile::tempdir().unwrap();
+    let shuffling = |path: PathBuf| {
+        let (copy, sql) =
+            (folder.path().join(path.file_name().unwrap()), std::fs::read_to_string(&path).unwrap());
+        std::fs::write(&copy, format!("SET sort_method = 'shuffle'; {sql}")).unwrap();
+        copy
+    };
+    let queries: Vec<_> = workload(&["queries/general"]).into_iter().map(shuffling).collect();
+    assert_equal_traffic([16, 96, 16], Policy::Open, Fault::Break, &queries).await;
+}

@@ -1,0 +1,129 @@
+//! Bounds on connections, so that nobody can keep others out by opening many or by being slow.
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::{IpAddr, Ipv6Addr};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::{Peer, Role};
+
+/// The most connections that have yet to show a certificate.
+const MAX_HANDSHAKES: usize = 1024;
+/// One for each query that a researcher may have waiting, with room for those that are being replaced.
+const MAX_RESEARCHER_CONNECTIONS: usize = 512;
+/// A hospital's connection can hold two share objects in memory.
+const MAX_OTHER_CLIENT_CONNECTIONS: usize = 64;
+
+type HangUp = Box<dyn FnOnce() + Send>;
+
+/// Where strangers wait. When it is full, the address that has most in it loses its oldest connection. So a flood
+/// pushes out its own, and the listener never stops accepting.
+#[derive(Clone, Default)]
+pub(crate) struct Lobby(Arc<Mutex<Waiting>>);
+
+#[derive(Default)]
+struct Waiting {
+    by_source: HashMap<IpAddr, BTreeMap<u64, HangUp>>,
+    count: usize,
+    arrivals: u64,
+}
+
+/// A place in the lobby, which is given up when this is dropped.
+pub(crate) struct Seat {
+    lobby: Lobby,
+    source: IpAddr,
+    number: u64,
+}
+
+impl Lobby {
+    /// `hang_up` is called if the connection has to make room.
+    pub fn enter(&self, from: IpAddr, hang_up: impl FnOnce() + Send + 'static) -> Seat {
+        let (mut waiting, source) = (self.0.lock(), source_of(from));
+        if waiting.count == MAX_HANDSHAKES {
+            let busiest = waiting.by_source.iter().max_by_key(|(_, seats)| seats.len());
+            let oldest = busiest.and_then(|(&source, seats)| Some((source, *seats.keys().next()?)));
+            if let Some(hang_up) = oldest.and_then(|(source, number)| waiting.remove(source, number)) {
+                hang_up();
+            }
+        }
+        let number = waiting.arrivals;
+        waiting.by_source.entry(source).or_default().insert(number, Box::new(hang_up));
+        (waiting.count, waiting.arrivals) = (waiting.count + 1, number + 1);
+        Seat { lobby: self.clone(), source, number }
+    }
+}
+
+impl Waiting {
+    fn remove(&mut self, source: IpAddr, number: u64) -> Option<HangUp> {
+        let seats = self.by_source.get_mut(&source)?;
+        let hang_up = seats.remove(&number)?;
+        if seats.is_empty() {
+            self.by_source.remove(&source);
+        }
+        self.count -= 1;
+        Some(hang_up)
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.lobby.0.lock().remove(self.source, self.number);
+    }
+}
+
+/// One machine can have all the addresses of an IPv6 subnet.
+fn source_of(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        other => other,
+    }
+}
+
+/// Counts each client's connections. Nodes are not counted: a party can stop the service in any case.
+#[derive(Clone, Default)]
+pub(crate) struct Guests(Arc<Mutex<HashMap<Role, Arc<()>>>>);
+
+impl Guests {
+    /// What the connection must hold for as long as it lasts, or `None` if its client has too many.
+    pub fn admit(&self, peer: &Peer) -> Option<Arc<()>> {
+        let most = match peer.role {
+            Role::Coordinator | Role::Worker => usize::MAX,
+            Role::Researcher(_) => MAX_RESEARCHER_CONNECTIONS,
+            Role::Hospital(_) | Role::Auditor(_) => MAX_OTHER_CLIENT_CONNECTIONS,
+        };
+        let mut guests = self.0.lock();
+        let held = guests.entry(peer.role.clone()).or_default();
+        (Arc::strong_count(held) <= most).then(|| held.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_pushes_out_its_own_connections() {
+        let (lobby, lost) = (Lobby::default(), Arc::new(Mutex::new(Vec::new())));
+        let enter = |from: String, number: usize| {
+            let lost = lost.clone();
+            lobby.enter(from.parse().unwrap(), move || lost.lock().push(number))
+        };
+        let honest = enter("10.0.0.1".into(), 0);
+        let flood: Vec<_> = (1..3000).map(|number| enter(format!("2001:db8::{number:x}"), number)).collect();
+        assert!(lost.lock().iter().copied().eq(1..=3000 - MAX_HANDSHAKES));
+        drop((honest, flood));
+        assert!(lobby.0.lock().by_source.is_empty());
+    }
+
+    #[test]
+    fn each_client_has_a_limit_of_its_own() {
+        let (guests, hospital) =
+            (Guests::default(), |number| Peer { party: 0, role: Role::Hospital(number) });
+        let mut held: Vec<_> = std::iter::from_fn(|| guests.admit(&hospital(1))).collect();
+        assert_eq!(held.len(), MAX_OTHER_CLIENT_CONNECTIONS);
+        assert!(guests.admit(&hospital(2)).is_some());
+        held.pop();
+        assert!(guests.admit(&hospital(1)).is_some());
+    }
+}

@@ -1,0 +1,51 @@
+# Fuzzing, and a budget for the planner
+
+**Problem.** Nothing that reads bytes from outside had been fuzzed, and planning a query had no bound on its time or memory.
+
+## How
+
+| option | |
+| --- | --- |
+| `cargo fuzz` as it comes | wants nightly Rust, and puts counters into all of DataFusion, TLS and tokio |
+| **libFuzzer, with counters added by a wrapper round `rustc`** | chosen: stable Rust, and only our crates and the parsers are counted |
+
+A trap: without a sanitizer, libFuzzer's `-malloc_limit_mb` has no hook and does nothing. So each target has an allocator that refuses.
+
+Decoding alone would test little but postcard. So reports go into a real scheduler, orders into a real desk, frames into a real inbox,
+and forged proof messages into a real attempt, whose result is compared with plain bits.
+
+## What was found
+
+Texts written by hand against the code found more than the fuzzer, whose inputs are too short for them.
+
+| | found by | remedy |
+| --- | --- | --- |
+| a `CHECK` that is a chain of 200,000 terms crashed the reading of a schema | hand | expressions are measured on tokens, before any tree is built |
+| a product of 90 tables was still being planned after 25 seconds, with counters on | hand | the budget |
+| a CSV line of nothing but commas took 16 bytes of memory for each | reading | a bound on fields |
+
+About fifty other texts did no harm: views that double 30 times, 90 nested calls, huge limits, offsets and frames.
+
+## The budget
+
+| option | |
+| --- | --- |
+| a timeout | the three parties would disagree, and a thread cannot be stopped |
+| plan in a child process, with limits | the same disagreement, and a process for each query |
+| return an error from every operator | hundreds of functions that cannot fail today |
+| **count steps in a thread-local, and unwind** | chosen: `crates/budget`, called from a dozen places |
+
+Every gate goes through one function, and every pass over a tree through a few. A pass that is added later is bounded with no more
+work, unless it loops without looking at a node.
+
+Steps of the circuit alone, at a billion rows, before sorts shuffled and before narrow copies:
+
+| query | millions of steps | memory |
+| --- | --- | --- |
+| the nine cohort queries | 0.1 to 1.2 | up to 77 MB |
+| `top_codes`, the dearest general one | 12.6 | 0.5 GB |
+| `distinct_drugs_in_baseline`, the dearest in `workload/more` | 45 | 4.0 GB |
+
+From that we set 2^26. It was wrong: with the passes over trees counted too, and the planner as it now is, the last of these takes 90
+million steps at 75 million rows (5.9 s, 1.1 GB), and was refused. The next dearest that we measured takes 19 million. The budget is 2^28.
+A step has cost from 9 to 130 bytes, so this bounds memory only loosely.
