@@ -14,6 +14,21 @@ A trap: without a sanitizer, libFuzzer's `-malloc_limit_mb` has no hook and does
 Decoding alone would test little but postcard. So reports go into a real scheduler, orders into a real desk, frames into a real inbox,
 and forged proof messages into a real attempt, whose result is compared with plain bits.
 
+## The hour
+
+One process each, for an hour by the clock, on a machine so busy that each had only a part of a core. **No panic, no timeout, and no
+allocation over the limit.**
+
+| target | runs | edges covered |
+| --- | --- | --- |
+| `messages` | 9,092,387 | 9,270 |
+| `gates` | 87,907 | 3,623 |
+| `files` | over 5,400,000 | 13,879 |
+| `query` | over 798,000 | 53,309 |
+
+The readers of files share one hour, and `files` and `query` were still finding new edges at its end. The code was that from before the
+new proof, the shuffle and the streaming uploader.
+
 ## What was found
 
 Texts written by hand against the code found more than the fuzzer, whose inputs are too short for them.
