@@ -22,26 +22,45 @@ pub fn unzip<O: Output>(out: O, lines: &[Line], block: usize, odd: bool) -> O::M
         let first = move |index: usize| (2 * index + usize::from(odd)) * block_lines;
         return whole_blocks(out, block_lines, move |index| &lines[first(index)..]);
     }
-    let pair = move |i: usize| [&lines[2 * i], lines.get(2 * i + 1).unwrap_or(&Line::ZERO)];
     if block >= 64 {
         let picks = word_picks(|word| word + (word / (block / 64) + usize::from(odd)) * (block / 64));
         return dispatch!(Isa::best(), V => out.write(#[inline(always)] move |i| {
-            let [low, high] = pair(i);
+            let [low, high] = pair(lines, i);
             V::load(low).pick(V::load(high), &picks).line()
         }));
     }
     let (even_blocks, sorting) = (u64::MAX / ((1 << block) + 1), &SORTINGS[block.ilog2() as usize]);
     let [down, up] = if odd { [block as u32, 0] } else { [0, block as u32] };
     dispatch!(Isa::best(), V => out.write(#[inline(always)] move |i| {
-        let [low, high] = pair(i);
-        // The wanted blocks of both lines, in turn.
-        let mut both = V::splat(even_blocks).select(V::load(low).shr(down), V::load(high).shl(up));
-        if block < 8 {
-            both = swap_middle_nibbles(both.map_bytes(&sorting.bits, 0));
-        }
-        let words = both.shuffle_bytes(sorting.bytes);
-        words.pick(words, &EVEN_WORDS_FIRST).line()
+        let [low, high] = pair(lines, i);
+        let in_turn = V::splat(even_blocks).select(V::load(low).shr(down), V::load(high).shl(up));
+        even_blocks_first(in_turn, block, sorting).line()
     }))
+}
+
+/// The XOR of each two neighbouring bits.
+pub(crate) fn pair_parities<O: Output>(out: O, lines: &[Line]) -> O::Made {
+    let sorting = &SORTINGS[0];
+    dispatch!(Isa::best(), V => out.write(#[inline(always)] move |i| {
+        let [low, high] = pair(lines, i);
+        let (low, high) = (V::load(low), V::load(high));
+        let in_turn = V::splat(u64::MAX / 3).select(low ^ low.shr(1), high ^ high.shl(1));
+        even_blocks_first(in_turn, 1, sorting).line()
+    }))
+}
+
+#[inline(always)]
+fn pair(lines: &[Line], index: usize) -> [&Line; 2] {
+    [&lines[2 * index], lines.get(2 * index + 1).unwrap_or(&Line::ZERO)]
+}
+
+#[inline(always)]
+fn even_blocks_first<V: Vector>(mut line: V, block: usize, sorting: &Sorting) -> V {
+    if block < 8 {
+        line = swap_middle_nibbles(line.map_bytes(&sorting.bits, 0));
+    }
+    let words = line.shuffle_bytes(sorting.bytes);
+    words.pick(words, &EVEN_WORDS_FIRST)
 }
 
 /// Blocks from `evens` and `odds` in turn.

@@ -3,6 +3,7 @@
 
 mod blocks;
 
+pub(crate) use self::blocks::pair_parities;
 pub use self::blocks::{is_fast_block, unzip, zip};
 use crate::Plane;
 use crate::plane::all;
@@ -68,9 +69,7 @@ pub fn not<O: Output>(out: O, a: &[Line]) -> O::Made {
 pub fn prefix_xor<O: Output>(out: O, lines: &[Line], parity: &mut bool) -> O::Made {
     let mut carry = u8::from(*parity).wrapping_neg();
     let made = dispatch!(Isa::best(), V => out.write(#[inline(always)] |i| {
-        // The low half of a word's carry-less product with all ones is its prefix XOR.
-        let [even_words, odd_words] = V::load(&lines[i]).clmul(V::splat(!0));
-        let [sums, _] = even_words.interleave::<8>(odd_words);
+        let sums = prefix_xor_in_words(V::load(&lines[i]));
         // Each word now ends in its parity, and is flipped by the parity of all before it.
         let through = (0..3).fold(sums.top_bits(), |bits, step| bits ^ bits << (1 << step));
         let line = sums.flip_lanes(through << 1 ^ carry).line();
@@ -79,6 +78,24 @@ pub fn prefix_xor<O: Output>(out: O, lines: &[Line], parity: &mut bool) -> O::Ma
     }));
     *parity = carry & 1 == 1;
     made
+}
+
+/// The parity of each word.
+pub(crate) fn word_parities<O: Output>(out: O, lines: &[Line]) -> O::Made {
+    dispatch!(Isa::best(), V => out.write(#[inline(always)] move |i| {
+        let mut bytes = [0; 64];
+        for (byte, line) in bytes.iter_mut().zip(&lines[64 * i..]) {
+            *byte = prefix_xor_in_words(V::load(line)).top_bits();
+        }
+        bytemuck::cast(bytes)
+    }))
+}
+
+/// The low half of a word's carry-less product with all ones is its prefix XOR.
+#[inline(always)]
+fn prefix_xor_in_words<V: Vector>(words: V) -> V {
+    let [even_words, odd_words] = words.clmul(V::splat(!0));
+    even_words.interleave::<8>(odd_words)[0]
 }
 
 /// From line `first` on, the plane in which each bit of `bits` fills `times_lines` lines.

@@ -59,11 +59,12 @@ impl Plane {
         let parity = |words: &[u64]| words.iter().fold(0, |sum, word| sum ^ word).count_ones() % 2 == 1;
         if block == 1 {
             self.clone()
-        } else if block == self.len || block.is_multiple_of(Line::BITS) {
-            let words = block.div_ceil(64);
-            Plane::from_fn(self.len / block, |i| parity(&self.words()[i * words..][..words]))
+        } else if block == self.len {
+            Plane::filled(1, parity(self.words()))
+        } else if block.is_multiple_of(64) {
+            lines::word_parities(New(self.len / 64), self.lines()).parity(block / 64)
         } else if block.is_multiple_of(2) {
-            (&self.unzip(1, false) ^ &self.unzip(1, true)).parity(block / 2)
+            lines::pair_parities(New(self.len / 2), self.lines()).parity(block / 2)
         } else {
             let sums = self.prefix_xor();
             Plane::from_fn(self.len / block, |i| {

@@ -22,7 +22,7 @@ use crate::kernels::PAGE_LINES;
 use crate::lines;
 use crate::simd::{Isa, Line, Vector, dispatch, prefetch};
 
-/// How far ahead of its writing a new plane's memory is asked for. It is seldom in the cache.
+/// How far ahead of its use a plane's memory is asked for. It is seldom in the cache.
 const AHEAD_LINES: usize = 32;
 
 /// One bit of every row of a chunk. Immutable, and cheap to clone.

@@ -2,9 +2,9 @@
 
 use bytemuck::cast_slice_mut;
 
-use super::{New, Plane, all};
+use super::{AHEAD_LINES, New, Plane, all};
 use crate::lines;
-use crate::simd::{Isa, Line, Vector, dispatch};
+use crate::simd::{Isa, Line, Vector, dispatch, prefetch};
 
 impl Plane {
     /// Bits `start..start + len`.
@@ -97,6 +97,7 @@ fn word_at(words: &[u64], start: usize) -> u64 {
 #[inline(always)]
 fn line_at<V: Vector>(words: &[u64], start: usize) -> V {
     let (words, shift) = (&words[start / 64..], start as u32 % 64);
+    prefetch(words.as_ptr().cast::<Line>().wrapping_add(AHEAD_LINES));
     match (words.first_chunk(), words[1..].first_chunk()) {
         (Some(&low), Some(&high)) => {
             V::load(&Line(low)).shr(shift) ^ V::load(&Line(high)).shl(63 - shift).shl(1)

@@ -44,12 +44,7 @@ pub(super) struct Step {
 }
 
 impl Step {
-    fn new(op: Op, len: usize) -> Step {
-        let grains = match op {
-            Op::Given => None,
-            Op::Linear(op) => tiles::linear_grains(op, len),
-            Op::Gate { .. } => tiles::grains(len),
-        };
+    fn new(op: Op, len: usize, grains: Option<usize>) -> Step {
         let (operands, phase, kept, result, readers, promise) = Default::default();
         Step { op, operands, len, grains, phase, kept, result, readers, promise }
     }
@@ -60,8 +55,8 @@ impl Step {
 
     /// The operands that it reads a tile at a time.
     pub fn tiled_operands(&self) -> &[usize] {
-        let is_spread = matches!(self.op, Op::Linear(Linear::Spread { .. }));
-        if self.grains.is_none() || is_spread { &[] } else { &self.operands }
+        let reads_whole = matches!(self.op, Op::Linear(Linear::Spread { .. } | Linear::Concat));
+        if self.grains.is_none() || reads_whole { &[] } else { &self.operands }
     }
 
     pub fn whole(&self) -> &Shared {
@@ -83,8 +78,14 @@ pub(super) struct Agenda {
 
 impl Agenda {
     /// Adds a step whose result has `len` bits.
-    pub fn add<'a>(&mut self, op: Op, len: usize, operands: impl Iterator<Item = &'a Value>) -> Value {
-        let mut step = Step::new(op, len);
+    pub fn add<'a>(
+        &mut self,
+        op: Op,
+        len: usize,
+        grains: Option<usize>,
+        operands: impl Iterator<Item = &'a Value>,
+    ) -> Value {
+        let mut step = Step::new(op, len, grains);
         step.operands = operands.map(|value| self.step_of(value)).collect();
         let latest = step.operands.iter().map(|&operand| self.steps[operand].phase).max().unwrap_or(0);
         let first = if step.tiled_operands().is_empty() { latest.next_multiple_of(2) } else { latest };
@@ -114,7 +115,8 @@ impl Agenda {
         let shares = value.ready().expect("it is not waited for");
         let place = (shares.shares().map(|share| share.lines().as_ptr()), shares.len());
         *self.given.entry(place).or_insert_with(|| {
-            self.steps.push(Step { result: Some(shares.clone()), ..Step::new(Op::Given, shares.len()) });
+            self.steps
+                .push(Step { result: Some(shares.clone()), ..Step::new(Op::Given, shares.len(), None) });
             self.steps.len() - 1
         })
     }

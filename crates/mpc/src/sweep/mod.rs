@@ -136,23 +136,25 @@ impl Gates for Deferring<'_> {
         if op == Linear::After {
             return operands[0].clone();
         }
-        let len = op.result_len(&operands.iter().map(|value| value.len()).collect::<SmallVec<[_; 8]>>());
-        if tiles::linear_grains(op, len).is_none()
+        let lens: SmallVec<[_; 8]> = operands.iter().map(|value| value.len()).collect();
+        let len = op.result_len(&lens);
+        let grains = tiles::linear_grains(op, &lens, len);
+        if grains.is_none()
             && let Some(operands) =
                 operands.iter().map(|value| value.ready()).collect::<Option<SmallVec<[_; 8]>>>()
         {
             return Value::Ready(Shared::linear(op, &operands));
         }
-        self.agenda.add(Op::Linear(op), len, operands.iter().copied())
+        self.agenda.add(Op::Linear(op), len, grains, operands.iter().copied())
     }
 
     fn multiply(&mut self, products: &[[Factor<'_, Value>; 2]]) -> Result<(), Error> {
         let (factors, len) = (products.as_flattened(), products[0][0].value.len());
         assert!(factors.iter().all(|factor| factor.value.len() == len));
-        let share = tiles::grains(len).map(|_| {
+        let share = tiles::grains(len).map(|grains| {
             let flips = products.iter().map(|pair| pair.each_ref().map(|factor| factor.inverted)).collect();
             let op = Op::Gate { number: self.protocol.masker.next_number(), flips };
-            self.agenda.add(op, len, factors.iter().map(|factor| factor.value))
+            self.agenda.add(op, len, Some(grains), factors.iter().map(|factor| factor.value))
         });
         let factors =
             factors.iter().map(|factor| (factor.value.clone(), factor.inverted, factor.name)).collect();

@@ -30,11 +30,12 @@ pub(super) fn grains(len: usize) -> Option<usize> {
 }
 
 /// The same for a free step whose result has `len` bits.
-pub(super) fn linear_grains(op: Linear, len: usize) -> Option<usize> {
+pub(super) fn linear_grains(op: Linear, operand_lens: &[usize], len: usize) -> Option<usize> {
     let lines = grains(len)?;
     let grain_lines = match op {
         Linear::Xor | Linear::Not | Linear::Mask | Linear::PrefixXor => 1,
         Linear::Spread { times } if times.is_multiple_of(Line::BITS) => 1,
+        Linear::Concat if operand_lens.iter().all(|len| len.is_multiple_of(Line::BITS)) => 1,
         Linear::Unzip { block, .. } if lines::is_fast_block(block) => block.div_ceil(Line::BITS),
         Linear::Zip { block } if lines::is_fast_block(block) => 2 * block.div_ceil(Line::BITS),
         _ => return None,
@@ -175,6 +176,8 @@ struct Move<'a> {
     first_reads: usize,
     /// For a prefix XOR, each share's parity so far.
     parities: [bool; 2],
+    /// For a concatenation, each share's next operand, and the lines of it that have been read.
+    cursors: [(usize, usize); 2],
     /// The kept lines: of both shares, of a gate's one, or of none.
     kept: Vec<Assembly>,
 }
@@ -187,7 +190,7 @@ impl<'a> Move<'a> {
             _ => 2,
         };
         let kept = (0..shares).map(|_| Assembly::new(step.kept.len() * size_of::<Line>())).collect();
-        Move { step, from, to, first_reads, parities: [false; 2], kept }
+        Move { step, from, to, first_reads, parities: [false; 2], cursors: [(0, 0); 2], kept }
     }
 
     fn run(&mut self, steps: &[Step], grains: &Range<usize>, masker: &mut Masker, scratch: &mut [Line]) {
@@ -215,21 +218,22 @@ impl<'a> Move<'a> {
                 });
                 masker.write(number, first, &mut out[..len], products.zip(flips.iter().copied()));
             }
-            Op::Linear(op) => {
+            &Op::Linear(op) => {
                 for (side, out) in out.chunks_exact_mut(len).enumerate() {
-                    let from: SmallVec<[_; 8]> =
-                        self.from.iter().map(|source| operand(source)[side]).collect();
-                    match *op {
-                        Linear::Xor => lines::xor(out, &from),
-                        Linear::Not => lines::not(out, from[0]),
-                        Linear::Mask => lines::and(out, from[0], from[1]),
-                        Linear::PrefixXor => lines::prefix_xor(out, from[0], &mut self.parities[side]),
-                        Linear::Unzip { block, odd } => lines::unzip(out, from[0], block, odd),
-                        Linear::Zip { block } => lines::zip(out, from[0], from[1], block),
-                        Linear::Spread { times } => {
-                            let bits = steps[self.step.operands[0]].whole().shares()[side];
-                            lines::spread(out, bits, times / Line::BITS, first);
+                    let whole = |index: usize| steps[self.step.operands[index]].whole().shares()[side];
+                    let tile = |index: usize| operand(&self.from[index])[side];
+                    match op {
+                        Linear::Xor if self.from.len() == 2 => lines::xor(out, &[tile(0), tile(1)]),
+                        Linear::Xor => {
+                            lines::xor(out, &(0..self.from.len()).map(tile).collect::<SmallVec<[_; 8]>>())
                         }
+                        Linear::Not => lines::not(out, tile(0)),
+                        Linear::Mask => lines::and(out, tile(0), tile(1)),
+                        Linear::PrefixXor => lines::prefix_xor(out, tile(0), &mut self.parities[side]),
+                        Linear::Unzip { block, odd } => lines::unzip(out, tile(0), block, odd),
+                        Linear::Zip { block } => lines::zip(out, tile(0), tile(1), block),
+                        Linear::Spread { times } => lines::spread(out, whole(0), times / Line::BITS, first),
+                        Linear::Concat => copy_next(out, &mut self.cursors[side], whole),
                         _ => unreachable!("it has no grains"),
                     }
                 }
@@ -254,5 +258,20 @@ impl<'a> Move<'a> {
         let mut shares = self.kept.into_iter().map(|kept| plane(kept).expect("the tiles cover the plane"));
         let first = shares.next()?;
         Some(Shared::new([first.clone(), shares.next().unwrap_or(first)]))
+    }
+}
+
+/// Fills `out` with the next lines of the parts.
+fn copy_next<'a>(
+    mut out: &mut [Line],
+    (index, read): &mut (usize, usize),
+    part: impl Fn(usize) -> &'a Plane,
+) {
+    while !out.is_empty() {
+        let rest = &part(*index).lines()[*read..];
+        let (now, later) = out.split_at_mut(out.len().min(rest.len()));
+        now.copy_from_slice(&rest[..now.len()]);
+        (*index, *read) = if now.len() == rest.len() { (*index + 1, 0) } else { (*index, *read + now.len()) };
+        out = later;
     }
 }
