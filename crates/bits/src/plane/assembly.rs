@@ -7,9 +7,10 @@
 use std::marker::PhantomData;
 use std::mem::MaybeUninit;
 
-use bytemuck::{cast_slice, cast_slice_mut};
+use bytemuck::cast_slice_mut;
 use bytes::Bytes;
 
+use super::bytes_of;
 use crate::Line;
 
 const LINE_BYTES: usize = size_of::<Line>();
@@ -56,7 +57,9 @@ impl Assembly {
         drop(fence);
         let len = lines.len() * LINE_BYTES + partial_bytes;
         lines.extend(partial.into_iter().filter(|_| partial_bytes > 0));
-        Bytes::from_owner(Lines(lines)).slice(..len)
+        let mut bytes = bytes_of(lines);
+        bytes.truncate(len);
+        bytes
     }
 
     fn add_to_partial(&mut self, bytes: &[u8]) {
@@ -71,14 +74,6 @@ impl Assembly {
         }
         // SAFETY: that many more have been written.
         unsafe { self.lines.set_len(self.lines.len() + whole.len()) };
-    }
-}
-
-struct Lines(Vec<Line>);
-
-impl AsRef<[u8]> for Lines {
-    fn as_ref(&self) -> &[u8] {
-        cast_slice(&self.0)
     }
 }
 

@@ -55,6 +55,19 @@ impl Deref for Memory {
     }
 }
 
+/// The same memory.
+fn bytes_of(lines: Vec<Line>) -> Bytes {
+    struct Lines(Vec<Line>);
+
+    impl AsRef<[u8]> for Lines {
+        fn as_ref(&self) -> &[u8] {
+            cast_slice(&self.0)
+        }
+    }
+
+    Bytes::from_owner(Lines(lines))
+}
+
 /// A plane of so many bits, as the output of an operation on lines.
 struct New(usize);
 
@@ -193,14 +206,21 @@ impl Plane {
     #[expect(unsafe_code)]
     #[inline(always)]
     unsafe fn allocate(len: usize, write: impl FnOnce(&mut [MaybeUninit<Line>])) -> Plane {
-        let mut lines = Arc::new_uninit_slice(len.div_ceil(Line::BITS));
-        let unique = Arc::get_mut(&mut lines).expect("a new allocation has one owner");
-        write(unique);
-        // SAFETY: the caller's promise, both times.
-        unsafe {
-            Line::clear_from(unique.assume_init_mut(), len);
-            Plane { memory: Memory::Own(lines.assume_init()), first: 0, len }
-        }
+        let count = len.div_ceil(Line::BITS);
+        // A count of references in front of a long plane would push it into a size class a quarter larger.
+        let (mut own, mut apart) = (None, None);
+        let lines = match count < PAGE_LINES {
+            true => Arc::get_mut(own.insert(Arc::new_uninit_slice(count))).expect("it has one owner"),
+            false => apart.insert(Box::new_uninit_slice(count)),
+        };
+        write(lines);
+        // SAFETY: the caller's promise, each time.
+        let memory = unsafe {
+            Line::clear_from(lines.assume_init_mut(), len);
+            let own = own.map(|lines| Memory::Own(lines.assume_init()));
+            own.or_else(|| apart.map(|lines| Memory::Adopted(Arc::new(bytes_of(lines.assume_init().into())))))
+        };
+        Plane { memory: memory.expect("one of the two was made"), first: 0, len }
     }
 }
 
