@@ -16,7 +16,7 @@ use crate::link::{LANES, Lane};
 use crate::{Error, LinkError, Shared};
 
 /// The gates wait while closed segments with more pages than this are unproved. It bounds their memory.
-pub(crate) const BACKLOG_PAGES: usize = 3072;
+pub(crate) const BACKLOG_PAGES: usize = 2048;
 /// Segment `n` is proved on lane `1 + n % PROOF_LANES`.
 const PROOF_LANES: usize = LANES - 1;
 /// How much lower a proof's priority is than that of its gates. Later gates wait for gates, but only the

@@ -45,8 +45,8 @@ pub const HEARTBEAT: Duration = Duration::from_millis(20);
 const ORPHANED: Duration = Duration::from_secs(120);
 /// After this long without a word from a coordinator, a worker does not count as ready.
 const COORDINATOR_SILENCE: Duration = Duration::from_secs(3);
-/// One part in this many of a worker's memory is for the cache of stored planes.
-const CACHE_PART: u64 = 3;
+/// This many twelfths of a worker's memory are for the cache of stored planes.
+const CACHE_TWELFTHS: u64 = 5;
 
 struct Worker {
     endpoint: Endpoint,
@@ -99,7 +99,7 @@ pub async fn run(
     let (gates, gate_address) = crate::listen(SocketAddr::new(own.host, own.gate_port))?;
     let (fetches, fetch_address) = crate::listen(SocketAddr::new(own.host, own.fetch_port))?;
     let memory_bytes = own.memory_mib.saturating_mul(1 << 20);
-    let cache_bytes = memory_bytes / CACHE_PART;
+    let cache_bytes = memory_bytes / 12 * CACHE_TWELFTHS;
     let (reports, mut reported) = mpsc::unbounded_channel();
     let worker = Arc::new(Worker {
         runtime: Handle::current(),

@@ -16,7 +16,7 @@ use crate::files;
 
 /// Ports are set aside for a standby whether or not it runs, since the network file cannot change.
 const COORDINATORS: usize = 2;
-const MOST_MEMORY_MIB: u64 = 9 << 10;
+const MOST_MEMORY_MIB: u64 = 11 << 10;
 /// The fewest patients behind a cell of an answer, unless the policy is open.
 pub const MIN_CELL: u32 = 11;
 
@@ -38,7 +38,7 @@ pub struct Options {
     /// Cap on the traffic from one party to another; 0 for none [default: 0]
     #[arg(long, value_name = "MBIT/S", value_parser = not_negative)]
     pub bandwidth_mbit: Option<f64>,
-    /// Memory for each party's workers together [default: 3/16 of the machine's, at most 9216]
+    /// Memory for each party's workers together [default: 3/16 of the machine's, at most 11264]
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(64..))]
     pub memory_mib: Option<u64>,
     /// Give each party a second coordinator, which takes over if the first fails
