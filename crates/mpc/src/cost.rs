@@ -26,7 +26,7 @@ pub struct Cost {
     pub proof_flights: u32,
     /// Segments, each with its own proof.
     pub proofs: u32,
-    /// An estimate, on the high side, of the memory of live values, messages not yet read and gates not yet proved.
+    /// An estimate of the memory of live values, messages not yet read and gates not yet proved.
     pub peak_memory_bytes: u64,
 }
 
