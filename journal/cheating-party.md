@@ -121,6 +121,7 @@ Lifelike rows against one patient with one row again and again. No difference wa
 | the 4 general ones, shuffling | 128 | open | a broken attempt | 7,774 | 12 |
 | the 119 of `workload/more` | 128 | open | none | 76,762 | 0 |
 
+A leak was planted in the worker, for one run: an extra message whose length followed a byte of another. The test failed, as it should.
 The guarded run was first tried at 9,984 rows, and given up after seven minutes and 8 GB.
 
 ## Independence
@@ -128,4 +129,5 @@ The guarded run was first tried at 9,984 rows, and given up after seven minutes 
 A test of two samples has little power against a linear leak, such as a mask that is used twice: each plane alone is still uniform. With
 every row equal, such a leak is a linear relation among planes, and Gaussian elimination finds any. A party's view was 3.2 MB: 0.2 stored,
 2.8 of gates and 0.2 of proofs and resharings. The third share, a product with no mask, and a mask used again were each put into a
-recorded view, and each was noticed.
+recorded view, and each was noticed. Two leaks were also planted in the source, for one run each: gates with no masks, and an uploader
+whose two seeds are the same. The test failed on both.

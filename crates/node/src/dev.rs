@@ -2,9 +2,11 @@
 //!
 //! One process makes all three parties' keys here, which is what a real network must never do.
 
+use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::Path;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use trefoil_store::Servers;
 use trefoil_wire::{
@@ -110,7 +112,17 @@ impl DevNetwork {
 
 /// Finds a free port, and holds it in `taken` so that it is not found twice.
 fn free_address(taken: &mut Vec<TcpListener>) -> Result<SocketAddr, WireError> {
-    let any_port = || PORTS.start + u16::from_le_bytes(random_bytes()) % (PORTS.end - PORTS.start);
+    // A port is free until its node starts, so networks that one process makes side by side could get the same.
+    static GIVEN: Mutex<VecDeque<u16>> = Mutex::new(VecDeque::new());
+    let any_port = || {
+        let mut given = GIVEN.lock();
+        let draw = || PORTS.start + u16::from_le_bytes(random_bytes()) % (PORTS.end - PORTS.start);
+        let port =
+            std::iter::repeat_with(draw).find(|port| !given.contains(port)).expect("it goes on for ever");
+        given.push_front(port);
+        given.truncate(PORTS.len() / 4);
+        port
+    };
     let bind = || TcpListener::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, any_port())));
     let listener = (0..100).find_map(|_| bind().ok()).map_or_else(bind, Ok)?;
     let address = listener.local_addr()?;
