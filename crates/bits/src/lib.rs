@@ -19,3 +19,8 @@ pub use plane::{Assembly, Plane};
 pub use prg::Prg;
 pub use rows::{RowVector, gather};
 pub use simd::{Isa, Line};
+
+/// The bits that it takes to write every number up to `greatest`; none for zero.
+pub fn bits_for(greatest: u128) -> usize {
+    (u128::BITS - greatest.leading_zeros()) as usize
+}

@@ -37,6 +37,11 @@ impl Annex {
         Berth { host: self.host, shape, bits: self.taken - part..self.taken }
     }
 
+    /// How many planes [`Annex::pack`] makes.
+    pub fn planes(&self) -> usize {
+        self.taken.div_ceil(self.host.len)
+    }
+
     /// The planes that hold the wires, which come in the order of their berths.
     pub fn pack(&self, c: &mut Circuit, wires: &[(&Berth, Wire)]) -> Vec<Wire> {
         let Shape { chunks, len } = self.host;
@@ -48,7 +53,7 @@ impl Annex {
         assert_eq!(at, self.taken, "a berth is empty");
         parts.push((Wire::ZERO, at.next_multiple_of(len) - at));
         let all = c.concat(chunks, &parts);
-        (0..at.div_ceil(len)).map(|plane| c.slice(all, plane * len, len)).collect()
+        (0..self.planes()).map(|plane| c.slice(all, plane * len, len)).collect()
     }
 }
 

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use trefoil_gates::{Circuit, Shape, Wire};
 
 use crate::add::add_rippled;
+use crate::butterfly::exchange;
 use crate::compact::thermometer;
 use crate::histogram::ones_in_runs;
 use crate::word;
@@ -232,9 +233,7 @@ impl Partition {
         let half = self.from.with_len(self.shape().len / 2);
         switches.iter().zip((0..self.layers()).cycle()).fold(wire, |wire, (&swap, layer)| {
             let (low, high) = c.unzip(wire, 1 << layer);
-            let difference = c.xor(low, high);
-            let change = c.and(swap, difference);
-            let (low, high) = (c.xor(low, change), c.xor(high, change));
+            let (low, high) = exchange(c, swap, low, high);
             c.zip(half, low, high, 1 << layer)
         })
     }

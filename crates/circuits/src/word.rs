@@ -3,12 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+pub use trefoil_bits::bits_for;
 use trefoil_gates::{Circuit, Wire};
-
-/// The number of bits that hold `0..=most`.
-pub fn bits_for(most: u128) -> usize {
-    (u128::BITS - most.leading_zeros()) as usize
-}
 
 /// The low `width` bits of a public number.
 pub fn constant(value: u128, width: usize) -> Vec<Wire> {

@@ -22,7 +22,7 @@ mod stored;
 pub use batch::{Batch, BatchBuilder, Violation};
 pub use check::check_graph;
 pub use merge::{Merge, merge_graph};
-pub use narrow::Narrow;
+pub use narrow::{Narrow, dataset_planes};
 pub use packed::{PackedRows, RowFormat};
 pub use padding::{BadSizes, batch_sizes, padded};
 pub use reference::{Timeline, help_plane, with_derived};

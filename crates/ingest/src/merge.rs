@@ -56,6 +56,7 @@ pub fn merge_graph(schema: &Schema, old: &Sizes, batches: &[Sizes]) -> Merge {
             }
             None => appended(&mut c, layout, &inputs, shape),
         };
+        assert_eq!(planes.len(), narrow::dataset_planes(schema, &sizes, family));
         outputs.push((shape, planes));
         families.push(family);
     }

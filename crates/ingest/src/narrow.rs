@@ -124,6 +124,11 @@ pub(crate) fn annex(
     annex.pack(c, &wires)
 }
 
+/// The planes in a family's dataset: its timeline's, and then those that hold its copies.
+pub fn dataset_planes(schema: &Schema, sizes: &Sizes, family: usize) -> usize {
+    schema.families[family].layout.planes + lay_out(schema, sizes, family).0.planes()
+}
+
 fn lay_out(schema: &Schema, sizes: &Sizes, family: usize) -> (Annex, Vec<Narrow>) {
     let (layout, extent) = (&schema.families[family].layout, sizes.families[family]);
     let wide = Shape::new(extent.chunks, extent.len);

@@ -1,7 +1,8 @@
 //! A stored batch or timeline as wires, for the check and the merge.
 
+use trefoil_bits::bits_for;
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_schema::{Extent, Field, Layout, bits_for};
+use trefoil_schema::{Extent, Field, Layout};
 
 /// The planes of one dataset that come from hospitals.
 pub(crate) struct Stored<'a> {

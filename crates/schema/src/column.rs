@@ -1,6 +1,7 @@
 //! What a column may hold, and the bits that stand for it.
 
 use serde::{Deserialize, Serialize};
+use trefoil_bits::bits_for;
 
 use crate::{Datum, Type};
 
@@ -41,11 +42,6 @@ pub enum Encoding {
     /// The text, padded with zero bytes to this length, as a big-endian number: the lowest eight
     /// bits are the *last* byte.
     Bytes(usize),
-}
-
-/// The bits that it takes to write every number up to `greatest`; none for zero.
-pub fn bits_for(greatest: u128) -> usize {
-    (u128::BITS - greatest.leading_zeros()) as usize
 }
 
 impl Encoding {

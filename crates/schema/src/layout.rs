@@ -7,9 +7,9 @@
 
 use std::ops::Range;
 
-use crate::{
-    Column, Encoding, Help, PartitionLayout, SchemaError, Table, Type, bits_for, calendar, help, partition,
-};
+use trefoil_bits::bits_for;
+
+use crate::{Column, Encoding, Help, PartitionLayout, SchemaError, Table, Type, calendar, help, partition};
 
 /// Dates that can span more years than this get no year planes: checking them would cost too much.
 const MOST_STORED_YEARS: i32 = 256;

@@ -18,7 +18,7 @@ mod reference;
 mod rule;
 mod sizes;
 
-pub use column::{Column, Domain, Encoding, bits_for};
+pub use column::{Column, Domain, Encoding};
 pub use datum::{Datum, Type};
 pub use ddl::SchemaError;
 pub use help::Help;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_schema::Sizes;
+use trefoil_schema::{Schema, Sizes};
 use trefoil_store::upload::Failure;
 use trefoil_store::{
     Batch, Change, ChunkSize, Commitment, Dataset, Digest, Folder, Position, Snapshot, shares_of,
@@ -93,12 +93,12 @@ impl Ledger {
         // A party that is being rebuilt would not sign, however well the merge went.
         while self.await_restored().await.is_err() {}
         let parent = self.pin(order.parent.number).await?;
-        let change = self.change_for(&order)?;
+        let change = self.change_for(&order, &parent)?;
         let raw: Vec<_> = change.added.iter().flat_map(|batch| batch.datasets.iter().cloned()).collect();
         if !self.restore(&raw).await? {
             return Err(Failure::Unavailable("some shares of a new batch are lost".into()));
         }
-        let Sources { old, batches, datasets } = self.sources(&parent, &change);
+        let Sources { old, batches, datasets } = self.sources(&parent, &change)?;
         let schema = self.parts.schema.clone();
         let mut timelines = datasets[..schema.families.len()].to_vec();
         let merge = blocking(move || trefoil_ingest::merge_graph(&schema, &old, &batches)).await?;
@@ -126,7 +126,7 @@ impl Ledger {
     }
 
     /// What an order asks for, if hospitals have asked this party for the same and it is still to do.
-    fn change_for(&self, order: &MergeOrder) -> Result<Change, Failure> {
+    fn change_for(&self, order: &MergeOrder, parent: &Pinned) -> Result<Change, Failure> {
         let stale = |why: &str| Err(Failure::Unavailable(format!("a merge was proposed {why}")));
         let (mut change, mut names) = (Change::default(), BTreeSet::new());
         let wishes: Vec<_> = order.wishes.iter().map(|digest| self.intake.look_up(digest)).collect();
@@ -146,22 +146,26 @@ impl Ledger {
                 Wish::Withdraw(name) => change.withdrawn.push(name),
             }
         }
-        if names.is_empty() { stale("that changes nothing") } else { Ok(change) }
+        if names.is_empty() && !self.is_outdated(parent) { stale("that changes nothing") } else { Ok(change) }
     }
 
     /// The rows of one batch cannot be picked out of a timeline, so a withdrawal merges the others anew.
-    fn sources(&self, parent: &Pinned, change: &Change) -> Sources {
+    /// Outdated timelines are replaced in the same way.
+    fn sources(&self, parent: &Pinned, change: &Change) -> Result<Sources, Failure> {
         let (schema, history) = (&self.parts.schema, self.log.history());
-        let (old, mut datasets, mut batches) = if change.withdrawn.is_empty() {
+        let (old, mut datasets, mut batches) = if change.withdrawn.is_empty() && !self.is_outdated(parent) {
             (parent.sizes.clone(), parent.timelines.clone(), Vec::new())
         } else {
             let kept = history.live_batches().filter(|batch| !change.withdrawn.contains(&batch.name));
             (Sizes::empty(schema), vec![no_rows(); schema.families.len()], kept.collect())
         };
         batches.extend(&change.added);
+        if let Some(Batch { name, .. }) = batches.iter().find(|batch| !is_encoded_for(schema, batch)) {
+            return Err(Failure::Refused(format!("{name} was uploaded under another schema")));
+        }
         datasets.extend(batches.iter().flat_map(|batch| batch.datasets.iter().cloned()));
         let batches = batches.iter().map(|batch| Sizes::new(schema, batch.table_rows.clone())).collect();
-        Sources { old, batches, datasets }
+        Ok(Sources { old, batches, datasets })
     }
 
     /// The snapshot of a merge that has ended here, once this party holds all of it durably.
@@ -212,6 +216,13 @@ impl Ledger {
         }
         Ok(())
     }
+}
+
+fn is_encoded_for(schema: &Schema, batch: &Batch) -> bool {
+    let mut datasets = batch.datasets.iter().zip(&schema.families);
+    datasets.all(|(dataset, family)| {
+        dataset.chunks.is_empty() || dataset.size.planes == family.layout.batch_planes
+    })
 }
 
 fn commitments_in(outcome: Outcome) -> OwnCommitments {

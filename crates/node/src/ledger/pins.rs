@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use trefoil_ingest::dataset_planes;
 use trefoil_schema::Sizes;
 use trefoil_store::upload::Failure;
 use trefoil_store::{ChunkSize, Dataset, Folder, History, Position};
@@ -73,6 +74,16 @@ impl Ledger {
         let mut pins = self.pins.0.lock();
         pins.retain(|_, pin| pin.strong_count() > 0);
         pins.keys().next().copied().unwrap_or(history.head().number)
+    }
+
+    /// Whether a release that stored other planes made some timeline of the snapshot. No query may read it.
+    ///
+    /// The log records only how many planes there are. So a release that moves a plane must change their number.
+    pub(crate) fn is_outdated(&self, snapshot: &Pinned) -> bool {
+        snapshot.timelines.iter().enumerate().any(|(family, timeline)| {
+            !timeline.chunks.is_empty()
+                && timeline.size.planes != dataset_planes(&self.parts.schema, &snapshot.sizes, family)
+        })
     }
 
     fn pin_in(&self, history: &History, position: Position) -> Pinned {

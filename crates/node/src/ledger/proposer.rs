@@ -123,8 +123,15 @@ impl Ledger {
         (is_known && order.parent == self.log.history().head()).then_some(order)
     }
 
-    /// Waits until there is something to merge, and nothing more is about to come.
+    /// Waits until there is something to merge, and nothing more is about to come. Outdated timelines are
+    /// reason enough for a merge, with whatever is ready.
     async fn gather(&self) -> MergeOrder {
+        let is_outdated = self.is_outdated(&self.newest_known());
+        if is_outdated {
+            tracing::warn!("another release stored the timelines, so all batches are merged anew");
+            // If that fails, it comes straight back here.
+            sleep(POLL).await;
+        }
         let stored_rows: usize = self.newest_known().sizes.table_rows.iter().sum();
         let lull = LULL_PER_ROW.mul_f64(stored_rows as f64).min(LONGEST_LULL);
         let mut wishes = self.intake.subscribe();
@@ -144,7 +151,7 @@ impl Ledger {
             let waits = by_name.values().map(|(since, _)| since.elapsed());
             let lull_left = waits.clone().min().and_then(|newest| lull.checked_sub(newest));
             let is_complete = !more_to_come && lull_left.is_none();
-            if waits.max().is_some_and(|waited| is_complete || waited > patience) {
+            if is_outdated || waits.max().is_some_and(|waited| is_complete || waited > patience) {
                 break by_name.into_values().map(|(_, digest)| digest).collect();
             }
             let _ = timeout(lull_left.unwrap_or(POLL).min(POLL), wishes.changed()).await;

@@ -240,6 +240,9 @@ impl Queries {
 
     async fn start(&self, query: &Query) -> Result<Started, Refusal> {
         let snapshot = self.snapshot_for(query).await?;
+        if self.ledger.is_outdated(&snapshot) {
+            return Err(outdated(snapshot.position.number, query.request.reading).into());
+        }
         // A start that was cut short with its connection is begun again, perhaps on a newer snapshot.
         *query.trail.lock() = Some(self.audit.admit(query.question(snapshot.position))?.into());
         let (job, layout) = self.compile(query, &snapshot).await?;
@@ -250,6 +253,17 @@ impl Queries {
             _pin: pin_until_ended(snapshot, view.clone()),
             view,
         })
+    }
+}
+
+fn outdated(number: u64, reading: Reading) -> Failure {
+    let why =
+        format!("snapshot {number} was stored by another release of trefoil, and this one cannot read it");
+    match reading {
+        Reading::Newest { .. } => {
+            Failure::Unavailable(format!("{why}; ask again when it has been merged anew"))
+        }
+        Reading::Kept(_) => Failure::Refused(why),
     }
 }
 

@@ -2,6 +2,7 @@
 
 pub mod cluster;
 mod results;
+mod upgrade;
 
 use std::fs;
 use std::path::Path;
