@@ -34,12 +34,12 @@ pub struct Partition {
     switches: Vec<Wire>,
     /// The key of each run.
     run_key: Vec<Wire>,
-    copies: Vec<Copy>,
+    copies: Vec<Copied>,
 }
 
 /// A stored wire that is also stored in the new order.
 #[derive(Clone, Debug)]
-struct Copy {
+struct Copied {
     original: Wire,
     moved: Wire,
     /// How many of its bits are set in each run.
@@ -61,7 +61,7 @@ impl Partition {
         for &original in copied {
             let moved = partition.moved_by_switches(c, original);
             let ones = ones_in_runs(c, partition.shape(), partition.run(), moved);
-            partition.copies.push(Copy { original, moved, ones });
+            partition.copies.push(Copied { original, moved, ones });
         }
         partition
     }
@@ -88,7 +88,11 @@ impl Partition {
         let mut take = |count: usize, len: usize| (0..count).map(|_| tape.take(c, len)).collect::<Vec<_>>();
         partition.switches = take(key.len() * partition.layers(), len / 2);
         for (&original, moved) in copied.iter().zip(take(copied.len(), len)) {
-            partition.copies.push(Copy { original, moved, ones: take(run.ilog2() as usize + 1, len / run) });
+            partition.copies.push(Copied {
+                original,
+                moved,
+                ones: take(run.ilog2() as usize + 1, len / run),
+            });
         }
         partition.run_key = take(key.len(), len / run);
         partition

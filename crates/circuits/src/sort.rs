@@ -102,10 +102,10 @@ fn network_price(rows: usize, key_bits: usize, width: usize) -> u64 {
 pub fn smallest(c: &mut Circuit, rows: &Rows, count: usize) -> Rows {
     let to = Shape::single(count.min(rows.shape.rows()));
     let (packing, tables) = Packing::new(&[rows]);
-    let Some(sieve) = sieve(c, &tables[0], count) else {
+    let Some(sifting) = sifting(c, &tables[0], count) else {
         return sort_tiled(c, rows, to, &Tiling::usual, MOST_RANKING_GATES);
     };
-    let Lanes { shape, mut wires, key_bits } = sample::sift(c, &tables[0], &sieve);
+    let Lanes { shape, mut wires, key_bits } = sample::sift(c, &tables[0], &sifting);
     let (payload, tag_bits) = (wires.split_off(key_bits), key_bits - tables[0].key_bits);
     let Rows { key, payload, .. } =
         sort_tiled(c, &Rows { shape, key: wires, payload }, to, &Tiling::usual, MOST_RANKING_GATES);
@@ -113,13 +113,13 @@ pub fn smallest(c: &mut Circuit, rows: &Rows, count: usize) -> Rows {
 }
 
 /// How to drop most rows before the network looks for the smallest, if that is the way to take.
-fn sieve(c: &Circuit, rows: &Lanes, count: usize) -> Option<sample::Sieve> {
+fn sifting(c: &Circuit, rows: &Lanes, count: usize) -> Option<sample::Sifting> {
     let (key_bits, width) = (rows.key_bits, rows.wires.len());
     (c.shuffles != Shuffles::Never && key_bits > 0 && count > 0).then_some(())?;
-    let sieve = sample::Sieve::new(rows.shape, count, key_bits, width)?;
-    let (dropped, levels) = (rows.shape.chunks * (rows.shape.len - sieve.room), bits_for(count as u128));
+    let sifting = sample::Sifting::new(rows.shape, count, key_bits, width)?;
+    let (dropped, levels) = (rows.shape.chunks * (rows.shape.len - sifting.room), bits_for(count as u128));
     let saved = dropped * (levels * (levels + 1) + 2) / 4 * comparator_price(key_bits, width);
-    (c.shuffles == Shuffles::Always || sieve.price < saved as u64).then_some(sieve)
+    (c.shuffles == Shuffles::Always || sifting.price < saved as u64).then_some(sifting)
 }
 
 /// The same rows, dealt into blocks of `block` rows that are each in order. Chunks and blocks are a

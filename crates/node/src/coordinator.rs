@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::net::TcpListener;
 use trefoil_store::catalog::{self, Term};
 use trefoil_store::upload::Failure;
 use trefoil_store::{ObjectId, Scratch, Shares};
@@ -78,27 +79,14 @@ pub async fn run(
         let coordinator = Arc::new(Coordinator {
             name: own.name.clone(),
             probes: Mutex::default(),
-            jobs: jobs.clone(),
-            ledger: ledger.clone(),
-            queries: queries.clone(),
-            audit: audit.clone(),
+            jobs,
+            ledger,
+            queries,
+            audit,
             scheduler,
         });
-        let listen = endpoint.listen(listener, {
-            let coordinator = coordinator.clone();
-            move |service, channel| coordinator.clone().serve(service, channel)
-        });
-        let (report, probe) = (
-            coordinator.keep_reporting(monitor),
-            keep_probing(&coordinator.probes, &endpoint, &scratch, &term),
-        );
-        let (attend, roster) = (jobs.attend(&endpoint), jobs.keep_records(&term));
-        let work = async {
-            let (write, sweep) = (audit.keep_writing(), queries.sweep_detached());
-            tokio::join!(listen, attend, roster, schedule, ledger.run(), write, sweep, report, probe)
-        };
         tokio::select! {
-            _ = work => {}
+            () = coordinator.work(&endpoint, listener, schedule, &scratch, &term, monitor) => {}
             () = monitor.drain_by(coordinator.finish()) => {}
         }
         Ok::<_, NodeError>(())
@@ -113,6 +101,30 @@ pub async fn run(
 }
 
 impl Coordinator {
+    /// All that a coordinator in charge does, for ever.
+    async fn work(
+        self: &Arc<Self>,
+        endpoint: &Endpoint,
+        listener: TcpListener,
+        schedule: impl Future,
+        scratch: &Scratch,
+        term: &Term,
+        monitor: &Monitor,
+    ) {
+        let coordinator = self.clone();
+        tokio::join!(
+            endpoint.listen(listener, move |service, channel| coordinator.clone().serve(service, channel)),
+            self.jobs.attend(endpoint),
+            self.jobs.keep_records(term),
+            schedule,
+            self.ledger.run(),
+            self.audit.keep_writing(),
+            self.queries.sweep_detached(),
+            self.keep_reporting(monitor),
+            keep_probing(&self.probes, endpoint, scratch, term),
+        );
+    }
+
     async fn serve(self: Arc<Self>, service: Service, channel: Channel) {
         match (service, &self.scheduler) {
             (Service::Status, _) => channel.sender.post(&self.status()),

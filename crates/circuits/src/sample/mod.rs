@@ -18,7 +18,7 @@ use trefoil_gates::rows::{PLACE_BITS, Steer, list};
 use trefoil_gates::{Circuit, Pattern, Piece, Route, Shape, Wire};
 
 use self::sizes::{Buckets, Level};
-pub(crate) use self::sizes::{Sieve, Sizes};
+pub(crate) use self::sizes::{Sifting, Sizes};
 use crate::add::subtract;
 use crate::compact::prefix_sum;
 use crate::compare::less;
@@ -116,16 +116,17 @@ fn close(
 
 /// Fewer rows, among which are each chunk's smallest: those up to some row of a sample, and then any others.
 /// Their numbers are left at the low end of their keys, so that ties need not be broken by the shuffle.
-pub(crate) fn sift(c: &mut Circuit, rows: &Lanes, sieve: &Sieve) -> Lanes {
+pub(crate) fn sift(c: &mut Circuit, rows: &Lanes, sifting: &Sifting) -> Lanes {
     let (shape, (key, payload)) = (rows.shape, rows.wires.split_at(rows.key_bits));
     let tagged = [&tags(c, shape), key].concat();
     let rows = Lanes { shape, wires: c.shuffle_chunks(shape, &tagged, payload), key_bits: tagged.len() };
-    let (sample, bounds) = (keys(&rows).resized(c, sieve.sampled), all_rows(c, shape.chunks, sieve.sampled));
-    let order = order(c, &sample, bounds, &sieve.levels);
-    let last = sieve.count as isize - 1;
+    let (sample, bounds) =
+        (keys(&rows).resized(c, sifting.sampled), all_rows(c, shape.chunks, sifting.sampled));
+    let order = order(c, &sample, bounds, &sifting.levels);
+    let last = sifting.count as isize - 1;
     let limit = pick(c, &sample, order, 0).window(c, last..last + 1);
     let gaps = search(c, &keys(&rows), &limit);
-    let kept = c.steer(Steer::Front { room: sieve.room }, &[gaps]);
+    let kept = c.steer(Steer::Front { room: sifting.room }, &[gaps]);
     pick(c, &rows, kept, 0)
 }
 

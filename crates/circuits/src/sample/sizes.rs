@@ -103,7 +103,7 @@ fn rows_with(count: usize, sample: usize, rows: usize) -> usize {
 }
 
 /// How to find the rows that may be among the `count` smallest of their chunk.
-pub(crate) struct Sieve {
+pub(crate) struct Sifting {
     pub(super) count: usize,
     pub(super) sampled: usize,
     pub(super) levels: Vec<Level>,
@@ -113,16 +113,16 @@ pub(crate) struct Sieve {
     pub price: u64,
 }
 
-impl Sieve {
+impl Sifting {
     /// The sample is about as large as what is left. `None` unless that is less than there was.
-    pub fn new(shape: Shape, count: usize, key_bits: usize, width: usize) -> Option<Sieve> {
+    pub fn new(shape: Shape, count: usize, key_bits: usize, width: usize) -> Option<Sifting> {
         let sampled = (surely_at_most(count) * shape.len).isqrt().clamp(1, shape.len);
         let (room, tag_bits) = (rows_with(count, sampled, shape.len), tag_bits(shape));
         (room < shape.len).then(|| {
             let (levels, sorting) = levels(sampled, (shape.chunks * (key_bits + tag_bits)) as u64);
             let gates = shape.rows() * (3 * (width + tag_bits) + key_bits + tag_bits);
             let price = sorting + price(gates as u64, 3 * u64::from(Pass::FLIGHTS) + COMPARISON_FLIGHTS);
-            Sieve { count, sampled, levels, room, price }
+            Sifting { count, sampled, levels, room, price }
         })
     }
 }

@@ -142,7 +142,7 @@ fn sifting_keeps_the_smallest_rows_and_breaks_ties_by_place() {
         let mut bench = Bench::default();
         bench.circuit.shuffles = Shuffles::Always;
         let wires = bench.number(shape, 28, &values);
-        assert!(Sieve::new(shape, count, 12, 28).is_some_and(|sieve| sieve.room < shape.len / 4));
+        assert!(Sifting::new(shape, count, 12, 28).is_some_and(|sifting| sifting.room < shape.len / 4));
         let rows = Rows { shape, key: wires[..12].to_vec(), payload: wires[12..].to_vec() };
         let Rows { shape, key, payload } = smallest(&mut bench.circuit, &rows, count);
         values.sort_by_key(|value| value % 4096);

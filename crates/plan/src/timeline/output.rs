@@ -105,13 +105,18 @@ impl Planner<'_, '_> {
         let results = totals.project(&mut self.lowering.circuit, &mut self.lowering.faults, &parts.results);
         totals.columns.retain(|id, _| parts.parts.iter().all(|part| part.id != *id));
         totals.columns.extend(results.columns);
+        self.bound_means(&mut totals, branches, aggregates);
+        Ok(totals)
+    }
+
+    /// A mean lies within the domain of what it is the mean of.
+    fn bound_means(&mut self, totals: &mut Table, branches: &[Branch], aggregates: &[(ColumnId, Aggregate)]) {
         for (id, mean) in aggregates.iter().filter(|(_, call)| call.function == AggregateFunction::Avg) {
             if let Some(values) = self.in_own_rows(branches, &mean.argument) {
                 let bounded = totals.columns[id].as_mean_of(&mut self.lowering.circuit, &values);
                 totals.columns.insert(*id, bounded);
             }
         }
-        Ok(totals)
     }
 
     /// In each branch, the value of an expression that depends on one row and cannot fail.

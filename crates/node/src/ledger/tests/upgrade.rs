@@ -10,7 +10,8 @@ use super::*;
 /// Restarts every node on its old disk, and returns a researcher's profile.
 fn restart_with(cluster: &mut Cluster, schema: &str) -> Profile {
     (0..PARTIES).for_each(|party| cluster.kill_party(party));
-    cluster.keys.network.schema = schema.into();
+    cluster.network.schema = schema.into();
+    cluster.keys.network = cluster.network.clone();
     (0..PARTIES).for_each(|party| cluster.start_party(party));
     cluster.keys.profile(Role::Researcher("ada".into())).unwrap()
 }
