@@ -13,6 +13,8 @@ def cell(value):
 
 def connect():
     database = duckdb.connect(config={"threads": 1})
+    # It would be drawn among the replies.
+    database.execute("SET enable_progress_bar = false")
     database.execute("SET integer_division = true; SET default_null_order = 'postgres'")
     return database
 
