@@ -27,7 +27,8 @@ allocation over the limit.**
 | `query` | over 798,000 | 53,309 |
 
 The readers of files share one hour, and `files` and `query` were still finding new edges at its end. The code was that from before the
-new proof, the shuffle and the streaming uploader.
+new proof, the shuffle and the streaming uploader. So all four ran for twelve minutes more on code that had those, `query` now with a
+mutator that swaps whole words: 3,976,091, 58,776, 1,649,259 and 260,816 runs, and again nothing was found.
 
 ## What was found
 
