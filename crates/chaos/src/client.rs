@@ -19,6 +19,8 @@ const REPORT: &str = "report.json";
 pub struct Client {
     pub trefoil: PathBuf,
     pub profiles: PathBuf,
+    /// Where an upload that is interrupted leaves what the next try needs.
+    pub work: tempfile::TempDir,
 }
 
 impl Client {
@@ -39,32 +41,41 @@ impl Client {
 
     fn command(&self, call: &Call, scratch: &Path) -> Result<Command> {
         let mut command = Command::new(&self.trefoil);
-        let hospital = |number: u32| self.profiles.join(format!("hospital-{number}.toml"));
-        let profile = match call {
+        let report = scratch.join(REPORT).display().to_string();
+        let answer = ["--format=csv", "--stats", &report];
+        match call {
             Call::Upload(name, content) => {
-                command.args(["upload", "--batch", &name.name, "--receipt"]).arg(scratch.join(REPORT));
+                command.args(["upload", "--batch", &name.name, "--receipt", &report]);
                 for (table, rows) in TABLES.iter().zip(content.tables(name.hospital)) {
                     let path = scratch.join(format!("{table}.csv"));
                     fs::write(&path, csv(&rows))?;
                     command.arg(format!("{table}={}", path.display()));
                 }
-                hospital(name.hospital)
+                command.arg("--work-dir").arg(self.work.path())
             }
-            Call::Withdraw(name) => {
-                command.args(["withdraw", "--batch", &name.name]);
-                hospital(name.hospital)
+            Call::Withdraw(name) => command.args(["withdraw", "--batch", &name.name]),
+            Call::List(_) => command.args(["batches", "--json"]),
+            Call::Query(question) => command.args(["query", &question.sql()]).args(answer),
+            Call::Keep(number) => command.args(["snapshots", "keep", &number.to_string()]),
+            Call::Release(number) => command.args(["snapshots", "release", &number.to_string()]),
+            Call::Pinned(number, question) => {
+                command.args(["query", &question.sql(), &format!("--snapshot={number}")]).args(answer)
             }
-            Call::List(number) => {
-                command.args(["batches", "--json"]);
-                hospital(*number)
-            }
-            Call::Query(question) => {
-                command.args(["query", &question.sql(), "--format=csv", "--stats"]).arg(scratch.join(REPORT));
-                self.profiles.join("researcher.toml")
-            }
+            Call::Detach(question) => command.args(["query", &question.sql(), "--detach"]),
+            Call::Fetch(ticket) => command.args(["fetch", ticket]).args(answer),
+            Call::Discard(ticket) => command.args(["discard", ticket]),
+            Call::Status => command.args(["status", "--json"]),
             Call::Fault(..) => unreachable!("clients cause no faults"),
         };
-        command.arg("--profile").arg(profile);
+        let profile = match call {
+            Call::Upload(Name { hospital, .. }, _)
+            | Call::Withdraw(Name { hospital, .. })
+            | Call::List(hospital) => {
+                format!("hospital-{hospital}.toml")
+            }
+            _ => "researcher.toml".into(),
+        };
+        command.arg("--profile").arg(self.profiles.join(profile));
         Ok(command)
     }
 }
@@ -89,12 +100,24 @@ fn reply(call: &Call, stdout: &str, report: &Path) -> Result<Reply> {
         Call::List(_) => Reply::Receipts(
             serde_json::from_str::<Vec<Signed>>(stdout)?.into_iter().map(Into::into).collect(),
         ),
-        Call::Query(_) => {
+        Call::Query(_) | Call::Pinned(..) | Call::Fetch(_) => {
             let lines = stdout.lines().map(str::to_owned).collect();
             Reply::Answer(Answer { lines, ..serde_json::from_slice(&fs::read(report)?)? })
         }
-        Call::Withdraw(_) | Call::Fault(..) => Reply::Nothing,
+        Call::Detach(_) => Reply::Ticket(stdout.trim().to_owned()),
+        Call::Status => {
+            Reply::Running(serde_json::from_str::<Vec<Status>>(stdout)?.iter().map(|it| it.queries).sum())
+        }
+        Call::Withdraw(_) | Call::Keep(_) | Call::Release(_) | Call::Discard(_) | Call::Fault(..) => {
+            Reply::Nothing
+        }
     })
+}
+
+/// One party's status.
+#[derive(Deserialize)]
+struct Status {
+    queries: usize,
 }
 
 /// An acknowledgment, as the command writes it.

@@ -27,6 +27,12 @@ pub struct Node {
     pid: i32,
 }
 
+impl std::fmt::Display for Node {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} {} of party {}", self.role, self.index, self.party)
+    }
+}
+
 impl Network {
     /// Runs one of the `dev` commands, and returns its output.
     pub fn dev(&self, verb: &str, options: &[String]) -> Result<Vec<u8>> {
@@ -50,7 +56,15 @@ impl Network {
         Ok(())
     }
 
-    /// One of a party's lasting folders: `catalog` or `store`.
+    /// Stops a node as its operator would, and waits for that.
+    pub fn drain(&self, Node { party, role, index, .. }: &Node) -> Result<()> {
+        let config = self.disk(*party, "config").join(format!("{role}-{index}.toml"));
+        let output = Command::new(&self.trefoil).args(["drain", "--config"]).arg(config).output()?;
+        ensure!(output.status.success(), "drain: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    }
+
+    /// One of a party's lasting folders: `catalog`, `store` or `config`.
     pub fn disk(&self, party: usize, disk: &str) -> PathBuf {
         self.dir.join(format!("party-{party}")).join(disk)
     }

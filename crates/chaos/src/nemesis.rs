@@ -40,6 +40,9 @@ pub struct Options {
     /// The longest that a fault lasts, and the longest rest after it
     #[arg(long, default_value_t = 3000)]
     pub pace_ms: u64,
+    /// How many nodes are drained and started again, one at a time, when all the rest is over [default: all]
+    #[arg(long)]
+    pub drains: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -109,6 +112,7 @@ pub fn run(options: &Options, load: &load::Options, trefoil: &Path, dir: &Path) 
     let (random, backups) = (load.random(0), dir.join("backups"));
     let mut nemesis = Nemesis { options, network: &network, load: &load, random, backups, rotten: None };
     load.run(|| nemesis.rage())?;
+    load.run_again(|| nemesis.drain())?;
     Ok(record)
 }
 
@@ -149,6 +153,20 @@ impl Nemesis<'_> {
         self.inflict(Fault::Kill(Victim::Everybody)).map(drop)
     }
 
+    /// A rolling upgrade. A coordinator without a standby is left out, since queries wait only so long for it.
+    fn drain(&mut self) -> Result<()> {
+        let mut nodes = self.network.nodes()?;
+        nodes.retain(|node| self.options.standby || node.role == "worker");
+        nodes.shuffle(&mut self.random);
+        for node in nodes.iter().take(self.options.drains.unwrap_or(usize::MAX)) {
+            self.wait();
+            self.load.recorder.note(&Call::Fault("Drain".into(), node.to_string()), || {
+                Ok(ending(self.network.drain(node).and_then(|()| self.recover(false))))
+            })?;
+        }
+        Ok(())
+    }
+
     /// Lets a batch through, and says whether one came. Half of the time it then lies in wait for the
     /// end of the next merge, since a fault at a random moment would seldom hit a commit.
     fn await_commit(&mut self) -> bool {
@@ -175,19 +193,14 @@ impl Nemesis<'_> {
         let party = self.rotten.filter(|_| touches_store).unwrap_or(self.random.random_range(0..3));
         let nodes = self.victims(fault, party)?;
         let whom = match &nodes[..] {
-            [node] => format!("{} {} of party {party}", node.role, node.index),
+            [node] => node.to_string(),
             _ => format!("{} nodes, party {party}", nodes.len()),
         };
         let load = self.load;
         let outcome =
             load.recorder.note(&Call::Fault(format!("{fault:?}").replace('"', ""), whom), || {
                 self.harm(fault, party, &nodes)?;
-                Ok(match self.recover(touches_store) {
-                    Ok(()) => Outcome::Done(Reply::Nothing),
-                    Err(error) => {
-                        Outcome::Failed { code: None, stdout: String::new(), stderr: error.to_string() }
-                    }
-                })
+                Ok(ending(self.recover(touches_store)))
             })?;
         Ok(matches!(outcome, Outcome::Done(_)))
     }
@@ -272,6 +285,13 @@ impl Nemesis<'_> {
 
     fn wait(&mut self) {
         sleep(Duration::from_millis(self.random.random_range(0..=self.options.pace_ms)));
+    }
+}
+
+fn ending(recovery: Result<()>) -> Outcome {
+    match recovery {
+        Ok(()) => Outcome::Done(Reply::Nothing),
+        Err(error) => Outcome::Failed { code: None, stdout: String::new(), stderr: error.to_string() },
     }
 }
 

@@ -18,11 +18,16 @@ pub enum Question {
     Returns,
     /// Groups a table that is not stored in order, so it sorts.
     TopClaims,
+    /// The same, sorted by a shuffle.
+    ShuffledClaims,
 }
 
 impl Question {
+    /// Those that change no setting.
+    pub const USUAL: [Question; 4] = [Self::Census, Self::Exposure, Self::Returns, Self::TopClaims];
     /// All of them.
-    pub const ALL: [Question; 4] = [Self::Census, Self::Exposure, Self::Returns, Self::TopClaims];
+    pub const ALL: [Question; 5] =
+        [Self::Census, Self::Exposure, Self::Returns, Self::TopClaims, Self::ShuffledClaims];
 
     /// Its text.
     pub fn sql(self) -> String {
@@ -46,6 +51,7 @@ impl Question {
                 "SELECT patient_id, SUM(amount) AS total FROM claims GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10"
                     .into()
             }
+            Self::ShuffledClaims => format!("SET sort_method = 'shuffle'; {}", Self::TopClaims.sql()),
         }
     }
 
@@ -66,7 +72,7 @@ impl Question {
                 let returned = |row: &&Row| row.code == 1 && has_day(&later, row, 1, 30);
                 ("hospital_id,n,total", by_hospital(visits.filter(returned)))
             }
-            Self::TopClaims => ("patient_id,total", top_claims(claims)),
+            Self::TopClaims | Self::ShuffledClaims => ("patient_id,total", top_claims(claims)),
         };
         std::iter::once(header.to_owned()).chain(lines).collect()
     }

@@ -35,6 +35,8 @@ pub enum Phase {
     Storm,
     /// The faults are over, so every call has to succeed in the end.
     After,
+    /// Full load again, while nodes are drained and started one at a time. No query may fail.
+    Drains,
 }
 
 /// A batch's name, which is the hospital's own.
@@ -52,6 +54,17 @@ pub enum Call {
     /// This hospital's list of its batches.
     List(u32),
     Query(Question),
+    /// A hold on the snapshot with this number.
+    Keep(u64),
+    Release(u64),
+    /// A query on the kept snapshot with this number.
+    Pinned(u64, Question),
+    Detach(Question),
+    /// By its ticket.
+    Fetch(String),
+    Discard(String),
+    /// How many queries the parties are running.
+    Status,
     /// A fault, by its kind and its victim. It is done when the network is ready again.
     Fault(String, String),
 }
@@ -76,6 +89,9 @@ pub enum Reply {
     Acknowledged(Receipt),
     Receipts(Vec<Receipt>),
     Answer(Answer),
+    Ticket(String),
+    /// Queries, added up over the parties.
+    Running(usize),
 }
 
 /// The three parties' word on a batch.

@@ -15,6 +15,11 @@ pub fn summary(record: &[Entry]) -> String {
             Call::Withdraw(_) => "withdraw",
             Call::List(_) => "list",
             Call::Query(_) => "query",
+            Call::Keep(_) | Call::Release(_) => "hold",
+            Call::Pinned(..) => "pinned",
+            Call::Detach(_) | Call::Discard(_) => "ticket",
+            Call::Fetch(_) => "fetch",
+            Call::Status => "status",
             Call::Fault(kind, _) => {
                 *faults.entry(kind).or_default() += 1;
                 continue;

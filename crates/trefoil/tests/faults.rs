@@ -21,7 +21,14 @@ fn run(burst: Option<NonZero<usize>>) {
     // The patience tells a hang from a slow, shared machine. It does not judge speed.
     let load =
         load::Options { seed: 1, hospitals: 3, researchers: 1, rows: 1500, calm_s: 1, patience_s: 300 };
-    let faults = nemesis::Options { faults: nemesis::KINDS, burst, workers: 2, standby: true, pace_ms: 2000 };
+    let faults = nemesis::Options {
+        faults: nemesis::KINDS,
+        burst,
+        workers: 2,
+        standby: true,
+        pace_ms: 2000,
+        drains: Some(3),
+    };
     let path = nemesis::run(&faults, &load, Path::new(env!("CARGO_BIN_EXE_trefoil")), &dir).unwrap();
     let record = record::read(&path).unwrap();
     println!("{}", summary::summary(&record));

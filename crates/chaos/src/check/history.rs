@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Promise, Verdict};
+use super::{Promise, REFUSED, Verdict};
 use crate::data::{Content, Tables};
 use crate::record::{Call, Entry, Name, Outcome, Phase, Receipt, Reply};
 
@@ -57,6 +57,11 @@ impl History {
         self.0.get(name)?.receipt.withdrawn
     }
 
+    /// The batches of this snapshot that were withdrawn later.
+    pub fn withdrawn_from(&self, number: u64) -> impl Iterator<Item = &Name> {
+        self.in_snapshot(number).filter(|it| it.receipt.withdrawn.is_some()).map(|it| &it.receipt.name)
+    }
+
     pub fn is_taken_by_other(&self, name: &Name, content: &Content) -> bool {
         self.0.get(name).is_some_and(|batch| batch.content != *content)
     }
@@ -96,15 +101,23 @@ impl History {
 }
 
 impl Batch {
-    /// Its content is the one that was first acknowledged. If none was, the uploader died and nobody
-    /// tried again, so only one was sent.
+    /// Its content is the one that was first acknowledged. If none was, it is the first that was never refused
+    /// for good. That is a guess only if two rivals both hung, and such a record fails anyway.
     fn find(receipt: &Receipt, record: &[Entry]) -> Option<Batch> {
         let uploads = record.iter().filter_map(|entry| match &entry.call {
             Call::Upload(name, content) if *name == receipt.name => Some((entry, *content)),
             _ => None,
         });
-        let (_, content) =
-            uploads.clone().min_by_key(|(entry, _)| !matches!(entry.outcome, Outcome::Done(_)))?;
+        let was_refused = |content: Content| {
+            let is_refusal =
+                |entry: &Entry| matches!(entry.outcome, Outcome::Failed { code: Some(REFUSED), .. });
+            uploads.clone().any(|(entry, it)| it == content && is_refusal(entry))
+        };
+        let (_, content) = uploads.clone().min_by_key(|&(entry, content)| match entry.outcome {
+            Outcome::Done(_) => 0,
+            _ if !was_refused(content) => 1,
+            _ => 2,
+        })?;
         let first_sent_ms =
             uploads.filter(|(_, it)| *it == content).map(|(entry, _)| entry.began_ms).min()?;
         let tables = content.tables(receipt.name.hospital);

@@ -4,6 +4,7 @@
 //! earlier receipt must agree with them, and every answer must be the right one for the snapshot that
 //! it names. So it is enough to compare snapshot numbers to know who saw what.
 
+mod errands;
 mod history;
 #[cfg(test)]
 mod tests;
@@ -12,7 +13,7 @@ use std::collections::BTreeMap;
 
 use crate::load::UNAVAILABLE;
 use crate::questions::Question;
-use crate::record::{Answer, Call, Entry, Outcome, Reply};
+use crate::record::{Answer, Call, Entry, Outcome, Phase, Reply};
 use history::History;
 
 /// The exit code for a call that is refused for good.
@@ -37,6 +38,12 @@ pub enum Promise {
     NoHang,
     /// A fault is reported as "unavailable", never as bad input, tampering or a crash.
     ExitCodes,
+    /// A kept snapshot is read until it is released, but never after a batch of it is withdrawn.
+    Kept,
+    /// A detached query's result waits until it is discarded, unless a party loses a disk or is long away.
+    Detached,
+    /// A drain fails no query.
+    Drain,
 }
 
 /// One breach.
@@ -62,7 +69,7 @@ impl Verdict {
     }
 }
 
-/// A query that got an answer.
+/// A query that got an answer, with the call that admitted it.
 type Answered<'a> = (&'a Entry, Question, &'a Answer);
 
 /// Checks a whole record.
@@ -75,16 +82,27 @@ pub fn check(record: &[Entry]) -> Verdict {
         verdict.violations.push(Violation { promise: Promise::NoHang, detail });
         return verdict;
     };
-    let answered = record.iter().filter_map(|entry| match (&entry.call, &entry.outcome) {
-        (Call::Query(question), Outcome::Done(Reply::Answer(answer))) => Some((entry, *question, answer)),
-        _ => None,
-    });
-    let answered: Vec<Answered> = answered.collect();
+    let answered: Vec<Answered> = record.iter().filter_map(|entry| answered(entry, record)).collect();
+    record.iter().for_each(|entry| errands::check(entry, record, &history, &mut verdict));
     check_answers(&answered, &history, &mut verdict);
     check_order(record, &answered, &history, &mut verdict);
     check_padding(record, &mut verdict);
     check_traffic(&answered, &history, &mut verdict);
     verdict
+}
+
+fn answered<'a>(entry: &'a Entry, record: &'a [Entry]) -> Option<Answered<'a>> {
+    let Outcome::Done(Reply::Answer(answer)) = &entry.outcome else { return None };
+    let asked = match &entry.call {
+        Call::Fetch(ticket) => errands::detaching(ticket, record)?,
+        _ => entry,
+    };
+    match asked.call {
+        Call::Query(question) | Call::Pinned(_, question) | Call::Detach(question) => {
+            Some((asked, question, answer))
+        }
+        _ => None,
+    }
 }
 
 fn check_ending(entry: &Entry, history: Option<&History>, verdict: &mut Verdict) {
@@ -94,10 +112,21 @@ fn check_ending(entry: &Entry, history: Option<&History>, verdict: &mut Verdict)
         (Call::Fault(..), Outcome::Failed { stderr, .. }) => {
             verdict.breach(Promise::NoHang, entry, format!("the network did not come back: {stderr}"))
         }
+        // It prints what it knows in any case.
+        (Call::Status, Outcome::Failed { code: Some(UNAVAILABLE), .. }) => {}
         (_, Outcome::Failed { stdout, .. }) if !stdout.is_empty() => {
             verdict.breach(Promise::NotCutShort, entry, format!("it failed after printing {stdout:?}"))
         }
+        (
+            Call::Query(_) | Call::Pinned(..) | Call::Detach(_) | Call::Fetch(_),
+            Outcome::Failed { code: Some(UNAVAILABLE), stderr, .. },
+        ) if entry.phase == Phase::Drains => verdict.breach(Promise::Drain, entry, stderr),
         (_, Outcome::Failed { code: Some(UNAVAILABLE), .. }) => {}
+        // `errands` says when these may be refused.
+        (
+            Call::Keep(_) | Call::Pinned(..) | Call::Fetch(_) | Call::Discard(_),
+            Outcome::Failed { code: Some(REFUSED), .. },
+        ) => {}
         (Call::Upload(name, content), Outcome::Failed { code: Some(REFUSED), stderr, .. }) => {
             if history.is_some_and(|history| !history.is_taken_by_other(name, content)) {
                 verdict.breach(Promise::OneContent, entry, format!("no other rows had its name: {stderr}"));
@@ -135,14 +164,18 @@ fn check_answers(answered: &[Answered], history: &History, verdict: &mut Verdict
 fn check_order(record: &[Entry], answered: &[Answered], history: &History, verdict: &mut Verdict) {
     let witnessed = record.iter().filter_map(|entry| match (&entry.call, &entry.outcome) {
         (_, Outcome::Done(Reply::Acknowledged(receipt))) => Some((entry, receipt.added)),
-        (_, Outcome::Done(Reply::Answer(answer))) => Some((entry, answer.snapshot)),
         (Call::Withdraw(name), Outcome::Done(_)) => Some((entry, history.withdrawn_in(name)?)),
         _ => None,
     });
-    let witnessed: Vec<_> = witnessed.collect();
+    let witnessed: Vec<_> =
+        witnessed.chain(answered.iter().map(|&(entry, _, it)| (entry, it.snapshot))).collect();
     for &(entry, _, Answer { snapshot, .. }) in answered {
         let mut earlier = witnessed.iter().filter(|(other, _)| other.ended_ms < entry.began_ms);
-        if let Some((other, newer)) = earlier.find(|(_, number)| number > snapshot) {
+        if let Call::Pinned(number, _) = entry.call {
+            if number != *snapshot {
+                verdict.breach(Promise::Kept, entry, format!("it read snapshot {snapshot}"));
+            }
+        } else if let Some((other, newer)) = earlier.find(|(_, number)| number > snapshot) {
             let why = format!("it read snapshot {snapshot}, after {:?} had seen {newer}", other.call);
             verdict.breach(Promise::Durable, entry, why);
         }

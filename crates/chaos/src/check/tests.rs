@@ -189,3 +189,96 @@ fn a_hang_or_an_unfinished_record_does_not_pass() {
     assert_eq!(broken(|record| drop(record.pop())), [Promise::NoHang]);
     assert_eq!(broken(Vec::clear), [Promise::NoHang]);
 }
+
+#[test]
+fn the_rival_that_was_not_refused_has_the_name_even_if_it_hung() {
+    let hung = |record: &mut Vec<Entry>| {
+        (record[UNAVAILABLE_UPLOAD].call, record[UNAVAILABLE_UPLOAD].outcome) =
+            (Call::Upload(name("b"), RIVAL), Outcome::Abandoned);
+        (record[REPEAT - 1].outcome, record[REPEAT].outcome) = (Outcome::Hung, Outcome::Hung);
+    };
+    assert_eq!(broken(hung), [Promise::NoHang]);
+    let of_the_refused = answered(Question::Census, 2, &[FIRST.tables(1), RIVAL.tables(1)]);
+    let wrong = broken(|record| (hung(record), record[CENSUS].outcome = of_the_refused).0);
+    assert_eq!(wrong, [Promise::OneSnapshot, Promise::NoHang]);
+}
+
+/// What is broken with more calls, each of them just before the faultless record's entry of that index.
+fn with_calls<const N: usize>(calls: [(usize, Call, Outcome); N]) -> Vec<Promise> {
+    broken(|record| {
+        for (index, call, outcome) in calls {
+            let at = record[index].began_ms;
+            record.push(Entry { began_ms: at - 3, ended_ms: at - 2, phase: Phase::Storm, call, outcome });
+        }
+    })
+}
+
+fn refused(why: &str) -> Outcome {
+    Outcome::Failed { code: Some(2), stdout: String::new(), stderr: why.into() }
+}
+
+fn first_census() -> Outcome {
+    answered(Question::Census, 1, &[FIRST.tables(1)])
+}
+
+fn second_census() -> Outcome {
+    answered(Question::Census, 2, &[FIRST.tables(1), SECOND.tables(1)])
+}
+
+#[test]
+fn a_kept_snapshot_is_read_until_a_batch_of_it_is_withdrawn() {
+    let pinned = |index, outcome| with_calls([(index, Call::Pinned(1, Question::Census), outcome)]);
+    assert_eq!(pinned(CENSUS, first_census()), []);
+    assert_eq!(pinned(CENSUS, second_census()), [Promise::Kept]);
+    assert_eq!(pinned(CENSUS, answered(Question::Census, 1, &[RIVAL.tables(1)])), [Promise::OneSnapshot]);
+    assert_eq!(pinned(CENSUS, refused("is not kept")), [Promise::Kept]);
+    assert_eq!(pinned(CENSUS, refused("is erased")), [Promise::Kept]);
+    assert_eq!(pinned(LIST, refused("is erased")), []);
+    assert_eq!(pinned(LIST, first_census()), [Promise::Kept]);
+}
+
+#[test]
+fn only_a_snapshot_that_is_replaced_cannot_be_kept() {
+    assert_eq!(with_calls([(CENSUS, Call::Keep(1), refused("is not kept"))]), []);
+    assert_eq!(with_calls([(CENSUS, Call::Keep(2), refused("is not kept"))]), [Promise::Kept]);
+    assert_eq!(with_calls([(CENSUS, Call::Keep(1), refused("which is the most"))]), [Promise::Kept]);
+}
+
+#[test]
+fn a_fetched_answer_is_judged_by_when_it_was_asked() {
+    let fetched = |index, outcome| {
+        let detached = Outcome::Done(Reply::Ticket("t".into()));
+        with_calls([
+            (index, Call::Detach(Question::Census), detached),
+            (LIST, Call::Fetch("t".into()), outcome),
+        ])
+    };
+    assert_eq!(fetched(EARLY_CENSUS, first_census()), []);
+    assert_eq!(fetched(EARLY_CENSUS, second_census()), [Promise::OneSnapshot]);
+    assert_eq!(fetched(CENSUS, first_census()), [Promise::Durable]);
+    assert_eq!(fetched(CENSUS, refused("lost")), [Promise::Detached]);
+}
+
+#[test]
+fn a_result_goes_with_a_disk_or_when_it_is_discarded_and_not_otherwise() {
+    let after = |call, outcome| {
+        with_calls([
+            (EARLY_CENSUS, Call::Detach(Question::Census), Outcome::Done(Reply::Ticket("t".into()))),
+            (CENSUS, call, Outcome::Done(Reply::Nothing)),
+            (LIST, Call::Fetch("t".into()), outcome),
+        ])
+    };
+    let fault = |kind: &str| Call::Fault(kind.into(), String::new());
+    assert_eq!(after(fault("Empty([catalog])"), refused("lost")), []);
+    assert_eq!(after(fault("Kill(Everybody)"), refused("lost")), [Promise::Detached]);
+    assert_eq!(after(Call::Discard("t".into()), refused("no such ticket")), []);
+    assert_eq!(after(Call::Discard("t".into()), first_census()), [Promise::Detached]);
+}
+
+#[test]
+fn a_drain_is_no_excuse() {
+    let unavailable = |record: &mut Vec<Entry>| {
+        (record[COHORT].phase, record[COHORT].outcome) = (Phase::Drains, failed(Some(3), ""));
+    };
+    assert_eq!(broken(unavailable), [Promise::Drain]);
+}

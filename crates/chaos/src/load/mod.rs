@@ -1,8 +1,10 @@
 //! Hospitals and researchers, all at work at once.
 
+mod errands;
+
 use std::path::Path;
 use std::thread::{self, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -12,13 +14,15 @@ use rand::{RngExt, SeedableRng};
 use crate::client::Client;
 use crate::data::Content;
 use crate::questions::Question;
-use crate::record::{Call, Name, Outcome, Phase, Recorder};
+use crate::record::{Call, Name, Outcome, Phase, Recorder, Reply};
 
 /// The exit code after which a call may be tried again.
 pub const UNAVAILABLE: i32 = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const ROWS_PER_PERSON: usize = 20;
 const MOST_ROWS_A_NIGHT: usize = 400;
+/// The first of the random streams for the clients that work during the drains.
+const SECOND_SHIFT: u32 = 1 << 12;
 
 /// How much load there is.
 #[derive(Clone, Debug, clap::Args)]
@@ -53,32 +57,27 @@ pub struct Load {
 impl Load {
     /// For a network that is up and empty, has the suite's schema, and whose policy is open.
     pub fn new(options: &Options, trefoil: &Path, profiles: &Path, record: &Path) -> Result<Self> {
-        let client = Client { trefoil: trefoil.into(), profiles: profiles.into() };
+        let client =
+            Client { trefoil: trefoil.into(), profiles: profiles.into(), work: tempfile::tempdir()? };
         Ok(Self { options: options.clone(), client, recorder: Recorder::create(record)? })
     }
 
     /// Runs through all the phases. `storm` returns when the last fault has been undone.
     pub fn run(&self, storm: impl FnOnce() -> Result<()>) -> Result<()> {
-        let Options { hospitals, researchers, rows, calm_s, .. } = self.options;
-        let people = (rows / ROWS_PER_PERSON).max(1) as u32;
+        let (Options { hospitals, rows, calm_s, .. }, people) = (self.options.clone(), self.people());
         let first = |hospital| Content { seed: self.seed(hospital), rows: rows / hospitals as usize, people };
         together(1..=hospitals, |k| self.persist(&Call::Upload(name(k, "first"), first(k))).map(drop))?;
 
+        let paper = self.recorder.newest_snapshot();
+        self.persist(&Call::Keep(paper))?;
+
         self.recorder.enter(Phase::Calm);
-        let client = |number| match number <= hospitals {
-            true => {
-                Hospital { load: self, number, people, random: self.random(number), kept: Vec::new() }.work()
-            }
-            false => self.research(self.random(number)),
-        };
-        thread::scope(|scope| {
-            let clients = scope.spawn(|| together(1..=hospitals + researchers, client));
+        self.work_during(0, "night", Some(paper), || {
             sleep(Duration::from_secs(calm_s));
             self.recorder.enter(Phase::Storm);
-            let stormed = storm();
-            self.recorder.enter(Phase::After);
-            clients.join().expect("clients do not panic").and(stormed)
+            storm()
         })?;
+        self.persist(&Call::Pinned(paper, Question::Census))?;
 
         // The same sizes with quite other rows must cause the same traffic. The withdrawal also has
         // every raw batch read again, so none can have been lost unseen.
@@ -86,7 +85,61 @@ impl Load {
         self.persist(&Call::Withdraw(name(1, "first")))?;
         self.persist(&Call::Upload(name(1, "twin"), Content { people: 1, ..first(1) }))?;
         self.ask_all()?;
-        together(1..=hospitals, |hospital| self.persist(&Call::List(hospital)).map(drop))
+        // It had the batch that is now withdrawn.
+        self.persist(&Call::Pinned(paper, Question::Census))?;
+        self.finish()
+    }
+
+    /// Follows [`Load::run`] with more load, for as long as `drains` takes.
+    pub fn run_again(&self, drains: impl FnOnce() -> Result<()>) -> Result<()> {
+        self.recorder.enter(Phase::Drains);
+        self.work_during(SECOND_SHIFT, "later", None, drains)?;
+        self.finish()
+    }
+
+    /// Keeps every client at work until `trouble` is over, and lets each end what it has begun.
+    fn work_during(
+        &self,
+        first_stream: u32,
+        prefix: &str,
+        paper: Option<u64>,
+        trouble: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        let Options { hospitals, researchers, .. } = self.options;
+        let client = |number: u32| {
+            let random = self.random(first_stream + number);
+            let hospital = |number, random| Hospital { load: self, number, random, kept: Vec::new() };
+            match number.checked_sub(hospitals + researchers + 1) {
+                None if number <= hospitals => hospital(number, random).work(prefix, Hospital::act),
+                None => self.research(random),
+                Some(0) => hospital(1, random).work(&format!("resumed-{prefix}"), Hospital::resume),
+                Some(1) => self.keep_snapshots(random, paper),
+                Some(_) => self.leave_queries(random),
+            }
+        };
+        thread::scope(|scope| {
+            let clients = scope.spawn(|| together(1..=hospitals + researchers + 3, client));
+            let troubled = trouble();
+            self.recorder.enter(Phase::After);
+            clients.join().expect("clients do not panic").and(troubled)
+        })
+    }
+
+    /// Sees that no query has been left running, and takes the lists that the record is judged by.
+    fn finish(&self) -> Result<()> {
+        let began = Instant::now();
+        while matches!(self.persist(&Call::Status)?, Some(Reply::Running(1..))) {
+            if began.elapsed() > self.patience() {
+                self.recorder.note(&Call::Status, || Ok(Outcome::Hung))?;
+                break;
+            }
+            sleep(RETRY_PAUSE);
+        }
+        together(1..=self.options.hospitals, |hospital| self.persist(&Call::List(hospital)).map(drop))
+    }
+
+    fn people(&self) -> u32 {
+        (self.options.rows / ROWS_PER_PERSON).max(1) as u32
     }
 
     fn seed(&self, stream: u32) -> u64 {
@@ -111,24 +164,31 @@ impl Load {
         self.recorder.note(call, || Ok(self.client.call(call, self.patience())?.unwrap_or(Outcome::Hung)))
     }
 
-    /// Repeats a call for as long as it is told to try again, and says whether it succeeded.
-    fn persist(&self, call: &Call) -> Result<bool> {
-        let began = std::time::Instant::now();
+    /// Makes a call, and kills the client after `life_ms`.
+    fn interrupt(&self, call: &Call, life_ms: u32) -> Result<()> {
+        let dying = || self.client.call(call, Duration::from_millis(life_ms.into()));
+        self.recorder.note(call, || Ok(dying()?.unwrap_or(Outcome::Abandoned))).map(drop)
+    }
+
+    /// Repeats a call for as long as it is told to try again, and gives its reply if it succeeded.
+    fn persist(&self, call: &Call) -> Result<Option<Reply>> {
+        let began = Instant::now();
         loop {
             match self.call(call)? {
                 Outcome::Failed { code: Some(UNAVAILABLE), .. } => sleep(RETRY_PAUSE),
-                outcome => return Ok(matches!(outcome, Outcome::Done(_))),
+                Outcome::Done(reply) => return Ok(Some(reply)),
+                _ => return Ok(None),
             }
             let (phase, since) = self.recorder.phase();
             if phase != Phase::Storm && since.max(began).elapsed() > self.patience() {
-                return self.recorder.note(call, || Ok(Outcome::Hung)).map(|_| false);
+                return self.recorder.note(call, || Ok(Outcome::Hung)).map(|_| None);
             }
         }
     }
 
     fn research(&self, mut random: Xoshiro256PlusPlus) -> Result<()> {
         while !self.is_over() {
-            self.call(&Call::Query(*Question::ALL.choose(&mut random).expect("there are questions")))?;
+            self.call(&Call::Query(*Question::USUAL.choose(&mut random).expect("there are questions")))?;
             sleep(Duration::from_millis(random.random_range(0..400)));
         }
         Ok(())
@@ -142,16 +202,16 @@ impl Load {
 struct Hospital<'a> {
     load: &'a Load,
     number: u32,
-    people: u32,
     random: Xoshiro256PlusPlus,
     /// Its acknowledged batches that it has not withdrawn.
     kept: Vec<(Name, Content)>,
 }
 
 impl Hospital<'_> {
-    fn work(mut self) -> Result<()> {
+    fn work(mut self, prefix: &str, act: fn(&mut Self, Name) -> Result<()>) -> Result<()> {
         for night in (1..).take_while(|_| !self.load.is_over()) {
-            self.act(name(self.number, &format!("night-{night}")))?;
+            let name = name(self.number, &format!("{prefix}-{night}"));
+            act(&mut self, name)?;
             sleep(Duration::from_millis(self.random.random_range(0..3000)));
         }
         Ok(())
@@ -171,14 +231,12 @@ impl Hospital<'_> {
             (5..7, _) => together([content, rival], |content| upload(&name, content).map(drop)),
             // The uploader dies. Nothing follows, or other rows under that name and then the first again.
             (7..10, _) => {
-                let (call, life) = (Call::Upload(name.clone(), content), u64::from(detail % 1500));
-                let dying = || load.client.call(&call, Duration::from_millis(life));
-                load.recorder.note(&call, || Ok(dying()?.unwrap_or(Outcome::Abandoned)))?;
+                load.interrupt(&Call::Upload(name.clone(), content), detail % 1500)?;
                 let retries = if action == 7 { &[][..] } else { &[rival, content] };
                 retries.iter().try_for_each(|&content| upload(&name, content).map(drop))
             }
             _ => {
-                if upload(&name, content)? {
+                if upload(&name, content)?.is_some() {
                     self.kept.push((name, content));
                 }
                 // Asked at once, while the snapshot is at its newest.
@@ -187,10 +245,19 @@ impl Hospital<'_> {
         }
     }
 
+    /// The uploader dies again and again, mostly while it is sending, and each time takes up the same rows.
+    fn resume(&mut self, name: Name) -> Result<()> {
+        let call = Call::Upload(name, self.content());
+        for longest_ms in [100, 300, 1500] {
+            self.load.interrupt(&call, self.random.random_range(0..longest_ms))?;
+        }
+        self.load.persist(&call).map(drop)
+    }
+
     /// At least eight rows, so that no two contents are the same; some tables may still have none.
     fn content(&mut self) -> Content {
         let rows = self.random.random_range(8..MOST_ROWS_A_NIGHT);
-        Content { seed: self.random.random(), rows, people: self.people }
+        Content { seed: self.random.random(), rows, people: self.load.people() }
     }
 }
 
