@@ -363,6 +363,44 @@ async fn a_new_batch_that_two_parties_lose_is_sent_again() {
 }
 
 #[tokio::test]
+async fn a_new_timeline_that_is_lost_before_it_is_signed_is_merged_again() {
+    let (cluster, mut people) = (Cluster::start(), Vec::new());
+    for party in [0, 1] {
+        // A loss that comes after the signing is mended from the other holder, and then the test tries again.
+        loop {
+            people.push(people.len() as u64);
+            let (name, person) = (people.len().to_string(), &people[people.len() - 1..]);
+            let (uploaded, lost) = tokio::join!(
+                cluster.upload(1, &name, person),
+                lose_timeline_object(&cluster, party, people.len() as u64)
+            );
+            uploaded.unwrap();
+            if cluster.newest(0).await.timelines[0].folder != lost {
+                break;
+            }
+            assert!(people.len() < 20, "no merge was made again");
+        }
+    }
+    eventually(async || cluster.newest(2).await == cluster.newest(0).await).await;
+    cluster.assert_holds(&people).await;
+}
+
+/// Deletes the first object that `party` stores for the snapshot with this number, and says in which folder.
+async fn lose_timeline_object(cluster: &Cluster, party: usize, number: u64) -> Folder {
+    let (shares, lost) = (cluster.shares(party), std::sync::OnceLock::new());
+    let is_new =
+        |folder: &Folder| matches!(folder, Folder::Timelines { snapshot, .. } if *snapshot == number);
+    let lose = async || {
+        let folder = shares.folders().await.ok()?.into_iter().find(is_new)?;
+        let object = shares.list(folder).await.ok()?.pop_first()?;
+        fs::remove_file(cluster.path(party, &format!("store/{folder}/{object}"))).ok()?;
+        lost.set(folder).ok()
+    };
+    eventually(async || lose().await.is_some()).await;
+    lost.into_inner().unwrap()
+}
+
+#[tokio::test]
 async fn a_store_that_takes_no_upload_harms_nothing() {
     refuses_and_recovers("store/uploads").await;
 }
