@@ -38,6 +38,9 @@ type Time = Duration;
 const LONG_JOB: Duration = Duration::from_secs(15);
 /// The share of the workers' memory in which checkpoints may be cached.
 const CACHED_SHARE: f64 = 0.5;
+/// A merge whose outputs are smaller than this checkpoints them, since that costs next to nothing. Otherwise faults
+/// that come faster than a whole merge would keep uploads waiting for as long as they last.
+const SMALL_MERGE_BYTES: u64 = 32 << 20;
 /// How many stages ahead of the gates an attempt may be placed. It then meets its peers while it waits, and a
 /// stage boundary costs no flight between parties.
 const STAGES_AHEAD: u32 = 4;
@@ -178,8 +181,11 @@ impl Scheduler {
             return true;
         }
         let share_bytes = if job.is_background() { room_bytes / 4 } else { room_bytes };
-        let checkpoint =
-            job.peak_output_bytes > share_bytes || self.fleet.time_for(job.outline().work()) > LONG_JOB;
+        let is_small_merge =
+            job.is_background() && job.outline().tasks.len() > 1 && job.peak_output_bytes < SMALL_MERGE_BYTES;
+        let checkpoint = is_small_merge
+            || job.peak_output_bytes > share_bytes
+            || self.fleet.time_for(job.outline().work()) > LONG_JOB;
         let in_memory = self.jobs.values().filter(|job| job.checkpoint == Some(false) && !job.finished);
         let promised_bytes: u64 = in_memory.map(|job| job.peak_output_bytes).sum();
         let admitted = checkpoint || promised_bytes + job.peak_output_bytes <= room_bytes;
