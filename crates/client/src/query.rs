@@ -18,6 +18,8 @@ use crate::errands::{Errands, PATIENCE};
 
 /// How often a query is sent afresh because a snapshot had reached some parties and not others.
 const MAX_SUBMISSIONS: usize = 20;
+/// A coordinator that takes over between a query's admission and its detaching has never heard of it.
+const DETACH_TRIES: usize = 3;
 /// A party has one result for each attempt at the last task that it has verified.
 const MAX_OUTCOMES: usize = 64;
 
@@ -101,15 +103,18 @@ pub async fn run(
 
 /// Starts a query as [`run`] does, and leaves it to the parties. [`crate::errands::Errands::fetch`] gets its result.
 pub async fn detach(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result<Ticket, QueryError> {
-    let mut submissions = Submissions::new(profile, sql, pinned)?;
-    let ticket = submissions.next_admitted(&mut |_| ()).await?.0.ticket;
-    let errands = Errands::new(profile)?;
-    if let Err(failure) = errands.all::<()>(&Errand::Detach(ticket)).await {
+    let (errands, mut tries) = (Errands::new(profile)?, 0);
+    loop {
+        let mut submissions = Submissions::new(profile, sql, pinned)?;
+        let ticket = submissions.next_admitted(&mut |_| ()).await?.0.ticket;
+        let Err(failure) = errands.all::<()>(&Errand::Detach(ticket)).await else { return Ok(ticket) };
         // What cannot be taken back now fails for want of the third party, and expires.
         _ = errands.discard(ticket).await;
-        return Err(failure.into());
+        tries += 1;
+        if tries == DETACH_TRIES || !matches!(failure, Failure::Unavailable(_)) {
+            return Err(failure.into());
+        }
     }
-    Ok(ticket)
 }
 
 /// One query, which is sent afresh until all three parties have admitted it on the same snapshot.
