@@ -17,8 +17,9 @@ A party deletes nothing that *any* party holds, and serves what it holds itself 
 thus waste disk, as it already could, but cannot open an old snapshot to a researcher. Kept timelines are restored and scrubbed
 with the newest. The test erases one party's store and catalog, and reads the kept snapshot again.
 
-We did not copy a peer's hold into the party's own catalog. A release reaches the three at different moments, and the first
-would take it back from the other two.
+At first we did not copy a peer's hold into the party's own catalog: a release reaches the three at different moments, and the first
+would take it back from the other two. That was wrong, as [the fault suite](fault-suite.md) showed. Now each change carries a stamp, and a
+party follows the other two only where both have a later one.
 
 A running query pins its snapshot *and all later ones*. Used for a hold, that would have kept every night since, so a hold keeps
 only its own timelines.

@@ -1,6 +1,6 @@
 //! Kept snapshots and detached queries. Each thing is asked of all three parties, and holds only if all agree.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::future::join3;
 use serde::de::DeserializeOwned;
@@ -50,8 +50,8 @@ impl Errands {
     pub async fn keep(&self, snapshot: u64, days: u32, researcher: &str) -> Result<(), Failure> {
         let is_renewal = |hold: &Hold| hold.snapshot == snapshot && hold.researcher == researcher;
         let had_hold = self.all::<Vec<Hold>>(&Errand::Holds).await?.iter().flatten().any(is_renewal);
-        let kept = self.all::<()>(&Errand::Keep { snapshot, days }).await;
-        if matches!(kept, Err(Failure::Refused(_))) && !had_hold {
+        let kept = self.all::<()>(&Errand::Keep { snapshot, days, stamp: stamp() }).await;
+        if kept.is_err() && !had_hold {
             // A party that agreed should not spend its room on it. Failing that, the hold expires.
             _ = self.release(snapshot).await;
         }
@@ -60,7 +60,7 @@ impl Errands {
 
     /// Ends this researcher's hold on a snapshot.
     pub async fn release(&self, snapshot: u64) -> Result<(), Failure> {
-        self.all::<()>(&Errand::Release(snapshot)).await.map(drop)
+        self.all::<()>(&Errand::Release { snapshot, stamp: stamp() }).await.map(drop)
     }
 
     /// The holds that at least two parties have, which is what it takes for a snapshot to be read.
@@ -129,6 +129,11 @@ impl Errands {
         };
         trefoil_store::decode(&reply).ok_or_else(|| Failure::Unavailable("it sent a malformed reply".into()))
     }
+}
+
+/// The time will do. If the clock goes back, each party counts on from the last.
+fn stamp() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as u64)
 }
 
 /// Waits for all three even if one fails, so that nothing is still under way when the caller undoes it.

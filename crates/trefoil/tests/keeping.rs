@@ -2,6 +2,8 @@
 
 mod support;
 
+use std::path::Path;
+
 use support::{Ended, Network, eventually};
 
 const COUNT: &str = "SELECT COUNT(*) AS n FROM visits";
@@ -46,6 +48,31 @@ fn a_kept_snapshot_outlasts_later_nights_and_a_lost_disk_but_not_a_withdrawal() 
     Ended::of(network.client("withdraw", "hospital-2").args(["--batch", "first"])).succeeds();
     count_in(&network, "2").fails(2, &["erased", "hospital 2"]);
     eventually(|| (0..3).all(|party| stored(&network, party) == 1));
+}
+
+#[test]
+fn holds_outlast_the_loss_of_each_catalog_in_turn_and_an_old_one_brings_none_back() {
+    let network = Network::loaded(&[]);
+    let restart = |party: usize, meanwhile: &dyn Fn(&Path)| {
+        network.kill(|node| node["party"] == party);
+        meanwhile(&network.path().join(format!("party-{party}/catalog")));
+        Ended::of(&mut network.dev("up")).succeeds();
+    };
+    run(&network, "snapshots keep", &["2"]).succeeds();
+    network.upload(1, "second", "4,1,2022-01-01,a,1\n").succeeds();
+    run(&network, "snapshots keep", &["3"]).succeeds();
+    let old = network.path().join("old");
+    restart(1, &|catalog| std::fs::rename(catalog, &old).unwrap());
+    run(&network, "snapshots release", &["3"]).succeeds();
+    network.upload(1, "third", "5,1,2022-01-01,a,1\n").succeeds();
+    for party in [2, 0] {
+        restart(party, &|catalog| std::fs::remove_dir_all(catalog).unwrap());
+    }
+    restart(1, &|catalog| {
+        std::fs::remove_dir_all(catalog).and_then(|()| std::fs::rename(&old, catalog)).unwrap()
+    });
+    assert_eq!(count_in(&network, "2").succeeds(), "n\n4\n");
+    run(&network, "snapshots keep", &["4"]).succeeds();
 }
 
 #[test]

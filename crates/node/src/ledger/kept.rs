@@ -2,7 +2,8 @@
 //!
 //! Each party grants or refuses a hold for itself, within its own limits, and writes it in its catalog. A
 //! catalog may be old or empty, so the parties also tell each other what they hold: nothing is deleted that any
-//! of them holds, and a party answers for a snapshot that both others hold. One of those two is honest.
+//! of them holds, and a party answers for a snapshot that both others hold. One of those two is honest. A party that
+//! has missed or forgotten a change takes it from the other two, before it answers anybody.
 //!
 //! A withdrawal outranks a hold. A snapshot that has a withdrawn batch is no longer read, and is erased.
 
@@ -35,32 +36,93 @@ pub struct Hold {
     pub until_s: u64,
 }
 
+/// One party's holds, and how recent they are.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Holdings {
+    holds: Vec<Hold>,
+    /// For each researcher, a number that grows with each of their changes. It outlasts their holds, since only it
+    /// tells a hold that was released from one that was forgotten.
+    stamps: BTreeMap<String, u64>,
+}
+
+impl Holdings {
+    fn stamp(&self, researcher: &str) -> u64 {
+        self.stamps.get(researcher).copied().unwrap_or(0)
+    }
+
+    fn find(&self, like: &Hold) -> Option<&Hold> {
+        self.holds.iter().find(|hold| (hold.snapshot, &hold.researcher) == (like.snapshot, &like.researcher))
+    }
+
+    /// Drops a researcher's hold on a snapshot. Their `stamp` is the same at all three parties.
+    fn clear(&mut self, researcher: &str, number: u64, stamp: u64) {
+        self.holds.retain(|hold| (hold.snapshot, &*hold.researcher) != (number, researcher));
+        self.stamps.insert(researcher.to_owned(), stamp.max(self.stamp(researcher).saturating_add(1)));
+    }
+
+    /// Where both others have a later change of some researcher's, takes what the two agree on. So neither can add
+    /// or end a hold alone, and a change that has come here first is not taken back.
+    fn follow(&mut self, [one, other]: [&Holdings; 2]) {
+        for researcher in one.stamps.keys() {
+            let stamp = one.stamp(researcher).min(other.stamp(researcher));
+            if stamp <= self.stamp(researcher) {
+                continue;
+            }
+            self.stamps.insert(researcher.clone(), stamp);
+            self.holds.retain(|hold| {
+                hold.researcher != *researcher || one.find(hold).or(other.find(hold)).is_some()
+            });
+            for theirs in other.holds.iter().filter(|hold| hold.researcher == *researcher) {
+                let Some(twin) = one.find(theirs) else { continue };
+                let until_s =
+                    theirs.until_s.min(twin.until_s).max(self.find(theirs).map_or(0, |own| own.until_s));
+                self.holds.retain(|hold| (hold.snapshot, &hold.researcher) != (theirs.snapshot, researcher));
+                self.holds.push(Hold { until_s, ..theirs.clone() });
+            }
+        }
+    }
+}
+
 pub(super) struct Kept {
-    holds: Mutex<Vec<Hold>>,
-    /// Held from the reading of `holds` to the end of their writing.
+    own: Mutex<Holdings>,
+    /// Held from the reading of `own` to the end of its writing.
     changing: tokio::sync::Mutex<()>,
     /// What each of the other parties last said that it holds.
-    elsewhere: Mutex<[BTreeSet<u64>; PARTIES]>,
+    elsewhere: Mutex<[Holdings; PARTIES]>,
 }
 
 impl Kept {
     pub(super) async fn open(term: &Term) -> Result<Self, StoreError> {
-        let holds = term.catalog().get(KEY).await?.as_deref().and_then(decode).unwrap_or_default();
-        Ok(Self { holds: Mutex::new(holds), changing: Default::default(), elsewhere: Mutex::default() })
+        let own = term.catalog().get(KEY).await?.as_deref().and_then(decode).unwrap_or_default();
+        Ok(Self { own: Mutex::new(own), changing: Default::default(), elsewhere: Mutex::default() })
     }
 
-    pub(super) fn hear(&self, peer: Party, snapshots: BTreeSet<u64>) {
-        self.elsewhere.lock()[peer] = snapshots;
+    pub(super) fn hear(&self, peer: Party, holdings: Holdings) {
+        self.elsewhere.lock()[peer] = holdings;
     }
 }
 
 impl Ledger {
     /// This party's holds that are in force.
     pub fn holds(&self) -> Vec<Hold> {
-        let (mut holds, now) = (self.kept.holds.lock().clone(), now_s());
+        self.holdings().holds
+    }
+
+    pub(super) fn holdings(&self) -> Holdings {
+        let (mut own, now) = (self.kept.own.lock().clone(), now_s());
         let history = self.log.history();
-        holds.retain(|hold| hold.until_s > now && history.withdrawn_from(hold.snapshot).is_none());
-        holds
+        own.holds.retain(|hold| hold.until_s > now && history.withdrawn_from(hold.snapshot).is_none());
+        own
+    }
+
+    /// Makes good what this party's catalog has missed or lost, by what the others last said.
+    pub(super) async fn mend_holds(&self) -> Result<(), Failure> {
+        self.change_holds(|own| {
+            let elsewhere = self.kept.elsewhere.lock();
+            own.follow(self.peers().map(|peer| &elsewhere[peer]));
+            Ok(())
+        })
+        .await
     }
 
     /// Keeps a snapshot for `days` from now, in place of any hold that the researcher has on it.
@@ -69,6 +131,7 @@ impl Ledger {
         researcher: &str,
         number: u64,
         days: u32,
+        stamp: u64,
         limits: &Retention,
     ) -> Result<(), Failure> {
         if days > limits.snapshot_days {
@@ -80,19 +143,21 @@ impl Ledger {
         let made_s = self.log.history().snapshot(number).map(|snapshot| snapshot.time_s);
         let made_s = made_s.ok_or_else(|| Failure::Refused("nothing has been uploaded yet".into()))?;
         let until_s = now_s() + u64::from(days) * DAY_S;
-        self.change_holds(|holds| {
-            holds.retain(|hold| (hold.snapshot, &*hold.researcher) != (number, researcher));
-            check_room(holds, researcher, number, limits)?;
-            holds.push(Hold { snapshot: number, made_s, researcher: researcher.to_owned(), until_s });
+        self.change_holds(|own| {
+            own.clear(researcher, number, stamp);
+            check_room(&own.holds, researcher, number, limits)?;
+            own.holds.push(Hold { snapshot: number, made_s, researcher: researcher.to_owned(), until_s });
             Ok(())
         })
         .await
     }
 
     /// Ends the researcher's hold on a snapshot, if they have one.
-    pub async fn release(&self, researcher: &str, number: u64) -> Result<(), Failure> {
-        self.change_holds(|holds| {
-            holds.retain(|hold| (hold.snapshot, &*hold.researcher) != (number, researcher));
+    pub async fn release(&self, researcher: &str, number: u64, stamp: u64) -> Result<(), Failure> {
+        // A new stamp on an old catalog's holds would keep them from being mended.
+        self.await_caught_up().await?;
+        self.change_holds(|own| {
+            own.clear(researcher, number, stamp);
             Ok(())
         })
         .await
@@ -119,10 +184,6 @@ impl Ledger {
         Err(Failure::Refused(refusal))
     }
 
-    pub(super) fn held_here(&self) -> BTreeSet<u64> {
-        self.holds().iter().map(|hold| hold.snapshot).collect()
-    }
-
     /// The timelines of the snapshots that any party holds. None of them may be deleted.
     pub(super) fn timelines_held_anywhere(&self) -> Vec<Dataset> {
         self.timelines_of(self.holders().into_keys())
@@ -139,12 +200,12 @@ impl Ledger {
         self.holders().get(&number).is_some_and(|holders| holders.contains(&self.party) || holders.len() > 1)
     }
 
-    fn holders(&self) -> BTreeMap<u64, Vec<Party>> {
+    fn holders(&self) -> BTreeMap<u64, BTreeSet<Party>> {
         let mut held = self.kept.elsewhere.lock().clone();
-        held[self.party] = self.held_here();
-        let mut holders = BTreeMap::<_, Vec<_>>::new();
-        for (party, numbers) in held.into_iter().enumerate() {
-            numbers.into_iter().for_each(|number| holders.entry(number).or_default().push(party));
+        held[self.party] = self.holdings();
+        let mut holders = BTreeMap::<_, BTreeSet<_>>::new();
+        for (party, Holdings { holds, .. }) in held.into_iter().enumerate() {
+            holds.iter().for_each(|hold| _ = holders.entry(hold.snapshot).or_default().insert(party));
         }
         holders
     }
@@ -159,13 +220,16 @@ impl Ledger {
 
     async fn change_holds(
         &self,
-        change: impl FnOnce(&mut Vec<Hold>) -> Result<(), Failure>,
+        change: impl FnOnce(&mut Holdings) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
         let _turn = self.kept.changing.lock().await;
-        let mut holds = self.holds();
-        change(&mut holds)?;
-        self.parts.term.write(&[(KEY, Some(&encode(&holds)))]).await?;
-        *self.kept.holds.lock() = holds;
+        let before = self.holdings();
+        let mut own = before.clone();
+        change(&mut own)?;
+        if own != before {
+            self.parts.term.write(&[(KEY, Some(&encode(&own)))]).await?;
+            *self.kept.own.lock() = own;
+        }
         Ok(())
     }
 }
@@ -181,5 +245,40 @@ fn check_room(holds: &[Hold], researcher: &str, number: u64, limits: &Retention)
         Err(Failure::Refused(why))
     } else {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn holdings(stamp: u64, snapshots: &[u64]) -> Holdings {
+        let hold = |&snapshot| Hold { snapshot, made_s: 0, researcher: "ada".into(), until_s: 9 };
+        Holdings { holds: snapshots.iter().map(hold).collect(), stamps: [("ada".into(), stamp)].into() }
+    }
+
+    fn followed(mut own: Holdings, one: Holdings, other: Holdings) -> Holdings {
+        own.follow([&one, &other]);
+        own
+    }
+
+    #[test]
+    fn an_empty_or_old_catalog_takes_what_both_others_have() {
+        for own in [Holdings::default(), holdings(3, &[1, 2])] {
+            assert_eq!(followed(own, holdings(5, &[2, 4]), holdings(5, &[2, 4])), holdings(5, &[2, 4]));
+        }
+    }
+
+    #[test]
+    fn a_change_that_comes_here_first_stands_as_do_holds_that_both_others_have_lost() {
+        assert_eq!(followed(holdings(6, &[]), holdings(5, &[2]), holdings(5, &[2])), holdings(6, &[]));
+        assert_eq!(followed(holdings(6, &[2]), Holdings::default(), holdings(5, &[])), holdings(6, &[2]));
+    }
+
+    #[test]
+    fn one_party_can_neither_add_nor_end_a_hold() {
+        let lie = || holdings(u64::MAX, &[7]);
+        assert_eq!(followed(holdings(3, &[2]), lie(), holdings(5, &[2])), holdings(5, &[2]));
+        assert_eq!(followed(holdings(3, &[2]), holdings(5, &[2]), lie()), holdings(5, &[2]));
     }
 }

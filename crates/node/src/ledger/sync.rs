@@ -1,6 +1,5 @@
 //! Keeping this party's log level with the others'.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -12,6 +11,7 @@ use trefoil_store::upload::Failure;
 use trefoil_wire::Party;
 
 use super::collect::{Agreement, Collector};
+use super::kept::Holdings;
 use super::parties::Request;
 use super::{Ledger, POLL, RETRY_PAUSE};
 
@@ -21,14 +21,14 @@ pub(crate) struct Standing {
     excerpt: Excerpt,
     oldest_in_use: u64,
     /// The snapshots that it holds for researchers.
-    held: BTreeSet<u64>,
+    held: Holdings,
 }
 
 impl Ledger {
     /// Given even before this party has caught up, or three that start together would wait for ever.
     pub(super) async fn standing(&self, number: u64) -> Result<Standing, Failure> {
         // A pin becomes a hold, so in this order neither is missed.
-        let (oldest_in_use, held) = (self.oldest_in_use(), self.held_here());
+        let (oldest_in_use, held) = (self.oldest_in_use(), self.holdings());
         Ok(Standing { oldest_in_use, held, excerpt: self.log.excerpt(number).await? })
     }
 
@@ -54,6 +54,10 @@ impl Ledger {
         let mut peers = self.peers();
         peers.sort_by_key(|&peer| peer != PROPOSER);
         let (first, second) = (self.fetch_log(peers[0]).await?, self.fetch_log(peers[1]).await?);
+        if let Err(failure) = self.mend_holds().await {
+            // The others' holds protect the snapshots meanwhile, and a full disk needs the collector to go on.
+            tracing::warn!(%failure, "cannot mend the holds on snapshots");
+        }
         let oldest_in_use = self.oldest_in_use().min(first.oldest_in_use).min(second.oldest_in_use);
         Ok(Agreement { stored: first.stored.min(second.stored), oldest_in_use })
     }

@@ -49,9 +49,16 @@ pub enum Errand {
         snapshot: u64,
         /// At most what the party allows.
         days: u32,
+        /// Greater than that of my earlier changes, so that the parties can tell which of them has missed one.
+        stamp: u64,
     },
     /// End my hold on this snapshot.
-    Release(u64),
+    Release {
+        /// Its number.
+        snapshot: u64,
+        /// As above.
+        stamp: u64,
+    },
     /// Gives every [`crate::ledger::Hold`].
     Holds,
     /// Run this query on without me.
@@ -111,10 +118,12 @@ impl Queries {
     async fn run_errand(self: &Arc<Self>, researcher: &str, errand: Errand) -> ErrandReply {
         let (ledger, detached) = (&self.ledger, &self.detached);
         let encoded = match errand {
-            Errand::Keep { snapshot, days } => {
-                encode(&ledger.keep(researcher, snapshot, days, &detached.limits).await?)
+            Errand::Keep { snapshot, days, stamp } => {
+                encode(&ledger.keep(researcher, snapshot, days, stamp, &detached.limits).await?)
             }
-            Errand::Release(snapshot) => encode(&ledger.release(researcher, snapshot).await?),
+            Errand::Release { snapshot, stamp } => {
+                encode(&ledger.release(researcher, snapshot, stamp).await?)
+            }
             Errand::Holds => encode(&ledger.holds()),
             Errand::Detach(ticket) => encode(&self.detach(researcher, ticket).await?),
             Errand::Parked => encode(&detached.list(researcher).await),
