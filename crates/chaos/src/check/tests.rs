@@ -254,7 +254,7 @@ fn a_fetched_answer_is_judged_by_when_it_was_asked() {
         ])
     };
     assert_eq!(fetched(EARLY_CENSUS, first_census()), []);
-    assert_eq!(fetched(EARLY_CENSUS, second_census()), [Promise::OneSnapshot]);
+    assert_eq!(fetched(EARLY_CENSUS, second_census()), [Promise::Durable, Promise::OneSnapshot]);
     assert_eq!(fetched(CENSUS, first_census()), [Promise::Durable]);
     assert_eq!(fetched(CENSUS, refused("lost")), [Promise::Detached]);
 }
