@@ -78,11 +78,38 @@ The load from other work was not controlled: it was 85 to 150 in the first run, 
 7 s, and a fault came every 4. When one did end, a store lost its new timeline before the signing. Nothing can fetch such objects again, so
 four tries failed alike, and the batches were set aside for 20 s. Now the proposer asks who has lost the draft, and merges again at
 once. The next run of that seed, at a like load, took that path once and kept every promise, with 97 s for the longest upload. Timing
-differs between runs, and this fix has no test of its own.
+differs between runs, so the ledger has a test that deletes an object of the new timeline before the signing.
 
 The failed run also reported wrong answers, and they were not. When no upload of a name is acknowledged, the checker takes the first
-content that was sent. Here the second had won, and its uploader was killed for hanging. With the two first tries taken out of a copy of
-the record, only the six hangs remain. The checker is unchanged.
+content that was sent. Here the second had won, and its uploader was killed for hanging. That was checked again by someone else.
+Two names were in doubt, with two contents each. Of the four outcomes, three leave 10 of the 58 answers wrong, and one leaves none; it is
+also the one that the later refusals and the receipts' padded sizes point to. The checker now passes over a content that was refused for
+good. It still fails every record that it failed before: without a hang, a name with two contents and no receipt has had both refused.
+
+**A third cause: a small merge began again from nothing.** Only jobs planned at over 15 s were checkpointed, so the failed run's log shows
+one merge opened five times in 40 s, each time with no task done. Merges with under 32 MiB of outputs now checkpoint too. That gains less
+than we hoped. In the next run of that seed two merges went on from 4 checkpoints and took 4.3 s more, against about 9 s for a whole one.
+But a lost catalog still means a new order, a lost store takes the checkpoints with it, and those are half of the faults. The longest
+upload took 61 s there, 57 s with `--seed 22`, and 64 s before and 52 s after with `--seed 11 --standby`. The load average was 100 to 230
+and not controlled, so that shows little.
+
+## Kept snapshots, detached queries and drains
+
+Three more clients were added, with random streams of their own, and the drains come after all the rest. So a seed's faults and its
+other clients' draws are as they were. The first two runs both failed.
+
+- **A confirmed hold was lost** (`--seed 12 --burst 3`, 25 refusals; `--seed 11 --standby`, 39). A party that lost its catalog served the
+  hold on the word of the other two, but never wrote it down again. Once a second party lost its own, the snapshot could not be read.
+  The test of that feature had erased only one.
+- **A released hold came back** with an old catalog, at one party. No list showed it, and it took the researcher's room: 19 holds were refused.
+- **A drain failed a query**, once. A coordinator resigned between the admission and the detaching. The client now submits again.
+
+For the first two, following the majority would do, but a change that has reached one party first would be taken back, and two lost
+catalogs would outvote the last good one. The parties' own clocks could order changes only if they were in step. So the researcher stamps
+each change, each party keeps the latest stamp for each researcher, and a party follows only where both others are later and agree. It does
+so before it answers anybody. Both seeds then passed.
+
+Five of the eight plants no longer applied or compiled, as nothing runs them when the code moves. They are mended.
 
 ## The false alarm of a lost object
 
@@ -95,5 +122,6 @@ has any use for raises no alarm, which has a test.
 ## Still open
 
 - Faults that never let up can still hold an upload back for as long as they last. The client waits for as long as the parties say
-  that they are working. On an overloaded machine that is still near the limit of 120 s.
-- After a hang, the checker can guess a batch's content wrongly, and then reports wrong answers as well.
+  that they are working. On an overloaded machine that has been half of the limit of 120 s.
+- So it is with a sort. On small tables it has tasks of hundreds of rounds, and one that is hit begins again. One took 96 s.
+- If two rivals under one name both hang, the checker can guess the content wrongly, and then reports wrong answers as well.

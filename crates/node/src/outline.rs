@@ -18,6 +18,8 @@ pub struct Outline {
     pub tasks: Vec<TaskOutline>,
     /// The tasks that make the job's outputs, ascending.
     pub finals: Vec<TaskIndex>,
+    /// Whether those outputs are new timelines, for which uploads wait.
+    pub is_merge: bool,
 }
 
 /// The tasks of one stage, and what each of them costs.

@@ -59,7 +59,9 @@ pub(crate) struct Prepared {
 impl Prepared {
     pub fn new(spec: JobSpec) -> Self {
         let id = spec.id();
-        let plan = Arc::new(Plan { outline: Arc::new(Outline::of(&spec.graph, &spec.class)), spec });
+        let is_merge = matches!(spec.sink, Sink::Store(_));
+        let outline = Arc::new(Outline { is_merge, ..Outline::of(&spec.graph, &spec.class) });
+        let plan = Arc::new(Plan { outline, spec });
         let encoded = trefoil_store::encode(&plan);
         Self { id, encoded_bytes: encoded.len(), compressed: parcel::compress(&encoded), plan }
     }

@@ -181,8 +181,7 @@ impl Scheduler {
             return true;
         }
         let share_bytes = if job.is_background() { room_bytes / 4 } else { room_bytes };
-        let is_small_merge =
-            job.is_background() && job.outline().tasks.len() > 1 && job.peak_output_bytes < SMALL_MERGE_BYTES;
+        let is_small_merge = job.outline().is_merge && job.peak_output_bytes < SMALL_MERGE_BYTES;
         let checkpoint = is_small_merge
             || job.peak_output_bytes > share_bytes
             || self.fleet.time_for(job.outline().work()) > LONG_JOB;

@@ -192,6 +192,17 @@ fn checkpoints_stay_in_memory_too_as_far_as_there_is_room() {
 }
 
 #[test]
+fn a_small_merge_is_checkpointed_and_no_other_small_job() {
+    for is_merge in [false, true] {
+        let mut world = World::new([2; PARTIES]);
+        let outline = Arc::into_inner(scan(1, 5)).unwrap();
+        let job = world.submit(&Arc::new(Outline { is_merge, ..outline }), Class::Background);
+        world.finish(job);
+        assert!(world.jobs[&job].placements.iter().all(|placement| placement.checkpoint == is_merge));
+    }
+}
+
+#[test]
 fn workers_keep_to_their_partners_after_a_stall() {
     let mut world = World::new([16; PARTIES]);
     let job = world.submit(&butterfly(8), Class::Background);
