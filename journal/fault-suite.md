@@ -109,8 +109,6 @@ catalogs would outvote the last good one. The parties' own clocks could order ch
 each change, each party keeps the latest stamp for each researcher, and a party follows only where both others are later and agree. It does
 so before it answers anybody. Both seeds then passed.
 
-Five of the eight plants no longer applied or compiled, as nothing runs them when the code moves. They are mended.
-
 ## The false alarm of a lost object
 
 On separate machines, all three coordinators had logged "no sound copy" for timelines that were rightly deleted. A merge that was called

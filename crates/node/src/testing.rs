@@ -11,7 +11,10 @@ pub struct Node(Option<Runtime>);
 
 impl Node {
     pub fn start(config: Config) -> Self {
-        Self::running(crate::run(config))
+        // Otherwise a node that cannot start shows only as a refused connection.
+        Self::running(async {
+            crate::run(config).await.inspect_err(|error| eprintln!("a node stopped: {error}"))
+        })
     }
 
     pub fn running(node: impl Future<Output: Send> + Send + 'static) -> Self {
