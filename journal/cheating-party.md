@@ -93,7 +93,11 @@ repeated chunk (271), an old snapshot (104) and a request for the third share (7
 | party 2 | 510 | 488 | 486 | 500 | 490 | 407 | 36 | 2202 | 684 | 31 |
 | all | 1585 | 1551 | 1531 | 1575 | 1558 | 1310 | 917 | 7939 | 1999 | 89 |
 
-The run was made before gates were swept in tiles, and before the planner chose the shuffle by itself. Not forged here: the messages of
+The run was made before gates were swept in tiles, and before the planner chose the shuffle by itself. So it was made again after
+those, at commit 387d2e1, and stopped after eight minutes: 9,693 trials, of which 7,602 were right, 2,009 raised the alarm and 82 stopped.
+None was wrong, and none of the 675 attempts with a false or missing gate was settled.
+
+Not forged here: the messages of
 a shuffle, which [has its own tests](../docs/shuffle.md#what-the-tests-show), those about kept snapshots, an auditor's pages, and a report
 that a worker has gone.
 
