@@ -2,11 +2,10 @@
 //!
 //! One process makes all three parties' keys here, which is what a real network must never do.
 
-use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::Path;
+use std::time::Duration;
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use trefoil_store::Servers;
 use trefoil_wire::{
@@ -18,6 +17,7 @@ use crate::{Config, CoordinatorConfig, Duty, WorkerConfig};
 
 /// Below the ports that the system hands out, so that no connection takes a coordinator's while it is down.
 const PORTS: std::ops::Range<u16> = 10_000..32_000;
+const PORT_MARK_LIFE: Duration = Duration::from_secs(300);
 
 /// A network with all its keys. Keep it, to start the same network again.
 #[derive(Clone, Serialize, Deserialize)]
@@ -112,20 +112,25 @@ impl DevNetwork {
 
 /// Finds a free port, and holds it in `taken` so that it is not found twice.
 fn free_address(taken: &mut Vec<TcpListener>) -> Result<SocketAddr, WireError> {
-    // A port is free until its node starts, so networks that one process makes side by side could get the same.
-    static GIVEN: Mutex<VecDeque<u16>> = Mutex::new(VecDeque::new());
-    let any_port = || {
-        let mut given = GIVEN.lock();
-        let draw = || PORTS.start + u16::from_le_bytes(random_bytes()) % (PORTS.end - PORTS.start);
-        let port =
-            std::iter::repeat_with(draw).find(|port| !given.contains(port)).expect("it goes on for ever");
-        given.push_front(port);
-        given.truncate(PORTS.len() / 4);
-        port
-    };
+    let draw = || PORTS.start + u16::from_le_bytes(random_bytes()) % (PORTS.end - PORTS.start);
+    let any_port = || (0..100).map(|_| draw()).find(|&port| set_aside(port)).unwrap_or_else(draw);
     let bind = || TcpListener::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, any_port())));
     let listener = (0..100).find_map(|_| bind().ok()).map_or_else(bind, Ok)?;
     let address = listener.local_addr()?;
     taken.push(listener);
     Ok(address)
+}
+
+/// A port looks free until its node starts, and whenever that is down. So local networks leave each other
+/// a mark on the ports that they take. Returns whether this one had none.
+fn set_aside(port: u16) -> bool {
+    let folder = std::env::temp_dir().join("trefoil-ports");
+    let mark = folder.join(port.to_string());
+    let age = mark.metadata().and_then(|mark| mark.modified()).map(|made| made.elapsed().unwrap_or_default());
+    let is_free = !age.is_ok_and(|age| age < PORT_MARK_LIFE);
+    if is_free {
+        // Without the mark, a clash is only more likely.
+        _ = std::fs::create_dir_all(&folder).and_then(|()| std::fs::write(&mark, "taken"));
+    }
+    is_free
 }
