@@ -65,3 +65,9 @@ Steps of the circuit alone, at a billion rows, before sorts shuffled and before 
 From that we set 2^26. It was wrong: with the passes over trees counted too, and the planner as it now is, the last of these takes 90
 million steps at 75 million rows (5.9 s, 1.1 GB), and was refused. The next dearest that we measured takes 19 million. The budget is 2^28.
 A step has cost from 9 to 130 bytes, so this bounds memory only loosely.
+
+## The budget refused honest queries
+
+Two of 2,500 fresh random cohort queries (seeds 7700171 and 7702481) came back as too large to plan. Both group a self-join by patient and
+drug, and planning it by scans used up all the steps. So a query that runs out is now planned once more, by sorting alone, with half as
+many. Both are then answered rightly, after the judge has spent 7 and 9 s on them. It would be better if the rules gave up sooner.

@@ -60,7 +60,13 @@ const MOST_STEPS: u64 = 1 << 28;
 
 /// Compiles a query for a snapshot of these sizes.
 pub fn compile(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) -> Result<Query, PlanError> {
-    budget::within(MOST_STEPS, || plan(schema, sizes, text, options)).unwrap_or_else(|budget::Exhausted| {
+    // The rules for scans can spend all the steps on the cases of a query that is simple to sort.
+    let by_sorting = |budget::Exhausted| {
+        let options = Options { scans: false, ..options.clone() };
+        budget::within(MOST_STEPS / 2, || plan(schema, sizes, text, &options))
+    };
+    let planned = budget::within(MOST_STEPS, || plan(schema, sizes, text, options)).or_else(by_sorting);
+    planned.unwrap_or_else(|budget::Exhausted| {
         Err(PlanError {
             message: "the query is too large to plan".to_owned(),
             span: None,

@@ -29,3 +29,18 @@ fn a_circuit_without_end_runs_out_of_steps() {
         "the query is too large to plan"
     );
 }
+
+#[test]
+fn a_query_whose_scans_take_too_many_steps_is_sorted() {
+    let schema = Schema::parse(include_str!("../../../workload/schema.sql"), 2).unwrap();
+    let text = "SELECT MAX(total) FROM (
+        SELECT SUM(a.drug_id) AS total FROM medications a JOIN medications b USING (patient_id)
+        WHERE b.start_date <= a.start_date AND b.drug_id < 200 GROUP BY patient_id, b.drug_id) t";
+    let plan = |steps: u64, scans: bool| {
+        let (sizes, options) = (Sizes::new(&schema, vec![64; 3]), Options { scans, ..Options::default() });
+        trefoil_budget::within(steps, || compile(&schema, &sizes, text, &options)).unwrap()
+    };
+    let (steps, sorted) =
+        (10..).find_map(|power| Some((1 << power, plan(1 << power, false).ok()?))).expect("it can be sorted");
+    assert_eq!(plan(steps, true).unwrap().graph.cost(), sorted.graph.cost());
+}
