@@ -107,7 +107,12 @@ other clients' draws are as they were. The first two runs both failed.
 For the first two, following the majority would do, but a change that has reached one party first would be taken back, and two lost
 catalogs would outvote the last good one. The parties' own clocks could order changes only if they were in step. So the researcher stamps
 each change, each party keeps the latest stamp for each researcher, and a party follows only where both others are later and agree. It does
-so before it answers anybody. Both seeds then passed.
+so before it answers anybody. Both seeds then passed, and so did eight other runs. The longest upload of all took 69 s.
+
+**A plant found a blind spot in the suite.** Results that outlasted their discarding were not caught. The fetch began in the millisecond in
+which the discard ended, and such calls counted as concurrent. The same had been true of any census that began in the millisecond
+of the receipt before it. The record now lets the clock tick between a client's calls. The plant is caught 10 times, and the last two of those
+runs passed with that change.
 
 ## The false alarm of a lost object
 
@@ -120,6 +125,6 @@ has any use for raises no alarm, which has a test.
 ## Still open
 
 - Faults that never let up can still hold an upload back for as long as they last. The client waits for as long as the parties say
-  that they are working. On an overloaded machine that has been half of the limit of 120 s.
+  that they are working. On an overloaded machine that has been over half of the limit of 120 s.
 - So it is with a sort. On small tables it has tasks of hundreds of rounds, and one that is hit begins again. One took 96 s.
 - If two rivals under one name both hang, the checker can guess the content wrongly, and then reports wrong answers as well.

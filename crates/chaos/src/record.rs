@@ -5,7 +5,7 @@ use std::io::Write;
 use std::path::Path;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -162,6 +162,8 @@ impl Recorder {
         let entry = Entry { began_ms, ended_ms: now_ms(), phase, call: call.clone(), outcome };
         let line = serde_json::to_string(&entry)? + "\n";
         self.file.lock().expect("no holder panics").write_all(line.as_bytes())?;
+        // A call that began in the same millisecond would not count as later, and that is the one that matters most.
+        std::thread::sleep(Duration::from_millis(1));
         Ok(entry.outcome)
     }
 }
