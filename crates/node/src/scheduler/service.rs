@@ -2,7 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use tokio::sync::mpsc;
+use tokio::runtime::Handle;
+use tokio::sync::{mpsc, oneshot};
 use trefoil_wire::tether::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{Channel, PARTIES, Party, Sender, random_bytes};
 
@@ -49,10 +50,18 @@ impl Door {
 pub fn start(jobs: Jobs) -> (Door, impl Future<Output = ()>) {
     let (door, events) = mpsc::channel(MAX_EVENTS);
     let scheduler = Scheduler::new(u64::from_le_bytes(random_bytes()) >> 1);
-    (
-        Door(door),
-        Service { scheduler, jobs, started: Instant::now(), parties: Default::default() }.run(events),
-    )
+    let service = Service { scheduler, jobs, started: Instant::now(), parties: Default::default() };
+    // With thousands of attempts, passes follow each other without a pause. In its caller's task they would hold up
+    // the heartbeats and the renewal of the lease, and the coordinator would be deposed just when it is busiest.
+    let run = async move {
+        let runtime = Handle::current();
+        let (_running, stopped) = oneshot::channel::<()>();
+        let run = async move {
+            tokio::select! { () = service.run(events) => {}, _ = stopped => {} }
+        };
+        _ = tokio::task::spawn_blocking(move || runtime.block_on(run)).await;
+    };
+    (Door(door), run)
 }
 
 struct Service {
@@ -76,6 +85,8 @@ impl Service {
             for (_, sender) in self.parties.iter().rev().flatten() {
                 orders.chunks(ORDERS_PER_MESSAGE).for_each(|some| sender.post(&some));
             }
+            // So that it notices when it is stopped.
+            tokio::task::yield_now().await;
         }
     }
 
