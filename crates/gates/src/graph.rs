@@ -69,6 +69,28 @@ impl Stage {
         own.into_iter()
             .chain(route.into_iter().flat_map(move |route| self.routes[route].pieces(chunk)).copied())
     }
+
+    /// The whole size of the stored planes out of which one chunk's routed inputs are cut.
+    pub fn stored_bits_cut(&self, chunk: usize) -> usize {
+        let whole = |input: &Input| {
+            let route = &self.routes[input.route?];
+            input.origins.iter().find(|origin| origin.stage().is_none())?;
+            let stored = route.pieces(chunk).iter().filter_map(|&piece| match piece {
+                Piece::Range { source, chunk, .. } if input.origins[source].stage().is_none() => {
+                    Some((source, chunk))
+                }
+                _ => None,
+            });
+            Some(
+                stored
+                    .collect::<BTreeSet<_>>()
+                    .iter()
+                    .map(|&(source, _)| route.sources()[source].len)
+                    .sum::<usize>(),
+            )
+        };
+        self.inputs.iter().filter_map(whole).sum()
+    }
 }
 
 /// Where one of the groups given to [`Circuit::finish`](crate::Circuit::finish) is made.

@@ -66,8 +66,11 @@ impl TaskCost {
         // A query's task runs at its chunk's home, and shares that chunk's planes with the cache or their maker.
         let copied = stage.inputs.iter().filter(|input| input.is_routed() || *class == Class::Background);
         let copied_bytes = both_shares(&copied.map(|input| input.len).collect::<Vec<_>>());
+        // Before its gates, a merge's task holds whole stored planes: both shares, and one as it came from the store.
+        let cut_bits = if *class == Class::Background { stage.stored_bits_cut(stage.chunks / 2) } else { 0 };
+        let loading_bytes = 3 * cut_bits.div_ceil(8) as u64;
         Self {
-            working_bytes: Self::FIXED_BYTES + copied_bytes + cost.peak_memory_bytes,
+            working_bytes: Self::FIXED_BYTES + copied_bytes + cost.peak_memory_bytes.max(loading_bytes),
             output_bytes,
             work: program.products() + input_bytes + output_bytes,
             rounds: cost.rounds,
@@ -146,5 +149,22 @@ impl Outline {
             |stage: usize| self.stages[stage].tasks.len() as u64 * self.stages[stage].cost.output_bytes;
         let alive_in = |now: usize| (0..=now).filter(|&stage| last_read_in[stage] >= now).map(bytes).sum();
         (0..self.stages.len()).map(alive_in).max().unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_gates::{Circuit, Piece, Route, Shape};
+
+    use super::*;
+
+    #[test]
+    fn a_task_that_keeps_little_of_large_stored_chunks_is_charged_for_them_whole() {
+        let (mut c, shape) = (Circuit::new(), Shape::new(4, 1 << 24));
+        let heads = (0..shape.chunks).map(|chunk| Piece::Range { source: 0, chunk, start: 0, len: 64 });
+        let (route, stored) = (Route::new(vec![shape], vec![heads.collect()]), c.stored(0, 0, shape));
+        let wire = c.route(&route, &[stored]);
+        let outline = Outline::of(&c.finish(&[(route.shape(), vec![wire])]), &Class::Background);
+        assert!(outline.stages.iter().any(|stage| stage.cost.working_bytes > 2 * shape.rows() as u64 / 8));
     }
 }
