@@ -49,6 +49,7 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 
 - [scheduler](scheduler.md): place early, keep no recovery code, and trust it with nothing.
 - [busiest-hour](busiest-hour.md): who gets the processors when queries overlap.
+- [scale](scale.md): 300 workers and a billion rows, and the five things that broke.
 - [shared-scans](shared-scans.md): why waiting queries do not share a scan.
 - [links](links.md): threads for gates, an imitated delay, and 40 ms of entropy.
 - [operating](operating.md): telling which party is slow, and stopping a node.
