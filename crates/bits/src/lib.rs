@@ -11,14 +11,12 @@ pub mod kernels;
 pub mod lines;
 mod plane;
 mod prg;
-mod recycling;
 mod rows;
 mod simd;
 
 pub use field::Element;
 pub use plane::{Assembly, Plane};
 pub use prg::Prg;
-pub use recycling::Recycling;
 pub use rows::{RowVector, gather};
 pub use simd::{Isa, Line};
 

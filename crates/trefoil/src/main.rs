@@ -28,8 +28,7 @@ use files::ProfileOption;
 
 /// Planes are made and dropped by the million, and the system's allocator returns each to the kernel.
 #[global_allocator]
-static ALLOCATOR: trefoil_bits::Recycling<mimalloc::MiMalloc> =
-    trefoil_bits::Recycling::new(mimalloc::MiMalloc);
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// SQL over many hospitals' records, computed on secret shares by three parties.
 #[derive(Parser)]
