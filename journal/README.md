@@ -14,6 +14,7 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 - [proof-flights](proof-flights.md): the proof of the gates, from 14 flights to 7, or 5.
 - [one-proof](one-proof.md): one proof for a party's three roles, in half the time and always 5 flights.
 - [gate-throughput](gate-throughput.md): what a verified product costs, and where the time goes.
+- [huge-pages](huge-pages.md): the kernel's share of the wait, and a pool of planes that did not help.
 - [sweeps](sweeps.md): free steps fused tile by tile, which gained little; and room in memory, which gained more.
 
 ## Circuits and operators

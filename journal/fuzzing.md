@@ -29,6 +29,8 @@ allocation over the limit.**
 The readers of files share one hour, and `files` and `query` were still finding new edges at its end. The code was that from before the
 new proof, the shuffle and the streaming uploader. So all four ran for twelve minutes more on code that had those, `query` now with a
 mutator that swaps whole words: 3,976,091, 58,776, 1,649,259 and 260,816 runs, and again nothing was found.
+Last, at b0bc246, the two targets for network decoders ran in six processes each for ten minutes: 17,385,934 runs and 10,279 edges for
+`messages`, 292,904 and 4,325 for `gates`, and nothing found.
 
 ## What was found
 

@@ -90,4 +90,4 @@ alone showed no clear gain.
 **Not solved.** A worker holds a good deal more than its tasks claim. We guess at the allocator's pages of 4 MB, of which each thread
 has some for each size. A sweep also keeps its operands until it ends, which the claim does not count. So in a dear query a worker is
 over its allowance, gives its free memory back, and the kernel's time was as high as before. Doubling the last column suggests 43 GB
-at full size, of the 48 allowed. One pool of planes for all threads is the next thing to try.
+at full size, of the 48 allowed. It was 51,611 MiB in the busiest hour: [huge-pages](huge-pages.md) goes on from there.
