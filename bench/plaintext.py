@@ -7,8 +7,11 @@ import math
 import pickle
 import re
 from decimal import Decimal
+from pathlib import Path
 
 import duckdb
+
+SCHEMA = Path(__file__).resolve().parent.parent / "workload/schema.sql"
 
 
 class Plaintext:
@@ -27,14 +30,22 @@ class Plaintext:
             raise SystemExit(f"the network has a batch whose files are not in {folder}")
         return sorted(file.resolve() for some in files.values() for file in some)
 
+    def tables(self, snapshot):
+        """Each table's name and its SELECT. The files' integers are all BIGINT, which DuckDB will not add to a date."""
+        files, declared = self.files(snapshot), dict(re.findall(r"(\w+) +(SMALLINT|INTEGER)", SCHEMA.read_text()))
+        for table in {file.stem for file in files}:
+            source = f"FROM read_parquet({[str(file) for file in files if file.stem == table]}, union_by_name = true)"
+            names = self.database.sql(source).columns
+            columns = (f"{name}::{declared[name]} AS {name}" if name in declared else name for name in names)
+            yield table, f"SELECT {', '.join(columns)} {source}"
+
     def answer(self, sql, snapshot):
         files = self.files(snapshot)
         question = repr((sql, [(str(file), file.stat().st_mtime_ns) for file in files]))
         kept = self.kept / hashlib.sha256(question.encode()).hexdigest()
         if not kept.exists():
-            for table in {file.stem for file in files}:
-                own = [str(file) for file in files if file.stem == table]
-                self.database.read_parquet(own, union_by_name=True).create_view(table)
+            for table, select in self.tables(snapshot):
+                self.database.execute(f"CREATE OR REPLACE VIEW {table} AS {select}")
             kept.write_bytes(pickle.dumps(self.database.execute(sql).fetchall()))
         return pickle.loads(kept.read_bytes())
 
