@@ -46,3 +46,16 @@ The times alone show how noisy the machine was, and some of the gain may be that
 repeated at full size.
 
 **Not solved.** Priority orders processors, not links. Where bandwidth is the limit, queries still share it equally.
+
+## Not solved: a large sort holds everything up
+
+At full size, with the four general queries in the hour, the cohort queries' p95 was 86 s. Without them it had been 4.2 s. The
+coordinator's log shows how. `prescribing_by_visit` was opened at 14:50:06, and for 45 s cohort queries passed it, in 1 to 4 s each.
+Those opened from 14:50:55 on then waited until about 14:52:20, shortly before it ended, and the queue took another minute to clear.
+
+Our reading of the code, not yet tested: a sort's tasks for its buckets are large and take thousands of rounds. Only merges are held to a share
+of a worker's memory (`BACKGROUND_SHARE`), so those tasks take all of it, and nothing takes a running task's memory away. Priority orders
+the processors, and does not help a query that is never placed. With two sorts at once the nodes also held 64,986 MiB, so the claims are too low.
+
+The remedy to try first is to hold every job that checkpoints to that share, and to give it the merges' queue. We had not seen the fault
+before because this was the first run at full size with general queries in the mix.
