@@ -37,13 +37,18 @@ fn base64(text: &[u8]) -> Vec<u8> {
     sextets.as_chunks().0.iter().flat_map(|four| group(four).into_iter().skip(1)).collect()
 }
 
+/// The hexadecimal digits of `text`, but for the first `skip`, in pairs.
+fn from_hex(text: &str, skip: usize) -> Vec<u8> {
+    let text = text.replace("0x", "");
+    let digits: Vec<u8> = text.chars().filter_map(|c| Some(c.to_digit(16)? as u8)).skip(skip).collect();
+    digits.as_chunks().0.iter().map(|[high, low]| high << 4 | low).collect()
+}
+
 /// The bytes that `text` may stand for: as they are, in hexadecimal or base 64, or as Rust prints lists and strings.
 fn readings(text: &str) -> Vec<Vec<u8>> {
-    let hex: Vec<u8> = text.replace("0x", "").chars().filter_map(|c| Some(c.to_digit(16)? as u8)).collect();
-    let from_hex = |skip| hex[skip..].as_chunks().0.iter().map(|[high, low]| high << 4 | low).collect();
     let numbers =
         || text.split(|c: char| !c.is_ascii_digit()).filter_map(|number| number.parse::<u64>().ok());
-    let mut readings = vec![text.into(), from_hex(0), from_hex(1), unescaped(text.as_bytes())];
+    let mut readings = vec![text.into(), from_hex(text, 0), from_hex(text, 1), unescaped(text.as_bytes())];
     readings
         .extend([numbers().map(|byte| byte as u8).collect(), numbers().flat_map(u64::to_le_bytes).collect()]);
     readings.extend((0..4).map(|skip| base64(&[&b"AAA"[..skip], text.as_bytes()].concat())));
@@ -74,10 +79,20 @@ impl Secrets {
         self.0.extend(secret.windows(WINDOW).map(<[u8]>::to_vec));
     }
 
-    /// Salts, seeds, planes and the hashes of planes.
+    /// Salts, seeds, planes and the hashes of planes. A checkpoint's record also holds the salted commitments
+    /// that objects are named by. Those are in the signed log, and public.
     fn add_shares(&mut self, network: &Network) {
-        let objects = files_in(network, "store").into_iter().filter_map(|file| fs::read(file).ok());
-        objects.for_each(|object| self.add(object.get(PUBLIC_BYTES..).unwrap_or_default()));
+        let files = files_in(network, "store");
+        let name = |file: &PathBuf| from_hex(file.file_name()?.to_str()?, 0).try_into().ok();
+        let public: HashSet<[u8; 32]> = files.iter().filter_map(name).collect();
+        for object in files.iter().filter_map(|file| fs::read(file).ok()) {
+            let mut rest = object.get(PUBLIC_BYTES..).unwrap_or_default();
+            while let Some(at) = rest.windows(32).position(|window| public.contains(window)) {
+                self.add(&rest[..at]);
+                rest = &rest[at + 32..];
+            }
+            self.add(rest);
+        }
     }
 
     /// Every private key of the network. An Ed25519 key's own 32 bytes follow 16 that all have.
