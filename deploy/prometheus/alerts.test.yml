@@ -149,7 +149,7 @@ tests:
               summary: A merge failed four times. Look for a full disk.
   - interval: 1m
     input_series:
-      - {series: 'trefoil_damaged_objects_total{job="trefoil", instance="a", ending="mended"}', values: 0 0 5}
+      - {series: 'trefoil_damaged_objects_total{job="trefoil", instance="a", ending="repaired"}', values: 0 0 5}
     alert_rule_test:
       - {eval_time: 1m, alertname: TrefoilStoreLosesData}
       - eval_time: 2m

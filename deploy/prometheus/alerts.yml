@@ -76,7 +76,7 @@ groups:
         annotations:
           summary: A merge failed four times. Look for a full disk.
       - alert: TrefoilStoreLosesData
-        expr: increase(trefoil_damaged_objects_total{ending="mended"}[1h]) > 0
+        expr: increase(trefoil_damaged_objects_total{ending="repaired"}[1h]) > 0
         labels: {severity: warning}
         annotations:
           summary: Objects were missing or damaged, and have been fetched again. Find out why.

@@ -170,9 +170,9 @@ impl Nemesis<'_> {
     /// Lets a batch through, and says whether one came. Half of the time it then lies in wait for the
     /// end of the next merge, since a fault at a random moment would seldom hit a commit.
     fn await_commit(&mut self) -> bool {
-        let (recorder, patience) = (&self.load.recorder, self.load.patience());
+        let (recorder, timeout) = (&self.load.recorder, self.load.timeout());
         let before = recorder.newest_snapshot();
-        if !comes_true(patience, || recorder.newest_snapshot() > before) {
+        if !comes_true(timeout, || recorder.newest_snapshot() > before) {
             return false;
         }
         if self.random.random() {
@@ -261,7 +261,7 @@ impl Nemesis<'_> {
         // A party lists batches only once it has fetched the objects that it lacked when it started.
         let began = Instant::now();
         while touched_store && !matches!(self.load.call(&Call::List(1))?, Outcome::Done(_)) {
-            if began.elapsed() > self.load.patience() {
+            if began.elapsed() > self.load.timeout() {
                 bail!("the store was not restored");
             }
             sleep(Duration::from_millis(200));

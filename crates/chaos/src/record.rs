@@ -57,7 +57,7 @@ pub enum Call {
     /// A hold on the snapshot with this number.
     Keep(u64),
     Release(u64),
-    /// A query on the kept snapshot with this number.
+    /// A query on the retained snapshot with this number.
     Pinned(u64, Question),
     Detach(Question),
     /// By its ticket.

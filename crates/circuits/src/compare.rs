@@ -2,7 +2,7 @@
 
 use trefoil_gates::{Circuit, Cost, Wire};
 
-use crate::tradeoff::{price, price_of, rows};
+use crate::tradeoff::{rows, weighted_cost, weighted_cost_of};
 use crate::word::{self, all, any, bits_for, constant, majority, pairs};
 
 /// `a == b`.
@@ -31,7 +31,7 @@ pub fn less_or(c: &mut Circuit, a: &[Wire], b: &[Wire], if_equal: Wire) -> Wire 
         products: 2 * rows * width as u64,
         rounds: depth as u32,
     };
-    let is_rippled = price(rows * width as u64, width as u64) <= price_of(tree);
+    let is_rippled = weighted_cost(rows * width as u64, width as u64) <= weighted_cost_of(tree);
     carry_out(c, &borrow_pairs(a, b), if_equal, if is_rippled { width } else { depth })
 }
 
@@ -43,7 +43,7 @@ pub fn less_shallow(c: &mut Circuit, a: &[Wire], b: &[Wire]) -> Wire {
 
 /// The best depth for a tree. Past three times the least, it saves next to nothing.
 fn tree_depth(width: usize, rows: u64) -> usize {
-    let price_at = |&depth: &usize| price(rows * carry_gates(width, depth) as u64, depth as u64);
+    let price_at = |&depth: &usize| weighted_cost(rows * carry_gates(width, depth) as u64, depth as u64);
     (least_depth(width)..=width.min(3 * least_depth(width))).min_by_key(price_at).unwrap_or(0)
 }
 

@@ -4,9 +4,9 @@
 //! or of SQL. A number is a list of wires, least significant first, and is unsigned.
 
 pub mod add;
-pub mod annex;
 mod butterfly;
 pub mod compact;
+pub mod compaction_network;
 pub mod compare;
 pub mod expand;
 pub mod greatest;
@@ -14,12 +14,12 @@ pub mod histogram;
 pub mod maximum;
 pub mod merge;
 mod network;
-pub mod partition;
+pub mod packed_planes;
 pub mod reduce;
 mod sample;
 pub mod scan;
+pub mod secondary_index;
 pub mod segment_count;
-pub mod sieve;
 pub mod sort;
 pub mod tradeoff;
 pub mod word;

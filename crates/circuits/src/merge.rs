@@ -43,11 +43,11 @@ pub(crate) fn merge_tiled(c: &mut Circuit, runs: &[(&Rows, usize)], to: Shape, t
 /// Merges the shortest runs first, in pairs, side by side.
 pub(crate) fn merge_all(c: &mut Circuit, pool: &mut Pool, mut runs: Vec<Run>, tiler: Tiler<'_>) -> Run {
     /// A run that is much longer than the others waits, so that its rows pass through fewer merges.
-    const MOST_UNEVEN: usize = 4;
+    const MAX_UNEVEN: usize = 4;
     runs.retain(|run| run.len() > 0);
     while runs.len() > 1 {
         runs.sort_by_key(Run::len);
-        let alike = runs.partition_point(|run| run.len() <= MOST_UNEVEN * runs[1].len());
+        let alike = runs.partition_point(|run| run.len() <= MAX_UNEVEN * runs[1].len());
         let waiting = runs.split_off(alike / 2 * 2);
         let mut merges: Vec<Merge> = runs.as_chunks().0.iter().map(Merge::new).collect();
         let tiling = tiler(merges.iter().map(|merge| merge.run.len()).sum(), pool.width());
@@ -59,10 +59,10 @@ pub(crate) fn merge_all(c: &mut Circuit, pool: &mut Pool, mut runs: Vec<Run>, ti
 
 fn merge_side_by_side(c: &mut Circuit, pool: &mut Pool, merges: &mut [Merge], tiling: Tiling) {
     let (mut windowed, mut columns) = (Vec::new(), 1);
-    let (mut most_lines, mut height) = (tiling.rows, tiling.rows);
-    while Pass::whole(merges, columns).kept.len() > most_lines {
+    let (mut max_lines, mut height) = (tiling.rows, tiling.rows);
+    while Pass::whole(merges, columns).kept.len() > max_lines {
         let pass = Pass::windowed(merges, columns, height);
-        (columns, most_lines, height) =
+        (columns, max_lines, height) =
             (2 * pass.stride * columns, tiling.stretches, 8.max(tiling.stretches / 4));
         windowed.push(pass);
     }

@@ -13,18 +13,18 @@ use crate::merge::merge_all;
 use crate::network::runs::{Pool, Run};
 use crate::network::{Lanes, Packing, Tiler, Tiling, exchange};
 use crate::sample;
-use crate::tradeoff::price;
+use crate::tradeoff::weighted_cost;
 use crate::word::bits_for;
 
 /// The most gates to spend on comparing all pairs: a quarter of a second of one core, where the
 /// network would wait for well over one.
-const MOST_RANKING_GATES: usize = 1 << 28;
+const MAX_RANKING_GATES: usize = 1 << 28;
 /// A task that has done this many gates ends, which bounds what a crash can lose.
-const MOST_TASK_GATES: usize = 1 << 31;
+const MAX_TASK_GATES: usize = 1 << 31;
 /// In smaller tasks, too much of a shuffle's slots and buckets is padding.
 const LEAST_SHUFFLED_ROWS: usize = 1 << 18;
 /// A table that shrinks by more than this is compacted before it is sorted.
-const MOST_THINNING: usize = 2;
+const MAX_THINNING: usize = 2;
 
 /// A table to be sorted or merged.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,7 +45,7 @@ pub fn sort(c: &mut Circuit, rows: &Rows) -> Rows {
     let (packing, tables) = Packing::new(&[rows]);
     match shuffled_sizes(c, rows.shape, tables[0].key_bits, tables[0].wires.len()) {
         Some(sizes) => packing.unpack(&sample::sort(c, &tables[0], &sizes)),
-        None => sort_tiled(c, rows, rows.shape, &Tiling::usual, MOST_RANKING_GATES),
+        None => sort_tiled(c, rows, rows.shape, &Tiling::usual, MAX_RANKING_GATES),
     }
 }
 
@@ -56,7 +56,7 @@ pub fn sort_thinned(c: &mut Circuit, rows: &Rows, valid: Wire, most: Shape) -> O
     let sizes = shuffled_sizes(c, most, tables[0].key_bits, tables[0].wires.len())?;
     let (kept, all) = (sizes.shape.rows(), rows.shape.rows());
     // Each task shuffles the rows that are to be dropped too, which must not make it too large.
-    (kept < all - all / 10 && all <= MOST_THINNING * kept).then(|| {
+    (kept < all - all / 10 && all <= MAX_THINNING * kept).then(|| {
         let to = Shape::new(kept.div_ceil(most.len), most.len);
         packing.unpack(&sample::sort_thinned(c, &tables[0], valid, &sizes, to))
     })
@@ -73,7 +73,7 @@ fn shuffled_sizes(c: &Circuit, shape: Shape, key_bits: usize, width: usize) -> O
     let tasks = rows.div_ceil(Tiling::usual(rows, width).rows.max(LEAST_SHUFFLED_ROWS));
     let tasks = if is_forced { tasks.max(shape.chunks.min(4)) } else { tasks };
     let sizes = sample::Sizes::new(rows, tasks.next_power_of_two(), key_bits, width);
-    (is_forced || sizes.price < network_price(rows, key_bits, width)).then_some(sizes)
+    (is_forced || sizes.cost < network_cost(rows, key_bits, width)).then_some(sizes)
 }
 
 /// Whether [`sort`] would shuffle a table of this shape, with so many wires in its key and in all.
@@ -81,17 +81,17 @@ pub fn would_shuffle(c: &Circuit, shape: Shape, key_bits: usize, width: usize) -
     shuffled_sizes(c, shape, key_bits, width).is_some()
 }
 
-fn comparator_price(key_bits: usize, width: usize) -> usize {
+fn comparator_cost(key_bits: usize, width: usize) -> usize {
     key_bits + key_bits / 2 + width
 }
 
 /// About what the network costs.
-fn network_price(rows: usize, key_bits: usize, width: usize) -> u64 {
+fn network_cost(rows: usize, key_bits: usize, width: usize) -> u64 {
     let levels = bits_for(rows as u128 - 1) as u64;
     let (comparators, layers) =
         (rows as u64 * levels * levels.saturating_sub(1) / 4, levels * (levels + 1) / 2);
-    price(
-        comparators * comparator_price(key_bits, width) as u64,
+    weighted_cost(
+        comparators * comparator_cost(key_bits, width) as u64,
         layers * (bits_for(key_bits as u128) as u64 + 2),
     )
 }
@@ -103,12 +103,12 @@ pub fn smallest(c: &mut Circuit, rows: &Rows, count: usize) -> Rows {
     let to = Shape::single(count.min(rows.shape.rows()));
     let (packing, tables) = Packing::new(&[rows]);
     let Some(sifting) = sifting(c, &tables[0], count) else {
-        return sort_tiled(c, rows, to, &Tiling::usual, MOST_RANKING_GATES);
+        return sort_tiled(c, rows, to, &Tiling::usual, MAX_RANKING_GATES);
     };
     let Lanes { shape, mut wires, key_bits } = sample::sift(c, &tables[0], &sifting);
     let (payload, tag_bits) = (wires.split_off(key_bits), key_bits - tables[0].key_bits);
     let Rows { key, payload, .. } =
-        sort_tiled(c, &Rows { shape, key: wires, payload }, to, &Tiling::usual, MOST_RANKING_GATES);
+        sort_tiled(c, &Rows { shape, key: wires, payload }, to, &Tiling::usual, MAX_RANKING_GATES);
     packing.unpack(&Lanes { shape: to, wires: [&key[tag_bits..], &payload].concat(), ..tables[0] })
 }
 
@@ -118,8 +118,8 @@ fn sifting(c: &Circuit, rows: &Lanes, count: usize) -> Option<sample::Sifting> {
     (c.shuffles != Shuffles::Never && key_bits > 0 && count > 0).then_some(())?;
     let sifting = sample::Sifting::new(rows.shape, count, key_bits, width)?;
     let (dropped, levels) = (rows.shape.chunks * (rows.shape.len - sifting.room), bits_for(count as u128));
-    let saved = dropped * (levels * (levels + 1) + 2) / 4 * comparator_price(key_bits, width);
-    (c.shuffles == Shuffles::Always || sifting.price < saved as u64).then_some(sifting)
+    let saved = dropped * (levels * (levels + 1) + 2) / 4 * comparator_cost(key_bits, width);
+    (c.shuffles == Shuffles::Always || sifting.cost < saved as u64).then_some(sifting)
 }
 
 /// The same rows, dealt into blocks of `block` rows that are each in order. Chunks and blocks are a
@@ -190,7 +190,7 @@ impl Sorter<'_> {
             if rows.shape.chunks == 1 && last_gap == 1 && self.is_cheap_to_rank(&rows) {
                 return by_rank(c, &rows, self.count.min(rows.shape.len));
             }
-            if gates > MOST_TASK_GATES {
+            if gates > MAX_TASK_GATES {
                 (rows, gates) = (rows.map(rows.shape.len, |wire| c.cut(wire)), 0);
             }
             let layer_gates = rows.shape.len / 2 * (2 * rows.key_bits + rows.wires.len());

@@ -13,13 +13,13 @@ pub const GATES_PER_ROUND: u64 = 16 << 20;
 pub const SHORTEST_SUM: usize = trefoil_bits::kernels::PAGE_BITS;
 
 /// Gates and rounds as one number, in gates.
-pub fn price(gates: u64, rounds: u64) -> u64 {
+pub fn weighted_cost(gates: u64, rounds: u64) -> u64 {
     gates + rounds * GATES_PER_ROUND
 }
 
-/// [`price`] for a counted cost. Half of a gate's price is its proof, which each product pays.
-pub fn price_of(cost: Cost) -> u64 {
-    price((cost.gates + cost.products) / 2, cost.rounds.into())
+/// [`weighted_cost`] for a counted cost. Half of a gate's cost is its proof, which each product pays.
+pub fn weighted_cost_of(cost: Cost) -> u64 {
+    weighted_cost((cost.gates + cost.products) / 2, cost.rounds.into())
 }
 
 /// The number of rows that the wires span, or 0 if all are constants.

@@ -1,12 +1,12 @@
 //! What hospitals and researchers run: upload and query.
 
 pub mod audit;
-pub mod errands;
 pub mod explain;
 pub mod export;
 pub mod files;
 pub mod notes;
 pub mod query;
+pub mod retention;
 pub mod synth;
 pub mod upload;
 

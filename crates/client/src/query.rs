@@ -7,14 +7,14 @@ use trefoil_bits::Plane;
 use trefoil_mpc::Shared;
 use trefoil_node::jobs::{Delivery, Outcome};
 pub use trefoil_node::query::Progress;
-use trefoil_node::query::{Admission, Ask, Errand, Reading, Refusal, Reply, Request, Ticket};
+use trefoil_node::query::{Admission, Ask, Reading, Refusal, Reply, Request, RetentionRequest, Ticket};
 use trefoil_operators::{DataError, Rows};
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
-use trefoil_wire::tether::{Heard, Tether};
+use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
 use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Sender, Service, random_bytes};
 
-use crate::errands::{Errands, PATIENCE};
+use crate::retention::{RetentionClient, TIMEOUT};
 
 /// How often a query is sent afresh because a snapshot had reached some parties and not others.
 const MAX_SUBMISSIONS: usize = 20;
@@ -54,7 +54,7 @@ pub enum QueryError {
         message: String,
         /// The bytes of the text that are at fault.
         span: Option<std::ops::Range<usize>>,
-        /// How to mend it.
+        /// How to repair it.
         help: Option<String>,
     },
     /// The query ran, and the data made it fail.
@@ -84,7 +84,7 @@ impl From<Refusal> for QueryError {
     }
 }
 
-/// Runs a query on the kept snapshot `pinned`, or else on one no older than the newest that any party has.
+/// Runs a query on the retained snapshot `pinned`, or else on one no older than the newest that any party has.
 /// Dropping the future cancels it.
 pub async fn run(
     profile: &Profile,
@@ -101,15 +101,17 @@ pub async fn run(
     }
 }
 
-/// Starts a query as [`run`] does, and leaves it to the parties. [`crate::errands::Errands::fetch`] gets its result.
+/// Starts a query as [`run`] does, and leaves it to the parties. [`crate::retention::RetentionClient::fetch`] gets its result.
 pub async fn detach(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result<Ticket, QueryError> {
-    let (errands, mut tries) = (Errands::new(profile)?, 0);
+    let (retention, mut tries) = (RetentionClient::new(profile)?, 0);
     loop {
         let mut submissions = Submissions::new(profile, sql, pinned)?;
         let ticket = submissions.next_admitted(&mut |_| ()).await?.0.ticket;
-        let Err(failure) = errands.all::<()>(&Errand::Detach(ticket)).await else { return Ok(ticket) };
+        let Err(failure) = retention.all::<()>(&RetentionRequest::Detach(ticket)).await else {
+            return Ok(ticket);
+        };
         // What cannot be taken back now fails for want of the third party, and expires.
-        _ = errands.discard(ticket).await;
+        _ = retention.discard(ticket).await;
         tries += 1;
         if tries == DETACH_TRIES || !matches!(failure, Failure::Unavailable(_)) {
             return Err(failure.into());
@@ -131,7 +133,7 @@ struct Submissions<'a> {
 
 impl<'a> Submissions<'a> {
     fn new(profile: &'a Profile, sql: &'a str, pinned: Option<u64>) -> Result<Self, Failure> {
-        let reading = pinned.map_or(Reading::Newest { at_least: 0 }, Reading::Kept);
+        let reading = pinned.map_or(Reading::Newest { at_least: 0 }, Reading::Retained);
         Ok(Self {
             profile,
             endpoint: Endpoint::client(profile)?,
@@ -158,7 +160,7 @@ impl<'a> Submissions<'a> {
             };
             let numbers = [a, b, c].map(|admission| admission.snapshot.number);
             match &mut self.reading {
-                Reading::Kept(number) if numbers != [*number; PARTIES] => {
+                Reading::Retained(number) if numbers != [*number; PARTIES] => {
                     return Err(Failure::Tampered("a party read another snapshot".into()).into());
                 }
                 Reading::Newest { at_least } if numbers != [numbers[0]; PARTIES] => {
@@ -181,12 +183,12 @@ impl<'a> Submissions<'a> {
         let request = Request { nonce, sql: self.sql.into(), reading: self.reading };
         let (ticket, signature) = (request.ticket(), request.sign(&self.profile.key));
         let replies_of = |party| {
-            let tether = Tether::new(&self.endpoint, party, Service::Query);
+            let reconnecting = ReconnectingClient::new(&self.endpoint, party, Service::Query);
             let submit = Ask::Submit(request.clone(), signature.clone());
             let next = move |mut attachment: Attachment| async move {
                 Some(((party, attachment.next().await), attachment))
             };
-            futures::stream::unfold(Attachment { tether, party, submit, sender: None }, next).boxed()
+            futures::stream::unfold(Attachment { reconnecting, party, submit, sender: None }, next).boxed()
         };
         Ok(Submission { ticket, replies: select_all((0..PARTIES).map(replies_of)), said: Default::default() })
     }
@@ -289,7 +291,7 @@ fn shares(outcome: &Outcome) -> Option<Vec<Shared>> {
 
 /// The connection to one party, made again whenever it is lost.
 struct Attachment {
-    tether: Tether,
+    reconnecting: ReconnectingClient,
     party: Party,
     submit: Ask,
     sender: Option<Sender>,
@@ -299,14 +301,14 @@ impl Attachment {
     async fn next(&mut self) -> Result<Reply, Failure> {
         let reply = async {
             loop {
-                match self.tether.next().await? {
-                    Heard::Connected(sender) => self.sender.insert(sender).post(&self.submit),
-                    Heard::Message(reply) => return Ok(reply),
+                match self.reconnecting.next().await? {
+                    ConnectionEvent::Connected(sender) => self.sender.insert(sender).post(&self.submit),
+                    ConnectionEvent::Message(reply) => return Ok(reply),
                 }
             }
         };
         let silent = |_| Err(Failure::Unavailable("its coordinator does not answer".into()));
-        tokio::time::timeout(PATIENCE, reply)
+        tokio::time::timeout(TIMEOUT, reply)
             .await
             .unwrap_or_else(silent)
             .map_err(|failure| failure.at(self.party))

@@ -7,9 +7,9 @@ use hyper::{Body, Request, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use trefoil_client::errands::Errands;
 use trefoil_client::explain::{self, Links};
 use trefoil_client::notes::Notes;
+use trefoil_client::retention::RetentionClient;
 use trefoil_schema::Schema;
 use trefoil_wire::Profile;
 
@@ -65,10 +65,10 @@ impl Api {
     }
 
     async fn snapshots(&self) -> Result<Value, Problem> {
-        let errands = Errands::new(&self.profile)?;
-        let mut kept = errands.holds().await?;
+        let retention = RetentionClient::new(&self.profile)?;
+        let mut kept = retention.leases().await?;
         kept.dedup_by_key(|hold| hold.snapshot);
-        Ok(json!({"newest": errands.newest().await?, "kept": kept}))
+        Ok(json!({"newest": retention.newest().await?, "kept": kept}))
     }
 
     /// The query's cost, or what is wrong with it. Its text does not leave this machine.

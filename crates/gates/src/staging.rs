@@ -286,7 +286,7 @@ impl<'a> Emitter<'a> {
 
     /// What must be in slots before `node`. A tree of XORs becomes one step, and one pass over memory.
     fn local_operands(&self, node: usize) -> SmallVec<[usize; 4]> {
-        const MOST_TERMS: usize = 8;
+        const MAX_TERMS: usize = 8;
         let staging = self.staging;
         let Definition { op, operands, .. } = staging.definition(node);
         if staging.is_imported(node, self.key) || !matches!(op, Op::Linear(_)) {
@@ -297,7 +297,7 @@ impl<'a> Emitter<'a> {
             |node: usize| staging.placements[node].uses == 1 && !staging.is_imported(node, self.key);
         let mut terms: SmallVec<[usize; 4]> = operands.iter().map(|wire| wire.node()).collect();
         while is_xor(node)
-            && terms.len() < MOST_TERMS
+            && terms.len() < MAX_TERMS
             && let Some(at) = terms.iter().position(|&term| is_xor(term) && is_private(term))
         {
             let inner = terms.swap_remove(at);

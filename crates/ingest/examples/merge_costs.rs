@@ -19,7 +19,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     report("check of the largest batch", || check_graph(&schema, 1, &history[0]));
     let loaded = merge_graph(&schema, &Sizes::empty(&schema), &history).sizes;
-    println!("timeline: {:?}", loaded.families[0]);
+    println!("timeline: {:?}", loaded.table_groups[0]);
     report("first load", || merge_graph(&schema, &Sizes::empty(&schema), &history).graph);
     report("night", || merge_graph(&schema, &loaded, &night).graph);
     report("one nightly batch", || merge_graph(&schema, &loaded, &night[night.len() - 1..]).graph);

@@ -12,7 +12,7 @@ pub struct Batch {
     pub sizes: Sizes,
     /// The true number of rows in each table.
     pub rows: Vec<usize>,
-    /// For each family and each of its chunks, the planes below the layout's `batch_planes`.
+    /// For each table group and each of its chunks, the planes below the layout's `batch_planes`.
     pub planes: Vec<Vec<Vec<Plane>>>,
 }
 
@@ -31,7 +31,7 @@ pub struct BatchBuilder<'a> {
     schema: &'a Schema,
     /// `None` for the reference timeline, which holds the rows of all hospitals.
     hospital: Option<u32>,
-    families: Vec<PackedRows>,
+    table_groups: Vec<PackedRows>,
     rows: Vec<usize>,
 }
 
@@ -42,8 +42,9 @@ impl<'a> BatchBuilder<'a> {
     }
 
     pub(crate) fn of_any_hospital(schema: &'a Schema) -> BatchBuilder<'a> {
-        let families = schema.families.iter().map(|family| PackedRows::new(&family.layout)).collect();
-        BatchBuilder { schema, hospital: None, families, rows: vec![0; schema.tables.len()] }
+        let table_groups =
+            schema.table_groups.iter().map(|table_group| PackedRows::new(&table_group.layout)).collect();
+        BatchBuilder { schema, hospital: None, table_groups, rows: vec![0; schema.tables.len()] }
     }
 
     /// Adds a row, with a value for each column of the table; or else says all that is wrong with it.
@@ -51,8 +52,8 @@ impl<'a> BatchBuilder<'a> {
     pub fn push(&mut self, table: usize, values: &[Datum]) -> Result<(), Vec<Violation>> {
         let (columns, layout) = (&self.schema.tables[table].columns, self.schema.table_layout(table));
         assert_eq!(values.len(), columns.len());
-        let family = &mut self.families[self.schema.tables[table].family];
-        let row = family.push();
+        let table_group = &mut self.table_groups[self.schema.tables[table].table_group];
+        let row = table_group.push();
         put(row, layout.tag, 1);
         let mut violations = Vec::new();
         for (number, (column, value)) in columns.iter().zip(values).enumerate() {
@@ -74,16 +75,16 @@ impl<'a> BatchBuilder<'a> {
             violations.extend(broken.map(violation));
         }
         if !violations.is_empty() {
-            family.pop();
+            table_group.pop();
             return Err(violations);
         }
         self.rows[table] += 1;
         Ok(())
     }
 
-    /// The rows of each family. A caller that cannot hold them all takes them out as it goes.
+    /// The rows of each table group. A caller that cannot hold them all takes them out as it goes.
     pub fn held(&mut self) -> &mut [PackedRows] {
-        &mut self.families
+        &mut self.table_groups
     }
 
     /// The padded sizes of all the rows so far, held or not.
@@ -98,8 +99,11 @@ impl<'a> BatchBuilder<'a> {
     }
 
     pub(crate) fn finish_as(self, sizes: Sizes) -> Batch {
-        let planes =
-            self.families.into_iter().zip(&sizes.families).map(|(rows, &extent)| rows.into_chunks(extent));
+        let planes = self
+            .table_groups
+            .into_iter()
+            .zip(&sizes.table_groups)
+            .map(|(rows, &extent)| rows.into_chunks(extent));
         Batch { planes: planes.collect(), sizes, rows: self.rows }
     }
 }

@@ -5,46 +5,46 @@ use trefoil_circuits::greatest::greater;
 use trefoil_circuits::scan::{Direction, any_so_far, scan};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_schema::{Field, Help, Layout};
+use trefoil_schema::{DerivedColumn, Field, Layout};
 
-use crate::partitions;
+use crate::secondary_indexes;
 
-/// Fills in the derived planes of merged rows, and returns them with those that `annex` adds.
+/// Fills in the derived planes of merged rows, and returns them with those that `packed_planes` adds.
 pub(crate) fn derive(
     c: &mut Circuit,
     layout: &Layout,
     shape: Shape,
     is_padding: Wire,
     mut planes: Vec<Wire>,
-    annex: impl FnOnce(&mut Circuit, &mut [Wire]) -> Vec<Wire>,
+    packed_planes: impl FnOnce(&mut Circuit, &mut [Wire]) -> Vec<Wire>,
 ) -> Vec<Wire> {
     let mut rows = Rows { c, layout, shape, planes: &mut planes };
     let is_row_zero = rows.c.rows_below(shape, 1);
     let is_first = rows.c.or(is_row_zero, is_padding);
     rows.cut(is_first, &layout.key, layout.first_of_key);
     rows.cut_keys_into_days();
-    let annexed = annex(rows.c, rows.planes);
+    let packed = packed_planes(rows.c, rows.planes);
     // What is made in an early stage has to be kept for the last, and at full size that is gigabytes.
     // So scans start only with the stage that has the flags, and products wait for all else.
     let (products, others): (Vec<_>, Vec<_>) = layout
-        .help_planes()
+        .derived_planes()
         .filter(|&(_, plane)| rows.planes[plane] == Wire::ZERO)
-        .partition(|(help, _)| matches!(help, Help::Product { .. }));
+        .partition(|(derived_columns, _)| matches!(derived_columns, DerivedColumn::Product { .. }));
     let merged = rows.planes[..layout.batch_planes].to_vec();
     let mut latest = rows.c.shift_rows(shape, is_padding, 1);
     for group in [others, products] {
         for (plane, &wire) in merged.iter().enumerate() {
             rows.planes[plane] = rows.c.after(wire, latest);
         }
-        group.into_iter().for_each(|(help, plane)| rows.derive(help, plane));
-        let made = rows.planes.iter().chain(&annexed).copied();
+        group.into_iter().for_each(|(derived_columns, plane)| rows.derive(derived_columns, plane));
+        let made = rows.planes.iter().chain(&packed).copied();
         latest = made.max_by_key(|&wire| rows.c.depth(wire)).unwrap_or(latest);
     }
-    partitions::derive(c, layout, shape, &mut planes);
-    [planes, annexed].concat()
+    secondary_indexes::derive(c, layout, shape, &mut planes);
+    [planes, packed].concat()
 }
 
-/// The planes of a timeline or of a narrow copy, as far as they have been made.
+/// The planes of a timeline or of a projection, as far as they have been made.
 pub(crate) struct Rows<'a> {
     pub c: &'a mut Circuit,
     pub layout: &'a Layout,
@@ -61,8 +61,9 @@ impl Rows<'_> {
     }
 
     /// Makes a plane of help.
-    pub fn derive(&mut self, help: Help, plane: usize) {
-        self.planes[plane] = self.help(help).expect("a family with help has a key and an order");
+    pub fn derive(&mut self, derived_columns: DerivedColumn, plane: usize) {
+        self.planes[plane] =
+            self.derived_columns(derived_columns).expect("a family with help has a key and an order");
     }
 
     /// Sets the plane `flag` where `is_first` is, and wherever `field` changes.
@@ -72,13 +73,13 @@ impl Rows<'_> {
         self.planes[flag] = self.c.or(is_first, !is_same);
     }
 
-    fn help(&mut self, help: Help) -> Option<Wire> {
+    fn derived_columns(&mut self, derived_columns: DerivedColumn) -> Option<Wire> {
         let (layout, first_of_key) = (self.layout, self.planes[self.layout.first_of_key?]);
         let order = layout.order.as_ref()?;
-        let stays = match help {
-            Help::LastOfKey => return Some(self.before_each(first_of_key)),
-            Help::LastOfOrder => return Some(self.before_each(self.planes[layout.first_of_order?])),
-            Help::Record { table, column, is_max } => {
+        let stays = match derived_columns {
+            DerivedColumn::LastOfKey => return Some(self.before_each(first_of_key)),
+            DerivedColumn::LastOfOrder => return Some(self.before_each(self.planes[layout.first_of_order?])),
+            DerivedColumn::Record { table, column, is_max } => {
                 let member = layout.member(table);
                 return Some(self.records(
                     first_of_key,
@@ -87,12 +88,14 @@ impl Rows<'_> {
                     is_max,
                 ));
             }
-            Help::HasRow { table } => {
+            DerivedColumn::HasRow { table } => {
                 return Some(self.in_key(first_of_key, self.planes[layout.member(table).tag]));
             }
-            Help::Product { plane } => return Some(self.c.and(self.planes[plane], self.planes[plane + 1])),
-            Help::FirstOfYear => self.is_as_before(order.year.clone()?.planes.chain(order.null)),
-            Help::FirstOfSpan { bits, is_odd } => self.is_in_span_as_before(order, bits, is_odd),
+            DerivedColumn::Product { plane } => {
+                return Some(self.c.and(self.planes[plane], self.planes[plane + 1]));
+            }
+            DerivedColumn::FirstOfYear => self.is_as_before(order.year.clone()?.planes.chain(order.null)),
+            DerivedColumn::FirstOfSpan { bits, is_odd } => self.is_in_span_as_before(order, bits, is_odd),
         };
         Some(self.c.or(first_of_key, !stays))
     }

@@ -7,7 +7,7 @@ use trefoil_gates::{Circuit, Graph, Route, Shape, Wire};
 use trefoil_schema::{Layout, Schema, Sizes};
 
 use crate::derived::derive;
-use crate::narrow;
+use crate::projection;
 use crate::stored::{Stored, rank_bits, sort_planes};
 
 /// A compiled merge.
@@ -17,9 +17,9 @@ pub struct Merge {
     pub graph: Graph,
     /// The sizes of the new snapshot.
     pub sizes: Sizes,
-    /// For each group of the graph's outputs, the family whose new dataset it is. A family to which
+    /// For each group of the graph's outputs, the table group whose new dataset it is. A table group to which
     /// no batch adds a row is not here, and keeps its dataset.
-    pub families: Vec<usize>,
+    pub table_groups: Vec<usize>,
 }
 
 /// Merges batches that have passed [`check_graph`](crate::check_graph) into a timeline.
@@ -30,37 +30,41 @@ pub fn merge_graph(schema: &Schema, old: &Sizes, batches: &[Sizes]) -> Merge {
     let table_rows =
         (0..schema.tables.len()).map(|table| sources().map(|sizes| sizes.table_rows[table]).sum());
     let mut sizes = Sizes::new(schema, table_rows.collect());
-    let (mut c, mut outputs, mut families) = (Circuit::new(), Vec::new(), Vec::new());
-    for family in 0..schema.families.len() {
-        let extent = sizes.families[family];
-        if extent.rows == old.families[family].rows {
-            sizes.families[family] = old.families[family];
+    let (mut c, mut outputs, mut table_groups) = (Circuit::new(), Vec::new(), Vec::new());
+    for table_group in 0..schema.table_groups.len() {
+        let extent = sizes.table_groups[table_group];
+        if extent.rows == old.table_groups[table_group].rows {
+            sizes.table_groups[table_group] = old.table_groups[table_group];
             continue;
         }
-        let layout = &schema.families[family].layout;
+        let layout = &schema.table_groups[table_group].layout;
         let inputs: Vec<(Stored<'_>, usize)> = sources()
-            .map(|sizes| sizes.families[family])
+            .map(|sizes| sizes.table_groups[table_group])
             .enumerate()
             .filter(|(_, from)| from.rows > 0)
             .map(|(source, from)| {
-                (Stored::new(&mut c, source * schema.families.len() + family, layout, from), from.rows)
+                (
+                    Stored::new(&mut c, source * schema.table_groups.len() + table_group, layout, from),
+                    from.rows,
+                )
             })
             .collect();
         let shape = Shape::new(extent.chunks, extent.len);
         let planes = match layout.key {
             Some(_) => {
                 let (planes, is_padding) = merged(&mut c, layout, &inputs, shape);
-                let annex =
-                    |c: &mut Circuit, planes: &mut [Wire]| narrow::annex(c, schema, &sizes, family, planes);
-                derive(&mut c, layout, shape, is_padding, planes, annex)
+                let packed_planes = |c: &mut Circuit, planes: &mut [Wire]| {
+                    projection::packed_planes(c, schema, &sizes, table_group, planes)
+                };
+                derive(&mut c, layout, shape, is_padding, planes, packed_planes)
             }
             None => appended(&mut c, layout, &inputs, shape),
         };
-        assert_eq!(planes.len(), narrow::dataset_planes(schema, &sizes, family));
+        assert_eq!(planes.len(), projection::dataset_planes(schema, &sizes, table_group));
         outputs.push((shape, planes));
-        families.push(family);
+        table_groups.push(table_group);
     }
-    Merge { graph: c.finish(&outputs), sizes, families }
+    Merge { graph: c.finish(&outputs), sizes, table_groups }
 }
 
 /// The first so many rows of each input, end to end.

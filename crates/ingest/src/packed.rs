@@ -11,14 +11,14 @@ use crate::stored::sort_planes;
 /// A sort entry has the row's number in its low bits, and the head of its sort key above them.
 const ROW_NUMBER_BITS: usize = 32;
 
-/// How the rows of one family are packed and ordered. Bit `p` of a row's words belongs in plane `p`.
+/// How the rows of one table group are packed and ordered. Bit `p` of a row's words belongs in plane `p`.
 pub struct RowFormat {
     planes: usize,
     /// The sort key as runs of at most 64 planes, most significant first: where each starts, and its length.
     digits: Vec<(usize, usize)>,
 }
 
-/// The real rows of one family.
+/// The real rows of one table group.
 pub struct PackedRows {
     format: RowFormat,
     words: Vec<u64>,
@@ -44,7 +44,7 @@ fn get(row: &[u64], first: usize, bits: usize) -> u64 {
 }
 
 impl RowFormat {
-    /// The format of a family's rows in a batch.
+    /// The format of a table group's rows in a batch.
     pub fn new(layout: &Layout) -> RowFormat {
         // A later table has a higher tag plane, so the tags, read as a number, sort by table.
         let key: Vec<usize> =
@@ -58,7 +58,7 @@ impl RowFormat {
         self.planes.div_ceil(64)
     }
 
-    /// The family's order. Ties go by the whole row, so that the same rows give the same planes however
+    /// The table group's order. Ties go by the whole row, so that the same rows give the same planes however
     /// the files were ordered, and a repeated upload is known as one.
     pub fn compare(&self, a: &[u64], b: &[u64]) -> Ordering {
         self.key(a).cmp(self.key(b)).then_with(|| a.cmp(b))
@@ -110,7 +110,7 @@ impl PackedRows {
         size_of_val(&self.words[..]) + self.len() * size_of::<u128>()
     }
 
-    /// The rows in the family's order.
+    /// The rows in the table group's order.
     pub fn sorted(&self) -> impl Iterator<Item = &[u64]> {
         let entry = |number: u32| {
             let (mut entry, mut room) = (u128::from(number), 128 - ROW_NUMBER_BITS);
@@ -130,7 +130,7 @@ impl PackedRows {
         entries.into_iter().map(|entry| self.row(entry as u32))
     }
 
-    /// The planes of each chunk: the rows in the family's order, and then padding.
+    /// The planes of each chunk: the rows in the table group's order, and then padding.
     pub(crate) fn into_chunks(self, extent: Extent) -> Vec<Vec<Plane>> {
         let mut rows = self.sorted();
         let chunk = |_| {

@@ -5,7 +5,7 @@ use trefoil_schema::{Schema, Sizes};
 /// Padmé leaves the smallest counts exact, so they are first rounded up to a multiple of this.
 const LEAST_STEP: usize = 16;
 /// A bound on the rows of a batch, so that a lying hospital cannot make a party plan without end.
-pub(crate) const MOST_ROWS: usize = 1 << 30;
+pub(crate) const MAX_ROWS: usize = 1 << 30;
 
 /// Why the row counts that a hospital declared are not those of any batch.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -14,7 +14,7 @@ pub enum BadSizes {
     Tables { declared: usize, expected: usize },
     #[error("{0} is not a padded row count")]
     NotPadded(usize),
-    #[error("a batch may have at most {MOST_ROWS} rows; send it in several parts")]
+    #[error("a batch may have at most {MAX_ROWS} rows; send it in several parts")]
     TooLarge,
 }
 
@@ -31,7 +31,7 @@ pub fn batch_sizes(schema: &Schema, table_rows: &[usize]) -> Result<Sizes, BadSi
     if table_rows.len() != schema.tables.len() {
         return Err(BadSizes::Tables { declared: table_rows.len(), expected: schema.tables.len() });
     }
-    if table_rows.iter().fold(0, |sum, &rows| rows.saturating_add(sum)) > MOST_ROWS {
+    if table_rows.iter().fold(0, |sum, &rows| rows.saturating_add(sum)) > MAX_ROWS {
         return Err(BadSizes::TooLarge);
     }
     match table_rows.iter().find(|&&rows| padded(rows) != rows) {

@@ -5,20 +5,20 @@ use std::ops::Range;
 use trefoil_bits::Plane;
 use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape};
-use trefoil_schema::{Datum, Field, Help, Layout, Schema, Sizes};
+use trefoil_schema::{Datum, DerivedColumn, Field, Layout, Schema, Sizes};
 
-use crate::{BatchBuilder, Violation, narrow, partitions};
+use crate::{BatchBuilder, Violation, projection, secondary_indexes};
 
 /// All stored planes of a snapshot, in the clear: what tests run circuits on, and judge merges by.
 pub struct Timeline {
     pub sizes: Sizes,
-    /// For each family, its planes with their chunks joined.
-    families: Vec<Vec<Plane>>,
+    /// For each table group, its planes with their chunks joined.
+    table_groups: Vec<Vec<Plane>>,
 }
 
 impl Timeline {
     /// The timeline of these rows of each table, from any hospitals. Each table adds `padding`
-    /// padding rows, and `chunk_len` is a power of two. Every table that can have a narrow copy has one.
+    /// padding rows, and `chunk_len` is a power of two. Every table that can have a projection has one.
     pub fn from_rows(
         schema: &Schema,
         tables: &[Vec<Vec<Datum>>],
@@ -32,7 +32,7 @@ impl Timeline {
         let table_rows = tables.iter().map(|rows| rows.len() + padding).collect();
         let batch = builder.finish_as(Sizes::with_chunk_len(schema, table_rows, |_| chunk_len));
 
-        let family = |(layout, chunks): (&Layout, &Vec<Vec<Plane>>)| {
+        let table_group = |(layout, chunks): (&Layout, &Vec<Vec<Plane>>)| {
             let joined =
                 |plane: usize| Plane::concat(&chunks.iter().map(|chunk| &chunk[plane]).collect::<Vec<_>>());
             let planes = (0..layout.batch_planes).map(joined);
@@ -41,38 +41,40 @@ impl Timeline {
             }
             planes.map(|plane| with_gap(&plane, batch.rows[layout.tables[0].table] / 2, padding)).collect()
         };
-        let layouts = schema.families.iter().map(|family| &family.layout);
-        let families = layouts.zip(&batch.planes).map(family).collect();
-        let copyable =
-            schema.families.iter().flat_map(|family| family.layout.copyable(&batch.sizes.table_rows));
+        let layouts = schema.table_groups.iter().map(|table_group| &table_group.layout);
+        let table_groups = layouts.zip(&batch.planes).map(table_group).collect();
+        let copyable = schema
+            .table_groups
+            .iter()
+            .flat_map(|table_group| table_group.layout.copyable(&batch.sizes.table_rows));
         let mut timeline =
-            Timeline { families, sizes: Sizes { copied: copyable.collect(), ..batch.sizes.clone() } };
-        (0..schema.families.len()).for_each(|family| timeline.add_copies(schema, family));
+            Timeline { table_groups, sizes: Sizes { copied: copyable.collect(), ..batch.sizes.clone() } };
+        (0..schema.table_groups.len()).for_each(|table_group| timeline.add_copies(schema, table_group));
         Ok(timeline)
     }
 
     /// The switches are the circuit's own affair, so this is the one part that is made by the merge's code.
-    fn add_copies(&mut self, schema: &Schema, family: usize) {
-        let (extent, own) = (self.sizes.families[family], self.families[family].len());
+    fn add_copies(&mut self, schema: &Schema, table_group: usize) {
+        let (extent, own) = (self.sizes.table_groups[table_group], self.table_groups[table_group].len());
         let (mut c, shape) = (Circuit::new(), Shape::new(extent.chunks, extent.len));
-        let mut wires: Vec<_> = (0..own).map(|plane| c.stored(family, plane, shape)).collect();
-        let annexed = narrow::annex(&mut c, schema, &self.sizes, family, &mut wires);
-        if !annexed.is_empty() {
-            let graph = c.finish(&[(shape, annexed)]);
-            let annexed = evaluate(&graph, |family, plane, chunk| self.plane(family, plane, chunk));
-            self.families[family].extend(annexed.concat());
+        let mut wires: Vec<_> = (0..own).map(|plane| c.stored(table_group, plane, shape)).collect();
+        let packed = projection::packed_planes(&mut c, schema, &self.sizes, table_group, &mut wires);
+        if !packed.is_empty() {
+            let graph = c.finish(&[(shape, packed)]);
+            let packed = evaluate(&graph, |table_group, plane, chunk| self.plane(table_group, plane, chunk));
+            self.table_groups[table_group].extend(packed.concat());
         }
     }
 
-    /// The number of planes in a family's dataset.
-    pub fn planes(&self, family: usize) -> usize {
-        self.families[family].len()
+    /// The number of planes in a table group's dataset.
+    pub fn planes(&self, table_group: usize) -> usize {
+        self.table_groups[table_group].len()
     }
 
     /// One chunk of one plane.
-    pub fn plane(&self, family: usize, plane: usize, chunk: usize) -> Plane {
-        let len = self.sizes.families[family].len;
-        self.families[family][plane].slice(chunk * len, len)
+    pub fn plane(&self, table_group: usize, plane: usize, chunk: usize) -> Plane {
+        let len = self.sizes.table_groups[table_group].len;
+        self.table_groups[table_group][plane].slice(chunk * len, len)
     }
 }
 
@@ -103,15 +105,16 @@ pub fn with_derived(layout: &Layout, mut planes: Vec<Plane>, chunk_len: usize) -
             planes[number] = plane;
         }
     }
-    for (help, plane) in layout.help_planes() {
-        planes[plane] = help_plane(layout, &planes, help).expect("a family with help has a key and an order");
+    for (derived_columns, plane) in layout.derived_planes() {
+        planes[plane] = derived_plane(layout, &planes, derived_columns)
+            .expect("a family with help has a key and an order");
     }
-    partitions::derive_plain(layout, chunk_len, &mut planes);
+    secondary_indexes::derive_plain(layout, chunk_len, &mut planes);
     planes
 }
 
 /// What a plane of help should hold, given the other planes.
-pub fn help_plane(layout: &Layout, planes: &[Plane], help: Help) -> Option<Plane> {
+pub fn derived_plane(layout: &Layout, planes: &[Plane], derived_columns: DerivedColumn) -> Option<Plane> {
     let (order, first_of_key) = (layout.order.as_ref()?, &planes[layout.first_of_key?]);
     let rows = first_of_key.len();
     let number = |bits: Range<usize>, row: usize| {
@@ -122,27 +125,27 @@ pub fn help_plane(layout: &Layout, planes: &[Plane], help: Help) -> Option<Plane
     let first_of = |period: &dyn Fn(usize) -> (u128, bool)| {
         Plane::from_fn(rows, |row| first_of_key.get(row) || period(row) != period(row - 1))
     };
-    Some(match help {
-        Help::LastOfKey => last_of(first_of_key),
-        Help::LastOfOrder => last_of(&planes[layout.first_of_order?]),
-        Help::Product { plane } => {
+    Some(match derived_columns {
+        DerivedColumn::LastOfKey => last_of(first_of_key),
+        DerivedColumn::LastOfOrder => last_of(&planes[layout.first_of_order?]),
+        DerivedColumn::Product { plane } => {
             Plane::from_fn(rows, |row| planes[plane].get(row) && planes[plane + 1].get(row))
         }
-        Help::HasRow { table } => {
+        DerivedColumn::HasRow { table } => {
             let (tag, all) = (&planes[layout.member(table).tag], Vec::from_iter(0..rows));
             let keys = all.chunk_by(|_, &row| !first_of_key.get(row));
             let has_row: Vec<bool> =
                 keys.flat_map(|key| vec![key.iter().any(|&row| tag.get(row)); key.len()]).collect();
             Plane::from_fn(rows, |row| has_row[row])
         }
-        Help::FirstOfYear => {
+        DerivedColumn::FirstOfYear => {
             let year = order.year.as_ref()?;
             first_of(&|row| (number(year.planes.clone(), row), is_null(order, row)))
         }
-        Help::FirstOfSpan { bits, is_odd } => {
+        DerivedColumn::FirstOfSpan { bits, is_odd } => {
             first_of(&|row| (((number(order.value.clone(), row) >> bits) + u128::from(is_odd)) / 2, false))
         }
-        Help::Record { table, column, is_max } => {
+        DerivedColumn::Record { table, column, is_max } => {
             let (member, mut best) = (layout.member(table), None);
             let field = &member.columns[column];
             Plane::from_fn(rows, |row| {

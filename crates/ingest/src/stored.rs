@@ -41,7 +41,7 @@ impl<'a> Stored<'a> {
     }
 }
 
-/// The width of a table's place among those of its family.
+/// The width of a table's place among those of its table group.
 pub(crate) fn rank_bits(layout: &Layout) -> usize {
     bits_for(layout.tables.len() as u128 - 1)
 }

@@ -20,7 +20,7 @@ pub use generate::{Class, query};
 pub use mangle::{crashes, mangled};
 pub use network::Network;
 pub use plain::{Method, Plain, Run};
-pub use trial::{Case, Court, Summary, Trials, Verdict};
+pub use trial::{Case, Oracle, Summary, Trials, Verdict};
 
 /// An answer as text, with `None` for NULL.
 pub type Rows = Vec<Vec<Option<String>>>;

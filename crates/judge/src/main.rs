@@ -70,10 +70,10 @@ fn main() -> Result<ExitCode> {
         }
         Judge::Network { trefoil, queries } => report(queries.run_on_network(&trefoil)?, 1, 0)?,
         Judge::Sql { queries, datasets } => {
-            let mut court = Court::open()?;
+            let mut oracle = Oracle::open()?;
             queries
                 .iter()
-                .try_fold(true, |passed, query| given(&mut court, query, datasets).map(|ok| ok && passed))?
+                .try_fold(true, |passed, query| given(&mut oracle, query, datasets).map(|ok| ok && passed))?
         }
         Judge::Tpch(benchmark) => benchmark.run()?,
         Judge::Mangle { seed, count } => {
@@ -109,16 +109,16 @@ fn report(mut summary: Summary, show: usize, show_sorted: usize) -> Result<bool>
     Ok(summary.failures.is_empty())
 }
 
-fn given(court: &mut Court, query: &str, datasets: u64) -> Result<bool> {
+fn given(oracle: &mut Oracle, query: &str, datasets: u64) -> Result<bool> {
     let sql = if Path::new(query).is_file() { std::fs::read_to_string(query)? } else { query.to_owned() };
     let (mut worst, mut all_rows) = (Method::Scans, 0);
     for seed in 0..datasets {
-        let data = Data::hostile(&court.schema, seed, 1);
-        court.load(&data)?;
-        match court.judge(&sql)? {
+        let data = Data::hostile(&oracle.schema, seed, 1);
+        oracle.load(&data)?;
+        match oracle.judge(&sql)? {
             Verdict::Right { method, rows } => (worst, all_rows) = (worst.max(method), all_rows + rows),
             verdict => {
-                println!("{}", court.shrink_data(Case { seed, verdict, sql, data })?.report(&court.schema));
+                println!("{}", oracle.shrink_data(Case { seed, verdict, sql, data })?.report(&oracle.schema));
                 return Ok(false);
             }
         }

@@ -47,7 +47,7 @@ impl Plain {
             shuffles: if data.padding > 1 { Shuffles::Always } else { Shuffles::WhereCheaper },
             ..Default::default()
         };
-        // Nor would they be worked on in their narrow copies.
+        // Nor would they be worked on in their projections.
         let prefers_copies = data.tables.iter().map(Vec::len).sum::<usize>() % 2 == 1;
         let options = Options { sort, prefers_copies, ..Default::default() };
         Ok(Plain { schema: schema.clone(), timeline, options })
@@ -75,7 +75,7 @@ impl Plain {
     /// Compiles `sql` with these options, runs its circuit, and decodes the result.
     pub fn run_with(&self, sql: &str, options: &Options) -> Result<Run> {
         let query = trefoil_plan::compile(&self.schema, &self.timeline.sizes, sql, options)?;
-        let stored = |family, plane, chunk| self.timeline.plane(family, plane, chunk);
+        let stored = |table_group, plane, chunk| self.timeline.plane(table_group, plane, chunk);
         let answer = query.result.decode(&trefoil_gates::plain::evaluate(&query.graph, stored)[0])?;
         let cell = |datum: Datum| (datum != Datum::Null).then(|| datum.to_string());
         let rows = answer.rows.into_iter().map(|row| row.into_iter().map(cell).collect()).collect();

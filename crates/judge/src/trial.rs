@@ -17,7 +17,7 @@ const SEEDS_PER_DATA: u64 = 10;
 const SHRINK_TRIES: usize = 400;
 
 /// The engine and DuckDB, holding the same data.
-pub struct Court {
+pub struct Oracle {
     pub schema: Schema,
     pub plain: Plain,
     duckdb: DuckDb,
@@ -65,12 +65,12 @@ pub struct Summary {
     pub failures: Vec<Case>,
 }
 
-impl Court {
-    /// A court for the Tidewater schema, with no rows yet.
-    pub fn open() -> Result<Court> {
+impl Oracle {
+    /// A oracle for the Tidewater schema, with no rows yet.
+    pub fn open() -> Result<Oracle> {
         let schema = Schema::parse(SCHEMA, 18)?;
         let plain = Plain::new(&schema, &Data { tables: vec![Vec::new(); 3], padding: 0, chunk_len: 8 })?;
-        Ok(Court { schema, plain, duckdb: DuckDb::start()?, network: None, min_cell: None })
+        Ok(Oracle { schema, plain, duckdb: DuckDb::start()?, network: None, min_cell: None })
     }
 
     /// Gives both sides `data`.
@@ -205,21 +205,21 @@ impl Trials {
         let groups = Mutex::new(seeds.start / SEEDS_PER_DATA..seeds.end.div_ceil(SEEDS_PER_DATA));
         let (summary, shrinks) = (Mutex::new(Summary::default()), Mutex::new(0..shrunk));
         let work = || -> Result<()> {
-            let mut court = Court { min_cell: self.min_cell, ..Court::open()? };
+            let mut oracle = Oracle { min_cell: self.min_cell, ..Oracle::open()? };
             while let Some(group) = next(&groups) {
-                let mut data = Data::hostile(&court.schema, group, self.scale);
+                let mut data = Data::hostile(&oracle.schema, group, self.scale);
                 if let Some(padding) = self.padding {
                     (data.padding, data.chunk_len) = (padding, 1 << 20);
                 }
-                court.load(&data)?;
+                oracle.load(&data)?;
                 let ours = (group * SEEDS_PER_DATA..).take(SEEDS_PER_DATA as usize);
                 for seed in ours.filter(|seed| seeds.contains(seed)) {
-                    let (mut case, choices) = self.try_one(&mut court, &data, seed)?;
+                    let (mut case, choices) = self.try_one(&mut oracle, &data, seed)?;
                     if matches!(case.verdict, Verdict::Wrong(_) | Verdict::Refused(_))
                         && next(&shrinks).is_some()
                     {
-                        case = court.shrink(case, choices, self.class)?;
-                        court.load(&data)?;
+                        case = oracle.shrink(case, choices, self.class)?;
+                        oracle.load(&data)?;
                     }
                     summary.lock().expect("no holder panics").record(case);
                 }
@@ -237,21 +237,21 @@ impl Trials {
 
     /// Tries them on a real network, run by the program `trefoil`, which holds the first seed's data.
     pub fn run_on_network(&self, trefoil: &Path) -> Result<Summary> {
-        let (mut court, mut summary) = (Court::open()?, Summary::default());
-        let data = Data::hostile(&court.schema, self.seed / SEEDS_PER_DATA, self.scale);
-        court.load(&data)?;
-        court.network = Some(Network::start(trefoil, &court.schema, &data)?);
+        let (mut oracle, mut summary) = (Oracle::open()?, Summary::default());
+        let data = Data::hostile(&oracle.schema, self.seed / SEEDS_PER_DATA, self.scale);
+        oracle.load(&data)?;
+        oracle.network = Some(Network::start(trefoil, &oracle.schema, &data)?);
         for seed in self.seeds() {
-            summary.record(self.try_one(&mut court, &data, seed)?.0);
+            summary.record(self.try_one(&mut oracle, &data, seed)?.0);
         }
         Ok(summary)
     }
 
     /// The case of one seed, and the choices that made its query.
-    fn try_one(&self, court: &mut Court, data: &Data, seed: u64) -> Result<(Case, Vec<usize>)> {
+    fn try_one(&self, oracle: &mut Oracle, data: &Data, seed: u64) -> Result<(Case, Vec<usize>)> {
         let mut choices = Choices::random(seed);
         let sql = query(&mut choices, self.class);
-        Ok((Case { seed, verdict: court.judge(&sql)?, sql, data: data.clone() }, choices.made))
+        Ok((Case { seed, verdict: oracle.judge(&sql)?, sql, data: data.clone() }, choices.made))
     }
 }
 

@@ -2,18 +2,18 @@
 
 use std::fs;
 
-use trefoil_judge::{Court, Data, SCHEMA, Verdict};
+use trefoil_judge::{Data, Oracle, SCHEMA, Verdict};
 use trefoil_plan::{Options, compile};
 use trefoil_schema::{Schema, Sizes};
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workload/more");
 
 fn judge_all(seed: u64) {
-    let mut court = Court::open().unwrap();
-    court.load(&Data::hostile(&court.schema, seed, 1)).unwrap();
+    let mut oracle = Oracle::open().unwrap();
+    oracle.load(&Data::hostile(&oracle.schema, seed, 1)).unwrap();
     for file in fs::read_dir(FOLDER).unwrap() {
         let sql = fs::read_to_string(file.unwrap().path()).unwrap();
-        let verdict = court.judge(&sql).unwrap();
+        let verdict = oracle.judge(&sql).unwrap();
         assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?} on data {seed}:\n{sql}");
     }
 }

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use trefoil_judge::{Class, Court, Data, Trials, Verdict, crashes, mangled};
+use trefoil_judge::{Class, Data, Oracle, Trials, Verdict, crashes, mangled};
 
 /// So many queries for each core, so that the test takes about as long on any machine.
 fn check(class: Class, per_core: u64, scale: usize) {
@@ -11,7 +11,7 @@ fn check(class: Class, per_core: u64, scale: usize) {
         Trials { class, seed: 0, count: per_core * cores as u64, scale, padding: None, min_cell: None }
             .run(cores, 1)
             .unwrap();
-    let schema = Court::open().unwrap().schema;
+    let schema = Oracle::open().unwrap().schema;
     println!("{class:?}: {summary}");
     assert!(summary.failures.is_empty(), "{summary}\n{}", summary.failures[0].report(&schema));
     assert!(summary.unjudged.len() * 100 <= summary.right, "{summary}: {:?}", summary.unjudged[0]);
@@ -31,12 +31,12 @@ fn random_general_queries_are_answered_as_duckdb_answers_them() {
 #[test]
 fn the_workload_is_answered_as_duckdb_answers_it() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workload/queries");
-    let mut court = Court::open().unwrap();
+    let mut oracle = Oracle::open().unwrap();
     for seed in 0..6 {
-        court.load(&Data::hostile(&court.schema, seed, 1)).unwrap();
+        oracle.load(&Data::hostile(&oracle.schema, seed, 1)).unwrap();
         for file in ["cohort", "general"].iter().flat_map(|class| folder.join(class).read_dir().unwrap()) {
             let path = file.unwrap().path();
-            let verdict = court.judge(&std::fs::read_to_string(&path).unwrap()).unwrap();
+            let verdict = oracle.judge(&std::fs::read_to_string(&path).unwrap()).unwrap();
             assert!(
                 matches!(verdict, Verdict::Right { .. }),
                 "{} on data {seed}: {verdict:?}",
@@ -48,7 +48,7 @@ fn the_workload_is_answered_as_duckdb_answers_it() {
 
 #[test]
 fn damaged_queries_do_not_crash_the_planner() {
-    let schema = Court::open().unwrap().schema;
+    let schema = Oracle::open().unwrap().schema;
     for sql in (0..400).map(mangled) {
         assert!(!crashes(&schema, &sql), "{sql}");
     }

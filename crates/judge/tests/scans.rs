@@ -3,7 +3,7 @@
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use trefoil_ingest::Timeline;
-use trefoil_judge::{Court, Data, Method, SCHEMA, Verdict};
+use trefoil_judge::{Data, Method, Oracle, SCHEMA, Verdict};
 use trefoil_plan::{Operator, Options, Query, compile};
 use trefoil_schema::{Datum, Schema, Sizes};
 
@@ -12,12 +12,12 @@ fn queries(file: &str) -> impl Iterator<Item = &str> {
 }
 
 fn judge_all(file: &str, is_expected: impl Fn(Method) -> bool) {
-    let mut court = Court::open().unwrap();
+    let mut oracle = Oracle::open().unwrap();
     for seed in 0..4 {
-        court.load(&Data::hostile(&court.schema, seed, 1)).unwrap();
-        court.plain.options.prefers_copies = seed % 2 == 1;
+        oracle.load(&Data::hostile(&oracle.schema, seed, 1)).unwrap();
+        oracle.plain.options.prefers_copies = seed % 2 == 1;
         for sql in queries(file) {
-            let verdict = court.judge(sql).unwrap();
+            let verdict = oracle.judge(sql).unwrap();
             assert!(
                 matches!(verdict, Verdict::Right { method, .. } if is_expected(method)),
                 "{verdict:?} on data {seed}:\n{sql}"
@@ -38,26 +38,26 @@ fn shapes_with_no_rule_are_still_answered() {
 
 #[test]
 fn patients_are_counted_by_their_number_of_rows_however_large() {
-    let mut court = Court::open().unwrap();
-    let mut data = Data::hostile(&court.schema, 0, 1);
+    let mut oracle = Oracle::open().unwrap();
+    let mut data = Data::hostile(&oracle.schema, 0, 1);
     let row = data.tables[1][0].clone();
     for (patient, rows) in [(9001, 511), (9002, 512), (9003, 512), (9004, 700)] {
         data.tables[1].extend(std::iter::repeat_n([&[Datum::Integer(patient)], &row[1..]].concat(), rows));
     }
     data.chunk_len = 256;
-    court.load(&data).unwrap();
+    oracle.load(&data).unwrap();
     let sql =
         "SELECT n, COUNT(*) FROM (SELECT patient_id, COUNT(*) AS n FROM encounters GROUP BY 1) t GROUP BY 1";
-    assert!(matches!(court.judge(sql).unwrap(), Verdict::Right { .. }));
+    assert!(matches!(oracle.judge(sql).unwrap(), Verdict::Right { .. }));
 }
 
 /// Only chunks of nearly the full length have stored partitions.
 #[test]
 fn sums_in_a_stored_order_are_right() {
-    let mut court = Court::open().unwrap();
-    court.load(&Data { chunk_len: 1 << 19, ..Data::hostile(&court.schema, 5, 200) }).unwrap();
+    let mut oracle = Oracle::open().unwrap();
+    oracle.load(&Data { chunk_len: 1 << 19, ..Data::hostile(&oracle.schema, 5, 200) }).unwrap();
     for sql in queries(include_str!("scans/partitioned.sql")) {
-        let verdict = court.judge(sql).unwrap();
+        let verdict = oracle.judge(sql).unwrap();
         assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?}:\n{sql}");
     }
 }
@@ -142,8 +142,8 @@ impl Odd {
     fn answer(&self, sql: &str, scans: bool) -> (Query, Vec<Vec<Datum>>) {
         let options = Options { scans, prefers_copies: self.prefers_copies, ..Options::default() };
         let query = compile(&self.schema, &self.timeline.sizes, sql, &options).unwrap();
-        let planes = trefoil_gates::plain::evaluate(&query.graph, |family, plane, chunk| {
-            self.timeline.plane(family, plane, chunk)
+        let planes = trefoil_gates::plain::evaluate(&query.graph, |table_group, plane, chunk| {
+            self.timeline.plane(table_group, plane, chunk)
         });
         let mut rows = query.result.decode(&planes[0]).unwrap().rows;
         rows.sort();

@@ -1,6 +1,6 @@
 //! The operators that sort, with the timeline's scans off, give DuckDB's answers.
 
-use trefoil_judge::{Choices, Class, Court, Data, Verdict, query};
+use trefoil_judge::{Choices, Class, Data, Oracle, Verdict, query};
 use trefoil_plan::{Options, Shuffles, SortOptions};
 
 /// Small tables are cut into many chunks, and are not joined by comparing all pairs. With every
@@ -20,14 +20,14 @@ fn options(seed: u64, scans: bool) -> Options {
 
 /// Each query's verdict on the data of `seed`, with the query.
 fn verdicts(
-    court: &mut Court,
+    oracle: &mut Oracle,
     seed: u64,
     scans: bool,
     queries: impl Iterator<Item = String>,
 ) -> Vec<(Verdict, String)> {
-    court.load(&Data::hostile(&court.schema, seed, 1)).unwrap();
-    court.plain.options = options(seed, scans);
-    queries.map(|sql| (court.judge(&sql).unwrap(), sql)).collect()
+    oracle.load(&Data::hostile(&oracle.schema, seed, 1)).unwrap();
+    oracle.plain.options = options(seed, scans);
+    queries.map(|sql| (oracle.judge(&sql).unwrap(), sql)).collect()
 }
 
 /// The seeds from `TREFOIL_SEEDS=first..end`, or a few.
@@ -38,10 +38,10 @@ fn seeds(usual: u64) -> std::ops::Range<u64> {
 }
 
 fn check_random(class: Class) {
-    let mut court = Court::open().unwrap();
+    let mut oracle = Oracle::open().unwrap();
     for seed in seeds(6) {
         let queries = (10 * seed..10 * seed + 10).map(|seed| query(&mut Choices::random(seed), class));
-        for (verdict, sql) in verdicts(&mut court, seed, false, queries) {
+        for (verdict, sql) in verdicts(&mut oracle, seed, false, queries) {
             assert!(
                 matches!(verdict, Verdict::Right { .. } | Verdict::Unjudged(_)),
                 "data {seed}: {verdict:?}\n{sql}"
@@ -51,11 +51,11 @@ fn check_random(class: Class) {
 }
 
 fn check_listed(queries: &str) {
-    let mut court = Court::open().unwrap();
+    let mut oracle = Oracle::open().unwrap();
     for seed in seeds(4) {
         let queries = queries.split_terminator(";\n").map(str::to_owned);
-        // With scans on, the stored order spares some of the sorts.
-        for (verdict, sql) in verdicts(&mut court, seed, seed % 2 == 1, queries) {
+        // With scans on, the secondary index spares some of the sorts.
+        for (verdict, sql) in verdicts(&mut oracle, seed, seed % 2 == 1, queries) {
             assert!(matches!(verdict, Verdict::Right { .. }), "data {seed}: {verdict:?}\n{sql}");
         }
     }
@@ -88,25 +88,26 @@ fn groups_and_windows() {
 
 #[test]
 fn many_rows_in_few_groups_are_folded_block_by_block() {
-    let mut court = Court::open().unwrap();
-    let data = Data::hostile(&court.schema, 1, 150);
+    let mut oracle = Oracle::open().unwrap();
+    let data = Data::hostile(&oracle.schema, 1, 150);
     assert!(data.tables[1].len() >= 64 * 64, "there are enough rows for blocks of 64");
-    court.load(&data).unwrap();
-    court.plain.options = options(0, false);
-    court.plain.options.sort.chunk_len = 256;
+    oracle.load(&data).unwrap();
+    oracle.plain.options = options(0, false);
+    oracle.plain.options.sort.chunk_len = 256;
     let sql = "SELECT enc_type, COUNT(*), AVG(charge), MIN(admit_date), MAX(dx_code), VAR_POP(dx_group),
                SUM(length_of_stay - 3) FILTER (WHERE dx_group = 530 AND hospital_id = 18)
                FROM encounters WHERE provider_id <> 2 GROUP BY 1";
-    assert!(matches!(court.judge(sql).unwrap(), Verdict::Right { rows: 4, .. }));
+    assert!(matches!(oracle.judge(sql).unwrap(), Verdict::Right { rows: 4, .. }));
 }
 
 #[test]
 fn only_rows_that_match_raise_errors() {
-    let mut court = Court::open().unwrap();
+    let mut oracle = Oracle::open().unwrap();
     for seed in [1, 2] {
-        court.load(&Data::hostile(&court.schema, 1, 1)).unwrap();
-        let error =
-            |sql: &str| court.plain.run_with(sql, &options(seed, false)).err().map(|error| error.to_string());
+        oracle.load(&Data::hostile(&oracle.schema, 1, 1)).unwrap();
+        let error = |sql: &str| {
+            oracle.plain.run_with(sql, &options(seed, false)).err().map(|error| error.to_string())
+        };
         let scalar = |more: &str| {
             error(&format!(
                 "SELECT (SELECT drug_id FROM medications m WHERE m.hospital_id = p.hospital_id {more}) FROM patients p"
@@ -128,12 +129,12 @@ fn only_rows_that_match_raise_errors() {
 
 #[test]
 fn passing_the_bound_is_an_error_that_says_how_to_raise_it() {
-    let mut court = Court::open().unwrap();
-    court.load(&Data::hostile(&court.schema, 1, 1)).unwrap();
+    let mut oracle = Oracle::open().unwrap();
+    oracle.load(&Data::hostile(&oracle.schema, 1, 1)).unwrap();
     let sql = "SELECT a.dx_code, b.charge FROM encounters a JOIN encounters b USING (hospital_id)";
-    let Verdict::Right { rows: pairs, .. } = court.judge(sql).unwrap() else { panic!("a wrong answer") };
+    let Verdict::Right { rows: pairs, .. } = oracle.judge(sql).unwrap() else { panic!("a wrong answer") };
     let ask =
-        |rows: usize| court.plain.run_with(&format!("SET join_rows = {rows}; {sql}"), &options(0, false));
+        |rows: usize| oracle.plain.run_with(&format!("SET join_rows = {rows}; {sql}"), &options(0, false));
     assert_eq!(ask(pairs).unwrap().rows.len(), pairs);
     assert!(ask(pairs / 2).err().unwrap().to_string().contains("SET join_rows"));
 }

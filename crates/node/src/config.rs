@@ -61,7 +61,7 @@ pub struct CoordinatorConfig {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Retention {
-    /// The most kept snapshots. Each takes as much room as the newest.
+    /// The most retained snapshots. Each takes as much room as the newest.
     pub snapshots: usize,
     /// The most that one researcher may hold.
     pub snapshots_each: usize,

@@ -16,12 +16,12 @@ use crate::ledger::{Ledger, Parts, Pinned};
 use crate::monitor::probes::keep_probing;
 use crate::monitor::{self, Condition, Monitor};
 use crate::query::{Detached, Queries};
-use crate::scheduler::service::Door;
+use crate::scheduler::service::SchedulerInbox;
 use crate::scheduler::{self, SCHEDULING_PARTY};
 use crate::{Config, CoordinatorConfig, NodeError, Probes, RELEASE, Status};
 
 /// How long a standby waits for a sign of life before it takes over.
-const ELECTION_PATIENCE: Duration = Duration::from_millis(1500);
+const ELECTION_TIMEOUT: Duration = Duration::from_millis(1500);
 
 struct Coordinator {
     name: String,
@@ -31,7 +31,7 @@ struct Coordinator {
     queries: Arc<Queries>,
     audit: Arc<Audit>,
     /// In the party that schedules.
-    scheduler: Option<Door>,
+    scheduler: Option<SchedulerInbox>,
 }
 
 /// Waits to be elected, and then runs a coordinator until it is drained or another has taken its place.
@@ -46,7 +46,7 @@ pub async fn run(
     let stand = async {
         let catalog = catalog::open(&own.catalog).await?;
         monitor.note(Condition::Standby);
-        Ok::<_, NodeError>(Term::win(catalog, &own.name, ELECTION_PATIENCE).await)
+        Ok::<_, NodeError>(Term::win(catalog, &own.name, ELECTION_TIMEOUT).await)
     };
     let term = tokio::select! {
         term = stand => Arc::new(term?),
@@ -71,8 +71,8 @@ pub async fn run(
         let listener = crate::asynchronous(crate::listen(own.listen)?.0)?;
         tracing::info!(address = %own.listen, "in charge");
 
-        let (door, schedule) = scheduler::service::start(jobs.clone());
-        let scheduler = (endpoint.party() == SCHEDULING_PARTY).then_some(door);
+        let (inbox, schedule) = scheduler::service::start(jobs.clone());
+        let scheduler = (endpoint.party() == SCHEDULING_PARTY).then_some(inbox);
         let policy = config.network.policy;
         let queries = Queries::new(jobs.clone(), ledger.clone(), audit.clone(), detached, schema, policy);
         queries.resume_detached().await;
@@ -96,7 +96,7 @@ pub async fn run(
         drained = serve => drained?,
     }
     // A standby takes over anyway, a moment later.
-    _ = tokio::time::timeout(ELECTION_PATIENCE, term.resign()).await;
+    _ = tokio::time::timeout(ELECTION_TIMEOUT, term.resign()).await;
     Ok(())
 }
 
@@ -130,15 +130,15 @@ impl Coordinator {
             (Service::Status, _) => channel.sender.post(&self.status()),
             (Service::Ping, _) => rpc::serve(channel, async |(): ()| ()).await,
             (Service::Query, _) => self.queries.serve(channel).await,
-            (Service::Keep, _) => self.queries.serve_errands(channel).await,
+            (Service::Keep, _) => self.queries.serve_retention(channel).await,
             (Service::Storage, _) => self.ledger.clone().serve(channel).await,
             (Service::Work, _) => self.jobs.serve_worker(channel).await,
-            (Service::Mend, _) => {
-                let mend = |object: ObjectId| {
+            (Service::Repair, _) => {
+                let repair = |object: ObjectId| {
                     let ledger = self.ledger.clone();
-                    async move { ledger.mend(object).await }
+                    async move { ledger.repair(object).await }
                 };
-                rpc::serve(channel, mend).await;
+                rpc::serve(channel, repair).await;
             }
             (Service::Audit, _) => {
                 let read = |page: u64| {

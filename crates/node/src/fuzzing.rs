@@ -14,14 +14,14 @@ use trefoil_wire::{PARTIES, PublicKey, Role, Service};
 
 use crate::Status;
 use crate::audit::{Event, Page, Record};
-use crate::jobs::desk::Desk;
+use crate::jobs::job_table::JobTable;
 use crate::jobs::{Class, Delivery, JobId, JobSpec, Outcome, Packed, Parcel, Prepared, Sink};
 use crate::ledger::merge::OwnCommitments;
-use crate::ledger::{Hold, check, hospital, parties, proposer, sync};
-use crate::outline::Outline;
-use crate::query::{Admission, Ask, Errand, Parked, Reply};
-use crate::scheduler::{Capacity, Member, Opened, Order, Progress, Report, Scheduler, WorkerId};
-use crate::worker::{AttemptState, Command, Hello, Lineage, News, Settlement};
+use crate::ledger::{Lease, check, hospital, parties, proposer, sync};
+use crate::query::{Admission, Ask, Reply, RetentionRequest, StoredResult};
+use crate::scheduler::{Capacity, Member, Opened, Progress, Report, Scheduler, SchedulerCommand, WorkerId};
+use crate::summary::GraphSummary;
+use crate::worker::{AttemptState, Command, Hello, Lineage, Settlement, WorkerEvent};
 
 /// Zeros, which the fuzzer finds easily.
 const JOB: JobId = Digest([0; 32]);
@@ -51,16 +51,22 @@ pub fn message(bytes: &[u8], scratch: &Scratch) {
         7 => each(bytes, |entry: Entry| _ = entry.is_signed_by(&[(); PARTIES].map(|()| vec![key()]))),
         8 => each(bytes, to_auditor),
         9 => each::<Status>(bytes, drop),
-        10 => _ = (decode::<Command>(bytes), decode::<News>(bytes), decode::<(u64, Errand)>(bytes)),
+        10 => {
+            _ = (
+                decode::<Command>(bytes),
+                decode::<WorkerEvent>(bytes),
+                decode::<(u64, RetentionRequest)>(bytes),
+            )
+        }
         11 => {
             _ = (
-                decode::<Vec<Parked>>(bytes),
-                decode::<Vec<Hold>>(bytes),
+                decode::<Vec<StoredResult>>(bytes),
+                decode::<Vec<Lease>>(bytes),
                 decode::<(Admission, Outcome)>(bytes),
             )
         }
         12 | 13 => reports(bytes),
-        _ => orders(bytes, scratch),
+        _ => commands(bytes, scratch),
     }
 }
 
@@ -149,7 +155,7 @@ fn job() -> JobSpec {
 /// An honest scheduler, with two parties that do all that they are told and one that reports `bytes`.
 fn reports(bytes: &[u8]) {
     let (mut scheduler, spec, mut now) = (Scheduler::new(0), job(), Duration::ZERO);
-    scheduler.describe(JOB, Outline::of(&spec.graph, &spec.class).into(), spec.class, now);
+    scheduler.describe(JOB, GraphSummary::of(&spec.graph, &spec.class).into(), spec.class, now);
     for party in 0..PARTIES {
         let jobs = vec![Opened { job: JOB, attempts: Vec::new() }];
         scheduler.report(party, Report::Hello { members: vec![WORKER], jobs }, now);
@@ -157,8 +163,8 @@ fn reports(bytes: &[u8]) {
     each(bytes, |(pause, report): (u8, Report)| {
         now += Duration::from_millis(50) * pause.into();
         scheduler.report(1, report, now);
-        for order in scheduler.orders(now) {
-            let Order::Place(job, placement) = order else { continue };
+        for order in scheduler.commands(now) {
+            let SchedulerCommand::Place(job, placement) = order else { continue };
             for party in [0, 2] {
                 scheduler.report(party, Report::Progress(job, placement.name, Progress::Settled), now);
             }
@@ -167,8 +173,8 @@ fn reports(bytes: &[u8]) {
 }
 
 /// An honest coordinator, whose worker settles whatever it is given, under a scheduler that orders `bytes`.
-fn orders(bytes: &[u8], scratch: &Scratch) {
-    let (mut desk, mut job) = (Desk::new(1, scratch.clone()), Prepared::new(job()));
+fn commands(bytes: &[u8], scratch: &Scratch) {
+    let (mut job_table, mut job) = (JobTable::new(1, scratch.clone()), Prepared::new(job()));
     job.id = JOB;
     let Member { id, capacity, .. } = WORKER;
     let hello = Hello {
@@ -179,15 +185,19 @@ fn orders(bytes: &[u8], scratch: &Scratch) {
         jobs: Vec::new(),
         attempts: Vec::new(),
     };
-    let session = desk.welcome(hello, trefoil_wire::fuzzing::channel(Role::Worker, &[]).sender);
-    let _watched = desk.open(&job, Parcel::Stored([0; 32]), Vec::new());
-    each(bytes, |order: Order| {
-        desk.obey(vec![order.clone()]);
-        if let Order::Place(job, placement) = order {
+    let session = job_table.welcome(hello, trefoil_wire::fuzzing::channel(Role::Worker, &[]).sender);
+    let _watched = job_table.open(&job, Parcel::Stored([0; 32]), Vec::new());
+    each(bytes, |order: SchedulerCommand| {
+        job_table.apply(vec![order.clone()]);
+        if let SchedulerCommand::Place(job, placement) = order {
             let lineage = Lineage { id: AttemptId([0; 32]), sent_bytes: 0, flights: 0 };
             let deliveries = vec![Delivery::Stored([JOB; 2])];
             let state = AttemptState::Settled(Settlement { lineage, deliveries });
-            desk.hear(id, session, News::Attempt { job, name: placement.name, state, sent_bytes: 0 });
+            job_table.on_event(
+                id,
+                session,
+                WorkerEvent::Attempt { job, name: placement.name, state, sent_bytes: 0 },
+            );
         }
     });
 }

@@ -9,10 +9,10 @@ pub mod fuzzing;
 pub mod jobs;
 pub mod ledger;
 mod monitor;
-mod outline;
 pub mod query;
 mod scheduler;
 mod status;
+mod summary;
 #[cfg(test)]
 mod testing;
 #[cfg(test)]

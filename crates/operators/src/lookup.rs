@@ -13,7 +13,7 @@ use trefoil_circuits::{compare, word};
 use trefoil_gates::{Circuit, Wire};
 
 /// Up to this many bits, a table is written as a polynomial: all tables share its few monomials.
-const MOST_POLYNOMIAL_BITS: usize = 4;
+const MAX_POLYNOMIAL_BITS: usize = 4;
 
 /// The ascending places at which a function of a number flips. Below the first it is false.
 pub(crate) type Flips = Vec<BigInt>;
@@ -171,7 +171,7 @@ fn polynomial(c: &mut Circuit, bits: &[Wire], mut terms: Vec<bool>) -> Option<Wi
     }
     let present: Vec<usize> = (0..terms.len()).filter(|&term| terms[term]).collect();
     let products = present.iter().filter(|term| term.count_ones() > 1).count();
-    if products > 1 && (terms.len() > 1 << MOST_POLYNOMIAL_BITS || products > bits.len()) {
+    if products > 1 && (terms.len() > 1 << MAX_POLYNOMIAL_BITS || products > bits.len()) {
         return None;
     }
     let monomial = |&term: &usize| {

@@ -20,7 +20,7 @@ pub struct Table {
 }
 
 impl Table {
-    /// Some columns of a stored table, in the rows of its family's dataset.
+    /// Some columns of a stored table, in the rows of its table group's dataset.
     pub fn stored(
         c: &mut Circuit,
         schema: &Schema,
@@ -29,10 +29,10 @@ impl Table {
         columns: &[(ColumnId, usize)],
     ) -> Table {
         let (layout, table) = (schema.table_layout(table), &schema.tables[table]);
-        let extent = sizes.families[table.family];
+        let extent = sizes.table_groups[table.table_group];
         let is_empty = extent.chunks == 0;
         let shape = if is_empty { Shape::single(1) } else { Shape::new(extent.chunks, extent.len) };
-        let mut plane = |plane| if is_empty { Wire::ZERO } else { c.stored(table.family, plane, shape) };
+        let mut plane = |plane| if is_empty { Wire::ZERO } else { c.stored(table.table_group, plane, shape) };
         let valid = plane(layout.tag);
         let column = |&(id, number): &(ColumnId, usize)| {
             (id, Value::stored(&table.columns[number], &layout.columns[number], id.ty(), &mut plane))

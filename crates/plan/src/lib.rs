@@ -31,7 +31,7 @@ pub use trefoil_sql::SqlError as PlanError;
 pub struct Options {
     /// Whether to use the timeline's order. Without it every join sorts, which tests compare against.
     pub scans: bool,
-    /// Whether to work in a table's narrow copy even where that costs more, as it does at the sizes of tests.
+    /// Whether to work in a table's projection even where that costs more, as it does at the sizes of tests.
     pub prefers_copies: bool,
     pub sort: SortOptions,
     /// The disclosure policy, unless the network is open.
@@ -47,7 +47,7 @@ impl Default for Options {
 /// A compiled query.
 #[derive(Clone, Debug)]
 pub struct Query {
-    /// Its datasets are the families. It has one group of outputs, of one chunk.
+    /// Its datasets are the table groups. It has one group of outputs, of one chunk.
     pub graph: Graph,
     /// How to read those outputs.
     pub result: ResultLayout,
@@ -55,17 +55,17 @@ pub struct Query {
     pub operators: Vec<Operator>,
 }
 
-/// The work of planning one query: three times what the dearest in `workload/` takes, which is 6 s and 1 GB.
-const MOST_STEPS: u64 = 1 << 28;
+/// The work of planning one query: three times what the most expensive in `workload/` takes, which is 6 s and 1 GB.
+const MAX_STEPS: u64 = 1 << 28;
 
 /// Compiles a query for a snapshot of these sizes.
 pub fn compile(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) -> Result<Query, PlanError> {
     // The rules for scans can spend all the steps on the cases of a query that is simple to sort.
     let by_sorting = |budget::Exhausted| {
         let options = Options { scans: false, ..options.clone() };
-        budget::within(MOST_STEPS / 2, || plan(schema, sizes, text, &options))
+        budget::within(MAX_STEPS / 2, || plan(schema, sizes, text, &options))
     };
-    let planned = budget::within(MOST_STEPS, || plan(schema, sizes, text, options)).or_else(by_sorting);
+    let planned = budget::within(MAX_STEPS, || plan(schema, sizes, text, options)).or_else(by_sorting);
     planned.unwrap_or_else(|budget::Exhausted| {
         Err(PlanError {
             message: "the query is too large to plan".to_owned(),

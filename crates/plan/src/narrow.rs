@@ -43,14 +43,14 @@ fn clamped(value: Scalar, slacks: &[Linear]) -> Scalar {
         Scalar::Case { .. } => value,
         _ if value.ty() == Type::Boolean => value,
         Scalar::Arithmetic(Arithmetic::Subtract, a, b) if b.ty() == Type::Date => {
-            let most_below = |pair| {
+            let max_below = |pair| {
                 slacks
                     .iter()
                     .filter(|slack| slack.as_difference() == Some(pair))
                     .map(|slack| slack.constant)
                     .min()
             };
-            let Some((below, above)) = most_below((a, b)).zip(most_below((b, a))) else { return value };
+            let Some((below, above)) = max_below((a, b)).zip(max_below((b, a))) else { return value };
             let capped = Scalar::Call(Function::Least, vec![value, Scalar::integer(above)]);
             Scalar::Call(Function::Greatest, vec![capped, Scalar::integer(-below)])
         }

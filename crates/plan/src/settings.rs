@@ -3,7 +3,7 @@
 use crate::{Options, PlanError, Shuffles};
 
 /// No table with more rows could be held.
-const MOST_JOIN_ROWS: usize = 1 << 32;
+const MAX_JOIN_ROWS: usize = 1 << 32;
 
 /// The options that `text` asks for, and the text with its settings blanked, so that places stay.
 pub fn take(text: &str, options: &Options) -> Result<(String, Options), PlanError> {
@@ -20,7 +20,7 @@ pub fn take(text: &str, options: &Options) -> Result<(String, Options), PlanErro
             message: "this setting is not understood".to_owned(),
             span: Some(span.clone()),
             help: Some(format!(
-                "the settings are `SET join_rows = N;`, with N from 1 to {MOST_JOIN_ROWS}, `SET sort_method = 'shuffle';`, \
+                "the settings are `SET join_rows = N;`, with N from 1 to {MAX_JOIN_ROWS}, `SET sort_method = 'shuffle';`, \
                  `'network'` or `'cheapest'`, and \
                  `SET small_cells = 'suppress';` or `'withhold'`"
             )),
@@ -37,7 +37,7 @@ fn apply(setting: &str, options: &mut Options) -> Option<()> {
     match (name.trim(), value.trim().trim_matches('\'')) {
         ("join_rows", rows) => {
             options.sort.join_rows =
-                Some(rows.parse().ok().filter(|rows| (1..=MOST_JOIN_ROWS).contains(rows))?);
+                Some(rows.parse().ok().filter(|rows| (1..=MAX_JOIN_ROWS).contains(rows))?);
         }
         ("sort_method", "network") => options.sort.shuffles = Shuffles::Never,
         ("sort_method", "shuffle") => options.sort.shuffles = Shuffles::Always,

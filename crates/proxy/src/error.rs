@@ -28,7 +28,7 @@ pub struct Error {
     pub code: &'static str,
     /// What is wrong.
     pub message: String,
-    /// How to mend it.
+    /// How to repair it.
     pub hint: Option<String>,
     /// The bytes of the statement that are at fault.
     pub span: Option<Range<usize>>,

@@ -18,7 +18,7 @@ use crate::views::{self, View, Views};
 
 /// The settings that are sent along with each query. Drivers set many others, which change nothing here.
 const QUERY_SETTINGS: [&str; 3] = ["join_rows", "small_cells", "sort_method"];
-/// The number of the kept snapshot that queries read. It is no part of their text, but is signed with it.
+/// The number of the retained snapshot that queries read. It is no part of their text, but is signed with it.
 const SNAPSHOT: &str = "snapshot";
 const FIXED_SETTINGS: [(&str, &str); 9] = [
     ("client_encoding", "UTF8"),

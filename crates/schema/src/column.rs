@@ -14,7 +14,7 @@ pub struct Column {
     pub nullable: bool,
     /// The values other than NULL that an accepted batch can hold here.
     pub domain: Domain,
-    /// How they are stored. The key columns of a family share one encoding, and so do its order
+    /// How they are stored. The key columns of a table group share one encoding, and so do its order
     /// columns; it may therefore cover more than the domain.
     pub encoding: Encoding,
 }

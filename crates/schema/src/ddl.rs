@@ -16,7 +16,7 @@ use crate::{Column, Domain, HOSPITAL_COLUMN, Reference, Table, Type, check};
 /// Every byte of declared width is eight planes for every row, used or not.
 const LONGEST_TEXT_BYTES: u64 = 1024;
 /// The difference of any two ordinals must fit an `i128`.
-const MOST_DIGITS: u64 = 37;
+const MAX_DIGITS: u64 = 37;
 /// A chain such as `a + a + ...` is a tree as deep as it is long, and trees are walked on the stack.
 const LONGEST_EXPRESSION_TOKENS: usize = 1000;
 
@@ -31,7 +31,7 @@ impl SchemaError {
     }
 }
 
-/// The secret tables of a DDL file, not yet put in families, and its public ones.
+/// The secret tables of a DDL file, not yet put in table groups, and its public ones.
 pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<(Vec<Table>, Vec<Reference>), SchemaError> {
     check_depth(ddl)?;
     let statements =
@@ -114,7 +114,7 @@ fn table(create: &CreateTable, hospitals: u32) -> Result<Table, String> {
         name: last_name(&create.name),
         columns: Vec::new(),
         rules: Vec::new(),
-        family: 0,
+        table_group: 0,
         key_column: None,
         order_column: None,
     };
@@ -230,8 +230,8 @@ fn decimal(digits: &ExactNumberInfo) -> Result<Type, String> {
         ExactNumberInfo::Precision(precision) => (precision, 0),
         ExactNumberInfo::PrecisionAndScale(precision, scale) => (precision, scale),
     };
-    if !(1..=MOST_DIGITS).contains(&precision) || !(0..=precision as i64).contains(&scale) {
-        return Err(format!("write DECIMAL(p, s), with p from 1 to {MOST_DIGITS} and s from 0 to p"));
+    if !(1..=MAX_DIGITS).contains(&precision) || !(0..=precision as i64).contains(&scale) {
+        return Err(format!("write DECIMAL(p, s), with p from 1 to {MAX_DIGITS} and s from 0 to p"));
     }
     Ok(Type::Decimal { precision: precision as u8, scale: scale as u8 })
 }

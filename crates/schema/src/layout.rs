@@ -1,6 +1,6 @@
 //! Which plane of a dataset holds which bit.
 //!
-//! A family's rows are sorted by (key, order, table), with NULLs last and padding after all else.
+//! A table group's rows are sorted by (key, order, table), with NULLs last and padding after all else.
 //! Numbers run from the least significant plane. Every bit that stands for nothing is zero: the
 //! whole of a padding row, the value under a NULL, the order of a table that has no order column,
 //! and payload planes that a row's table does not use.
@@ -9,23 +9,26 @@ use std::ops::Range;
 
 use trefoil_bits::bits_for;
 
-use crate::{Column, Encoding, Help, PartitionLayout, SchemaError, Table, Type, calendar, help, partition};
+use crate::{
+    Column, DerivedColumn, Encoding, SchemaError, SecondaryIndexLayout, Table, Type, calendar,
+    derived_columns, secondary_index,
+};
 
 /// Dates that can span more years than this get no year planes: checking them would cost too much.
-const MOST_STORED_YEARS: i32 = 256;
+const MAX_STORED_YEARS: i32 = 256;
 
 /// Tables whose indexes begin with a column of one name, or a single table with no index.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Family {
+pub struct TableGroup {
     /// The name of the key column, or of the table if there is no key.
     pub name: String,
     pub layout: Layout,
 }
 
-/// The planes of a family's dataset.
+/// The planes of a table group's dataset.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Layout {
-    /// The key. With none, the family is one unsorted table, and padding may lie anywhere in it.
+    /// The key. With none, the table group is one unsorted table, and padding may lie anywhere in it.
     pub key: Option<Field>,
     /// What orders rows within a key, if any table has an order column.
     pub order: Option<Field>,
@@ -42,14 +45,14 @@ pub struct Layout {
     /// Likewise for the pair (key, order): the first row of a day. Present if `order` is.
     pub first_of_order: Option<usize>,
     /// Further orders of each chunk, for sums by group.
-    pub partitions: Vec<PartitionLayout>,
+    pub partitions: Vec<SecondaryIndexLayout>,
     /// What the last planes of a timeline hold.
-    pub help: Vec<Help>,
-    /// The number of planes in a timeline. Its dataset has more if some tables have narrow copies.
+    pub derived_columns: Vec<DerivedColumn>,
+    /// The number of planes in a timeline. Its dataset has more if some tables have projections.
     pub planes: usize,
 }
 
-/// Where one table lies in its family's planes.
+/// Where one table lies in its table group's planes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TableLayout {
     /// The table's number in the schema.
@@ -83,11 +86,11 @@ pub struct Year {
 
 impl Layout {
     /// Each kind of help that is stored, with its plane.
-    pub fn help_planes(&self) -> impl Iterator<Item = (Help, usize)> {
-        self.help.iter().copied().zip(self.planes - self.help.len()..)
+    pub fn derived_planes(&self) -> impl Iterator<Item = (DerivedColumn, usize)> {
+        self.derived_columns.iter().copied().zip(self.planes - self.derived_columns.len()..)
     }
 
-    /// Where a table of the schema lies, which must be one of this family.
+    /// Where a table of the schema lies, which must be one of this table group.
     pub fn member(&self, table: usize) -> &TableLayout {
         self.tables.iter().find(|member| member.table == table).expect("a table is in its family")
     }
@@ -124,27 +127,27 @@ impl Field {
 fn stored_years(column: &Column) -> Option<(i32, i32)> {
     let (Type::Date, &Encoding::Offset { min, max }) = (column.ty, &column.encoding) else { return None };
     let year = |day: i128| Some(calendar::civil(day.try_into().ok()?)?.0);
-    Some((year(min)?, year(max)?)).filter(|(first, last)| last - first < MOST_STORED_YEARS)
+    Some((year(min)?, year(max)?)).filter(|(first, last)| last - first < MAX_STORED_YEARS)
 }
 
-/// Groups the tables into families, and gives the indexed columns of each a common encoding.
-pub(crate) fn families(tables: &mut [Table]) -> Result<Vec<Family>, SchemaError> {
+/// Groups the tables into table groups, and gives the indexed columns of each a common encoding.
+pub(crate) fn table_groups(tables: &mut [Table]) -> Result<Vec<TableGroup>, SchemaError> {
     let key_name = |table: &Table| table.key_column.map(|key| table.columns[key].name.clone());
     let mut groups: Vec<(Option<String>, Vec<usize>)> = Vec::new();
     for (number, table) in tables.iter_mut().enumerate() {
         let key = key_name(table);
-        table.family =
+        table.table_group =
             groups.iter().position(|(name, _)| key.is_some() && *name == key).unwrap_or(groups.len());
-        if table.family == groups.len() {
+        if table.table_group == groups.len() {
             groups.push((key, Vec::new()));
         }
-        groups[table.family].1.push(number);
+        groups[table.table_group].1.push(number);
     }
-    let family = |(key, members): (Option<String>, Vec<usize>)| {
+    let table_group = |(key, members): (Option<String>, Vec<usize>)| {
         let name = key.unwrap_or_else(|| tables[members[0]].name.clone());
-        Ok(Family { name, layout: lay_out(tables, members)? })
+        Ok(TableGroup { name, layout: lay_out(tables, members)? })
     };
-    groups.into_iter().map(family).collect()
+    groups.into_iter().map(table_group).collect()
 }
 
 fn lay_out(tables: &mut [Table], mut members: Vec<usize>) -> Result<Layout, SchemaError> {
@@ -176,9 +179,9 @@ fn lay_out(tables: &mut [Table], mut members: Vec<usize>) -> Result<Layout, Sche
         wanted.then(|| planes - 1)
     };
     let (first_of_key, first_of_order) = (derived(key.is_some()), derived(order.is_some()));
-    let partitions = partition::for_family(tables, &layouts, &mut planes);
-    let help = help::for_family(tables, &layouts, order.as_ref());
-    planes += help.len();
+    let partitions = secondary_index::for_table_group(tables, &layouts, &mut planes);
+    let derived_columns = derived_columns::for_table_group(tables, &layouts, order.as_ref());
+    planes += derived_columns.len();
     Ok(Layout {
         key,
         order,
@@ -188,7 +191,7 @@ fn lay_out(tables: &mut [Table], mut members: Vec<usize>) -> Result<Layout, Sche
         first_of_key,
         first_of_order,
         partitions,
-        help,
+        derived_columns,
         planes,
     })
 }

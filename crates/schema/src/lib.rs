@@ -2,7 +2,7 @@
 //!
 //! Everything here is public knowledge. A [`Schema`] is read from a DDL file. Each [`Column`] has
 //! a [`Domain`], the values that it may hold, and an [`Encoding`], which turns a value into the
-//! fewest bits that keep its order. Tables are stored in [`Family`] groups, whose [`Layout`] says
+//! fewest bits that keep its order. Tables are stored in [`TableGroup`] groups, whose [`Layout`] says
 //! which plane holds which bit. [`Sizes`] are the padded row counts of one snapshot.
 
 pub mod calendar;
@@ -10,22 +10,22 @@ mod check;
 mod column;
 mod datum;
 mod ddl;
-mod help;
+mod derived_columns;
 mod layout;
-mod narrow;
-mod partition;
+mod projection;
 mod reference;
 mod rule;
+mod secondary_index;
 mod sizes;
 
 pub use column::{Column, Domain, Encoding};
 pub use datum::{Datum, Type};
 pub use ddl::SchemaError;
-pub use help::Help;
-pub use layout::{Family, Field, Layout, TableLayout, Year};
-pub use partition::PartitionLayout;
+pub use derived_columns::DerivedColumn;
+pub use layout::{Field, Layout, TableGroup, TableLayout, Year};
 pub use reference::Reference;
 pub use rule::Rule;
+pub use secondary_index::SecondaryIndexLayout;
 pub use sizes::{Extent, Sizes};
 
 /// The column, in any table, in which a hospital's rows must hold its own number.
@@ -36,8 +36,8 @@ pub const HOSPITAL_COLUMN: &str = "hospital_id";
 pub struct Schema {
     /// In the order of the DDL. A table's number is its place here.
     pub tables: Vec<Table>,
-    /// In the order of their first tables. A family's number is its place here.
-    pub families: Vec<Family>,
+    /// In the order of their first tables. A table group's number is its place here.
+    pub table_groups: Vec<TableGroup>,
     /// The public tables, which are not among `tables`.
     pub references: Vec<Reference>,
 }
@@ -51,9 +51,9 @@ pub struct Table {
     pub columns: Vec<Column>,
     /// The `CHECK`s that are not in the columns' domains.
     pub rules: Vec<Rule>,
-    /// The number of the family that stores the table.
-    pub family: usize,
-    /// The column that is the family's key, if the table has an index.
+    /// The number of the table group that stores the table.
+    pub table_group: usize,
+    /// The column that is the table group's key, if the table has an index.
     pub key_column: Option<usize>,
     /// The column that orders the table's rows within a key, if its index has one.
     pub order_column: Option<usize>,
@@ -64,8 +64,8 @@ impl Schema {
     /// numbered from 1 to `hospitals`.
     pub fn parse(ddl: &str, hospitals: u32) -> Result<Schema, SchemaError> {
         let (mut tables, references) = ddl::tables(ddl, hospitals)?;
-        let families = layout::families(&mut tables)?;
-        Ok(Schema { tables, families, references })
+        let table_groups = layout::table_groups(&mut tables)?;
+        Ok(Schema { tables, table_groups, references })
     }
 
     /// The number of the table with exactly this name.
@@ -94,9 +94,9 @@ impl Schema {
             || column.ty == Type::BigInt && column.name.ends_with("_id")
     }
 
-    /// Where a table's rows lie among the planes of its family.
+    /// Where a table's rows lie among the planes of its table group.
     pub fn table_layout(&self, table: usize) -> &TableLayout {
-        self.families[self.tables[table].family].layout.member(table)
+        self.table_groups[self.tables[table].table_group].layout.member(table)
     }
 }
 

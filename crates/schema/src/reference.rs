@@ -6,7 +6,7 @@ use crate::check::spelling;
 use crate::{Column, Datum, Table};
 
 /// A table that the DDL fills with `INSERT`. Everyone knows its rows; no hospital uploads to it, and it is
-/// in no family.
+/// in no table group.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reference {
     pub table: Table,

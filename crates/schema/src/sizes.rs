@@ -2,23 +2,23 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Schema, narrow};
+use crate::{Schema, projection};
 
 /// How much is stored. It is a function of the batches' padded row counts alone.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Sizes {
-    /// The dataset of each family.
-    pub families: Vec<Extent>,
+    /// The dataset of each table group.
+    pub table_groups: Vec<Extent>,
     /// For each table, a bound on its real rows: the sum of the batches' padded counts.
     pub table_rows: Vec<usize>,
-    /// The tables that a snapshot of these sizes also keeps in narrow copies.
+    /// The tables that a snapshot of these sizes also keeps in projections.
     pub copied: Vec<usize>,
 }
 
-/// The size of one family's dataset. With no rows it has no chunks, and nothing is stored.
+/// The size of one table group's dataset. With no rows it has no chunks, and nothing is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Extent {
-    /// The sum of the bounds of the family's tables. Rows from here on are all padding.
+    /// The sum of the bounds of the table group's tables. Rows from here on are all padding.
     pub rows: usize,
     /// The fewest chunks that hold those rows.
     pub chunks: usize,
@@ -37,20 +37,20 @@ impl Sizes {
         Sizes::with_chunk_len(schema, table_rows, Extent::usual_len)
     }
 
-    /// The sizes for these bounds, with `chunk_len(rows)` rows in each chunk of a family.
+    /// The sizes for these bounds, with `chunk_len(rows)` rows in each chunk of a table group.
     pub fn with_chunk_len(
         schema: &Schema,
         table_rows: Vec<usize>,
         chunk_len: impl Fn(usize) -> usize,
     ) -> Sizes {
-        let extent = |family: &crate::Family| {
-            let rows: usize = family.layout.tables.iter().map(|member| table_rows[member.table]).sum();
+        let extent = |table_group: &crate::TableGroup| {
+            let rows: usize = table_group.layout.tables.iter().map(|member| table_rows[member.table]).sum();
             let len = chunk_len(rows);
             assert!(len.is_power_of_two(), "a chunk of {len} rows");
             Extent { rows, chunks: rows.div_ceil(len), len }
         };
-        let families: Vec<Extent> = schema.families.iter().map(extent).collect();
-        Sizes { copied: narrow::worthwhile(schema, &families, &table_rows), families, table_rows }
+        let table_groups: Vec<Extent> = schema.table_groups.iter().map(extent).collect();
+        Sizes { copied: projection::worthwhile(schema, &table_groups, &table_rows), table_groups, table_rows }
     }
 }
 

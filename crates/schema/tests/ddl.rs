@@ -9,13 +9,13 @@ fn columns_are_as_narrow_as_their_domains() {
     let schema = Schema::parse(TIDEWATER, 18).unwrap();
     let widths: Vec<usize> = schema.tables[1].columns.iter().map(|column| column.encoding.bits()).collect();
     assert_eq!(widths, [64, 5, 40, 15, 10, 3, 10, 56, 20, 30]);
-    let [family] = &schema.families[..] else { panic!("one family") };
-    assert_eq!((family.layout.batch_planes, family.layout.planes), (266, 482));
+    let [table_group] = &schema.table_groups[..] else { panic!("one family") };
+    assert_eq!((table_group.layout.batch_planes, table_group.layout.planes), (266, 482));
     assert_eq!(schema.table_layout(1).columns[3], schema.table_layout(2).columns[3]);
 }
 
 #[test]
-fn a_family_shares_the_encodings_of_its_indexed_columns() {
+fn a_table_group_shares_the_encodings_of_its_indexed_columns() {
     let schema = Schema::parse(
         "CREATE TABLE a (k SMALLINT NOT NULL CHECK (k >= -2 AND 5 > k), t DATE);
          CREATE TABLE lone (s CHAR(2), CHECK (s IS NULL OR s IN ('b', 'a', 'b')));
@@ -24,15 +24,15 @@ fn a_family_shares_the_encodings_of_its_indexed_columns() {
         1,
     )
     .unwrap();
-    assert_eq!(schema.tables.iter().map(|table| table.family).collect::<Vec<_>>(), [0, 1, 0]);
+    assert_eq!(schema.tables.iter().map(|table| table.table_group).collect::<Vec<_>>(), [0, 1, 0]);
     assert_eq!(schema.tables[0].columns[0].domain, Domain::Range { min: -2, max: 4 });
     assert_eq!(schema.tables[2].columns[0].encoding, Encoding::Offset { min: -2, max: 9 });
     assert_eq!(schema.tables[1].columns[0].encoding, Encoding::Dictionary(vec!["a".into(), "b".into()]));
-    let layout = &schema.families[0].layout;
+    let layout = &schema.table_groups[0].layout;
     assert_eq!(layout.tables[0].table, 2, "a table with no order column comes first");
     assert!(layout.key.as_ref().unwrap().null.is_some());
     assert!(layout.order.as_ref().unwrap().year.is_none());
-    assert!(schema.families[1].layout.first_of_key.is_none());
+    assert!(schema.table_groups[1].layout.first_of_key.is_none());
 }
 
 #[test]
@@ -63,7 +63,7 @@ fn a_bad_schema_is_refused_with_the_reason() {
 #[test]
 fn chunks_grow_with_the_data() {
     let schema = Schema::parse(TIDEWATER, 18).unwrap();
-    let extent = |rows| Sizes::new(&schema, vec![0, rows, 0]).families[0];
+    let extent = |rows| Sizes::new(&schema, vec![0, rows, 0]).table_groups[0];
     assert_eq!(extent(0).chunks, 0);
     assert_eq!(extent(100), Extent { rows: 100, chunks: 1, len: 128 });
     assert_eq!(extent(1_300_000), Extent { rows: 1_300_000, chunks: 10, len: 1 << 17 });

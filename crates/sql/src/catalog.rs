@@ -118,7 +118,7 @@ impl ContextProvider for Catalog<'_> {
         Ok(Arc::new(LogicalTableSource::new(Arc::new(datatypes::Schema::new(fields.collect::<Vec<_>>())))))
     }
 
-    /// Operators arrive as calls too, and `respell` has refused unknown names already.
+    /// Operators arrive as calls too, and `bind` has refused unknown names already.
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
         (!AGGREGATES.contains(&name) && !WINDOWS.contains(&name)).then(|| Arc::new(Named(name.into()).into()))
     }

@@ -15,7 +15,7 @@ pub struct SqlError {
     pub message: String,
     /// The bytes of the query's text that are at fault.
     pub span: Option<Range<usize>>,
-    /// How to mend it.
+    /// How to repair it.
     pub help: Option<String>,
 }
 

@@ -2,7 +2,7 @@
 //!
 //! [`parse`] takes a query through four steps:
 //!
-//! 1. `respell` checks the syntax tree against what is supported, and spells it out in a form that
+//! 1. `bind` checks the syntax tree against what is supported, and spells it out in a form that
 //!    DataFusion plans with PostgreSQL's meaning.
 //! 2. DataFusion, told about the tables by `catalog`, makes a logical plan.
 //! 3. `convert` types that plan, making a [`Rel`]; `decorrelate` turns its subqueries into joins.
@@ -10,13 +10,13 @@
 //!
 //! Every party does this for itself, so the result depends on the schema and the text alone.
 
+mod bind;
 mod catalog;
 mod convert;
 mod decorrelate;
 mod error;
 mod normalize;
 mod properties;
-mod respell;
 mod tree;
 
 use datafusion_sql::sqlparser::{ast, dialect::PostgreSqlDialect, parser::Parser, tokenizer};
@@ -75,7 +75,7 @@ pub fn parse(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
 
 fn parse_here(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
     let mut query = syntax_tree(text)?;
-    let names = respell::respell(&mut query, schema, text)?;
+    let names = bind::bind(&mut query, schema, text)?;
     let plan = catalog::plan(query, schema).map_err(|error| SqlError::from_planner(&error, text))?;
     let Statement { rel, fields, mut ids } = convert::convert(&plan, names, schema, text)?;
     let rel = normalize(rel, &fields.iter().map(|field| field.column).collect(), schema, &mut ids);

@@ -14,7 +14,7 @@ use reqwest::Url;
 use crate::StoreError;
 
 /// After this long without an answer from S3 the caller is told, and decides whether to go on.
-const S3_PATIENCE: Duration = Duration::from_secs(20);
+const S3_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Clone)]
 pub(crate) struct Bucket {
@@ -76,7 +76,7 @@ fn s3(url: &Url) -> AmazonS3Builder {
         .with_allow_http(url.scheme() == "http")
         // Objects carry their own hashes, and hashing each twice is slow.
         .with_unsigned_payload(true)
-        .with_retry(RetryConfig { backoff, max_retries: 30, retry_timeout: S3_PATIENCE });
+        .with_retry(RetryConfig { backoff, max_retries: 30, retry_timeout: S3_TIMEOUT });
     match url.password() {
         Some(secret) => builder.with_access_key_id(url.username()).with_secret_access_key(secret),
         None => builder,

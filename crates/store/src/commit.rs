@@ -8,7 +8,7 @@
 //!
 //! A signature binds nobody: a party signs any proposal that extends its log, so a proposer's crash
 //! cannot wedge it. A stored entry is never replaced. What keeps two entries of one number from both
-//! being stored is the [`Ticket`], and that followers take entries from the proposer alone.
+//! being stored is the [`FetchToken`], and that followers take entries from the proposer alone.
 
 use crate::Position;
 
@@ -20,7 +20,7 @@ pub const PROPOSER: usize = 0;
 /// The reply may come from a proposer that has since lost its disk. If this party has signed its
 /// successor's rival entry in the meantime, storing the old one would fork the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Ticket(u64);
+pub struct FetchToken(u64);
 
 /// Why a party does not sign.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -65,8 +65,8 @@ impl Replica {
     }
 
     /// The ticket for a fetch that begins now.
-    pub fn ticket(&self) -> Ticket {
-        Ticket(self.signatures_given)
+    pub fn fetch_token(&self) -> FetchToken {
+        FetchToken(self.signatures_given)
     }
 
     /// Decides on signing an entry that follows `parent`. The proposer must then store it at once.
@@ -82,8 +82,10 @@ impl Replica {
     }
 
     /// Whether to store a complete entry that follows `parent` and was fetched from `peer`.
-    pub fn may_store(&self, peer: usize, ticket: Ticket, parent: Position) -> bool {
-        (peer == PROPOSER || self.party == PROPOSER) && ticket == self.ticket() && parent == self.head
+    pub fn may_store(&self, peer: usize, fetch_token: FetchToken, parent: Position) -> bool {
+        (peer == PROPOSER || self.party == PROPOSER)
+            && fetch_token == self.fetch_token()
+            && parent == self.head
     }
 
     /// Notes that the next entry is on the disk.

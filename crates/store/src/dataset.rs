@@ -132,7 +132,7 @@ impl fmt::Display for ObjectId {
     }
 }
 
-/// The stored planes of one family of tables: its timeline, or its part of a raw batch.
+/// The stored planes of one table group: its timeline, or its part of a raw batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Dataset {
     /// Where its objects lie.

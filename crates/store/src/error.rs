@@ -5,7 +5,7 @@ use crate::ObjectId;
 /// A failure of the store or the catalog. None of these texts holds anything secret.
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
-    /// The object is missing, or differs from its commitment. Its other holder can mend it.
+    /// The object is missing, or differs from its commitment. Its other holder can repair it.
     #[error("share object {0} is missing or damaged")]
     Damaged(Box<ObjectId>),
     /// The object store failed, for instance because its disk is full.

@@ -7,7 +7,7 @@ use tokio::sync::{Mutex, MutexGuard, watch};
 use trefoil_wire::{PrivateKey, PublicKey, Signature};
 
 use crate::catalog::Term;
-use crate::commit::{PROPOSER, Refusal, Replica, Ticket};
+use crate::commit::{FetchToken, PROPOSER, Refusal, Replica};
 use crate::{Entry, History, Position, Snapshot, StoreError, decode, encode};
 
 const PREFIX: &str = "log/";
@@ -104,16 +104,21 @@ impl Log {
     }
 
     /// The number to ask a peer about, and the ticket that its answer is to be taken in with.
-    pub async fn begin_fetch(&self) -> Result<(u64, Ticket), StoreError> {
+    pub async fn begin_fetch(&self) -> Result<(u64, FetchToken), StoreError> {
         let state = self.settled().await?;
-        Ok((state.replica.head().number, state.replica.ticket()))
+        Ok((state.replica.head().number, state.replica.fetch_token()))
     }
 
     /// Takes in a peer's answer. Returns whether this party now has all that the peer had.
-    pub async fn absorb(&self, peer: usize, ticket: Ticket, excerpt: Excerpt) -> Result<bool, LogError> {
+    pub async fn absorb(
+        &self,
+        peer: usize,
+        fetch_token: FetchToken,
+        excerpt: Excerpt,
+    ) -> Result<bool, LogError> {
         let mut state = self.settled().await?;
         for entry in excerpt.entries {
-            if state.replica.may_store(peer, ticket, entry.snapshot.parent) {
+            if state.replica.may_store(peer, fetch_token, entry.snapshot.parent) {
                 self.append(&mut state, entry).await?;
             }
         }

@@ -21,7 +21,7 @@ impl Shares {
         Bucket::open(location, true).map(Self)
     }
 
-    /// Stores an object durably. Its name fixes its content, so writing it again can only mend it.
+    /// Stores an object durably. Its name fixes its content, so writing it again can only repair it.
     pub async fn put(&self, folder: Folder, object: &Object) -> Result<ObjectId, StoreError> {
         let id = ObjectId { folder, commitment: object.commitment(), size: object.size() };
         self.0.objects.put(&path(&id), object.bytes().clone().into()).await?;
@@ -69,7 +69,7 @@ impl Shares {
         self.explain(id, id.size.object_bytes(), self.0.objects.get_ranges(&path(id), &ranges).await).await
     }
 
-    /// Tells a lost or truncated object, which can be mended, from a store that is out of order.
+    /// Tells a lost or truncated object, which can be repaired, from a store that is out of order.
     async fn explain<T>(
         &self,
         id: &ObjectId,

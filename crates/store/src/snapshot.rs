@@ -48,7 +48,7 @@ pub struct Batch {
     pub nonce: Digest,
     /// The padded number of rows of each table.
     pub table_rows: Vec<usize>,
-    /// The raw shares, for each family.
+    /// The raw shares, for each table group.
     pub datasets: Vec<Dataset>,
 }
 
@@ -79,7 +79,7 @@ pub struct Snapshot {
     pub change: Change,
     /// For each table, the sum of the padded row counts of all batches in the snapshot.
     pub table_rows: Vec<usize>,
-    /// For each family, its timeline.
+    /// For each table group, its timeline.
     pub timelines: Vec<Dataset>,
 }
 

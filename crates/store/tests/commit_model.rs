@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
-use trefoil_store::commit::{PROPOSER, Replica, Ticket};
+use trefoil_store::commit::{FetchToken, PROPOSER, Replica};
 use trefoil_store::{Digest, Position};
 
 const FOLLOWERS: [usize; 2] = [1, 2];
@@ -29,7 +29,7 @@ struct Party {
     /// What had been acknowledged when this run of the coordinator began.
     owed: Chain,
     /// Answers on their way to this run of the coordinator. Those for an earlier run go nowhere.
-    answers: BTreeMap<usize, (Ticket, Chain)>,
+    answers: BTreeMap<usize, (FetchToken, Chain)>,
 }
 
 impl Party {
@@ -79,7 +79,7 @@ enum Step {
 /// A rule left out, to show that the model notices.
 #[derive(Clone, Copy, PartialEq)]
 enum Bug {
-    NoTicket,
+    NoFetchToken,
     FollowersTradeEntries,
     NoCatchingUp,
 }
@@ -112,7 +112,7 @@ impl Commit {
                 world.parties[PROPOSER].store(*chain.last()?);
             }
             Step::Ask { party, peer } => {
-                let answer = (world.parties[party].replica.ticket(), world.parties[peer].disk.clone());
+                let answer = (world.parties[party].replica.fetch_token(), world.parties[peer].disk.clone());
                 world.parties[party].answers.insert(peer, answer);
             }
             Step::Absorb { party, peer } => self.absorb(&mut world.parties[party], peer)?,
@@ -130,11 +130,12 @@ impl Commit {
     }
 
     fn absorb(&self, party: &mut Party, peer: usize) -> Option<()> {
-        let (ticket, chain) = party.answers.remove(&peer)?;
-        let ticket = if self.bug == Some(Bug::NoTicket) { party.replica.ticket() } else { ticket };
+        let (fetch_token, chain) = party.answers.remove(&peer)?;
+        let fetch_token =
+            if self.bug == Some(Bug::NoFetchToken) { party.replica.fetch_token() } else { fetch_token };
         let source = if self.bug == Some(Bug::FollowersTradeEntries) { PROPOSER } else { peer };
         for (index, &entry) in chain.iter().enumerate() {
-            if party.replica.may_store(source, ticket, head(&chain[..index])) {
+            if party.replica.may_store(source, fetch_token, head(&chain[..index])) {
                 party.store(entry);
             }
         }
@@ -266,7 +267,7 @@ fn the_commit_is_safe_and_never_wedges() {
 #[test]
 fn each_rule_is_needed() {
     for (bug, broken) in [
-        (Bug::NoTicket, "never forks"),
+        (Bug::NoFetchToken, "never forks"),
         (Bug::FollowersTradeEntries, "never forks"),
         (Bug::NoCatchingUp, "keeps its word"),
     ] {

@@ -16,7 +16,7 @@ use trefoil_store::{Shares, Snapshot, StoreError};
 use trefoil_wire::PrivateKey;
 
 const SIZE: ChunkSize = ChunkSize { planes: 40, rows: 1 << 20 };
-const PATIENCE: Duration = Duration::from_millis(300);
+const TIMEOUT: Duration = Duration::from_millis(300);
 
 #[tokio::test]
 async fn a_folder_is_a_store() {
@@ -127,7 +127,7 @@ async fn has_scratch_space(scratch: &Scratch) {
 async fn is_a_catalog(location: &str) {
     swaps_all_or_nothing(&*open(location).await).await;
     let term = elects_one_and_fences_the_rest(location).await;
-    keeps_a_log_and_mends_it(location, term).await;
+    keeps_a_log_and_repairs_it(location, term).await;
 }
 
 async fn swaps_all_or_nothing(catalog: &dyn Catalog) {
@@ -150,11 +150,11 @@ async fn swaps_all_or_nothing(catalog: &dyn Catalog) {
 async fn elects_one_and_fences_the_rest(location: &str) -> Arc<Term> {
     let (never, write) = (Duration::from_secs(3600), [("fenced", Some(&b"1"[..]))]);
     let first = Term::win(open(location).await, "a", never).await;
-    assert!(timeout(PATIENCE, Term::win(open(location).await, "b", never)).await.is_err());
+    assert!(timeout(TIMEOUT, Term::win(open(location).await, "b", never)).await.is_err());
     first.write(&write).await.unwrap();
 
     let restarted = Term::win(open(location).await, "a", never).await;
-    let standby = Term::win(open(location).await, "b", PATIENCE).await;
+    let standby = Term::win(open(location).await, "b", TIMEOUT).await;
     for old in [first, restarted] {
         assert!(matches!(old.write(&write).await, Err(StoreError::Fenced)));
         assert!(matches!(old.confirm().await, Err(StoreError::Fenced)));
@@ -164,7 +164,7 @@ async fn elects_one_and_fences_the_rest(location: &str) -> Arc<Term> {
 }
 
 /// The catalog under test is the proposer's. It commits two entries, and then has the first damaged.
-async fn keeps_a_log_and_mends_it(location: &str, term: Arc<Term>) {
+async fn keeps_a_log_and_repairs_it(location: &str, term: Arc<Term>) {
     let keys = [(); 3].map(|()| PrivateKey::generate());
     let log = |party: usize, term| {
         Log::open(term, party, keys[party].clone(), keys.each_ref().map(|key| vec![key.public()]))
@@ -173,7 +173,7 @@ async fn keeps_a_log_and_mends_it(location: &str, term: Arc<Term>) {
     let mut logs = vec![log(0, term.clone()).await.unwrap()];
     for (party, folder) in (1..).zip(&folders) {
         logs.push(
-            log(party, Term::win(open(path_of(folder)).await, "a", PATIENCE).await.into()).await.unwrap(),
+            log(party, Term::win(open(path_of(folder)).await, "a", TIMEOUT).await.into()).await.unwrap(),
         );
     }
     assert!(matches!(logs[1].sign(&Snapshot::default()).await, Err(LogError::Refused(_))));
@@ -201,8 +201,10 @@ async fn keeps_a_log_and_mends_it(location: &str, term: Arc<Term>) {
 
 async fn exchange(logs: &[Log]) {
     for (party, peer) in [(0, 1), (0, 2), (1, 0), (2, 0), (1, 2), (2, 1)] {
-        let (number, ticket) = logs[party].begin_fetch().await.unwrap();
-        assert!(logs[party].absorb(peer, ticket, logs[peer].excerpt(number).await.unwrap()).await.unwrap());
+        let (number, fetch_token) = logs[party].begin_fetch().await.unwrap();
+        assert!(
+            logs[party].absorb(peer, fetch_token, logs[peer].excerpt(number).await.unwrap()).await.unwrap()
+        );
     }
 }
 

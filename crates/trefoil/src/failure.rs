@@ -74,7 +74,7 @@ impl From<trefoil_wire::WireError> for Failure {
 
 /// Gives any error an exit code, and says what it was about.
 pub trait Blame<T> {
-    /// The user can mend it.
+    /// The user can repair it.
     fn or_bad_input(self, about: impl Display) -> Result<T, Failure>;
     /// It may pass.
     fn or_unavailable(self, about: impl Display) -> Result<T, Failure>;

@@ -1,6 +1,6 @@
 //! `trefoil snapshots`, `trefoil tickets` and `trefoil discard`: what the parties keep for a researcher.
 
-use trefoil_client::errands::{Errands, Hold, Parked, Stage, Ticket};
+use trefoil_client::retention::{Lease, RetentionClient, Stage, StoredResult, Ticket};
 use trefoil_wire::Role;
 
 use crate::failure::Failure;
@@ -21,7 +21,7 @@ pub enum Snapshots {
         #[arg(long, value_name = "N", default_value_t = 365, value_parser = clap::value_parser!(u32).range(1..))]
         days: u32,
     },
-    /// End your hold on a snapshot. It is deleted once nobody has one
+    /// End your lease on a snapshot. It is deleted once nobody has one
     Release {
         #[command(flatten)]
         profile: ProfileOption,
@@ -33,32 +33,34 @@ pub enum Snapshots {
 pub async fn snapshots(command: Snapshots) -> Result<(), Failure> {
     match command {
         Snapshots::List(profile) => {
-            let errands = Errands::new(&profile.load()?)?;
-            let row = |Hold { snapshot, made_s, researcher, until_s }| {
+            let retention = RetentionClient::new(&profile.load()?)?;
+            let row = |Lease { snapshot, made_s, researcher, until_s }| {
                 vec![u64::to_string(&snapshot), moment(made_s), excerpt(&researcher), moment(until_s)]
             };
-            let holds = errands.holds().await?.into_iter().map(row);
-            println!("{}", grid(["snapshot", "made (UTC)", "kept for", "until (UTC)"], holds).trim_fmt());
-            println!("The newest snapshot is {}.", errands.newest().await?);
+            let leases = retention.leases().await?.into_iter().map(row);
+            println!("{}", grid(["snapshot", "made (UTC)", "kept for", "until (UTC)"], leases).trim_fmt());
+            println!("The newest snapshot is {}.", retention.newest().await?);
         }
         Snapshots::Keep { profile, number, days } => {
             let profile = profile.load()?;
             let Role::Researcher(researcher) = &profile.role else {
                 return Err(Failure::bad_input("only a researcher can keep a snapshot"));
             };
-            let errands = Errands::new(&profile)?;
-            let number = if let Some(number) = number { number } else { errands.newest().await? };
-            errands.keep(number, days, researcher).await?;
+            let retention = RetentionClient::new(&profile)?;
+            let number = if let Some(number) = number { number } else { retention.newest().await? };
+            retention.keep(number, days, researcher).await?;
             println!("{number}");
             eprintln!("It is kept for {days} days. `trefoil query --snapshot {number}` reads it.");
         }
-        Snapshots::Release { profile, number } => Errands::new(&profile.load()?)?.release(number).await?,
+        Snapshots::Release { profile, number } => {
+            RetentionClient::new(&profile.load()?)?.release(number).await?
+        }
     }
     Ok(())
 }
 
 pub async fn tickets(profile: ProfileOption) -> Result<(), Failure> {
-    let row = |Parked { ticket, sql, since_s, until_s, stage }| {
+    let row = |StoredResult { ticket, sql, since_s, until_s, stage }| {
         let state = match stage {
             Stage::Running(at) => format!("{}%", at.done.saturating_mul(100) / at.total.max(1)),
             Stage::Ready => "ready".to_owned(),
@@ -66,7 +68,7 @@ pub async fn tickets(profile: ProfileOption) -> Result<(), Failure> {
         };
         vec![Ticket::to_string(&ticket), state, moment(since_s), moment(until_s), excerpt(&sql)]
     };
-    let rows = Errands::new(&profile.load()?)?.parked().await?.into_iter().map(row);
+    let rows = RetentionClient::new(&profile.load()?)?.parked().await?.into_iter().map(row);
     println!("{}", grid(["ticket", "state", "asked (UTC)", "kept until (UTC)", "query"], rows).trim_fmt());
     Ok(())
 }
@@ -80,9 +82,9 @@ pub struct Discard {
 }
 
 pub async fn discard(Discard { profile, ticket }: Discard) -> Result<(), Failure> {
-    let errands = Errands::new(&profile.load()?)?;
-    if errands.parked().await?.iter().all(|parked| parked.ticket != ticket) {
+    let retention = RetentionClient::new(&profile.load()?)?;
+    if retention.parked().await?.iter().all(|parked| parked.ticket != ticket) {
         return Err(Failure::bad_input(format!("you have no query with the ticket {ticket}")));
     }
-    Ok(errands.discard(ticket).await?)
+    Ok(retention.discard(ticket).await?)
 }

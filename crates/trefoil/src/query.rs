@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use trefoil_client::errands::{Errands, Ticket};
 use trefoil_client::query::{self, Answer, Progress, QueryError};
+use trefoil_client::retention::{RetentionClient, Ticket};
 use trefoil_wire::Profile;
 
 use crate::failure::{Blame, Exit, Failure};
@@ -62,7 +62,7 @@ pub struct Arguments {
     profile: ProfileOption,
     #[command(flatten)]
     destination: Destination,
-    /// Read this kept snapshot, and not the newest
+    /// Read this retained snapshot, and not the newest
     #[arg(long, value_name = "N")]
     snapshot: Option<u64>,
     /// Leave the query to the parties, and print a ticket for `trefoil fetch`
@@ -95,8 +95,8 @@ pub struct Fetch {
 }
 
 pub async fn fetch(arguments: Fetch) -> Result<(), Failure> {
-    let errands = Errands::new(&arguments.profile.load()?)?;
-    let fetch = async |show: Show<'_>| errands.fetch(arguments.ticket, show).await;
+    let retention = RetentionClient::new(&arguments.profile.load()?)?;
+    let fetch = async |show: Show<'_>| retention.fetch(arguments.ticket, show).await;
     let answer = async {
         let answer = watch("the query runs on; `trefoil discard` cancels it", fetch).await?;
         answer.map_err(|error| explain_failure(error, ""))

@@ -125,7 +125,7 @@ fn metrics(log: &str) -> String {
     page
 }
 
-/// Queries that work and fail, a worker's crash, and damage that can and cannot be mended. Returns all their errors.
+/// Queries that work and fail, a worker's crash, and damage that can and cannot be repaired. Returns all their errors.
 fn exercise(network: &Network) -> String {
     let ask = |sql: &str| Ended::of(network.client("query", "researcher").arg(sql));
     assert!(ask("SELECT * FROM visits").succeeds().contains(ROW_CANARIES[0]));
@@ -174,7 +174,7 @@ fn no_secret_is_let_out_and_a_planted_one_is_found() {
         said += &(metrics(&log) + &log);
     }
     assert!(
-        ["TRACE", "mended", "neither holder", "division by zero", "# TYPE trefoil_"]
+        ["TRACE", "repaired", "neither holder", "division by zero", "# TYPE trefoil_"]
             .iter()
             .all(|word| said.contains(word)),
         "something is missing"

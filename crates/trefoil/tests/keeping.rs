@@ -1,4 +1,4 @@
-//! Kept snapshots and detached queries, against real processes.
+//! Retained snapshots and detached queries, against real processes.
 
 mod support;
 

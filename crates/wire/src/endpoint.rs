@@ -12,7 +12,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::crowd::{Guests, Lobby};
+use crate::limits::{ConnectionLimits, Guests};
 use crate::shaping::{self, Shaper};
 use crate::{Channel, Credential, Network, Party, Peer, Profile, Revocations, Role, Shaping, WireError, tls};
 
@@ -37,11 +37,11 @@ pub enum Service {
     Schedule,
     /// A worker fetches outputs from another of its party.
     Fetch,
-    /// A worker asks its own coordinator to mend a damaged object.
-    Mend,
+    /// A worker asks its own coordinator to repair a damaged object.
+    Repair,
     /// An auditor reads a coordinator's audit log.
     Audit,
-    /// A researcher's kept snapshots and detached queries, at a coordinator.
+    /// A researcher's retained snapshots and detached queries, at a coordinator.
     Keep,
     /// A coordinator times the way to another.
     Ping,
@@ -53,7 +53,7 @@ impl Service {
             Self::Status => true,
             Self::Query | Self::Keep => matches!(peer.role, Role::Researcher(_)),
             Self::Storage => matches!(peer.role, Role::Hospital(_) | Role::Coordinator),
-            Self::Work | Self::Fetch | Self::Mend => peer.role == Role::Worker && peer.party == own_party,
+            Self::Work | Self::Fetch | Self::Repair => peer.role == Role::Worker && peer.party == own_party,
             Self::Audit => matches!(peer.role, Role::Auditor(_)),
             Self::Schedule | Self::Ping => peer.role == Role::Coordinator,
         }
@@ -184,7 +184,8 @@ impl Endpoint {
     ) where
         F: Future<Output = ()> + Send,
     {
-        let (lobby, guests, mut next_warning) = (Lobby::default(), Guests::default(), Instant::now());
+        let (connection_limits, guests, mut next_warning) =
+            (ConnectionLimits::default(), Guests::default(), Instant::now());
         let mut connections = tokio::task::JoinSet::new();
         loop {
             let accepted = tokio::select! {
@@ -203,7 +204,7 @@ impl Endpoint {
             };
             let (endpoint, handle, guests) = (self.clone(), handle.clone(), guests.clone());
             let (push_out, pushed_out) = oneshot::channel();
-            let seat = lobby.enter(from.ip(), || _ = push_out.send(()));
+            let seat = connection_limits.enter(from.ip(), || _ = push_out.send(()));
             connections.spawn(async move {
                 let accepted = tokio::select! {
                     accepted = endpoint.accept(stream) => accepted,
@@ -346,16 +347,16 @@ mod tests {
             0,
             Service::Storage,
         );
-        let patience = Duration::from_secs(60);
-        client.call(&(), patience).await.unwrap();
+        let timeout = Duration::from_secs(60);
+        client.call(&(), timeout).await.unwrap();
 
         std::fs::write(&list, format!("# a comment\n{} # why\n", String::from(profile.key.public())))
             .unwrap();
         let refused = async {
-            while !matches!(client.call(&(), patience).await, Err(WireError::Refused(_))) {
+            while !matches!(client.call(&(), timeout).await, Err(WireError::Refused(_))) {
                 tokio::time::sleep(Duration::from_millis(50)).await;
             }
         };
-        tokio::time::timeout(patience, refused).await.unwrap();
+        tokio::time::timeout(timeout, refused).await.unwrap();
     }
 }

@@ -7,16 +7,17 @@
 //! - gate messages between workers, on the blocking and pooled [`mesh`].
 
 mod channel;
-mod charter;
-mod crowd;
 mod endpoint;
 mod error;
 #[cfg(any(test, feature = "testing"))]
 pub mod fuzzing;
 mod identity;
 mod keys;
+mod limits;
 pub mod mesh;
 mod network;
+mod network_file;
+pub mod reconnecting;
 mod revocation;
 pub mod rpc;
 mod shaping;
@@ -24,16 +25,15 @@ mod shaping;
 pub mod tap;
 #[cfg(test)]
 mod testing;
-pub mod tether;
 mod tls;
 
 pub use channel::{Channel, Receiver, Sender};
-pub use charter::Charter;
 pub use endpoint::{Endpoint, Service, VERSION as PROTOCOL_VERSION};
 pub use error::WireError;
 pub use identity::{Peer, Role};
 pub use keys::{Authority, Credential, PrivateKey, PublicKey, Signature, random_bytes};
 pub use network::{Network, PartyInfo, Policy, Profile};
+pub use network_file::NetworkFile;
 pub use revocation::Revocations;
 pub use shaping::Shaping;
 

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use trefoil_client::{files, synth};
 use trefoil_schema::Schema;
 use trefoil_store::{ChunkSize, Digest, Object};
-use trefoil_wire::{Charter, Endpoint, Profile};
+use trefoil_wire::{NetworkFile, Endpoint, Profile};
 
 static TIDEWATER: LazyLock<Schema> = LazyLock::new(|| Schema::parse(synth::SCHEMA, 2).expect("it is sound"));
 
@@ -19,7 +19,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         (table @ 0..3, _) => rows(table.into(), bytes),
         (3, _) => object(bytes),
         (4 | 5, Ok(ddl)) => _ = Schema::parse(ddl, 18),
-        (6, Ok(text)) => _ = toml::from_str(text).map(Charter::agreed),
+        (6, Ok(text)) => _ = toml::from_str(text).map(NetworkFile::agreed),
         (7, Ok(text)) => _ = toml::from_str::<Profile>(text).map(|profile| Endpoint::client(&profile)),
         _ => {}
     }

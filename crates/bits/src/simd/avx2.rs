@@ -22,7 +22,7 @@ pub(super) fn wide_detected() -> bool {
 pub(crate) struct Avx2<const WIDE: bool>([__m256i; 2]);
 
 /// For processors that are [`detected`].
-pub(crate) type Narrow = Avx2<false>;
+pub(crate) type Projection = Avx2<false>;
 /// For processors that are [`wide_detected`].
 pub(crate) type Wide = Avx2<true>;
 
@@ -141,7 +141,7 @@ impl<const WIDE: bool> Vector for Avx2<WIDE> {
 }
 
 #[inline(always)]
-fn table(entries: [u8; 16]) -> Narrow {
+fn table(entries: [u8; 16]) -> Projection {
     Avx2([unsafe { _mm256_broadcastsi128_si256(transmute::<[u8; 16], __m128i>(entries)) }; 2])
 }
 

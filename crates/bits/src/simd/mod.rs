@@ -102,7 +102,7 @@ macro_rules! dispatch {
         match $isa.0 {
             $crate::simd::Level::Portable => dispatch!(@with $vector = portable::Portable, $body),
             #[cfg(target_arch = "x86_64")]
-            $crate::simd::Level::Avx2 => dispatch!(@with $vector = avx2::Narrow, $body),
+            $crate::simd::Level::Avx2 => dispatch!(@with $vector = avx2::Projection, $body),
             #[cfg(target_arch = "x86_64")]
             $crate::simd::Level::Avx2Wide => dispatch!(@with $vector = avx2::Wide, $body),
             #[cfg(target_arch = "x86_64")]

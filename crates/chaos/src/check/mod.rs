@@ -4,8 +4,8 @@
 //! earlier receipt must agree with them, and every answer must be the right one for the snapshot that
 //! it names. So it is enough to compare snapshot numbers to know who saw what.
 
-mod errands;
 mod history;
+mod retention;
 #[cfg(test)]
 mod tests;
 
@@ -38,7 +38,7 @@ pub enum Promise {
     NoHang,
     /// A fault is reported as "unavailable", never as bad input, tampering or a crash.
     ExitCodes,
-    /// A kept snapshot is read until it is released, but never after a batch of it is withdrawn.
+    /// A retained snapshot is read until it is released, but never after a batch of it is withdrawn.
     Kept,
     /// A detached query's result waits until it is discarded, unless a party loses a disk or is long away.
     Detached,
@@ -83,7 +83,7 @@ pub fn check(record: &[Entry]) -> Verdict {
         return verdict;
     };
     let answered: Vec<Answered> = record.iter().filter_map(|entry| answered(entry, record)).collect();
-    record.iter().for_each(|entry| errands::check(entry, record, &history, &mut verdict));
+    record.iter().for_each(|entry| retention::check(entry, record, &history, &mut verdict));
     check_answers(&answered, &history, &mut verdict);
     check_order(record, &answered, &history, &mut verdict);
     check_padding(record, &mut verdict);
@@ -94,7 +94,7 @@ pub fn check(record: &[Entry]) -> Verdict {
 fn answered<'a>(entry: &'a Entry, record: &'a [Entry]) -> Option<Answered<'a>> {
     let Outcome::Done(Reply::Answer(answer)) = &entry.outcome else { return None };
     let asked = match &entry.call {
-        Call::Fetch(ticket) => errands::detaching(ticket, record)?,
+        Call::Fetch(ticket) => retention::detaching(ticket, record)?,
         _ => entry,
     };
     match asked.call {
@@ -122,7 +122,7 @@ fn check_ending(entry: &Entry, history: Option<&History>, verdict: &mut Verdict)
             Outcome::Failed { code: Some(UNAVAILABLE), stderr, .. },
         ) if entry.phase == Phase::Drains => verdict.breach(Promise::Drain, entry, stderr),
         (_, Outcome::Failed { code: Some(UNAVAILABLE), .. }) => {}
-        // `errands` says when these may be refused.
+        // `retention` says when these may be refused.
         (
             Call::Keep(_) | Call::Pinned(..) | Call::Fetch(_) | Call::Discard(_),
             Outcome::Failed { code: Some(REFUSED), .. },

@@ -1,6 +1,6 @@
 //! Hospitals and researchers, all at work at once.
 
-mod errands;
+mod retention;
 
 use std::path::Path;
 use std::thread::{self, sleep};
@@ -20,7 +20,7 @@ use crate::record::{Call, Name, Outcome, Phase, Recorder, Reply};
 pub const UNAVAILABLE: i32 = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const ROWS_PER_PERSON: usize = 20;
-const MOST_ROWS_A_NIGHT: usize = 400;
+const MAX_ROWS_A_NIGHT: usize = 400;
 /// The first of the random streams for the clients that work during the drains.
 const SECOND_SHIFT: u32 = 1 << 12;
 
@@ -44,7 +44,7 @@ pub struct Options {
     pub calm_s: u64,
     /// A call that takes longer has hung, as has one that is still refused this long after the faults
     #[arg(long, default_value_t = 120)]
-    pub patience_s: u64,
+    pub timeout_s: u64,
 }
 
 /// A run's clients, and its record.
@@ -129,7 +129,7 @@ impl Load {
     fn finish(&self) -> Result<()> {
         let began = Instant::now();
         while matches!(self.persist(&Call::Status)?, Some(Reply::Running(1..))) {
-            if began.elapsed() > self.patience() {
+            if began.elapsed() > self.timeout() {
                 self.recorder.note(&Call::Status, || Ok(Outcome::Hung))?;
                 break;
             }
@@ -155,13 +155,13 @@ impl Load {
         self.recorder.phase().0 == Phase::After
     }
 
-    pub(crate) fn patience(&self) -> Duration {
-        Duration::from_secs(self.options.patience_s)
+    pub(crate) fn timeout(&self) -> Duration {
+        Duration::from_secs(self.options.timeout_s)
     }
 
     /// Makes a call once.
     pub(crate) fn call(&self, call: &Call) -> Result<Outcome> {
-        self.recorder.note(call, || Ok(self.client.call(call, self.patience())?.unwrap_or(Outcome::Hung)))
+        self.recorder.note(call, || Ok(self.client.call(call, self.timeout())?.unwrap_or(Outcome::Hung)))
     }
 
     /// Makes a call, and kills the client after `life_ms`.
@@ -180,7 +180,7 @@ impl Load {
                 _ => return Ok(None),
             }
             let (phase, since) = self.recorder.phase();
-            if phase != Phase::Storm && since.max(began).elapsed() > self.patience() {
+            if phase != Phase::Storm && since.max(began).elapsed() > self.timeout() {
                 return self.recorder.note(call, || Ok(Outcome::Hung)).map(|_| None);
             }
         }
@@ -256,7 +256,7 @@ impl Hospital<'_> {
 
     /// At least eight rows, so that no two contents are the same; some tables may still have none.
     fn content(&mut self) -> Content {
-        let rows = self.random.random_range(8..MOST_ROWS_A_NIGHT);
+        let rows = self.random.random_range(8..MAX_ROWS_A_NIGHT);
         Content { seed: self.random.random(), rows, people: self.load.people() }
     }
 }

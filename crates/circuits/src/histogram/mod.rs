@@ -21,7 +21,7 @@ pub(crate) use runs::ones_in_runs;
 pub use runs::sums_by_part_and_class;
 
 /// The most counters times rows in one task, which bounds its memory. Tests reach a lower bound.
-const MOST_COUNTED_BITS: usize = if cfg!(test) { 1 << 17 } else { 1 << 31 };
+const MAX_COUNTED_BITS: usize = if cfg!(test) { 1 << 17 } else { 1 << 31 };
 
 /// A sum, with a row for each class.
 #[derive(Clone, Debug)]
@@ -84,7 +84,7 @@ fn counted_planes(wanted: &[Wire]) -> Vec<Wire> {
 
 /// Chunks short enough for a task to hold so many counters.
 fn task_shape(mut shape: Shape, counters: usize) -> Shape {
-    while counters * shape.len > MOST_COUNTED_BITS && shape.len.is_multiple_of(2) {
+    while counters * shape.len > MAX_COUNTED_BITS && shape.len.is_multiple_of(2) {
         shape = Shape::new(2 * shape.chunks, shape.len / 2);
     }
     shape
@@ -227,7 +227,7 @@ fn count_parities(c: &mut Circuit, shape: Shape, code: &[Wire], masks: usize, pl
     [low_bits, word::xor(c, &a, &b)].concat()
 }
 
-/// The steps of counting the parities in which their low degree saves gates, up to `most_steps`. Returns
+/// The steps of counting the parities in which their low degree saves gates, up to `max_steps`. Returns
 /// the carries that are left, and the lowest bits of each step.
 fn polynomial_steps(
     c: &mut Circuit,
@@ -235,7 +235,7 @@ fn polynomial_steps(
     code: &[Wire],
     masks: usize,
     planes: &[Wire],
-    most_steps: usize,
+    max_steps: usize,
     chain: Chain<'_>,
 ) -> (Spectrum, Vec<Spectrum>) {
     let own = (0..masks).map(|mask| word::bit(code, mask.trailing_zeros() as usize)).collect();
@@ -243,8 +243,8 @@ fn polynomial_steps(
         [own].into_iter().chain(planes.iter().map(|&plane| vec![plane; masks])).collect();
 
     let (mut degree, mut lowest) = (1, Vec::new());
-    let most_ones = masks.ilog2() + u32::from(!planes.is_empty());
-    while 2 * degree < most_ones && shape.len > 1 && lowest.len() < most_steps {
+    let max_ones = masks.ilog2() + u32::from(!planes.is_empty());
+    while 2 * degree < max_ones && shape.len > 1 && lowest.len() < max_steps {
         lowest.push(halve(c, shape, &mut spectrum, degree, chain));
         (degree, shape.len) = (2 * degree, shape.len.div_ceil(2));
     }

@@ -1,4 +1,4 @@
-//! Sums by class in the order of a [`Partition`], whose key then costs next to nothing.
+//! Sums by class in the order of a [`SecondaryIndex`], whose key then costs next to nothing.
 //!
 //! The parities of the rest of the code are counted in each run. Those counts are few, so they can be
 //! masked for each value of the key, and added up.
@@ -6,18 +6,18 @@
 use trefoil_gates::{Circuit, Shape, Wire};
 
 use super::{
-    Counts, MOST_COUNTED_BITS, Spectrum, Total, counted_planes, polynomial_steps, with_invalid_class,
+    Counts, MAX_COUNTED_BITS, Spectrum, Total, counted_planes, polynomial_steps, with_invalid_class,
 };
 use crate::add::{add_all, add_rippled};
-use crate::partition::{Partition, RUNS_IN_BLOCK};
 use crate::reduce::PACKED_LEN;
+use crate::secondary_index::{RUNS_IN_BLOCK, SecondaryIndex};
 use crate::word::{self, bits_for};
 
 /// Like [`sums_by_class`](super::sums_by_class), for wires in the order of `partition`. In the valid
 /// rows its key is below `parts`. The sums for a `code` and a key are in row `code * 2^key bits + key`.
 pub fn sums_by_part_and_class(
     c: &mut Circuit,
-    (partition, parts): (&Partition, usize),
+    (partition, parts): (&SecondaryIndex, usize),
     valid: Wire,
     code: &[Wire],
     classes: usize,
@@ -26,7 +26,7 @@ pub fn sums_by_part_and_class(
     let (code, planes) = (with_invalid_class(c, valid, code, classes), counted_planes(&numbers.concat()));
     let (from, run, masks) = (partition.shape(), partition.run(), classes + 1);
     let mut shape = from;
-    while masks * planes.len() * shape.len > MOST_COUNTED_BITS && shape.len.is_multiple_of(3) {
+    while masks * planes.len() * shape.len > MAX_COUNTED_BITS && shape.len.is_multiple_of(3) {
         shape = Shape::new(3 * shape.chunks, shape.len / 3);
     }
     let mut cut = |wires: &[Wire], per_row: usize| -> Vec<Wire> {
@@ -274,8 +274,8 @@ mod tests {
             let value = input(4, &|number| row(number).3);
 
             let c = &mut bench.circuit;
-            let planes = Partition::new(c, shape, &key_wires, &value[..2]).store(c, 40);
-            let partition = Partition::load(c, shape, &key_wires, &value[..2], &planes);
+            let planes = SecondaryIndex::new(c, shape, &key_wires, &value[..2]).store(c, 40);
+            let partition = SecondaryIndex::load(c, shape, &key_wires, &value[..2], &planes);
             let number = [value[0], value[2], c.and(value[1], !value[3]), !value[1]];
             let (valid, code) = (partition.moved_by_switches(c, valid), partition.moved(c, &code));
             let numbers = [vec![Wire::ONE], partition.moved(c, &number)];

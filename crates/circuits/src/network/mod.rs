@@ -92,9 +92,9 @@ impl Tiling {
     pub fn usual(rows: usize, width: usize) -> Tiling {
         const TASKS: usize = 32;
         const TASK_BITS: Range<usize> = 3 << 23..3 << 26;
-        let most_rows = |bits: usize| 1 << (bits / width.max(16)).max(8).ilog2();
+        let max_rows = |bits: usize| 1 << (bits / width.max(16)).max(8).ilog2();
         let rows = (rows / TASKS).next_power_of_two();
-        Tiling { rows: rows.clamp(most_rows(TASK_BITS.start), most_rows(TASK_BITS.end)), stretches: 1024 }
+        Tiling { rows: rows.clamp(max_rows(TASK_BITS.start), max_rows(TASK_BITS.end)), stretches: 1024 }
     }
 }
 

@@ -122,12 +122,12 @@ impl Pool {
                 sources.len() - 1
             })
         };
-        let (mut pieces, mut most_greatest) = (Vec::new(), 0);
+        let (mut pieces, mut max_greatest) = (Vec::new(), 0);
         for &stretch in stretches.iter().filter(|stretch| stretch.len() > 0) {
             match stretch {
                 Stretch::Least(len) => pieces.push(Piece::Zeros(len)),
                 Stretch::Greatest(len) => {
-                    most_greatest = len.max(most_greatest);
+                    max_greatest = len.max(max_greatest);
                     pieces.push(Piece::Range { source: source(None), chunk: 0, start: 0, len });
                 }
                 Stretch::Real { table, row, len } => {
@@ -142,7 +142,7 @@ impl Pool {
 
         let key_bits = self.tables[0].key_bits;
         let stand_ins = Lanes {
-            shape: Shape::single(most_greatest),
+            shape: Shape::single(max_greatest),
             wires: (0..self.width()).map(|lane| Wire::constant(lane < key_bits)).collect(),
             key_bits,
         };

@@ -5,7 +5,7 @@
 use trefoil_gates::Shape;
 use trefoil_gates::rows::{Pass, RowOp, SURETY, surely_at_most};
 
-use crate::tradeoff::price;
+use crate::tradeoff::weighted_cost;
 use crate::word::bits_for;
 
 /// The sample is this part of the table, or else about [`SAMPLE_ROWS`] rows: one task sorts it while all others wait.
@@ -14,7 +14,7 @@ const SAMPLE_ROWS: usize = 1 << 20;
 /// With fewer sampled rows for each bucket, the buckets need over a quarter more room than they use.
 const LEAST_SAMPLED: usize = 2048;
 /// A level compares at most so many pairs for each row, or else [`FEW_PAIRS`]. That bounds its memory.
-const MOST_PAIRS_PER_ROW: usize = 3;
+const MAX_PAIRS_PER_ROW: usize = 3;
 const FEW_PAIRS: usize = 1 << 20;
 /// A sort's gates count so many times over against its rounds: they hold up other queries, and its rounds do not.
 const THRIFT: u64 = 4;
@@ -29,8 +29,8 @@ pub(crate) struct Sizes {
     pub(super) buckets: Option<Buckets>,
     /// For each bucket.
     pub(super) levels: Vec<Level>,
-    /// About what the sort costs, as by [`price`].
-    pub price: u64,
+    /// About what the sort costs, as by [`cost`].
+    pub cost: u64,
 }
 
 pub(super) struct Buckets {
@@ -66,17 +66,18 @@ impl Sizes {
             Shape::new(chunks, rows.div_ceil(chunks).next_multiple_of(if rows > 1 << 12 { 512 } else { 1 }));
         let (tag_bits, rows) = (tag_bits(shape), shape.rows() as u64);
         let (key_bits, moves) = ((key_bits + tag_bits) as u64, if chunks == 1 { 3 } else { 6 });
-        let mut total = price(rows * (width + tag_bits) as u64 * moves, moves * u64::from(Pass::FLIGHTS));
+        let mut total =
+            weighted_cost(rows * (width + tag_bits) as u64 * moves, moves * u64::from(Pass::FLIGHTS));
         let buckets = (chunks > 1).then(|| {
             let sampled = (shape.len / SAMPLED_PART).clamp(1, LEAST_SAMPLED.max(SAMPLE_ROWS / chunks));
-            let (sample_levels, sample_price) = levels(chunks * sampled, key_bits);
+            let (sample_levels, sample_cost) = levels(chunks * sampled, key_bits);
             let steps = u64::from(chunks.ilog2());
-            total += sample_price + price(steps * rows * key_bits, steps * COMPARISON_FLIGHTS);
+            total += sample_cost + weighted_cost(steps * rows * key_bits, steps * COMPARISON_FLIGHTS);
             Buckets::new(shape, sampled, sample_levels)
         });
         let room = buckets.as_ref().map_or(shape.len, |buckets| buckets.room);
-        let (levels, buckets_price) = levels(room, chunks as u64 * key_bits);
-        Sizes { shape, buckets, levels, price: total + buckets_price }
+        let (levels, buckets_cost) = levels(room, chunks as u64 * key_bits);
+        Sizes { shape, buckets, levels, cost: total + buckets_cost }
     }
 }
 
@@ -109,8 +110,8 @@ pub(crate) struct Sifting {
     pub(super) levels: Vec<Level>,
     /// The rows that are left of each chunk.
     pub room: usize,
-    /// About what it costs, as by [`price`].
-    pub price: u64,
+    /// About what it costs, as by [`cost`].
+    pub cost: u64,
 }
 
 impl Sifting {
@@ -121,18 +122,22 @@ impl Sifting {
         (room < shape.len).then(|| {
             let (levels, sorting) = levels(sampled, (shape.chunks * (key_bits + tag_bits)) as u64);
             let gates = shape.rows() * (3 * (width + tag_bits) + key_bits + tag_bits);
-            let price = sorting + price(gates as u64, 3 * u64::from(Pass::FLIGHTS) + COMPARISON_FLIGHTS);
-            Sifting { count, sampled, levels, room, price }
+            let cost =
+                sorting + weighted_cost(gates as u64, 3 * u64::from(Pass::FLIGHTS) + COMPARISON_FLIGHTS);
+            Sifting { count, sampled, levels, room, cost }
         })
     }
 }
 
 /// The cheapest levels that sort `rows` rows, if one comparison takes `gates`; and their price.
 fn levels(rows: usize, gates: u64) -> (Vec<Level>, u64) {
-    let price_of = |levels: &[Level], gates: u64| -> u64 {
+    let weighted_cost_of = |levels: &[Level], gates: u64| -> u64 {
         let own = |level: &Level| {
             let steps = (level.sorted + 1).ilog2() as usize;
-            price((steps * level.new + level.pairs) as u64 * gates, (steps as u64 + 1) * COMPARISON_FLIGHTS)
+            weighted_cost(
+                (steps * level.new + level.pairs) as u64 * gates,
+                (steps as u64 + 1) * COMPARISON_FLIGHTS,
+            )
         };
         levels.iter().map(own).sum()
     };
@@ -141,16 +146,16 @@ fn levels(rows: usize, gates: u64) -> (Vec<Level>, u64) {
     for target in (1..=bits_for(rows as u128)).map(|power| rows.min((1 << power) - 1)) {
         let way = |(power, before): (usize, &Vec<Level>)| {
             let level = Level::new((1 << power) - 1, target + 1 - (1 << power));
-            let fits = level.pairs <= FEW_PAIRS.max(MOST_PAIRS_PER_ROW * rows);
+            let fits = level.pairs <= FEW_PAIRS.max(MAX_PAIRS_PER_ROW * rows);
             (fits || level.new <= level.sorted + 1).then(|| [&before[..], &[level]].concat())
         };
         let cheapest =
-            best.iter().enumerate().filter_map(way).min_by_key(|way| price_of(way, THRIFT * gates));
+            best.iter().enumerate().filter_map(way).min_by_key(|way| weighted_cost_of(way, THRIFT * gates));
         best.push(cheapest.expect("doubling always fits"));
     }
     let levels = best.pop().expect("it is never empty");
-    let price = price_of(&levels, gates);
-    (levels, price)
+    let cost = weighted_cost_of(&levels, gates);
+    (levels, cost)
 }
 
 impl Level {

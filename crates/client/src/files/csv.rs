@@ -13,7 +13,7 @@ use super::{Problem, Sink, whole_file};
 /// A quote that is never closed must not pull a whole file into memory.
 const LONGEST_RECORD_BYTES: usize = 1 << 24;
 /// Nor must a file with no line breaks.
-const MOST_FIELDS: usize = 1 << 16;
+const MAX_FIELDS: usize = 1 << 16;
 
 pub(super) fn read(input: impl BufRead, sink: &mut Sink<'_, '_>) -> Result<(), Problem> {
     let mut records =
@@ -120,7 +120,7 @@ impl<R: BufRead> Records<R> {
         }
         (self.record.line, self.record.blank_lines) = (self.line, self.line - line_before);
         while !self.read_field()? {
-            if self.record.ends.len() > MOST_FIELDS || self.record.bytes.len() > LONGEST_RECORD_BYTES {
+            if self.record.ends.len() > MAX_FIELDS || self.record.bytes.len() > LONGEST_RECORD_BYTES {
                 return Err(self.endless());
             }
         }

@@ -202,8 +202,8 @@ fn find_name(names: &[&str], wanted: &str) -> Option<usize> {
 
 /// The start of a text, safe to print.
 fn quoted(text: &str) -> String {
-    const MOST_CHARS: usize = 40;
-    let start: String = text.chars().take(MOST_CHARS).collect();
+    const MAX_CHARS: usize = 40;
+    let start: String = text.chars().take(MAX_CHARS).collect();
     format!("'{}{}'", start.escape_debug(), if start.len() < text.len() { "..." } else { "" })
 }
 

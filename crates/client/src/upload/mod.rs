@@ -1,12 +1,12 @@
 //! What a hospital does: upload a batch, list its batches, withdraw one.
 
 mod party;
+mod resume_token;
 mod sharing;
 mod sorting;
 mod spool;
 #[cfg(test)]
 mod tests;
-mod ticket;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -118,7 +118,7 @@ pub async fn upload(
 
     let receipts = hospital.submit(&shared, &progress).await;
     if !matches!(receipts, Err(Failure::Unavailable(_))) {
-        shared.ticket.spend();
+        shared.resume_token.spend();
     }
     let acknowledgment = agree_on(&name, receipts?)?;
     if acknowledgment.receipt.fate.withdrawn.is_some() {

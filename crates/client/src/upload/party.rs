@@ -14,7 +14,7 @@ use trefoil_wire::{Endpoint, Party, PublicKey, Service, rpc};
 use super::sharing::SharedBatch;
 
 /// How long a party may be out of reach before the hospital gives up. It covers a restart.
-const PATIENCE: Duration = Duration::from_secs(15);
+const TIMEOUT: Duration = Duration::from_secs(15);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Enough for one part at 1 Mbit/s.
 const PART_TIMEOUT: Duration = Duration::from_secs(90);
@@ -101,7 +101,7 @@ impl Conversation {
             match step().await {
                 Ok(Some(result)) => return Ok(result),
                 Ok(None) => last_success = Instant::now(),
-                Err(Failure::Unavailable(_)) if last_success.elapsed() < PATIENCE => sleep(RETRY_PAUSE).await,
+                Err(Failure::Unavailable(_)) if last_success.elapsed() < TIMEOUT => sleep(RETRY_PAUSE).await,
                 Err(failure) => return Err(failure),
             }
         }

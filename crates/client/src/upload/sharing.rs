@@ -16,16 +16,16 @@ use trefoil_store::{
 };
 use trefoil_wire::{PrivateKey, Profile};
 
+use super::resume_token::ResumeToken;
 use super::sorting::Runs;
 use super::spool::{Slot, Spool};
-use super::ticket::Ticket;
 use super::{Failure, Progress, Workspace};
 use crate::files::{STRIDE_ROWS, read_files};
 
 /// One try at an upload: its public description, and all three shares.
 pub(super) struct SharedBatch {
     pub(super) batch: Batch,
-    pub(super) ticket: Ticket,
+    pub(super) resume_token: ResumeToken,
     spool: Spool,
     /// Each with the number of its share.
     objects: HashMap<Commitment, (usize, Slot)>,
@@ -34,7 +34,7 @@ pub(super) struct SharedBatch {
 /// A batch's planes in the clear.
 struct Chunks {
     spool: Spool,
-    families: Vec<(ChunkSize, Vec<Slot>)>,
+    table_groups: Vec<(ChunkSize, Vec<Slot>)>,
     table_rows: Vec<usize>,
     content: Digest,
 }
@@ -49,7 +49,7 @@ impl SharedBatch {
     ) -> Result<Self, Failure> {
         let schema = crate::schema_of(profile)?;
         let (runs, sizes) = read_runs(&schema, name.hospital, files, workspace, progress)?;
-        let (mut done, total) = (0, sizes.families.iter().map(|extent| 2 * extent.chunks as u64).sum());
+        let (mut done, total) = (0, sizes.table_groups.iter().map(|extent| 2 * extent.chunks as u64).sum());
         let mut step = || {
             done += 1;
             progress(Progress::Sharing { done, total });
@@ -57,23 +57,24 @@ impl SharedBatch {
         let mac = content_mac(&profile.key, &name, &sizes);
         let chunks =
             Chunks::merge(&schema, runs, sizes, mac, workspace.spool(), &mut step).map_err(refused)?;
-        let ticket = Ticket::claim(&workspace.folder, profile, chunks.content);
-        Self::share(name, chunks, ticket, workspace.spool(), &mut step).map_err(refused)
+        let resume_token = ResumeToken::claim(&workspace.folder, profile, chunks.content);
+        Self::share(name, chunks, resume_token, workspace.spool(), &mut step).map_err(refused)
     }
 
     fn share(
         name: BatchName,
         plain: Chunks,
-        ticket: Ticket,
+        resume_token: ResumeToken,
         mut spool: Spool,
         step: &mut dyn FnMut(),
     ) -> io::Result<Self> {
-        let nonce = Digest(ticket.derive(&"nonce"));
+        let nonce = Digest(resume_token.derive(&"nonce"));
         let (mut objects, mut datasets) = (HashMap::new(), Vec::new());
-        for (family, (size, slots)) in plain.families.into_iter().enumerate() {
+        for (table_group, (size, slots)) in plain.table_groups.into_iter().enumerate() {
             let mut chunks = Vec::new();
             for (chunk, slot) in slots.into_iter().enumerate() {
-                let random = |purpose: &str, share: usize| ticket.derive(&(purpose, family, chunk, share));
+                let random =
+                    |purpose: &str, share: usize| resume_token.derive(&(purpose, table_group, chunk, share));
                 let mut shares = share_chunk(&plain.spool.get(&slot)?, size, random);
                 // The one share that is not a seed takes turns, so that the parties' disks fill evenly.
                 shares.rotate_right((name.hospital as usize + chunk) % 3);
@@ -86,7 +87,7 @@ impl SharedBatch {
             datasets.push(Dataset { folder: name.folder(&nonce), size, chunks });
         }
         let batch = Batch { name, content: plain.content, nonce, table_rows: plain.table_rows, datasets };
-        Ok(Self { batch, ticket, spool, objects })
+        Ok(Self { batch, resume_token, spool, objects })
     }
 
     /// An object that `party` asked for, unless it is of the share which that party must not see.
@@ -121,7 +122,7 @@ fn read_runs(
     workspace: &Workspace,
     progress: &dyn Fn(Progress),
 ) -> Result<(Runs, Sizes), Failure> {
-    let mut runs = Runs::new(workspace.spool(), schema.families.len());
+    let mut runs = Runs::new(workspace.spool(), schema.table_groups.len());
     let (mut builder, mut rows) = (BatchBuilder::new(schema, hospital), 0);
     let mut relief = |builder: &mut BatchBuilder| {
         rows += STRIDE_ROWS;
@@ -144,9 +145,10 @@ impl Chunks {
         mut spool: Spool,
         step: &mut dyn FnMut(),
     ) -> io::Result<Self> {
-        let mut families = Vec::new();
-        for (number, (family, extent)) in schema.families.iter().zip(&sizes.families).enumerate() {
-            let format = RowFormat::new(&family.layout);
+        let mut table_groups = Vec::new();
+        for (number, (table_group, extent)) in schema.table_groups.iter().zip(&sizes.table_groups).enumerate()
+        {
+            let format = RowFormat::new(&table_group.layout);
             let (mut rows, mut slots) = (runs.merge(number, &format)?, Vec::new());
             for _ in 0..extent.chunks {
                 let bytes =
@@ -155,9 +157,10 @@ impl Chunks {
                 slots.push(spool.put(bytes.into())?);
                 step();
             }
-            families.push((ChunkSize { planes: family.layout.batch_planes, rows: extent.len }, slots));
+            table_groups
+                .push((ChunkSize { planes: table_group.layout.batch_planes, rows: extent.len }, slots));
         }
-        Ok(Self { spool, families, table_rows: sizes.table_rows, content: Digest(mac.finalize().into()) })
+        Ok(Self { spool, table_groups, table_rows: sizes.table_rows, content: Digest(mac.finalize().into()) })
     }
 }
 
@@ -185,7 +188,7 @@ fn content_mac(key: &PrivateKey, name: &BatchName, sizes: &Sizes) -> blake3::Has
     mac
 }
 
-/// Bad files and a bad work folder are both for the hospital to mend.
+/// Bad files and a bad work folder are both for the hospital to repair.
 fn refused(error: impl ToString) -> Failure {
     Failure::Refused(error.to_string())
 }

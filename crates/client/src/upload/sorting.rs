@@ -16,30 +16,30 @@ const BLOCK_WORDS: usize = 8 << 10;
 /// The blocks of one sorted run, each of whole rows.
 type Run = Vec<Slot>;
 
-/// The runs of all families.
+/// The runs of all table groups.
 pub(super) struct Runs {
     spool: Spool,
-    families: Vec<Vec<Run>>,
+    table_groups: Vec<Vec<Run>>,
 }
 
 impl Runs {
-    pub(super) fn new(spool: Spool, families: usize) -> Self {
-        Self { spool, families: std::iter::repeat_with(Vec::new).take(families).collect() }
+    pub(super) fn new(spool: Spool, table_groups: usize) -> Self {
+        Self { spool, table_groups: std::iter::repeat_with(Vec::new).take(table_groups).collect() }
     }
 
-    /// Takes the rows of each family out of `held`, as one more run.
+    /// Takes the rows of each table group out of `held`, as one more run.
     pub(super) fn take(&mut self, held: &mut [PackedRows]) -> io::Result<()> {
-        for (rows, runs) in held.iter_mut().zip(&mut self.families) {
+        for (rows, runs) in held.iter_mut().zip(&mut self.table_groups) {
             runs.push(write_run(&mut self.spool, rows.sorted())?);
             rows.clear();
         }
         Ok(())
     }
 
-    /// Begins to read all the rows of a family, in order.
-    pub(super) fn merge<'a>(&'a self, family: usize, format: &'a RowFormat) -> io::Result<Merge<'a>> {
+    /// Begins to read all the rows of a table group, in order.
+    pub(super) fn merge<'a>(&'a self, table_group: usize, format: &'a RowFormat) -> io::Result<Merge<'a>> {
         let mut cursors = BinaryHeap::new();
-        for run in &self.families[family] {
+        for run in &self.table_groups[table_group] {
             let mut cursor = Cursor { format, blocks: run.iter(), block: Vec::new(), at: 0 };
             if cursor.refill(&self.spool)? {
                 cursors.push(cursor);

@@ -71,7 +71,7 @@ impl Spool {
         let file = match &self.file {
             Some(file) => file,
             None => {
-                super::ticket::make_private_folder(&self.folder)?;
+                super::resume_token::make_private_folder(&self.folder)?;
                 self.file.insert(tempfile::tempfile_in(&self.folder)?)
             }
         };

@@ -82,12 +82,12 @@ fn masks_are_used_again_only_for_the_same_rows_in_the_same_try() {
     let (file, work) = (&hospital.files[0].1, hospital.folder.path().join("work"));
     let text = std::fs::read_to_string(file).unwrap();
     std::fs::write(file, text.trim_end().rsplit_once('\n').unwrap().0).unwrap();
-    let ticket = |shared: &SharedBatch| work.join(format!("{}.ticket", shared.batch.content));
-    std::fs::copy(ticket(&first), ticket(&hospital.prepare(0))).unwrap();
+    let resume_token = |shared: &SharedBatch| work.join(format!("{}.ticket", shared.batch.content));
+    std::fs::copy(resume_token(&first), resume_token(&hospital.prepare(0))).unwrap();
     assert!(randomness(&hospital.prepare(0)).is_disjoint(&randomness(&first)));
 
     std::fs::write(file, text).unwrap();
-    first.ticket.spend();
+    first.resume_token.spend();
     let second = hospital.prepare(0);
     assert_eq!(second.batch.content, first.batch.content);
     assert!(randomness(&second).is_disjoint(&randomness(&first)));

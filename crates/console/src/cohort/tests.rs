@@ -1,7 +1,7 @@
 //! Random definitions over two schemas: each must pass the policy and be answered by scans, and rightly.
 
 use serde_json::{Value, json};
-use trefoil_judge::{Choices, Court, Data, SCHEMA, Verdict};
+use trefoil_judge::{Choices, Data, Oracle, SCHEMA, Verdict};
 use trefoil_plan::{Disclosure, Options};
 use trefoil_schema::Sizes;
 
@@ -131,12 +131,12 @@ fn omop_cohorts_are_cheap_and_allowed() {
 
 #[test]
 fn the_answers_equal_duckdb_s() {
-    let mut court = Court::open().unwrap();
-    let schema = court.schema.clone();
-    court.load(&Data::hostile(&schema, 1, 2)).unwrap();
+    let mut oracle = Oracle::open().unwrap();
+    let schema = oracle.schema.clone();
+    oracle.load(&Data::hostile(&schema, 1, 2)).unwrap();
     for sql in random_queries(&schema, 100..130) {
         let (_setting, sql) = sql.split_once('\n').unwrap();
-        let verdict = court.judge(sql).unwrap();
+        let verdict = oracle.judge(sql).unwrap();
         assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?}\n{sql}");
     }
 }

@@ -16,14 +16,15 @@ use trefoil_schema::{Field, Schema, Sizes, TableLayout};
 
 use crate::stored::Stored;
 
-/// The check of a batch that `hospital` sent, whose datasets are numbered by family.
+/// The check of a batch that `hospital` sent, whose datasets are numbered by table group.
 ///
 /// The graph has one output of one row, which is set if the batch is good.
 pub fn check_graph(schema: &Schema, hospital: u32, sizes: &Sizes) -> Graph {
     let (mut circuit, mut faults) = (Circuit::new(), Vec::new());
     let c = &mut circuit;
-    for (family, &extent) in sizes.families.iter().enumerate().filter(|(_, extent)| extent.rows > 0) {
-        let batch = Stored::new(c, family, &schema.families[family].layout, extent);
+    for (table_group, &extent) in sizes.table_groups.iter().enumerate().filter(|(_, extent)| extent.rows > 0)
+    {
+        let batch = Stored::new(c, table_group, &schema.table_groups[table_group].layout, extent);
         let row_faults = [
             has_bad_tags(c, &batch, extent.rows),
             has_bad_values(c, schema, hospital, &batch),

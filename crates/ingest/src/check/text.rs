@@ -19,9 +19,9 @@ pub(super) fn is_one_of(c: &mut Circuit, value: &[Wire], strings: &[String]) -> 
     c.xor_all(&matches)
 }
 
-/// At most `most_bytes` of valid UTF-8, followed by nothing but zeros.
-pub(super) fn is_well_formed(c: &mut Circuit, value: &[Wire], most_bytes: usize) -> Wire {
-    let (beyond, value) = value.split_at(value.len() - 8 * most_bytes);
+/// At most `max_bytes` of valid UTF-8, followed by nothing but zeros.
+pub(super) fn is_well_formed(c: &mut Circuit, value: &[Wire], max_bytes: usize) -> Wire {
+    let (beyond, value) = value.split_at(value.len() - 8 * max_bytes);
     let bytes: Vec<&[Wire]> = value.chunks(8).rev().chain([[Wire::ZERO; 8].as_slice()]).collect();
     let mut faults = beyond.to_vec();
     // Whether this byte, the next and the one after are claimed by a lead byte before them.
@@ -64,11 +64,11 @@ mod tests {
         let (mut bench, shape) = (Bench::default(), Shape::single(strings.len()));
         let numbers: Vec<u128> = strings.iter().map(|&string| u32::from_be_bytes(string).into()).collect();
         let value = bench.number(shape, 32, &numbers);
-        let verdicts = [4, 3].map(|most_bytes| is_well_formed(&mut bench.circuit, &value, most_bytes));
+        let verdicts = [4, 3].map(|max_bytes| is_well_formed(&mut bench.circuit, &value, max_bytes));
         for (string, found) in strings.iter().zip(&bench.run(&[(shape, verdicts.to_vec())])[0]) {
             let text = str::from_utf8(string).map(|text| text.trim_end_matches('\0'));
-            let fits = |most_bytes| {
-                u128::from(text.is_ok_and(|text| !text.contains('\0') && text.len() <= most_bytes))
+            let fits = |max_bytes| {
+                u128::from(text.is_ok_and(|text| !text.contains('\0') && text.len() <= max_bytes))
             };
             assert_eq!(*found, fits(4) | fits(3) << 1, "{string:x?}");
         }

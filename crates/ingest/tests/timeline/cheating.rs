@@ -12,7 +12,7 @@ use crate::{random_batch, schemas};
 
 const SENDER: u32 = 2;
 
-/// For each family, its planes with their chunks joined.
+/// For each table group, its planes with their chunks joined.
 type Planes = Vec<Vec<Plane>>;
 
 fn planes_of(batch: &Batch) -> Planes {
@@ -20,15 +20,16 @@ fn planes_of(batch: &Batch) -> Planes {
 }
 
 fn passes(graph: &Graph, sizes: &Sizes, planes: &Planes) -> bool {
-    let read = |family: usize, plane: usize, chunk: usize| {
-        planes[family][plane].slice(chunk * sizes.families[family].len, sizes.families[family].len)
+    let read = |table_group: usize, plane: usize, chunk: usize| {
+        planes[table_group][plane]
+            .slice(chunk * sizes.table_groups[table_group].len, sizes.table_groups[table_group].len)
     };
     evaluate(graph, read)[0][0].get(0)
 }
 
-/// What the check should say of one family.
-fn is_good(schema: &Schema, sizes: &Sizes, family: usize, planes: &[Plane]) -> bool {
-    let layout = &schema.families[family].layout;
+/// What the check should say of one table group.
+fn is_good(schema: &Schema, sizes: &Sizes, table_group: usize, planes: &[Plane]) -> bool {
+    let layout = &schema.table_groups[table_group].layout;
     let Some(rows) = decode::rows(schema, layout, planes) else { return false };
     let is_senders = |row: &Row| {
         let column = schema.tables[row.table].column_number(HOSPITAL_COLUMN);
@@ -38,7 +39,7 @@ fn is_good(schema: &Schema, sizes: &Sizes, family: usize, planes: &[Plane]) -> b
     rows.iter().flatten().all(is_senders)
         && (layout.key.is_none() || decode::is_in_order(&rows))
         && layout.tables.iter().all(|member| count(member.table) <= sizes.table_rows[member.table])
-        && rows[sizes.families[family].rows..].iter().all(Option::is_none)
+        && rows[sizes.table_groups[table_group].rows..].iter().all(Option::is_none)
 }
 
 /// A batch of a few short chunks, and its check.
@@ -48,7 +49,7 @@ fn small_batch(schema: &Schema, rng: &mut rand::rngs::StdRng) -> (Sizes, Planes,
     let cut = |(planes, extent): (Vec<Plane>, &trefoil_schema::Extent)| {
         planes.iter().map(|plane| plane.slice(0, extent.chunks * extent.len)).collect()
     };
-    let planes = planes_of(&batch).into_iter().zip(&sizes.families).map(cut).collect();
+    let planes = planes_of(&batch).into_iter().zip(&sizes.table_groups).map(cut).collect();
     let graph = check_graph(schema, SENDER, &sizes);
     (sizes, planes, graph)
 }
@@ -72,15 +73,15 @@ fn a_flipped_bit_passes_only_if_the_batch_is_still_good() {
     for (schema, mut rng) in schemas() {
         let (sizes, honest, graph) = small_batch(&schema, &mut rng);
         let mut verdicts = [0; 2];
-        for (family, planes) in honest.iter().enumerate() {
+        for (table_group, planes) in honest.iter().enumerate() {
             for (number, plane) in planes.iter().enumerate() {
                 for row in (rng.random_range(0..5)..plane.len()).step_by(5) {
                     let mut forged = honest.clone();
-                    forged[family][number] = plane ^ &Plane::from_fn(plane.len(), |place| place == row);
+                    forged[table_group][number] = plane ^ &Plane::from_fn(plane.len(), |place| place == row);
                     let verdict = passes(&graph, &sizes, &forged);
                     assert_eq!(
                         verdict,
-                        is_good(&schema, &sizes, family, &forged[family]),
+                        is_good(&schema, &sizes, table_group, &forged[table_group]),
                         "plane {number}, row {row}"
                     );
                     verdicts[usize::from(verdict)] += 1;
@@ -95,7 +96,7 @@ fn a_flipped_bit_passes_only_if_the_batch_is_still_good() {
 fn swapped_or_repeated_rows_pass_only_if_the_batch_is_still_good() {
     for (schema, mut rng) in schemas() {
         let (sizes, honest, graph) = small_batch(&schema, &mut rng);
-        for (family, planes) in honest.iter().enumerate() {
+        for (table_group, planes) in honest.iter().enumerate() {
             for (row, is_swap) in (1..planes[0].len()).flat_map(|row| [(row, false), (row, true)]) {
                 let source = |place: usize| match place {
                     _ if place == row => row - 1,
@@ -103,11 +104,11 @@ fn swapped_or_repeated_rows_pass_only_if_the_batch_is_still_good() {
                     _ => place,
                 };
                 let mut forged = honest.clone();
-                forged[family] =
+                forged[table_group] =
                     planes.iter().map(|p| Plane::from_fn(p.len(), |place| p.get(source(place)))).collect();
                 assert_eq!(
                     passes(&graph, &sizes, &forged),
-                    is_good(&schema, &sizes, family, &forged[family])
+                    is_good(&schema, &sizes, table_group, &forged[table_group])
                 );
             }
         }

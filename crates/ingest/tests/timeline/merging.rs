@@ -3,7 +3,7 @@
 use trefoil_bits::Plane;
 use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape};
-use trefoil_ingest::{Batch, BatchBuilder, Narrow, Timeline, help_plane, merge_graph, with_derived};
+use trefoil_ingest::{Batch, BatchBuilder, Projection, Timeline, derived_plane, merge_graph, with_derived};
 use trefoil_schema::{Schema, Sizes};
 
 use crate::decode::{self, Row};
@@ -12,7 +12,7 @@ use crate::{HOSPITALS, Tables, random_batch, schemas};
 /// A snapshot, with the chunks of each plane joined.
 struct Snapshot {
     sizes: Sizes,
-    families: Vec<Vec<Plane>>,
+    table_groups: Vec<Vec<Plane>>,
 }
 
 impl Snapshot {
@@ -20,34 +20,42 @@ impl Snapshot {
         let merge =
             merge_graph(schema, &self.sizes, &batches.iter().map(|b| b.sizes.clone()).collect::<Vec<_>>());
         let read = |dataset: usize, plane: usize, chunk: usize| {
-            let (source, family) = (dataset / self.families.len(), dataset % self.families.len());
-            let len = self.sizes.families[family].len;
+            let (source, table_group) =
+                (dataset / self.table_groups.len(), dataset % self.table_groups.len());
+            let len = self.sizes.table_groups[table_group].len;
             match source {
-                0 => self.families[family][plane].slice(chunk * len, len),
-                _ => batches[source - 1].planes[family][chunk][plane].clone(),
+                0 => self.table_groups[table_group][plane].slice(chunk * len, len),
+                _ => batches[source - 1].planes[table_group][chunk][plane].clone(),
             }
         };
-        for (planes, &family) in evaluate(&merge.graph, read).into_iter().zip(&merge.families) {
-            self.families[family] = planes;
+        for (planes, &table_group) in evaluate(&merge.graph, read).into_iter().zip(&merge.table_groups) {
+            self.table_groups[table_group] = planes;
         }
         self.sizes = merge.sizes;
     }
 
     fn reference(schema: &Schema, tables: &Tables) -> Snapshot {
         let timeline = Timeline::from_rows(schema, tables, 3, 1 << 10).unwrap();
-        let family = |family: usize| {
-            let planes = 0..timeline.planes(family);
-            let chunk = |chunk| planes.clone().map(|plane| timeline.plane(family, plane, chunk)).collect();
-            decode::joined(&(0..timeline.sizes.families[family].chunks).map(chunk).collect::<Vec<_>>())
+        let table_group = |table_group: usize| {
+            let planes = 0..timeline.planes(table_group);
+            let chunk =
+                |chunk| planes.clone().map(|plane| timeline.plane(table_group, plane, chunk)).collect();
+            decode::joined(
+                &(0..timeline.sizes.table_groups[table_group].chunks).map(chunk).collect::<Vec<_>>(),
+            )
         };
-        Snapshot { families: (0..schema.families.len()).map(family).collect(), sizes: timeline.sizes.clone() }
+        Snapshot {
+            table_groups: (0..schema.table_groups.len()).map(table_group).collect(),
+            sizes: timeline.sizes.clone(),
+        }
     }
 
     fn assert_holds(&self, schema: &Schema, tables: &Tables) {
         let mut found = vec![Vec::new(); tables.len()];
-        for ((family, planes), extent) in schema.families.iter().zip(&self.families).zip(&self.sizes.families)
+        for ((table_group, planes), extent) in
+            schema.table_groups.iter().zip(&self.table_groups).zip(&self.sizes.table_groups)
         {
-            let layout = &family.layout;
+            let layout = &table_group.layout;
             let rows = decode::rows(schema, layout, planes).expect("every bit stands for something");
             assert_eq!(rows.len(), extent.chunks * extent.len);
             assert!(rows[extent.rows..].iter().all(Option::is_none));
@@ -61,16 +69,19 @@ impl Snapshot {
                     is_same_key && layout.order.iter().flat_map(|f| f.sort_planes()).all(is_same);
                 assert!(layout.first_of_order.is_none_or(|plane| planes[plane].get(place) != is_same_order));
             }
-            for (help, plane) in layout.help_planes().filter(|_| !rows.is_empty()) {
-                assert!(help_plane(layout, planes, help).as_ref() == Some(&planes[plane]), "{help:?}");
+            for (derived_columns, plane) in layout.derived_planes().filter(|_| !rows.is_empty()) {
+                assert!(
+                    derived_plane(layout, planes, derived_columns).as_ref() == Some(&planes[plane]),
+                    "{derived_columns:?}"
+                );
             }
             rows.into_iter().flatten().for_each(|Row { table, values, .. }| found[table].push(values));
         }
         let mut expected = tables.clone();
         expected.iter_mut().chain(&mut found).for_each(|rows| rows.sort());
         assert!(found == expected, "the rows differ");
-        for family in 0..schema.families.len() {
-            Narrow::all(schema, &self.sizes, family)
+        for table_group in 0..schema.table_groups.len() {
+            Projection::all(schema, &self.sizes, table_group)
                 .iter()
                 .for_each(|copy| self.assert_is_copy(schema, copy));
         }
@@ -78,10 +89,13 @@ impl Snapshot {
 
     /// The copy has its table's rows, with the flags that a timeline of them alone would have, and its
     /// switches lead there.
-    fn assert_is_copy(&self, schema: &Schema, copy: &Narrow) {
-        let family = schema.tables[copy.table].family;
-        let (layout, timeline, extent) =
-            (&schema.families[family].layout, &self.families[family], self.sizes.families[family]);
+    fn assert_is_copy(&self, schema: &Schema, copy: &Projection) {
+        let table_group = schema.tables[copy.table].table_group;
+        let (layout, timeline, extent) = (
+            &schema.table_groups[table_group].layout,
+            &self.table_groups[table_group],
+            self.sizes.table_groups[table_group],
+        );
         let tag = layout.member(copy.table).tag;
         let own: Vec<usize> = (0..extent.rows).filter(|&row| timeline[tag].get(row)).collect();
         let rows = |plane: &Plane| {
@@ -93,7 +107,7 @@ impl Snapshot {
         let stored = (0..layout.planes).filter_map(|plane| Some((plane, copy.plane(&mut c, plane)?)));
         let (mut planes, mut wires): (Vec<_>, Vec<_>) = stored.unzip();
         let column = *schema.copied_planes(copy.table).last().unwrap();
-        let whole = c.stored(family, column, Shape::new(extent.chunks, extent.len));
+        let whole = c.stored(table_group, column, Shape::new(extent.chunks, extent.len));
         planes.push(column);
         wires.extend(copy.narrow(&mut c, &[whole]));
         let read = |_, plane: usize, chunk| timeline[plane].slice(chunk * extent.len, extent.len);
@@ -113,8 +127,10 @@ fn loads_and_nights_add_up() {
         &[&[2], &[3]],
     ];
     for (schema, mut rng) in schemas() {
-        let mut snapshot =
-            Snapshot { sizes: Sizes::empty(&schema), families: vec![Vec::new(); schema.families.len()] };
+        let mut snapshot = Snapshot {
+            sizes: Sizes::empty(&schema),
+            table_groups: vec![Vec::new(); schema.table_groups.len()],
+        };
         let mut all: Tables = vec![Vec::new(); schema.tables.len()];
         for night in nights {
             let mut batches = Vec::new();
@@ -133,7 +149,7 @@ fn loads_and_nights_add_up() {
 #[test]
 fn a_night_merges_into_a_timeline_of_many_tasks() {
     let [(schema, mut rng), _] = schemas();
-    let mut snapshot = Snapshot { sizes: Sizes::empty(&schema), families: vec![Vec::new()] };
+    let mut snapshot = Snapshot { sizes: Sizes::empty(&schema), table_groups: vec![Vec::new()] };
     let mut all: Tables = vec![Vec::new(); 3];
     for counts in [[1000, 2000, 262_000], [10, 100, 100]] {
         let (tables, batch) = random_batch(&mut rng, &schema, 1, &counts);

@@ -15,7 +15,7 @@ const SEGMENT_PAGES: usize = 1024;
 const LULL_RATIO: usize = 64;
 /// A lull closes only a segment of more pages than this, because each proof has a fixed cost.
 const SMALL_PAGES: usize = 256;
-/// Each more halves the opening, and makes the second round half as dear again. The soundness bound
+/// Each more halves the opening, and makes the second round half as expensive again. The soundness bound
 /// counts on the upper end.
 const ROW_VARS: std::ops::RangeInclusive<usize> = 3..=7;
 

@@ -119,8 +119,8 @@ impl Proofs {
         spawned.map(|_| queue).map_err(|error| LinkError(format!("cannot start a proof's thread: {error}")))
     }
 
-    fn wait(&mut self, most_pages: usize) -> Result<(), Error> {
-        while self.backlog_pages > most_pages {
+    fn wait(&mut self, max_pages: usize) -> Result<(), Error> {
+        while self.backlog_pages > max_pages {
             self.backlog_pages -= self.reports.recv().expect("`self` holds a sender")?;
         }
         Ok(())

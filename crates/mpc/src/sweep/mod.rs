@@ -26,7 +26,7 @@ use crate::{Error, Shared};
 
 /// The work is done, and its gates are sent, once so many bits of gates wait. It bounds the memory that
 /// operands take beyond their last use.
-const MOST_WAITING_BITS: usize = 1 << 27;
+const MAX_WAITING_BITS: usize = 1 << 27;
 
 /// A plane's shares, or the promise of them.
 #[derive(Clone)]
@@ -160,7 +160,7 @@ impl Gates for Deferring<'_> {
             factors.iter().map(|factor| (factor.value.clone(), factor.inverted, factor.name)).collect();
         self.waiting.push_back(Waiting { factors, share });
         self.waiting_bits += len;
-        if self.waiting_bits >= MOST_WAITING_BITS { self.catch_up() } else { Ok(()) }
+        if self.waiting_bits >= MAX_WAITING_BITS { self.catch_up() } else { Ok(()) }
     }
 
     fn finish_round(&mut self) -> Result<Vec<Value>, Error> {

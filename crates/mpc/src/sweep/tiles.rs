@@ -15,7 +15,7 @@ use crate::Shared;
 use crate::gate::{Masker, is_packed};
 
 /// A step with longer grains would make the tiles of all its sweep too long for the cache.
-const MOST_GRAIN_LINES: usize = 2048;
+const MAX_GRAIN_LINES: usize = 2048;
 /// All tiles that are alive at once should fit in so many lines, which is half a second-level cache or less.
 const SCRATCH_LINES: usize = 8192;
 /// The lines in a tile of the longest plane. Shorter tiles are all overhead.
@@ -40,7 +40,7 @@ pub(super) fn linear_grains(op: Linear, operand_lens: &[usize], len: usize) -> O
         Linear::Zip { block } if lines::is_fast_block(block) => 2 * block.div_ceil(Line::BITS),
         _ => return None,
     };
-    (grain_lines <= MOST_GRAIN_LINES && lines.is_multiple_of(grain_lines)).then_some(lines / grain_lines)
+    (grain_lines <= MAX_GRAIN_LINES && lines.is_multiple_of(grain_lines)).then_some(lines / grain_lines)
 }
 
 /// Runs the steps numbered in `group`. Returns the lines of each result that are to be kept.

@@ -19,13 +19,13 @@ pub use record::{Ending, Event, PAGE_RECORDS, Page, Question, Record};
 const HEAD_KEY: &str = "audit/head";
 pub(crate) const DAY_S: u64 = 24 * 3600;
 /// A record is one value in etcd, and a write one transaction. Both must stay under 1.5 MiB.
-const MOST_SQL_BYTES: usize = 1_000_000;
+const MAX_SQL_BYTES: usize = 1_000_000;
 const BYTES_PER_WRITE: usize = 1_100_000;
 const RECORDS_PER_WRITE: usize = 100;
-const MOST_REASON_CHARS: usize = 500;
+const MAX_REASON_CHARS: usize = 500;
 /// With so many records waiting for the catalog, no more queries are taken.
-const MOST_UNWRITTEN: usize = 1024;
-const WRITE_PATIENCE: Duration = Duration::from_secs(30);
+const MAX_UNWRITTEN: usize = 1024;
+const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// How many queries a party takes from a researcher in any 24 hours. Refused ones count too, or the policy could
@@ -82,11 +82,11 @@ impl Audit {
 
     /// Counts a query against its researcher's quota, and records it. It may run while the record is written.
     pub fn admit(self: &Arc<Self>, question: Question) -> Result<Trail, Failure> {
-        if question.request.sql.len() > MOST_SQL_BYTES {
-            return Err(Failure::Refused(format!("a query may be at most {MOST_SQL_BYTES} bytes long")));
+        if question.request.sql.len() > MAX_SQL_BYTES {
+            return Err(Failure::Refused(format!("a query may be at most {MAX_SQL_BYTES} bytes long")));
         }
         let (mut state, now, name) = (self.state.lock(), now_s(), &question.researcher);
-        if state.unwritten.len() >= MOST_UNWRITTEN {
+        if state.unwritten.len() >= MAX_UNWRITTEN {
             return Err(cannot_write());
         }
         let recent = state.recent.entry(name.clone()).or_default();
@@ -168,7 +168,7 @@ impl Trail {
     /// Must return `Ok` before any share of the result is sent.
     pub async fn clear_for_answer(&self) -> Result<(), Failure> {
         let mut written = self.audit.written.subscribe();
-        let on_disk = tokio::time::timeout(WRITE_PATIENCE, written.wait_for(|&number| number >= self.asked));
+        let on_disk = tokio::time::timeout(WRITE_TIMEOUT, written.wait_for(|&number| number >= self.asked));
         on_disk.await.map(drop).map_err(|_| cannot_write())?;
         *self.ending.lock() = Ending::Answered;
         Ok(())
@@ -178,7 +178,7 @@ impl Trail {
     pub fn note_refusal(&self, reason: &str) {
         let mut ending = self.ending.lock();
         if *ending != Ending::Answered {
-            *ending = Ending::NotAnswered(reason.chars().take(MOST_REASON_CHARS).collect());
+            *ending = Ending::NotAnswered(reason.chars().take(MAX_REASON_CHARS).collect());
         }
     }
 }

@@ -64,9 +64,9 @@ impl Jobs {
     pub(super) async fn keep_accounts(&self, term: &Term) {
         let stored = term.catalog().get(KEY).await.ok().flatten();
         let mut written = stored.and_then(|bytes| decode(&bytes)).unwrap_or_default();
-        self.desk.lock().accounts.resume(&written);
+        self.job_table.lock().accounts.resume(&written);
         loop {
-            let large = self.desk.lock().accounts.review(now_s());
+            let large = self.job_table.lock().accounts.review(now_s());
             if large != written && term.write(&[(KEY, Some(&encode(&large)))]).await.is_ok() {
                 written = large;
             }

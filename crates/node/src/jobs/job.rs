@@ -16,7 +16,7 @@ use crate::worker::{Assignment, AttemptState, Settlement, Source};
 /// The most attempts at one task. A cheat can pose as a crash, so each party counts for itself.
 const MAX_TRIES: u8 = 32;
 /// How long a query, and a background job, waits for all three parties to be ready for it.
-const PATIENCE: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(60)];
+const TIMEOUT: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(60)];
 /// How long a background job stays open with nobody watching it.
 pub const LINGER: Duration = Duration::from_secs(60);
 const TASKS_PER_LOG_LINE: usize = 1000;
@@ -60,9 +60,9 @@ pub struct Job {
 
 impl Job {
     pub fn new(prepared: &Prepared, parcel: Parcel) -> Self {
-        let outline = &prepared.plan.outline;
-        let tasks = outline.tasks.len();
-        let needed = (0..tasks).filter(|&task| outline.is_needed(task)).count();
+        let summary = &prepared.plan.summary;
+        let tasks = summary.tasks.len();
+        let needed = (0..tasks).filter(|&task| summary.is_needed(task)).count();
         Self {
             plan: prepared.plan.clone(),
             has_scratch: matches!(parcel, Parcel::Stored(_)),
@@ -98,8 +98,8 @@ impl Job {
     }
 
     pub fn has_waited_too_long(&self, now: Instant) -> bool {
-        let patience = PATIENCE[usize::from(self.is_background())];
-        self.stalled_since.is_some_and(|since| now - since > patience) && self.view.borrow().ended.is_none()
+        let timeout = TIMEOUT[usize::from(self.is_background())];
+        self.stalled_since.is_some_and(|since| now - since > timeout) && self.view.borrow().ended.is_none()
     }
 
     /// Checks a placement against the plan, and finds its inputs. `None` if it is wrong, or names what is gone.
@@ -108,7 +108,7 @@ impl Job {
         placement: Placement,
         holder: impl Fn(&Placement) -> Option<SocketAddr>,
     ) -> Option<Assignment> {
-        let task = self.plan.outline.tasks.get(placement.name.task)?;
+        let task = self.plan.summary.tasks.get(placement.name.task)?;
         let reads_the_right_tasks = placement.inputs.iter().map(|input| &input.task).eq(&task.inputs);
         let is_new = !self.names.contains(&placement.name) && !self.attempts.contains_key(&placement.name);
         if !reads_the_right_tasks || !is_new {
@@ -160,8 +160,8 @@ impl Job {
 
     /// The outcome that `winners` make, if they are one for each final task and are settled at this party.
     pub fn outcome(&self, winners: &[AttemptName]) -> Option<Outcome> {
-        let (outline, groups) = (&self.plan.outline, &self.plan.spec.graph.outputs);
-        if !winners.iter().map(|winner| &winner.task).eq(&outline.finals) {
+        let (summary, groups) = (&self.plan.summary, &self.plan.spec.graph.outputs);
+        if !winners.iter().map(|winner| &winner.task).eq(&summary.finals) {
             return None;
         }
         let settlement = |winner| match &self.attempts.get(winner)?.state {
@@ -173,15 +173,15 @@ impl Job {
             let stage = groups[number].stage;
             let place = groups[..number].iter().filter(|earlier| earlier.stage == stage).count();
             let first =
-                outline.finals.partition_point(|&task| task < outline.index(Task { stage, chunk: 0 }));
-            let chunks = &settlements[first..][..outline.stages[stage].tasks.len()];
+                summary.finals.partition_point(|&task| task < summary.index(Task { stage, chunk: 0 }));
+            let chunks = &settlements[first..][..summary.stages[stage].tasks.len()];
             chunks.iter().map(|settlement| settlement.deliveries[place].clone()).collect()
         };
         let lineages = settlements.iter().map(|settlement| settlement.lineage);
         let unread = lineages
             .clone()
-            .zip(&outline.finals)
-            .filter(|(_, task)| outline.tasks[**task].first_reader.is_none());
+            .zip(&summary.finals)
+            .filter(|(_, task)| summary.tasks[**task].first_reader.is_none());
         let bytes_sent = unread.map(|(lineage, _)| lineage.sent_bytes).sum();
         let rounds = lineages.clone().map(|lineage| lineage.flights).max().unwrap_or(0);
         Some(Outcome {

@@ -1,14 +1,14 @@
 //! A coordinator's part in running jobs.
 //!
-//! All three coordinators open the same job, each from a plan that it compiled itself. The scheduler's orders are
+//! All three coordinators open the same job, each from a plan that it compiled itself. The scheduler's commands are
 //! then checked against that plan and passed to the party's workers, and their news goes back to the scheduler.
 //! Outputs come only from this party's own workers, never on the scheduler's word.
 
 mod accounts;
-pub(crate) mod desk;
 mod job;
+pub(crate) mod job_table;
+mod membership;
 mod parcel;
-mod roster;
 mod spec;
 mod suspicion;
 #[cfg(test)]
@@ -22,17 +22,17 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use trefoil_gates::Outputs;
 use trefoil_store::{Folder, Scratch, StoreError};
-use trefoil_wire::tether::{Heard, Tether};
+use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
 use trefoil_wire::{Channel, Endpoint, Service};
 
-use self::desk::Desk;
 pub(crate) use self::job::View;
+use self::job_table::JobTable;
 pub(crate) use self::parcel::Parcel;
 pub use self::spec::{Class, Delivery, JobError, JobId, JobSpec, Outcome, Packed, Sink, Traffic};
 use crate::Status;
-use crate::outline::Outline;
-use crate::scheduler::{Order, SCHEDULING_PARTY};
-use crate::worker::{self, News, checkpoint};
+use crate::scheduler::{SCHEDULING_PARTY, SchedulerCommand};
+use crate::summary::GraphSummary;
+use crate::worker::{self, WorkerEvent, checkpoint};
 
 /// Scratch files are deleted once their job has not been open for one to two such periods.
 const SWEEP_PERIOD: Duration = Duration::from_secs(300);
@@ -45,7 +45,7 @@ const ANY_WORKER_BYTES: u64 = 2 << 30;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Plan {
     pub spec: JobSpec,
-    pub outline: Arc<Outline>,
+    pub summary: Arc<GraphSummary>,
 }
 
 /// A job that is ready to be opened. Making one takes time in proportion to its circuit.
@@ -60,15 +60,15 @@ impl Prepared {
     pub fn new(spec: JobSpec) -> Self {
         let id = spec.id();
         let is_merge = matches!(spec.sink, Sink::Store(_));
-        let outline = Arc::new(Outline { is_merge, ..Outline::of(&spec.graph, &spec.class) });
-        let plan = Arc::new(Plan { outline, spec });
+        let summary = Arc::new(GraphSummary { is_merge, ..GraphSummary::of(&spec.graph, &spec.class) });
+        let plan = Arc::new(Plan { summary, spec });
         let encoded = trefoil_store::encode(&plan);
         Self { id, encoded_bytes: encoded.len(), compressed: parcel::compress(&encoded), plan }
     }
 
     /// Refuses a job that would break a connection or kill a worker, and so harm other jobs.
     fn check_size(&self, worker_bytes: u64) -> Result<(), JobError> {
-        let Plan { spec, outline } = &*self.plan;
+        let Plan { spec, summary } = &*self.plan;
         let returned = |group: &Outputs| {
             let stage = &spec.graph.stages[group.stage];
             group
@@ -79,7 +79,7 @@ impl Prepared {
         };
         let result_bytes =
             spec.graph.outputs.iter().filter(|_| matches!(spec.sink, Sink::Return)).map(returned).sum();
-        let task_bytes = outline.stages.iter().map(|stage| stage.cost.working_bytes).max().unwrap_or(0);
+        let task_bytes = summary.stages.iter().map(|stage| stage.cost.working_bytes).max().unwrap_or(0);
         // Every worker unpacks the plan. A merge's may be larger than a researcher's, since no one chooses it.
         let plan_bytes =
             if spec.class == Class::Background { self.compressed.len() } else { self.encoded_bytes };
@@ -107,7 +107,7 @@ impl Prepared {
 /// Runs jobs. Clones share one state.
 #[derive(Clone)]
 pub struct Jobs {
-    desk: Arc<Mutex<Desk>>,
+    job_table: Arc<Mutex<JobTable>>,
     scratch: Scratch,
     /// Whether the workers have had time to bring what they did for the last coordinator.
     workers_are_back: watch::Sender<bool>,
@@ -116,8 +116,8 @@ pub struct Jobs {
 impl Jobs {
     pub(crate) fn new(endpoint: &Endpoint, store: &str) -> Result<Self, StoreError> {
         let scratch = Scratch::open(store)?;
-        let desk = Arc::new(Mutex::new(Desk::new(endpoint.party(), scratch.clone())));
-        Ok(Self { desk, scratch, workers_are_back: watch::Sender::new(false) })
+        let job_table = Arc::new(Mutex::new(JobTable::new(endpoint.party(), scratch.clone())));
+        Ok(Self { job_table, scratch, workers_are_back: watch::Sender::new(false) })
     }
 
     /// Runs a job, which the other two coordinators must run as well, until it is settled at all three parties.
@@ -137,55 +137,55 @@ impl Jobs {
         // It cannot fail: the sender is ours.
         _ = self.workers_are_back.subscribe().wait_for(|&back| back).await;
         // A query is spared the look into the store, unless an earlier coordinator may have begun it.
-        let resumed = job.plan.spec.class == Class::Background || self.desk.lock().is_orphan(job.id);
+        let resumed = job.plan.spec.class == Class::Background || self.job_table.lock().is_orphan(job.id);
         let records = if resumed { checkpoint::recover(&self.scratch, job.id).await } else { Vec::new() };
-        let workers = self.desk.lock().worker_ids().len();
+        let workers = self.job_table.lock().worker_ids().len();
         let parcel = Parcel::of(&job.compressed, workers, &self.scratch, job.id).await;
-        self.desk.lock().open(job, parcel, records)
+        self.job_table.lock().open(job, parcel, records)
     }
 
     /// Closes the jobs whose outputs go to a folder that `is_over`. They would otherwise run on for a minute, in the
     /// way of the next merge, and read timelines that are being deleted.
     pub(crate) fn end_merges(&self, is_over: impl Fn(Folder) -> bool) {
-        self.desk.lock().end_merges(is_over);
+        self.job_table.lock().end_merges(is_over);
     }
 
     pub(crate) fn plan(&self, job: JobId) -> Option<Arc<Plan>> {
-        self.desk.lock().plan(job)
+        self.job_table.lock().plan(job)
     }
 
     pub(crate) fn status(&self) -> Status {
-        self.desk.lock().status()
+        self.job_table.lock().status()
     }
 
     /// Listens to one of the party's workers until it hangs up.
     pub(crate) async fn serve_worker(&self, mut channel: Channel) {
-        let Ok(News::Hello(hello)) = channel.receiver.recv().await else { return };
-        let (worker, session) = (hello.id, self.desk.lock().welcome(hello, channel.sender));
-        while let Ok(news) = channel.receiver.recv().await {
-            self.desk.lock().hear(worker, session, news);
+        let Ok(WorkerEvent::Hello(hello)) = channel.receiver.recv().await else { return };
+        let (worker, session) = (hello.id, self.job_table.lock().welcome(hello, channel.sender));
+        while let Ok(event) = channel.receiver.recv().await {
+            self.job_table.lock().on_event(worker, session, event);
         }
-        self.desk.lock().part(worker, session);
+        self.job_table.lock().part(worker, session);
     }
 
-    /// Takes the scheduler's orders, watches the workers, and tidies up, for ever.
+    /// Takes the scheduler's commands, watches the workers, and tidies up, for ever.
     pub(crate) async fn attend(&self, endpoint: &Endpoint) {
-        let take_orders = async {
-            let mut tether = Tether::new(endpoint, SCHEDULING_PARTY, Service::Schedule);
+        let take_commands = async {
+            let mut reconnecting = ReconnectingClient::new(endpoint, SCHEDULING_PARTY, Service::Schedule);
             loop {
-                match tether.next_patiently::<Vec<Order>>().await {
-                    Heard::Connected(scheduler) => self.desk.lock().introduce(scheduler),
-                    Heard::Message(orders) => self.desk.lock().obey(orders),
+                match reconnecting.next_patiently::<Vec<SchedulerCommand>>().await {
+                    ConnectionEvent::Connected(scheduler) => self.job_table.lock().introduce(scheduler),
+                    ConnectionEvent::Message(commands) => self.job_table.lock().apply(commands),
                 }
             }
         };
         let watch = async {
             loop {
                 tokio::time::sleep(worker::HEARTBEAT / 2).await;
-                self.desk.lock().tick();
+                self.job_table.lock().tick();
             }
         };
-        tokio::join!(take_orders, watch, self.sweep_scratch());
+        tokio::join!(take_commands, watch, self.sweep_scratch());
     }
 
     /// Deletes what the jobs of crashed coordinators left behind.
@@ -193,7 +193,7 @@ impl Jobs {
         let mut unclaimed = Vec::new();
         loop {
             let found = self.scratch.jobs().await.unwrap_or_default();
-            let open = self.desk.lock().job_names();
+            let open = self.job_table.lock().job_names();
             let (old, new): (Vec<_>, _) =
                 found.into_iter().filter(|job| !open.contains(job)).partition(|job| unclaimed.contains(job));
             for job in old {

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 const LEAST: Duration = Duration::from_millis(140);
-const MOST: Duration = Duration::from_secs(2);
+const MAX: Duration = Duration::from_secs(2);
 const GROWTH: f64 = 1.5;
 const HALF_LIFE: Duration = Duration::from_secs(3);
 
@@ -17,7 +17,7 @@ pub struct Suspicion {
 }
 
 impl Suspicion {
-    pub fn patience(&self, now: Instant) -> Duration {
+    pub fn timeout(&self, now: Instant) -> Duration {
         let left = |(when, extra): (Instant, Duration)| {
             extra.mul_f64(0.5_f64.powf((now - when).div_duration_f64(HALF_LIFE)))
         };
@@ -26,7 +26,7 @@ impl Suspicion {
 
     /// A suspected worker has spoken again.
     pub fn was_false(&mut self, now: Instant) {
-        self.raised = Some((now, self.patience(now).mul_f64(GROWTH).min(MOST) - LEAST));
+        self.raised = Some((now, self.timeout(now).mul_f64(GROWTH).min(MAX) - LEAST));
     }
 }
 
@@ -38,7 +38,7 @@ mod tests {
     fn false_alarms_lengthen_the_wait_for_a_while() {
         let (mut suspicion, now) = (Suspicion::default(), Instant::now());
         (0..20).for_each(|_| suspicion.was_false(now));
-        assert_eq!(suspicion.patience(now), MOST);
-        assert!(suspicion.patience(now + 10 * HALF_LIFE) < LEAST.mul_f64(1.1));
+        assert_eq!(suspicion.timeout(now), MAX);
+        assert!(suspicion.timeout(now + 10 * HALF_LIFE) < LEAST.mul_f64(1.1));
     }
 }

@@ -10,19 +10,19 @@ use trefoil_store::{Batch, Digest};
 use trefoil_wire::PARTIES;
 
 use super::hospital::sizes_of;
-use super::intake::{Stage, Wish};
+use super::intake::{PendingChange, Stage};
 use super::parties::Request;
 use super::{Ledger, blocking};
 use crate::jobs::{Class, Delivery, JobSpec, Outcome, Sink};
 
 /// The proposer's word to check a batch.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct CheckOrder {
-    pub(super) wish: Digest,
+pub(crate) struct CheckCommand {
+    pub(super) pending: Digest,
     pub(super) nonce: u64,
 }
 
-impl CheckOrder {
+impl CheckCommand {
     fn label(&self) -> Digest {
         Digest::of("trefoil batch check", self)
     }
@@ -56,7 +56,7 @@ fn open(shares: &[BitShares; PARTIES]) -> Result<bool, Failure> {
 impl Ledger {
     pub(super) async fn poll_check(
         self: &Arc<Self>,
-        order: CheckOrder,
+        order: CheckCommand,
         round: u64,
     ) -> Result<Option<BitShares>, Failure> {
         let Some(batch) = self.batch_to_check(&order).await? else { return Ok(None) };
@@ -65,7 +65,7 @@ impl Ledger {
 
     pub(super) async fn poll_verdict(
         self: &Arc<Self>,
-        order: CheckOrder,
+        order: CheckCommand,
         round: u64,
     ) -> Result<Option<()>, Failure> {
         let Some(batch) = self.batch_to_check(&order).await? else { return Ok(None) };
@@ -73,22 +73,29 @@ impl Ledger {
     }
 
     /// After a restart the batch is unknown here, until its hospital asks again.
-    async fn batch_to_check(&self, order: &CheckOrder) -> Result<Option<Arc<Batch>>, Failure> {
-        match self.intake.await_arrival(&order.wish).await.and_then(|()| self.intake.look_up(&order.wish)) {
+    async fn batch_to_check(&self, order: &CheckCommand) -> Result<Option<Arc<Batch>>, Failure> {
+        match self
+            .intake
+            .await_arrival(&order.pending)
+            .await
+            .and_then(|()| self.intake.look_up(&order.pending))
+        {
             None => Ok(None),
-            Some((Wish::Add(batch), _)) => Ok(Some(batch)),
-            Some((Wish::Withdraw(_), _)) => Err(Failure::Refused("a withdrawal has no check".into())),
+            Some((PendingChange::Add(batch), _)) => Ok(Some(batch)),
+            Some((PendingChange::Withdraw(_), _)) => {
+                Err(Failure::Refused("a withdrawal has no check".into()))
+            }
         }
     }
 
-    async fn check(self: Arc<Self>, order: CheckOrder, batch: Arc<Batch>) -> Result<BitShares, Failure> {
+    async fn check(self: Arc<Self>, order: CheckCommand, batch: Arc<Batch>) -> Result<BitShares, Failure> {
         let (schema, hospital) = (self.parts.schema.clone(), batch.name.hospital);
         let sizes = sizes_of(&schema, &batch)?;
         let graph = blocking(move || trefoil_ingest::check_graph(&schema, hospital, &sizes)).await?;
         let datasets = batch.datasets.clone();
         let job = JobSpec {
             label: order.label(),
-            account: order.wish,
+            account: order.pending,
             graph,
             datasets,
             sink: Sink::Return,
@@ -98,17 +105,22 @@ impl Ledger {
         BitShares::of(&outcome).ok_or_else(|| Failure::Unavailable("a batch's check gave no bit".into()))
     }
 
-    async fn judge(self: Arc<Self>, order: CheckOrder, round: u64, batch: Arc<Batch>) -> Result<(), Failure> {
-        if self.intake.look_up(&order.wish).is_some_and(|(_, stage)| stage == Stage::Passed) {
+    async fn judge(
+        self: Arc<Self>,
+        order: CheckCommand,
+        round: u64,
+        batch: Arc<Batch>,
+    ) -> Result<(), Failure> {
+        if self.intake.look_up(&order.pending).is_some_and(|(_, stage)| stage == Stage::Passed) {
             return Ok(());
         }
         if open(&self.poll_all(&Request::Check { order, round }).await?)? {
-            return Ok(self.intake.pass(&Wish::Add(batch)).await?);
+            return Ok(self.intake.pass(&PendingChange::Add(batch)).await?);
         }
         tracing::warn!(batch = %batch.name, "a batch has failed its check");
         let failure =
             Failure::Refused(format!("{} breaks the schema's rules, or is wrongly encoded", batch.name));
-        self.intake.fail(&order.wish, failure.clone());
+        self.intake.fail(&order.pending, failure.clone());
         self.discard(batch.folder()).await?;
         Err(failure)
     }

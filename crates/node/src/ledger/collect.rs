@@ -11,7 +11,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Commitment, Dataset, Folder, StoreError};
 
 use super::Ledger;
-use super::intake::Wish;
+use super::intake::PendingChange;
 
 /// How often to look for leftovers when no snapshot has been replaced.
 const SWEEP_PERIOD: Duration = Duration::from_secs(30);
@@ -63,7 +63,7 @@ impl Collector {
                 "nothing is deleted while the newest timeline is incomplete".into(),
             ));
         }
-        let is_settled = |wish: &Wish| wish.is_settled_in(&ledger.log.history());
+        let is_settled = |pending: &PendingChange| pending.is_settled_in(&ledger.log.history());
         if let Err(error) = ledger.intake.forget(is_settled, RESUME_GRACE).await {
             // If the disk is full, what follows is the cure.
             tracing::warn!(%error, "cannot forget old uploads");

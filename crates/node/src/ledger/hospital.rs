@@ -12,13 +12,13 @@ use trefoil_store::upload::{
 };
 use trefoil_store::{Batch, BatchName, ChunkSize, Digest, Fate, History, Object, ObjectId, StoreError};
 
-use super::intake::{Stage, Wish};
+use super::intake::{PendingChange, Stage};
 use super::{Ledger, POLL, blocking};
 
 const RECEIPTS_PER_PAGE: usize = 1000;
 
 /// One connection from a hospital, whose number comes from its certificate.
-pub(super) struct Visit {
+pub(super) struct UploadSession {
     ledger: Arc<Ledger>,
     hospital: u32,
     connection: u64,
@@ -27,18 +27,18 @@ pub(super) struct Visit {
 
 /// The objects that this party has asked the hospital for.
 struct Transfer {
-    wish: Digest,
+    pending: Digest,
     wanted: HashSet<ObjectId>,
     begun: HashMap<ObjectId, Vec<u8>>,
 }
 
-impl Drop for Visit {
+impl Drop for UploadSession {
     fn drop(&mut self) {
         self.ledger.intake.announce(self.connection, false);
     }
 }
 
-impl Visit {
+impl UploadSession {
     pub(super) fn new(ledger: Arc<Ledger>, hospital: u32) -> Self {
         static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
         Self {
@@ -70,21 +70,22 @@ impl Visit {
         check_name(&batch.name.name)?;
         sizes_of(&ledger.parts.schema, &batch)?;
         ledger.await_caught_up().await?;
-        let wish = Wish::Add(batch.clone());
-        let is_settled = wish.is_settled_in(&ledger.log.history());
+        let pending = PendingChange::Add(batch.clone());
+        let is_settled = pending.is_settled_in(&ledger.log.history());
         let is_arriving =
-            !is_settled && ledger.intake.enter(wish.clone(), Stage::Arriving)? == Stage::Arriving;
+            !is_settled && ledger.intake.enter(pending.clone(), Stage::Arriving)? == Stage::Arriving;
         ledger.intake.announce(self.connection, false);
         if is_arriving {
             let missing = self.lacking(&batch).await?;
             let wanted = missing.iter().copied().collect();
-            *self.transfer.lock() = Some(Transfer { wish: wish.digest(), wanted, begun: HashMap::new() });
+            *self.transfer.lock() =
+                Some(Transfer { pending: pending.digest(), wanted, begun: HashMap::new() });
             if !missing.is_empty() {
                 return Ok(Reply::Missing(missing));
             }
-            ledger.intake.advance(&wish.digest(), |stage| *stage == Stage::Arriving, Stage::Arrived);
+            ledger.intake.advance(&pending.digest(), |stage| *stage == Stage::Arriving, Stage::Arrived);
         }
-        self.await_outcome(&wish).await
+        self.await_outcome(&pending).await
     }
 
     /// The objects of a batch that this party should hold and does not.
@@ -105,12 +106,12 @@ impl Visit {
 
     async fn put(&self, part: Part) -> Result<(), Failure> {
         let id = part.object;
-        let Some((wish, bytes)) = self.assemble(part)? else { return Ok(()) };
+        let Some((pending, bytes)) = self.assemble(part)? else { return Ok(()) };
         let object = blocking(move || Object::verify(id.commitment, id.size, bytes)).await?;
         let object = object.ok_or_else(|| Failure::Refused(format!("{id} does not match its commitment")))?;
         if let Err(error) = self.ledger.parts.shares.put(id.folder, &object).await {
             tracing::warn!(%error, "cannot store an upload");
-            if self.ledger.intake.drop_if_arriving(&wish) {
+            if self.ledger.intake.drop_if_arriving(&pending) {
                 self.ledger.discard(id.folder).await?;
             }
             return Err(error.into());
@@ -124,7 +125,7 @@ impl Visit {
         let mut transfer = self.transfer.lock();
         let transfer =
             transfer.as_mut().filter(|it| it.wanted.contains(&part.object)).ok_or_else(unexpected)?;
-        self.ledger.intake.touch(&transfer.wish).ok_or_else(unexpected)?;
+        self.ledger.intake.touch(&transfer.pending).ok_or_else(unexpected)?;
         let mut bytes = transfer.begun.remove(&part.object).unwrap_or_default();
         let fits =
             part.offset == bytes.len() && bytes.len() + part.bytes.len() <= part.object.size.object_bytes();
@@ -134,7 +135,7 @@ impl Visit {
         bytes.extend_from_slice(&part.bytes);
         if part.last {
             transfer.wanted.remove(&part.object);
-            return Ok(Some((transfer.wish, bytes.into())));
+            return Ok(Some((transfer.pending, bytes.into())));
         }
         transfer.begun.insert(part.object, bytes);
         Ok(None)
@@ -147,20 +148,20 @@ impl Visit {
         if ledger.log.history().batch(&name).is_none() {
             return Err(Failure::Refused(format!("there is no {name}")));
         }
-        let wish = Wish::Withdraw(name);
-        if !wish.is_settled_in(&ledger.log.history()) {
-            ledger.intake.enter(wish.clone(), Stage::Passed)?;
+        let pending = PendingChange::Withdraw(name);
+        if !pending.is_settled_in(&ledger.log.history()) {
+            ledger.intake.enter(pending.clone(), Stage::Passed)?;
         }
-        self.await_outcome(&wish).await
+        self.await_outcome(&pending).await
     }
 
-    /// Waits a moment for a wish to be settled or to fail.
-    async fn await_outcome(&self, wish: &Wish) -> Result<Reply, Failure> {
-        let (mut history, digest) = (self.ledger.log.subscribe(), wish.digest());
-        let settled = async { history.wait_for(|history| wish.is_settled_in(history)).await.map(drop) };
+    /// Waits a moment for a pending change to be settled or to fail.
+    async fn await_outcome(&self, pending: &PendingChange) -> Result<Reply, Failure> {
+        let (mut history, digest) = (self.ledger.log.subscribe(), pending.digest());
+        let settled = async { history.wait_for(|history| pending.is_settled_in(history)).await.map(drop) };
         tokio::select! {
             biased;
-            _ = settled => self.receipt(wish.name()).await,
+            _ = settled => self.receipt(pending.name()).await,
             failure = self.ledger.intake.await_failure(&digest) => Err(failure),
             () = tokio::time::sleep(POLL) => match self.ledger.parts.jobs.status().ready {
                 true => Ok(Reply::Noted),
@@ -210,8 +211,12 @@ impl Visit {
 pub(crate) fn sizes_of(schema: &Schema, batch: &Batch) -> Result<Sizes, Failure> {
     let sizes = trefoil_ingest::batch_sizes(schema, &batch.table_rows);
     let sizes = sizes.map_err(|error| Failure::Refused(error.to_string()))?;
-    let expected = schema.families.iter().zip(&sizes.families).map(|(family, extent)| {
-        (batch.folder(), ChunkSize { planes: family.layout.batch_planes, rows: extent.len }, extent.chunks)
+    let expected = schema.table_groups.iter().zip(&sizes.table_groups).map(|(table_group, extent)| {
+        (
+            batch.folder(),
+            ChunkSize { planes: table_group.layout.batch_planes, rows: extent.len },
+            extent.chunks,
+        )
     });
     if !batch.datasets.iter().map(|dataset| (dataset.folder, dataset.size, dataset.chunks.len())).eq(expected)
     {

@@ -17,18 +17,18 @@ use trefoil_store::{Batch, BatchName, Dataset, Digest, Folder, History, StoreErr
 use super::POLL;
 
 const PREFIX: &str = "passed/";
-const WISHES_PER_HOSPITAL: usize = 64;
+const PENDING_CHANGES_PER_HOSPITAL: usize = 64;
 /// How long a try that came to nothing stands. It outlasts the patience of the client that waited.
 const FAILURE_STANDS: Duration = Duration::from_secs(20);
 
 /// What a hospital wants.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) enum Wish {
+pub(super) enum PendingChange {
     Add(Arc<Batch>),
     Withdraw(BatchName),
 }
 
-impl Wish {
+impl PendingChange {
     /// Covers all the commitments of a batch. Parties that agree on it hold matching copies.
     pub(super) fn digest(&self) -> Digest {
         Digest::of("trefoil wish", self)
@@ -56,7 +56,7 @@ impl Wish {
     }
 }
 
-/// How far a wish has come at this party.
+/// How far a pending change has come at this party.
 #[derive(Clone, PartialEq)]
 pub(super) enum Stage {
     /// Some of its objects are still to come.
@@ -72,7 +72,7 @@ pub(super) enum Stage {
 }
 
 pub(super) struct Waiting {
-    pub(super) wish: Wish,
+    pub(super) pending: PendingChange,
     pub(super) stage: Stage,
     /// When its hospital, or a merge, last showed an interest; or when it failed.
     pub(super) touched: Instant,
@@ -81,8 +81,8 @@ pub(super) struct Waiting {
 }
 
 impl Waiting {
-    fn new(wish: Wish, stage: Stage) -> Self {
-        Self { wish, stage, touched: Instant::now(), since: Instant::now() }
+    fn new(pending: PendingChange, stage: Stage) -> Self {
+        Self { pending, stage, touched: Instant::now(), since: Instant::now() }
     }
 
     /// A withdrawal is the same wish each time it is asked for, so its failure must not last for ever.
@@ -93,7 +93,7 @@ impl Waiting {
 }
 
 #[derive(Default)]
-pub(super) struct Wishes {
+pub(super) struct PendingChanges {
     pub(super) waiting: BTreeMap<Digest, Waiting>,
     /// The connections whose hospitals are preparing a batch, and when they last said so.
     pub(super) announced: BTreeMap<u64, Instant>,
@@ -101,37 +101,41 @@ pub(super) struct Wishes {
 
 pub(super) struct Intake {
     term: Arc<Term>,
-    wishes: watch::Sender<Wishes>,
+    pending_changes: watch::Sender<PendingChanges>,
 }
 
 impl Intake {
     pub(super) async fn open(term: Arc<Term>) -> Result<Self, StoreError> {
         let cells = term.catalog().list(PREFIX).await?;
-        // The key holds the wish's digest, so damage cannot turn one batch into another.
-        let sound =
-            |(key, bytes): &(String, Vec<u8>)| decode(bytes).filter(|it: &Wish| *key == key_of(&it.digest()));
-        let passed = |wish: Wish| (wish.digest(), Waiting::new(wish, Stage::Passed));
-        let wishes =
-            Wishes { waiting: cells.iter().filter_map(sound).map(passed).collect(), ..Wishes::default() };
-        Ok(Self { term, wishes: watch::Sender::new(wishes) })
+        // The key holds the pending change's digest, so damage cannot turn one batch into another.
+        let sound = |(key, bytes): &(String, Vec<u8>)| {
+            decode(bytes).filter(|it: &PendingChange| *key == key_of(&it.digest()))
+        };
+        let passed = |pending: PendingChange| (pending.digest(), Waiting::new(pending, Stage::Passed));
+        let pending_changes = PendingChanges {
+            waiting: cells.iter().filter_map(sound).map(passed).collect(),
+            ..PendingChanges::default()
+        };
+        Ok(Self { term, pending_changes: watch::Sender::new(pending_changes) })
     }
 
     /// Tells of each new wish, stage and departure.
-    pub(super) fn subscribe(&self) -> watch::Receiver<Wishes> {
-        self.wishes.subscribe()
+    pub(super) fn subscribe(&self) -> watch::Receiver<PendingChanges> {
+        self.pending_changes.subscribe()
     }
 
-    /// Takes in a wish at `stage`, unless it is known. Returns the stage that it is at.
-    pub(super) fn enter(&self, wish: Wish, stage: Stage) -> Result<Stage, Failure> {
-        let (digest, hospital) = (wish.digest(), wish.name().hospital);
-        self.wishes.send_if_modified(|wishes| {
-            let theirs = wishes.waiting.values().filter(|other| other.wish.name().hospital == hospital);
-            let is_new = match wishes.waiting.get(&digest) {
+    /// Takes in a pending change at `stage`, unless it is known. Returns the stage that it is at.
+    pub(super) fn enter(&self, pending: PendingChange, stage: Stage) -> Result<Stage, Failure> {
+        let (digest, hospital) = (pending.digest(), pending.name().hospital);
+        self.pending_changes.send_if_modified(|pending_changes| {
+            let theirs =
+                pending_changes.waiting.values().filter(|other| other.pending.name().hospital == hospital);
+            let is_new = match pending_changes.waiting.get(&digest) {
                 Some(known) => known.may_begin_again(),
-                None => theirs.count() < WISHES_PER_HOSPITAL,
+                None => theirs.count() < PENDING_CHANGES_PER_HOSPITAL,
             };
             if is_new {
-                wishes.waiting.insert(digest, Waiting::new(wish, stage));
+                pending_changes.waiting.insert(digest, Waiting::new(pending, stage));
             }
             is_new
         });
@@ -139,14 +143,18 @@ impl Intake {
         self.touch(&digest).map(|(_, stage)| stage).ok_or_else(full)
     }
 
-    pub(super) fn look_up(&self, digest: &Digest) -> Option<(Wish, Stage)> {
-        self.wishes.borrow().waiting.get(digest).map(|waiting| (waiting.wish.clone(), waiting.stage.clone()))
+    pub(super) fn look_up(&self, digest: &Digest) -> Option<(PendingChange, Stage)> {
+        self.pending_changes
+            .borrow()
+            .waiting
+            .get(digest)
+            .map(|waiting| (waiting.pending.clone(), waiting.stage.clone()))
     }
 
-    /// Looks a wish up, and keeps it from being forgotten.
-    pub(super) fn touch(&self, digest: &Digest) -> Option<(Wish, Stage)> {
-        self.wishes.send_if_modified(|wishes| {
-            let waiting = wishes.waiting.get_mut(digest);
+    /// Looks a pending change up, and keeps it from being forgotten.
+    pub(super) fn touch(&self, digest: &Digest) -> Option<(PendingChange, Stage)> {
+        self.pending_changes.send_if_modified(|pending_changes| {
+            let waiting = pending_changes.waiting.get_mut(digest);
             if let Some(waiting) =
                 waiting.filter(|it| !matches!(it.stage, Stage::Failed(Failure::Unavailable(_))))
             {
@@ -157,18 +165,18 @@ impl Intake {
         self.look_up(digest)
     }
 
-    /// Moves a wish to stage `to`, if it is at a stage that `from` accepts.
+    /// Moves a pending change to stage `to`, if it is at a stage that `from` accepts.
     pub(super) fn advance(&self, digest: &Digest, from: impl Fn(&Stage) -> bool, to: Stage) {
-        self.wishes.send_if_modified(|wishes| {
-            let waiting = wishes.waiting.get_mut(digest).filter(|waiting| from(&waiting.stage));
+        self.pending_changes.send_if_modified(|pending_changes| {
+            let waiting = pending_changes.waiting.get_mut(digest).filter(|waiting| from(&waiting.stage));
             waiting.map(|waiting| waiting.stage = to).is_some()
         });
     }
 
     /// Remembers durably that a batch has passed its check, so that a merge survives a restart.
-    pub(super) async fn pass(&self, wish: &Wish) -> Result<(), StoreError> {
-        let digest = wish.digest();
-        self.term.write(&[(&key_of(&digest), Some(&encode(wish)))]).await?;
+    pub(super) async fn pass(&self, pending: &PendingChange) -> Result<(), StoreError> {
+        let digest = pending.digest();
+        self.term.write(&[(&key_of(&digest), Some(&encode(pending)))]).await?;
         self.advance(&digest, |stage| *stage == Stage::Arrived, Stage::Passed);
         Ok(())
     }
@@ -188,9 +196,11 @@ impl Intake {
     /// Both copies of some object in `folder` are gone. If that is a waiting batch, its hospital is asked
     /// for the object again, and meanwhile no merge waits for it.
     pub(super) fn await_again(&self, folder: Folder) {
-        self.wishes.send_modify(|wishes| {
-            for waiting in wishes.waiting.values_mut().filter(|it| !matches!(it.stage, Stage::Failed(_))) {
-                if matches!(&waiting.wish, Wish::Add(batch) if batch.folder() == folder) {
+        self.pending_changes.send_modify(|pending_changes| {
+            for waiting in
+                pending_changes.waiting.values_mut().filter(|it| !matches!(it.stage, Stage::Failed(_)))
+            {
+                if matches!(&waiting.pending, PendingChange::Add(batch) if batch.folder() == folder) {
                     waiting.stage = Stage::Arriving;
                 }
             }
@@ -199,71 +209,82 @@ impl Intake {
 
     /// Drops a batch that has not arrived in full, and returns whether it did.
     pub(super) fn drop_if_arriving(&self, digest: &Digest) -> bool {
-        self.wishes.send_if_modified(|wishes| {
-            let is_arriving = wishes.waiting.get(digest).is_some_and(|it| it.stage == Stage::Arriving);
-            is_arriving && wishes.waiting.remove(digest).is_some()
+        self.pending_changes.send_if_modified(|pending_changes| {
+            let is_arriving =
+                pending_changes.waiting.get(digest).is_some_and(|it| it.stage == Stage::Arriving);
+            is_arriving && pending_changes.waiting.remove(digest).is_some()
         })
     }
 
-    /// Waits a moment for all of a wish's objects to be here.
+    /// Waits a moment for all of a pending change's objects to be here.
     pub(super) async fn await_arrival(&self, digest: &Digest) -> Option<()> {
-        let arrived =
-            |wishes: &Wishes| wishes.waiting.get(digest).is_some_and(|it| it.stage != Stage::Arriving);
+        let arrived = |pending_changes: &PendingChanges| {
+            pending_changes.waiting.get(digest).is_some_and(|it| it.stage != Stage::Arriving)
+        };
         timeout(POLL, self.subscribe().wait_for(arrived)).await.ok().map(drop)
     }
 
-    /// Waits for a wish to fail, which it may never do.
+    /// Waits for a pending change to fail, which it may never do.
     pub(super) async fn await_failure(&self, digest: &Digest) -> Failure {
-        let mut wishes = self.subscribe();
+        let mut pending_changes = self.subscribe();
         loop {
             if let Some(Stage::Failed(failure)) =
-                wishes.borrow_and_update().waiting.get(digest).map(|it| &it.stage)
+                pending_changes.borrow_and_update().waiting.get(digest).map(|it| &it.stage)
             {
                 return failure.clone();
             }
-            wishes.changed().await.expect("the intake outlives this call");
+            pending_changes.changed().await.expect("the intake outlives this call");
         }
     }
 
     /// Notes that the hospital on a connection is preparing a batch, or is no longer.
     pub(super) fn announce(&self, connection: u64, preparing: bool) {
-        self.wishes.send_if_modified(|wishes| match preparing {
-            true => wishes.announced.insert(connection, Instant::now()).is_none(),
-            false => wishes.announced.remove(&connection).is_some(),
+        self.pending_changes.send_if_modified(|pending_changes| match preparing {
+            true => pending_changes.announced.insert(connection, Instant::now()).is_none(),
+            false => pending_changes.announced.remove(&connection).is_some(),
         });
     }
 
-    /// The wishes that wait for nothing but the parties, and how long each has been known.
-    pub(super) fn arrived(&self) -> Vec<(Wish, Duration)> {
-        let wishes = self.wishes.borrow();
-        let arrived =
-            wishes.waiting.values().filter(|it| !matches!(it.stage, Stage::Arriving | Stage::Failed(_)));
-        arrived.map(|waiting| (waiting.wish.clone(), waiting.since.elapsed())).collect()
+    /// The pending changes that wait for nothing but the parties, and how long each has been known.
+    pub(super) fn arrived(&self) -> Vec<(PendingChange, Duration)> {
+        let pending_changes = self.pending_changes.borrow();
+        let arrived = pending_changes
+            .waiting
+            .values()
+            .filter(|it| !matches!(it.stage, Stage::Arriving | Stage::Failed(_)));
+        arrived.map(|waiting| (waiting.pending.clone(), waiting.since.elapsed())).collect()
     }
 
     /// The raw shares of the batches that may yet be merged.
     pub(super) fn datasets(&self) -> Vec<Dataset> {
-        let wishes = self.wishes.borrow();
-        let datasets = wishes.waiting.values().filter_map(|waiting| match (&waiting.wish, &waiting.stage) {
-            (Wish::Withdraw(_), _) | (_, Stage::Failed(Failure::Refused(_))) => None,
-            (Wish::Add(batch), _) => Some(batch.datasets.clone()),
-        });
+        let pending_changes = self.pending_changes.borrow();
+        let datasets =
+            pending_changes.waiting.values().filter_map(|waiting| match (&waiting.pending, &waiting.stage) {
+                (PendingChange::Withdraw(_), _) | (_, Stage::Failed(Failure::Refused(_))) => None,
+                (PendingChange::Add(batch), _) => Some(batch.datasets.clone()),
+            });
         datasets.flatten().collect()
     }
 
-    /// Drops the wishes that are settled, or in which nobody has shown an interest for `grace`.
+    /// Drops the pending changes that are settled, or in which nobody has shown an interest for `grace`.
     pub(super) async fn forget(
         &self,
-        is_settled: impl Fn(&Wish) -> bool,
+        is_settled: impl Fn(&PendingChange) -> bool,
         grace: Duration,
     ) -> Result<(), StoreError> {
-        let all: Vec<_> =
-            self.wishes.borrow().waiting.values().map(|it| (it.wish.clone(), it.touched)).collect();
-        for (wish, touched) in all {
-            if is_settled(&wish) || touched.elapsed() > grace {
-                let digest = wish.digest();
+        let all: Vec<_> = self
+            .pending_changes
+            .borrow()
+            .waiting
+            .values()
+            .map(|it| (it.pending.clone(), it.touched))
+            .collect();
+        for (pending, touched) in all {
+            if is_settled(&pending) || touched.elapsed() > grace {
+                let digest = pending.digest();
                 self.term.write(&[(&key_of(&digest), None)]).await?;
-                self.wishes.send_if_modified(|wishes| wishes.waiting.remove(&digest).is_some());
+                self.pending_changes
+                    .send_if_modified(|pending_changes| pending_changes.waiting.remove(&digest).is_some());
             }
         }
         Ok(())

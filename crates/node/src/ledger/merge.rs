@@ -11,21 +11,21 @@ use trefoil_store::{
 };
 use trefoil_wire::{Party, Signature};
 
-use super::intake::{Stage, Wish};
+use super::intake::{PendingChange, Stage};
 use super::pins::no_rows;
 use super::{Ledger, Pinned, blocking};
 use crate::jobs::{Class, Delivery, JobSpec, Outcome, Sink};
 
-/// The proposer's word to make a snapshot. It names the wishes, but cannot make any up.
+/// The proposer's word to make a snapshot. It names the pending changes, but cannot make any up.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct MergeOrder {
+pub(crate) struct MergeCommand {
     pub(crate) parent: Position,
-    pub(crate) wishes: Vec<Digest>,
+    pub(crate) pending_changes: Vec<Digest>,
     pub(super) time_s: u64,
     pub(super) nonce: u64,
 }
 
-impl MergeOrder {
+impl MergeCommand {
     fn label(&self) -> Digest {
         Digest::of("trefoil merge", self)
     }
@@ -47,8 +47,8 @@ pub(crate) type AllCommitments = Vec<Vec<[Commitment; 3]>>;
 pub(super) struct Draft {
     /// The new timelines have no chunks yet.
     snapshot: Snapshot,
-    /// The families that have a new timeline.
-    families: Vec<usize>,
+    /// The table groups that have a new timeline.
+    table_groups: Vec<usize>,
     own: OwnCommitments,
 }
 
@@ -63,8 +63,8 @@ impl Draft {
             return None;
         }
         let mut snapshot = self.snapshot.clone();
-        for (&family, chunks) in self.families.iter().zip(commitments) {
-            snapshot.timelines[family].chunks = chunks;
+        for (&table_group, chunks) in self.table_groups.iter().zip(commitments) {
+            snapshot.timelines[table_group].chunks = chunks;
         }
         Some(snapshot)
     }
@@ -81,15 +81,15 @@ struct Sources {
 impl Ledger {
     pub(super) async fn poll_merge(
         self: &Arc<Self>,
-        order: MergeOrder,
+        order: MergeCommand,
         round: u64,
     ) -> Result<Option<OwnCommitments>, Failure> {
-        order.wishes.iter().for_each(|wish| drop(self.intake.touch(wish)));
+        order.pending_changes.iter().for_each(|pending| drop(self.intake.touch(pending)));
         let draft = self.merges.poll(order.label(), round, self.clone().merge(order)).await?;
         Ok(draft.map(|draft| draft.own.clone()))
     }
 
-    async fn merge(self: Arc<Self>, order: MergeOrder) -> Result<Arc<Draft>, Failure> {
+    async fn merge(self: Arc<Self>, order: MergeCommand) -> Result<Arc<Draft>, Failure> {
         // A party that is being rebuilt would not sign, however well the merge went.
         while self.await_restored().await.is_err() {}
         let parent = self.pin(order.parent.number).await?;
@@ -100,11 +100,12 @@ impl Ledger {
         }
         let Sources { old, batches, datasets } = self.sources(&parent, &change)?;
         let schema = self.parts.schema.clone();
-        let mut timelines = datasets[..schema.families.len()].to_vec();
+        let mut timelines = datasets[..schema.table_groups.len()].to_vec();
         let merge = blocking(move || trefoil_ingest::merge_graph(&schema, &old, &batches)).await?;
-        for (&family, planes) in merge.families.iter().zip(&merge.graph.outputs) {
-            let size = ChunkSize { planes: planes.indices.len(), rows: merge.sizes.families[family].len };
-            timelines[family] = Dataset { folder: order.folder(), size, chunks: Vec::new() };
+        for (&table_group, planes) in merge.table_groups.iter().zip(&merge.graph.outputs) {
+            let size =
+                ChunkSize { planes: planes.indices.len(), rows: merge.sizes.table_groups[table_group].len };
+            timelines[table_group] = Dataset { folder: order.folder(), size, chunks: Vec::new() };
         }
         let (graph, sink) = (merge.graph, Sink::Store(order.folder()));
         let job = JobSpec {
@@ -115,35 +116,36 @@ impl Ledger {
             sink,
             class: Class::Background,
         };
-        let own = if merge.families.is_empty() {
+        let own = if merge.table_groups.is_empty() {
             Vec::new()
         } else {
             commitments_in(self.parts.jobs.run(job).await?)
         };
         let table_rows = merge.sizes.table_rows;
         let snapshot = Snapshot { parent: order.parent, time_s: order.time_s, change, table_rows, timelines };
-        Ok(Arc::new(Draft { snapshot, families: merge.families, own }))
+        Ok(Arc::new(Draft { snapshot, table_groups: merge.table_groups, own }))
     }
 
     /// What an order asks for, if hospitals have asked this party for the same and it is still to do.
-    fn change_for(&self, order: &MergeOrder, parent: &Pinned) -> Result<Change, Failure> {
+    fn change_for(&self, order: &MergeCommand, parent: &Pinned) -> Result<Change, Failure> {
         let stale = |why: &str| Err(Failure::Unavailable(format!("a merge was proposed {why}")));
         let (mut change, mut names) = (Change::default(), BTreeSet::new());
-        let wishes: Vec<_> = order.wishes.iter().map(|digest| self.intake.look_up(digest)).collect();
+        let pending_changes: Vec<_> =
+            order.pending_changes.iter().map(|digest| self.intake.look_up(digest)).collect();
         let history = self.log.history();
         if history.head() != order.parent {
             return stale("on another snapshot than the newest");
         }
-        for wish in wishes {
-            let Some((wish, Stage::Passed | Stage::Admitted(_))) = wish else {
+        for pending in pending_changes {
+            let Some((pending, Stage::Passed | Stage::Admitted(_))) = pending else {
                 return stale("with a batch or a withdrawal that has not passed here");
             };
-            if wish.is_settled_in(&history) || !names.insert(wish.name().clone()) {
+            if pending.is_settled_in(&history) || !names.insert(pending.name().clone()) {
                 return stale("that would use a batch's name twice");
             }
-            match wish {
-                Wish::Add(batch) => change.added.push(Batch::clone(&batch)),
-                Wish::Withdraw(name) => change.withdrawn.push(name),
+            match pending {
+                PendingChange::Add(batch) => change.added.push(Batch::clone(&batch)),
+                PendingChange::Withdraw(name) => change.withdrawn.push(name),
             }
         }
         if names.is_empty() && !self.is_outdated(parent) { stale("that changes nothing") } else { Ok(change) }
@@ -157,7 +159,7 @@ impl Ledger {
             (parent.sizes.clone(), parent.timelines.clone(), Vec::new())
         } else {
             let kept = history.live_batches().filter(|batch| !change.withdrawn.contains(&batch.name));
-            (Sizes::empty(schema), vec![no_rows(); schema.families.len()], kept.collect())
+            (Sizes::empty(schema), vec![no_rows(); schema.table_groups.len()], kept.collect())
         };
         batches.extend(&change.added);
         if let Some(Batch { name, .. }) = batches.iter().find(|batch| !is_encoded_for(schema, batch)) {
@@ -171,7 +173,7 @@ impl Ledger {
     /// The snapshot of a merge that has ended here, once this party holds all of it durably.
     pub(super) async fn vouch_for(
         self: &Arc<Self>,
-        order: &MergeOrder,
+        order: &MergeCommand,
         commitments: AllCommitments,
     ) -> Result<Snapshot, Failure> {
         let unavailable = |why: &str| Failure::Unavailable(why.into());
@@ -191,7 +193,7 @@ impl Ledger {
 
     pub(super) async fn sign(
         self: &Arc<Self>,
-        order: &MergeOrder,
+        order: &MergeCommand,
         commitments: AllCommitments,
     ) -> Result<Signature, Failure> {
         Ok(self.log.sign(&self.vouch_for(order, commitments).await?).await?)
@@ -199,7 +201,7 @@ impl Ledger {
 
     /// Whether a merge has ended here, and some of what it stored is gone. Nothing can fetch that again, since no
     /// signed snapshot lists it.
-    pub(super) async fn has_lost_draft(&self, order: &MergeOrder) -> Result<bool, Failure> {
+    pub(super) async fn has_lost_draft(&self, order: &MergeCommand) -> Result<bool, Failure> {
         let Some(draft) = self.merges.result(&order.label()) else { return Ok(false) };
         let present = self.parts.shares.list(order.folder()).await?;
         Ok(draft.own.iter().flatten().flatten().any(|commitment| !present.contains(commitment)))
@@ -207,7 +209,7 @@ impl Ledger {
 
     /// Frees the disk of a merge that has failed. What may have been signed stays until its number
     /// is taken, since a signature cannot be called back.
-    pub(super) async fn abandon(&self, order: &MergeOrder) -> Result<(), Failure> {
+    pub(super) async fn abandon(&self, order: &MergeCommand) -> Result<(), Failure> {
         self.parts.jobs.end_merges(|folder| folder == order.folder());
         // Held throughout, so that nothing is signed while it is being deleted.
         let signed = self.signed_folders.lock().await;
@@ -219,9 +221,9 @@ impl Ledger {
 }
 
 fn is_encoded_for(schema: &Schema, batch: &Batch) -> bool {
-    let mut datasets = batch.datasets.iter().zip(&schema.families);
-    datasets.all(|(dataset, family)| {
-        dataset.chunks.is_empty() || dataset.size.planes == family.layout.batch_planes
+    let mut datasets = batch.datasets.iter().zip(&schema.table_groups);
+    datasets.all(|(dataset, table_group)| {
+        dataset.chunks.is_empty() || dataset.size.planes == table_group.layout.batch_planes
     })
 }
 
@@ -243,7 +245,7 @@ mod tests {
         for party in 0..3 {
             let snapshot = Snapshot { timelines: vec![no_rows()], ..Snapshot::default() };
             let own = vec![vec![shares_of(party).map(|share| chunk[share])]];
-            let draft = Draft { snapshot, families: vec![0], own };
+            let draft = Draft { snapshot, table_groups: vec![0], own };
             assert_eq!(draft.complete(party, vec![vec![chunk]]).unwrap().timelines[0].chunks, [chunk]);
             for share in shares_of(party) {
                 let mut other = chunk;

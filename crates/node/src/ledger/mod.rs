@@ -8,19 +8,19 @@
 //! 4. `sync` brings the complete entry to the other parties, and `hospital` gives the receipt.
 //!
 //! One party, in `proposer`, says when each step is taken. It is trusted with nothing else: every
-//! party works each step out from what the hospital itself sent it. Meanwhile `mend` makes good what
-//! the disks lose, and `collect` deletes what has been replaced, unless it is `kept`.
+//! party works each step out from what the hospital itself sent it. Meanwhile `repair` makes good what
+//! the disks lose, and `collect` deletes what has been replaced, unless it is `retained`.
 
 pub(crate) mod check;
 mod collect;
 pub(crate) mod hospital;
 mod intake;
-mod kept;
-mod mend;
 pub(crate) mod merge;
 pub(crate) mod parties;
 mod pins;
 pub(crate) mod proposer;
+mod repair;
+mod retained;
 mod running;
 pub(crate) mod sync;
 #[cfg(test)]
@@ -39,21 +39,21 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Folder, Log, Shares, StoreError};
 use trefoil_wire::{Channel, Endpoint, Party, PrivateKey, Role, rpc};
 
-pub use kept::Hold;
 pub use pins::Pinned;
+pub use retained::Lease;
 
 use crate::jobs::{JobError, Jobs};
 use intake::Intake;
-use kept::Kept;
 use parties::Parties;
 use pins::Pins;
+use retained::Retained;
 use running::Running;
 
 /// How long a question is held open for its answer, before the asker is told to ask again.
 const POLL: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// How long a request waits for this party to catch up after a start.
-const START_PATIENCE: Duration = Duration::from_secs(8);
+const START_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// What a ledger is made from.
 pub struct Parts {
@@ -78,7 +78,7 @@ pub struct Ledger {
     parties: Parties,
     log: Log,
     pins: Pins,
-    kept: Kept,
+    retained: Retained,
     intake: Intake,
     checks: Running<check::BitShares>,
     verdicts: Running<()>,
@@ -89,7 +89,7 @@ pub struct Ledger {
     caught_up: watch::Sender<bool>,
     /// Whether the objects that the log lists have been looked for, and fetched if missing.
     restored: watch::Sender<bool>,
-    mending: mend::Mending,
+    repairing: repair::Repairing,
     /// Bounds the memory of objects on their way to a peer.
     lending: Semaphore,
     damage_found: Notify,
@@ -105,7 +105,7 @@ impl Ledger {
             parties: Parties::new(&parts.endpoint),
             log: Log::open(parts.term.clone(), party, parts.signing_key.clone(), keys).await?,
             pins: Pins::default(),
-            kept: Kept::open(&parts.term).await?,
+            retained: Retained::open(&parts.term).await?,
             intake: Intake::open(parts.term.clone()).await?,
             checks: Running::default(),
             verdicts: Running::default(),
@@ -113,8 +113,8 @@ impl Ledger {
             signed_folders: Mutex::default(),
             caught_up: watch::Sender::new(false),
             restored: watch::Sender::new(false),
-            mending: mend::Mending::default(),
-            lending: Semaphore::new(mend::OBJECTS_AT_ONCE),
+            repairing: repair::Repairing::default(),
+            lending: Semaphore::new(repair::OBJECTS_AT_ONCE),
             damage_found: Notify::new(),
             parts,
         }))
@@ -126,7 +126,7 @@ impl Ledger {
         tokio::select! {
             never = self.keep_level_and_collect() => never,
             never = self.restore_and_scrub() => never,
-            never = self.admit_wishes(), if self.party == PROPOSER => never,
+            never = self.admit_pending_changes(), if self.party == PROPOSER => never,
             never = self.propose_snapshots(), if self.party == PROPOSER => never,
         }
     }
@@ -135,8 +135,8 @@ impl Ledger {
     pub async fn serve(self: Arc<Self>, channel: Channel) {
         match channel.peer.role {
             Role::Hospital(number) if self.parts.endpoint.network().hospitals.contains(&number) => {
-                let visit = Arc::new(hospital::Visit::new(self, number));
-                rpc::serve(channel, |request| visit.clone().answer(request)).await;
+                let session = Arc::new(hospital::UploadSession::new(self, number));
+                rpc::serve(channel, |request| session.clone().answer(request)).await;
             }
             Role::Coordinator => {
                 let asker = channel.peer.party;
@@ -155,8 +155,11 @@ impl Ledger {
     pub(crate) fn backlog(&self) -> (usize, Duration) {
         let arrived = self.intake.arrived();
         let history = self.log.history();
-        let waits: Vec<_> =
-            arrived.iter().filter(|(wish, _)| !wish.is_settled_in(&history)).map(|(_, wait)| *wait).collect();
+        let waits: Vec<_> = arrived
+            .iter()
+            .filter(|(pending, _)| !pending.is_settled_in(&history))
+            .map(|(_, wait)| *wait)
+            .collect();
         (waits.len(), waits.into_iter().max().unwrap_or_default())
     }
 
@@ -175,7 +178,7 @@ impl Ledger {
 }
 
 async fn await_flag(flag: &watch::Sender<bool>, otherwise: &str) -> Result<(), Failure> {
-    let raised = tokio::time::timeout(START_PATIENCE, flag.subscribe().wait_for(|&up| up)).await.is_ok();
+    let raised = tokio::time::timeout(START_TIMEOUT, flag.subscribe().wait_for(|&up| up)).await.is_ok();
     if raised { Ok(()) } else { Err(Failure::Unavailable(otherwise.into())) }
 }
 

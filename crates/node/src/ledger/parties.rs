@@ -13,8 +13,8 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Commitment, Digest, ObjectId, decode, encode};
 use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError, rpc};
 
-use super::check::CheckOrder;
-use super::merge::MergeOrder;
+use super::check::CheckCommand;
+use super::merge::MergeCommand;
 use super::{Ledger, POLL, RETRY_PAUSE};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -30,21 +30,21 @@ pub(crate) enum Request {
     /// Part of an object that both parties hold.
     Fetch { object: ObjectId, offset: usize },
     /// Run the check of a batch, and give the shares of its bit.
-    Check { order: CheckOrder, round: u64 },
+    Check { order: CheckCommand, round: u64 },
     /// From the proposer: has the hospital's wish with this digest arrived in full?
-    Holds(Digest),
+    Leases(Digest),
     /// From the proposer: open the bit of a check, and remember it.
-    Judge { order: CheckOrder, round: u64 },
+    Judge { order: CheckCommand, round: u64 },
     /// From the proposer: merge, and give the commitments.
-    Merge { order: MergeOrder, round: u64 },
+    Merge { order: MergeCommand, round: u64 },
     /// From the proposer: sign the snapshot of that merge, with these commitments.
-    Sign { order: MergeOrder, commitments: Vec<Vec<[Commitment; 3]>> },
-    /// From the proposer: which of these wishes have not passed here?
+    Sign { order: MergeCommand, commitments: Vec<Vec<[Commitment; 3]>> },
+    /// From the proposer: which of these pending changes have not passed here?
     NotPassed(Vec<Digest>),
     /// From the proposer: has what that merge made been lost here?
-    HasLost(MergeOrder),
+    HasLost(MergeCommand),
     /// From the proposer: that merge will never be signed.
-    Abandon(MergeOrder),
+    Abandon(MergeCommand),
     /// From the proposer: there is a new entry to fetch.
     Learn,
 }
@@ -81,11 +81,11 @@ impl Ledger {
                 Request::Fetch { object, offset } => reply(self.lend(asker, object, offset).await),
                 Request::Check { order, round } => reply(self.poll_check(order, round).await),
                 _ if asker != PROPOSER => Err(Failure::Refused("only the proposer may ask for that".into())),
-                Request::Holds(wish) => reply(Ok(self.intake.await_arrival(&wish).await)),
+                Request::Leases(pending) => reply(Ok(self.intake.await_arrival(&pending).await)),
                 Request::Judge { order, round } => reply(self.poll_verdict(order, round).await),
                 Request::Merge { order, round } => reply(self.poll_merge(order, round).await),
                 Request::Sign { order, commitments } => reply(self.sign(&order, commitments).await),
-                Request::NotPassed(wishes) => reply(Ok(self.intake.not_passed(wishes))),
+                Request::NotPassed(pending_changes) => reply(Ok(self.intake.not_passed(pending_changes))),
                 Request::HasLost(order) => reply(self.has_lost_draft(&order).await),
                 Request::Abandon(order) => reply(self.abandon(&order).await),
                 Request::Learn => reply(self.fetch_log(PROPOSER).await.map(drop)),

@@ -18,7 +18,7 @@ pub struct Pinned {
     pub position: Position,
     /// Its public sizes.
     pub sizes: Sizes,
-    /// The timeline of each family.
+    /// The timeline of each table group.
     pub timelines: Vec<Dataset>,
     _pin: Arc<()>,
 }
@@ -80,9 +80,9 @@ impl Ledger {
     ///
     /// The log records only how many planes there are. So a release that moves a plane must change their number.
     pub(crate) fn is_outdated(&self, snapshot: &Pinned) -> bool {
-        snapshot.timelines.iter().enumerate().any(|(family, timeline)| {
+        snapshot.timelines.iter().enumerate().any(|(table_group, timeline)| {
             !timeline.chunks.is_empty()
-                && timeline.size.planes != dataset_planes(&self.parts.schema, &snapshot.sizes, family)
+                && timeline.size.planes != dataset_planes(&self.parts.schema, &snapshot.sizes, table_group)
         })
     }
 
@@ -90,13 +90,13 @@ impl Ledger {
         let schema = &self.parts.schema;
         let (sizes, timelines) = match history.snapshot(position.number) {
             Some(snapshot) => (Sizes::new(schema, snapshot.table_rows.clone()), snapshot.timelines.clone()),
-            None => (Sizes::empty(schema), vec![no_rows(); schema.families.len()]),
+            None => (Sizes::empty(schema), vec![no_rows(); schema.table_groups.len()]),
         };
         Pinned { position, sizes, timelines, _pin: self.pins.pin(position.number) }
     }
 }
 
-/// The timeline of a family that has no rows.
+/// The timeline of a table group that has no rows.
 pub(super) fn no_rows() -> Dataset {
     let folder = Folder::Timelines { snapshot: 0, nonce: 0 };
     Dataset { folder, size: ChunkSize { planes: 0, rows: 0 }, chunks: Vec::new() }

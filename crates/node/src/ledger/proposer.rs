@@ -13,9 +13,9 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, decode, encode};
 use trefoil_wire::{PARTIES, random_bytes};
 
-use super::check::CheckOrder;
-use super::intake::{Stage, Wish, Wishes};
-use super::merge::{AllCommitments, MergeOrder, OwnCommitments};
+use super::check::CheckCommand;
+use super::intake::{PendingChange, PendingChanges, Stage};
+use super::merge::{AllCommitments, MergeCommand, OwnCommitments};
 use super::parties::Request;
 use super::{Ledger, POLL};
 use crate::monitor::metrics::{EVENTS, count};
@@ -34,44 +34,46 @@ const LONGEST_LULL: Duration = Duration::from_secs(10);
 /// An upload whose hospital has been silent for this long is not waited for.
 const SILENCE: Duration = Duration::from_secs(5);
 /// Keeps a log entry well under etcd's limit on a value.
-const WISHES_PER_MERGE: usize = 128;
+const PENDING_CHANGES_PER_MERGE: usize = 128;
 /// How often a check or a merge is tried before its hospitals are told to come back later.
 const TRIES: u32 = 4;
 
 impl Ledger {
     /// Has each wish that arrives checked at all three parties, many at once.
-    pub(super) async fn admit_wishes(self: &Arc<Self>) -> Infallible {
-        let (mut wishes, mut tasks, mut admitting) =
+    pub(super) async fn admit_pending_changes(self: &Arc<Self>) -> Infallible {
+        let (mut pending_changes, mut tasks, mut admitting) =
             (self.intake.subscribe(), JoinSet::new(), HashMap::<Digest, AbortHandle>::new());
         loop {
-            let due: BTreeMap<Digest, Wish> = (wishes.borrow_and_update().waiting.iter())
+            let due: BTreeMap<Digest, PendingChange> = (pending_changes.borrow_and_update().waiting.iter())
                 .filter(|(_, waiting)| matches!(waiting.stage, Stage::Arrived | Stage::Passed))
-                .map(|(digest, waiting)| (*digest, waiting.wish.clone()))
+                .map(|(digest, waiting)| (*digest, waiting.pending.clone()))
                 .collect();
             let over = admitting.extract_if(|digest, task| !due.contains_key(digest) || task.is_finished());
             over.for_each(|(_, task)| task.abort());
-            for (digest, wish) in due {
-                admitting.entry(digest).or_insert_with(|| tasks.spawn(self.clone().admit(wish)));
+            for (digest, pending) in due {
+                admitting.entry(digest).or_insert_with(|| tasks.spawn(self.clone().admit(pending)));
             }
             while tasks.try_join_next().is_some() {}
-            wishes.changed().await.expect("the intake outlives this call");
+            pending_changes.changed().await.expect("the intake outlives this call");
         }
     }
 
-    async fn admit(self: Arc<Self>, wish: Wish) {
-        let order = CheckOrder { wish: wish.digest(), nonce: random_number() };
+    async fn admit(self: Arc<Self>, pending: PendingChange) {
+        let order = CheckCommand { pending: pending.digest(), nonce: random_number() };
         let admitted = self.persevere("a batch's check", || async {
-            self.poll_all::<()>(&Request::Holds(order.wish)).await?;
-            if let Wish::Add(_) = wish {
+            self.poll_all::<()>(&Request::Leases(order.pending)).await?;
+            if let PendingChange::Add(_) = pending {
                 self.poll_all::<()>(&Request::Judge { order, round: random_number() }).await?;
             }
             Ok(())
         });
         match admitted.await {
-            Ok(()) => {
-                self.intake.advance(&order.wish, |it| *it == Stage::Passed, Stage::Admitted(Instant::now()))
-            }
-            Err(failure) => self.intake.fail(&order.wish, failure),
+            Ok(()) => self.intake.advance(
+                &order.pending,
+                |it| *it == Stage::Passed,
+                Stage::Admitted(Instant::now()),
+            ),
+            Err(failure) => self.intake.fail(&order.pending, failure),
         }
     }
 
@@ -95,10 +97,11 @@ impl Ledger {
                 Ok(false) => self.call_off(order).await,
                 Ok(true) => {
                     count(&EVENTS.merges, "made");
-                    let (snapshot, wishes) = (self.log.history().head().number, order.wishes.len());
+                    let (snapshot, pending_changes) =
+                        (self.log.history().head().number, order.pending_changes.len());
                     tracing::info!(
                         snapshot,
-                        wishes,
+                        pending_changes,
                         seconds = began.elapsed().as_secs_f32(),
                         "made a snapshot"
                     );
@@ -117,15 +120,15 @@ impl Ledger {
         }
     }
 
-    async fn interrupted_order(&self) -> Option<MergeOrder> {
-        let order: MergeOrder = decode(&self.parts.term.catalog().get(ORDER_KEY).await.ok()??)?;
-        let is_known = order.wishes.iter().all(|wish| self.intake.look_up(wish).is_some());
+    async fn interrupted_order(&self) -> Option<MergeCommand> {
+        let order: MergeCommand = decode(&self.parts.term.catalog().get(ORDER_KEY).await.ok()??)?;
+        let is_known = order.pending_changes.iter().all(|pending| self.intake.look_up(pending).is_some());
         (is_known && order.parent == self.log.history().head()).then_some(order)
     }
 
     /// Waits until there is something to merge, and nothing more is about to come. Outdated timelines are
     /// reason enough for a merge, with whatever is ready.
-    async fn gather(&self) -> MergeOrder {
+    async fn gather(&self) -> MergeCommand {
         let is_outdated = self.is_outdated(&self.newest_known());
         if is_outdated {
             tracing::warn!("another release stored the timelines, so all batches are merged anew");
@@ -134,34 +137,34 @@ impl Ledger {
         }
         let stored_rows: usize = self.newest_known().sizes.table_rows.iter().sum();
         let lull = LULL_PER_ROW.mul_f64(stored_rows as f64).min(LONGEST_LULL);
-        let mut wishes = self.intake.subscribe();
-        let wishes = loop {
+        let mut pending_changes = self.intake.subscribe();
+        let pending_changes = loop {
             let (admitted, more_to_come) = {
-                let wishes = wishes.borrow_and_update();
-                (admitted(&wishes), is_more_to_come(&wishes))
+                let pending_changes = pending_changes.borrow_and_update();
+                (admitted(&pending_changes), is_more_to_come(&pending_changes))
             };
-            let ready_rows: usize = admitted.iter().map(|(.., wish)| wish.rows()).sum();
-            let patience = GATHERING_PER_ROW.mul_f64(ready_rows as f64).max(LONGEST_GATHERING);
+            let ready_rows: usize = admitted.iter().map(|(.., pending)| pending.rows()).sum();
+            let longest_wait = GATHERING_PER_ROW.mul_f64(ready_rows as f64).max(LONGEST_GATHERING);
             let mut by_name = BTreeMap::new();
-            for (since, digest, wish) in admitted {
-                if by_name.len() < WISHES_PER_MERGE && !wish.is_settled_in(&self.log.history()) {
-                    by_name.entry(wish.name().clone()).or_insert((since, digest));
+            for (since, digest, pending) in admitted {
+                if by_name.len() < PENDING_CHANGES_PER_MERGE && !pending.is_settled_in(&self.log.history()) {
+                    by_name.entry(pending.name().clone()).or_insert((since, digest));
                 }
             }
             let waits = by_name.values().map(|(since, _)| since.elapsed());
             let lull_left = waits.clone().min().and_then(|newest| lull.checked_sub(newest));
             let is_complete = !more_to_come && lull_left.is_none();
-            if is_outdated || waits.max().is_some_and(|waited| is_complete || waited > patience) {
+            if is_outdated || waits.max().is_some_and(|waited| is_complete || waited > longest_wait) {
                 break by_name.into_values().map(|(_, digest)| digest).collect();
             }
-            let _ = timeout(lull_left.unwrap_or(POLL).min(POLL), wishes.changed()).await;
+            let _ = timeout(lull_left.unwrap_or(POLL).min(POLL), pending_changes.changed()).await;
         };
         let time_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
-        MergeOrder { parent: self.log.history().head(), wishes, time_s, nonce: random_number() }
+        MergeCommand { parent: self.log.history().head(), pending_changes, time_s, nonce: random_number() }
     }
 
     /// One try at the merge and at both phases of the commit.
-    async fn commit(self: &Arc<Self>, order: &MergeOrder) -> Result<(), Failure> {
+    async fn commit(self: &Arc<Self>, order: &MergeCommand) -> Result<(), Failure> {
         if self.log.history().head() != order.parent {
             // An earlier try, or an earlier coordinator, got further than it knew.
             return Ok(());
@@ -179,27 +182,27 @@ impl Ledger {
     }
 
     /// A party that has lost a batch's shares, or the catalog that says it was checked, will never merge
-    /// it. Sends such wishes back to be checked again, and says whether there were any.
-    async fn readmit_forgotten(self: &Arc<Self>, order: &MergeOrder) -> bool {
-        let request = Request::NotPassed(order.wishes.clone());
+    /// it. Sends such pending changes back to be checked again, and says whether there were any.
+    async fn readmit_forgotten(self: &Arc<Self>, order: &MergeCommand) -> bool {
+        let request = Request::NotPassed(order.pending_changes.clone());
         let replies = join_all((0..PARTIES).map(|party| self.ask::<Vec<Digest>>(party, &request))).await;
         let forgotten: Vec<Digest> = replies.into_iter().flatten().flatten().collect();
-        for wish in &forgotten {
-            tracing::warn!(%wish, "a party has forgotten a wish, so it is checked again");
-            self.intake.advance(wish, |it| matches!(it, Stage::Admitted(_)), Stage::Passed);
+        for pending in &forgotten {
+            tracing::warn!(%pending, "a party has forgotten a wish, so it is checked again");
+            self.intake.advance(pending, |it| matches!(it, Stage::Admitted(_)), Stage::Passed);
         }
         !forgotten.is_empty()
     }
 
     /// Whether some party has lost its new timeline before the signing, so that only a new merge will do.
-    async fn is_draft_lost(self: &Arc<Self>, order: &MergeOrder) -> bool {
+    async fn is_draft_lost(self: &Arc<Self>, order: &MergeCommand) -> bool {
         let request = Request::HasLost(order.clone());
         let replies = join_all((0..PARTIES).map(|party| self.ask::<bool>(party, &request))).await;
         let loser = replies.iter().position(|reply| *reply == Ok(true));
         loser.inspect(|party| tracing::warn!(party, "a new timeline is lost, and is made again")).is_some()
     }
 
-    async fn give_up(self: &Arc<Self>, order: MergeOrder, failure: Failure) {
+    async fn give_up(self: &Arc<Self>, order: MergeCommand, failure: Failure) {
         tracing::error!(%failure, "gave up a merge");
         count(&EVENTS.merges, "given_up");
         // Whatever a party said, the batches are not at fault.
@@ -207,11 +210,11 @@ impl Ledger {
             Failure::Refused(why) => Failure::Unavailable(why),
             other => other,
         };
-        order.wishes.iter().for_each(|wish| self.intake.fail(wish, failure.clone()));
+        order.pending_changes.iter().for_each(|pending| self.intake.fail(pending, failure.clone()));
         self.call_off(order).await;
     }
 
-    async fn call_off(self: &Arc<Self>, order: MergeOrder) {
+    async fn call_off(self: &Arc<Self>, order: MergeCommand) {
         let request = Request::Abandon(order);
         join_all((0..PARTIES).map(|party| self.ask::<()>(party, &request))).await;
         if let Err(error) = self.parts.term.write(&[(ORDER_KEY, None)]).await {
@@ -239,10 +242,10 @@ impl Ledger {
     }
 }
 
-/// The wishes that have passed at all three parties, oldest first.
-fn admitted(wishes: &Wishes) -> Vec<(Instant, Digest, Wish)> {
-    let admitted = wishes.waiting.iter().filter_map(|(digest, waiting)| match waiting.stage {
-        Stage::Admitted(since) => Some((since, *digest, waiting.wish.clone())),
+/// The pending changes that have passed at all three parties, oldest first.
+fn admitted(pending_changes: &PendingChanges) -> Vec<(Instant, Digest, PendingChange)> {
+    let admitted = pending_changes.waiting.iter().filter_map(|(digest, waiting)| match waiting.stage {
+        Stage::Admitted(since) => Some((since, *digest, waiting.pending.clone())),
         _ => None,
     });
     let mut admitted: Vec<_> = admitted.collect();
@@ -250,10 +253,15 @@ fn admitted(wishes: &Wishes) -> Vec<(Instant, Digest, Wish)> {
     admitted
 }
 
-fn is_more_to_come(wishes: &Wishes) -> bool {
-    let under_way =
-        wishes.waiting.values().filter(|it| !matches!(it.stage, Stage::Admitted(_) | Stage::Failed(_)));
-    under_way.map(|it| &it.touched).chain(wishes.announced.values()).any(|heard| heard.elapsed() < SILENCE)
+fn is_more_to_come(pending_changes: &PendingChanges) -> bool {
+    let under_way = pending_changes
+        .waiting
+        .values()
+        .filter(|it| !matches!(it.stage, Stage::Admitted(_) | Stage::Failed(_)));
+    under_way
+        .map(|it| &it.touched)
+        .chain(pending_changes.announced.values())
+        .any(|heard| heard.elapsed() < SILENCE)
 }
 
 /// All the commitments, if the two holders of each share agree.

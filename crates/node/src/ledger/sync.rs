@@ -11,8 +11,8 @@ use trefoil_store::upload::Failure;
 use trefoil_wire::Party;
 
 use super::collect::{Agreement, Collector};
-use super::kept::Holdings;
 use super::parties::Request;
+use super::retained::Holdings;
 use super::{Ledger, POLL, RETRY_PAUSE};
 
 /// Where a party's log stands.
@@ -37,7 +37,7 @@ impl Ledger {
         loop {
             let (number, ticket) = self.log.begin_fetch().await?;
             let Standing { excerpt, oldest_in_use, held } = self.ask(peer, &Request::Log(number)).await?;
-            self.kept.hear(peer, held);
+            self.retained.on_event(peer, held);
             let stored = excerpt.head.number;
             if self.log.absorb(peer, ticket, excerpt).await? {
                 return Ok(Agreement { stored, oldest_in_use: oldest_in_use.min(stored) });
@@ -54,9 +54,9 @@ impl Ledger {
         let mut peers = self.peers();
         peers.sort_by_key(|&peer| peer != PROPOSER);
         let (first, second) = (self.fetch_log(peers[0]).await?, self.fetch_log(peers[1]).await?);
-        if let Err(failure) = self.mend_holds().await {
+        if let Err(failure) = self.repair_leases().await {
             // The others' holds protect the snapshots meanwhile, and a full disk needs the collector to go on.
-            tracing::warn!(%failure, "cannot mend the holds on snapshots");
+            tracing::warn!(%failure, "cannot repair the leases on snapshots");
         }
         let oldest_in_use = self.oldest_in_use().min(first.oldest_in_use).min(second.oldest_in_use);
         Ok(Agreement { stored: first.stored.min(second.stored), oldest_in_use })

@@ -24,7 +24,7 @@ pub struct Events {
     pub query_seconds: Histogram,
     /// `made` or `given_up`.
     pub merges: IntCounterVec,
-    /// `mended` or `lost`.
+    /// `repaired` or `lost`.
     pub damaged_objects: IntCounterVec,
     /// `settled` or `failed`.
     pub attempts: IntCounterVec,
@@ -52,7 +52,7 @@ pub static EVENTS: LazyLock<Events> = LazyLock::new(|| {
         damaged_objects: by_ending(
             "damaged_objects_total",
             "Objects found missing or damaged.",
-            &["mended", "lost"],
+            &["repaired", "lost"],
         ),
         attempts: by_ending("attempts_total", "A worker's attempts at tasks.", &["settled", "failed"]),
         sent_bytes: IntCounter::new("sent_bytes_total", "Gates and proofs sent to other parties.")

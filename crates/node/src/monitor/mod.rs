@@ -50,9 +50,9 @@ impl Monitor {
         }
     }
 
-    /// Tells the node to finish or hand over its work, and to stop, within `patience`.
-    pub fn drain(&self, patience: Duration) {
-        self.drain.send_replace(Some(patience));
+    /// Tells the node to finish or hand over its work, and to stop, within `timeout`.
+    pub fn drain(&self, timeout: Duration) {
+        self.drain.send_replace(Some(timeout));
     }
 
     /// Fails only if a restart would help. A missing peer, store or catalog is no such case.
@@ -90,10 +90,10 @@ impl Monitor {
 
     /// Waits for the order to drain, and then for `finish`, but no longer than the order allows.
     pub(crate) async fn drain_by(&self, finish: impl Future<Output = ()>) {
-        let patience =
-            self.drain.subscribe().wait_for(Option::is_some).await.ok().and_then(|patience| *patience);
+        let timeout =
+            self.drain.subscribe().wait_for(Option::is_some).await.ok().and_then(|timeout| *timeout);
         tracing::info!("draining");
-        match tokio::time::timeout(patience.unwrap_or_default(), finish).await {
+        match tokio::time::timeout(timeout.unwrap_or_default(), finish).await {
             Ok(()) => tracing::info!("drained"),
             Err(_) => tracing::warn!("the drain has run out of time, and what is left will be done again"),
         }

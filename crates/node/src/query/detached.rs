@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Digest, Lockers, StoreError, decode, encode};
+use trefoil_store::{Digest, ResultStore, StoreError, decode, encode};
 
-use super::{Admission, Parked, Queries, Query, Refusal, Stage, Ticket};
+use super::{Admission, Queries, Query, Refusal, Stage, StoredResult, Ticket};
 use crate::Retention;
 use crate::audit::{DAY_S, Question, now_s};
 use crate::jobs::Outcome;
@@ -32,14 +32,14 @@ struct Record {
     question: Question,
     since_s: u64,
     until_s: u64,
-    /// `Ok` once this party's shares are in their locker.
+    /// `Ok` once this party's shares are in the result store.
     ending: Option<Result<(), Refusal>>,
 }
 
 /// The detached queries of one party.
 pub(crate) struct Detached {
     term: Arc<Term>,
-    lockers: Lockers,
+    result_store: ResultStore,
     pub(super) limits: Retention,
     /// By their names. Locked across each write, so that it and the catalog change in the same order.
     records: tokio::sync::Mutex<BTreeMap<String, Record>>,
@@ -67,8 +67,8 @@ impl Detached {
     pub async fn open(term: Arc<Term>, store: &str, limits: Retention) -> Result<Self, StoreError> {
         let read = |(key, bytes): (String, Vec<u8>)| Some((key[PREFIX.len()..].to_owned(), decode(&bytes)?));
         let records = term.catalog().list(PREFIX).await?.into_iter().filter_map(read).collect();
-        let (lockers, records) = (Lockers::open(store)?, tokio::sync::Mutex::new(records));
-        Ok(Self { term, lockers, limits, records, running: Mutex::default() })
+        let (result_store, records) = (ResultStore::open(store)?, tokio::sync::Mutex::new(records));
+        Ok(Self { term, result_store, limits, records, running: Mutex::default() })
     }
 
     async fn write(&self, name: &str, record: Option<&Record>) -> Result<(), StoreError> {
@@ -81,7 +81,7 @@ impl Detached {
         ending: &Result<(Admission, Outcome), Refusal>,
     ) -> Result<(), StoreError> {
         if let Ok(shares) = ending {
-            self.lockers.put(name, encode(shares)).await?;
+            self.result_store.put(name, encode(shares)).await?;
         }
         let mut records = self.records.lock().await;
         let Some(record) = records.get_mut(name) else { return Ok(()) };
@@ -97,12 +97,12 @@ impl Detached {
         self.write(name, None).await?;
         records.remove(name);
         self.running.lock().remove(name);
-        self.lockers.delete(name).await
+        self.result_store.delete(name).await
     }
 
     /// Deletes what has expired, and lockers that a crash has left without a record.
     async fn sweep(&self) -> Result<(), StoreError> {
-        let mut stale = self.lockers.list().await?;
+        let mut stale = self.result_store.list().await?;
         {
             let records = self.records.lock().await;
             stale.retain(|name| !records.contains_key(name));
@@ -124,10 +124,10 @@ impl Detached {
     }
 
     /// A researcher's detached queries.
-    pub async fn list(&self, researcher: &str) -> Vec<Parked> {
+    pub async fn list(&self, researcher: &str) -> Vec<StoredResult> {
         let records = self.records.lock().await;
         let own = records.iter().filter(|(_, record)| record.question.researcher == researcher);
-        let parked = |(name, record): (&String, &Record)| Parked {
+        let parked = |(name, record): (&String, &Record)| StoredResult {
             ticket: record.question.request.ticket(),
             sql: record.question.request.sql.clone(),
             since_s: record.since_s,
@@ -148,7 +148,7 @@ impl Detached {
     /// This party's shares of a result that is ready.
     pub async fn fetch(&self, researcher: &str, ticket: Ticket) -> Result<(Admission, Outcome), Failure> {
         self.look(researcher, ticket).await?;
-        let shares = self.lockers.get(&name_of(researcher, ticket)).await?.as_deref().and_then(decode);
+        let shares = self.result_store.get(&name_of(researcher, ticket)).await?.as_deref().and_then(decode);
         shares
             .ok_or_else(|| Failure::Refused("its shares of the result are lost; ask the query again".into()))
     }

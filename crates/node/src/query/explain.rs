@@ -11,7 +11,7 @@ use trefoil_wire::Policy;
 use super::Refusal;
 use super::compile::{STACK_BYTES, plan};
 use crate::jobs::Class;
-use crate::outline::Outline;
+use crate::summary::GraphSummary;
 use crate::worker::PLACING_FLIGHTS;
 
 /// A query's plan, and its cost if no attempt fails.
@@ -38,18 +38,18 @@ impl Explanation {
     pub fn of(schema: &Schema, sizes: &Sizes, sql: &str, policy: Policy) -> Result<Explanation, Refusal> {
         let explain = || {
             let Plan { graph, operators, .. } = plan(schema, sizes, sql, policy)?;
-            let outline = Outline::of(&graph, &Class::Query(String::new()));
+            let summary = GraphSummary::of(&graph, &Class::Query(String::new()));
             let bytes: Vec<u64> =
                 graph.stages.iter().map(|stage| trefoil_mpc::cost(&stage.program).bytes).collect();
-            let needed = || (0..outline.tasks.len()).filter(|&task| outline.is_needed(task));
+            let needed = || (0..summary.tasks.len()).filter(|&task| summary.is_needed(task));
             Ok(Explanation {
                 operators,
                 stored_rows: sizes.table_rows.iter().sum(),
-                stages: outline.stages.len(),
+                stages: summary.stages.len(),
                 tasks: needed().count(),
-                bytes_sent: needed().map(|task| bytes[outline.tasks[task].stage]).sum(),
-                rounds: flights(&outline, &graph),
-                core_seconds: outline.work() as f64 / 1e9,
+                bytes_sent: needed().map(|task| bytes[summary.tasks[task].stage]).sum(),
+                rounds: flights(&summary, &graph),
+                core_seconds: summary.work() as f64 / 1e9,
             })
         };
         std::thread::scope(|scope| {
@@ -67,20 +67,20 @@ impl Explanation {
 }
 
 /// The longest path, if each task is placed before its inputs are ready, as it is when there is room.
-fn flights(outline: &Outline, graph: &Graph) -> u32 {
+fn flights(summary: &GraphSummary, graph: &Graph) -> u32 {
     let opens = |stage: &Stage| stage.program.row_ops().any(|op| *op == RowOp::Open);
     let opens: Vec<bool> = graph.stages.iter().map(opens).collect();
     let (mut computed_at, mut settled_at) = (Vec::<u32>::new(), Vec::<u32>::new());
-    for (index, task) in outline.tasks.iter().enumerate() {
+    for (index, task) in summary.tasks.iter().enumerate() {
         let latest =
             |times: &[u32]| task.inputs.iter().map(|&input| times[input]).max().unwrap_or(PLACING_FLIGHTS);
         // A task that opens bits waits for the verdicts on its inputs.
         let (cost, ready_at) = (
-            outline.stage_of(index).cost,
+            summary.stage_of(index).cost,
             latest(if opens[task.stage] { &settled_at } else { &computed_at }),
         );
         settled_at.push(latest(&settled_at).max(ready_at + cost.rounds + cost.proof_flights));
         computed_at.push(ready_at + cost.rounds);
     }
-    outline.finals.iter().map(|&task| settled_at[task]).max().unwrap_or(0)
+    summary.finals.iter().map(|&task| settled_at[task]).max().unwrap_or(0)
 }

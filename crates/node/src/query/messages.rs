@@ -35,24 +35,24 @@ pub enum Reading {
         at_least: u64,
     },
     /// The one with this number, which must be kept, or be the newest.
-    Kept(u64),
+    Retained(u64),
 }
 
-/// Marks a [`Reading::Kept`]. No log is that long.
-const KEPT: u64 = 1 << 63;
+/// Marks a [`Reading::Retained`]. No log is that long.
+const RETAINED: u64 = 1 << 63;
 
 impl From<Reading> for u64 {
     fn from(reading: Reading) -> u64 {
         match reading {
-            Reading::Newest { at_least } => at_least.min(KEPT - 1),
-            Reading::Kept(number) => number.min(KEPT - 1) | KEPT,
+            Reading::Newest { at_least } => at_least.min(RETAINED - 1),
+            Reading::Retained(number) => number.min(RETAINED - 1) | RETAINED,
         }
     }
 }
 
 impl From<u64> for Reading {
     fn from(code: u64) -> Reading {
-        code.checked_sub(KEPT).map_or(Reading::Newest { at_least: code }, Reading::Kept)
+        code.checked_sub(RETAINED).map_or(Reading::Newest { at_least: code }, Reading::Retained)
     }
 }
 
@@ -125,7 +125,7 @@ pub enum Refusal {
         message: String,
         /// The bytes of the text that are at fault.
         span: Option<Range<usize>>,
-        /// How to mend it.
+        /// How to repair it.
         help: Option<String>,
     },
     /// Anything else.
@@ -145,6 +145,6 @@ mod tests {
         let request: Request = decode(&old).unwrap();
         assert!(matches!(request.reading, Reading::Newest { at_least: 300 }));
         assert_eq!(encode(&request), old);
-        assert!(matches!(decode(&encode(&Reading::Kept(300))), Some(Reading::Kept(300))));
+        assert!(matches!(decode(&encode(&Reading::Retained(300))), Some(Reading::Retained(300))));
     }
 }

@@ -2,9 +2,9 @@
 
 mod compile;
 mod detached;
-mod errands;
 mod explain;
 mod messages;
+mod retention;
 mod turns;
 
 use std::collections::HashMap;
@@ -17,13 +17,13 @@ use tokio_util::task::AbortOnDropHandle;
 use trefoil_schema::Schema;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position};
-use trefoil_wire::tether::COORDINATOR_HEARTBEAT;
+use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{Channel, Policy, PublicKey, Role, Sender, Signature};
 
 pub(crate) use self::detached::Detached;
-pub use self::errands::{Errand, ErrandReply, Parked, Stage, Ticket};
 pub use self::explain::Explanation;
 pub use self::messages::{Admission, Ask, Progress, Reading, Refusal, Reply, Request};
+pub use self::retention::{RetentionReply, RetentionRequest, Stage, StoredResult, Ticket};
 use crate::audit::{Audit, Question, Trail};
 use crate::jobs::{Jobs, View};
 use crate::ledger::{Ledger, Pinned};
@@ -234,7 +234,7 @@ impl Queries {
             (Some(snapshot), _) => Ok(snapshot),
             (None, Reading::Newest { at_least }) if newest.position.number >= at_least => Ok(newest),
             (None, Reading::Newest { at_least }) => self.ledger.pin(at_least).await,
-            (None, Reading::Kept(number)) => self.ledger.pin_kept(number).await,
+            (None, Reading::Retained(number)) => self.ledger.pin_retained(number).await,
         }
     }
 
@@ -263,7 +263,7 @@ fn outdated(number: u64, reading: Reading) -> Failure {
         Reading::Newest { .. } => {
             Failure::Unavailable(format!("{why}; ask again when it has been merged anew"))
         }
-        Reading::Kept(_) => Failure::Refused(why),
+        Reading::Retained(_) => Failure::Refused(why),
     }
 }
 

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-const MOST_AT_ONCE: usize = 16;
+const MAX_AT_ONCE: usize = 16;
 
-/// One researcher gets at most half of the turns, so that their dearest texts keep nobody else waiting.
+/// One researcher gets at most half of the turns, so that their most expensive texts keep nobody else waiting.
 pub struct Turns {
     all: Arc<Semaphore>,
     each: usize,
@@ -17,7 +17,7 @@ pub struct Turns {
 
 impl Turns {
     pub fn new(cores: usize) -> Self {
-        let each = cores.clamp(1, MOST_AT_ONCE / 2);
+        let each = cores.clamp(1, MAX_AT_ONCE / 2);
         Self { all: Arc::new(Semaphore::new(2 * each)), each, by_researcher: Mutex::default() }
     }
 

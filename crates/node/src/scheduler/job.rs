@@ -10,7 +10,7 @@ use trefoil_wire::{PARTIES, Party};
 use super::fleet::{Charge, Claim, Fleet};
 use super::{AttemptName, Placement, Progress, Time, WorkerId};
 use crate::jobs::{Class, JobId};
-use crate::outline::{Outline, TaskCost, TaskIndex};
+use crate::summary::{GraphSummary, TaskCost, TaskIndex};
 
 /// The tasks of a stage cost the same, so one is late once it has taken this many times as long as is usual in its
 /// stage, and [`LATE_SLACK`] more. Background tasks get the processors unevenly, and so more patience.
@@ -134,30 +134,30 @@ pub struct Job {
     pub yields: bool,
     rest: Duration,
     next_review: Time,
-    outline: Arc<Outline>,
+    summary: Arc<GraphSummary>,
     class: Option<Class>,
     /// In the order of their tasks, and so each after its inputs.
     attempts: BTreeMap<AttemptName, Attempt>,
     tasks: Vec<TaskState>,
     stages: Vec<StageState>,
     /// Of any one task.
-    most_tries: u32,
+    max_tries: u32,
 }
 
 impl Job {
-    pub fn describe(&mut self, outline: Arc<Outline>, class: Class, due: Time) {
-        self.tasks = vec![TaskState::default(); outline.tasks.len()];
-        self.stages = vec![StageState::default(); outline.stages.len()];
-        self.peak_output_bytes = outline.peak_output_bytes();
+    pub fn describe(&mut self, summary: Arc<GraphSummary>, class: Class, due: Time) {
+        self.tasks = vec![TaskState::default(); summary.tasks.len()];
+        self.stages = vec![StageState::default(); summary.stages.len()];
+        self.peak_output_bytes = summary.peak_output_bytes();
         if class == Class::Background {
-            let links: usize = outline.tasks.iter().map(|task| task.inputs.len()).sum();
+            let links: usize = summary.tasks.iter().map(|task| task.inputs.len()).sum();
             self.rest = REST_PER_LINK.mul_f64(links as f64).min(MAX_REST);
         }
-        (self.outline, self.class, self.due) = (outline, Some(class), due);
+        (self.summary, self.class, self.due) = (summary, Some(class), due);
     }
 
-    pub fn outline(&self) -> &Arc<Outline> {
-        &self.outline
+    pub fn summary(&self) -> &Arc<GraphSummary> {
+        &self.summary
     }
 
     pub fn class(&self) -> Option<&Class> {
@@ -214,7 +214,7 @@ impl Job {
             attempt.ready_since = attempt.ready_since.and(Some(now));
         }
         if let Some(since) = attempt.ready_since.filter(|_| attempt.is_settled()) {
-            let stage = &mut self.stages[self.outline.tasks[name.task].stage];
+            let stage = &mut self.stages[self.summary.tasks[name.task].stage];
             stage.timings.push((now - since, attempt.placement.workers));
             stage.settled += 1;
         }
@@ -231,7 +231,7 @@ impl Job {
             .insert(name, Attempt { ahead, ready_since, ..Attempt::new(placement, Some(Progress::Placed)) });
         let state = &mut self.tasks[name.task];
         (state.best, state.tries) = (Some(name), state.tries + 1);
-        self.most_tries = self.most_tries.max(state.tries);
+        self.max_tries = self.max_tries.max(state.tries);
     }
 
     /// The attempts that a new attempt at `task` would read, and how many stages it would wait; or `None` if it
@@ -245,7 +245,7 @@ impl Job {
             // A checkpoint is written only when it is settled.
             (attempt.is_settled() || !attempt.placement.checkpoint).then_some(name)
         };
-        let inputs = self.outline.tasks[task].inputs.iter().map(input).collect::<Option<_>>()?;
+        let inputs = self.summary.tasks[task].inputs.iter().map(input).collect::<Option<_>>()?;
         let TaskState { not_before, tries, .. } = self.tasks[task];
         (not_before <= now && (ahead == 0 || tries < EARLY_TRIES)).then_some((inputs, ahead))
     }
@@ -256,13 +256,13 @@ impl Job {
 
     /// Whether a settled attempt's outputs are with the coordinator or in the store, and need no worker.
     fn is_durable(&self, attempt: &Attempt) -> bool {
-        let task = self.outline.tasks.get(attempt.placement.name.task);
+        let task = self.summary.tasks.get(attempt.placement.name.task);
         attempt.is_settled()
             && (attempt.placement.checkpoint || task.is_some_and(|task| task.first_reader.is_none()))
     }
 
     pub fn claim(&self, id: JobId, task: TaskIndex, ahead: u32) -> Claim {
-        let TaskCost { working_bytes, output_bytes, .. } = self.outline.stage_of(task).cost;
+        let TaskCost { working_bytes, output_bytes, .. } = self.summary.stage_of(task).cost;
         let bytes = working_bytes.saturating_sub(output_bytes);
         Claim { job: id, bytes, output_bytes, background: self.is_background(), ahead }
     }
@@ -270,16 +270,16 @@ impl Job {
     /// The size of its checkpoints that are, or will be, in the workers' memory too.
     pub fn cached_bytes(&self) -> u64 {
         let cached = self.attempts.values().filter(|attempt| attempt.placement.cached);
-        let tasks = cached.filter_map(|attempt| self.outline.tasks.get(attempt.placement.name.task));
-        tasks.map(|task| self.outline.stages[task.stage].cost.output_bytes).sum()
+        let tasks = cached.filter_map(|attempt| self.summary.tasks.get(attempt.placement.name.task));
+        tasks.map(|task| self.summary.stages[task.stage].cost.output_bytes).sum()
     }
 
     /// Adds what its attempts take to their workers' loads.
     pub fn charge(&self, id: JobId, fleet: &mut Fleet) {
         let takes_memory = |attempt: &Attempt| attempt.placement.cached || !self.is_durable(attempt);
         for (name, attempt) in self.attempts.iter().filter(|(_, attempt)| takes_memory(attempt)) {
-            let Some(task) = self.outline.tasks.get(name.task) else { continue };
-            let cost = self.outline.stages[task.stage].cost;
+            let Some(task) = self.summary.tasks.get(name.task) else { continue };
+            let cost = self.summary.stages[task.stage].cost;
             let charge = match attempt.health {
                 _ if attempt.is_settled() => Charge::Held { bytes: cost.output_bytes },
                 Health::Lost | Health::Doubtful => Charge::Stuck { bytes: cost.working_bytes },
@@ -300,7 +300,7 @@ impl Job {
         let dropped: Vec<_> = self.attempts.extract_if(.., |name, _| !kept.contains(name)).collect();
         let settled =
             |&task: &TaskIndex| self.tasks[task].best.filter(|best| self.attempts[best].is_settled());
-        let winners: Option<Vec<_>> = self.outline.finals.iter().map(settled).collect();
+        let winners: Option<Vec<_>> = self.summary.finals.iter().map(settled).collect();
         self.finished = winners.is_some();
         Review { missing, dropped: dropped.into_iter().map(|(name, _)| name).collect(), winners }
     }
@@ -309,8 +309,8 @@ impl Job {
     fn time_stages(&mut self, fleet: &mut Fleet) {
         // Background tasks get the processors too unevenly to learn from.
         let teaches = !self.is_background();
-        for (stage, outline) in self.stages.iter_mut().zip(&self.outline.stages) {
-            let tasks = outline.tasks.len();
+        for (stage, summary) in self.stages.iter_mut().zip(&self.summary.stages) {
+            let tasks = summary.tasks.len();
             if stage.usual.is_none() && tasks > 1 && 2 * stage.settled >= tasks {
                 stage.usual = stage.timings.iter().map(|&(time, _)| time).max();
             }
@@ -328,7 +328,7 @@ impl Job {
     /// Settles one attempt's health, after that of its inputs.
     fn judge(&mut self, name: AttemptName, fleet: &Fleet, now: Time) {
         let attempt = &self.attempts[&name];
-        let Some(task) = self.outline.tasks.get(name.task) else { return };
+        let Some(task) = self.summary.tasks.get(name.task) else { return };
         let inputs = || attempt.placement.inputs.iter().map(|input| self.attempts.get(input));
         let independent = attempt.independent
             || attempt.is_settled()
@@ -376,7 +376,7 @@ impl Job {
     /// Whether all of a task's inputs exist, be it from other attempts than those that it waits for.
     fn is_overtaken(&self, task: TaskIndex) -> bool {
         let best = |&input: &TaskIndex| self.attempts.get(&self.tasks[input].best?);
-        let mut inputs = self.outline.tasks[task].inputs.iter().map(best);
+        let mut inputs = self.summary.tasks[task].inputs.iter().map(best);
         inputs.all(|input| input.is_some_and(|input| input.has_reached(Progress::Computed)))
     }
 
@@ -400,15 +400,15 @@ impl Job {
     /// Most suspicions on an overloaded machine are false. So a merge waits to be sure, and a query stops hedging
     /// before that could use up a task's tries.
     fn heeds_suspicion(&self) -> bool {
-        !self.is_background() && self.most_tries < HEDGING_TRIES
+        !self.is_background() && self.max_tries < HEDGING_TRIES
     }
 
     fn is_late(&self, attempt: &Attempt, stage: usize, fleet: &Fleet, now: Time) -> bool {
         let Some(since) = attempt.ready_since.filter(|_| !attempt.is_settled()) else { return false };
-        let cost = self.outline.stages[stage].cost;
+        let cost = self.summary.stages[stage].cost;
         let limit = match self.stages[stage].usual {
             Some(usual) => usual * LATE_FACTOR[usize::from(self.is_background())] + LATE_SLACK,
-            None if self.is_background() || self.outline.stages[stage].tasks.len() > 1 => return false,
+            None if self.is_background() || self.summary.stages[stage].tasks.len() > 1 => return false,
             None => {
                 LATE_ALONE + Duration::from_millis(100) * cost.rounds + Duration::from_nanos(cost.work) * 20
             }
@@ -420,14 +420,14 @@ impl Job {
     /// Works back from the job's outputs to the tasks that lack an attempt, and the attempts worth keeping.
     fn demand(&self) -> (Vec<TaskIndex>, BTreeSet<AttemptName>) {
         let mut needed = vec![false; self.tasks.len()];
-        self.outline.finals.iter().for_each(|&task| needed[task] = true);
+        self.summary.finals.iter().for_each(|&task| needed[task] = true);
         let (mut missing, mut kept, mut read) = (Vec::new(), BTreeSet::new(), BTreeSet::<AttemptName>::new());
         let mut attempts = self.attempts.iter().rev().skip_while(|(name, _)| name.task >= self.tasks.len());
         let mut next = attempts.next();
         for (task, TaskState { best, .. }) in self.tasks.iter().enumerate().rev() {
             if needed[task] && best.is_none() {
                 missing.push(task);
-                self.outline.tasks[task].inputs.iter().for_each(|&input| needed[input] = true);
+                self.summary.tasks[task].inputs.iter().for_each(|&input| needed[input] = true);
             }
             // Until one attempt at a task has settled, all that are not lost race for it.
             let decided = best.is_some_and(|best| self.attempts[&best].is_settled());

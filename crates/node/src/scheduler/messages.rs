@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_wire::{PARTIES, mesh};
 
 use crate::jobs::JobId;
-use crate::outline::TaskIndex;
+use crate::summary::TaskIndex;
 
 /// One run of one worker.
 pub type WorkerId = mesh::Address;
@@ -103,7 +103,7 @@ pub enum Report {
 
 /// From the scheduler to a coordinator, which checks each against its own plan.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Order {
+pub enum SchedulerCommand {
     /// The jobs that all three parties have opened; or `None` if a party is not connected, or has no worker.
     Heartbeat {
         active: Option<Vec<JobId>>,

@@ -1,7 +1,7 @@
 //! Decides which three workers run which task, and when.
 //!
 //! One party's coordinator runs the scheduler, and the others trust it for speed alone. It is a state machine with
-//! no clock, socket or randomness of its own: [`Report`]s go in and [`Order`]s come out, so a simulation can drive
+//! no clock, socket or randomness of its own: [`Report`]s go in and [`SchedulerCommand`]s come out, so a simulation can drive
 //! the real thing from a seed. It keeps nothing that the three coordinators cannot tell it again.
 //!
 //! There is no code for recovery as such. After any news, [`job`] works out afresh which tasks lack a healthy
@@ -23,10 +23,10 @@ use trefoil_wire::{PARTIES, Party};
 use self::fleet::{Fleet, Need};
 use self::job::Job;
 pub use self::messages::{
-    AttemptName, Capacity, Member, Opened, Order, Placement, Progress, Report, WorkerId,
+    AttemptName, Capacity, Member, Opened, Placement, Progress, Report, SchedulerCommand, WorkerId,
 };
 use crate::jobs::{Class, JobId};
-use crate::outline::{Outline, TaskIndex};
+use crate::summary::{GraphSummary, TaskIndex};
 
 /// The party whose coordinator runs the scheduler.
 pub const SCHEDULING_PARTY: Party = 0;
@@ -52,7 +52,7 @@ pub struct Scheduler {
     favoured: Option<JobId>,
     next_serial: u64,
     /// For all three parties.
-    orders: Vec<Order>,
+    commands: Vec<SchedulerCommand>,
 }
 
 impl Scheduler {
@@ -65,29 +65,29 @@ impl Scheduler {
             jobs,
             favoured,
             next_serial: first_serial,
-            orders: Vec::new(),
+            commands: Vec::new(),
         }
     }
 
     /// Learns a job's outline from its own party, which then reports the job opened like the other two.
-    pub fn describe(&mut self, id: JobId, outline: Arc<Outline>, class: Class, now: Time) {
+    pub fn describe(&mut self, id: JobId, summary: Arc<GraphSummary>, class: Class, now: Time) {
         if self.jobs.get(&id).is_some_and(|job| job.class().is_some()) {
             return;
         }
         // Jobs are served by the time at which they would end if each researcher had the workers alone, and shared
-        // them among their own jobs. So cheap ones pass dear ones, researchers share fairly, and none waits for ever.
+        // them among their own jobs. So cheap ones pass expensive ones, researchers share fairly, and none waits for ever.
         let own_jobs = self.jobs.values().filter(|job| job.class() == Some(&class) && !job.finished);
-        let work = outline.work();
+        let work = summary.work();
         let due =
-            now + self.fleet.time_for(work + own_jobs.map(|job| job.outline().work().min(work)).sum::<u64>());
-        self.jobs.entry(id).or_default().describe(outline, class, due);
+            now + self.fleet.time_for(work + own_jobs.map(|job| job.summary().work().min(work)).sum::<u64>());
+        self.jobs.entry(id).or_default().describe(summary, class, due);
     }
 
     pub fn report(&mut self, party: Party, report: Report, now: Time) {
         match report {
             Report::Hello { members, jobs } => {
                 self.connected[party] = true;
-                self.orders.push(Order::Favour(self.favoured));
+                self.commands.push(SchedulerCommand::Favour(self.favoured));
                 self.fleet.replace(party, &members);
                 self.jobs.values_mut().for_each(|job| job.open[party] = false);
                 jobs.into_iter().for_each(|opened| self.report(party, Report::Opened(opened), now));
@@ -100,7 +100,7 @@ impl Scheduler {
             }
             Report::Closed(id) => {
                 if let Some(job) = self.jobs.get_mut(&id) {
-                    self.orders.extend(job.close_at(party).map(|name| Order::Drop(id, name)));
+                    self.commands.extend(job.close_at(party).map(|name| SchedulerCommand::Drop(id, name)));
                 }
             }
             Report::Progress(id, name, progress) => {
@@ -121,13 +121,13 @@ impl Scheduler {
     }
 
     /// Tells the parties which jobs are worth waiting for.
-    pub fn heartbeat(&self) -> Order {
+    pub fn heartbeat(&self) -> SchedulerCommand {
         let active = self.jobs.iter().filter(|(_, job)| job.is_open_everywhere()).map(|(&id, _)| id);
-        Order::Heartbeat { active: self.is_ready().then(|| active.collect()) }
+        SchedulerCommand::Heartbeat { active: self.is_ready().then(|| active.collect()) }
     }
 
     /// What all three parties should do now. Call it after each burst of reports, and now and then.
-    pub fn orders(&mut self, now: Time) -> Vec<Order> {
+    pub fn commands(&mut self, now: Time) -> Vec<SchedulerCommand> {
         let ready = self.is_ready();
         self.jobs.retain(|_, job| job.open.contains(&true));
         self.fleet.begin_pass(now);
@@ -136,8 +136,8 @@ impl Scheduler {
             if ready && job.is_open_everywhere() && job.is_to_be_reviewed(now) {
                 job.yields = job.may_be_favoured() && self.favoured.is_some_and(|other| other != id);
                 let review = job.review(&mut self.fleet, now);
-                self.orders.extend(review.dropped.into_iter().map(|name| Order::Drop(id, name)));
-                self.orders.extend(review.winners.map(|winners| Order::Finish(id, winners)));
+                self.commands.extend(review.dropped.into_iter().map(|name| SchedulerCommand::Drop(id, name)));
+                self.commands.extend(review.winners.map(|winners| SchedulerCommand::Finish(id, winners)));
                 queue.push((job.due, id, review.missing));
             }
             job.charge(id, &mut self.fleet);
@@ -153,7 +153,7 @@ impl Scheduler {
             }
         }
         self.favour();
-        std::mem::take(&mut self.orders)
+        std::mem::take(&mut self.commands)
     }
 
     /// Queries that share saturated processors equally all end late. So one at a time is favoured until it ends,
@@ -168,8 +168,8 @@ impl Scheduler {
                 .map(|(&id, _)| id);
             if std::mem::replace(&mut self.favoured, next) != next {
                 // Before its placements, since an attempt's priority is fixed when it starts.
-                self.orders.retain(|order| !matches!(order, Order::Favour(_)));
-                self.orders.insert(0, Order::Favour(next));
+                self.commands.retain(|order| !matches!(order, SchedulerCommand::Favour(_)));
+                self.commands.insert(0, SchedulerCommand::Favour(next));
             }
         }
     }
@@ -181,10 +181,10 @@ impl Scheduler {
             return true;
         }
         let share_bytes = if job.is_background() { room_bytes / 4 } else { room_bytes };
-        let is_small_merge = job.outline().is_merge && job.peak_output_bytes < SMALL_MERGE_BYTES;
+        let is_small_merge = job.summary().is_merge && job.peak_output_bytes < SMALL_MERGE_BYTES;
         let checkpoint = is_small_merge
             || job.peak_output_bytes > share_bytes
-            || self.fleet.time_for(job.outline().work()) > LONG_JOB;
+            || self.fleet.time_for(job.summary().work()) > LONG_JOB;
         let in_memory = self.jobs.values().filter(|job| job.checkpoint == Some(false) && !job.finished);
         let promised_bytes: u64 = in_memory.map(|job| job.peak_output_bytes).sum();
         let admitted = checkpoint || promised_bytes + job.peak_output_bytes <= room_bytes;
@@ -207,14 +207,14 @@ impl Scheduler {
     fn place(&mut self, id: JobId, missing: Vec<TaskIndex>, now: Time) -> bool {
         let mut cache_room_bytes = self.cache_room_bytes(id);
         let job = self.jobs.get_mut(&id).expect("the job was just reviewed");
-        let outline = job.outline().clone();
+        let summary = job.summary().clone();
         let mut all_fitted = true;
         for task in missing {
             let Some((inputs, ahead)) = job.inputs_for(task, now) else { continue };
             if ahead > STAGES_AHEAD {
                 continue;
             }
-            let (chunk, chunks) = (outline.task(task).chunk, outline.stage_of(task).tasks.len());
+            let (chunk, chunks) = (summary.task(task).chunk, summary.stage_of(task).tasks.len());
             let need =
                 Need { claim: job.claim(id, task, ahead), chunk, chunks, avoid: job.workers_to_avoid(task) };
             let Some(workers) = self.fleet.reserve(&need) else {
@@ -228,12 +228,12 @@ impl Scheduler {
             let name = AttemptName { task, serial: self.next_serial };
             self.next_serial += 1;
             let checkpoint = job.checkpoint == Some(true);
-            let is_read = outline.tasks[task].first_reader.is_some();
+            let is_read = summary.tasks[task].first_reader.is_some();
             let cached = checkpoint && is_read && need.claim.output_bytes < cache_room_bytes;
             cache_room_bytes -= if cached { need.claim.output_bytes } else { 0 };
             let placement = Placement { name, workers, inputs, checkpoint, cached };
             job.add(placement.clone(), ahead, now);
-            self.orders.push(Order::Place(id, placement));
+            self.commands.push(SchedulerCommand::Place(id, placement));
         }
         all_fitted
     }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
-use trefoil_wire::tether::COORDINATOR_HEARTBEAT;
+use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{Channel, PARTIES, Party, Sender, random_bytes};
 
 use super::{Report, SCHEDULING_PARTY, Scheduler};
@@ -16,7 +16,7 @@ const TICK: Duration = Duration::from_millis(25);
 const SILENCE: Duration = Duration::from_secs(5);
 const MAX_EVENTS: usize = 1 << 16;
 /// A stage's placements can be many megabytes, and a coordinator takes a message that is long in coming for silence.
-const ORDERS_PER_MESSAGE: usize = 64;
+const COMMANDS_PER_MESSAGE: usize = 64;
 
 struct Event {
     party: Party,
@@ -28,9 +28,9 @@ struct Event {
 
 /// The way in for coordinators' connections.
 #[derive(Clone)]
-pub struct Door(mpsc::Sender<Event>);
+pub struct SchedulerInbox(mpsc::Sender<Event>);
 
-impl Door {
+impl SchedulerInbox {
     /// Passes on one coordinator's reports until it hangs up.
     pub async fn serve(&self, mut channel: Channel) {
         let (party, connection) = (channel.peer.party, u64::from_le_bytes(random_bytes()));
@@ -47,8 +47,8 @@ impl Door {
 }
 
 /// The scheduler's door, and the future that runs it. Outlines come from `jobs`, which is its own party's.
-pub fn start(jobs: Jobs) -> (Door, impl Future<Output = ()>) {
-    let (door, events) = mpsc::channel(MAX_EVENTS);
+pub fn start(jobs: Jobs) -> (SchedulerInbox, impl Future<Output = ()>) {
+    let (inbox, events) = mpsc::channel(MAX_EVENTS);
     let scheduler = Scheduler::new(u64::from_le_bytes(random_bytes()) >> 1);
     let service = Service { scheduler, jobs, started: Instant::now(), parties: Default::default() };
     // With thousands of attempts, passes follow each other without a pause. In its caller's task they would hold up
@@ -61,7 +61,7 @@ pub fn start(jobs: Jobs) -> (Door, impl Future<Output = ()>) {
         };
         _ = tokio::task::spawn_blocking(move || runtime.block_on(run)).await;
     };
-    (Door(door), run)
+    (SchedulerInbox(inbox), run)
 }
 
 struct Service {
@@ -75,22 +75,22 @@ impl Service {
     async fn run(mut self, mut events: mpsc::Receiver<Event>) {
         let (mut burst, mut last_heartbeat) = (Vec::new(), Instant::now());
         while tokio::time::timeout(TICK, events.recv_many(&mut burst, MAX_EVENTS)).await != Ok(0) {
-            burst.drain(..).for_each(|event| self.hear(event));
-            let mut orders = self.scheduler.orders(self.started.elapsed());
+            burst.drain(..).for_each(|event| self.on_event(event));
+            let mut commands = self.scheduler.commands(self.started.elapsed());
             if last_heartbeat.elapsed() >= COORDINATOR_HEARTBEAT {
-                orders.push(self.scheduler.heartbeat());
+                commands.push(self.scheduler.heartbeat());
                 last_heartbeat = Instant::now();
             }
             // The far parties first.
             for (_, sender) in self.parties.iter().rev().flatten() {
-                orders.chunks(ORDERS_PER_MESSAGE).for_each(|some| sender.post(&some));
+                commands.chunks(COMMANDS_PER_MESSAGE).for_each(|some| sender.post(&some));
             }
             // So that it notices when it is stopped.
             tokio::task::yield_now().await;
         }
     }
 
-    fn hear(&mut self, Event { party, connection, sender, report }: Event) {
+    fn on_event(&mut self, Event { party, connection, sender, report }: Event) {
         let current = &mut self.parties[party];
         if matches!(report, Some(Report::Hello { .. })) {
             *current = Some((connection, sender));
@@ -110,7 +110,7 @@ impl Service {
         };
         for opened in opened.iter().filter(|_| party == SCHEDULING_PARTY) {
             if let Some(plan) = self.jobs.plan(opened.job) {
-                self.scheduler.describe(opened.job, plan.outline.clone(), plan.spec.class.clone(), now);
+                self.scheduler.describe(opened.job, plan.summary.clone(), plan.spec.class.clone(), now);
             }
         }
         self.scheduler.report(party, report, now);

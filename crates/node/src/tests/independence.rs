@@ -16,7 +16,7 @@ use crate::ledger::tests::cluster::SCHEMA;
 const ROWS: usize = 1 << 14;
 const PLANE_BYTES: usize = ROWS / 8;
 /// Uniform bits stray this far once in 10^11 tries.
-const MOST_DEVIATIONS: f64 = 7.0;
+const MAX_DEVIATIONS: f64 = 7.0;
 /// Relations are looked for in the first bits of each plane, among so few planes that chance makes none.
 const WINDOW_WORDS: usize = 64;
 const PLANES_AT_ONCE: usize = 3000;
@@ -38,11 +38,11 @@ impl View {
         let streams =
             || [&self.stored, &self.gates, &self.others].into_iter().flatten().map(|it| &it[..it.len() - 1]);
         if let Some(stream) =
-            streams().find(|stream| stream.len() >= 64 && bias(stream).abs() > MOST_DEVIATIONS)
+            streams().find(|stream| stream.len() >= 64 && bias(stream).abs() > MAX_DEVIATIONS)
         {
             return Some(format!("a stream of {} bytes is biased", stream.len()));
         }
-        if unevenness(streams().flatten()) > MOST_DEVIATIONS {
+        if unevenness(streams().flatten()) > MAX_DEVIATIONS {
             return Some("some bytes are more common than others".into());
         }
         let gates: Vec<&[u8]> =

@@ -14,8 +14,8 @@ use trefoil_wire::{PARTIES, Role, Service};
 
 use crate::jobs::{JobId, Parcel, Plan};
 use crate::ledger::parties;
-use crate::query::{Ask, Errand, Reply};
-use crate::scheduler::{AttemptName, Order, Report};
+use crate::query::{Ask, Reply, RetentionRequest};
+use crate::scheduler::{AttemptName, Report, SchedulerCommand};
 use crate::worker::Command;
 
 /// A nonce and an id go before an attempt's first gate.
@@ -70,10 +70,10 @@ impl Message {
 
     /// Whether it stays between a party's worker and its own coordinator.
     pub fn is_internal(&self) -> bool {
-        matches!(self.path.service, Some(Service::Work | Service::Mend))
+        matches!(self.path.service, Some(Service::Work | Service::Repair))
     }
 
-    /// The family of a control message, and its content if the receiver could decode it.
+    /// The table group of a control message, and its content if the receiver could decode it.
     pub fn content(&self) -> Option<(&'static str, Value)> {
         fn json<T: DeserializeOwned + Serialize>(bytes: &[u8]) -> Option<Value> {
             serde_json::to_value(decode::<T>(bytes)?).ok()
@@ -82,7 +82,7 @@ impl Message {
         let with_hospital = [from, to].iter().any(|end| matches!(end.role, Role::Hospital(_)));
         Some(match (self.path.service?, from_caller, with_hospital) {
             (Service::Schedule, true, _) => ("report", json::<Report>(bytes)?),
-            (Service::Schedule, false, _) => ("order", json::<Vec<Order>>(bytes)?.get(0)?.clone()),
+            (Service::Schedule, false, _) => ("order", json::<Vec<SchedulerCommand>>(bytes)?.get(0)?.clone()),
             (Service::Query, true, _) => ("from researcher", json::<Ask>(bytes)?),
             (Service::Query, false, _) => ("to researcher", json::<Reply>(bytes)?),
             (Service::Storage, true, true) => ("from hospital", json::<upload::Request>(bytes)?),
@@ -92,7 +92,7 @@ impl Message {
             }
             (Service::Storage, true, false) => ("request", json::<parties::Request>(bytes)?),
             (Service::Storage, false, false) => ("reply", json::<PartyReply>(bytes)?),
-            (Service::Keep, true, _) => ("errand", json::<Errand>(bytes)?),
+            (Service::Keep, true, _) => ("errand", json::<RetentionRequest>(bytes)?),
             (Service::Keep, false, _) => ("errand's reply", json::<PartyReply>(bytes)?),
             _ => return None,
         })
@@ -115,8 +115,8 @@ impl Reader {
     pub fn read(&mut self, path: &Path, frame: Frame) -> Vec<Message> {
         let frames = match (path.service, path.from_caller) {
             (Some(Service::Schedule), false) => {
-                let orders: Vec<Order> = decode(&frame.body).unwrap();
-                orders.into_iter().map(|order| frame.with_body(encode(&vec![order]))).collect()
+                let commands: Vec<SchedulerCommand> = decode(&frame.body).unwrap();
+                commands.into_iter().map(|order| frame.with_body(encode(&vec![order]))).collect()
             }
             _ => vec![frame],
         };
@@ -139,28 +139,28 @@ impl Reader {
             }
             _ => {}
         }
-        let Some((family, content)) = message.content() else { return message };
+        let Some((table_group, content)) = message.content() else { return message };
         let variant = content.as_str().or_else(|| Some(content.as_object()?.keys().next()?)).unwrap();
         if message.path.from_caller && message.call_bytes > 0 {
             self.calls.insert(call, variant.into());
         }
-        let variant = if family.ends_with("reply") {
+        let variant = if table_group.ends_with("reply") {
             self.calls.remove(&call).unwrap_or_default()
         } else {
             variant.into()
         };
-        Message { kind: format!("{family}: {variant}"), ..message }
+        Message { kind: format!("{table_group}: {variant}"), ..message }
     }
 
     fn follow(&mut self, command: Command) -> Option<Attempt> {
         match command {
             Command::Job(job, Parcel::Direct(plan)) => {
                 self.gate_bytes.entry(job).or_insert_with(|| {
-                    let Plan { spec, outline } = decode(&zstd::decode_all(&plan[..]).unwrap()).unwrap();
+                    let Plan { spec, summary } = decode(&zstd::decode_all(&plan[..]).unwrap()).unwrap();
                     let costs: Vec<_> =
                         spec.graph.stages.iter().map(|it| trefoil_mpc::cost(&it.program)).collect();
                     let gates = |cost: trefoil_mpc::Cost| cost.bytes - cost.proof_bytes - HANDSHAKE_BYTES;
-                    outline.tasks.iter().map(|task| gates(costs[task.stage])).collect()
+                    summary.tasks.iter().map(|task| gates(costs[task.stage])).collect()
                 });
                 None
             }

@@ -15,7 +15,7 @@ use trefoil_wire::{Endpoint, PARTIES, Party, Peer, Policy, Profile, Role, WireEr
 use super::message::{Message, Reader};
 use crate::Status;
 use crate::ledger::tests::cluster::Cluster;
-use crate::worker::News;
+use crate::worker::WorkerEvent;
 
 type Connections = Arc<Mutex<JoinSet<Result<(), WireError>>>>;
 type Watcher = Box<dyn FnMut(Message) + Send>;
@@ -126,11 +126,11 @@ impl Wiring {
         let messages = self.reader.lock().read(path, frame);
         for mut message in messages {
             // Peers learn from this message where to send a worker's gates.
-            if let Some(News::Hello(mut hello)) = message.read("news") {
+            if let Some(WorkerEvent::Hello(mut hello)) = message.read("news") {
                 let mut fronts = self.fronts.lock();
                 let relay = || self.relay(path.from.clone(), hello.id.socket);
                 hello.id.socket = *fronts.entry(hello.id.socket).or_insert_with(relay);
-                message = message.saying(&News::Hello(hello));
+                message = message.saying(&WorkerEvent::Hello(hello));
             }
             if let Some((tag, 0, 0)) = message.frame.place() {
                 self.firsts.lock().insert((tag, path.to.party), message.clone());

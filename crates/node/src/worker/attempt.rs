@@ -17,7 +17,7 @@ use super::inputs::Inputs;
 use super::link::MeshLink;
 use super::settled::{Settled, SettledInputs};
 use super::{
-    Assignment, AttemptState, EncodedPlan, Fault, Lineage, News, Settlement, Worker, checkpoint, seeds,
+    Assignment, AttemptState, EncodedPlan, Fault, Lineage, Settlement, Worker, WorkerEvent, checkpoint, seeds,
 };
 use crate::jobs::{Class, JobId, Plan};
 use crate::monitor::metrics::{EVENTS, count};
@@ -76,10 +76,10 @@ impl Attempt {
         self.state.send_replace(state);
     }
 
-    pub fn news(&self, state: AttemptState) -> News {
+    pub fn event(&self, state: AttemptState) -> WorkerEvent {
         let sent_bytes = self.unreported_bytes.swap(0, Ordering::Relaxed);
         EVENTS.sent_bytes.inc_by(sent_bytes);
-        News::Attempt { job: self.job, name: self.placement.name, state, sent_bytes }
+        WorkerEvent::Attempt { job: self.job, name: self.placement.name, state, sent_bytes }
     }
 
     /// Wakes the attempt's threads, and all who wait for its outputs, with an error.
@@ -151,7 +151,7 @@ impl Run<'_> {
     fn run(&self) -> Result<Settlement, Fault> {
         let Self { worker, attempt, plan, assignment } = self;
         let index = attempt.placement.name.task;
-        let (task, cost) = (plan.outline.task(index), plan.outline.stage_of(index).cost);
+        let (task, cost) = (plan.summary.task(index), plan.summary.stage_of(index).cost);
         let link = Hangup(self.connect(cost.working_bytes)?);
 
         let (pending, lineages) = Inputs::request(self);
@@ -178,7 +178,7 @@ impl Run<'_> {
         }
         let gates = || session.run(program, task.chunk, |index| Ok::<_, Fault>(inputs.take(index)));
         let (outputs, proving) = worker.stopwatch.time(Duration::from_nanos(cost.work), gates)?;
-        let has_readers = plan.outline.tasks[index].first_reader.is_some();
+        let has_readers = plan.summary.tasks[index].first_reader.is_some();
         if has_readers && attempt.placement.stays_in_memory() {
             attempt.computed.get_or_init(|| Computed { id, flights, outputs: outputs.clone() });
         }
@@ -213,8 +213,8 @@ impl Run<'_> {
     /// Always below the threads that move messages and heartbeats. A thread cannot raise its priority again, so this
     /// is asked only when the gates are about to start.
     fn niceness(&self, task_work: u64) -> i32 {
-        let cheap = task_work <= CHEAP_TASK_WORK || self.plan.outline.work() <= CHEAP_QUERY_WORK;
-        if self.is_background() && self.plan.outline.work() <= SMALL_BACKGROUND_WORK {
+        let cheap = task_work <= CHEAP_TASK_WORK || self.plan.summary.work() <= CHEAP_QUERY_WORK;
+        if self.is_background() && self.plan.summary.work() <= SMALL_BACKGROUND_WORK {
             SMALL_BACKGROUND_NICENESS
         } else if self.is_background() {
             mesh::BACKGROUND_NICENESS

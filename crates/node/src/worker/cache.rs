@@ -15,7 +15,7 @@ use super::Fault;
 
 /// What a kept plane costs beside its bits.
 const ENTRY_BYTES: u64 = 512;
-const MEND_TIMEOUT: Duration = Duration::from_secs(60);
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct StoredPlanes {
     shares: Shares,
@@ -29,7 +29,7 @@ impl StoredPlanes {
             (Shares::open(store)?, Mutex::new(Cache { capacity_bytes, ..Cache::default() }));
         Ok(Self {
             shares,
-            coordinator: rpc::Client::coordinator(endpoint, endpoint.party(), Service::Mend),
+            coordinator: rpc::Client::coordinator(endpoint, endpoint.party(), Service::Repair),
             cache,
         })
     }
@@ -58,7 +58,7 @@ impl StoredPlanes {
         let missing: Vec<_> =
             planes.iter().zip(&found).filter(|(_, hit)| hit.is_none()).map(|(&p, _)| p).collect();
         if !missing.is_empty() {
-            let read = self.or_mend(object, || self.shares.read(&object, &missing)).await?;
+            let read = self.or_repair(object, || self.shares.read(&object, &missing)).await?;
             if keep {
                 let mut cache = self.cache.lock();
                 missing.iter().zip(&read).for_each(|(&plane, bits)| cache.put((object, plane), bits.clone()));
@@ -74,18 +74,18 @@ impl StoredPlanes {
 
     /// The secret that the two holders of an object have in common.
     pub async fn salt(&self, object: ObjectId) -> Result<Salt, Fault> {
-        self.or_mend(object, || self.shares.salt(&object)).await
+        self.or_repair(object, || self.shares.salt(&object)).await
     }
 
     /// Reads from the store. A damaged object is first fetched again from the share's other holder.
-    async fn or_mend<T, F>(&self, object: ObjectId, read: impl Fn() -> F) -> Result<T, Fault>
+    async fn or_repair<T, F>(&self, object: ObjectId, read: impl Fn() -> F) -> Result<T, Fault>
     where
         F: Future<Output = Result<T, StoreError>>,
     {
         match read().await {
             Err(StoreError::Damaged(_)) => {
-                let mended = self.coordinator.call(&object, MEND_TIMEOUT).await;
-                mended.map_err(Fault::broken)?.map_err(Fault::broken)?;
+                let repaired = self.coordinator.call(&object, REPAIR_TIMEOUT).await;
+                repaired.map_err(Fault::broken)?.map_err(Fault::broken)?;
                 read().await
             }
             read => read,

@@ -73,7 +73,7 @@ pub(super) fn write(run: &Run, settlement: &Settlement, outputs: &[Shared]) -> R
 }
 
 pub(super) async fn read(run: &Run<'_>, name: AttemptName, spans: &[Span]) -> Result<Fetched, Fault> {
-    let lens = run.plan.spec.graph.stages[run.plan.outline.tasks[name.task].stage].program.output_lens();
+    let lens = run.plan.spec.graph.stages[run.plan.summary.tasks[name.task].stage].program.output_lens();
     let layout = Stripes::new(lens);
     let (wanted, ranges): (Vec<_>, Vec<_>) = layout.holding(spans).into_iter().unzip();
     let (scratch, job) = (run.worker.scratch.clone(), run.attempt.job);

@@ -15,13 +15,13 @@ use trefoil_wire::{Channel, Endpoint, Peer, Role, Service, rpc};
 
 use super::attempt::{Attempt, Computed};
 use super::inputs::{Fetched, Span};
-use super::link::PATIENCE;
+use super::link::TIMEOUT;
 use super::{Fault, Lineage, Worker};
 use crate::jobs::{JobId, Packed};
 use crate::scheduler::AttemptName;
 
 /// How long a request waits for the coordinator's order to start the attempt that it names.
-const START_PATIENCE: Duration = Duration::from_secs(5);
+const START_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most bits of spans in one answer, unless one span is longer.
 const BATCH_BITS: usize = 16 << 20;
 /// Fewer bits than this are packed without a change of thread.
@@ -83,7 +83,7 @@ impl Siblings {
         let sibling = self.known.lock().entry(holder).or_insert_with(connect).clone();
         let bits: usize = request.spans.iter().flatten().map(|span| span.len).sum();
         let client = &sibling.clients[usize::from(bits >= BULK_BITS)];
-        let answer = sibling.forgotten.run_until_cancelled(client.call(&request, PATIENCE)).await;
+        let answer = sibling.forgotten.run_until_cancelled(client.call(&request, TIMEOUT)).await;
         answer
             .ok_or_else(|| gone(request.name))?
             .map_err(|error| Fault::InputLost(request.name, error.to_string()))
@@ -186,5 +186,5 @@ async fn find(worker: &Worker, job: JobId, name: AttemptName) -> Option<Arc<Atte
             started.await;
         }
     };
-    tokio::time::timeout(START_PATIENCE, appear).await.ok()
+    tokio::time::timeout(START_TIMEOUT, appear).await.ok()
 }

@@ -11,8 +11,8 @@ use trefoil_mpc::{AttemptId, Shared};
 use super::attempt::Run;
 use super::{Fault, Lineage, Source, Worker, checkpoint, fetch};
 use crate::jobs::JobId;
-use crate::outline::{Outline, TaskIndex};
 use crate::scheduler::AttemptName;
+use crate::summary::{GraphSummary, TaskIndex};
 
 /// Some places of one plane of a chunk, or of one output of a task.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -67,7 +67,7 @@ pub struct Inputs<'a> {
 /// What one task's inputs are made of.
 #[derive(Clone, Copy)]
 struct Parts<'a> {
-    outline: &'a Outline,
+    summary: &'a GraphSummary,
     stage: &'a Stage,
     chunk: usize,
 }
@@ -86,7 +86,7 @@ impl Parts<'_> {
                     Part::Span(Chunk::Stored { dataset, chunk }, Span { plane, start, len })
                 }
                 Origin::Output { stage, index: plane } => Part::Span(
-                    Chunk::Made(self.outline.index(Task { stage, chunk })),
+                    Chunk::Made(self.summary.index(Task { stage, chunk })),
                     Span { plane, start, len },
                 ),
             },
@@ -110,9 +110,9 @@ impl<'a> Inputs<'a> {
         run: &'a Run,
     ) -> (impl Future<Output = Result<Self, Fault>>, impl Future<Output = Result<Vec<Lineage>, Fault>>) {
         let (plan, placement) = (run.plan, &run.attempt.placement);
-        let task = plan.outline.task(placement.name.task);
+        let task = plan.summary.task(placement.name.task);
         let parts =
-            Parts { outline: &plan.outline, stage: &plan.spec.graph.stages[task.stage], chunk: task.chunk };
+            Parts { summary: &plan.summary, stage: &plan.spec.graph.stages[task.stage], chunk: task.chunk };
         let mut spans = parts.by_chunk();
 
         let (mut made, mut lineages) = (Vec::new(), Vec::new());

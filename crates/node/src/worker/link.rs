@@ -11,7 +11,7 @@ use trefoil_wire::mesh::{self, Line};
 use super::pace::waiting;
 
 /// The last resort: the scheduler ends an attempt whose peer is gone long before this.
-pub const PATIENCE: Duration = Duration::from_secs(300);
+pub const TIMEOUT: Duration = Duration::from_secs(300);
 
 const _: () =
     assert!(trefoil_mpc::LANES <= mesh::LANES && trefoil_mpc::MAX_MESSAGE_BYTES <= mesh::MAX_MESSAGE_BYTES);
@@ -33,7 +33,7 @@ impl Link for MeshLink {
 
     fn recv(&self, from: Peer, lane: u8) -> Result<Bytes, LinkError> {
         let from = self.party.peer(from);
-        waiting(|| self.line.recv(from.index(), lane, PATIENCE))
+        waiting(|| self.line.recv(from.index(), lane, TIMEOUT))
             .map_err(|error| LinkError(format!("waiting for {from}: {error}")))
     }
 }

@@ -47,7 +47,7 @@ pub enum Source {
 
 /// From a worker to its coordinator.
 #[derive(Serialize, Deserialize)]
-pub enum News {
+pub enum WorkerEvent {
     /// First on each connection.
     Hello(Hello),
     Heartbeat,

@@ -23,7 +23,7 @@ use tokio::sync::{Notify, OnceCell, mpsc};
 use tokio::task::JoinSet;
 use trefoil_store::Scratch;
 use trefoil_wire::mesh::Mesh;
-use trefoil_wire::tether::{Heard, Tether};
+use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
 use trefoil_wire::{Endpoint, Sender, Service};
 
 use self::attempt::Attempt;
@@ -31,7 +31,7 @@ pub use self::attempt::PLACING_FLIGHTS;
 use self::cache::StoredPlanes;
 use self::fetch::Siblings;
 pub use self::messages::{
-    Assignment, AttemptState, Command, Fault, Hello, Lineage, News, Settlement, Source,
+    Assignment, AttemptState, Command, Fault, Hello, Lineage, Settlement, Source, WorkerEvent,
 };
 use self::pace::Stopwatch;
 use crate::jobs::{JobId, Parcel, Plan};
@@ -143,7 +143,7 @@ pub async fn run(
 async fn beat(coordinator: Sender) {
     loop {
         tokio::time::sleep(HEARTBEAT).await;
-        coordinator.post(&News::Heartbeat);
+        coordinator.post(&WorkerEvent::Heartbeat);
     }
 }
 
@@ -164,25 +164,25 @@ impl Holdings {
         self.attempts.extract_if(|(job, _), _| which(job)).for_each(|(_, attempt)| attempt.cancel());
     }
 
-    fn tell(&self, news: &News) {
+    fn tell(&self, event: &WorkerEvent) {
         if let Some(coordinator) = &self.coordinator {
-            coordinator.post(news);
+            coordinator.post(event);
         }
     }
 }
 
 impl Worker {
     async fn take_commands(self: &Arc<Self>) {
-        let mut tether = Tether::new(&self.endpoint, self.endpoint.party(), Service::Work);
+        let mut reconnecting = ReconnectingClient::new(&self.endpoint, self.endpoint.party(), Service::Work);
         let mut heartbeat = JoinSet::new();
         loop {
-            match tether.next_patiently().await {
-                Heard::Connected(coordinator) => {
+            match reconnecting.next_patiently().await {
+                ConnectionEvent::Connected(coordinator) => {
                     self.introduce(coordinator.clone());
                     heartbeat.shutdown().await;
                     heartbeat.spawn(beat(coordinator));
                 }
-                Heard::Message(command) => self.obey(command),
+                ConnectionEvent::Message(command) => self.apply(command),
             }
         }
     }
@@ -196,7 +196,7 @@ impl Worker {
 
     fn report_condition(&self) {
         let (pace, holdings) = (self.stopwatch.pace(), self.holdings.lock());
-        holdings.tell(&News::Condition { draining: self.monitor.is_draining(), pace });
+        holdings.tell(&WorkerEvent::Condition { draining: self.monitor.is_draining(), pace });
         let has_coordinator = holdings.last_heard.is_some_and(|heard| heard.elapsed() < COORDINATOR_SILENCE);
         self.monitor.note(Condition::Working { has_coordinator, attempts: holdings.attempts.len(), pace });
     }
@@ -228,7 +228,7 @@ impl Worker {
         let mut holdings = self.holdings.lock();
         let attempts =
             holdings.attempts.iter().map(|(&(job, _), held)| (job, held.placement.clone(), held.state()));
-        coordinator.post(&News::Hello(Hello {
+        coordinator.post(&WorkerEvent::Hello(Hello {
             id: self.mesh.address(),
             fetch_address: self.fetch_address,
             capacity: self.capacity,
@@ -239,7 +239,7 @@ impl Worker {
         holdings.coordinator = Some(coordinator);
     }
 
-    fn obey(self: &Arc<Self>, command: Command) {
+    fn apply(self: &Arc<Self>, command: Command) {
         let mut holdings = self.holdings.lock();
         holdings.last_heard = Some(Instant::now());
         match command {
@@ -263,7 +263,7 @@ impl Worker {
                 if let Some(attempt) = holdings.attempts.remove(&(job, name)) {
                     attempt.cancel();
                     // For the count of wasted bytes.
-                    holdings.tell(&attempt.news(AttemptState::Failed(Fault::broken("dropped"))));
+                    holdings.tell(&attempt.event(AttemptState::Failed(Fault::broken("dropped"))));
                 }
             }
             Command::Favour(job) => *self.favoured.lock() = job,
@@ -284,7 +284,7 @@ impl Worker {
         let held = holdings.attempts.get(&key).is_some_and(|held| std::ptr::eq(&**held, attempt));
         // A failed proof counts even if the scheduler has dropped the attempt, which a cheat would do.
         if held || matches!(state, AttemptState::Failed(Fault::Tampered(_))) {
-            holdings.tell(&attempt.news(state.clone()));
+            holdings.tell(&attempt.event(state.clone()));
         }
         if held && !attempt.placement.stays_in_memory() && matches!(state, AttemptState::Settled(_)) {
             holdings.attempts.remove(&key);

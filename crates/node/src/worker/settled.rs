@@ -42,7 +42,7 @@ pub struct Settled {
 impl Settled {
     /// From the attempt's own proofs, and the word on its inputs.
     pub fn new(run: &Run, own: Verified, inputs: &SettledInputs, flights: u32) -> Self {
-        let (tasks, task) = (&run.plan.outline.tasks, run.attempt.placement.name.task);
+        let (tasks, task) = (&run.plan.summary.tasks, run.attempt.placement.name.task);
         let counted = inputs
             .0
             .iter()
@@ -58,7 +58,7 @@ impl Settled {
 
     /// Does with those of the attempt's `outputs` that are the job's what its sink says.
     pub fn deliver(self, run: &Run, outputs: &[Shared], salts: [Salt; 2]) -> Result<Settlement, Fault> {
-        let task = run.plan.outline.task(run.attempt.placement.name.task);
+        let task = run.plan.summary.task(run.attempt.placement.name.task);
         let groups = run.plan.spec.graph.outputs.iter().enumerate();
         let deliver = |(number, group): (usize, &Outputs)| {
             let planes: Vec<&Shared> = group.indices.iter().map(|&index| &outputs[index]).collect();

@@ -2,7 +2,7 @@
 
 use trefoil_circuits::histogram::{Total, sums_by_class};
 use trefoil_circuits::maximum::maxima_by_class;
-use trefoil_circuits::partition::Partition;
+use trefoil_circuits::secondary_index::SecondaryIndex;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_sql::{Constant, Type};
@@ -12,7 +12,7 @@ use super::{Fold, Part, Partial};
 use crate::Value;
 
 /// The most groups. Beyond them a sort is cheaper, whatever the aggregates are.
-const MOST_GROUPS: usize = 1 << 14;
+const MAX_GROUPS: usize = 1 << 14;
 
 /// The group of each row, as a number. Groups are in the order of their keys, NULL last.
 #[derive(Clone, Debug)]
@@ -27,7 +27,7 @@ impl Grouping {
     /// The most groups that the keys can make, if those are few.
     pub fn size_of(keys: &[Value]) -> Option<usize> {
         keys.iter()
-            .try_fold(1, |size, key| Some(size * key.domain_size()?).filter(|&size| size <= MOST_GROUPS))
+            .try_fold(1, |size, key| Some(size * key.domain_size()?).filter(|&size| size <= MAX_GROUPS))
     }
 
     /// `None` if the keys have too many possibilities. No keys make one group.
@@ -82,7 +82,7 @@ impl Grouping {
         shape: Shape,
         valid: Wire,
         partials: &[Partial],
-        partitions: &[Partition],
+        partitions: &[SecondaryIndex],
     ) -> (Wire, Vec<Partial>) {
         let is_counted = |part: &Part| part.fold == Fold::Sum || part.bits.len() == 1;
         let counted = partials.iter().flat_map(|partial| &partial.parts).filter(|part| is_counted(part));

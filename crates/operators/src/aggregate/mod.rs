@@ -8,7 +8,7 @@ mod percentile;
 use std::collections::BTreeMap;
 
 use trefoil_circuits::histogram::gates_per_row;
-use trefoil_circuits::partition::Partition;
+use trefoil_circuits::secondary_index::SecondaryIndex;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_sql::{Aggregate, ColumnId};
@@ -16,11 +16,11 @@ use trefoil_sql::{Aggregate, ColumnId};
 use crate::{Faults, Table, Value};
 pub use grouping::Grouping;
 pub use partial::{Fold, Part, Partial};
-pub use partitioned::stored_partitions;
+pub use partitioned::stored_indexes;
 use percentile::Sample;
 
 /// The most planes that are counted side by side. It bounds the plan's size.
-const MOST_COUNTERS: usize = 20_000;
+const MAX_COUNTERS: usize = 20_000;
 
 /// The aggregates of each group, or `None` if the keys have so many possibilities that sorting is
 /// better. With no keys, that is so only for a `DISTINCT` aggregate of a wide value.
@@ -32,7 +32,7 @@ pub fn aggregate_small(
     table: &Table,
     keys: &[ColumnId],
     aggregates: &[(ColumnId, Aggregate)],
-    partitions: &[Partition],
+    partitions: &[SecondaryIndex],
 ) -> Option<Table> {
     let key_values: Vec<Value> = keys.iter().map(|key| table.columns[key].clone()).collect();
     let grouping = Grouping::new(c, &key_values)?;
@@ -64,7 +64,7 @@ struct Rows<'a> {
     keys: &'a [Value],
     shape: Shape,
     valid: Wire,
-    partitions: &'a [Partition],
+    partitions: &'a [SecondaryIndex],
 }
 
 impl Rows<'_> {
@@ -102,7 +102,7 @@ impl Rows<'_> {
         let (summed, compared) = (planes(Fold::Sum), planes(Fold::Max));
         let gates = gates_per_row(groups, summed) + (4 + groups * 3 / 2) * compared;
         groups == 1
-            || groups * (1 + summed + compared) <= MOST_COUNTERS
+            || groups * (1 + summed + compared) <= MAX_COUNTERS
                 && gates <= self.gates_to_sort(groups, summed + compared)
     }
 
@@ -110,7 +110,8 @@ impl Rows<'_> {
     fn gates_to_sort(&self, groups: usize, payload: usize) -> usize {
         let levels = word::bits_for(self.shape.rows() as u128);
         let layers = levels * (levels + 1) / 2;
-        let for_rounds = trefoil_circuits::tradeoff::price(0, 4 * layers as u64) as usize / self.shape.rows();
+        let for_rounds =
+            trefoil_circuits::tradeoff::weighted_cost(0, 4 * layers as u64) as usize / self.shape.rows();
         layers * (2 * word::bits_for(groups as u128) + payload) / 2 + for_rounds
     }
 

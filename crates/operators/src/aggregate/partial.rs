@@ -80,7 +80,7 @@ impl Partial {
             Sum | Avg | Variance { .. } | Stddev { .. } => {
                 let addend = addend(c, argument, function == Sum);
                 let Number { bits, low, .. } = addend.ratio(c).numerator;
-                let wires = argument.without_help().wires();
+                let wires = argument.without_derived_columns().wires();
                 let is_zeroed = argument.is_zeroed() && wires[..wires.len() - 1].starts_with(&bits);
                 let sum = |bits| Part { fold: Fold::Sum, bits, when: if is_zeroed { when } else { present } };
                 let mut parts =

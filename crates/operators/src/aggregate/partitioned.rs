@@ -1,9 +1,9 @@
-//! Sums by group in a stored order, when a key of the grouping begins with that order's key.
+//! Sums by group in a secondary index, when a key of the grouping begins with that order's key.
 
 use trefoil_circuits::histogram::{Total, gates_per_row, sums_by_part_and_class};
-use trefoil_circuits::partition::Partition;
+use trefoil_circuits::secondary_index::SecondaryIndex;
 use trefoil_gates::{Circuit, Piece, Route, Shape, Wire};
-use trefoil_schema::{PartitionLayout, Schema, Sizes};
+use trefoil_schema::{Schema, SecondaryIndexLayout, Sizes};
 
 use crate::number::{Number, Sum};
 
@@ -30,16 +30,19 @@ impl Digit {
 }
 
 /// The partitions of the timelines that have this shape.
-pub fn stored_partitions(c: &mut Circuit, schema: &Schema, sizes: &Sizes, shape: Shape) -> Vec<Partition> {
+pub fn stored_indexes(c: &mut Circuit, schema: &Schema, sizes: &Sizes, shape: Shape) -> Vec<SecondaryIndex> {
     let mut partitions = Vec::new();
-    for (family, extent) in sizes.families.iter().enumerate() {
-        let is_kept = Shape::new(extent.chunks, extent.len) == shape && PartitionLayout::is_kept(shape.len);
-        for layout in schema.families[family].layout.partitions.iter().filter(|_| is_kept) {
+    for (table_group, extent) in sizes.table_groups.iter().enumerate() {
+        let is_kept =
+            Shape::new(extent.chunks, extent.len) == shape && SecondaryIndexLayout::is_kept(shape.len);
+        for layout in schema.table_groups[table_group].layout.partitions.iter().filter(|_| is_kept) {
             let [key, copied, planes] =
                 [layout.key.clone().collect(), layout.copied.clone(), layout.planes.clone().collect()].map(
-                    |planes| planes.iter().map(|&plane| c.stored(family, plane, shape)).collect::<Vec<_>>(),
+                    |planes| {
+                        planes.iter().map(|&plane| c.stored(table_group, plane, shape)).collect::<Vec<_>>()
+                    },
                 );
-            partitions.push(Partition::load(c, shape, &key, &copied, &planes));
+            partitions.push(SecondaryIndex::load(c, shape, &key, &copied, &planes));
         }
     }
     partitions
@@ -49,7 +52,7 @@ pub fn stored_partitions(c: &mut Circuit, schema: &Schema, sizes: &Sizes, shape:
 /// the partition makes that cheaper.
 pub(super) fn sums(
     c: &mut Circuit,
-    partition: &Partition,
+    partition: &SecondaryIndex,
     valid: Wire,
     digits: &[Digit],
     numbers: &[Vec<Wire>],

@@ -6,7 +6,7 @@
 use num_bigint::BigInt;
 use trefoil_circuits::add::add_all;
 use trefoil_circuits::histogram::{gates_per_row, sums_by_class};
-use trefoil_circuits::tradeoff::price;
+use trefoil_circuits::tradeoff::weighted_cost;
 use trefoil_circuits::{compare, word};
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_sql::{AggregateFunction, Fraction};
@@ -17,7 +17,7 @@ use crate::number::{Digits, Number, Ratio, Sum};
 
 /// About what one pass takes: to count, to add up, to pick, and to tell the rows.
 const ROUNDS_PER_PASS: u64 = 65;
-const MOST_DIGIT_BITS: usize = 5;
+const MAX_DIGIT_BITS: usize = 5;
 
 /// The rows that a percentile is taken over.
 pub(super) struct Sample<'a> {
@@ -30,9 +30,9 @@ pub(super) struct Sample<'a> {
 pub(super) fn cheapest_digit(shape: Shape, groups: usize, width: usize) -> (usize, usize) {
     let gates = |bits: usize| width.div_ceil(bits) * (gates_per_row(groups << bits, 0) + groups * bits);
     let cost = |bits: usize| {
-        price((gates(bits) * shape.rows()) as u64, width.div_ceil(bits) as u64 * ROUNDS_PER_PASS)
+        weighted_cost((gates(bits) * shape.rows()) as u64, width.div_ceil(bits) as u64 * ROUNDS_PER_PASS)
     };
-    let bits = (1..=MOST_DIGIT_BITS).filter(|bits| groups << bits <= 1 << 11).min_by_key(|&bits| cost(bits));
+    let bits = (1..=MAX_DIGIT_BITS).filter(|bits| groups << bits <= 1 << 11).min_by_key(|&bits| cost(bits));
     (bits.unwrap_or(1), gates(bits.unwrap_or(1)))
 }
 

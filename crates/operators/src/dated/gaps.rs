@@ -7,13 +7,13 @@ use trefoil_circuits::compare::{in_range, less, less_than_constant};
 use trefoil_circuits::scan::{self, Direction};
 use trefoil_circuits::word::{self, bits_for};
 use trefoil_gates::{Circuit, Wire};
-use trefoil_schema::Help;
+use trefoil_schema::DerivedColumn;
 
 use super::{Interval, Side, Timeline, Window, met_by_others};
 use crate::segments::{Op, Segments};
 
 /// Looking at more classes of buckets than this costs more than a merge.
-const MOST_CLASSES: u128 = 32;
+const MAX_CLASSES: u128 = 32;
 
 impl Timeline {
     /// Whether any row of `source` lies in each target row's window. If `is_single`, no key has two.
@@ -81,7 +81,7 @@ impl Timeline {
 
     /// The rows of a key that lie in two neighbouring buckets of `2^bits` days, the first even or odd.
     fn spans(&self, c: &mut Circuit, bits: usize, is_odd: bool) -> Segments {
-        if let Some(first) = self.help(Help::FirstOfSpan { bits, is_odd }) {
+        if let Some(first) = self.derived_columns(DerivedColumn::FirstOfSpan { bits, is_odd }) {
             return Segments::new(self.keys.shape, first);
         }
         let bucket = &self.date[bits.min(self.date.len())..];
@@ -183,7 +183,7 @@ impl Timeline {
     ) -> Option<Wire> {
         let bucket_bits = (far - near + 1).ilog2() as usize;
         let classes = (far.div_ceil(1 << bucket_bits) + 1).next_power_of_two();
-        if classes > MOST_CLASSES {
+        if classes > MAX_CLASSES {
             return None;
         }
         let bucket = &self.date[bucket_bits..];

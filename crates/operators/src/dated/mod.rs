@@ -11,7 +11,7 @@ use trefoil_circuits::add::subtract;
 use trefoil_circuits::scan::{Direction, latest_elsewhere};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_schema::{Extent, Help, Layout};
+use trefoil_schema::{DerivedColumn, Extent, Layout};
 
 use crate::segments::{Op, Segments};
 
@@ -93,7 +93,7 @@ impl Side {
     }
 }
 
-/// One family's timeline.
+/// One table group's timeline.
 #[derive(Clone, Debug)]
 pub struct Timeline {
     /// The rows of each key.
@@ -108,17 +108,17 @@ pub struct Timeline {
     tables: Vec<usize>,
     /// The tables up to this rank have no date, and so come first in a key.
     undated: usize,
-    help: Vec<(Help, Wire)>,
+    derived_columns: Vec<(DerivedColumn, Wire)>,
 }
 
 impl Timeline {
-    /// The timeline in dataset number `family`, if the family has a key. Tells the circuit of its stored
+    /// The timeline in dataset number `table_group`, if the table group has a key. Tells the circuit of its stored
     /// products.
-    pub fn stored(c: &mut Circuit, family: usize, layout: &Layout, extent: Extent) -> Option<Timeline> {
+    pub fn stored(c: &mut Circuit, table_group: usize, layout: &Layout, extent: Extent) -> Option<Timeline> {
         let is_empty = extent.chunks == 0;
         let shape = if is_empty { Shape::single(1) } else { Shape::new(extent.chunks, extent.len) };
         Timeline::new(c, layout, shape, |c, plane| {
-            Some(if is_empty { Wire::ZERO } else { c.stored(family, plane, shape) })
+            Some(if is_empty { Wire::ZERO } else { c.stored(table_group, plane, shape) })
         })
     }
 
@@ -129,18 +129,24 @@ impl Timeline {
         shape: Shape,
         mut plane: impl FnMut(&mut Circuit, usize) -> Option<Wire>,
     ) -> Option<Timeline> {
-        let help: Vec<(Help, Wire)> =
-            layout.help_planes().filter_map(|(help, number)| Some((help, plane(c, number)?))).collect();
+        let derived_columns: Vec<(DerivedColumn, Wire)> = layout
+            .derived_planes()
+            .filter_map(|(derived_columns, number)| Some((derived_columns, plane(c, number)?)))
+            .collect();
         let mut plane = |number| plane(c, number).unwrap_or(Wire::ZERO);
-        let keys = Segments { shape, first: plane(layout.first_of_key?), last: find(&help, Help::LastOfKey) };
-        let last = find(&help, Help::LastOfOrder);
-        let factors = |&(help, product): &(Help, Wire)| match help {
-            Help::Product { plane: first } if product != Wire::ZERO => {
+        let keys = Segments {
+            shape,
+            first: plane(layout.first_of_key?),
+            last: find(&derived_columns, DerivedColumn::LastOfKey),
+        };
+        let last = find(&derived_columns, DerivedColumn::LastOfOrder);
+        let factors = |&(derived_columns, product): &(DerivedColumn, Wire)| match derived_columns {
+            DerivedColumn::Product { plane: first } if product != Wire::ZERO => {
                 Some([plane(first), plane(first + 1), product])
             }
             _ => None,
         };
-        let products: Vec<[Wire; 3]> = help.iter().filter_map(factors).collect();
+        let products: Vec<[Wire; 3]> = derived_columns.iter().filter_map(factors).collect();
         let order = layout.order.as_ref();
         let is_undated = |table: &&trefoil_schema::TableLayout| {
             order.is_none_or(|order| table.columns.iter().all(|field| field != order))
@@ -152,18 +158,18 @@ impl Timeline {
             no_date: order.and_then(|order| order.null).map_or(Wire::ZERO, plane),
             tables: layout.tables.iter().map(|member| member.table).collect(),
             undated: layout.tables.iter().take_while(is_undated).count(),
-            help,
+            derived_columns,
         };
         products.into_iter().for_each(|[a, b, product]| c.know_product(a, b, product));
         Some(timeline)
     }
 
     /// A plane of help, if it is stored.
-    pub fn help(&self, help: Help) -> Option<Wire> {
-        find(&self.help, help)
+    pub fn derived_columns(&self, derived_columns: DerivedColumn) -> Option<Wire> {
+        find(&self.derived_columns, derived_columns)
     }
 
-    /// The rows of one of the family's tables.
+    /// The rows of one of the table group's tables.
     pub fn seat_of(&self, table: usize) -> Seat {
         let rank =
             1 + self.tables.iter().position(|&member| member == table).expect("a table is in its family");
@@ -295,8 +301,8 @@ impl Timeline {
     }
 }
 
-fn find(stored: &[(Help, Wire)], wanted: Help) -> Option<Wire> {
-    stored.iter().find(|(help, _)| *help == wanted).map(|(_, wire)| *wire)
+fn find(stored: &[(DerivedColumn, Wire)], wanted: DerivedColumn) -> Option<Wire> {
+    stored.iter().find(|(derived_columns, _)| *derived_columns == wanted).map(|(_, wire)| *wire)
 }
 
 /// Whether a scan meets all of a day's rows `a` before any of its rows `b`.

@@ -14,14 +14,14 @@ use crate::Number;
 use crate::segments::Op;
 
 /// More classes than this make a circuit that takes too long to build.
-const MOST_CLASSES: u128 = 160;
+const MAX_CLASSES: u128 = 160;
 
 impl Timeline {
     /// Whether any row of `source` lies in the `width` days that begin `offset` days after each row's date.
     /// It is right where the offset is not negative. `None` if that can be too many widths.
     pub fn any_after(&self, c: &mut Circuit, source: Wire, offset: &Number, width: u128) -> Option<Wire> {
         let classes = u128::try_from(&offset.high).ok()?.div_ceil(width) + 2;
-        (classes <= MOST_CLASSES).then_some(())?;
+        (classes <= MAX_CLASSES).then_some(())?;
         let date = Number::unsigned(&self.date);
         let offset = offset.within(c, 0, offset.high.clone());
         let start = date.plus(c, &offset);

@@ -1,6 +1,6 @@
 //! Folds up to a day that is far from the target's own: merge the timeline with a shifted copy.
 //!
-//! This is the general way, and at some thousands of gates a row the dearest.
+//! This is the general way, and at some thousands of gates a row the most expensive.
 
 use trefoil_circuits::add::add;
 use trefoil_circuits::compact::{compact, prefix_sum};

@@ -11,10 +11,10 @@ use crate::number::{Number, Ratio};
 use crate::value::Set;
 
 /// Repeated squaring doubles a range's width each time. Past this it is cut, and checked instead.
-const MOST_BITS: usize = 384;
+const MAX_BITS: usize = 384;
 
 /// The longest list that a product becomes.
-const MOST_MULTIPLES: u8 = 64;
+const MAX_MULTIPLES: u8 = 64;
 
 impl Evaluator<'_> {
     pub(super) fn arithmetic(&mut self, operator: Arithmetic, left: &Value, right: &Value) -> Value {
@@ -85,7 +85,7 @@ impl Evaluator<'_> {
     }
 
     fn limited(&mut self, number: Number) -> Number {
-        let most = BigInt::one() << MOST_BITS;
+        let most = BigInt::one() << MAX_BITS;
         let (number, is_inside) = clamped(self.c, &number, -&most, most);
         self.raise("a number is out of range", !is_inside);
         number
@@ -97,7 +97,7 @@ fn few_multiples(ty: Type, a: &Number, b: &Number) -> Option<Value> {
     let (number, factor) =
         b.as_constant().map(|factor| (a, factor)).or_else(|| Some((b, a.as_constant()?)))?;
     let span =
-        number.span().to_u8().filter(|span| (1..MOST_MULTIPLES).contains(span) && *factor > BigInt::one())?;
+        number.span().to_u8().filter(|span| (1..MAX_MULTIPLES).contains(span) && *factor > BigInt::one())?;
     let multiple = |step: u8| Some(Constant::Number(((&number.low + step) * factor).to_i128()?));
     Some(Value::dictionary(ty, &number.bits, (0..=span).map(multiple).collect::<Option<_>>()?))
 }

@@ -1,4 +1,4 @@
-//! The Gregorian calendar, by arithmetic. A date that brings its year skips the dearest step.
+//! The Gregorian calendar, by arithmetic. A date that brings its year skips the most expensive step.
 
 use num_bigint::BigInt;
 use num_traits::ToPrimitive;
@@ -16,7 +16,7 @@ use crate::{Value, lookup};
 const DAYS_BEFORE: [u16; 13] = [0, 31, 59, 90, 120, 151, 181, 212, 243, 273, 304, 334, 365];
 
 /// The most periods that a truncated date lists, so that it can be grouped by without a sort.
-const MOST_PERIODS: usize = 1 << 12;
+const MAX_PERIODS: usize = 1 << 12;
 
 /// A date's fields. All but the year count from zero.
 pub(super) struct Civil {
@@ -143,7 +143,7 @@ pub(super) fn truncate(c: &mut Circuit, date: &Value, part: DatePart) -> Value {
         Some(Constant::Number(day_of(month.div_euclid(12), month.rem_euclid(12) as u32 + 1, 1)?.into()))
     };
     let periods = first.low.to_i32().zip(last.high.to_i32()).map(|(first, last)| first..=last);
-    let periods = periods.filter(|periods| periods.clone().nth(MOST_PERIODS).is_none());
+    let periods = periods.filter(|periods| periods.clone().nth(MAX_PERIODS).is_none());
     if let Some(entries) = periods.and_then(|periods| periods.map(first_day).collect()) {
         let code = period(c, &civil, months).finish_within(c, first.low, last.high);
         return Value::dictionary(Type::Date, &code.bits, entries);

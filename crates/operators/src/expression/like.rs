@@ -4,7 +4,7 @@ use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
 use trefoil_sql::Pattern;
 
-use super::text::{MOST_CHARACTER_BYTES, Text, prefixes};
+use super::text::{MAX_CHARACTER_BYTES, Text, prefixes};
 
 impl Text {
     pub fn is_like(&self, c: &mut Circuit, pattern: &[Pattern]) -> Wire {
@@ -59,7 +59,7 @@ impl Text {
         let lengths: Vec<_> = self.0.iter().map(|byte| lengths_announced(c, byte)).collect();
         let end_at = |end: usize| {
             let ways =
-                (1..=MOST_CHARACTER_BYTES.min(end)).map(|len| (ends[end - len], lengths[end - len][len - 1]));
+                (1..=MAX_CHARACTER_BYTES.min(end)).map(|len| (ends[end - len], lengths[end - len][len - 1]));
             c.dot(&ways.collect::<Vec<_>>())
         };
         (0..ends.len()).map(end_at).collect()
@@ -67,7 +67,7 @@ impl Text {
 }
 
 /// Whether a byte begins a character of one, two, three and four bytes.
-fn lengths_announced(c: &mut Circuit, byte: &[Wire]) -> [Wire; MOST_CHARACTER_BYTES] {
+fn lengths_announced(c: &mut Circuit, byte: &[Wire]) -> [Wire; MAX_CHARACTER_BYTES] {
     let is_text = word::any(c, byte);
     let [two, three, four] = [6, 5, 4].map(|lowest| word::all(c, &byte[lowest..]));
     [c.xor(is_text, byte[7]), c.xor(two, three), c.xor(three, four), four]

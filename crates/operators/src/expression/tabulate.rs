@@ -14,10 +14,10 @@ use crate::value::numbers_of;
 use crate::{Grouping, Value, lookup};
 
 /// The most possibilities that are tried.
-const MOST_ROWS: usize = 1 << 12;
+const MAX_ROWS: usize = 1 << 12;
 
 /// A table of numbers that changes more often than this costs more than arithmetic does.
-const MOST_RUNS: usize = 64;
+const MAX_RUNS: usize = 64;
 
 /// An expression's result for each possibility of its operands.
 struct Tabulation {
@@ -65,13 +65,13 @@ impl Evaluator<'_> {
         operands: &[Value],
         work: impl FnOnce(&mut Circuit, &[Value]) -> (Value, super::Raised),
     ) -> Option<Value> {
-        if self.is_tabulating || ty == Type::Double || Grouping::size_of(operands)? > MOST_ROWS {
+        if self.is_tabulating || ty == Type::Double || Grouping::size_of(operands)? > MAX_ROWS {
             return None;
         }
         let grouping = Grouping::new(self.c, operands)?;
         let Tabulation { results, faults } = tabulate(&grouping, work)?;
         let has_text = ty == Type::Text || operands[0].ty() == Type::Text;
-        if !has_text && results.chunk_by(|a, b| a == b).count() > MOST_RUNS {
+        if !has_text && results.chunk_by(|a, b| a == b).count() > MAX_RUNS {
             return None;
         }
         for (message, rows) in faults {

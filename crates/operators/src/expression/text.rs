@@ -11,10 +11,10 @@ use crate::number::{Number, Sum};
 use crate::value::Form;
 
 /// The most bytes in one character.
-pub(super) const MOST_CHARACTER_BYTES: usize = 4;
+pub(super) const MAX_CHARACTER_BYTES: usize = 4;
 
 /// Repeated concatenation doubles a length each time. Past this it is cut, and checked instead.
-const MOST_BYTES: usize = 2048;
+const MAX_BYTES: usize = 2048;
 
 /// The eight bits of a byte, least significant first.
 pub(super) type Byte = Vec<Wire>;
@@ -68,13 +68,13 @@ impl Text {
         let Some(take) = take else { return self.without_first(c, &skipped) };
         let kept = self.within_first(c, u64::from(skip) + u64::from(take));
         let mut text = self.masked(c, &kept).without_first(c, &skipped);
-        text.0.truncate(MOST_CHARACTER_BYTES * take as usize);
+        text.0.truncate(MAX_CHARACTER_BYTES * take as usize);
         text
     }
 
     /// For each byte that may, whether it belongs to the first so many characters, padding counted.
     fn within_first(&self, c: &mut Circuit, characters: u64) -> Vec<Wire> {
-        let reach = self.0.iter().take(MOST_CHARACTER_BYTES * characters as usize);
+        let reach = self.0.iter().take(MAX_CHARACTER_BYTES * characters as usize);
         let starts: Vec<Wire> = reach.map(|byte| !continues(c, byte)).collect();
         running_counts(c, &starts)
             .iter()
@@ -90,7 +90,7 @@ impl Text {
         let dropped: Vec<Wire> = later.iter().map(is_dropped).collect();
         let dropped = count(c, &dropped);
         let mut text = self.without_first(c, &dropped);
-        text.0.truncate(MOST_CHARACTER_BYTES * characters as usize);
+        text.0.truncate(MAX_CHARACTER_BYTES * characters as usize);
         text
     }
 
@@ -130,8 +130,8 @@ impl Text {
 
     /// The text cut to the greatest length, and whether that lost anything.
     pub fn limited(mut self, c: &mut Circuit) -> (Text, Wire) {
-        let is_cut = word::any(c, &self.byte(MOST_BYTES));
-        self.0.truncate(MOST_BYTES);
+        let is_cut = word::any(c, &self.byte(MAX_BYTES));
+        self.0.truncate(MAX_BYTES);
         (self, is_cut)
     }
 

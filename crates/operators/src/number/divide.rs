@@ -7,14 +7,14 @@ use num_bigint::BigInt;
 use num_integer::Integer;
 use num_traits::{One, Zero};
 use trefoil_circuits::add::{add, add_all, add_with_carry, subtract};
-use trefoil_circuits::tradeoff::price;
+use trefoil_circuits::tradeoff::weighted_cost;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 
 use super::{Number, Sum};
 
 /// The widest digit that is considered.
-const MOST_DIGIT_BITS: usize = 12;
+const MAX_DIGIT_BITS: usize = 12;
 
 impl Number {
     /// `floor(self / divisor)`, for a positive divisor.
@@ -180,11 +180,11 @@ impl Digits {
             // One chunk is the work of one core.
             let lanes =
                 (rows.rows() << (bits - usize::from(bits == 1))) * if rows.chunks == 1 { 4 } else { 1 };
-            width.div_ceil(bits) as u64 * price((lanes * 5 * (rest_width + bits)) as u64, 8)
+            width.div_ceil(bits) as u64 * weighted_cost((lanes * 5 * (rest_width + bits)) as u64, 8)
         };
         let bits = rows
             .filter(|_| is_secret)
-            .and_then(|rows| (1..=MOST_DIGIT_BITS).min_by_key(|&bits| cost(rows, bits)));
+            .and_then(|rows| (1..=MAX_DIGIT_BITS).min_by_key(|&bits| cost(rows, bits)));
         match (rows, bits) {
             (Some(rows), Some(bits)) if bits > 1 => Digits::new(c, rows, bits),
             _ => Digits { bits: 1, lanes: 1, shape: Shape::single(1), values: vec![Wire::ONE] },

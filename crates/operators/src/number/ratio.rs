@@ -17,7 +17,7 @@ const WORKING_DIGITS: u8 = 18;
 const SHOWN_DIGITS: u8 = 15;
 
 /// A longer denominator is divided out, or a chain of operations would double it at each step.
-const MOST_DENOMINATOR_BITS: u64 = 160;
+const MAX_DENOMINATOR_BITS: u64 = 160;
 
 /// A fraction from `low` to `high`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -193,7 +193,7 @@ impl Ratio {
     }
 
     fn shortened(self, c: &mut Circuit) -> Ratio {
-        if self.denominator.high.bits() > MOST_DENOMINATOR_BITS { self.divided_out(c) } else { self }
+        if self.denominator.high.bits() > MAX_DENOMINATOR_BITS { self.divided_out(c) } else { self }
     }
 
     fn divided_out(&self, c: &mut Circuit) -> Ratio {

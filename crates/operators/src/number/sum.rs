@@ -9,7 +9,7 @@ use trefoil_gates::{Circuit, Wire};
 use super::{Number, constant_bits};
 
 /// A range of up to this many values may become the groups of a `GROUP BY`, and is kept exact.
-const MOST_EXACT_SPAN: u32 = 256;
+const MAX_EXACT_SPAN: u32 = 256;
 
 /// Shorter factors are multiplied as at school.
 const LEAST_RECODED_BITS: usize = 7;
@@ -92,7 +92,7 @@ impl Sum {
         // Counting from the constant, rather than from the least total, saves adding it in.
         let (span, loose_span) = (&self.high - &self.low, &self.high - &self.constant);
         let is_harmless = self.constant <= self.low
-            && span > BigInt::from(MOST_EXACT_SPAN)
+            && span > BigInt::from(MAX_EXACT_SPAN)
             && span.bits() == loose_span.bits()
             && self.constant.sign() == self.low.sign();
         let (low, high) = (if is_harmless { &self.constant } else { &self.low }.clone(), self.high.clone());

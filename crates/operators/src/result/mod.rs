@@ -113,7 +113,7 @@ fn divided_out(
 ) -> (Table, BTreeMap<ColumnId, u8>) {
     let (mut columns, mut all_digits) = (BTreeMap::new(), BTreeMap::new());
     for id in shown.iter().copied().chain(keys.iter().map(|key| key.column)) {
-        let mut value = table.columns[&id].without_help();
+        let mut value = table.columns[&id].without_derived_columns();
         if id.ty() == Type::Double {
             let (units, digits) = value.ratio(c).shown(c);
             value = Value::double(Ratio::decimal(units, digits)).with_null(value.null);

@@ -9,7 +9,7 @@ use trefoil_sql::{ColumnId, SortKey};
 use crate::Table;
 
 /// The most rows that are picked out as the smallest. For more, the whole table is sorted.
-const MOST_PICKED_ROWS: usize = 1 << 16;
+const MAX_PICKED_ROWS: usize = 1 << 16;
 
 /// An order, and the rows of it that are wanted.
 #[derive(Clone, Copy, Debug, Default)]
@@ -49,9 +49,9 @@ pub fn first_rows(c: &mut Circuit, table: &Table, page: Page<'_>) -> Table {
     let rows = Rows {
         shape: table.shape,
         key,
-        payload: others.flat_map(|(_, value)| value.without_help().wires()).collect(),
+        payload: others.flat_map(|(_, value)| value.without_derived_columns().wires()).collect(),
     };
-    let rows = if places.end <= MOST_PICKED_ROWS { smallest(c, &rows, places.end) } else { sort(c, &rows) };
+    let rows = if places.end <= MAX_PICKED_ROWS { smallest(c, &rows, places.end) } else { sort(c, &rows) };
 
     let len = places.len().min(rows.shape.len);
     let shape = Shape::new(places.len().div_ceil(len), len);
@@ -70,7 +70,7 @@ pub fn first_rows(c: &mut Circuit, table: &Table, page: Page<'_>) -> Table {
             value.with_sort_key(c, &key[end - width..end], descending, nulls_first)
         } else {
             let (value, wires);
-            value = table.columns[id].without_help();
+            value = table.columns[id].without_derived_columns();
             (wires, payload) = payload.split_at(value.wires().len());
             value.with_wires(wires)
         };

@@ -5,18 +5,18 @@ use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
 use trefoil_sql::{Bound, Frame, FrameUnit};
 
-use super::{Op, Partitions};
+use super::{Op, SecondaryIndexes};
 
 /// Each step over rows with gaps between them is a scan. This many cost as much as closing the gaps.
-const MOST_STEPS: u64 = 12;
+const MAX_STEPS: u64 = 12;
 
-impl Partitions {
-    /// Whether [`Partitions::moved`] can go so many rows.
+impl SecondaryIndexes {
+    /// Whether [`SecondaryIndexes::moved`] can go so many rows.
     pub(super) fn can_step(&self, rows: i64) -> bool {
-        self.is_dense || rows.unsigned_abs() <= MOST_STEPS
+        self.is_dense || rows.unsigned_abs() <= MAX_STEPS
     }
 
-    /// Whether [`Partitions::fold_frame`] can do this frame.
+    /// Whether [`SecondaryIndexes::fold_frame`] can do this frame.
     pub(super) fn can_fold(&self, frame: Frame) -> bool {
         [frame.start, frame.end].iter().all(|&bound| match bound {
             Bound::Offset(offset) => offset == 0 || (frame.unit == FrameUnit::Rows && self.can_step(offset)),

@@ -17,10 +17,10 @@ use trefoil_gates::{Circuit, Shape, Wire};
 
 pub use fold::Op;
 pub use values::{Reach, aggregate, one_row, total_to};
-pub use windows::Partitions;
+pub use windows::SecondaryIndexes;
 
 /// Up to this width, the greatest number is found by an OR for each value, in a third of the rounds.
-const MOST_UNARY_BITS: usize = 3;
+const MAX_UNARY_BITS: usize = 3;
 
 /// A table's rows, cut into runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,7 +75,7 @@ impl Segments {
                 through: [any.through, nearest.through].concat(),
             };
         }
-        if op == Op::Max && bits.len() <= MOST_UNARY_BITS {
+        if op == Op::Max && bits.len() <= MAX_UNARY_BITS {
             return self.greatest_in_unary(c, direction, bits);
         }
         let entry = self.entry(c, direction);

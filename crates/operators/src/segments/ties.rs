@@ -6,10 +6,10 @@ use trefoil_gates::{Circuit, Wire};
 use trefoil_sql::Type;
 
 use super::values::carried;
-use super::{Op, Partitions};
+use super::{Op, SecondaryIndexes};
 use crate::{Number, Value};
 
-impl Partitions {
+impl SecondaryIndexes {
     /// Set in one valid row of each run of peers: the first by the unsigned number `key`.
     fn first_of_peers(&self, c: &mut Circuit, key: &[Wire]) -> Wire {
         let score = self.score(c, key);
@@ -29,7 +29,7 @@ impl Partitions {
         self.whole.first_with(c, self.direction, firsts)
     }
 
-    /// Among the valid rows, set in those that tie with [`Partitions::first_by`].
+    /// Among the valid rows, set in those that tie with [`SecondaryIndexes::first_by`].
     pub fn all_first_by(&self, c: &mut Circuit, key: &[Wire]) -> Wire {
         let met = self.whole.before(c, self.direction, Op::Max, &[self.valid]);
         let is_late = self.peers.spread(c, self.direction, &met)[0];
@@ -62,7 +62,8 @@ impl Partitions {
     ) -> Option<Value> {
         let (rows, key) = if is_lead { (self.reversed(), word::not(key)) } else { (*self, key.to_vec()) };
         let firsts = rows.first_of_peers(c, &key);
-        let further = Partitions { valid: firsts, is_dense: false, ..rows }.shift(c, -1, value, default)?;
+        let further =
+            SecondaryIndexes { valid: firsts, is_dense: false, ..rows }.shift(c, -1, value, default)?;
         Some(Value::choose(c, firsts, &further, value))
     }
 
@@ -109,7 +110,7 @@ impl Partitions {
         Op::Last.combine(c, &earlier, &among_peers)
     }
 
-    fn reversed(&self) -> Partitions {
-        Partitions { direction: self.direction.opposite(), ..*self }
+    fn reversed(&self) -> SecondaryIndexes {
+        SecondaryIndexes { direction: self.direction.opposite(), ..*self }
     }
 }

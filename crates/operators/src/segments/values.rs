@@ -14,12 +14,12 @@ use crate::{Fold, Number, Partial, Value};
 /// Folds, for each row, the bits of the rows that count for it.
 pub type Reach<'a> = &'a dyn Fn(&mut Circuit, Op, &[Wire]) -> Option<Vec<Wire>>;
 
-/// The state of an aggregate over the `valid` rows in reach, which are no more than `most_rows`.
+/// The state of an aggregate over the `valid` rows in reach, which are no more than `max_rows`.
 pub fn aggregate(
     c: &mut Circuit,
     partial: &Partial,
     valid: Wire,
-    most_rows: usize,
+    max_rows: usize,
     reach: Reach<'_>,
 ) -> Option<Partial> {
     let mut totals = Vec::new();
@@ -29,7 +29,7 @@ pub fn aggregate(
             _ if bits.is_empty() => bits,
             Fold::Max => reach(c, Op::Max, &bits)?,
             Fold::Sum => {
-                let more = bits_for(most_rows as u128) - usize::from(bits.len() == 1 && most_rows > 0);
+                let more = bits_for(max_rows as u128) - usize::from(bits.len() == 1 && max_rows > 0);
                 reach(c, Op::Sum, &word::resize(&bits, bits.len() + more))?
             }
         });

@@ -10,7 +10,7 @@ use crate::{Partial, Value};
 
 /// Rows in the order of a window.
 #[derive(Clone, Copy, Debug)]
-pub struct Partitions {
+pub struct SecondaryIndexes {
     /// The partitions.
     pub whole: Segments,
     /// The rows that tie in the order. They begin wherever a partition does.
@@ -22,10 +22,10 @@ pub struct Partitions {
     /// Whether no other row lies between two valid rows of a partition. Then far rows are cheap to reach.
     pub is_dense: bool,
     /// A public bound on the valid rows of a partition.
-    pub most_rows: usize,
+    pub max_rows: usize,
 }
 
-impl Partitions {
+impl SecondaryIndexes {
     /// The function's value in each valid row. `values` are those of [`WindowFunction::scalars`].
     /// A count or a rank that reaches `cap` may come out as any number from `cap` on.
     ///
@@ -38,7 +38,7 @@ impl Partitions {
         values: &[Value],
         cap: Option<u128>,
     ) -> Option<Value> {
-        let Partitions { whole, peers, direction, valid, .. } = *self;
+        let SecondaryIndexes { whole, peers, direction, valid, .. } = *self;
         let before = |c: &mut Circuit, op, bits: &[Wire]| Some(whole.before(c, direction, op, bits));
         let before_peers = |c: &mut Circuit, op, bits: &[Wire]| {
             before(c, op, bits).map(|met| peers.spread(c, direction, &met))
@@ -65,7 +65,7 @@ impl Partitions {
                     return count_to(c, when, cap, &self.frame(*frame));
                 }
                 let partial = Partial::of_rows(c, call.function, &values[0], when)?;
-                Some(aggregate(c, &partial, valid, self.most_rows, &self.frame(*frame))?.finish(c))
+                Some(aggregate(c, &partial, valid, self.max_rows, &self.frame(*frame))?.finish(c))
             }
         }
     }
@@ -83,7 +83,7 @@ impl Partitions {
             None => {
                 let partial =
                     Partial::of_rows(c, AggregateFunction::Count, &Value::boolean(Wire::ONE), Wire::ONE)?;
-                aggregate(c, &partial, rows, self.most_rows, reach)?.finish(c)
+                aggregate(c, &partial, rows, self.max_rows, reach)?.finish(c)
             }
         };
         Some(Value::exact(Type::Integer, count.number(c).offset(1)))

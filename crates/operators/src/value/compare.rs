@@ -80,7 +80,7 @@ impl Value {
     pub(crate) fn ordered(&self, c: &mut Circuit) -> (Vec<Wire>, Value) {
         let value = match &self.form {
             Form::Ratio(ratio) => Value { null: self.null, ..Value::double(Ratio::settled(ratio, c)) },
-            _ => self.without_help(),
+            _ => self.without_derived_columns(),
         };
         let mut bits = value.wires();
         bits.pop();

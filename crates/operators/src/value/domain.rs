@@ -15,7 +15,7 @@ use crate::lookup;
 use crate::number::{Number, Ratio};
 
 /// No domain with more values than this is listed.
-const MOST_LISTED: usize = 1 << 16;
+const MAX_LISTED: usize = 1 << 16;
 
 /// A value as a place in a list.
 #[derive(Clone, Debug)]
@@ -73,7 +73,7 @@ impl Value {
         let count: i128 = ranges.iter().map(|range| range.end - range.start).sum();
         // A few holes cost less as groups that stay empty than closing them would.
         let is_dense = count == 0 || all.end - all.start - count <= count / 8;
-        (count <= MOST_LISTED as i128).then(|| if is_dense { vec![all] } else { ranges })
+        (count <= MAX_LISTED as i128).then(|| if is_dense { vec![all] } else { ranges })
     }
 
     /// The values but NULL that are listed: at least one, and each with its bits.
@@ -94,7 +94,7 @@ impl Value {
                 let (texts, len) = (self.possible.as_ref()?.texts()?, bits.len() / 8);
                 let coded = |text: String| (padded(text.as_bytes(), len), Constant::Text(text));
                 let fitting: Vec<_> = texts.into_iter().filter(|text| text.len() <= len).map(coded).collect();
-                (1..=MOST_LISTED).contains(&fitting.len()).then_some(fitting)
+                (1..=MAX_LISTED).contains(&fitting.len()).then_some(fitting)
             }
             Form::Ratio(_) => None,
         }

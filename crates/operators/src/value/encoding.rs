@@ -76,8 +76,9 @@ impl Value {
     /// The value in each of the `rows` rows of one chunk, if it is public and not a double.
     /// What stands for no constant, in a row that does not count, is given as NULL.
     pub(crate) fn constants(&self, c: &Circuit, rows: usize) -> Option<Vec<Constant>> {
-        let mut planes =
-            c.public_planes(&self.without_help().wires(), rows).filter(|_| self.ty != Type::Double)?;
+        let mut planes = c
+            .public_planes(&self.without_derived_columns().wires(), rows)
+            .filter(|_| self.ty != Type::Double)?;
         let (null, encoding) = (planes.pop()?, Encoding::of(self));
         let constant = |(row, code): (usize, &BigInt)| match encoding.decode(code).filter(|_| !null.get(row))
         {

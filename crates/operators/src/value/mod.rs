@@ -152,7 +152,7 @@ impl Value {
     }
 
     /// The value without the wires that only make some functions of it cheaper.
-    pub fn without_help(&self) -> Value {
+    pub fn without_derived_columns(&self) -> Value {
         match &self.form {
             Form::Exact { number, .. } => {
                 Value { form: Form::Exact { number: number.clone(), year: None }, ..self.clone() }

@@ -46,7 +46,7 @@ fn common_queries_keep_to_their_budgets() {
     let list = |entry: &dyn Fn(usize) -> String| (0..1000).map(entry).collect::<Vec<_>>().join(", ");
     let codes = list(&|i| format!("'{}{:02}{}'", (b'A' + (i % 26) as u8) as char, i * i % 97, i % 41));
     let mut over = Vec::new();
-    for (sql, most_products, most_rounds) in [
+    for (sql, max_products, max_rounds) in [
         (count("dx_group = 3"), 14, 44),
         (count("dx_group IN (5, 11, 40)"), 22, 44),
         (count("enc_type = 'ED'"), 5, 41),
@@ -102,7 +102,7 @@ fn common_queries_keep_to_their_budgets() {
         println!(
             "{gates:7.1} gates {products:7.1} products {rounds:4} rounds {size:7} operations: {sql:.110}"
         );
-        if products > f64::from(most_products) || rounds > most_rounds {
+        if products > f64::from(max_products) || rounds > max_rounds {
             over.push(sql);
         }
     }

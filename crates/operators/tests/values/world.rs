@@ -117,8 +117,9 @@ impl World {
         let finished =
             finish(&mut c, &faults, &table, &shown.iter().map(field).collect::<Vec<_>>(), page, None);
         let graph = c.finish(&[(finished.shape, finished.wires.clone())]);
-        let planes =
-            plain::evaluate(&graph, |family, plane, chunk| self.timeline.plane(family, plane, chunk));
+        let planes = plain::evaluate(&graph, |table_group, plane, chunk| {
+            self.timeline.plane(table_group, plane, chunk)
+        });
         Some((finished, planes.into_iter().next()?))
     }
 
@@ -162,10 +163,10 @@ fn datum(random: &mut StdRng, column: &Column) -> Datum {
     column.ty.datum(ordinal).unwrap()
 }
 
-pub fn text(random: &mut StdRng, most_bytes: usize) -> String {
+pub fn text(random: &mut StdRng, max_bytes: usize) -> String {
     let mut text: String =
-        (0..random.random_range(0..=most_bytes)).map(|_| CHARACTERS.choose(random).unwrap()).collect();
-    while text.len() > most_bytes {
+        (0..random.random_range(0..=max_bytes)).map(|_| CHARACTERS.choose(random).unwrap()).collect();
+    while text.len() > max_bytes {
         text.pop();
     }
     text

@@ -52,11 +52,11 @@ impl General<'_> {
         let mut stored_rows = 0;
         rel.walk(&mut |node| {
             if let Rel::Scan { .. } | Rel::Values { .. } = node {
-                stored_rows += most_rows(node, self.sizes);
+                stored_rows += max_rows(node, self.sizes);
             }
         });
         Side {
-            rows: most_rows(rel, self.sizes).clamp(1, table.shape.rows()),
+            rows: max_rows(rel, self.sizes).clamp(1, table.shape.rows()),
             stored_rows,
             table,
             rel: Some(rel),
@@ -103,8 +103,8 @@ impl General<'_> {
 }
 
 /// A bound on the rows of `rel` that holds whatever the data.
-fn most_rows(rel: &Rel, sizes: &Sizes) -> usize {
-    let inputs: Vec<usize> = rel.inputs().into_iter().map(|input| most_rows(input, sizes)).collect();
+fn max_rows(rel: &Rel, sizes: &Sizes) -> usize {
+    let inputs: Vec<usize> = rel.inputs().into_iter().map(|input| max_rows(input, sizes)).collect();
     match rel {
         Rel::Scan { table, .. } => sizes.table_rows[*table],
         Rel::Values { rows, .. } => rows.len(),

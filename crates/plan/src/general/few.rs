@@ -2,7 +2,7 @@
 //! stays where it is. Whether that is cheaper than a sort is known from the sizes.
 
 use trefoil_circuits::compare::equal;
-use trefoil_circuits::tradeoff::price;
+use trefoil_circuits::tradeoff::weighted_cost;
 use trefoil_circuits::word::{self, bits_for};
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_operators::Table;
@@ -12,7 +12,7 @@ use super::keys::Keyed;
 use super::{General, Side};
 
 /// The most planes that all rows together are spread into. It bounds the size of the plan.
-const MOST_PLANES: usize = 1 << 16;
+const MAX_PLANES: usize = 1 << 16;
 
 impl General<'_> {
     /// For each row of `probe`, the one row of `source` that has its keys. It is valid if there is one.
@@ -70,7 +70,7 @@ impl General<'_> {
 
     /// The side's rows in one chunk, if they are few.
     fn gathered(&mut self, side: &Side<'_>) -> Option<Table> {
-        if side.rows > self.options.few_rows || side.rows * side.table.payload().len() > MOST_PLANES {
+        if side.rows > self.options.few_rows || side.rows * side.table.payload().len() > MAX_PLANES {
             return None;
         }
         let is_tight = side.table.shape == Shape::single(side.rows);
@@ -101,5 +101,6 @@ pub fn gates_to_sort(side: &Side<'_>, key_bits: usize) -> usize {
     let levels = bits_for(side.rows as u128);
     let layers = levels * (levels + 1) / 2;
     let gates = side.rows * layers * (key_bits + side.table.payload().len()) / 2;
-    price(gates as u64, (layers * bits_for(key_bits as u128 + 2)) as u64) as usize / side.table.shape.rows()
+    weighted_cost(gates as u64, (layers * bits_for(key_bits as u128 + 2)) as u64) as usize
+        / side.table.shape.rows()
 }

@@ -4,7 +4,7 @@ use trefoil_circuits::scan::Direction;
 use trefoil_circuits::word::{bits_for, resize};
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_operators::segments::{self, Segments};
-use trefoil_operators::{Fold, Ordered, Part, Partial, Table, Value, aggregate_small, stored_partitions};
+use trefoil_operators::{Fold, Ordered, Part, Partial, Table, Value, aggregate_small, stored_indexes};
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, Comparison, JoinKind, Scalar, SortKey, Type};
 
 use super::condition::Term;
@@ -12,7 +12,7 @@ use super::{General, Side, is_holistic, unsigned};
 
 /// A block has so many rows for each possible group, and so shrinks by at least as much.
 const ROWS_PER_GROUP: usize = 8;
-/// With fewer blocks, sorting them is nearly as dear as sorting the whole.
+/// With fewer blocks, sorting them is nearly as expensive as sorting the whole.
 const LEAST_BLOCKS: usize = 64;
 /// The network sorts longer blocks at a higher price than a shuffle sorts the whole.
 const CHEAP_BLOCK_ROWS: usize = 1 << 10;
@@ -32,15 +32,15 @@ impl General<'_> {
             return self.aggregate_holistic(input, keys, aggregates);
         }
         let domain = |key: &ColumnId| input.table.columns[key].domain_size().unwrap_or(usize::MAX);
-        let most_groups = keys.iter().map(domain).fold(1, usize::saturating_mul).min(input.rows);
+        let max_groups = keys.iter().map(domain).fold(1, usize::saturating_mul).min(input.rows);
         let order = self.orders.arrange(&input.table, keys);
         let values: Vec<Value> = order.iter().map(|key| input.table.columns[&key.column].clone()).collect();
-        let block = most_groups.next_power_of_two() * ROWS_PER_GROUP;
+        let block = max_groups.next_power_of_two() * ROWS_PER_GROUP;
         if block <= self.options.chunk_len.min(input.rows / LEAST_BLOCKS)
             && (block <= CHEAP_BLOCK_ROWS || !self.is_shuffled(input.table.shape))
             && self.orders.depth(&order, &values) < keys.len()
         {
-            return self.aggregate_in_blocks(&input, &order, &aggregates, most_groups);
+            return self.aggregate_in_blocks(&input, &order, &aggregates, max_groups);
         }
         let sorted = self.order(&input, &order);
         let runs = sorted.runs(self.c, keys.len());
@@ -54,7 +54,7 @@ impl General<'_> {
                 .columns
                 .insert(*id, so_far(self.c, runs, Direction::Backward, input.rows, &partial).finish(self.c));
         }
-        let table = self.tighten(table, most_groups);
+        let table = self.tighten(table, max_groups);
         self.orders.note(&table, &order);
         table
     }
@@ -112,7 +112,7 @@ impl General<'_> {
         aggregates: &[(ColumnId, Aggregate)],
     ) -> Option<Table> {
         let is_allowed = self.options.counts_small_groups || keys.is_empty();
-        let partitions = stored_partitions(self.c, self.schema, self.sizes, table.shape);
+        let partitions = stored_indexes(self.c, self.schema, self.sizes, table.shape);
         is_allowed.then(|| aggregate_small(self.c, self.faults, table, keys, aggregates, &partitions))?
     }
 
@@ -174,15 +174,15 @@ impl General<'_> {
     }
 }
 
-/// `partial`, folded over the rows of the run that a scan has met. A run has at most `most_rows` rows
+/// `partial`, folded over the rows of the run that a scan has met. A run has at most `max_rows` rows
 /// that take part.
 pub fn so_far(
     c: &mut Circuit,
     runs: Segments,
     direction: Direction,
-    most_rows: usize,
+    max_rows: usize,
     partial: &Partial,
 ) -> Partial {
     let reach = |c: &mut Circuit, op, bits: &[Wire]| Some(runs.so_far(c, direction, op, bits).through);
-    segments::aggregate(c, partial, Wire::ONE, most_rows, &reach).expect("a scan can do every fold")
+    segments::aggregate(c, partial, Wire::ONE, max_rows, &reach).expect("a scan can do every fold")
 }

@@ -13,7 +13,7 @@ use super::condition::Term;
 use super::{General, Side, unsigned};
 
 /// How far to look for a table's tag among the conditions on its rows.
-const MOST_FACTORS: usize = 64;
+const MAX_FACTORS: usize = 64;
 
 /// The orders that valid rows are known to have, each a list of columns that ascend with NULLs last.
 ///
@@ -24,7 +24,7 @@ pub struct Orders {
     known: Vec<Vec<Vec<Wire>>>,
     /// For the key of each timeline, the shape and the plane that marks the first row of each value.
     timelines: Vec<(Vec<Wire>, Shape, Wire)>,
-    /// For each stored table, its family and the plane that marks its rows.
+    /// For each stored table, its table group and the plane that marks its rows.
     tags: Vec<(usize, Wire)>,
     /// How many orders have had to be made by a sort.
     pub sorts: usize,
@@ -40,11 +40,11 @@ impl Orders {
             let keys: Vec<SortKey> = columns.iter().map(|&(id, _)| ascending(id)).collect();
             let stored = Table::stored(c, schema, sizes, number, &columns);
             orders.note(&stored, &keys);
-            orders.tags.push((table.family, stored.valid));
-            let firsts = schema.families[table.family].layout.first_of_key;
-            if let Some(plane) = firsts.filter(|_| sizes.families[table.family].chunks > 0) {
-                let key = stored.columns[&keys[0].column].without_help().wires();
-                orders.timelines.push((key, stored.shape, c.stored(table.family, plane, stored.shape)));
+            orders.tags.push((table.table_group, stored.valid));
+            let firsts = schema.table_groups[table.table_group].layout.first_of_key;
+            if let Some(plane) = firsts.filter(|_| sizes.table_groups[table.table_group].chunks > 0) {
+                let key = stored.columns[&keys[0].column].without_derived_columns().wires();
+                orders.timelines.push((key, stored.shape, c.stored(table.table_group, plane, stored.shape)));
             }
         }
         orders
@@ -64,7 +64,7 @@ impl Orders {
         let tag_of = |table: &Table| {
             // A filter only ANDs something to the tag.
             let mut factors = vec![table.valid];
-            for _ in 0..MOST_FACTORS {
+            for _ in 0..MAX_FACTORS {
                 let wire = factors.pop()?;
                 match self.tags.iter().find(|tag| tag.1 == wire && c.is_stored(wire)) {
                     Some(tag) => return Some(tag),
@@ -107,7 +107,7 @@ impl Orders {
 
 /// A double has none: `x` and `1 / x` have the same wires.
 fn name(value: &Value) -> Option<Vec<Wire>> {
-    (value.ty() != Type::Double).then(|| value.without_help().wires())
+    (value.ty() != Type::Double).then(|| value.without_derived_columns().wires())
 }
 
 pub fn ascending(column: ColumnId) -> SortKey {
@@ -191,7 +191,7 @@ impl General<'_> {
 
     /// The side's table, with no more rows or wires than it needs.
     pub(super) fn ready_to_move(&mut self, side: &Side<'_>) -> Table {
-        self.tighten(side.without_help(), side.rows)
+        self.tighten(side.without_derived_columns(), side.rows)
     }
 
     /// The numbers to sort by. The columns of `keys` are put on their wires, so that they do not move twice.
@@ -224,7 +224,8 @@ impl General<'_> {
     /// If both halves of `key` are the key of one timeline, gives both sides its rank as a key.
     fn add_rank<'r>(&mut self, sides: [&mut Keyed<'r>; 2], key: &Term) -> Option<()> {
         let columns = [key.source.as_column()?, key.probe.as_column()?];
-        let values = [0, 1].map(|side| sides[side].side.table.columns[&columns[side]].without_help());
+        let values =
+            [0, 1].map(|side| sides[side].side.table.columns[&columns[side]].without_derived_columns());
         let rank = self.orders.rank(self.c, &values[0]).filter(|_| agree(&values[0], &values[1]))?;
         // The same wires may still stand for `x` on one side and `x + 1` on the other.
         let unified = Value::unify(self.c, &values);
@@ -248,7 +249,7 @@ impl General<'_> {
     ) -> Vec<(SortKey, Value)> {
         let mut originals = vec![source.side.table.evaluate(self.c, self.faults, value)];
         originals.extend(choices.iter().map(|choice| probe.side.table.evaluate(self.c, self.faults, choice)));
-        let bare: Vec<Value> = originals.iter().map(Value::without_help).collect();
+        let bare: Vec<Value> = originals.iter().map(Value::without_derived_columns).collect();
         let mut keys = Vec::new();
         for (at, unified) in Value::unify(self.c, &bare).into_iter().enumerate() {
             let (keyed, scalar) =

@@ -54,10 +54,10 @@ impl Side<'_> {
         Side { rows: table.shape.rows(), stored_rows: table.shape.rows(), table, rel: None }
     }
 
-    /// Its table, without the stored help that is not worth moving.
-    fn without_help(&self) -> Table {
+    /// Its table, without the derived columns that is not worth moving.
+    fn without_derived_columns(&self) -> Table {
         let mut table = self.table.clone();
-        table.columns.values_mut().for_each(|value| *value = value.without_help());
+        table.columns.values_mut().for_each(|value| *value = value.without_derived_columns());
         table
     }
 
@@ -110,15 +110,15 @@ impl General<'_> {
         self.append(&inputs.into_iter().enumerate().map(renamed).collect::<Vec<_>>())
     }
 
-    /// GROUP BY, on a table with at most `most_rows` valid rows that is no part of the query's tree.
+    /// GROUP BY, on a table with at most `max_rows` valid rows that is no part of the query's tree.
     pub fn aggregate_table(
         &mut self,
         table: Table,
-        most_rows: usize,
+        max_rows: usize,
         keys: &[ColumnId],
         aggregates: &[(ColumnId, Aggregate)],
     ) -> Table {
-        let side = Side { rows: most_rows.clamp(1, table.shape.rows()), ..Side::of(table) };
+        let side = Side { rows: max_rows.clamp(1, table.shape.rows()), ..Side::of(table) };
         self.aggregate(side, keys, aggregates)
     }
 

@@ -28,8 +28,11 @@ impl General<'_> {
     pub(super) fn sorted_together(&mut self, sides: [&Keyed<'_>; 2]) -> Option<Merged> {
         let larger = sides.into_iter().max_by_key(|keyed| keyed.side.rows)?;
         let table = &larger.side.table;
-        let key_bits =
-            larger.keys.iter().map(|key| table.columns[&key.column].without_help().wires().len()).sum();
+        let key_bits = larger
+            .keys
+            .iter()
+            .map(|key| table.columns[&key.column].without_derived_columns().wires().len())
+            .sum();
         let is_shuffled = would_shuffle(self.c, self.shape_for(larger.side.rows), key_bits, key_bits);
         (is_shuffled && self.known_depth(larger) < larger.keys.len()).then_some(())?;
 
@@ -38,7 +41,8 @@ impl General<'_> {
         let is_overlaid = self.orders.are_disjoint(self.c, sides.map(|keyed| &keyed.side.table))
             && !self.is_worth_compacting(table.shape, self.shape_for(rows));
         let [earlier, later] = sides.map(|Keyed { side, keys, .. }| {
-            let mut table = if is_overlaid { side.without_help() } else { self.ready_to_move(side) };
+            let mut table =
+                if is_overlaid { side.without_derived_columns() } else { self.ready_to_move(side) };
             let keys = self.sort_keys(&mut table, keys);
             (table, keys)
         });

@@ -1,7 +1,7 @@
 //! Window functions over any partition: sort by it and by the order, and scan.
 
 use trefoil_circuits::scan::Direction;
-use trefoil_operators::segments::Partitions;
+use trefoil_operators::segments::SecondaryIndexes;
 use trefoil_operators::{Ordered, Table, Value};
 use trefoil_sql::{ColumnId, Comparison, Frame, SortKey, Type, WindowFunction};
 
@@ -79,9 +79,9 @@ impl General<'_> {
     ) -> Table {
         let (whole, peers) = (sorted.runs(self.c, depth), sorted.runs(self.c, sorted.keys.len()));
         let mut table = sorted.table;
-        let (valid, most_rows) = (table.valid, table.shape.rows());
+        let (valid, max_rows) = (table.valid, table.shape.rows());
         let partitions =
-            Partitions { whole, peers, direction: Direction::Forward, valid, is_dense, most_rows };
+            SecondaryIndexes { whole, peers, direction: Direction::Forward, valid, is_dense, max_rows };
         pending.retain(|(id, function)| {
             let values = self.arguments(&table, function);
             let value = partitions.function(self.c, function, &values, None);

@@ -27,8 +27,9 @@ impl Estimates {
                 };
                 // A timeline's key is taken to have a row in the smallest of its tables.
                 let own = &schema.tables[*table];
-                let family = schema.families[own.family].layout.tables.iter().map(|member| member.table);
-                let tables = family.filter(|other| other == table || own.key_column == Some(column));
+                let table_group =
+                    schema.table_groups[own.table_group].layout.tables.iter().map(|member| member.table);
+                let tables = table_group.filter(|other| other == table || own.key_column == Some(column));
                 values
                     .insert(id, tables.map(|table| sizes.table_rows[table] as u128).fold(domain, u128::min));
             }

@@ -1,4 +1,4 @@
-//! Working in the narrow copy of a table, where its rows are not spread among all the others.
+//! Working in the projection of a table, where its rows are not spread among all the others.
 //!
 //! A copy is a timeline of one table, so every rule holds there as it is. Only what reads another table,
 //! or a column that the copy lacks, is worked out on the whole timeline and moved. A move costs about 12
@@ -7,7 +7,7 @@
 use std::rc::Rc;
 
 use trefoil_gates::{Shape, Wire};
-use trefoil_ingest::Narrow;
+use trefoil_ingest::Projection;
 use trefoil_operators::Value;
 use trefoil_operators::dated::Timeline;
 use trefoil_sql::{ColumnId, Scalar, Type};
@@ -25,7 +25,8 @@ impl Planner<'_, '_> {
     pub(super) fn on<T>(&mut self, site: Site, work: impl FnOnce(&mut Self) -> T) -> T {
         let outer = std::mem::replace(&mut self.site, site);
         let timeline = self.timelines.get(&site).cloned().unwrap_or_else(|| {
-            let (layout, copy) = (&self.lowering.schema.families[self.family].layout, self.copy().clone());
+            let (layout, copy) =
+                (&self.lowering.schema.table_groups[self.table_group].layout, self.copy().clone());
             let timeline = Timeline::new(&mut self.lowering.circuit, layout, copy.shape, |c, plane| {
                 copy.plane(c, plane)
             });
@@ -41,13 +42,13 @@ impl Planner<'_, '_> {
     }
 
     /// The copy that is the present site.
-    pub(super) fn copy(&self) -> &Rc<Narrow> {
+    pub(super) fn copy(&self) -> &Rc<Projection> {
         self.copies.iter().find(|copy| Some(copy.table) == self.site).expect("the site is a copy")
     }
 
     /// The copies that hold all the rows of a layer. At the first row of a key, those whose table the key must have.
     pub(super) fn copies_for(&self, layer: &Layer) -> Vec<Site> {
-        // The key would be dear to move, and rows that keep it are known to be in its order.
+        // The key would be expensive to move, and rows that keep it are known to be in its order.
         let is_key = |id| *self.form.definition(id) == Definition::Key;
         if layer.keys.iter().flat_map(Scalar::columns).any(is_key) {
             return Vec::new();
@@ -76,7 +77,7 @@ impl Planner<'_, '_> {
     }
 
     /// Whether a copy has the rows that a column is made from. Its conditions may still have to be moved there.
-    pub(super) fn is_native(&self, column: ColumnId, copy: &Narrow) -> bool {
+    pub(super) fn is_native(&self, column: ColumnId, copy: &Projection) -> bool {
         let table = copy.table;
         let is_here = |row: Row| self.is_of(row, table) || Some(row) == self.head;
         match self.form.definition(column) {
@@ -107,7 +108,7 @@ impl Planner<'_, '_> {
         // What the copy has found by its own scans should not be found again on the timeline.
         let is_divisible =
             matches!(scalar, Scalar::And(_) | Scalar::Or(_) | Scalar::Not(_) | Scalar::Case { .. })
-                && columns.iter().any(|&column| !self.is_foreign(column) && self.is_dear(column));
+                && columns.iter().any(|&column| !self.is_foreign(column) && self.is_expensive(column));
         foreign > 0 && (foreign == columns.len() || scalar.ty() == Type::Boolean && !is_divisible)
     }
 

@@ -31,7 +31,7 @@ impl Planner<'_, '_> {
         };
         let rows: Vec<String> = fold.select.rows.iter().map(|&row| self.name_of(row)).collect();
         let is_tied = !self.form.free_in(&fold.select.filter).is_subset(&fold.select.rows);
-        let key = &self.lowering.schema.families[self.family].name;
+        let key = &self.lowering.schema.table_groups[self.table_group].name;
         format!(
             "{what} in {} {} {key}",
             rows.join(" and "),
@@ -48,7 +48,7 @@ impl Planner<'_, '_> {
             WindowFunction::FirstValue(..) | WindowFunction::LastValue(..) => "end of a frame",
             WindowFunction::Aggregate(..) => "running aggregate",
         };
-        let key = self.lowering.schema.families[self.family].name.clone();
+        let key = self.lowering.schema.table_groups[self.table_group].name.clone();
         let partition: Vec<_> =
             [key].into_iter().chain(window.partition.iter().map(|value| self.name_columns(value))).collect();
         format!("{what} in {} by {}", self.name_of(window.row), partition.join(", "))

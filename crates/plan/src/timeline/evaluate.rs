@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_circuits::tradeoff::price_of;
+use trefoil_circuits::tradeoff::weighted_cost_of;
 use trefoil_gates::Wire;
 use trefoil_operators::{Table, Value};
 use trefoil_schema::{Column, Domain, Encoding};
@@ -90,8 +90,8 @@ impl Planner<'_, '_> {
 
     fn read_columns(&mut self, at: &mut At, scalar: &Scalar) -> Planned<()> {
         // Over an empty timeline all gates fold away, so an expression counts as work too.
-        self.most_operations = self.most_operations.saturating_sub(size(scalar));
-        if !self.form.reads_only(scalar, at.row) || self.lowering.circuit.size() > self.most_operations {
+        self.max_operations = self.max_operations.saturating_sub(size(scalar));
+        if !self.form.reads_only(scalar, at.row) || self.lowering.circuit.size() > self.max_operations {
             return Err(NoRule);
         }
         for id in scalar.columns() {
@@ -165,7 +165,8 @@ impl Planner<'_, '_> {
     /// The key or the date, with every value that it has in any table.
     fn shared_column(&mut self, which: fn(&trefoil_schema::Table) -> Option<usize>, ty: Type) -> Value {
         let schema = self.lowering.schema;
-        let mut members = schema.families[self.family].layout.tables.iter().map(|member| member.table);
+        let mut members =
+            schema.table_groups[self.table_group].layout.tables.iter().map(|member| member.table);
         let (table, number) =
             members.find_map(|table| Some((table, which(&schema.tables[table])?))).expect("a scan read it");
         let column = &schema.tables[table].columns[number];
@@ -183,7 +184,7 @@ impl Planner<'_, '_> {
     }
 
     pub(super) fn plane(&mut self, plane: usize) -> Wire {
-        let is_empty = self.lowering.sizes.families[self.family].chunks == 0;
+        let is_empty = self.lowering.sizes.table_groups[self.table_group].chunks == 0;
         if is_empty {
             Wire::ZERO
         } else if self.site.is_some() {
@@ -192,7 +193,7 @@ impl Planner<'_, '_> {
                 .plane(&mut self.lowering.circuit, plane)
                 .expect("what a copy lacks is imported")
         } else {
-            self.lowering.circuit.stored(self.family, plane, self.timeline.keys.shape)
+            self.lowering.circuit.stored(self.table_group, plane, self.timeline.keys.shape)
         }
     }
 
@@ -227,8 +228,11 @@ impl Planner<'_, '_> {
                 Some(std::mem::replace(&mut self.values, before.1.clone()))
             };
             let Ok(built) = built else { continue };
-            let price =
-                if is_only { 0 } else { price_of(self.lowering.circuit.cost_since(mark, &wires(&built))) };
+            let price = if is_only {
+                0
+            } else {
+                weighted_cost_of(self.lowering.circuit.cost_since(mark, &wires(&built)))
+            };
             let price = price + more_gates(&built);
             if best.as_ref().is_none_or(|(least, _)| price < *least) {
                 best = Some((price, (built, faults, values)));

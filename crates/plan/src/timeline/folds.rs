@@ -7,7 +7,7 @@ use trefoil_gates::{Circuit, Wire};
 use trefoil_operators::dated::{self, Interval};
 use trefoil_operators::segments::{self, Op, Segments};
 use trefoil_operators::{Partial, Value};
-use trefoil_schema::Help;
+use trefoil_schema::DerivedColumn;
 use trefoil_sql::{Comparison, Scalar, Type};
 
 use super::form::{Definition, Fold, Kind, Row, Select};
@@ -17,7 +17,7 @@ use super::scalars::{is_true, not_null, rises_with};
 use super::{NoRule, Planned, Planner};
 
 /// So many different values are found one after another...
-const MOST_GREATEST: u128 = 10;
+const MAX_GREATEST: u128 = 10;
 /// ...each for about the cost of telling this many values apart side by side.
 const VALUES_PER_GREATEST: u128 = 120;
 
@@ -121,7 +121,7 @@ impl Planner<'_, '_> {
             return None;
         };
         let is_plain = lookup.kind == Kind::Exists && lookup.own.is_empty() && lookup.days == Interval::ALL;
-        self.timeline.help(Help::HasRow { table }).filter(|_| is_plain)
+        self.timeline.derived_columns(DerivedColumn::HasRow { table }).filter(|_| is_plain)
     }
 
     /// The extreme of a column over all of a table's rows is in the last row that set a record.
@@ -133,9 +133,9 @@ impl Planner<'_, '_> {
         let is_plain = matches!(lookup.kind, Kind::Min | Kind::Max)
             && lookup.own.is_empty()
             && lookup.days == Interval::ALL;
-        let record = Help::Record { table, column, is_max: lookup.kind == Kind::Max };
-        let mut planes = self.lowering.schema.families[self.family].layout.help_planes();
-        let (_, plane) = planes.find(|&(help, _)| help == record && is_plain)?;
+        let record = DerivedColumn::Record { table, column, is_max: lookup.kind == Kind::Max };
+        let mut planes = self.lowering.schema.table_groups[self.table_group].layout.derived_planes();
+        let (_, plane) = planes.find(|&(derived_columns, _)| derived_columns == record && is_plain)?;
         let is_record = self.form.define(Definition::Flag(row, plane), Type::Boolean);
         Some(self.form.define_fold(Select::of(row, vec![is_record]), Kind::Last, lookup.argument.clone()))
     }
@@ -143,7 +143,7 @@ impl Planner<'_, '_> {
     /// Whether a column of many values has a few different ones: the greatest, the greatest below that,
     /// and so on.
     fn by_greatest(&mut self, lookup: &Lookup) -> Option<Scalar> {
-        let Kind::CountTo(cap @ ..=MOST_GREATEST) = lookup.kind else { return None };
+        let Kind::CountTo(cap @ ..=MAX_GREATEST) = lookup.kind else { return None };
         let (window, rows) = self.form.before_distinct(&Select::of(lookup.source, lookup.own.clone()))?;
         let [value] = &window.partition[..] else { return None };
         let is_plain = lookup.days == Interval::ALL
@@ -170,8 +170,8 @@ impl Planner<'_, '_> {
 
     /// A bound on one key's rows that pass `filter`. If no two of them are alike in some values, they are no
     /// more than those values, and a sum over them needs few bits.
-    pub(super) fn most_rows_of_key(&mut self, row: Row, filter: &[Scalar]) -> usize {
-        let all_rows = self.form.range(row).most_rows;
+    pub(super) fn max_rows_of_key(&mut self, row: Row, filter: &[Scalar]) -> usize {
+        let all_rows = self.form.range(row).max_rows;
         let Some((window, rows)) = self.form.before_distinct(&Select::of(row, filter.to_vec())) else {
             return all_rows;
         };
@@ -194,7 +194,7 @@ impl Planner<'_, '_> {
         if let Some(all) = self.nearest_is_picked(lookup).filter(|_| is_picked) {
             sources.table.valid = self.at(all.row, &all.filter)?.table.valid;
         }
-        let most_rows = self.most_rows_of_key(source, &own);
+        let max_rows = self.max_rows_of_key(source, &own);
         let has_date = dated(self, target).map(|has_date| self.value_at(target, &has_date)).transpose()?;
 
         let (c, timeline, valid) = (&mut self.lowering.circuit, &self.timeline, sources.table.valid);
@@ -225,7 +225,7 @@ impl Planner<'_, '_> {
         }
         let by_parts = || {
             let partial = Partial::of_rows(c, function_of(kind), &argument, Wire::ONE)?;
-            let mut value = segments::aggregate(c, &partial, valid, most_rows, &reach)?.finish(c);
+            let mut value = segments::aggregate(c, &partial, valid, max_rows, &reach)?.finish(c);
             if matches!(kind, Kind::Total | Kind::CountTo(_)) {
                 // The sum of nothing comes out as zero, so nobody need find out whether there was anything.
                 value = value.with_null(Wire::ZERO);

@@ -24,7 +24,7 @@ pub(super) struct Range {
     /// Where they lie among the rows of their key.
     pub seat: Seat,
     /// A public bound on their number, over all keys.
-    pub most_rows: usize,
+    pub max_rows: usize,
     /// If no key can have two such rows, what is true of the keys that have one.
     pub presence: Option<Vec<Scalar>>,
     /// If they are picked by their dates, from what.
@@ -177,20 +177,20 @@ impl Form {
     pub fn new_row(
         &mut self,
         seat: Seat,
-        most_rows: usize,
+        max_rows: usize,
         member: impl FnOnce(&mut Form, Row) -> Scalar,
     ) -> Row {
         let row = Row(self.ranges.len());
-        self.ranges.push(Range { member: Scalar::FALSE, seat, most_rows, presence: None, candidates: None });
+        self.ranges.push(Range { member: Scalar::FALSE, seat, max_rows, presence: None, candidates: None });
         self.ranges[row.0].member = member(self, row);
         row
     }
 
     /// A new variable for the rows of `base` that pass `filter`.
     pub fn new_subset(&mut self, base: Row, filter: Vec<Scalar>) -> Row {
-        let Range { member, seat, most_rows, .. } = self.range(base).clone();
+        let Range { member, seat, max_rows, .. } = self.range(base).clone();
         let value = Scalar::all([member].into_iter().chain(filter));
-        self.new_row(seat, most_rows, |form, row| {
+        self.new_row(seat, max_rows, |form, row| {
             form.define(Definition::Moved { row, from: base, value }, Type::Boolean)
         })
     }
@@ -211,8 +211,8 @@ impl Form {
     }
 
     /// Says that `row` ranges over no more than so many rows.
-    pub fn bound(&mut self, row: Row, most_rows: usize) {
-        self.ranges[row.0].most_rows = most_rows;
+    pub fn bound(&mut self, row: Row, max_rows: usize) {
+        self.ranges[row.0].max_rows = max_rows;
     }
 
     /// Says what a pick was picked from.

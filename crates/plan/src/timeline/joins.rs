@@ -7,11 +7,11 @@ use trefoil_sql::{Aggregate, ColumnId, ColumnSet, Comparison, JoinKind, Rel, Sca
 
 use super::form::{Kind, Select};
 use super::scalars::{guarded, is_true};
-use super::translate::{Branch, MOST_BRANCHES};
+use super::translate::{Branch, MAX_BRANCHES};
 use super::{NoRule, Planned, Planner};
 
 /// A table of constants becomes a branch for each row, if it has no more than this.
-const MOST_CONSTANT_ROWS: usize = 64;
+const MAX_CONSTANT_ROWS: usize = 64;
 
 /// One side of a join.
 struct Side {
@@ -61,7 +61,7 @@ impl Planner<'_, '_> {
         while !sides.is_empty() {
             let is_next = |side: &Side| !side.is_keyed || self.are_linked(&joined, side, &conditions);
             let next = sides.remove(sides.iter().position(is_next).ok_or(NoRule)?);
-            if joined.branches.len() * next.branches.len() > MOST_BRANCHES {
+            if joined.branches.len() * next.branches.len() > MAX_BRANCHES {
                 return Err(NoRule);
             }
             joined.branches = joined
@@ -85,7 +85,7 @@ impl Planner<'_, '_> {
     /// The rows of a few constants, or the one row of a grand total.
     fn keyless(&mut self, rel: &Rel) -> Planned<Option<Vec<Branch>>> {
         Ok(match rel {
-            Rel::Values { columns, rows } if rows.len() <= MOST_CONSTANT_ROWS => {
+            Rel::Values { columns, rows } if rows.len() <= MAX_CONSTANT_ROWS => {
                 let literal =
                     |(&id, constant): (&ColumnId, &_)| (id, Scalar::Literal(Clone::clone(constant), id.ty()));
                 Some(

@@ -70,11 +70,13 @@ impl Planner<'_, '_> {
 
     /// The first row of each key. Padding rows count as such, but no filter is true of their key.
     pub(super) fn head(&mut self) -> Row {
-        let first =
-            self.lowering.schema.families[self.family].layout.first_of_key.expect("a timeline has a key");
-        let most_rows = self.shape_at(None).rows();
+        let first = self.lowering.schema.table_groups[self.table_group]
+            .layout
+            .first_of_key
+            .expect("a timeline has a key");
+        let max_rows = self.shape_at(None).rows();
         *self.head.get_or_insert_with(|| {
-            self.form.new_row(Seat::HEAD, most_rows, |form, row| {
+            self.form.new_row(Seat::HEAD, max_rows, |form, row| {
                 form.define(Definition::Flag(row, first), Type::Boolean)
             })
         })
@@ -181,10 +183,10 @@ impl Planner<'_, '_> {
         let seats: Vec<Seat> = ranges.iter().map(|range| range.seat).collect();
         let is_disjoint = (0..seats.len()).all(|a| seats[..a].iter().all(|b| b.is_apart_from(seats[a])));
         let seat = seats.into_iter().reduce(Seat::or).expect("there are parts");
-        let most_rows =
-            ranges.iter().map(|range| range.most_rows).sum::<usize>().min(self.timeline.keys.shape.rows());
+        let max_rows =
+            ranges.iter().map(|range| range.max_rows).sum::<usize>().min(self.timeline.keys.shape.rows());
         let mut is_in = Vec::new();
-        let row = self.form.new_row(seat, most_rows, |form, row| {
+        let row = self.form.new_row(seat, max_rows, |form, row| {
             for (&(from, filter), range) in parts.iter().zip(ranges) {
                 let value = Scalar::all([range.member].into_iter().chain(filter.iter().cloned()));
                 is_in.push(form.define(Definition::Moved { row, from, value }, Type::Boolean));

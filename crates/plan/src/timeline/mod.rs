@@ -6,7 +6,7 @@
 //! that the result needs are turned into gates, each at the rows where it is wanted ([`evaluate`]). There
 //! a fold is rewritten until scans can do it ([`folds`], [`ties`], [`split`]), and where there are
 //! several ways, each is built and counted, and the cheapest kept. Work on a small table may
-//! be done in its narrow copy ([`copies`], [`exports`]).
+//! be done in its projection ([`copies`], [`exports`]).
 //!
 //! No rule takes a key to be unique. Where none applies the answer is [`NoRule`], and the caller sorts.
 
@@ -39,7 +39,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use trefoil_gates::Wire;
-use trefoil_ingest::Narrow;
+use trefoil_ingest::Projection;
 use trefoil_operators::dated::Timeline;
 use trefoil_operators::segments::Segments;
 use trefoil_operators::{Table, Value};
@@ -50,18 +50,18 @@ use copies::Site;
 use form::{Form, Row};
 
 /// Scans that take a larger circuit than this are no better than a sort.
-const MOST_OPERATIONS: usize = 1 << 20;
+const MAX_OPERATIONS: usize = 1 << 20;
 
 /// The query has a shape that scans cannot do.
 struct NoRule;
 
 type Planned<T> = Result<T, NoRule>;
 
-/// The planning of one relation on one family's timeline.
+/// The planning of one relation on one table group's timeline.
 struct Planner<'a, 'b> {
     lowering: &'a mut Lowering<'b>,
-    family: usize,
-    copies: Vec<Rc<Narrow>>,
+    table_group: usize,
+    copies: Vec<Rc<Projection>>,
     /// Where gates are being made.
     site: Site,
     /// The rows there.
@@ -80,7 +80,7 @@ struct Planner<'a, 'b> {
     /// The columns of relations with one row.
     globals: Vec<Value>,
     /// The size of the circuit at which the rules give up.
-    most_operations: usize,
+    max_operations: usize,
 }
 
 /// The rows of `rel`, if scans can make them. Columns other than those `needed` may be NULL.
@@ -90,20 +90,26 @@ pub(crate) fn lower(lowering: &mut Lowering<'_>, rel: &Rel, needed: &ColumnSet) 
         leaf = input;
     }
     let Rel::Scan { table, .. } = leaf else { return None };
-    let family = lowering.schema.tables[*table].family;
-    let layout = &lowering.schema.families[family].layout;
-    let timeline = Timeline::stored(&mut lowering.circuit, family, layout, lowering.sizes.families[family])?;
+    let table_group = lowering.schema.tables[*table].table_group;
+    let layout = &lowering.schema.table_groups[table_group].layout;
+    let timeline = Timeline::stored(
+        &mut lowering.circuit,
+        table_group,
+        layout,
+        lowering.sizes.table_groups[table_group],
+    )?;
     let timeline = Rc::new(timeline);
-    let copies = Narrow::all(lowering.schema, lowering.sizes, family).into_iter().map(Rc::new).collect();
+    let copies =
+        Projection::all(lowering.schema, lowering.sizes, table_group).into_iter().map(Rc::new).collect();
     let [is_key_nullable, is_date_nullable] =
         [&layout.key, &layout.order].map(|field| field.as_ref().is_some_and(|field| field.null.is_some()));
     let form = Form::new(lowering.ids.clone(), is_key_nullable, is_date_nullable);
 
-    let most_operations = lowering.circuit.size() + MOST_OPERATIONS;
+    let max_operations = lowering.circuit.size() + MAX_OPERATIONS;
     let faults = lowering.faults.clone();
     let mut planner = Planner {
         lowering,
-        family,
+        table_group,
         copies,
         site: None,
         timelines: BTreeMap::from([(None, timeline.clone())]),
@@ -114,7 +120,7 @@ pub(crate) fn lower(lowering: &mut Lowering<'_>, rel: &Rel, needed: &ColumnSet) 
         values: BTreeMap::new(),
         flagged_keys: BTreeMap::new(),
         globals: Vec::new(),
-        most_operations,
+        max_operations,
     };
     let table = planner.table(rel, needed).ok();
     if table.is_none() {

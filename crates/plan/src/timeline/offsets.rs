@@ -11,7 +11,7 @@ use super::scalars::{is_true, not_null};
 use super::{NoRule, Planned, Planner};
 
 /// So many offsets may begin too early for the scans by classes. Each is a window of its own.
-const MOST_EARLY: i128 = 8;
+const MAX_EARLY: i128 = 8;
 
 impl Planner<'_, '_> {
     /// Whether there is a source in such a window.
@@ -23,7 +23,7 @@ impl Planner<'_, '_> {
             i128::try_from(&days.low).ok().zip(i128::try_from(&days.high).ok()).ok_or(NoRule)?;
         // From this offset on, the lookup's own window of days makes no difference.
         let first_plain = lookup.days.low.unwrap_or(0).max(0);
-        if first_plain - least > MOST_EARLY || lookup.days.high.is_some_and(|high| high < most + width - 1) {
+        if first_plain - least > MAX_EARLY || lookup.days.high.is_some_and(|high| high < most + width - 1) {
             return Err(NoRule);
         }
 

@@ -15,7 +15,7 @@ use super::translate::Branch;
 use super::{NoRule, Planned, Planner};
 
 /// Each layer is as long as the timeline. A join by sorting makes fewer rows than more of them would.
-const MOST_APPENDED: usize = 8;
+const MAX_APPENDED: usize = 8;
 /// About the gates a row that it takes to bring one bit of the valid rows to the front of a large table.
 const GATES_TO_COMPACT: usize = 12;
 
@@ -176,7 +176,7 @@ impl Planner<'_, '_> {
             table
                 .columns
                 .values()
-                .flat_map(|value| value.without_help().wires())
+                .flat_map(|value| value.without_derived_columns().wires())
                 .chain([table.valid])
                 .collect()
         };
@@ -207,9 +207,9 @@ impl Planner<'_, '_> {
         calls: &[(ColumnId, Aggregate)],
     ) -> Planned<Table> {
         let table = self.appended(layers, columns, parts)?;
-        let most_rows = layers.iter().map(|layer| self.form.range(layer.row).most_rows).sum();
+        let max_rows = layers.iter().map(|layer| self.form.range(layer.row).max_rows).sum();
         let counted = columns.is_empty().then(|| self.count_keys(&table, parts)).flatten();
-        Ok(counted.unwrap_or_else(|| self.group_table(table, most_rows, keys, parts, calls)))
+        Ok(counted.unwrap_or_else(|| self.group_table(table, max_rows, keys, parts, calls)))
     }
 
     /// If the parts only count the keys that have a flagged row, those need not be marked first.
@@ -235,13 +235,13 @@ impl Planner<'_, '_> {
     fn group_table(
         &mut self,
         table: Table,
-        most_rows: usize,
+        max_rows: usize,
         keys: &[ColumnId],
         parts: &Parts,
         calls: &[(ColumnId, Aggregate)],
     ) -> Table {
         let step = self.lowering.begin("total over all keys".to_owned());
-        let mut totals = self.lowering.general().aggregate_table(table, most_rows, keys, calls);
+        let mut totals = self.lowering.general().aggregate_table(table, max_rows, keys, calls);
         // The sum of nothing comes out as zero, so nobody need count whether there was anything.
         for part in parts.parts.iter().filter(|part| part.kind == Kind::Total) {
             totals.columns.entry(part.id).and_modify(|total| *total = total.with_null(Wire::ZERO));
@@ -252,7 +252,7 @@ impl Planner<'_, '_> {
 
     /// The rows of all the layers, with their keys as `columns`.
     fn appended(&mut self, layers: &[Layer], columns: &[ColumnId], parts: &Parts) -> Planned<Table> {
-        (layers.len() <= MOST_APPENDED).then_some(()).ok_or(NoRule)?;
+        (layers.len() <= MAX_APPENDED).then_some(()).ok_or(NoRule)?;
         let mut tables = layers
             .iter()
             .map(|layer| self.layer_table(layer, columns, parts))

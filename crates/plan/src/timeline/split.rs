@@ -10,7 +10,7 @@ use super::algebra::unguarded_total;
 use super::form::{Definition, Form, Kind, Row, Select};
 use super::layers::Share;
 use super::scalars::{guarded, is_true, not_null, replaced};
-use super::translate::MOST_BRANCHES;
+use super::translate::MAX_BRANCHES;
 use super::{NoRule, Planned, Planner};
 
 /// About what it costs to sort a large table by the key and one more column, in gates a row.
@@ -64,7 +64,7 @@ impl Planner<'_, '_> {
         each.min_by_key(Vec::len).ok_or(NoRule)
     }
 
-    /// Builds two of many alike `cases`, to see whether all of them would be dearer than a sort.
+    /// Builds two of many alike `cases`, to see whether all of them would be more expensive than a sort.
     pub(super) fn try_out<T>(
         &mut self,
         cases: &[T],
@@ -81,7 +81,7 @@ impl Planner<'_, '_> {
         let gates =
             c.cost_since(mark, &wires).products * cases.len() as u64 / self.timeline.keys.shape.rows() as u64;
         let operations = size + (c.size() - size) * cases.len();
-        (gates <= GATES_TO_SORT && operations <= self.most_operations).then_some(()).ok_or(NoRule)
+        (gates <= GATES_TO_SORT && operations <= self.max_operations).then_some(()).ok_or(NoRule)
     }
 
     fn cases_of(&mut self, scalars: &[Scalar], filter: &[Scalar], row: Row) -> Planned<Vec<Case>> {
@@ -92,7 +92,7 @@ impl Planner<'_, '_> {
         let mut cases = vec![Case::default()];
         for piece in pieces {
             let value = self.value(&mut at, &piece)?;
-            value.domain_size().filter(|size| size * cases.len() <= MOST_BRANCHES).ok_or(NoRule)?;
+            value.domain_size().filter(|size| size * cases.len() <= MAX_BRANCHES).ok_or(NoRule)?;
             let entries = value.listing(&mut self.lowering.circuit).ok_or(NoRule)?.entries;
             let with = |case: &Case, entry: &Constant| {
                 Case(
@@ -142,7 +142,7 @@ impl Planner<'_, '_> {
         let mut shares = Vec::new();
         for piece in pieces {
             shares.extend(self.split_keys(piece)?);
-            (shares.len() <= MOST_BRANCHES).then_some(()).ok_or(NoRule)?;
+            (shares.len() <= MAX_BRANCHES).then_some(()).ok_or(NoRule)?;
         }
         Ok(shares)
     }
@@ -159,8 +159,8 @@ impl Planner<'_, '_> {
                 && fold.argument == Scalar::integer(1)
                 && share.select.rows.is_empty();
             let row = fold.select.only_row().filter(|_| is_count && self.form.free(key).is_empty())?;
-            (self.most_rows_of_key(row, &fold.select.filter) >= MANY_ROWS)
-                .then(|| self.form.range(row).most_rows)
+            (self.max_rows_of_key(row, &fold.select.filter) >= MANY_ROWS)
+                .then(|| self.form.range(row).max_rows)
         };
         let ([count], Some(rows)) = (&share.keys[..], share.keys.first().and_then(counted_rows)) else {
             return vec![share];

@@ -5,7 +5,7 @@
 
 use trefoil_circuits::word::one_hot;
 use trefoil_gates::{Circuit, Wire};
-use trefoil_operators::segments::{self, Op, Partitions};
+use trefoil_operators::segments::{self, Op, SecondaryIndexes};
 use trefoil_operators::{Grouping, Number, Value};
 use trefoil_sql::{Bound, Constant, Type, WindowFunction};
 
@@ -14,7 +14,7 @@ use super::form::{Ordering, Window};
 /// Each row number below the cap takes a scan for a maximum.
 const HIGHEST_CAP: u128 = 12;
 /// Each combination of the tie-breakers' values takes three scans of the value that is moved.
-const MOST_CLASSES: usize = 40;
+const MAX_CLASSES: usize = 40;
 
 /// The keys of an order that the timeline does not follow.
 pub(super) struct TieBreakers {
@@ -34,11 +34,11 @@ impl TieBreakers {
         (!number.is_empty()).then_some(TieBreakers { keys, number, is_argument_shared })
     }
 
-    /// As [`Partitions::function`], with the peers in this order.
+    /// As [`SecondaryIndexes::function`], with the peers in this order.
     pub fn function(
         &self,
         c: &mut Circuit,
-        rows: Partitions,
+        rows: SecondaryIndexes,
         window: &Window,
         values: &[Value],
     ) -> Option<Value> {
@@ -73,7 +73,7 @@ impl TieBreakers {
     /// The `valid` rows of each combination of the keys' values, in order, if there are few.
     fn classes(&self, c: &mut Circuit, valid: Wire) -> Option<Vec<Wire>> {
         let values: Vec<Value> = self.keys.iter().map(|(_, value)| value.clone()).collect();
-        Grouping::size_of(&values).filter(|&size| size <= MOST_CLASSES)?;
+        Grouping::size_of(&values).filter(|&size| size <= MAX_CLASSES)?;
         let mut classes = vec![valid];
         for (key, value) in &self.keys {
             let listing = value.listing(c)?;

@@ -11,7 +11,7 @@ use super::scalars::{guarded, is_true, not_null, or_zero, replaced, rises_with, 
 use super::{Planned, Planner};
 
 /// Up to here, a count in a window is found by stepping from row to row, and not by a merge.
-const MOST_STEPS: u128 = 8;
+const MAX_STEPS: u128 = 8;
 
 /// The days before the target's own, that day, and the days after.
 const BEFORE: Interval = Interval { low: None, high: Some(-1) };
@@ -310,7 +310,7 @@ impl<'a, 'b> Planner<'a, 'b> {
         let walk = match lookup.kind {
             Kind::Min if lookup.argument == date => Walk::forward(lookup.days),
             Kind::Max if lookup.argument == date => Walk::backward(lookup.days),
-            Kind::CountTo(..=MOST_STEPS) if is_closed && lookup.argument == Scalar::integer(1) => {
+            Kind::CountTo(..=MAX_STEPS) if is_closed && lookup.argument == Scalar::integer(1) => {
                 Walk::through(lookup.days)
             }
             _ => return None,

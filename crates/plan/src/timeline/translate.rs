@@ -9,7 +9,7 @@ use super::scalars::{size, unguarded};
 use super::{NoRule, Planned, Planner};
 
 /// More branches than this cost more than a sort.
-pub(super) const MOST_BRANCHES: usize = 600;
+pub(super) const MAX_BRANCHES: usize = 600;
 /// Writing columns out in terms of each other can double an expression at each level of a query.
 const LARGEST_EXPRESSION: usize = 20_000;
 
@@ -74,12 +74,12 @@ impl Planner<'_, '_> {
         };
         let is_small =
             |branch: &Branch| branch.columns.values().all(|value| size(value) <= LARGEST_EXPRESSION);
-        (branches.len() <= MOST_BRANCHES && branches.iter().all(is_small)).then_some(branches).ok_or(NoRule)
+        (branches.len() <= MAX_BRANCHES && branches.iter().all(is_small)).then_some(branches).ok_or(NoRule)
     }
 
     fn scan(&mut self, table: usize, columns: &[(ColumnId, usize)]) -> Planned<Branch> {
         let described = &self.lowering.schema.tables[table];
-        if described.family != self.family {
+        if described.table_group != self.table_group {
             return Err(NoRule);
         }
         let row = self.new_row_of(table);
@@ -103,9 +103,9 @@ impl Planner<'_, '_> {
 
     /// A new variable for all rows of a table.
     pub(super) fn new_row_of(&mut self, table: usize) -> Row {
-        let (seat, most_rows) = (self.timeline.seat_of(table), self.lowering.sizes.table_rows[table]);
+        let (seat, max_rows) = (self.timeline.seat_of(table), self.lowering.sizes.table_rows[table]);
         self.form
-            .new_row(seat, most_rows, |form, row| form.define(Definition::Tag { row, table }, Type::Boolean))
+            .new_row(seat, max_rows, |form, row| form.define(Definition::Tag { row, table }, Type::Boolean))
     }
 
     /// The rows for which `predicate` is true.
@@ -153,7 +153,7 @@ impl Planner<'_, '_> {
         let (own, others): (Vec<_>, Vec<_>) = branch.select.filter.iter().cloned().partition(is_own);
         let is_first = matches!(&term, Scalar::Compare(how, _, bound) if *how != Comparison::Eq || bound.as_number() == Some(1));
         let (pick, dated) = if is_first && own.iter().all(|own| *own == term || window.filter.contains(own)) {
-            // Whichever of a day's rows comes first, the date is the same, and ties are dear to break.
+            // Whichever of a day's rows comes first, the date is the same, and ties are expensive to break.
             let by_date = window.order.iter().position(|key| self.form.date_of(&key.value).is_some());
             let enough = window.order[..by_date.map_or(window.order.len(), |place| place + 1)].to_vec();
             (

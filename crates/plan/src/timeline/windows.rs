@@ -1,9 +1,9 @@
 //! Window functions on the timeline, whose rows are already in the order of their dates.
 
 use trefoil_circuits::scan::Direction;
-use trefoil_operators::segments::{Op, Partitions, Segments};
+use trefoil_operators::segments::{Op, SecondaryIndexes, Segments};
 use trefoil_operators::{Grouping, Number, Value};
-use trefoil_schema::Help;
+use trefoil_schema::DerivedColumn;
 use trefoil_sql::{AggregateFunction, Bound, Comparison, DatePart, Function, Scalar, Type, WindowFunction};
 
 use super::evaluate::At;
@@ -14,7 +14,7 @@ use super::tie_breakers::{TieBreakers, first_or_second, is_first_or_not};
 use super::{NoRule, Planned, Planner};
 
 /// A partition by a column with more values than this takes more scans than a sort is worth.
-const MOST_CLASSES: usize = 4200;
+const MAX_CLASSES: usize = 4200;
 
 /// The way through rows whose order is left open. This way, a first row is a gate cheaper to find.
 pub(super) const UNORDERED: Direction = Direction::Backward;
@@ -47,9 +47,9 @@ impl Planner<'_, '_> {
             .map(|scalar| self.value(&mut at, scalar))
             .collect::<Planned<Vec<_>>>()?;
 
-        let (c, most_rows) = (&mut self.lowering.circuit, self.form.range(window.row).most_rows);
+        let (c, max_rows) = (&mut self.lowering.circuit, self.form.range(window.row).max_rows);
         let classes =
-            Grouping::new(c, &classes).filter(|classes| classes.size() <= MOST_CLASSES).ok_or(NoRule)?;
+            Grouping::new(c, &classes).filter(|classes| classes.size() <= MAX_CLASSES).ok_or(NoRule)?;
         if window.function == WindowFunction::RowNumber
             && is_first_or_not(window)
             && tie_breakers.is_none()
@@ -65,8 +65,8 @@ impl Planner<'_, '_> {
         }
         let mut results = Vec::new();
         for valid in classes.one_hot(c, at.table.valid) {
-            (c.size() <= self.most_operations).then_some(()).ok_or(NoRule)?;
-            let partitions = Partitions { whole, peers, direction, valid, is_dense: false, most_rows };
+            (c.size() <= self.max_operations).then_some(()).ok_or(NoRule)?;
+            let partitions = SecondaryIndexes { whole, peers, direction, valid, is_dense: false, max_rows };
             let result = match &tie_breakers {
                 None => partitions.function(c, &window.function, &values, window.cap),
                 Some(keys) => keys.function(c, partitions, window, &values),
@@ -96,7 +96,7 @@ impl Planner<'_, '_> {
         }
         if let Scalar::Call(Function::Extract(DatePart::Year) | Function::DateTrunc(DatePart::Year), of) =
             value
-            && let Some(first) = self.timeline.help(Help::FirstOfYear)
+            && let Some(first) = self.timeline.derived_columns(DerivedColumn::FirstOfYear)
             && self.form.date_of(&of[0]).is_some()
             && segments == self.timeline.keys
         {

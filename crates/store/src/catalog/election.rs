@@ -35,17 +35,17 @@ pub struct Term {
 impl Term {
     /// Waits until `candidate` is in charge. A candidate that finds its own name there has been
     /// restarted, and does not wait. Failures of the catalog are waited out.
-    pub async fn win(catalog: Arc<dyn Catalog>, candidate: &str, patience: Duration) -> Self {
+    pub async fn win(catalog: Arc<dyn Catalog>, candidate: &str, timeout: Duration) -> Self {
         let claim = encode(&Claim { candidate: candidate.to_owned(), nonce: rand::random() });
-        let term = Self { catalog, claim, pulse_period: patience / PULSES_MISSED };
-        while let Err(error) = term.campaign(candidate, patience).await {
+        let term = Self { catalog, claim, pulse_period: timeout / PULSES_MISSED };
+        while let Err(error) = term.campaign(candidate, timeout).await {
             tracing::warn!(%error, "cannot stand for election yet");
             sleep(term.pulse_period).await;
         }
         term
     }
 
-    async fn campaign(&self, candidate: &str, patience: Duration) -> Result<(), StoreError> {
+    async fn campaign(&self, candidate: &str, timeout: Duration) -> Result<(), StoreError> {
         let mut last = ((None, None), Instant::now());
         loop {
             let seen = (self.catalog.get(TERM).await?, self.catalog.get(PULSE).await?);
@@ -54,7 +54,7 @@ impl Term {
             }
             let ((term, pulse), since) = &last;
             let holder = term.as_deref().and_then(decode::<Claim>);
-            if holder.is_none_or(|holder| holder.candidate == candidate) || since.elapsed() >= patience {
+            if holder.is_none_or(|holder| holder.candidate == candidate) || since.elapsed() >= timeout {
                 let expected = [(TERM, term.as_deref()), (PULSE, pulse.as_deref())];
                 if self.catalog.swap(&expected, &[(TERM, Some(&self.claim))]).await? {
                     return Ok(());

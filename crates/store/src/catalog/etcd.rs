@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use super::{Catalog, Cell};
 use crate::StoreError;
 
-const CALL_PATIENCE: Duration = Duration::from_secs(2);
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Enough tries to outlast an election among the members.
 const ROUNDS: usize = 4;
 const PAUSE: Duration = Duration::from_millis(150);
@@ -55,7 +55,7 @@ struct TransactionReply {
 
 impl Etcd {
     pub(super) fn open(members: Vec<Url>) -> Result<Self, StoreError> {
-        let mut builder = Client::builder().no_proxy().timeout(CALL_PATIENCE);
+        let mut builder = Client::builder().no_proxy().timeout(CALL_TIMEOUT);
         if let Some(pem) = file_named_by(AUTHORITY_VARIABLE)? {
             builder =
                 builder.tls_certs_only(Certificate::from_pem_bundle(&pem).map_err(StoreError::catalog)?);

@@ -12,7 +12,7 @@ use crate::StoreError;
 const FILE: &str = "catalog.db";
 const PAGE_BYTES: u32 = 4096;
 const RESERVE_BYTES: u32 = 2 << 20;
-const LOCK_PATIENCE: Duration = Duration::from_secs(5);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Two connections, so that no read waits while a write waits for the disk.
 pub(super) struct Sqlite {
@@ -78,7 +78,7 @@ fn reserve_room(connection: &Connection) -> rusqlite::Result<()> {
 
 fn open_if_sound(file: &Path) -> rusqlite::Result<Option<Connection>> {
     let connection = Connection::open(file)?;
-    connection.busy_timeout(LOCK_PATIENCE)?;
+    connection.busy_timeout(LOCK_TIMEOUT)?;
     let verdict = connection
         .execute_batch(
             "PRAGMA journal_mode = WAL;

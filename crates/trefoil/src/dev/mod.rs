@@ -27,7 +27,7 @@ const POLL: Duration = Duration::from_millis(20);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 /// A node that ends this often before the network is ready will not get better.
-const MOST_STARTS: u32 = 5;
+const MAX_STARTS: u32 = 5;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -97,7 +97,7 @@ pub async fn up(dir: &Path, options: &Options) -> Result<Folder, Failure> {
                 continue;
             }
             all_were_running = false;
-            if *starts.entry(node.clone()).and_modify(|count| *count += 1).or_insert(1) > MOST_STARTS {
+            if *starts.entry(node.clone()).and_modify(|count| *count += 1).or_insert(1) > MAX_STARTS {
                 let words = folder.process(&node).last_words();
                 return Err(Failure::new(Exit::Unavailable, format!("{node} keeps stopping:\n{words}")));
             }

@@ -16,7 +16,7 @@ use crate::files;
 
 /// Ports are set aside for a standby whether or not it runs, since the network file cannot change.
 const COORDINATORS: usize = 2;
-const MOST_MEMORY_MIB: u64 = 11 << 10;
+const MAX_MEMORY_MIB: u64 = 11 << 10;
 /// The fewest patients behind a cell of an answer, unless the policy is open.
 pub const MIN_CELL: u32 = 11;
 
@@ -206,5 +206,5 @@ fn default_memory_mib() -> u64 {
     let mut system = sysinfo::System::new();
     system.refresh_memory();
     let bytes = system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory);
-    (3 * (bytes >> 20) / 16).min(MOST_MEMORY_MIB)
+    (3 * (bytes >> 20) / 16).min(MAX_MEMORY_MIB)
 }

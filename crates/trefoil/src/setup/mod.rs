@@ -7,7 +7,7 @@ pub mod party;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use trefoil_wire::{Charter, Network, Party, PublicKey, Role};
+use trefoil_wire::{Network, NetworkFile, Party, PublicKey, Role};
 
 use crate::failure::{Blame, Failure};
 use crate::files;
@@ -28,9 +28,9 @@ struct Certified {
 
 /// The network in a file that all three parties have signed.
 fn agreed_network(path: &Path) -> Result<Network, Failure> {
-    let charter: Charter = files::read_toml(path)?;
-    eprintln!("The network's fingerprint is {}.", charter.fingerprint());
-    charter.agreed().or_bad_input(path.display())
+    let network_file: NetworkFile = files::read_toml(path)?;
+    eprintln!("The network's fingerprint is {}.", network_file.fingerprint());
+    network_file.agreed().or_bad_input(path.display())
 }
 
 /// Writes a file that holds a key, and never over another.

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use trefoil_schema::Schema;
-use trefoil_wire::{Charter, Network, PartyInfo, Policy};
+use trefoil_wire::{Network, NetworkFile, PartyInfo, Policy};
 
 use super::party::KeysOption;
 use crate::failure::{Blame, Failure};
@@ -50,16 +50,16 @@ pub fn run(command: Command) -> Result<(), Failure> {
     match command {
         Command::Draft(arguments) => draft(arguments),
         Command::Sign { keys, file } => {
-            let (keys, mut charter) = (keys.load()?, files::read_toml::<Charter>(&file)?);
-            keys.find_self_in(charter.proposed())?;
-            charter.sign(&keys.signing_key);
-            describe(&charter);
-            files::write_toml(&file, &charter)
+            let (keys, mut network_file) = (keys.load()?, files::read_toml::<NetworkFile>(&file)?);
+            keys.find_self_in(network_file.proposed())?;
+            network_file.sign(&keys.signing_key);
+            describe(&network_file);
+            files::write_toml(&file, &network_file)
         }
         Command::Verify { file } => {
-            let charter: Charter = files::read_toml(&file)?;
-            describe(&charter);
-            charter.agreed().map(drop).or_bad_input(file.display())
+            let network_file: NetworkFile = files::read_toml(&file)?;
+            describe(&network_file);
+            network_file.agreed().map(drop).or_bad_input(file.display())
         }
     }
 }
@@ -68,7 +68,7 @@ fn draft(arguments: Draft) -> Result<(), Failure> {
     let schema = files::read_text(&arguments.schema)?;
     Schema::parse(&schema, arguments.hospitals).or_bad_input(arguments.schema.display())?;
     let party = |party: usize| files::read_toml::<PartyInfo>(Path::new(&arguments.parties[party]));
-    let charter = Charter::draft(Network {
+    let network_file = NetworkFile::draft(Network {
         hospitals: (1..=arguments.hospitals).collect(),
         schema,
         policy: match arguments.min_cell {
@@ -77,13 +77,13 @@ fn draft(arguments: Draft) -> Result<(), Failure> {
         },
         parties: [party(0)?, party(1)?, party(2)?],
     });
-    describe(&charter);
-    files::write_toml(&arguments.out, &charter)
+    describe(&network_file);
+    files::write_toml(&arguments.out, &network_file)
 }
 
-fn describe(charter: &Charter) {
-    let (network, unsigned) = (charter.proposed(), charter.unsigned_by());
-    println!("fingerprint  {}", charter.fingerprint());
+fn describe(network_file: &NetworkFile) {
+    let (network, unsigned) = (network_file.proposed(), network_file.unsigned_by());
+    println!("fingerprint  {}", network_file.fingerprint());
     println!("hospitals    {}", network.hospitals.len());
     match network.policy {
         Policy::Open => println!("policy       none: any query is answered, for any row"),

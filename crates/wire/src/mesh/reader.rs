@@ -12,8 +12,8 @@ use trefoil_bits::Assembly;
 
 use super::inbox::{Inboxes, Message};
 use super::{BACKGROUND_NICENESS, Greeting, Header, lower_priority};
-use crate::crowd::Lobby;
 use crate::endpoint::{self, HANDSHAKE_TIMEOUT, VERSION};
+use crate::limits::ConnectionLimits;
 use crate::{Endpoint, Peer, Role, WireError, tls};
 
 /// rustls reads 4 KiB at a time, which would be a system call each.
@@ -23,7 +23,7 @@ const LONG_BYTES: usize = 4 << 10;
 
 /// Starts a thread that accepts connections for as long as `inboxes` lives.
 pub(super) fn accept(endpoint: Endpoint, listener: TcpListener, inboxes: Weak<Inboxes>) -> io::Result<()> {
-    let lobby = Lobby::default();
+    let connection_limits = ConnectionLimits::default();
     let accept = move || {
         for socket in listener.incoming().take_while(|_| inboxes.strong_count() > 0) {
             let Ok((handle, socket)) = socket.and_then(|socket| Ok((socket.try_clone()?, socket))) else {
@@ -32,7 +32,7 @@ pub(super) fn accept(endpoint: Endpoint, listener: TcpListener, inboxes: Weak<In
                 continue;
             };
             let Ok(from) = socket.peer_addr() else { continue };
-            let seat = lobby.enter(from.ip(), move || _ = handle.shutdown(Shutdown::Both));
+            let seat = connection_limits.enter(from.ip(), move || _ = handle.shutdown(Shutdown::Both));
             let (endpoint, inboxes) = (endpoint.clone(), inboxes.clone());
             // If no thread can be had the connection is dropped, and the peer's attempt fails.
             _ = thread::Builder::new().name("gate reader".into()).spawn(move || {

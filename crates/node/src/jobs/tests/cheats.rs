@@ -58,7 +58,7 @@ async fn a_scheduler_cannot_mix_attempts_skip_or_repeat_a_chunk_or_declare_a_job
     assert_eq!(cheat.place(job, name(2, 5), |_| vec![first, again]).await, [false; PARTIES]);
     assert_eq!(cheat.place(job, name(9, 6), |_| vec![]).await, [false; PARTIES]);
     for winners in [vec![], vec![first], vec![name(2, 3)]] {
-        (0..PARTIES).for_each(|party| cheat.order(party, Order::Finish(job, winners.clone())));
+        (0..PARTIES).for_each(|party| cheat.order(party, SchedulerCommand::Finish(job, winners.clone())));
     }
     assert_eq!(cheat.place(job, name(2, 7), |_| vec![again, second]).await, [true; PARTIES]);
     assert!(views.iter().all(|view| view.borrow().candidates.len() == 1 && view.borrow().ended.is_none()));
@@ -75,8 +75,8 @@ async fn a_party_counts_tries_itself() {
             checkpoint: false,
             cached: false,
         };
-        cheat.order(1, Order::Place(job, placement));
-        cheat.order(1, Order::Drop(job, name(0, serial)));
+        cheat.order(1, SchedulerCommand::Place(job, placement));
+        cheat.order(1, SchedulerCommand::Drop(job, name(0, serial)));
     }
     let view = views[1].wait_for(|view| view.ended.is_some()).await.unwrap();
     assert!(matches!(&view.ended, Some(Err(JobError::Unavailable(why))) if why.contains("too often")));
@@ -87,7 +87,7 @@ async fn tries_count_on_when_a_job_is_opened_again_under_another_name() {
     let (cheat, job, _views) = puppeteer().await;
     let (jobs, first) = (&cheat.rig.jobs[&1], prepare(&cheat.rig, false, 0));
     let account = first.plan.spec.account;
-    (1..trefoil_mpc::MAX_ATTEMPTS).for_each(|_| assert!(jobs.desk.lock().accounts.charge(account)));
+    (1..trefoil_mpc::MAX_ATTEMPTS).for_each(|_| assert!(jobs.job_table.lock().accounts.charge(account)));
     let again = cheat.rig.spec(&gathered_products(false), 1, Class::Query("ada".into()));
     let again = Prepared::new(JobSpec { account, ..again });
     let mut view = jobs.open(&again).await.unwrap();
@@ -99,7 +99,7 @@ async fn tries_count_on_when_a_job_is_opened_again_under_another_name() {
             checkpoint: false,
             cached: false,
         };
-        cheat.order(1, Order::Place(job, placement));
+        cheat.order(1, SchedulerCommand::Place(job, placement));
     }
     let view = view.wait_for(|view| view.ended.is_some()).await.unwrap();
     assert!(matches!(&view.ended, Some(Err(JobError::TooLarge(why))) if why.contains("too many")));

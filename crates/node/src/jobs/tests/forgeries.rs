@@ -61,22 +61,22 @@ impl Duel {
         Prepared::new(JobSpec { label: Digest::of("a trial", &number), ..spec })
     }
 
-    async fn begin(&self, number: usize, cheat: Party, patience: Duration, forge: Forge) -> Trial {
+    async fn begin(&self, number: usize, cheat: Party, timeout: Duration, forge: Forge) -> Trial {
         let (job, mut workers, mut views) = (self.job(number), self.scheduler.workers, Vec::new());
         workers[cheat] = self.rogues[cheat].id();
         let placement =
             Placement { name: name(0, 0), workers, inputs: vec![], checkpoint: false, cached: false };
-        let link = self.rogues[cheat].join(job.id, &placement, patience, forge);
+        let link = self.rogues[cheat].join(job.id, &placement, timeout, forge);
         for party in (0..PARTIES).filter(|&party| party != cheat) {
             views.push((party, self.scheduler.rig.jobs[&party].open(&job).await.unwrap()));
-            self.scheduler.order(party, Order::Place(job.id, placement.clone()));
+            self.scheduler.order(party, SchedulerCommand::Place(job.id, placement.clone()));
         }
         Trial { job, cheat, views, link }
     }
 
-    async fn run(&self, number: usize, cheat: Party, patience: Duration, forge: Forge) -> Ending {
-        let mut trial = self.begin(number, cheat, patience, forge).await;
-        trial.play(self.rogues[cheat].stored.clone(), patience).await
+    async fn run(&self, number: usize, cheat: Party, timeout: Duration, forge: Forge) -> Ending {
+        let mut trial = self.begin(number, cheat, timeout, forge).await;
+        trial.play(self.rogues[cheat].stored.clone(), timeout).await
     }
 }
 
@@ -92,12 +92,12 @@ const CAUGHT: Ending = Ending { released: 0, alarmed: 2 };
 
 impl Trial {
     /// Plays the cheat's part, and checks that whatever the others release opens to the right answer.
-    async fn play(&mut self, stored: Vec<Shared>, patience: Duration) -> Ending {
+    async fn play(&mut self, stored: Vec<Shared>, timeout: Duration) -> Ending {
         let outputs = self.link.clone().play(&self.job, stored).await;
         let mut ending = Ending { released: 0, alarmed: 0 };
         for (party, view) in &mut self.views {
             let is_decided = |view: &View| view.ended.is_some() || !view.candidates.is_empty();
-            _ = tokio::time::timeout(patience, view.wait_for(is_decided)).await;
+            _ = tokio::time::timeout(timeout, view.wait_for(is_decided)).await;
             let view = view.borrow();
             ending.alarmed += usize::from(matches!(view.ended, Some(Err(JobError::Tampered(_)))));
             for candidate in &view.candidates {
@@ -161,7 +161,7 @@ async fn an_altered_stored_share_releases_nothing() {
 /// the third party's own check too, and this test would then pass whatever became of the old verdict.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_earlier_attempts_verdict_does_not_count_for_a_later_one() {
-    let (duel, patience) = (Duel::new().await, Duration::from_millis(700));
+    let (duel, timeout) = (Duel::new().await, Duration::from_millis(700));
     let (cheat, third) = (0, 1);
     let withheld = Arc::new(Mutex::new(Vec::new()));
     let withholding = |mut forge: Forge| -> Forge {
@@ -172,17 +172,17 @@ async fn an_earlier_attempts_verdict_does_not_count_for_a_later_one() {
         })
     };
 
-    let mut first = duel.begin(0, cheat, patience, withholding(honest())).await;
+    let mut first = duel.begin(0, cheat, timeout, withholding(honest())).await;
     first.play(duel.rogues[cheat].stored.clone(), Duration::ZERO).await;
-    duel.scheduler.order(third, Order::Drop(first.job.id, name(0, 0)));
-    tokio::time::sleep(patience / 4).await;
+    duel.scheduler.order(third, SchedulerCommand::Drop(first.job.id, name(0, 0)));
+    tokio::time::sleep(timeout / 4).await;
     withheld.lock().drain(..).for_each(|message| first.link.send_as_it_is(Previous, 1, &message));
-    tokio::time::sleep(patience / 4).await;
+    tokio::time::sleep(timeout / 4).await;
     drop(first);
     eventually(async || duel.scheduler.rig.jobs.values().all(|jobs| jobs.status().queries == 0)).await;
 
-    let mut second = duel.begin(0, cheat, patience, withholding(flip(GATES[1], 77))).await;
-    assert_eq!(second.play(duel.rogues[cheat].stored.clone(), patience / 4).await.released, 0);
+    let mut second = duel.begin(0, cheat, timeout, withholding(flip(GATES[1], 77))).await;
+    assert_eq!(second.play(duel.rogues[cheat].stored.clone(), timeout / 4).await.released, 0);
 }
 
 const WAYS: [&str; 6] = ["altered", "cut short", "dropped", "sent twice", "replayed", "reordered"];

@@ -50,10 +50,10 @@ async fn run(rig: &Rig, graph: &Graph, label: u8) -> Vec<Outcome> {
 #[tokio::test(flavor = "multi_thread")]
 async fn answers_and_bytes_are_the_same_in_memory_and_through_checkpoints() {
     let graph = stirring(3);
-    let outline = Outline::of(&graph, &Class::Background);
-    let needed = (0..outline.tasks.len()).filter(|&task| outline.is_needed(task));
+    let summary = GraphSummary::of(&graph, &Class::Background);
+    let needed = (0..summary.tasks.len()).filter(|&task| summary.is_needed(task));
     let bytes: u64 =
-        needed.map(|task| trefoil_mpc::cost(&graph.stages[outline.tasks[task].stage].program).bytes).sum();
+        needed.map(|task| trefoil_mpc::cost(&graph.stages[summary.tasks[task].stage].program).bytes).sum();
     for memory_mib in [AMPLE_MIB, SCANT_MIB] {
         let rig = Rig::new(SHAPE).await.start([2, 1, 3], memory_mib);
         for outcome in run(&rig, &graph, 0).await {

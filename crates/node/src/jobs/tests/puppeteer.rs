@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tokio::sync::mpsc;
-use trefoil_wire::tether::REDIAL;
+use trefoil_wire::reconnecting::REDIAL;
 use trefoil_wire::{Channel, Party};
 
 use super::*;
@@ -22,16 +22,16 @@ pub fn name(task: usize, serial: u64) -> AttemptName {
 
 impl Puppeteer {
     pub async fn new(shape: Shape) -> Self {
-        let (door, mut connections) = mpsc::unbounded_channel();
+        let (inbox, mut connections) = mpsc::unbounded_channel();
         let mut rig = Rig::new(shape).await;
-        rig.false_scheduler = Some(door);
+        rig.false_scheduler = Some(inbox);
         let rig = rig.start([1; PARTIES], AMPLE_MIB);
         let (mut channels, mut workers) = (BTreeMap::new(), BTreeMap::new());
         while channels.len() < PARTIES {
             let mut channel: Channel = connections.recv().await.unwrap();
             let sender = channel.sender.clone();
             tokio::spawn(async move {
-                while sender.send(&vec![Order::Heartbeat { active: None }]).await.is_ok() {
+                while sender.send(&vec![SchedulerCommand::Heartbeat { active: None }]).await.is_ok() {
                     tokio::time::sleep(REDIAL).await;
                 }
             });
@@ -48,7 +48,7 @@ impl Puppeteer {
         Self { channels, workers: [0, 1, 2].map(|party| workers[&party]), rig }
     }
 
-    pub fn order(&self, party: Party, order: Order) {
+    pub fn order(&self, party: Party, order: SchedulerCommand) {
         self.channels[&party].sender.post(&vec![order]);
     }
 
@@ -68,7 +68,7 @@ impl Puppeteer {
                 checkpoint: false,
                 cached: false,
             };
-            self.order(party, Order::Place(job, placement));
+            self.order(party, SchedulerCommand::Place(job, placement));
         }
         let mut endings = futures::stream::select_all(self.channels.iter_mut().map(|(&party, channel)| {
             Box::pin(futures::stream::once(async move {

@@ -90,17 +90,20 @@ impl Rig {
         let endpoint = Endpoint::node(&config.network, &config.credential, config.shaping).unwrap();
         let (listener, jobs) =
             (crate::listen(own.listen).unwrap().0, Jobs::new(&endpoint, &config.store).unwrap());
-        let listed =
-            self.jobs.insert(party, jobs.clone()).map(|old| old.desk.lock().worker_ids()).unwrap_or_default();
-        let (door, schedule) = scheduler::service::start(jobs.clone());
-        let shared = Arc::new((jobs.clone(), door, self.false_scheduler.clone()));
+        let listed = self
+            .jobs
+            .insert(party, jobs.clone())
+            .map(|old| old.job_table.lock().worker_ids())
+            .unwrap_or_default();
+        let (inbox, schedule) = scheduler::service::start(jobs.clone());
+        let shared = Arc::new((jobs.clone(), inbox, self.false_scheduler.clone()));
         let serve = move |service, channel| {
             let shared = shared.clone();
             async move {
                 match (service, &*shared) {
                     (Service::Work, (jobs, ..)) => jobs.serve_worker(channel).await,
                     (_, (_, _, Some(test))) => _ = test.send(channel),
-                    (_, (_, door, None)) => door.serve(channel).await,
+                    (_, (_, inbox, None)) => inbox.serve(channel).await,
                 }
             }
         };

@@ -31,7 +31,7 @@ pub struct Rogue {
 pub struct ForgingLink {
     party: trefoil_mpc::Party,
     line: Line,
-    patience: Duration,
+    timeout: Duration,
     forge: Mutex<Forge>,
     /// The number of messages so far, by receiver and lane.
     counts: Mutex<BTreeMap<(Party, u8), usize>>,
@@ -62,12 +62,12 @@ impl Rogue {
         [&[Shared::new(shares)], &self.stored[1..]].concat()
     }
 
-    /// Joins an attempt. It gives up on a message after `patience`.
-    pub fn join(&self, job: JobId, at: &Placement, patience: Duration, forge: Forge) -> Arc<ForgingLink> {
+    /// Joins an attempt. It gives up on a message after `timeout`.
+    pub fn join(&self, job: JobId, at: &Placement, timeout: Duration, forge: Forge) -> Arc<ForgingLink> {
         let tag = *Digest::of("trefoil line", &(job, at.name)).0.first_chunk().unwrap();
         let line = self.mesh.open(tag, at.workers, 1 << 20);
         let party = trefoil_mpc::Party::ALL[self.party];
-        Arc::new(ForgingLink { party, line, patience, forge: Mutex::new(forge), counts: Mutex::default() })
+        Arc::new(ForgingLink { party, line, timeout, forge: Mutex::new(forge), counts: Mutex::default() })
     }
 }
 
@@ -106,7 +106,7 @@ impl Link for ForgingLink {
     }
 
     fn recv(&self, from: Peer, lane: u8) -> Result<Bytes, LinkError> {
-        let message = self.line.recv(self.party.peer(from).index(), lane, self.patience);
+        let message = self.line.recv(self.party.peer(from).index(), lane, self.timeout);
         message.map_err(|error| LinkError(error.to_string()))
     }
 }

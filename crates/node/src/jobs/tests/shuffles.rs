@@ -89,19 +89,19 @@ async fn nothing_is_opened_before_the_tasks_upstream_are_verified() {
             checkpoint: false,
             cached: false,
         });
-        let patience = if proves { Duration::from_secs(60) } else { Duration::from_secs(1) };
+        let timeout = if proves { Duration::from_secs(60) } else { Duration::from_secs(1) };
         let links = placements.each_ref().map(|placement| {
             let withhold: Forge = Box::new(move |(_, lane, _), message| {
                 Vec::from_iter((proves || lane == 0).then_some(message))
             });
-            rogue.join(job.id, placement, patience, withhold)
+            rogue.join(job.id, placement, timeout, withhold)
         });
         let mut views = Vec::new();
         for party in (0..PARTIES).filter(|&party| party != cheat) {
             views.push(scheduler.rig.jobs[&party].open(&job).await.unwrap());
-            placements
-                .iter()
-                .for_each(|placement| scheduler.order(party, Order::Place(job.id, placement.clone())));
+            placements.iter().for_each(|placement| {
+                scheduler.order(party, SchedulerCommand::Place(job.id, placement.clone()))
+            });
         }
         let (id, program, stored) = (job.id, graph.stages[0].program.clone(), rogue.stored.clone());
         let play = move || {

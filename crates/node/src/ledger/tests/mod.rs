@@ -16,8 +16,8 @@ use trefoil_store::upload::{self, Failure, Part, Reply};
 use trefoil_store::{Batch, BatchName, ChunkSize, Dataset, Digest, Folder, Object, decode, shares_of};
 use trefoil_wire::{Endpoint, PARTIES, Service, rpc};
 
-use super::intake::Wish;
-use super::merge::{MergeOrder, OwnCommitments};
+use super::intake::PendingChange;
+use super::merge::{MergeCommand, OwnCommitments};
 use super::parties::Request;
 use crate::testing::eventually;
 use cluster::{Cluster, HOSPITALS};
@@ -99,8 +99,8 @@ async fn a_late_reader_of_a_replaced_timeline_raises_no_alarm() {
 
     let worker = cluster.keys.worker(0, 1, 64, &cluster.path(0, "")).unwrap();
     let endpoint = Endpoint::node(&worker.network, &worker.credential, worker.shaping).unwrap();
-    let mender = rpc::Client::<_, Result<(), Failure>>::coordinator(&endpoint, 0, Service::Mend);
-    let answer = mender.call(&old.timelines[0].object(0, 0), LONG).await.unwrap();
+    let repairer = rpc::Client::<_, Result<(), Failure>>::coordinator(&endpoint, 0, Service::Repair);
+    let answer = repairer.call(&old.timelines[0].object(0, 0), LONG).await.unwrap();
     assert!(matches!(answer, Err(Failure::Unavailable(why)) if why.contains("has been replaced")));
 }
 
@@ -125,8 +125,8 @@ pub async fn send_ones(cluster: &Cluster, sender: u32, hospital: u32, name: u64)
     let (name, nonce) = (BatchName { hospital, name: name.to_string() }, Digest::default());
     let sizes = trefoil_ingest::batch_sizes(&cluster.schema, &[16, 16]).unwrap();
     let (mut objects, mut datasets) = (Vec::new(), Vec::new());
-    for (family, extent) in cluster.schema.families.iter().zip(&sizes.families) {
-        let size = ChunkSize { planes: family.layout.batch_planes, rows: extent.len };
+    for (table_group, extent) in cluster.schema.table_groups.iter().zip(&sizes.table_groups) {
+        let size = ChunkSize { planes: table_group.layout.batch_planes, rows: extent.len };
         let ones = vec![Plane::filled(size.rows, true); size.planes];
         let shares = [0, 1, 2].map(|salt| Object::from_planes(&[salt; 32], &ones));
         let chunks = vec![shares.each_ref().map(Object::commitment)];
@@ -185,9 +185,13 @@ async fn a_cheating_proposer_gets_no_merge_and_no_signature() {
     let batch = snapshot.change.added[0].clone();
     let renamed = Batch { name: BatchName { hospital: 1, name: "copy".into() }, ..batch.clone() };
     // No hospital has asked for any of these: a withdrawal, the same batch again, or a copy of it.
-    for wish in [Wish::Withdraw(batch.name.clone()), Wish::Add(batch.into()), Wish::Add(renamed.into())] {
+    for pending in [
+        PendingChange::Withdraw(batch.name.clone()),
+        PendingChange::Add(batch.into()),
+        PendingChange::Add(renamed.into()),
+    ] {
         for (parent, follower) in [snapshot.position(), snapshot.parent].into_iter().zip([1, 2]) {
-            let order = MergeOrder { parent, wishes: vec![wish.digest()], time_s: 0, nonce: 0 };
+            let order = MergeCommand { parent, pending_changes: vec![pending.digest()], time_s: 0, nonce: 0 };
             let client = posing_as(&cluster, 0, follower);
             let merge = Request::Merge { order: order.clone(), round: 0 };
             while let Ok(reply) = client.call(&merge, LONG).await.unwrap() {
@@ -220,7 +224,12 @@ async fn a_cheating_proposer_cannot_have_signed_shares_deleted() {
     };
     let (parent, withdrawal) =
         (cluster.newest(0).await.position(), upload::Request::Withdraw(name.name.clone()));
-    let order = MergeOrder { parent, wishes: vec![Wish::Withdraw(name).digest()], time_s: 0, nonce: 0 };
+    let order = MergeCommand {
+        parent,
+        pending_changes: vec![PendingChange::Withdraw(name).digest()],
+        time_s: 0,
+        nonce: 0,
+    };
     let merge = Request::Merge { order: order.clone(), round: 0 };
     let merged = async |party| {
         _ = hospital(party).call(&withdrawal, LONG).await.unwrap();
@@ -299,7 +308,7 @@ async fn an_old_catalog_catches_up_and_deletes_nothing() {
 }
 
 #[tokio::test]
-async fn damage_is_mended_when_read_and_the_rest_by_the_scrub() {
+async fn damage_is_repaired_when_read_and_the_rest_by_the_scrub() {
     let cluster = Cluster::start();
     cluster.upload(1, "first", &[1, 2]).await.unwrap();
     let raw = cluster.newest(0).await.change.added[0].clone();
@@ -366,7 +375,7 @@ async fn a_new_batch_that_two_parties_lose_is_sent_again() {
 async fn a_new_timeline_that_is_lost_before_it_is_signed_is_merged_again() {
     let (cluster, mut people) = (Cluster::start(), Vec::new());
     for party in [0, 1] {
-        // A loss that comes after the signing is mended from the other holder, and then the test tries again.
+        // A loss that comes after the signing is repaired from the other holder, and then the test tries again.
         loop {
             people.push(people.len() as u64);
             let (name, person) = (people.len().to_string(), &people[people.len() - 1..]);

@@ -13,7 +13,7 @@ use trefoil_wire::PARTIES;
 use self::world::{CAPACITY, World};
 use super::WorkerId;
 use crate::jobs::{Class, JobId};
-use crate::outline::{Outline, TaskCost};
+use crate::summary::{GraphSummary, TaskCost};
 
 const MIB: u64 = 1 << 20;
 
@@ -23,40 +23,40 @@ fn cost(work_ms: u64, rounds: u32, output_mib: u64) -> TaskCost {
 }
 
 /// Like a cohort query: a scan of each chunk, a carry across them, a second scan, and a sum.
-fn scan(chunks: usize, work_ms: u64) -> Arc<Outline> {
+fn scan(chunks: usize, work_ms: u64) -> Arc<GraphSummary> {
     scan_keeping(chunks, work_ms, [8, 8])
 }
 
-fn scan_keeping(chunks: usize, work_ms: u64, output_mib: [u64; 2]) -> Arc<Outline> {
-    let mut outline = Outline::default();
-    outline.add_stage(cost(work_ms, 40, output_mib[0]), vec![vec![]; chunks]);
-    outline.add_stage(cost(1, 8, 0), vec![(0..chunks).collect()]);
+fn scan_keeping(chunks: usize, work_ms: u64, output_mib: [u64; 2]) -> Arc<GraphSummary> {
+    let mut summary = GraphSummary::default();
+    summary.add_stage(cost(work_ms, 40, output_mib[0]), vec![vec![]; chunks]);
+    summary.add_stage(cost(1, 8, 0), vec![(0..chunks).collect()]);
     let second_scan = cost(work_ms, 50, output_mib[1]);
-    outline.add_stage(second_scan, (0..chunks).map(|chunk| vec![chunk, chunks]).collect());
-    outline.add_stage(cost(1, 30, 0), vec![(chunks + 1..=2 * chunks).collect()]);
-    outline.set_outputs([3].into_iter());
-    Arc::new(outline)
+    summary.add_stage(second_scan, (0..chunks).map(|chunk| vec![chunk, chunks]).collect());
+    summary.add_stage(cost(1, 30, 0), vec![(chunks + 1..=2 * chunks).collect()]);
+    summary.set_outputs([3].into_iter());
+    Arc::new(summary)
 }
 
 /// Like a merge: passes in which each chunk meets another, with outputs far beyond the workers' memory.
-fn butterfly(passes: usize) -> Arc<Outline> {
-    let (mut outline, chunks) = (Outline::default(), 1 << passes);
-    outline.add_stage(cost(300, 20, 100), vec![vec![]; chunks]);
+fn butterfly(passes: usize) -> Arc<GraphSummary> {
+    let (mut summary, chunks) = (GraphSummary::default(), 1 << passes);
+    summary.add_stage(cost(300, 20, 100), vec![vec![]; chunks]);
     for pass in 0..passes {
         let pair =
             |chunk: usize| [chunk & !(1 << pass), chunk | 1 << pass].map(|c| pass * chunks + c).to_vec();
-        outline.add_stage(cost(300, 20, 100), (0..chunks).map(pair).collect());
+        summary.add_stage(cost(300, 20, 100), (0..chunks).map(pair).collect());
     }
-    outline.set_outputs([passes].into_iter());
-    Arc::new(outline)
+    summary.set_outputs([passes].into_iter());
+    Arc::new(summary)
 }
 
 fn researcher(name: &str) -> Class {
     Class::Query(name.into())
 }
 
-fn ask(world: &mut World, outline: &Arc<Outline>) -> (JobId, Duration) {
-    let job = world.submit(outline, researcher("ada"));
+fn ask(world: &mut World, summary: &Arc<GraphSummary>) -> (JobId, Duration) {
+    let job = world.submit(summary, researcher("ada"));
     (job, world.finish(job))
 }
 
@@ -74,12 +74,12 @@ fn shares(world: &World, job: JobId) -> BTreeMap<WorkerId, usize> {
 #[test]
 fn a_calm_query_pays_latency_once_and_finds_its_chunks_cached() {
     // One stage fills most of the memory of the party with three workers.
-    let (mut world, outline) = (World::new([4, 3, 5]), scan_keeping(72, 20, [26, 0]));
-    let (first, took) = ask(&mut world, &outline);
-    assert_eq!(world.jobs[&first].placements.len(), outline.tasks.len());
+    let (mut world, summary) = (World::new([4, 3, 5]), scan_keeping(72, 20, [26, 0]));
+    let (first, took) = ask(&mut world, &summary);
+    assert_eq!(world.jobs[&first].placements.len(), summary.tasks.len());
     // 128 rounds and a proof, and twice 24 tasks of 20 ms on four cores.
     assert!(took < Duration::from_millis(135 * 5 + 2 * 120 + 150), "{took:?}");
-    let (second, _) = ask(&mut world, &outline);
+    let (second, _) = ask(&mut world, &summary);
     let homes =
         |job| world.jobs[&job].placements[..72].iter().map(|placed| placed.workers).collect::<Vec<_>>();
     assert_eq!(homes(first), homes(second));
@@ -87,14 +87,14 @@ fn a_calm_query_pays_latency_once_and_finds_its_chunks_cached() {
 
 #[test]
 fn with_little_memory_a_query_runs_in_waves_and_its_chunks_stay_at_home() {
-    let (mut world, outline) = (World::new([2; PARTIES]), scan_keeping(72, 20, [26, 0]));
-    let (job, _) = ask(&mut world, &outline);
+    let (mut world, summary) = (World::new([2; PARTIES]), scan_keeping(72, 20, [26, 0]));
+    let (job, _) = ask(&mut world, &summary);
     let mut homes = BTreeMap::new();
     for placed in
-        world.jobs[&job].placements.iter().filter(|placed| outline.stage_of(placed.name.task).tasks.len() > 1)
+        world.jobs[&job].placements.iter().filter(|placed| summary.stage_of(placed.name.task).tasks.len() > 1)
     {
         assert_eq!(
-            *homes.entry(outline.task(placed.name.task).chunk).or_insert(placed.workers),
+            *homes.entry(summary.task(placed.name.task).chunk).or_insert(placed.workers),
             placed.workers
         );
     }
@@ -108,9 +108,9 @@ fn losing_a_worker_costs_less_than_twice() {
     for ((place, pause), output_mib, tenths) in
         faults.flat_map(|fault| [(fault, 8, 5), (fault, 26, 2), (fault, 26, 5)])
     {
-        let (mut world, outline) = (World::new([4; PARTIES]), scan_keeping(72, 20, [output_mib, 0]));
-        let (_, usual) = ask(&mut world, &outline);
-        let job = world.submit(&outline, researcher("ada"));
+        let (mut world, summary) = (World::new([4; PARTIES]), scan_keeping(72, 20, [output_mib, 0]));
+        let (_, usual) = ask(&mut world, &summary);
+        let job = world.submit(&summary, researcher("ada"));
         world.run_for(usual * tenths / 10);
         let victim = worker(&world, 1, place);
         match pause {
@@ -124,11 +124,11 @@ fn losing_a_worker_costs_less_than_twice() {
 
 #[test]
 fn a_slow_worker_is_passed_and_then_given_less() {
-    let (mut world, outline) = (World::new([4; PARTIES]), scan(72, 60));
-    let (_, usual) = ask(&mut world, &outline);
+    let (mut world, summary) = (World::new([4; PARTIES]), scan(72, 60));
+    let (_, usual) = ask(&mut world, &summary);
     let slow = worker(&world, 1, 2);
     world.machines[1].get_mut(&slow).unwrap().handicap = 9;
-    let runs: Vec<_> = (0..8).map(|_| ask(&mut world, &outline)).collect();
+    let runs: Vec<_> = (0..8).map(|_| ask(&mut world, &summary)).collect();
     assert!(runs[0].1 < 3 * usual, "{runs:?} against {usual:?}");
     assert!(runs[7].1 < 3 * usual / 2, "{runs:?} against {usual:?}");
     assert!(shares(&world, runs[7].0).get(&slow).is_none_or(|&attempts| attempts < 18));
@@ -136,19 +136,20 @@ fn a_slow_worker_is_passed_and_then_given_less() {
 
 #[test]
 fn a_new_worker_gets_its_share() {
-    let (mut world, outline) = (World::new([2; PARTIES]), scan(72, 20));
-    ask(&mut world, &outline);
+    let (mut world, summary) = (World::new([2; PARTIES]), scan(72, 20));
+    ask(&mut world, &summary);
     world.start_worker(1);
-    let (job, _) = ask(&mut world, &outline);
+    let (job, _) = ask(&mut world, &summary);
     assert!(shares(&world, job).values().all(|attempts| (48..=50).contains(attempts)));
 }
 
 #[test]
 fn cheap_queries_and_other_researchers_pass_a_backlog() {
-    let (mut world, dear) = (World::new([1; PARTIES]), scan(72, 100));
-    let backlog: Vec<_> = (0..8).map(|_| world.submit(&dear, researcher("ada"))).collect();
+    let (mut world, expensive) = (World::new([1; PARTIES]), scan(72, 100));
+    let backlog: Vec<_> = (0..8).map(|_| world.submit(&expensive, researcher("ada"))).collect();
     world.run_for(Duration::from_millis(100));
-    let (cheap, other) = (world.submit(&scan(4, 5), researcher("bo")), world.submit(&dear, researcher("cy")));
+    let (cheap, other) =
+        (world.submit(&scan(4, 5), researcher("bo")), world.submit(&expensive, researcher("cy")));
     let last = backlog.iter().map(|&job| world.finish(job)).max().unwrap();
     assert!(world.finish(cheap) < last / 5 && world.finish(other) < last / 2);
     assert!(world.peak_bytes <= CAPACITY.memory_bytes + 17 * MIB);
@@ -156,13 +157,13 @@ fn cheap_queries_and_other_researchers_pass_a_backlog() {
 
 #[test]
 fn a_crash_late_in_a_long_job_costs_little() {
-    let (outline, mut calm) = (butterfly(6), World::new([2; PARTIES]));
-    let job = calm.submit(&outline, Class::Background);
+    let (summary, mut calm) = (butterfly(6), World::new([2; PARTIES]));
+    let job = calm.submit(&summary, Class::Background);
     let usual = calm.finish(job);
     assert!(calm.peak_bytes <= CAPACITY.memory_bytes);
     for coordinator in [None, Some(0), Some(2)] {
         let mut world = World::new([2; PARTIES]);
-        let job = world.submit(&outline, Class::Background);
+        let job = world.submit(&summary, Class::Background);
         world.run_for(usual.mul_f64(0.8));
         match coordinator {
             Some(party) => world.kill_coordinator(party),
@@ -179,10 +180,10 @@ fn a_crash_late_in_a_long_job_costs_little() {
 
 #[test]
 fn checkpoints_stay_in_memory_too_as_far_as_there_is_room() {
-    let outline = butterfly(6);
+    let summary = butterfly(6);
     for (workers, expected) in [(2, 0..1), (8, 64..6 * 64), (16, 6 * 64..6 * 64 + 1)] {
         let mut world = World::new([workers; PARTIES]);
-        let job = world.submit(&outline, Class::Background);
+        let job = world.submit(&summary, Class::Background);
         world.finish(job);
         let placements = &world.jobs[&job].placements;
         let cached = placements.iter().filter(|placed| placed.cached).count();
@@ -195,8 +196,8 @@ fn checkpoints_stay_in_memory_too_as_far_as_there_is_room() {
 fn a_small_merge_is_checkpointed_and_no_other_small_job() {
     for is_merge in [false, true] {
         let mut world = World::new([2; PARTIES]);
-        let outline = Arc::into_inner(scan(1, 5)).unwrap();
-        let job = world.submit(&Arc::new(Outline { is_merge, ..outline }), Class::Background);
+        let summary = Arc::into_inner(scan(1, 5)).unwrap();
+        let job = world.submit(&Arc::new(GraphSummary { is_merge, ..summary }), Class::Background);
         world.finish(job);
         assert!(world.jobs[&job].placements.iter().all(|placement| placement.checkpoint == is_merge));
     }
@@ -229,8 +230,8 @@ fn every_job_ends_whatever_fails() {
     }
 }
 
-/// Submits jobs and injects faults at random, then mends all and waits for the jobs.
-fn storm(seed: u64, outlines: &[Arc<Outline>]) {
+/// Submits jobs and injects faults at random, then repairs all and waits for the jobs.
+fn storm(seed: u64, outlines: &[Arc<GraphSummary>]) {
     let mut random = StdRng::seed_from_u64(seed);
     let mut world = World::new(std::array::from_fn(|_| random.random_range(1..5)));
     let mut jobs = Vec::new();
@@ -273,10 +274,10 @@ fn storm(seed: u64, outlines: &[Arc<Outline>]) {
 
 #[test]
 fn a_thousand_workers_a_party_share_the_work_and_outlive_faults() {
-    let (mut world, outline) = (World::new([1000; PARTIES]), scan(4000, 100));
-    let (calm, usual) = ask(&mut world, &outline);
+    let (mut world, summary) = (World::new([1000; PARTIES]), scan(4000, 100));
+    let (calm, usual) = ask(&mut world, &summary);
     assert!(shares(&world, calm).values().all(|attempts| (8..=10).contains(attempts)));
-    let job = world.submit(&outline, researcher("ada"));
+    let job = world.submit(&summary, researcher("ada"));
     world.run_for(usual / 2);
     world.kill_worker(0, worker(&world, 0, 17));
     let paused = worker(&world, 2, 600);

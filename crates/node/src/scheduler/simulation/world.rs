@@ -8,8 +8,8 @@ use trefoil_store::Digest;
 use trefoil_wire::{PARTIES, Party};
 
 use crate::jobs::{Class, JobId};
-use crate::outline::Outline;
 use crate::scheduler::*;
+use crate::summary::GraphSummary;
 
 pub const STEP: Duration = Duration::from_millis(5);
 pub const CAPACITY: Capacity = Capacity { cores: 4, memory_bytes: 2 << 30 };
@@ -37,7 +37,7 @@ struct Real {
 }
 
 pub struct Submitted {
-    outline: Arc<Outline>,
+    summary: Arc<GraphSummary>,
     class: Class,
     since: Duration,
     pub took: Option<Duration>,
@@ -53,7 +53,7 @@ pub struct World {
     scheduler: Scheduler,
     attempts: BTreeMap<Key, Real>,
     reports: Vec<(Party, Report)>,
-    orders: Vec<Order>,
+    commands: Vec<SchedulerCommand>,
     /// The parties whose coordinator is down.
     away: BTreeSet<Party>,
     serial: u64,
@@ -61,10 +61,10 @@ pub struct World {
 
 impl World {
     pub fn new(workers: [usize; PARTIES]) -> Self {
-        let (now, machines, jobs, peak_bytes, attempts, reports, orders, away, serial) = Default::default();
+        let (now, machines, jobs, peak_bytes, attempts, reports, commands, away, serial) = Default::default();
         let scheduler = Scheduler::new(0);
         let mut world =
-            Self { now, machines, jobs, peak_bytes, scheduler, attempts, reports, orders, away, serial };
+            Self { now, machines, jobs, peak_bytes, scheduler, attempts, reports, commands, away, serial };
         for (party, count) in workers.into_iter().enumerate() {
             world.start_coordinator(party);
             (0..count).for_each(|_| world.start_worker(party));
@@ -111,7 +111,7 @@ impl World {
     pub fn kill_coordinator(&mut self, party: Party) {
         self.away.insert(party);
         self.reports.retain(|(from, _)| *from != party);
-        self.orders.clear();
+        self.commands.clear();
         self.scheduler.disconnect(party);
     }
 
@@ -121,7 +121,7 @@ impl World {
         if party == SCHEDULING_PARTY {
             self.serial += 1;
             self.scheduler = Scheduler::new(self.serial << 32);
-            self.orders.clear();
+            self.commands.clear();
             self.reports.clear();
         }
         for party in (0..PARTIES).filter(|&other| other == party || party == SCHEDULING_PARTY) {
@@ -145,10 +145,10 @@ impl World {
         Opened { job, attempts: own.map(|(_, real)| (real.placement.clone(), real.progress)).collect() }
     }
 
-    pub fn submit(&mut self, outline: &Arc<Outline>, class: Class) -> JobId {
+    pub fn submit(&mut self, summary: &Arc<GraphSummary>, class: Class) -> JobId {
         let id = Digest::of("simulated job", &self.jobs.len());
         let job = Submitted {
-            outline: outline.clone(),
+            summary: summary.clone(),
             class,
             since: self.now,
             took: None,
@@ -175,41 +175,41 @@ impl World {
 
     pub fn step(&mut self) {
         self.now += STEP;
-        std::mem::take(&mut self.orders).into_iter().for_each(|order| self.obey(order));
+        std::mem::take(&mut self.commands).into_iter().for_each(|order| self.apply(order));
         for (party, report) in std::mem::take(&mut self.reports) {
             for (&id, job) in self.jobs.iter().filter(|(_, job)| job.took.is_none()) {
                 if party == SCHEDULING_PARTY && matches!(report, Report::Hello { .. } | Report::Opened(_)) {
-                    self.scheduler.describe(id, job.outline.clone(), job.class.clone(), self.now);
+                    self.scheduler.describe(id, job.summary.clone(), job.class.clone(), self.now);
                 }
             }
             self.scheduler.report(party, report, self.now);
         }
         if !self.away.contains(&SCHEDULING_PARTY) {
-            self.orders = self.scheduler.orders(self.now);
+            self.commands = self.scheduler.commands(self.now);
         }
         self.miss_heartbeats();
         self.work();
     }
 
-    fn obey(&mut self, order: Order) {
+    fn apply(&mut self, order: SchedulerCommand) {
         match order {
-            Order::Heartbeat { .. } | Order::Favour(_) => {}
-            Order::Drop(id, name) => _ = self.attempts.remove(&(id, name)),
-            Order::Place(id, placement) => {
+            SchedulerCommand::Heartbeat { .. } | SchedulerCommand::Favour(_) => {}
+            SchedulerCommand::Drop(id, name) => _ = self.attempts.remove(&(id, name)),
+            SchedulerCommand::Place(id, placement) => {
                 let job = self.jobs.get_mut(&id).unwrap();
                 let task = placement.name.task;
-                assert!(placement.inputs.iter().map(|input| &input.task).eq(&job.outline.tasks[task].inputs));
+                assert!(placement.inputs.iter().map(|input| &input.task).eq(&job.summary.tasks[task].inputs));
                 job.placements.push(placement.clone());
-                let cost = job.outline.stage_of(task).cost;
+                let cost = job.summary.stage_of(task).cost;
                 let (work_left, flights_left, unsettled) =
                     (cost.work, cost.rounds + 1, placement.inputs.clone());
                 let real = Real { placement, progress: Progress::Placed, work_left, flights_left, unsettled };
                 assert!(self.attempts.insert((id, real.placement.name), real).is_none());
             }
-            Order::Finish(id, winners) => {
+            SchedulerCommand::Finish(id, winners) => {
                 let job = self.jobs.get_mut(&id).unwrap();
                 if job.took.is_none() {
-                    assert!(winners.iter().map(|winner| &winner.task).eq(&job.outline.finals));
+                    assert!(winners.iter().map(|winner| &winner.task).eq(&job.summary.finals));
                     assert!(
                         winners.iter().all(|&name| self.attempts[&(id, name)].progress == Progress::Settled)
                     );
@@ -270,7 +270,7 @@ impl World {
     fn work(&mut self) {
         let (mut busy, mut bytes) = (BTreeMap::<WorkerId, u64>::new(), BTreeMap::<WorkerId, u64>::new());
         for ((job, name), real) in &self.attempts {
-            let cost = self.jobs[job].outline.stage_of(name.task).cost;
+            let cost = self.jobs[job].summary.stage_of(name.task).cost;
             let held_bytes = if real.placement.stays_in_memory() { cost.output_bytes } else { 0 };
             let computes =
                 real.progress == Progress::Running && real.work_left > 0 && self.running(real).is_some();
@@ -315,7 +315,7 @@ impl World {
             Progress::Running if real.work_left > 0 => real.work_left = real.work_left.saturating_sub(work),
             Progress::Running | Progress::Computed if real.flights_left > 0 => real.flights_left -= 1,
             Progress::Running => {
-                let cost = self.jobs[&job].outline.stage_of(name.task).cost;
+                let cost = self.jobs[&job].summary.stage_of(name.task).cost;
                 (real.progress, real.flights_left) = (Progress::Computed, cost.proof_flights);
             }
             Progress::Computed if real.unsettled.is_empty() => real.progress = Progress::Settled,

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trefoil_client::errands::Errands;
 use trefoil_client::query::{self, Answer, QueryError};
+use trefoil_client::retention::RetentionClient;
 use trefoil_client::upload::withdraw;
 use trefoil_schema::Datum;
 use trefoil_store::upload::Failure;
@@ -17,12 +17,12 @@ use crate::tests::tapped::Tapped;
 /// Enough visits for two chunks, so that there are tasks to mix, skip and repeat; and few, for quick trials.
 pub const MANY_VISITS: u64 = 17_000;
 pub const FEW_VISITS: u64 = 40;
-/// A batch that is never withdrawn, and whose raw shares are lost and mended.
+/// A batch that is never withdrawn, and whose raw shares are lost and repaired.
 const SMALL: &str = "small";
 
 /// What the clients do in a trial.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Errand {
+pub enum Operation {
     Query,
     /// The result is stored, and fetched later.
     DetachedQuery,
@@ -70,13 +70,13 @@ impl Arena {
         self.sent.len()
     }
 
-    /// What has to be done, with no cheating, before `errand`.
-    pub async fn prepare(&mut self, errand: Errand, cheat: Party, number: u64) {
-        if errand == Errand::Withdrawal {
+    /// What has to be done, with no cheating, before `operation`.
+    pub async fn prepare(&mut self, operation: Operation, cheat: Party, number: u64) {
+        if operation == Operation::Withdrawal {
             self.upload(&format!("taken-{number}"), [vec![], vec![number % 1000]]).await.unwrap();
             self.newest = self.network.cluster.newest(0).await;
         }
-        if errand == Errand::Repair {
+        if operation == Operation::Repair {
             let (next, cluster) = ((cheat + 1) % PARTIES, &self.network.cluster);
             for (party, share) in [(cheat, cheat), (next, next)] {
                 _ = std::fs::remove_file(cluster.path(party, &format!("store/{}", self.raw[share])));
@@ -98,34 +98,36 @@ impl Arena {
         if !detached {
             return query::run(researcher, sql, None, drop).await;
         }
-        let (ticket, errands) = (query::detach(researcher, sql, None).await?, Errands::new(researcher)?);
-        let answer = errands.fetch(ticket, drop).await;
-        _ = errands.discard(ticket).await;
+        let (ticket, operations) =
+            (query::detach(researcher, sql, None).await?, RetentionClient::new(researcher)?);
+        let answer = operations.fetch(ticket, drop).await;
+        _ = operations.discard(ticket).await;
         answer
     }
 
-    /// Does the errand as a client would, and checks what the client is told.
-    pub async fn run(&mut self, errand: Errand, number: u64) -> Result<(), Failure> {
-        match errand {
-            Errand::Query | Errand::DetachedQuery => {
+    /// Does the retention request as a client would, and checks what the client is told.
+    pub async fn run(&mut self, operation: Operation, number: u64) -> Result<(), Failure> {
+        match operation {
+            Operation::Query | Operation::DetachedQuery => {
                 let (sql, right) = self.question(number);
-                let answer =
-                    self.ask(&sql, errand == Errand::DetachedQuery).await.map_err(|error| match error {
+                let answer = self.ask(&sql, operation == Operation::DetachedQuery).await.map_err(
+                    |error| match error {
                         QueryError::Failed(failure) => failure,
                         QueryError::Sql { message, .. } => Failure::Refused(message),
                         QueryError::Data(error) => panic!("a false error of the data: {error}"),
-                    })?;
+                    },
+                )?;
                 assert_eq!((answer.rows.rows, answer.stats.snapshot), (right, self.newest.position().number));
                 Ok(())
             }
-            Errand::Upload => {
+            Operation::Upload => {
                 self.upload(&format!("new-{number}"), [(); 2].map(|()| vec![number % 1000])).await
             }
-            Errand::BadUpload => match send_ones(&self.network.cluster, 2, 2, number).await {
+            Operation::BadUpload => match send_ones(&self.network.cluster, 2, 2, number).await {
                 Failure::Refused(_) => Ok(()),
                 other => Err(other),
             },
-            Errand::Withdrawal => {
+            Operation::Withdrawal => {
                 let name = format!("taken-{number}");
                 self.kept.remove(&name);
                 withdraw(&self.network.cluster.hospitals[&1], &name).await?;
@@ -133,7 +135,7 @@ impl Arena {
                 Ok(())
             }
             // A party gives its receipt again only when it has all its shares.
-            Errand::Repair => self.upload(SMALL, self.sent[SMALL].clone()).await,
+            Operation::Repair => self.upload(SMALL, self.sent[SMALL].clone()).await,
         }
     }
 

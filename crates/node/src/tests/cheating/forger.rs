@@ -11,7 +11,7 @@ use trefoil_wire::Party;
 use crate::jobs::JobId;
 use crate::ledger::parties::Request;
 use crate::query::Reply;
-use crate::scheduler::{AttemptName, Order};
+use crate::scheduler::{AttemptName, SchedulerCommand};
 use crate::tests::message::Message;
 
 /// How a message is forged.
@@ -167,24 +167,24 @@ impl Forger {
 
     /// To have attempts to mix, all three parties are told to run each task that reads no other twice.
     fn twin_of(&self, message: &Message) -> Option<Message> {
-        let mut orders: Vec<Order> =
+        let mut commands: Vec<SchedulerCommand> =
             message.read("order: Place").filter(|_| self.way == Way::MixedAttempts)?;
-        let Order::Place(_, placement) = &mut orders[0] else { return None };
+        let SchedulerCommand::Place(_, placement) = &mut commands[0] else { return None };
         placement.name = twin(placement.name);
         placement.inputs.is_empty().then_some(())?;
-        Some(message.saying(&orders))
+        Some(message.saying(&commands))
     }
 
     fn misplaced(&self, message: &Message) -> Option<Message> {
-        let mut orders: Vec<Order> = message.read("order: Place")?;
-        let Order::Place(_, placement) = &mut orders[0] else { return None };
+        let mut commands: Vec<SchedulerCommand> = message.read("order: Place")?;
+        let SchedulerCommand::Place(_, placement) = &mut commands[0] else { return None };
         let [first, second, ..] = &mut placement.inputs[..] else { return None };
         match self.way {
             Way::MixedAttempts => *first = twin(*first),
             Way::RepeatedChunk => *second = *first,
             _ => drop(placement.inputs.remove(1)),
         }
-        Some(message.saying(&orders))
+        Some(message.saying(&commands))
     }
 
     fn on_old_snapshot(&self, message: &Message) -> Option<Message> {

@@ -19,23 +19,23 @@ use rand::seq::SliceRandom;
 use tokio::task::JoinSet;
 use trefoil_wire::PARTIES;
 
-use self::arena::{Arena, Errand, FEW_VISITS, MANY_VISITS};
+use self::arena::{Arena, FEW_VISITS, MANY_VISITS, Operation};
 use self::forger::{Earlier, Way};
 use self::trial::{Ending, Mishap, Report, Setting, Target};
 
-const SCENES: [(Errand, Option<Mishap>); 10] = [
-    (Errand::DetachedQuery, None),
-    (Errand::Query, None),
-    (Errand::Query, Some(Mishap::Break)),
-    (Errand::Query, Some(Mishap::Cut)),
-    (Errand::Upload, None),
-    (Errand::Upload, Some(Mishap::Break)),
-    (Errand::Upload, Some(Mishap::Amnesia)),
-    (Errand::BadUpload, None),
-    (Errand::Withdrawal, None),
-    (Errand::Repair, None),
+const SCENES: [(Operation, Option<Mishap>); 10] = [
+    (Operation::DetachedQuery, None),
+    (Operation::Query, None),
+    (Operation::Query, Some(Mishap::Break)),
+    (Operation::Query, Some(Mishap::Cut)),
+    (Operation::Upload, None),
+    (Operation::Upload, Some(Mishap::Break)),
+    (Operation::Upload, Some(Mishap::Amnesia)),
+    (Operation::BadUpload, None),
+    (Operation::Withdrawal, None),
+    (Operation::Repair, None),
 ];
-/// Every batch makes the later merges dearer.
+/// Every batch makes the later merges more expensive.
 const BATCHES_PER_ARENA: usize = 12;
 /// A query is the main job, and its trials are the cheapest.
 const PLAIN_QUERY_WEIGHT: usize = 12;
@@ -74,17 +74,17 @@ impl Lane {
 async fn cases() -> Vec<Case> {
     let of_party = async |cheat| {
         let (mut lane, mut cases) = (Lane { visits: FEW_VISITS, last: None }, Vec::new());
-        for (number, (errand, mishap)) in (0..).zip(SCENES) {
-            let setting = Setting { errand, mishap, cheat };
+        for (number, (operation, mishap)) in (0..).zip(SCENES) {
+            let setting = Setting { operation, mishap, cheat };
             let report = lane.run(setting, None, number).await;
             assert_eq!(report.ending, Ending::Right, "{setting:?}, with no cheat");
             for (kind, count) in report.said {
                 // These are the same in every scene, and how many there are depends on timing.
                 let is_periodic = kind.ends_with("Heartbeat") || kind.ends_with("Log");
-                let (count, copies) = match (is_periodic, errand, mishap) {
-                    (true, Errand::Upload, None) => (1, 1),
+                let (count, copies) = match (is_periodic, operation, mishap) {
+                    (true, Operation::Upload, None) => (1, 1),
                     (true, ..) => (1, 0),
-                    (false, Errand::Query, None) => (count, PLAIN_QUERY_WEIGHT),
+                    (false, Operation::Query, None) => (count, PLAIN_QUERY_WEIGHT),
                     (false, ..) => (count, 1),
                 };
                 for way in Way::all_for(&kind) {
@@ -213,13 +213,13 @@ async fn ten_thousand_cheats_give_no_wrong_answer() {
         }
     }));
     println!("{} cases", cases.len());
-    let (trials, began, most_s) =
+    let (trials, began, max_s) =
         (setting("TRIALS", 10_000), Instant::now(), setting("MOST_SECONDS", usize::MAX));
     let is_enough =
-        move |tally: &Tally| tally.fired.len() >= trials || began.elapsed().as_secs() as usize > most_s;
+        move |tally: &Tally| tally.fired.len() >= trials || began.elapsed().as_secs() as usize > max_s;
     let tally = attack(cases, setting("LANES", 24), is_enough).await;
     tally.print("message", |(_, target)| target.kind.clone());
-    tally.print("errand", |(setting, _)| format!("{:?} {:?}", setting.errand, setting.mishap));
+    tally.print("errand", |(setting, _)| format!("{:?} {:?}", setting.operation, setting.mishap));
     tally.print("cheat", |(setting, _)| format!("party {}", setting.cheat));
     tally.print("way", |(_, target)| format!("{:?}", target.way));
     println!(

@@ -1,4 +1,4 @@
-//! One errand, with one forgery in it.
+//! One retention request, with one forgery in it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, encode};
 use trefoil_wire::{PARTIES, Party};
 
-use super::arena::{Arena, Errand};
+use super::arena::{Arena, Operation};
 use super::forger::{Earlier, Forger, Way, place_of};
 use super::witness::Witness;
 use crate::ledger::parties::Request;
@@ -35,7 +35,7 @@ pub enum Mishap {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Setting {
-    pub errand: Errand,
+    pub operation: Operation,
     pub mishap: Option<Mishap>,
     pub cheat: Party,
 }
@@ -76,7 +76,7 @@ struct State {
     earlier: Earlier,
     said: Vec<Message>,
     /// Of the merge under way.
-    wishes: Vec<Digest>,
+    pending_changes: Vec<Digest>,
     /// Once a message has been withheld or forged: when that was, or the last traffic between workers since.
     meddled: Option<Instant>,
 }
@@ -114,13 +114,13 @@ impl State {
             }
             (Some(Mishap::Amnesia), "request: Merge") => {
                 let Some(Request::Merge { order, .. }) = message.read("request") else { unreachable!() };
-                self.wishes = order.wishes;
+                self.pending_changes = order.pending_changes;
                 vec![message]
             }
             // From here on the cheat may speak, and one party says that it has none of the merge's batches.
             (Some(Mishap::Amnesia), "reply: NotPassed") => {
                 self.mishap = None;
-                vec![message.saying(&PartyReply::Ok(encode(&self.wishes).into()))]
+                vec![message.saying(&PartyReply::Ok(encode(&self.pending_changes).into()))]
             }
             _ => vec![message],
         }
@@ -135,10 +135,10 @@ pub async fn run(
     target: Option<&Target>,
     number: u64,
 ) -> Report {
-    let Setting { errand, mishap, cheat } = setting;
+    let Setting { operation, mishap, cheat } = setting;
     let third_share = arena.raw[(cheat + 2) % PARTIES];
     let third_bytes = arena.network.cluster.shares((cheat + 2) % PARTIES).get(&third_share).await.unwrap();
-    arena.prepare(errand, cheat, number).await;
+    arena.prepare(operation, cheat, number).await;
     let forger = target.map(|Target { kind, count, way }| {
         let mut random = StdRng::seed_from_u64(number);
         let (skip, old_snapshot) = (random.random_range(0..*count), arena.newest.parent);
@@ -167,13 +167,13 @@ pub async fn run(
 
     let cutter = arena.network.cutter();
     let outcome = tokio::select! {
-        outcome = arena.run(errand, number) => outcome,
+        outcome = arena.run(operation, number) => outcome,
         () = cut_while_stuck(&state, cutter, if target.is_some() { CUTS } else { 2 * CUTS }) => Err(Failure::Unavailable("it did not end".into())),
     };
     // The parties may go on after the client has left, and what they then let out counts too.
     let is_quiet = tokio::time::timeout(Duration::from_secs(10), arena.network.ready()).await.is_ok();
     arena.network.watch(Message::pass);
-    let is_a_query = matches!(errand, Errand::Query | Errand::DetachedQuery);
+    let is_a_query = matches!(operation, Operation::Query | Operation::DetachedQuery);
     let may_go_on = is_quiet && (outcome.is_ok() || is_a_query);
     if !may_go_on {
         (0..PARTIES).for_each(|party| arena.network.cluster.kill_party(party));
@@ -199,8 +199,8 @@ pub async fn run(
 }
 
 /// Returns when it is time to give up.
-async fn cut_while_stuck(state: &Mutex<State>, cut: impl Fn(), most_cuts: u32) {
-    for cuts in 0..=most_cuts {
+async fn cut_while_stuck(state: &Mutex<State>, cut: impl Fn(), max_cuts: u32) {
+    for cuts in 0..=max_cuts {
         while state.lock().meddled.is_none_or(|when| when.elapsed() < CUT_AFTER * (1 << cuts)) {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }

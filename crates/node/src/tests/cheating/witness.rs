@@ -12,7 +12,7 @@ use crate::jobs::{Delivery, JobId};
 use crate::query::{Ask, Reply};
 use crate::scheduler::AttemptName;
 use crate::tests::message::Message;
-use crate::worker::{AttemptState, Fault, News};
+use crate::worker::{AttemptState, Fault, WorkerEvent};
 
 type Name = (JobId, AttemptName);
 /// Two shares of each plane of a result.
@@ -42,7 +42,7 @@ impl Witness {
         if message.path.service.is_some() && message.path.to.party != party {
             self.told.push((message.path.to.party, message.payload().to_vec()));
         }
-        if let Some(News::Attempt { job, name, state, .. }) = message.read("news") {
+        if let Some(WorkerEvent::Attempt { job, name, state, .. }) = message.read("news") {
             self.has_seen_an_alarm |= matches!(state, AttemptState::Failed(Fault::Tampered(_)));
             self.settled.extend(matches!(state, AttemptState::Settled(_)).then_some((party, (job, name))));
         }

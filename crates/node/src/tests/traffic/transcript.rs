@@ -64,9 +64,9 @@ impl Recorder {
             let Some(job) = self.jobs.iter().position(|job| *job == attempt.job) else { return };
             let lengths = self.attempts.entry((job, attempt.name)).or_default();
             lengths.insert((from.party, to.party, lane, number), message.payload().len());
-        } else if let Some((family, content)) = message.content() {
+        } else if let Some((table_group, content)) = message.content() {
             let is_a_wait =
-                family == "reply" && content.get("Ok").is_none_or(|reply| *reply == Value::from([0]));
+                table_group == "reply" && content.get("Ok").is_none_or(|reply| *reply == Value::from([0]));
             if !is_a_wait && !UNTIMED.iter().any(|kind| message.kind.starts_with(kind)) {
                 self.control.insert(format!("{from} to {to}, {}: {}", message.kind, blanked("", content)));
             }

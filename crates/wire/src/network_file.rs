@@ -11,13 +11,13 @@ const SIGNING_CONTEXT: &str = "trefoil network file";
 /// A network, and the signatures on it so far.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Charter {
+pub struct NetworkFile {
     /// By the signers' keys.
     signatures: BTreeMap<String, Signature>,
     network: Network,
 }
 
-impl Charter {
+impl NetworkFile {
     /// A network file that nobody has signed.
     pub fn draft(network: Network) -> Self {
         Self { signatures: BTreeMap::new(), network }

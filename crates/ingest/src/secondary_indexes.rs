@@ -1,16 +1,16 @@
 //! The further orders of each chunk, which a merge works out last.
 
 use trefoil_bits::Plane;
-use trefoil_circuits::partition::Partition;
+use trefoil_circuits::secondary_index::SecondaryIndex;
 use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_schema::{Layout, PartitionLayout};
+use trefoil_schema::{Layout, SecondaryIndexLayout};
 
 /// Fills in the planes of the layout's partitions, if chunks of this shape have them.
 pub(crate) fn derive(c: &mut Circuit, layout: &Layout, shape: Shape, planes: &mut [Wire]) {
-    for stored in layout.partitions.iter().filter(|_| PartitionLayout::is_kept(shape.len)) {
+    for stored in layout.partitions.iter().filter(|_| SecondaryIndexLayout::is_kept(shape.len)) {
         let copied: Vec<Wire> = stored.copied.iter().map(|&plane| planes[plane]).collect();
-        let partition = Partition::new(c, shape, &planes[stored.key.clone()], &copied);
+        let partition = SecondaryIndex::new(c, shape, &planes[stored.key.clone()], &copied);
         planes[stored.planes.clone()].copy_from_slice(&partition.store(c, stored.planes.len()));
     }
 }
@@ -19,7 +19,7 @@ pub(crate) fn derive(c: &mut Circuit, layout: &Layout, shape: Shape, planes: &mu
 pub(crate) fn derive_plain(layout: &Layout, chunk_len: usize, planes: &mut [Plane]) {
     let numbers = || layout.partitions.iter().flat_map(|partition| partition.planes.clone());
     let (mut c, shape) = (Circuit::new(), Shape::new(planes[0].len() / chunk_len, chunk_len));
-    if shape.chunks == 0 || !PartitionLayout::is_kept(chunk_len) {
+    if shape.chunks == 0 || !SecondaryIndexLayout::is_kept(chunk_len) {
         numbers().for_each(|number| planes[number] = Plane::zeros(shape.rows()));
         return;
     }

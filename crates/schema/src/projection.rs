@@ -1,26 +1,26 @@
-//! Which tables are also kept in a narrow copy: their own rows alone, in the timeline's order.
+//! Which tables are also kept in a projection: their own rows alone, in the timeline's order.
 //!
 //! Work on a table that is a twelfth of its timeline costs a twelfth there. What is copied follows from
 //! the schema and the public sizes.
 
-use crate::{Extent, Help, Layout, Schema};
+use crate::{DerivedColumn, Extent, Layout, Schema};
 
 /// A table gets a copy if its timeline is at least so many times as long...
 const LEAST_RATIO: usize = 6;
 /// ...and has so many rows. In a shorter one, gates cost less than the rounds of moving a bit.
 const LEAST_ROWS: usize = 1 << 18;
 /// Each copy takes some 20 planes of the timeline's length, and 700 gates a row in every merge.
-const MOST_COPIES: usize = 2;
+const MAX_COPIES: usize = 2;
 /// A copy has the narrowest columns that fit in so many planes.
-const MOST_COLUMN_PLANES: usize = 64;
+const MAX_COLUMN_PLANES: usize = 64;
 
 /// The tables that are worth a copy.
-pub(crate) fn worthwhile(schema: &Schema, families: &[Extent], table_rows: &[usize]) -> Vec<usize> {
-    let of_family = |(family, extent): (&crate::Family, &Extent)| {
+pub(crate) fn worthwhile(schema: &Schema, table_groups: &[Extent], table_rows: &[usize]) -> Vec<usize> {
+    let of_table_group = |(table_group, extent): (&crate::TableGroup, &Extent)| {
         let is_small = |&table: &usize| extent.rows >= LEAST_ROWS.max(LEAST_RATIO * table_rows[table]);
-        family.layout.copyable(table_rows).filter(is_small).take(MOST_COPIES).collect::<Vec<_>>()
+        table_group.layout.copyable(table_rows).filter(is_small).take(MAX_COPIES).collect::<Vec<_>>()
     };
-    schema.families.iter().zip(families).flat_map(of_family).collect()
+    schema.table_groups.iter().zip(table_groups).flat_map(of_table_group).collect()
 }
 
 impl Layout {
@@ -47,7 +47,7 @@ impl Schema {
         let mut planes = vec![member.tag];
         for column in columns {
             let field = &member.columns[column];
-            if planes.len() + field.planes().count() <= MOST_COLUMN_PLANES
+            if planes.len() + field.planes().count() <= MAX_COLUMN_PLANES
                 || Some(column) == described.order_column
             {
                 planes.extend(field.planes());
@@ -57,16 +57,18 @@ impl Schema {
     }
 
     /// The help that a table's copy has, with its planes. The rest is quickly worked out on so few rows.
-    pub fn copied_help(&self, table: usize) -> Vec<(Help, usize)> {
+    pub fn copied_derived_columns(&self, table: usize) -> Vec<(DerivedColumn, usize)> {
         let (member, planes) = (self.table_layout(table), self.copied_planes(table));
-        let is_copied = |&(help, _): &(Help, usize)| match help {
-            Help::LastOfKey | Help::LastOfOrder => true,
-            Help::FirstOfYear => self.tables[table].order_column.is_some(),
-            Help::Record { table: of, column, .. } => {
+        let is_copied = |&(derived_columns, _): &(DerivedColumn, usize)| match derived_columns {
+            DerivedColumn::LastOfKey | DerivedColumn::LastOfOrder => true,
+            DerivedColumn::FirstOfYear => self.tables[table].order_column.is_some(),
+            DerivedColumn::Record { table: of, column, .. } => {
                 of == table && member.columns[column].planes().all(|plane| planes.contains(&plane))
             }
-            Help::FirstOfSpan { .. } | Help::HasRow { .. } | Help::Product { .. } => false,
+            DerivedColumn::FirstOfSpan { .. }
+            | DerivedColumn::HasRow { .. }
+            | DerivedColumn::Product { .. } => false,
         };
-        self.families[self.tables[table].family].layout.help_planes().filter(is_copied).collect()
+        self.table_groups[self.tables[table].table_group].layout.derived_planes().filter(is_copied).collect()
     }
 }

@@ -1,4 +1,4 @@
-//! When a kept snapshot or a detached query's result may be refused, and when it must be.
+//! When a retained snapshot or a detached query's result may be refused, and when it must be.
 
 use super::history::History;
 use super::{Promise, REFUSED, Verdict};

@@ -9,44 +9,44 @@ use trefoil_gates::{Circuit, Piece, Route, Shape, Wire};
 
 /// The room that has been given out in the planes.
 #[derive(Clone, Debug)]
-pub struct Annex {
+pub struct PackedPlanes {
     host: Shape,
     /// The bits that are taken in each chunk, counted through its planes.
     taken: usize,
 }
 
-/// Where one wire lies in an [`Annex`].
+/// Where one wire lies in an [`PackedPlanes`].
 #[derive(Clone, Debug)]
-pub struct Berth {
+pub struct PackedRange {
     host: Shape,
     shape: Shape,
     bits: Range<usize>,
 }
 
-impl Annex {
+impl PackedPlanes {
     /// An empty annex to a table of the shape `host`.
-    pub fn new(host: Shape) -> Annex {
-        Annex { host, taken: 0 }
+    pub fn new(host: Shape) -> PackedPlanes {
+        PackedPlanes { host, taken: 0 }
     }
 
     /// Makes room for a wire.
-    pub fn reserve(&mut self, shape: Shape) -> Berth {
+    pub fn reserve(&mut self, shape: Shape) -> PackedRange {
         // Whole words are quicker to move.
         let part = shape.rows().div_ceil(self.host.chunks).next_multiple_of(self.host.len.div_ceil(256));
         self.taken += part;
-        Berth { host: self.host, shape, bits: self.taken - part..self.taken }
+        PackedRange { host: self.host, shape, bits: self.taken - part..self.taken }
     }
 
-    /// How many planes [`Annex::pack`] makes.
+    /// How many planes [`PackedPlanes::pack`] makes.
     pub fn planes(&self) -> usize {
         self.taken.div_ceil(self.host.len)
     }
 
     /// The planes that hold the wires, which come in the order of their berths.
-    pub fn pack(&self, c: &mut Circuit, wires: &[(&Berth, Wire)]) -> Vec<Wire> {
+    pub fn pack(&self, c: &mut Circuit, wires: &[(&PackedRange, Wire)]) -> Vec<Wire> {
         let Shape { chunks, len } = self.host;
         let (mut parts, mut at) = (Vec::new(), 0);
-        for &(Berth { shape, bits, .. }, wire) in wires {
+        for &(PackedRange { shape, bits, .. }, wire) in wires {
             assert_eq!(std::mem::replace(&mut at, bits.end), bits.start, "a berth is out of turn");
             parts.push((c.rechunk(*shape, wire, self.host.with_len(bits.len())), bits.len()));
         }
@@ -57,7 +57,7 @@ impl Annex {
     }
 }
 
-impl Berth {
+impl PackedRange {
     /// The wire that was packed here. `plane` gives one of the annex's planes.
     pub fn read(&self, c: &mut Circuit, mut plane: impl FnMut(&mut Circuit, usize) -> Wire) -> Wire {
         let (Range { start, end }, len) = (self.bits.clone(), self.host.len);
@@ -89,13 +89,13 @@ mod tests {
             shapes in prop::collection::vec((1..6usize, 1..40usize), 1..6),
             bits in prop::collection::vec(any::<bool>(), 250),
         ) {
-            let (mut bench, mut annex) = (Bench::default(), Annex::new(Shape::new(host.0, host.1)));
+            let (mut bench, mut packed_planes) = (Bench::default(), PackedPlanes::new(Shape::new(host.0, host.1)));
             let shapes: Vec<Shape> = shapes.iter().map(|&(chunks, len)| Shape::new(chunks, len)).collect();
-            let berths: Vec<Berth> = shapes.iter().map(|&shape| annex.reserve(shape)).collect();
+            let packed_ranges: Vec<PackedRange> = shapes.iter().map(|&shape| packed_planes.reserve(shape)).collect();
             let wires: Vec<Wire> = shapes.iter().zip(0..).map(|(&shape, i)| bench.bit(shape, |row| bits[row + i])).collect();
-            let planes = annex.pack(&mut bench.circuit, &berths.iter().zip(wires).collect::<Vec<_>>());
-            let read = |berth: &Berth| (berth.shape, vec![berth.read(&mut bench.circuit, |_, plane| planes[plane])]);
-            let outputs: Vec<_> = berths.iter().map(read).collect();
+            let planes = packed_planes.pack(&mut bench.circuit, &packed_ranges.iter().zip(wires).collect::<Vec<_>>());
+            let read = |packed_range: &PackedRange| (packed_range.shape, vec![packed_range.read(&mut bench.circuit, |_, plane| planes[plane])]);
+            let outputs: Vec<_> = packed_ranges.iter().map(read).collect();
             for (i, found) in bench.run(&outputs).iter().enumerate() {
                 prop_assert!(found.iter().enumerate().all(|(row, &bit)| bit == u128::from(bits[row + i])));
             }

@@ -8,14 +8,14 @@ use trefoil_gates::{Graph, Stage, Task};
 
 use crate::jobs::Class;
 
-/// A task's place in [`Outline::tasks`], after all the tasks that it reads from.
+/// A task's place in [`GraphSummary::tasks`], after all the tasks that it reads from.
 pub type TaskIndex = usize;
 
 /// What the scheduler needs to know of a job.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Outline {
-    pub stages: Vec<StageOutline>,
-    pub tasks: Vec<TaskOutline>,
+pub struct GraphSummary {
+    pub stages: Vec<StageSummary>,
+    pub tasks: Vec<TaskSummary>,
     /// The tasks that make the job's outputs, ascending.
     pub finals: Vec<TaskIndex>,
     /// Whether those outputs are new timelines, for which uploads wait.
@@ -24,7 +24,7 @@ pub struct Outline {
 
 /// The tasks of one stage, and what each of them costs.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct StageOutline {
+pub struct StageSummary {
     pub tasks: Range<TaskIndex>,
     pub cost: TaskCost,
 }
@@ -46,7 +46,7 @@ pub struct TaskCost {
 
 /// One task's neighbours.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct TaskOutline {
+pub struct TaskSummary {
     pub stage: usize,
     /// The tasks that it reads from, ascending.
     pub inputs: Vec<TaskIndex>,
@@ -79,27 +79,27 @@ impl TaskCost {
     }
 }
 
-impl Outline {
+impl GraphSummary {
     pub fn of(graph: &Graph, class: &Class) -> Self {
-        let mut outline = Self::default();
+        let mut summary = Self::default();
         for (number, stage) in graph.stages.iter().enumerate() {
             let inputs_of = |chunk| graph.dependencies(Task { stage: number, chunk });
             let inputs =
-                (0..stage.chunks).map(|chunk| inputs_of(chunk).iter().map(|&t| outline.index(t)).collect());
-            outline.add_stage(TaskCost::of(stage, class), inputs.collect());
+                (0..stage.chunks).map(|chunk| inputs_of(chunk).iter().map(|&t| summary.index(t)).collect());
+            summary.add_stage(TaskCost::of(stage, class), inputs.collect());
         }
-        outline.set_outputs(graph.outputs.iter().map(|group| group.stage));
-        outline
+        summary.set_outputs(graph.outputs.iter().map(|group| group.stage));
+        summary
     }
 
     /// Adds a stage with one task for each list of `inputs`.
     pub fn add_stage(&mut self, cost: TaskCost, inputs: Vec<Vec<TaskIndex>>) {
         let (stage, first) = (self.stages.len(), self.tasks.len());
-        self.tasks.extend(inputs.into_iter().map(|inputs| TaskOutline { stage, inputs, first_reader: None }));
-        self.stages.push(StageOutline { tasks: first..self.tasks.len(), cost });
+        self.tasks.extend(inputs.into_iter().map(|inputs| TaskSummary { stage, inputs, first_reader: None }));
+        self.stages.push(StageSummary { tasks: first..self.tasks.len(), cost });
     }
 
-    /// Completes the outline with the stages that make the job's outputs.
+    /// Completes the graph summary with the stages that make the job's outputs.
     pub fn set_outputs(&mut self, stages: impl Iterator<Item = usize>) {
         let finals: BTreeSet<_> = stages.flat_map(|stage| self.stages[stage].tasks.clone()).collect();
         self.finals = finals.into_iter().collect();
@@ -126,7 +126,7 @@ impl Outline {
         Task { stage, chunk: index - self.stages[stage].tasks.start }
     }
 
-    pub fn stage_of(&self, task: TaskIndex) -> &StageOutline {
+    pub fn stage_of(&self, task: TaskIndex) -> &StageSummary {
         &self.stages[self.tasks[task].stage]
     }
 
@@ -164,7 +164,7 @@ mod tests {
         let heads = (0..shape.chunks).map(|chunk| Piece::Range { source: 0, chunk, start: 0, len: 64 });
         let (route, stored) = (Route::new(vec![shape], vec![heads.collect()]), c.stored(0, 0, shape));
         let wire = c.route(&route, &[stored]);
-        let outline = Outline::of(&c.finish(&[(route.shape(), vec![wire])]), &Class::Background);
-        assert!(outline.stages.iter().any(|stage| stage.cost.working_bytes > 2 * shape.rows() as u64 / 8));
+        let summary = GraphSummary::of(&c.finish(&[(route.shape(), vec![wire])]), &Class::Background);
+        assert!(summary.stages.iter().any(|stage| stage.cost.working_bytes > 2 * shape.rows() as u64 / 8));
     }
 }

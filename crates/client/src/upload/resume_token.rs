@@ -19,12 +19,12 @@ const EXTENSION: &str = "ticket";
 /// By then the parties have long dropped what was sent.
 const LIFETIME: Duration = Duration::from_secs(48 * 3600);
 
-pub(super) struct Ticket {
+pub(super) struct ResumeToken {
     path: PathBuf,
     secret: [u8; 32],
 }
 
-impl Ticket {
+impl ResumeToken {
     /// The ticket that an interrupted try at this content has left, or a new one. If the folder cannot be
     /// used, all that is lost is resuming.
     pub(super) fn claim(folder: &Path, profile: &Profile, content: Digest) -> Self {

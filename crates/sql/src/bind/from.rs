@@ -4,7 +4,7 @@ use super::scope::{Visible, suggest};
 use super::series::{elements, series};
 use super::*;
 
-impl Respeller<'_> {
+impl Binder<'_> {
     /// Respells one member of a FROM list, and adds its columns to the scope.
     pub(super) fn joined_tables(&mut self, tables: &mut TableWithJoins) -> Result<()> {
         let start = self.scope().columns.len();
@@ -80,8 +80,8 @@ impl Respeller<'_> {
         match table {
             TableFactor::Table { name, alias, args: None, sample: None, version: None, .. } => {
                 let (own, span) = (self.simple_name(name)?, name.span());
-                let (respelled, columns) = self.stored_or_common(&own, name.0.len() == 1, span)?;
-                *name = ObjectName::from(vec![quoted(&respelled, span)]);
+                let (bound, columns) = self.stored_or_common(&own, name.0.len() == 1, span)?;
+                *name = ObjectName::from(vec![quoted(&bound, span)]);
                 self.bring_in(alias, own, columns)
             }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
@@ -142,7 +142,7 @@ impl Respeller<'_> {
         span: Span,
     ) -> Result<(String, Vec<String>)> {
         if let Some(cte) = self.ctes.iter().rfind(|cte| may_be_common && cte.name == name) {
-            let found = (cte.respelled.clone(), cte.columns.clone());
+            let found = (cte.bound.clone(), cte.columns.clone());
             return self.add_weight(cte.weight).map(|()| found);
         }
         let Some(table) = self.schema.all_tables().find(|table| table.name == name) else {

@@ -1,6 +1,6 @@
 //! The further orders that each merge stores. Which there are follows from the schema alone.
 //!
-//! Each costs a night about 30 gates a row for every plane that it copies, so a family has at most two,
+//! Each costs a night about 30 gates a row for every plane that it copies, so a table group has at most two,
 //! both for its widest dated table. One is by the low bits of that table's widest code, and makes counts
 //! by the code cheap. The other is by a category, with copies of the amounts, and makes their sums cheap.
 
@@ -13,34 +13,34 @@ const KEY_BITS: usize = 3;
 /// Narrower codes are counted cheaply as they lie. Wider ones have too many values to be counted.
 const CODE_BITS: Range<usize> = 8..14;
 /// A wider whole number is taken for an identifier.
-const MOST_AMOUNT_BITS: usize = 16;
-const MOST_COPIED: usize = 48;
+const MAX_AMOUNT_BITS: usize = 16;
+const MAX_COPIED: usize = 48;
 /// With shorter chunks a timeline is so small that a partition's rounds cost more than it saves.
 const CHUNK_LENS: RangeInclusive<usize> = 1 << 19..=1 << 20;
 
 /// An order of each chunk's rows by some planes.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct PartitionLayout {
+pub struct SecondaryIndexLayout {
     pub key: Range<usize>,
     /// The planes that are also kept in this order.
     pub copied: Vec<usize>,
-    /// Where the switches and the copies are. All zero unless [`PartitionLayout::is_kept`].
+    /// Where the switches and the copies are. All zero unless [`SecondaryIndexLayout::is_kept`].
     pub planes: Range<usize>,
 }
 
-impl PartitionLayout {
+impl SecondaryIndexLayout {
     /// Whether a timeline in such chunks has its partitions.
     pub fn is_kept(chunk_len: usize) -> bool {
         CHUNK_LENS.contains(&chunk_len)
     }
 }
 
-/// Lays out a family's partitions from the plane `next` on, and moves `next` past them.
-pub(crate) fn for_family(
+/// Lays out a table group's partitions from the plane `next` on, and moves `next` past them.
+pub(crate) fn for_table_group(
     tables: &[Table],
     members: &[TableLayout],
     next: &mut usize,
-) -> Vec<PartitionLayout> {
+) -> Vec<SecondaryIndexLayout> {
     let dated = members.iter().filter(|member| tables[member.table].order_column.is_some());
     let width = |member: &&TableLayout| member.columns.iter().flat_map(Field::planes).count();
     let Some(member) = dated.max_by_key(width) else { return Vec::new() };
@@ -57,7 +57,7 @@ pub(crate) fn for_family(
     };
     let mut amounts = Vec::new();
     for (_, field) in columns().filter(|(column, _)| is_amount(column)) {
-        if amounts.len() + field.sort_planes().count() <= MOST_COPIED {
+        if amounts.len() + field.sort_planes().count() <= MAX_COPIED {
             amounts.extend(field.sort_planes());
         }
     }
@@ -69,7 +69,7 @@ pub(crate) fn for_family(
         let layers = (CHUNK_LENS.end() / 8).ilog2() as usize;
         let planes = (9 * (layers * key.len() + 2 * copied.len())).div_ceil(16) + 1;
         *next += planes;
-        PartitionLayout { key, copied, planes: *next - planes..*next }
+        SecondaryIndexLayout { key, copied, planes: *next - planes..*next }
     };
     by_code.into_iter().chain(by_category).map(place).collect()
 }
@@ -85,7 +85,7 @@ fn is_amount(column: &Column) -> bool {
     match column.ty {
         Type::Decimal { .. } => true,
         Type::SmallInt | Type::Integer | Type::BigInt => {
-            column.nullable && column.encoding.bits() <= MOST_AMOUNT_BITS
+            column.nullable && column.encoding.bits() <= MAX_AMOUNT_BITS
         }
         _ => false,
     }

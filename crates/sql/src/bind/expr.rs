@@ -55,7 +55,7 @@ pub(super) fn heading(expr: &Expr) -> String {
     }
 }
 
-impl Respeller<'_> {
+impl Binder<'_> {
     pub(super) fn expr(&mut self, expr: Expr) -> Result<Expr> {
         self.nested(|this| this.node(expr))
     }
@@ -67,7 +67,7 @@ impl Respeller<'_> {
 
     /// Respells expressions where they stand.
     pub(super) fn exprs<'e>(&mut self, exprs: impl IntoIterator<Item = &'e mut Expr>) -> Result<()> {
-        exprs.into_iter().try_for_each(|expr| self.take_expr(expr).map(|respelled| *expr = respelled))
+        exprs.into_iter().try_for_each(|expr| self.take_expr(expr).map(|bound| *expr = bound))
     }
 
     /// A call of operands that are not yet respelled.

@@ -10,9 +10,9 @@ const ROOT: &str = "results";
 
 /// Files that are written durably, each with a checksum, so that a bad disk is not taken for a cheat.
 #[derive(Clone)]
-pub struct Lockers(Bucket);
+pub struct ResultStore(Bucket);
 
-impl Lockers {
+impl ResultStore {
     /// Opens the lockers of the store at `location`, as given to [`crate::Shares::open`].
     pub fn open(location: &str) -> Result<Self, StoreError> {
         Bucket::open(location, true).map(Self)
@@ -58,13 +58,13 @@ mod tests {
     #[tokio::test]
     async fn damage_is_noticed() {
         let folder = tempfile::tempdir().unwrap();
-        let lockers = Lockers::open(folder.path().to_str().unwrap()).unwrap();
-        lockers.put("a", b"shares".to_vec()).await.unwrap();
-        assert_eq!(lockers.get("a").await.unwrap().unwrap(), b"shares");
+        let result_store = ResultStore::open(folder.path().to_str().unwrap()).unwrap();
+        result_store.put("a", b"shares".to_vec()).await.unwrap();
+        assert_eq!(result_store.get("a").await.unwrap().unwrap(), b"shares");
 
         std::fs::write(folder.path().join("results/a/shares"), [0; 38]).unwrap();
-        assert_eq!(lockers.get("a").await.unwrap(), None);
-        lockers.delete("a").await.unwrap();
-        assert!(lockers.list().await.unwrap().is_empty());
+        assert_eq!(result_store.get("a").await.unwrap(), None);
+        result_store.delete("a").await.unwrap();
+        assert!(result_store.list().await.unwrap().is_empty());
     }
 }

@@ -7,16 +7,16 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 use trefoil_store::{Folder, Scratch};
-use trefoil_wire::tether::COORDINATOR_HEARTBEAT;
+use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{Party, Sender};
 
 use super::accounts::Accounts;
 use super::job::{Job, LINGER, View};
 use super::suspicion::Suspicion;
 use super::{JobError, JobId, Parcel, Plan, Prepared, Sink};
-use crate::scheduler::{AttemptName, Member, Order, Placement, Progress, Report, WorkerId};
+use crate::scheduler::{AttemptName, Member, Placement, Progress, Report, SchedulerCommand, WorkerId};
 use crate::worker::checkpoint::{self, Record};
-use crate::worker::{AttemptState, Command, Fault, Hello, News};
+use crate::worker::{AttemptState, Command, Fault, Hello, WorkerEvent};
 use crate::{Pace, Status, WorkerStatus};
 
 /// A worker that has been silent this long is dropped, and so are its attempts, which hold memory at the other parties.
@@ -41,7 +41,7 @@ struct Orphan {
     attempts: HashMap<AttemptName, (Placement, AttemptState)>,
 }
 
-pub struct Desk {
+pub struct JobTable {
     pub(super) accounts: Accounts,
     party: Party,
     scratch: Scratch,
@@ -60,7 +60,7 @@ pub struct Desk {
 }
 
 /// Jobs.
-impl Desk {
+impl JobTable {
     pub fn new(party: Party, scratch: Scratch) -> Self {
         let (workers, sessions, suspicion, jobs, orphans, alarms, scheduler, last_ready) = Default::default();
         let (last_tick, last_heartbeat) = (Instant::now(), Instant::now());
@@ -101,7 +101,7 @@ impl Desk {
         let recovered =
             records.into_iter().map(|record| (record.placement, AttemptState::Settled(record.settlement)));
         brought.chain(recovered).for_each(|(placement, state)| job.record(placement, state));
-        tracing::info!(job = ?id, class = ?job.plan.spec.class, tasks = job.plan.outline.tasks.len(), plan_bytes = prepared.compressed.len(), resumed = job.attempts.len(), "opened");
+        tracing::info!(job = ?id, class = ?job.plan.spec.class, tasks = job.plan.summary.tasks.len(), plan_bytes = prepared.compressed.len(), resumed = job.attempts.len(), "opened");
         self.report(Report::Opened(job.opened(id)));
         // A query's plan is unpacked while the parties agree to start. Others go only to the workers that get a task.
         if !job.is_background() {
@@ -223,7 +223,7 @@ impl Desk {
 }
 
 /// The scheduler, which may belong to a corrupt party.
-impl Desk {
+impl JobTable {
     pub fn introduce(&mut self, scheduler: Sender) {
         let members = self.workers.values().map(|session| session.member).collect();
         scheduler.post(&Report::Hello {
@@ -239,14 +239,14 @@ impl Desk {
         }
     }
 
-    pub fn obey(&mut self, orders: Vec<Order>) {
-        for order in orders {
+    pub fn apply(&mut self, commands: Vec<SchedulerCommand>) {
+        for order in commands {
             match order {
-                Order::Heartbeat { active } => self.mark_active(active),
-                Order::Favour(id) => self.command_all(&Command::Favour(id)),
-                Order::Place(id, placement) => self.place(id, placement),
-                Order::Drop(id, name) => self.drop_attempt(id, name),
-                Order::Finish(id, winners) => {
+                SchedulerCommand::Heartbeat { active } => self.mark_active(active),
+                SchedulerCommand::Favour(id) => self.command_all(&Command::Favour(id)),
+                SchedulerCommand::Place(id, placement) => self.place(id, placement),
+                SchedulerCommand::Drop(id, name) => self.drop_attempt(id, name),
+                SchedulerCommand::Finish(id, winners) => {
                     let Some(job) = self.jobs.get(&id) else { continue };
                     let Some(outcome) = job.outcome(&winners) else { continue };
                     tracing::info!(job = ?id, traffic = ?outcome.traffic, "finished");
@@ -306,7 +306,7 @@ impl Desk {
 }
 
 /// The party's own workers.
-impl Desk {
+impl JobTable {
     fn command_all(&self, command: &Command) {
         self.workers.values().for_each(|session| session.sender.post(command));
     }
@@ -360,13 +360,13 @@ impl Desk {
         self.sessions
     }
 
-    pub fn hear(&mut self, worker: WorkerId, number: u64, news: News) {
+    pub fn on_event(&mut self, worker: WorkerId, number: u64, event: WorkerEvent) {
         let Some(session) = self.workers.get_mut(&worker).filter(|session| session.number == number) else {
             return;
         };
         session.last_heard = Instant::now();
         let before = session.member;
-        if let News::Condition { draining, pace } = news {
+        if let WorkerEvent::Condition { draining, pace } = event {
             (session.member.draining, session.pace) = (draining, pace);
         }
         if std::mem::take(&mut session.member.suspected) {
@@ -377,7 +377,7 @@ impl Desk {
         if before.suspected || member.draining != before.draining {
             self.report(Report::Member(member));
         }
-        if let News::Attempt { job: id, name, state, sent_bytes } = news {
+        if let WorkerEvent::Attempt { job: id, name, state, sent_bytes } = event {
             self.jobs.entry(id).and_modify(|job| job.sent_bytes += sent_bytes);
             self.update(id, name, state);
         }
@@ -397,7 +397,7 @@ impl Desk {
         let Some(job) = self.jobs.get_mut(&id) else { return false };
         let Some(entry) = job.attempts.get(&name) else { return false };
         if let Some(progress) = state.progress() {
-            tracing::trace!(job = ?id, task = ?job.plan.outline.task(name.task), ?progress);
+            tracing::trace!(job = ?id, task = ?job.plan.summary.task(name.task), ?progress);
             if progress == Progress::Settled && entry.state.progress() != Some(progress) {
                 self.accounts.refund(job.plan.spec.account);
             }
@@ -426,11 +426,11 @@ impl Desk {
     }
 
     fn watch_workers(&mut self, now: Instant) {
-        let (patience, mut suspects) = (self.suspicion.patience(now), Vec::new());
+        let (timeout, mut suspects) = (self.suspicion.timeout(now), Vec::new());
         for session in self.workers.values_mut() {
             if now - session.last_heard > GIVE_UP_AFTER {
                 session.sender.close();
-            } else if now - session.last_heard > patience && !session.member.suspected {
+            } else if now - session.last_heard > timeout && !session.member.suspected {
                 tracing::warn!(worker = %session.member.id.socket, "a worker is suspected");
                 session.member.suspected = true;
                 suspects.push(session.member);

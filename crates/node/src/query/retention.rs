@@ -42,7 +42,7 @@ impl FromStr for Ticket {
 
 /// A call on [`trefoil_wire::Service::Keep`]. Each may be repeated. Who asks is known from the certificate.
 #[derive(Serialize, Deserialize)]
-pub enum Errand {
+pub enum RetentionRequest {
     /// Keep this snapshot for so many days from now.
     Keep {
         /// Its number.
@@ -52,19 +52,19 @@ pub enum Errand {
         /// Greater than that of my earlier changes, so that the parties can tell which of them has missed one.
         stamp: u64,
     },
-    /// End my hold on this snapshot.
+    /// End my lease on this snapshot.
     Release {
         /// Its number.
         snapshot: u64,
         /// As above.
         stamp: u64,
     },
-    /// Gives every [`crate::ledger::Hold`].
-    Holds,
+    /// Gives every [`crate::ledger::Lease`].
+    Leases,
     /// Run this query on without me.
     Detach(Ticket),
-    /// Gives each of my [`Parked`] queries.
-    Parked,
+    /// Gives each of my [`StoredResult`] queries.
+    StoredResult,
     /// Gives this one's [`Stage`].
     Look(Ticket),
     /// Gives its admission and its outcome.
@@ -73,12 +73,12 @@ pub enum Errand {
     Discard(Ticket),
 }
 
-/// The encoding of what an errand gives.
-pub type ErrandReply = Result<Bytes, Failure>;
+/// The encoding of what a retention request gives.
+pub type RetentionReply = Result<Bytes, Failure>;
 
 /// A detached query, as one party has it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Parked {
+pub struct StoredResult {
     /// Its name.
     pub ticket: Ticket,
     /// Its text.
@@ -103,33 +103,38 @@ pub enum Stage {
 }
 
 impl Queries {
-    /// Runs one researcher's errands until they hang up.
-    pub async fn serve_errands(self: &Arc<Self>, channel: Channel) {
+    /// Runs one researcher's retention requests until they hang up.
+    pub async fn serve_retention(self: &Arc<Self>, channel: Channel) {
         let Role::Researcher(researcher) = channel.peer.role.clone() else { return };
         let Channel { sender, mut receiver, .. } = channel;
         // One at a time and to its end: a hang-up cuts no write short, and no pile of results fills the memory.
-        while let Ok((call, errand)) = receiver.recv_within::<(u64, Errand)>(SUBMIT_TIMEOUT).await {
-            if sender.send(&(call, self.run_errand(&researcher, errand).await)).await.is_err() {
+        while let Ok((call, request)) = receiver.recv_within::<(u64, RetentionRequest)>(SUBMIT_TIMEOUT).await
+        {
+            if sender.send(&(call, self.run_retention_request(&researcher, request).await)).await.is_err() {
                 return;
             }
         }
     }
 
-    async fn run_errand(self: &Arc<Self>, researcher: &str, errand: Errand) -> ErrandReply {
+    async fn run_retention_request(
+        self: &Arc<Self>,
+        researcher: &str,
+        request: RetentionRequest,
+    ) -> RetentionReply {
         let (ledger, detached) = (&self.ledger, &self.detached);
-        let encoded = match errand {
-            Errand::Keep { snapshot, days, stamp } => {
+        let encoded = match request {
+            RetentionRequest::Keep { snapshot, days, stamp } => {
                 encode(&ledger.keep(researcher, snapshot, days, stamp, &detached.limits).await?)
             }
-            Errand::Release { snapshot, stamp } => {
+            RetentionRequest::Release { snapshot, stamp } => {
                 encode(&ledger.release(researcher, snapshot, stamp).await?)
             }
-            Errand::Holds => encode(&ledger.holds()),
-            Errand::Detach(ticket) => encode(&self.detach(researcher, ticket).await?),
-            Errand::Parked => encode(&detached.list(researcher).await),
-            Errand::Look(ticket) => encode(&detached.look(researcher, ticket).await?),
-            Errand::Fetch(ticket) => encode(&detached.fetch(researcher, ticket).await?),
-            Errand::Discard(ticket) => encode(&detached.discard(researcher, ticket).await?),
+            RetentionRequest::Leases => encode(&ledger.leases()),
+            RetentionRequest::Detach(ticket) => encode(&self.detach(researcher, ticket).await?),
+            RetentionRequest::StoredResult => encode(&detached.list(researcher).await),
+            RetentionRequest::Look(ticket) => encode(&detached.look(researcher, ticket).await?),
+            RetentionRequest::Fetch(ticket) => encode(&detached.fetch(researcher, ticket).await?),
+            RetentionRequest::Discard(ticket) => encode(&detached.discard(researcher, ticket).await?),
         };
         Ok(encoded.into())
     }

@@ -14,7 +14,7 @@ const CHUNKS_PER_STRIP: usize = 4;
 
 /// The wiring, which is public.
 #[derive(Clone, Copy, Debug)]
-pub struct Sieve {
+pub struct CompactionNetwork {
     wide: Shape,
     narrow: Shape,
     /// The layers inside a chunk, and those across chunks.
@@ -24,14 +24,14 @@ pub struct Sieve {
     strip: usize,
 }
 
-impl Sieve {
+impl CompactionNetwork {
     /// For a table whose chunks are a power of two long, and whose marked rows fit in `narrow`.
-    pub fn new(wide: Shape, narrow: Shape) -> Sieve {
+    pub fn new(wide: Shape, narrow: Shape) -> CompactionNetwork {
         assert!(wide.len.is_power_of_two());
         let layers = narrow.rows().min(wide.rows()).next_power_of_two().ilog2() as usize;
         let inner = layers.min(wide.len.ilog2() as usize);
         let strip = (CHUNKS_PER_STRIP * wide.len).div_ceil(wide.chunks).next_power_of_two().min(1 << inner);
-        Sieve { wide, narrow, inner, outer: layers - inner, strip }
+        CompactionNetwork { wide, narrow, inner, outer: layers - inner, strip }
     }
 
     /// The shape of each layer's switches.
@@ -71,7 +71,7 @@ impl Sieve {
         wires.iter().map(narrowed).collect()
     }
 
-    /// The inverse of [`Sieve::narrow`]. It leaves anything in the rows that are not marked.
+    /// The inverse of [`CompactionNetwork::narrow`]. It leaves anything in the rows that are not marked.
     pub fn widen(&self, c: &mut Circuit, switches: &[Wire], wire: Wire) -> Wire {
         let (inner, outer) = switches.split_at(self.inner);
         let (places, strip) = (1 << self.inner, self.strip);
@@ -177,11 +177,11 @@ mod tests {
 
             let mut bench = Bench::default();
             let (marked, wire) = (bench.bit(wide, is_marked), bench.bit(wide, is_set));
-            let (c, sieve) = (&mut bench.circuit, Sieve::new(wide, narrow));
-            let switches = sieve.switches(c, marked);
-            prop_assert!(switches.iter().zip(sieve.switch_shapes()).all(|(&w, shape)| c.shape(w).is_none_or(|own| own == shape)));
-            let there = sieve.narrow(c, &switches, &[wire])[0];
-            let back = sieve.widen(c, &switches, there);
+            let (c, compaction_network) = (&mut bench.circuit, CompactionNetwork::new(wide, narrow));
+            let switches = compaction_network.switches(c, marked);
+            prop_assert!(switches.iter().zip(compaction_network.switch_shapes()).all(|(&w, shape)| c.shape(w).is_none_or(|own| own == shape)));
+            let there = compaction_network.narrow(c, &switches, &[wire])[0];
+            let back = compaction_network.widen(c, &switches, there);
             let back = c.and(marked, back);
             let found = bench.run(&[(narrow, vec![there]), (wide, vec![back])]);
             prop_assert_eq!(&found[0], &kept);

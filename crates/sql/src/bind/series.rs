@@ -6,12 +6,12 @@ use trefoil_schema::calendar::{LAST_DAY, civil, day_of, parse_date};
 
 use super::*;
 
-const MOST_ROWS: usize = 10_000;
+const MAX_ROWS: usize = 10_000;
 
 /// The rows of `generate_series`, of integers or of dates.
 pub(super) fn series(arguments: &[FunctionArg]) -> Option<Box<Query>> {
     let rows = integers(arguments).or_else(|| dates(arguments))?;
-    let text = (1..=MOST_ROWS).contains(&rows.len()).then(|| format!("VALUES ({})", rows.join("), (")))?;
+    let text = (1..=MAX_ROWS).contains(&rows.len()).then(|| format!("VALUES ({})", rows.join("), (")))?;
     crate::syntax_tree(&text).ok().map(Box::new)
 }
 
@@ -50,7 +50,7 @@ fn integers(arguments: &[FunctionArg]) -> Option<Vec<String>> {
         [first, last, step] if step > 0 => (first, last, step as usize),
         _ => return None,
     };
-    Some((first..=last).step_by(step).take(MOST_ROWS + 1).map(|value| value.to_string()).collect())
+    Some((first..=last).step_by(step).take(MAX_ROWS + 1).map(|value| value.to_string()).collect())
 }
 
 fn dates(arguments: &[FunctionArg]) -> Option<Vec<String>> {
@@ -75,7 +75,7 @@ fn dates(arguments: &[FunctionArg]) -> Option<Vec<String>> {
         moved.checked_add(step.days)
     };
     let days = std::iter::successors(Some(first), next).take_while(|&day| day <= last.min(LAST_DAY));
-    Some(days.take(MOST_ROWS + 1).map(|day| format!("DATE '{}'::timestamp", Datum::Date(day))).collect())
+    Some(days.take(MAX_ROWS + 1).map(|day| format!("DATE '{}'::timestamp", Datum::Date(day))).collect())
 }
 
 /// The text of a constant date or interval.

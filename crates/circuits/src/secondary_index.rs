@@ -26,7 +26,7 @@ const DUMMY_RUNS: usize = 7;
 
 /// The order, as wires. Chunks are a power of two long, and at least 512.
 #[derive(Clone, Debug)]
-pub struct Partition {
+pub struct SecondaryIndex {
     /// The shape of the rows in their first order.
     from: Shape,
     key: Vec<Wire>,
@@ -46,10 +46,10 @@ struct Copied {
     ones: Vec<Wire>,
 }
 
-impl Partition {
+impl SecondaryIndex {
     /// Works out the order by `key`, and copies of the wires `copied`.
-    pub fn new(c: &mut Circuit, from: Shape, key: &[Wire], copied: &[Wire]) -> Partition {
-        let mut partition = Partition::blank(from, key);
+    pub fn new(c: &mut Circuit, from: Shape, key: &[Wire], copied: &[Wire]) -> SecondaryIndex {
+        let mut partition = SecondaryIndex::blank(from, key);
         let mut key = partition.key_with_dummies(c);
         for place in 0..key.len() {
             let switches = partition.switches_for(c, key[place]);
@@ -66,7 +66,7 @@ impl Partition {
         partition
     }
 
-    /// All that [`Partition::new`] made, end to end in so many `planes` of the first shape.
+    /// All that [`SecondaryIndex::new`] made, end to end in so many `planes` of the first shape.
     pub fn store(&self, c: &mut Circuit, planes: usize) -> Vec<Wire> {
         let (half, runs) = (self.shape().len / 2, self.shape().len / self.run());
         let mut pieces: Vec<(Wire, usize)> = self.switches.iter().map(|&wire| (wire, half)).collect();
@@ -76,16 +76,23 @@ impl Partition {
         let used: usize = pieces.iter().map(|piece| piece.1).sum();
         let spare = (planes * self.from.len).checked_sub(used).expect("a partition fits in its planes");
         pieces.push((Wire::ZERO, spare));
-        let mut tape = Tape::new(self.from.chunks, pieces);
-        (0..planes).map(|_| tape.take(c, self.from.len)).collect()
+        let mut cursor = PlaneCursor::new(self.from.chunks, pieces);
+        (0..planes).map(|_| cursor.take(c, self.from.len)).collect()
     }
 
-    /// The inverse of [`Partition::store`].
-    pub fn load(c: &mut Circuit, from: Shape, key: &[Wire], copied: &[Wire], planes: &[Wire]) -> Partition {
-        let mut partition = Partition::blank(from, key);
+    /// The inverse of [`SecondaryIndex::store`].
+    pub fn load(
+        c: &mut Circuit,
+        from: Shape,
+        key: &[Wire],
+        copied: &[Wire],
+        planes: &[Wire],
+    ) -> SecondaryIndex {
+        let mut partition = SecondaryIndex::blank(from, key);
         let (len, run) = (partition.shape().len, partition.run());
-        let mut tape = Tape::new(from.chunks, planes.iter().map(|&plane| (plane, from.len)).collect());
-        let mut take = |count: usize, len: usize| (0..count).map(|_| tape.take(c, len)).collect::<Vec<_>>();
+        let mut cursor =
+            PlaneCursor::new(from.chunks, planes.iter().map(|&plane| (plane, from.len)).collect());
+        let mut take = |count: usize, len: usize| (0..count).map(|_| cursor.take(c, len)).collect::<Vec<_>>();
         partition.switches = take(key.len() * partition.layers(), len / 2);
         for (&original, moved) in copied.iter().zip(take(copied.len(), len)) {
             partition.copies.push(Copied {
@@ -98,11 +105,17 @@ impl Partition {
         partition
     }
 
-    fn blank(from: Shape, key: &[Wire]) -> Partition {
+    fn blank(from: Shape, key: &[Wire]) -> SecondaryIndex {
         assert!(
             from.len.is_power_of_two() && from.len >= 8 * RUNS_IN_BLOCK && 1 << key.len() <= DUMMY_RUNS + 1
         );
-        Partition { from, key: key.to_vec(), switches: Vec::new(), run_key: Vec::new(), copies: Vec::new() }
+        SecondaryIndex {
+            from,
+            key: key.to_vec(),
+            switches: Vec::new(),
+            run_key: Vec::new(),
+            copies: Vec::new(),
+        }
     }
 
     /// The bits that the rows are ordered by, in their first order.
@@ -244,7 +257,7 @@ impl Partition {
 }
 
 /// Wires end to end, to be cut up in other lengths.
-struct Tape {
+struct PlaneCursor {
     chunks: usize,
     /// The last comes first.
     pieces: Vec<(Wire, usize)>,
@@ -252,10 +265,10 @@ struct Tape {
     taken: usize,
 }
 
-impl Tape {
-    fn new(chunks: usize, mut pieces: Vec<(Wire, usize)>) -> Tape {
+impl PlaneCursor {
+    fn new(chunks: usize, mut pieces: Vec<(Wire, usize)>) -> PlaneCursor {
         pieces.reverse();
-        Tape { chunks, pieces, taken: 0 }
+        PlaneCursor { chunks, pieces, taken: 0 }
     }
 
     fn take(&mut self, c: &mut Circuit, mut len: usize) -> Wire {

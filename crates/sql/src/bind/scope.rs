@@ -66,7 +66,7 @@ pub(super) fn suggest<'n>(
     }
 }
 
-impl Respeller<'_> {
+impl Binder<'_> {
     pub(super) fn scope(&mut self) -> &mut Scope {
         self.scopes.last_mut().expect("a SELECT is being read")
     }

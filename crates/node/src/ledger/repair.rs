@@ -25,19 +25,19 @@ const SCRUB_PERIOD: Duration = Duration::from_secs(24 * 3600);
 /// Slow enough that queries do not notice; a terabyte takes four hours.
 const SCRUB_BYTES_PER_S: f64 = 70e6;
 
-/// The mends in progress, so that many tasks which stumble on one object fetch it once.
-pub(super) struct Mending {
+/// The repairs in progress, so that many tasks which stumble on one object fetch it once.
+pub(super) struct Repairing {
     turns: parking_lot::Mutex<HashMap<ObjectId, Weak<tokio::sync::Mutex<()>>>>,
     room: Semaphore,
 }
 
-impl Default for Mending {
+impl Default for Repairing {
     fn default() -> Self {
         Self { turns: Default::default(), room: Semaphore::new(OBJECTS_AT_ONCE) }
     }
 }
 
-impl Mending {
+impl Repairing {
     fn turn(&self, id: ObjectId) -> Arc<tokio::sync::Mutex<()>> {
         let mut turns = self.turns.lock();
         turns.retain(|_, turn| turn.strong_count() > 0);
@@ -50,24 +50,24 @@ impl Mending {
 /// How a look at one object ended.
 enum Condition {
     Sound(usize),
-    Mended,
+    Repaired,
     /// Its other holder has no good copy either.
     Lost,
 }
 
 impl Ledger {
     /// Makes sure that this party has a sound copy of an object that a worker could not read.
-    pub async fn mend(self: &Arc<Self>, id: ObjectId) -> Result<(), Failure> {
+    pub async fn repair(self: &Arc<Self>, id: ObjectId) -> Result<(), Failure> {
         self.damage_found.notify_one();
         match self.examine(id).await? {
-            Condition::Sound(_) | Condition::Mended => Ok(()),
+            Condition::Sound(_) | Condition::Repaired => Ok(()),
             Condition::Lost => Err(Failure::Unavailable(format!("neither holder has a sound copy of {id}"))),
         }
     }
 
     async fn examine(self: &Arc<Self>, id: ObjectId) -> Result<Condition, Failure> {
-        let turn = self.mending.turn(id);
-        let (_turn, _room) = (turn.lock().await, self.mending.room.acquire().await);
+        let turn = self.repairing.turn(id);
+        let (_turn, _room) = (turn.lock().await, self.repairing.room.acquire().await);
         match self.parts.shares.get(&id).await {
             Ok(object) => return Ok(Condition::Sound(object.bytes().len())),
             Err(StoreError::Damaged(_)) => {}
@@ -87,9 +87,9 @@ impl Ledger {
             return Ok(Condition::Lost);
         };
         self.parts.shares.put(id.folder, &object).await?;
-        tracing::warn!(%id, holder, "mended a missing or damaged object");
-        count(&EVENTS.damaged_objects, "mended");
-        Ok(Condition::Mended)
+        tracing::warn!(%id, holder, "repaired a missing or damaged object");
+        count(&EVENTS.damaged_objects, "repaired");
+        Ok(Condition::Repaired)
     }
 
     async fn borrow(self: &Arc<Self>, holder: Party, id: ObjectId) -> Result<Option<Object>, Failure> {
@@ -196,12 +196,12 @@ impl Ledger {
 
     /// What the newest snapshot and the kept ones consist of.
     fn needed_datasets(&self) -> Vec<Dataset> {
-        let (kept, history) = (self.kept_timelines(), self.log.history());
-        history.datasets_since(history.head().number).cloned().chain(kept).collect()
+        let (retained, history) = (self.retained_timelines(), self.log.history());
+        history.datasets_since(history.head().number).cloned().chain(retained).collect()
     }
 
     fn is_needed(&self, dataset: &Dataset) -> bool {
-        if self.kept_timelines().iter().any(|kept| kept.folder == dataset.folder) {
+        if self.retained_timelines().iter().any(|retained| retained.folder == dataset.folder) {
             return true;
         }
         let history = self.log.history();

@@ -23,9 +23,9 @@ use crate::audit::{DAY_S, now_s};
 
 const KEY: &str = "kept/holds";
 
-/// One researcher's hold on one snapshot. It is public.
+/// One researcher's lease on one snapshot. It is public.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Hold {
+pub struct Lease {
     /// The snapshot's number.
     pub snapshot: u64,
     /// When the snapshot was made, in seconds since 1970.
@@ -39,7 +39,7 @@ pub struct Hold {
 /// One party's holds, and how recent they are.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Holdings {
-    holds: Vec<Hold>,
+    leases: Vec<Lease>,
     /// For each researcher, a number that grows with each of their changes. It outlasts their holds, since only it
     /// tells a hold that was released from one that was forgotten.
     stamps: BTreeMap<String, u64>,
@@ -50,13 +50,15 @@ impl Holdings {
         self.stamps.get(researcher).copied().unwrap_or(0)
     }
 
-    fn find(&self, like: &Hold) -> Option<&Hold> {
-        self.holds.iter().find(|hold| (hold.snapshot, &hold.researcher) == (like.snapshot, &like.researcher))
+    fn find(&self, like: &Lease) -> Option<&Lease> {
+        self.leases
+            .iter()
+            .find(|lease| (lease.snapshot, &lease.researcher) == (like.snapshot, &like.researcher))
     }
 
-    /// Drops a researcher's hold on a snapshot. Their `stamp` is the same at all three parties.
+    /// Drops a researcher's lease on a snapshot. Their `stamp` is the same at all three parties.
     fn clear(&mut self, researcher: &str, number: u64, stamp: u64) {
-        self.holds.retain(|hold| (hold.snapshot, &*hold.researcher) != (number, researcher));
+        self.leases.retain(|lease| (lease.snapshot, &*lease.researcher) != (number, researcher));
         self.stamps.insert(researcher.to_owned(), stamp.max(self.stamp(researcher).saturating_add(1)));
     }
 
@@ -69,21 +71,22 @@ impl Holdings {
                 continue;
             }
             self.stamps.insert(researcher.clone(), stamp);
-            self.holds.retain(|hold| {
-                hold.researcher != *researcher || one.find(hold).or(other.find(hold)).is_some()
+            self.leases.retain(|lease| {
+                lease.researcher != *researcher || one.find(lease).or(other.find(lease)).is_some()
             });
-            for theirs in other.holds.iter().filter(|hold| hold.researcher == *researcher) {
+            for theirs in other.leases.iter().filter(|lease| lease.researcher == *researcher) {
                 let Some(twin) = one.find(theirs) else { continue };
                 let until_s =
                     theirs.until_s.min(twin.until_s).max(self.find(theirs).map_or(0, |own| own.until_s));
-                self.holds.retain(|hold| (hold.snapshot, &hold.researcher) != (theirs.snapshot, researcher));
-                self.holds.push(Hold { until_s, ..theirs.clone() });
+                self.leases
+                    .retain(|lease| (lease.snapshot, &lease.researcher) != (theirs.snapshot, researcher));
+                self.leases.push(Lease { until_s, ..theirs.clone() });
             }
         }
     }
 }
 
-pub(super) struct Kept {
+pub(super) struct Retained {
     own: Mutex<Holdings>,
     /// Held from the reading of `own` to the end of its writing.
     changing: tokio::sync::Mutex<()>,
@@ -91,34 +94,34 @@ pub(super) struct Kept {
     elsewhere: Mutex<[Holdings; PARTIES]>,
 }
 
-impl Kept {
+impl Retained {
     pub(super) async fn open(term: &Term) -> Result<Self, StoreError> {
         let own = term.catalog().get(KEY).await?.as_deref().and_then(decode).unwrap_or_default();
         Ok(Self { own: Mutex::new(own), changing: Default::default(), elsewhere: Mutex::default() })
     }
 
-    pub(super) fn hear(&self, peer: Party, holdings: Holdings) {
+    pub(super) fn on_event(&self, peer: Party, holdings: Holdings) {
         self.elsewhere.lock()[peer] = holdings;
     }
 }
 
 impl Ledger {
     /// This party's holds that are in force.
-    pub fn holds(&self) -> Vec<Hold> {
-        self.holdings().holds
+    pub fn leases(&self) -> Vec<Lease> {
+        self.holdings().leases
     }
 
     pub(super) fn holdings(&self) -> Holdings {
-        let (mut own, now) = (self.kept.own.lock().clone(), now_s());
+        let (mut own, now) = (self.retained.own.lock().clone(), now_s());
         let history = self.log.history();
-        own.holds.retain(|hold| hold.until_s > now && history.withdrawn_from(hold.snapshot).is_none());
+        own.leases.retain(|lease| lease.until_s > now && history.withdrawn_from(lease.snapshot).is_none());
         own
     }
 
     /// Makes good what this party's catalog has missed or lost, by what the others last said.
-    pub(super) async fn mend_holds(&self) -> Result<(), Failure> {
-        self.change_holds(|own| {
-            let elsewhere = self.kept.elsewhere.lock();
+    pub(super) async fn repair_leases(&self) -> Result<(), Failure> {
+        self.change_leases(|own| {
+            let elsewhere = self.retained.elsewhere.lock();
             own.follow(self.peers().map(|peer| &elsewhere[peer]));
             Ok(())
         })
@@ -139,24 +142,24 @@ impl Ledger {
             return Err(Failure::Refused(format!("a snapshot is kept for at most {most} days at a time")));
         }
         // The pin outlasts the write, so there is no moment at which neither protects the snapshot.
-        let _pinned = self.pin_kept(number).await?;
+        let _pinned = self.pin_retained(number).await?;
         let made_s = self.log.history().snapshot(number).map(|snapshot| snapshot.time_s);
         let made_s = made_s.ok_or_else(|| Failure::Refused("nothing has been uploaded yet".into()))?;
         let until_s = now_s() + u64::from(days) * DAY_S;
-        self.change_holds(|own| {
+        self.change_leases(|own| {
             own.clear(researcher, number, stamp);
-            check_room(&own.holds, researcher, number, limits)?;
-            own.holds.push(Hold { snapshot: number, made_s, researcher: researcher.to_owned(), until_s });
+            check_room(&own.leases, researcher, number, limits)?;
+            own.leases.push(Lease { snapshot: number, made_s, researcher: researcher.to_owned(), until_s });
             Ok(())
         })
         .await
     }
 
-    /// Ends the researcher's hold on a snapshot, if they have one.
+    /// Ends the researcher's lease on a snapshot, if they have one.
     pub async fn release(&self, researcher: &str, number: u64, stamp: u64) -> Result<(), Failure> {
-        // A new stamp on an old catalog's holds would keep them from being mended.
+        // A new stamp on an old catalog's holds would keep them from being repaired.
         self.await_caught_up().await?;
-        self.change_holds(|own| {
+        self.change_leases(|own| {
             own.clear(researcher, number, stamp);
             Ok(())
         })
@@ -164,7 +167,7 @@ impl Ledger {
     }
 
     /// Pins the snapshot with this number, if it is kept or is the newest.
-    pub async fn pin_kept(self: &Arc<Self>, number: u64) -> Result<Pinned, Failure> {
+    pub async fn pin_retained(self: &Arc<Self>, number: u64) -> Result<Pinned, Failure> {
         let newest = self.pin_newest().await?;
         if newest.position.number < number {
             self.level_with_peers().await?;
@@ -176,7 +179,7 @@ impl Ledger {
         let refusal = match withdrawn {
             Some(batch) => format!("snapshot {number} is erased: it had {batch}, which was withdrawn"),
             None if number > head => format!("there is no snapshot {number}; the newest is {head}"),
-            None if number >= newest.position.number || self.is_kept(number) => {
+            None if number >= newest.position.number || self.is_retained(number) => {
                 return self.pin(number).await;
             }
             None => format!("snapshot {number} is not kept; `trefoil snapshots list` shows those that are"),
@@ -190,22 +193,22 @@ impl Ledger {
     }
 
     /// The timelines of the snapshots that this party answers for, and so has to keep sound.
-    pub(super) fn kept_timelines(&self) -> Vec<Dataset> {
+    pub(super) fn retained_timelines(&self) -> Vec<Dataset> {
         self.timelines_of(
-            self.holders().into_keys().filter(|&number| self.is_kept(number)).collect::<Vec<_>>(),
+            self.holders().into_keys().filter(|&number| self.is_retained(number)).collect::<Vec<_>>(),
         )
     }
 
-    fn is_kept(&self, number: u64) -> bool {
+    fn is_retained(&self, number: u64) -> bool {
         self.holders().get(&number).is_some_and(|holders| holders.contains(&self.party) || holders.len() > 1)
     }
 
     fn holders(&self) -> BTreeMap<u64, BTreeSet<Party>> {
-        let mut held = self.kept.elsewhere.lock().clone();
+        let mut held = self.retained.elsewhere.lock().clone();
         held[self.party] = self.holdings();
         let mut holders = BTreeMap::<_, BTreeSet<_>>::new();
-        for (party, Holdings { holds, .. }) in held.into_iter().enumerate() {
-            holds.iter().for_each(|hold| _ = holders.entry(hold.snapshot).or_default().insert(party));
+        for (party, Holdings { leases, .. }) in held.into_iter().enumerate() {
+            leases.iter().for_each(|lease| _ = holders.entry(lease.snapshot).or_default().insert(party));
         }
         holders
     }
@@ -218,26 +221,27 @@ impl Ledger {
         snapshots.flat_map(|snapshot| snapshot.timelines.clone()).collect()
     }
 
-    async fn change_holds(
+    async fn change_leases(
         &self,
         change: impl FnOnce(&mut Holdings) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
-        let _turn = self.kept.changing.lock().await;
+        let _turn = self.retained.changing.lock().await;
         let before = self.holdings();
         let mut own = before.clone();
         change(&mut own)?;
         if own != before {
             self.parts.term.write(&[(KEY, Some(&encode(&own)))]).await?;
-            *self.kept.own.lock() = own;
+            *self.retained.own.lock() = own;
         }
         Ok(())
     }
 }
 
-/// Each kept snapshot costs a whole copy of the timelines. A second hold on the same one costs nothing.
-fn check_room(holds: &[Hold], researcher: &str, number: u64, limits: &Retention) -> Result<(), Failure> {
-    let others: BTreeSet<u64> = holds.iter().map(|hold| hold.snapshot).filter(|&it| it != number).collect();
-    let own = holds.iter().filter(|hold| hold.researcher == researcher).count();
+/// Each retained snapshot costs a whole copy of the timelines. A second hold on the same one costs nothing.
+fn check_room(leases: &[Lease], researcher: &str, number: u64, limits: &Retention) -> Result<(), Failure> {
+    let others: BTreeSet<u64> =
+        leases.iter().map(|lease| lease.snapshot).filter(|&it| it != number).collect();
+    let own = leases.iter().filter(|lease| lease.researcher == researcher).count();
     if own >= limits.snapshots_each {
         Err(Failure::Refused(format!("you keep {own} snapshots, which is the most; release one first")))
     } else if others.len() >= limits.snapshots {
@@ -253,8 +257,8 @@ mod tests {
     use super::*;
 
     fn holdings(stamp: u64, snapshots: &[u64]) -> Holdings {
-        let hold = |&snapshot| Hold { snapshot, made_s: 0, researcher: "ada".into(), until_s: 9 };
-        Holdings { holds: snapshots.iter().map(hold).collect(), stamps: [("ada".into(), stamp)].into() }
+        let lease = |&snapshot| Lease { snapshot, made_s: 0, researcher: "ada".into(), until_s: 9 };
+        Holdings { leases: snapshots.iter().map(lease).collect(), stamps: [("ada".into(), stamp)].into() }
     }
 
     fn followed(mut own: Holdings, one: Holdings, other: Holdings) -> Holdings {

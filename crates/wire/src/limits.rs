@@ -20,7 +20,7 @@ type HangUp = Box<dyn FnOnce() + Send>;
 /// Where strangers wait. When it is full, the address that has most in it loses its oldest connection. So a flood
 /// pushes out its own, and the listener never stops accepting.
 #[derive(Clone, Default)]
-pub(crate) struct Lobby(Arc<Mutex<Waiting>>);
+pub(crate) struct ConnectionLimits(Arc<Mutex<Waiting>>);
 
 #[derive(Default)]
 struct Waiting {
@@ -31,12 +31,12 @@ struct Waiting {
 
 /// A place in the lobby, which is given up when this is dropped.
 pub(crate) struct Seat {
-    lobby: Lobby,
+    connection_limits: ConnectionLimits,
     source: IpAddr,
     number: u64,
 }
 
-impl Lobby {
+impl ConnectionLimits {
     /// `hang_up` is called if the connection has to make room.
     pub fn enter(&self, from: IpAddr, hang_up: impl FnOnce() + Send + 'static) -> Seat {
         let (mut waiting, source) = (self.0.lock(), source_of(from));
@@ -50,7 +50,7 @@ impl Lobby {
         let number = waiting.arrivals;
         waiting.by_source.entry(source).or_default().insert(number, Box::new(hang_up));
         (waiting.count, waiting.arrivals) = (waiting.count + 1, number + 1);
-        Seat { lobby: self.clone(), source, number }
+        Seat { connection_limits: self.clone(), source, number }
     }
 }
 
@@ -68,7 +68,7 @@ impl Waiting {
 
 impl Drop for Seat {
     fn drop(&mut self) {
-        self.lobby.0.lock().remove(self.source, self.number);
+        self.connection_limits.0.lock().remove(self.source, self.number);
     }
 }
 
@@ -104,16 +104,16 @@ mod tests {
 
     #[test]
     fn a_flood_pushes_out_its_own_connections() {
-        let (lobby, lost) = (Lobby::default(), Arc::new(Mutex::new(Vec::new())));
+        let (connection_limits, lost) = (ConnectionLimits::default(), Arc::new(Mutex::new(Vec::new())));
         let enter = |from: String, number: usize| {
             let lost = lost.clone();
-            lobby.enter(from.parse().unwrap(), move || lost.lock().push(number))
+            connection_limits.enter(from.parse().unwrap(), move || lost.lock().push(number))
         };
         let honest = enter("10.0.0.1".into(), 0);
         let flood: Vec<_> = (1..3000).map(|number| enter(format!("2001:db8::{number:x}"), number)).collect();
         assert!(lost.lock().iter().copied().eq(1..=3000 - MAX_HANDSHAKES));
         drop((honest, flood));
-        assert!(lobby.0.lock().by_source.is_empty());
+        assert!(connection_limits.0.lock().by_source.is_empty());
     }
 
     #[test]

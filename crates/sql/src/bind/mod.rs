@@ -30,11 +30,11 @@ type Result<T> = std::result::Result<T, SqlError>;
 const MAX_WEIGHT: usize = 200_000;
 
 /// Respells `query`, and returns the headings of its columns.
-pub(crate) fn respell(query: &mut Query, schema: &Schema, text: &str) -> Result<Vec<String>> {
-    Respeller { schema, text, scopes: Vec::new(), ctes: Vec::new(), depth: 0, weight: 0 }.query(query)
+pub(crate) fn bind(query: &mut Query, schema: &Schema, text: &str) -> Result<Vec<String>> {
+    Binder { schema, text, scopes: Vec::new(), ctes: Vec::new(), depth: 0, weight: 0 }.query(query)
 }
 
-struct Respeller<'a> {
+struct Binder<'a> {
     schema: &'a Schema,
     text: &'a str,
     /// One for each enclosing SELECT, the innermost last.
@@ -46,7 +46,7 @@ struct Respeller<'a> {
 
 struct CommonTable {
     name: String,
-    respelled: String,
+    bound: String,
     columns: Vec<String>,
     weight: usize,
 }
@@ -59,7 +59,7 @@ struct Item {
     weight: usize,
 }
 
-impl Respeller<'_> {
+impl Binder<'_> {
     fn refuse<T>(&self, what: impl std::fmt::Display, span: Span) -> Result<T> {
         Err(SqlError::unsupported(what).at(span, self.text))
     }
@@ -122,9 +122,9 @@ impl Respeller<'_> {
         let columns = self.nested(|this| this.query(&mut cte.query))?;
         let columns = self.renamed(columns, &std::mem::take(&mut cte.alias.columns))?;
         // DataFusion does not let one CTE hide another.
-        let (name, respelled) = (fold(&cte.alias.name), format!("with {}", self.ctes.len()));
-        (cte.alias.name, cte.materialized) = (quoted(&respelled, cte.alias.name.span), None);
-        self.ctes.push(CommonTable { name, respelled, columns, weight: self.weight - before });
+        let (name, bound) = (fold(&cte.alias.name), format!("with {}", self.ctes.len()));
+        (cte.alias.name, cte.materialized) = (quoted(&bound, cte.alias.name.span), None);
+        self.ctes.push(CommonTable { name, bound, columns, weight: self.weight - before });
         Ok(())
     }
 

@@ -1,4 +1,4 @@
-//! Kept snapshots and detached queries. Each thing is asked of all three parties, and holds only if all agree.
+//! Retained snapshots and detached queries. Each thing is asked of all three parties, and holds only if all agree.
 
 use std::time::{Duration, SystemTime};
 
@@ -7,38 +7,38 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 use trefoil_node::Status;
 use trefoil_node::jobs::Outcome;
-pub use trefoil_node::ledger::Hold;
-use trefoil_node::query::{Admission, Errand, ErrandReply, Progress};
-pub use trefoil_node::query::{Parked, Stage, Ticket};
+pub use trefoil_node::ledger::Lease;
+use trefoil_node::query::{Admission, Progress, RetentionReply, RetentionRequest};
+pub use trefoil_node::query::{Stage, StoredResult, Ticket};
 use trefoil_store::upload::Failure;
 use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Service, rpc};
 
 use crate::query::{Answer, QueryError, alike};
 
 /// How long a party may be silent: enough for its coordinator to restart, or a standby to take over.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(8);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
 /// Enough for the largest result on a slow link.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(600);
 const POLL: Duration = Duration::from_millis(200);
 
 /// A researcher's connections to the three parties.
-pub struct Errands {
+pub struct RetentionClient {
     endpoint: Endpoint,
-    clients: [rpc::Client<Errand, ErrandReply>; PARTIES],
+    clients: [rpc::Client<RetentionRequest, RetentionReply>; PARTIES],
 }
 
-impl Errands {
+impl RetentionClient {
     /// Connects when first used.
-    pub fn new(profile: &Profile) -> Result<Errands, Failure> {
+    pub fn new(profile: &Profile) -> Result<RetentionClient, Failure> {
         let endpoint = Endpoint::client(profile)?;
         let clients = std::array::from_fn(|party| rpc::Client::coordinator(&endpoint, party, Service::Keep));
-        Ok(Errands { endpoint, clients })
+        Ok(RetentionClient { endpoint, clients })
     }
 
     /// The number of the newest snapshot. It is the middle one of the three parties', so no one party sets it.
     pub async fn newest(&self) -> Result<u64, Failure> {
         let ask = async |party| {
-            let status = Status::ask(&self.endpoint, party, PATIENCE).await;
+            let status = Status::ask(&self.endpoint, party, TIMEOUT).await;
             status.map(|status| status.snapshot).map_err(|error| Failure::from(error).at(party))
         };
         let mut numbers = each_party(ask).await?;
@@ -48,9 +48,10 @@ impl Errands {
 
     /// Has all three parties keep a snapshot for `days` from now.
     pub async fn keep(&self, snapshot: u64, days: u32, researcher: &str) -> Result<(), Failure> {
-        let is_renewal = |hold: &Hold| hold.snapshot == snapshot && hold.researcher == researcher;
-        let had_hold = self.all::<Vec<Hold>>(&Errand::Holds).await?.iter().flatten().any(is_renewal);
-        let kept = self.all::<()>(&Errand::Keep { snapshot, days, stamp: stamp() }).await;
+        let is_renewal = |lease: &Lease| lease.snapshot == snapshot && lease.researcher == researcher;
+        let had_hold =
+            self.all::<Vec<Lease>>(&RetentionRequest::Leases).await?.iter().flatten().any(is_renewal);
+        let kept = self.all::<()>(&RetentionRequest::Keep { snapshot, days, stamp: stamp() }).await;
         if kept.is_err() && !had_hold {
             // A party that agreed should not spend its room on it. Failing that, the hold expires.
             _ = self.release(snapshot).await;
@@ -58,25 +59,27 @@ impl Errands {
         kept.map(drop)
     }
 
-    /// Ends this researcher's hold on a snapshot.
+    /// Ends this researcher's lease on a snapshot.
     pub async fn release(&self, snapshot: u64) -> Result<(), Failure> {
-        self.all::<()>(&Errand::Release { snapshot, stamp: stamp() }).await.map(drop)
+        self.all::<()>(&RetentionRequest::Release { snapshot, stamp: stamp() }).await.map(drop)
     }
 
     /// The holds that at least two parties have, which is what it takes for a snapshot to be read.
-    pub async fn holds(&self) -> Result<Vec<Hold>, Failure> {
-        let lists = self.all::<Vec<Hold>>(&Errand::Holds).await?;
-        let name = |hold: &Hold| (hold.snapshot, hold.researcher.clone());
-        let mut holds = lists.concat();
-        holds.sort_by_key(|hold| (name(hold), std::cmp::Reverse(hold.until_s)));
-        let copies = holds.chunk_by(|one, other| name(one) == name(other));
+    pub async fn leases(&self) -> Result<Vec<Lease>, Failure> {
+        let lists = self.all::<Vec<Lease>>(&RetentionRequest::Leases).await?;
+        let name = |lease: &Lease| (lease.snapshot, lease.researcher.clone());
+        let mut leases = lists.concat();
+        leases.sort_by_key(|lease| (name(lease), std::cmp::Reverse(lease.until_s)));
+        let copies = leases.chunk_by(|one, other| name(one) == name(other));
         Ok(copies.filter_map(|copies| copies.get(1).cloned()).collect())
     }
 
     /// This researcher's detached queries, oldest first, each as far as the party that is furthest behind.
-    pub async fn parked(&self) -> Result<Vec<Parked>, Failure> {
-        let mut parked: Vec<Parked> = Vec::new();
-        for other in self.all::<Vec<Parked>>(&Errand::Parked).await?.into_iter().flatten() {
+    pub async fn parked(&self) -> Result<Vec<StoredResult>, Failure> {
+        let mut parked: Vec<StoredResult> = Vec::new();
+        for other in
+            self.all::<Vec<StoredResult>>(&RetentionRequest::StoredResult).await?.into_iter().flatten()
+        {
             match parked.iter_mut().find(|known| known.ticket == other.ticket) {
                 Some(known) if readiness(&other.stage) < readiness(&known.stage) => *known = other,
                 Some(_) => {}
@@ -90,7 +93,7 @@ impl Errands {
     /// Waits for a detached query, and puts its result together. The parties keep their shares until they expire.
     pub async fn fetch(&self, ticket: Ticket, progress: impl Fn(Progress)) -> Result<Answer, QueryError> {
         loop {
-            let stages = self.all::<Stage>(&Errand::Look(ticket)).await?;
+            let stages = self.all::<Stage>(&RetentionRequest::Look(ticket)).await?;
             match stages.into_iter().enumerate().min_by_key(|(_, stage)| readiness(stage)) {
                 Some((party, Stage::Failed(refusal))) => {
                     return Err(ended_badly(QueryError::at(refusal, party)));
@@ -100,7 +103,7 @@ impl Errands {
             }
             sleep(POLL).await;
         }
-        let shares = self.all::<(Admission, Outcome)>(&Errand::Fetch(ticket)).await?;
+        let shares = self.all::<(Admission, Outcome)>(&RetentionRequest::Fetch(ticket)).await?;
         let outcomes = shares.each_ref().map(|(_, outcome)| outcome);
         if outcomes.iter().any(|outcome| outcome.lineage != outcomes[0].lineage) {
             let why = Failure::Unavailable("the parties kept the results of different attempts".into());
@@ -111,18 +114,21 @@ impl Errands {
 
     /// Cancels a detached query, or deletes its result.
     pub async fn discard(&self, ticket: Ticket) -> Result<(), Failure> {
-        self.all::<()>(&Errand::Discard(ticket)).await.map(drop)
+        self.all::<()>(&RetentionRequest::Discard(ticket)).await.map(drop)
     }
 
-    pub(crate) async fn all<T: DeserializeOwned>(&self, errand: &Errand) -> Result<[T; PARTIES], Failure> {
-        each_party(async |party| self.one(party, errand).await.map_err(|failure| failure.at(party))).await
+    pub(crate) async fn all<T: DeserializeOwned>(
+        &self,
+        request: &RetentionRequest,
+    ) -> Result<[T; PARTIES], Failure> {
+        each_party(async |party| self.one(party, request).await.map_err(|failure| failure.at(party))).await
     }
 
-    async fn one<T: DeserializeOwned>(&self, party: Party, errand: &Errand) -> Result<T, Failure> {
-        let timeout = if matches!(errand, Errand::Fetch(_)) { FETCH_TIMEOUT } else { 2 * PATIENCE };
-        let deadline = Instant::now() + PATIENCE;
+    async fn one<T: DeserializeOwned>(&self, party: Party, request: &RetentionRequest) -> Result<T, Failure> {
+        let timeout = if matches!(request, RetentionRequest::Fetch(_)) { FETCH_TIMEOUT } else { 2 * TIMEOUT };
+        let deadline = Instant::now() + TIMEOUT;
         let reply = loop {
-            match self.clients[party].call(errand, timeout).await {
+            match self.clients[party].call(request, timeout).await {
                 Err(error) if error.is_transient() && Instant::now() < deadline => sleep(POLL).await,
                 reply => break reply??,
             }

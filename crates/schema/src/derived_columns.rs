@@ -6,17 +6,17 @@ use std::ops::Range;
 use crate::{Column, Encoding, Field, Table, TableLayout};
 
 /// Windows up to `2^this` days long have stored spans. Longer ones work theirs out.
-const MOST_SPAN_BITS: usize = 10;
+const MAX_SPAN_BITS: usize = 10;
 /// Records and products are kept for columns up to this wide.
-const MOST_NARROW_BITS: usize = 16;
+const MAX_NARROW_BITS: usize = 16;
 /// Products are also kept for so many first bytes of a text.
 const COMPARED_BYTES: usize = 4;
 /// Records are kept for so many columns of a table. Each costs a merge about ten gates a row for each bit.
-const MOST_RECORD_COLUMNS: usize = 8;
+const MAX_RECORD_COLUMNS: usize = 8;
 
 /// What a derived plane is set on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Help {
+pub enum DerivedColumn {
     /// The rows after which [`Layout::first_of_key`](crate::Layout::first_of_key) is set, and the last of
     /// all.
     LastOfKey,
@@ -37,23 +37,33 @@ pub enum Help {
     Product { plane: usize },
 }
 
-/// The help for a family whose rows are ordered by `order` within a key.
-pub(crate) fn for_family(tables: &[Table], members: &[TableLayout], order: Option<&Field>) -> Vec<Help> {
+/// The help for a table group whose rows are ordered by `order` within a key.
+pub(crate) fn for_table_group(
+    tables: &[Table],
+    members: &[TableLayout],
+    order: Option<&Field>,
+) -> Vec<DerivedColumn> {
     let Some(order) = order else { return Vec::new() };
-    let mut help = vec![Help::LastOfKey, Help::LastOfOrder];
+    let mut derived_columns = vec![DerivedColumn::LastOfKey, DerivedColumn::LastOfOrder];
     if order.year.is_some() {
-        help.push(Help::FirstOfYear);
-        let bits = 1..=MOST_SPAN_BITS.min(order.value.len());
-        help.extend(bits.flat_map(|bits| [false, true].map(|is_odd| Help::FirstOfSpan { bits, is_odd })));
+        derived_columns.push(DerivedColumn::FirstOfYear);
+        let bits = 1..=MAX_SPAN_BITS.min(order.value.len());
+        derived_columns.extend(
+            bits.flat_map(|bits| [false, true].map(|is_odd| DerivedColumn::FirstOfSpan { bits, is_odd })),
+        );
     }
     for member in members.iter().filter(|member| tables[member.table].order_column.is_none()) {
-        help.push(Help::HasRow { table: member.table });
+        derived_columns.push(DerivedColumn::HasRow { table: member.table });
         let is_narrow = |&column: &usize| {
             Some(column) != tables[member.table].key_column
-                && (1..=MOST_NARROW_BITS).contains(&member.columns[column].value.len())
+                && (1..=MAX_NARROW_BITS).contains(&member.columns[column].value.len())
         };
-        for column in (0..member.columns.len()).filter(is_narrow).take(MOST_RECORD_COLUMNS) {
-            help.extend([false, true].map(|is_max| Help::Record { table: member.table, column, is_max }));
+        for column in (0..member.columns.len()).filter(is_narrow).take(MAX_RECORD_COLUMNS) {
+            derived_columns.extend([false, true].map(|is_max| DerivedColumn::Record {
+                table: member.table,
+                column,
+                is_max,
+            }));
         }
     }
     let columns = members.iter().flat_map(|member| tables[member.table].columns.iter().zip(&member.columns));
@@ -61,8 +71,8 @@ pub(crate) fn for_family(tables: &[Table], members: &[TableLayout], order: Optio
         .filter_map(|(column, field)| compared(column, field))
         .flat_map(|planes| (planes.start..planes.end.saturating_sub(1)).step_by(2))
         .collect();
-    help.extend(products.into_iter().map(|plane| Help::Product { plane }));
-    help
+    derived_columns.extend(products.into_iter().map(|plane| DerivedColumn::Product { plane }));
+    derived_columns
 }
 
 /// The planes of a column that filters are likely to compare with constants: codes, dates and the
@@ -70,6 +80,6 @@ pub(crate) fn for_family(tables: &[Table], members: &[TableLayout], order: Optio
 fn compared(column: &Column, field: &Field) -> Option<Range<usize>> {
     match column.encoding {
         Encoding::Bytes(bytes) => Some(field.value.end - 8 * bytes.min(COMPARED_BYTES)..field.value.end),
-        _ => Some(field.value.clone()).filter(|planes| planes.len() <= MOST_NARROW_BITS),
+        _ => Some(field.value.clone()).filter(|planes| planes.len() <= MAX_NARROW_BITS),
     }
 }

@@ -4,7 +4,7 @@ use super::scope::suggest;
 use super::*;
 use crate::catalog::{AGGREGATES, SCALARS, WINDOWS};
 
-impl Respeller<'_> {
+impl Binder<'_> {
     pub(super) fn function(&mut self, mut function: Function) -> Result<Expr> {
         let (name, span) = (self.simple_name(&function.name)?, function.name.span());
         self.check_clauses(&name, &function)?;

@@ -16,7 +16,7 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 pub const REDIAL: Duration = Duration::from_millis(25);
 
 /// What has happened on a tether.
-pub enum Heard<T> {
+pub enum ConnectionEvent<T> {
     /// There is a new connection, on which the caller must introduce itself. Nothing more comes from the old.
     Connected(Sender),
     /// The coordinator's next message.
@@ -24,7 +24,7 @@ pub enum Heard<T> {
 }
 
 /// Dials again whenever the coordinator hangs up or falls silent.
-pub struct Tether {
+pub struct ReconnectingClient {
     endpoint: Endpoint,
     party: Party,
     service: Service,
@@ -33,14 +33,14 @@ pub struct Tether {
     replaced: Option<Channel>,
 }
 
-impl Tether {
+impl ReconnectingClient {
     /// A tether that has yet to dial.
     pub fn new(endpoint: &Endpoint, party: Party, service: Service) -> Self {
         Self { endpoint: endpoint.clone(), party, service, current: None, replaced: None }
     }
 
     /// Waits for a message, and dials for as long as none comes. It fails only if we are refused.
-    pub async fn next<T: DeserializeOwned>(&mut self) -> Result<Heard<T>, WireError> {
+    pub async fn next<T: DeserializeOwned>(&mut self) -> Result<ConnectionEvent<T>, WireError> {
         let (endpoint, party, service) = (&self.endpoint, self.party, self.service);
         let dial_after = async |mut pause: Duration| {
             loop {
@@ -61,7 +61,7 @@ impl Tether {
                 message = current.receiver.recv() => match message {
                     Ok(message) => {
                         self.replaced = None;
-                        return Ok(Heard::Message(message));
+                        return Ok(ConnectionEvent::Message(message));
                     }
                     Err(error) if error.is_transient() => dial_after(REDIAL).await?,
                     Err(error) => return Err(error),
@@ -71,11 +71,11 @@ impl Tether {
         };
         let sender = channel.sender.clone();
         self.replaced = self.current.replace(channel);
-        Ok(Heard::Connected(sender))
+        Ok(ConnectionEvent::Connected(sender))
     }
 
-    /// Like [`Tether::next`], for a node: a refusal is logged and waited out, since an operator can mend its cause.
-    pub async fn next_patiently<T: DeserializeOwned>(&mut self) -> Heard<T> {
+    /// Like [`ReconnectingClient::next`], for a node: a refusal is logged and waited out, since an operator can repair its cause.
+    pub async fn next_patiently<T: DeserializeOwned>(&mut self) -> ConnectionEvent<T> {
         loop {
             match self.next().await {
                 Ok(heard) => return heard,
