@@ -63,7 +63,7 @@ Two more came from reading the workers' code against these graphs, before any la
 - A stored plane is verified whole, and each task of the first pass takes a little of every chunk. So the stored
   rows that the pass needs are first copied out, in order, by a stage with no gates.
 - Checkpoints were hashed by plane too, so each of 145 tasks would have read all 5 GB of the stage before. They are
-  now kept in stripes of about 64 KiB across all outputs (`node/src/worker/stripes.rs`).
+  now kept in stripes of about 64 KiB across all outputs (`worker/src/stripes.rs`).
 
 ## Sorting
 

@@ -35,4 +35,4 @@ The choice of snapshot is encoded in the number that was there before, with its 
 
 The older program loaded 375,000 rows and answered three queries. This one was then started on the same disks. It refused all three,
 merged for 5 s, and gave the same answers, now with narrow copies. The audit verified the old records with the new. In the test suite
-a dropped index stands in for a release (`node/src/ledger/tests/upgrade.rs`).
+a dropped index stands in for a release (`coordinator/src/ledger/tests/upgrade.rs`).

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use serde::Serialize;
-pub use trefoil_node::audit::Ending;
-use trefoil_node::audit::{Event, PAGE_RECORDS, Page, Question, Record};
+pub use trefoil_protocol::audit::Ending;
+use trefoil_protocol::audit::{Event, PAGE_RECORDS, Page, Question, Record};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position, decode};
 use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Service, rpc};
@@ -161,7 +161,7 @@ fn omission(query: &AuditedQuery, answered: &[bool; PARTIES]) -> Option<String> 
 
 #[cfg(test)]
 mod tests {
-    use trefoil_node::query::Request;
+    use trefoil_protocol::query::Request;
     use trefoil_store::encode;
     use trefoil_wire::PrivateKey;
 
@@ -171,7 +171,7 @@ mod tests {
         let request = Request {
             nonce: Digest::default(),
             sql: sql.into(),
-            reading: trefoil_node::query::Reading::Newest { at_least: 0 },
+            reading: trefoil_protocol::query::Reading::Newest { at_least: 0 },
         };
         let (researcher, signature) = ("ada".into(), request.sign(key));
         Question { researcher, key: key.public(), request, signature, snapshot: Position::default() }

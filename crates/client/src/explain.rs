@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use trefoil_node::Status;
-pub use trefoil_node::query::Explanation;
+use trefoil_protocol::status::Status;
 use trefoil_schema::Sizes;
 use trefoil_store::upload::Failure;
 use trefoil_wire::{Endpoint, PARTIES, Profile};
 
+pub use crate::explanation::Explanation;
 use crate::query::QueryError;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(8);

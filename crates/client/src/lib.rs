@@ -2,6 +2,7 @@
 
 pub mod audit;
 pub mod explain;
+mod explanation;
 pub mod export;
 pub mod files;
 pub mod notes;
@@ -15,5 +16,5 @@ use trefoil_wire::Profile;
 
 /// The tables of the profile's network.
 pub fn schema_of(profile: &Profile) -> Result<Schema, upload::Failure> {
-    trefoil_node::schema_of(&profile.network).map_err(|error| upload::Failure::Refused(error.to_string()))
+    trefoil_protocol::schema_of(&profile.network).map_err(|error| upload::Failure::Refused(error.to_string()))
 }

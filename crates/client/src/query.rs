@@ -5,10 +5,11 @@ use futures::stream::{BoxStream, SelectAll, select_all};
 use serde::Serialize;
 use trefoil_bits::Plane;
 use trefoil_mpc::Shared;
-use trefoil_node::jobs::{Delivery, Outcome};
-pub use trefoil_node::query::Progress;
-use trefoil_node::query::{Admission, Ask, Reading, Refusal, Reply, Request, RetentionRequest, Ticket};
 use trefoil_operators::{DataError, Rows};
+use trefoil_protocol::job::{Delivery, Outcome};
+pub use trefoil_protocol::query::Progress;
+use trefoil_protocol::query::{Admission, Ask, Reading, Refusal, Reply, Request};
+use trefoil_protocol::retention::{RetentionRequest, Ticket};
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
 use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
@@ -325,7 +326,7 @@ impl Drop for Attachment {
 
 #[cfg(test)]
 mod tests {
-    use trefoil_node::jobs::Packed;
+    use trefoil_protocol::job::Packed;
 
     use super::*;
 

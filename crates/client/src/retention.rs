@@ -5,11 +5,11 @@ use std::time::{Duration, SystemTime};
 use futures::future::join3;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
-use trefoil_node::Status;
-use trefoil_node::jobs::Outcome;
-pub use trefoil_node::ledger::Lease;
-use trefoil_node::query::{Admission, Progress, RetentionReply, RetentionRequest};
-pub use trefoil_node::query::{Stage, StoredResult, Ticket};
+use trefoil_protocol::job::Outcome;
+use trefoil_protocol::query::{Admission, Progress};
+pub use trefoil_protocol::retention::{Lease, Stage, StoredResult, Ticket};
+use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
+use trefoil_protocol::status::Status;
 use trefoil_store::upload::Failure;
 use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Service, rpc};
 
@@ -153,7 +153,7 @@ where
 
 fn readiness(stage: &Stage) -> (u8, usize) {
     match stage {
-        Stage::Failed(trefoil_node::query::Refusal::Failed(Failure::Tampered(_))) => (0, 0),
+        Stage::Failed(trefoil_protocol::query::Refusal::Failed(Failure::Tampered(_))) => (0, 0),
         Stage::Failed(_) => (1, 0),
         Stage::Running(progress) => (2, progress.done),
         Stage::Ready => (3, 0),

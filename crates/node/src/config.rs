@@ -1,12 +1,11 @@
 //! What one node is told when it starts.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use trefoil_wire::{Credential, Network, PrivateKey, Shaping};
-
-use crate::audit::Quota;
+use trefoil_wire::{Credential, Endpoint, Network, PrivateKey, Revocations, Shaping, WireError};
 
 /// All that a node needs. It holds private keys.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,6 +24,13 @@ pub struct Config {
     pub shaping: Shaping,
     /// The network that it belongs to.
     pub network: Network,
+}
+
+impl Config {
+    /// The node's way to its peers, which refuses revoked keys.
+    pub fn endpoint(&self) -> Result<Endpoint, WireError> {
+        Endpoint::wary_node(&self.network, &self.credential, self.shaping, Revocations(self.revoked.clone()))
+    }
 }
 
 /// The two kinds of node.
@@ -55,6 +61,18 @@ pub struct CoordinatorConfig {
     /// How much it keeps for researchers.
     #[serde(default)]
     pub retention: Retention,
+}
+
+/// How many queries a party takes from a researcher in any 24 hours. Refused ones count too, or the policy could
+/// be probed for nothing. Each party sets its own, and the strictest binds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Quota {
+    /// With none, there is no limit.
+    pub queries_per_day: Option<usize>,
+    /// Other limits, by researcher's name.
+    #[serde(default)]
+    pub exceptions: BTreeMap<String, usize>,
 }
 
 /// The bounds on what a party keeps at researchers' request. Each party sets its own, and the strictest binds.

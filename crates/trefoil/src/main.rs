@@ -22,7 +22,6 @@ mod synth;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
-
 use failure::{Blame, Failure};
 use files::ProfileOption;
 

@@ -12,5 +12,5 @@ static ALLOCATOR: trefoil_fuzz::AtMostMib<64> = trefoil_fuzz::AtMostMib;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| match bytes.split_first() {
     Some((255, certificate)) => trefoil_wire::fuzzing::certificate(certificate),
-    _ => trefoil_node::fuzzing::message(bytes, &SCRATCH),
+    _ => trefoil_coordinator::fuzzing::message(bytes, &SCRATCH),
 });

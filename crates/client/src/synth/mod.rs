@@ -7,9 +7,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
-use trefoil_schema::Schema;
-
 pub use records::Record;
+use trefoil_schema::Schema;
 use writer::Writer;
 
 /// The DDL of the tables that are written.

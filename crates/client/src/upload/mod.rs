@@ -13,16 +13,15 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures::future::{try_join_all, try_join3};
+use party::Conversation;
 use serde::Serialize;
+use sharing::SharedBatch;
 use tokio::sync::watch;
 use trefoil_store::BatchName;
 use trefoil_store::commit::PROPOSER;
 pub use trefoil_store::upload::{Failure, Receipt};
 use trefoil_store::upload::{SignedReceipt, check_name};
 use trefoil_wire::{Endpoint, PARTIES, Profile, Role};
-
-use party::Conversation;
-use sharing::SharedBatch;
 
 /// How far an upload has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -10,10 +10,11 @@ use prometheus::{
     GaugeVec, Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry, TextEncoder,
     exponential_buckets,
 };
+use trefoil_protocol::status::{Pace, Probe, Status};
 use trefoil_wire::PROTOCOL_VERSION;
 
 use super::{Condition, Monitor};
-use crate::{Pace, Probe, RELEASE, Status};
+use crate::RELEASE;
 
 const WELL_FORMED: &str = "the metrics here are well formed, and each has its own name";
 

@@ -1,24 +1,24 @@
 //! What a node shows to its own operator, and the one order that it takes from them: to drain.
 
-pub(crate) mod metrics;
-pub(crate) mod probes;
+pub mod metrics;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use trefoil_protocol::status::{Pace, Status};
 
-use crate::{Config, Pace, Status};
+use crate::Config;
 
 /// How often a node says how it is.
-pub(crate) const PERIOD: Duration = Duration::from_millis(250);
+pub const PERIOD: Duration = Duration::from_millis(250);
 /// A node that has not said so for this long is stuck.
 const STUCK_AFTER: Duration = Duration::from_secs(30);
 
 /// What a node is doing.
 #[derive(Clone)]
-pub(crate) enum Condition {
+pub enum Condition {
     /// It is opening its store or its catalog.
     Starting,
     /// A coordinator that waits to be elected.
@@ -80,16 +80,16 @@ impl Monitor {
         metrics::render(self)
     }
 
-    pub(crate) fn note(&self, condition: Condition) {
+    pub fn note(&self, condition: Condition) {
         *self.condition.lock() = (condition, Instant::now());
     }
 
-    pub(crate) fn is_draining(&self) -> bool {
+    pub fn is_draining(&self) -> bool {
         self.drain.borrow().is_some()
     }
 
     /// Waits for the order to drain, and then for `finish`, but no longer than the order allows.
-    pub(crate) async fn drain_by(&self, finish: impl Future<Output = ()>) {
+    pub async fn drain_by(&self, finish: impl Future<Output = ()>) {
         let timeout =
             self.drain.subscribe().wait_for(Option::is_some).await.ok().and_then(|timeout| *timeout);
         tracing::info!("draining");

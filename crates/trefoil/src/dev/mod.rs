@@ -9,16 +9,15 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use futures::future::join_all;
-use rustix::process::Signal;
-use trefoil_node::Status;
-use trefoil_store::Shares;
-use trefoil_wire::{Endpoint, PARTIES, Profile};
-
 pub use folder::Folder;
 use folder::Member;
+use futures::future::join_all;
+use rustix::process::Signal;
 use settings::Settings;
 pub use settings::{MIN_CELL, Options};
+use trefoil_protocol::status::Status;
+use trefoil_store::Shares;
+use trefoil_wire::{Endpoint, PARTIES, Profile};
 
 use crate::failure::{Blame, Exit, Failure};
 use crate::files;

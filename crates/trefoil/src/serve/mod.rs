@@ -69,13 +69,19 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
         tracing::info!(address = %listener.local_addr().or_unavailable(address)?, "serving health and metrics");
         tokio::spawn(http::serve(listener, monitor.clone()));
     }
+    let run_node = async {
+        match &config.duty {
+            Duty::Coordinator(own) => trefoil_coordinator::run(&config, own, &monitor).await,
+            Duty::Worker(own) => trefoil_worker::run(&config, own, &monitor).await,
+        }
+    };
     let told_twice = async {
         stop.recv().await;
         monitor.drain(Duration::from_secs(arguments.drain_seconds.into()));
         stop.recv().await;
     };
     tokio::select! {
-        ended = trefoil_node::run_with(config, monitor.clone()) => {
+        ended = run_node => {
             ended.inspect_err(|error| tracing::error!(%error, "stopped")).or_unavailable("the node stopped")
         }
         () = told_twice => Ok(()),

@@ -7,8 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
-use trefoil_node::audit::Quota;
-use trefoil_node::{Config, CoordinatorConfig, Duty, WorkerConfig};
+use trefoil_node::{Config, CoordinatorConfig, Duty, Quota, WorkerConfig};
 use trefoil_wire::{
     Authority, Credential, Network, Party, PartyInfo, Peer, PrivateKey, PublicKey, Revocations, Role,
 };

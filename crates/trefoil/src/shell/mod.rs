@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use clap::ValueEnum;
+use input::Input;
 use rustyline::error::ReadlineError;
 use rustyline::history::FileHistory;
 use rustyline::{CompletionType, Config, Editor};
@@ -18,7 +19,6 @@ use crate::failure::{Blame, Exit, Failure};
 use crate::files::ProfileOption;
 use crate::output::{self, Format, excerpt, grid};
 use crate::query::{CANCELLED, Show, watch};
-use input::Input;
 
 const HISTORY_FILE: &str = "shell-history";
 const HISTORY_ENTRIES: usize = 2000;

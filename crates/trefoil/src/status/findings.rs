@@ -1,7 +1,7 @@
 //! Which party, worker or link is at fault, by comparing what the three say. Each speaks for itself, and a
 //! corrupt one can lie: this is a guide to where to look, and never evidence.
 
-use trefoil_node::Status;
+use trefoil_protocol::status::Status;
 use trefoil_wire::PARTIES;
 
 /// So many times slower than is usual among its like, a party, worker or link is named.
@@ -86,7 +86,7 @@ fn slow_links(statuses: &[Option<&Status>]) -> Vec<String> {
 
 #[cfg(test)]
 mod tests {
-    use trefoil_node::{Pace, WorkerStatus};
+    use trefoil_protocol::status::{Pace, WorkerStatus};
 
     use super::*;
 

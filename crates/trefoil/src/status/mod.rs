@@ -5,7 +5,7 @@ mod findings;
 use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
-use trefoil_node::{Pace, Probe, Status};
+use trefoil_protocol::status::{Pace, Probe, Status};
 use trefoil_wire::{Endpoint, PARTIES};
 
 use crate::failure::{Exit, Failure};

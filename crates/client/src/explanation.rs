@@ -1,0 +1,85 @@
+//! What a query will cost. It follows from public facts alone, so a client can work it out.
+
+use serde::Serialize;
+use trefoil_gates::rows::RowOp;
+use trefoil_gates::{Graph, Stage};
+use trefoil_plan::{Operator, Query as Plan};
+use trefoil_protocol::job::Class;
+use trefoil_protocol::planning::{STACK_BYTES, plan};
+use trefoil_protocol::query::Refusal;
+use trefoil_protocol::summary::GraphSummary;
+use trefoil_protocol::work::PLACING_FLIGHTS;
+use trefoil_schema::{Schema, Sizes};
+use trefoil_store::upload::Failure;
+use trefoil_wire::Policy;
+
+/// A query's plan, and its cost if no attempt fails.
+#[derive(Clone, Debug, Serialize)]
+pub struct Explanation {
+    /// The operators, each before those that it reads from.
+    pub operators: Vec<Operator>,
+    /// The padded rows of all tables.
+    pub stored_rows: usize,
+    /// How many stages there are.
+    pub stages: usize,
+    /// How many tasks they have together.
+    pub tasks: usize,
+    /// Exactly what each party sends, proofs included.
+    pub bytes_sent: u64,
+    /// Flights between parties on the longest dependent path.
+    pub rounds: u32,
+    /// Roughly, the processor time at each party.
+    pub core_seconds: f64,
+}
+
+impl Explanation {
+    /// Compiles `sql` as the parties would. It blocks for as long as that takes.
+    pub fn of(schema: &Schema, sizes: &Sizes, sql: &str, policy: Policy) -> Result<Explanation, Refusal> {
+        let explain = || {
+            let Plan { graph, operators, .. } = plan(schema, sizes, sql, policy)?;
+            let summary = GraphSummary::of(&graph, &Class::Query(String::new()));
+            let bytes: Vec<u64> =
+                graph.stages.iter().map(|stage| trefoil_mpc::cost(&stage.program).bytes).collect();
+            let needed = || (0..summary.tasks.len()).filter(|&task| summary.is_needed(task));
+            Ok(Explanation {
+                operators,
+                stored_rows: sizes.table_rows.iter().sum(),
+                stages: summary.stages.len(),
+                tasks: needed().count(),
+                bytes_sent: needed().map(|task| bytes[summary.tasks[task].stage]).sum(),
+                rounds: flights(&summary, &graph),
+                core_seconds: summary.work() as f64 / 1e9,
+            })
+        };
+        std::thread::scope(|scope| {
+            let thread = std::thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, explain);
+            let thread = thread.map_err(|error| Failure::Unavailable(error.to_string()))?;
+            thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
+    }
+
+    /// The wait on an idle network: the flights, and the processors' or the links' time, whichever is more.
+    pub fn expected_seconds(&self, cores: usize, delay_ms: f64, bandwidth_mbit: Option<f64>) -> f64 {
+        let sending = bandwidth_mbit.map_or(0.0, |mbit| self.bytes_sent as f64 * 8e-6 / mbit);
+        f64::from(self.rounds) * delay_ms / 1e3 + sending.max(self.core_seconds / cores.max(1) as f64)
+    }
+}
+
+/// The longest path, if each task is placed before its inputs are ready, as it is when there is room.
+fn flights(summary: &GraphSummary, graph: &Graph) -> u32 {
+    let opens = |stage: &Stage| stage.program.row_ops().any(|op| *op == RowOp::Open);
+    let opens: Vec<bool> = graph.stages.iter().map(opens).collect();
+    let (mut computed_at, mut settled_at) = (Vec::<u32>::new(), Vec::<u32>::new());
+    for (index, task) in summary.tasks.iter().enumerate() {
+        let latest =
+            |times: &[u32]| task.inputs.iter().map(|&input| times[input]).max().unwrap_or(PLACING_FLIGHTS);
+        // A task that opens bits waits for the verdicts on its inputs.
+        let (cost, ready_at) = (
+            summary.stage_of(index).cost,
+            latest(if opens[task.stage] { &settled_at } else { &computed_at }),
+        );
+        settled_at.push(latest(&settled_at).max(ready_at + cost.rounds + cost.proof_flights));
+        computed_at.push(ready_at + cost.rounds);
+    }
+    summary.finals.iter().map(|&task| settled_at[task]).max().unwrap_or(0)
+}

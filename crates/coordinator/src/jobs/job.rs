@@ -1,0 +1,195 @@
+//! One open job at one coordinator: this party's own record of its attempts.
+
+use std::collections::{HashMap, HashSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::sync::watch;
+use trefoil_gates::Task;
+use trefoil_protocol::job::{Class, JobError, JobId, Outcome, Plan, Traffic};
+use trefoil_protocol::parcel::Parcel;
+use trefoil_protocol::schedule::{AttemptName, Opened, Placement, Progress, WorkerId};
+use trefoil_protocol::work::{Assignment, AttemptState, Settlement, Source};
+use trefoil_store::Digest;
+
+use super::Prepared;
+
+/// The most attempts at one task. A cheat can pose as a crash, so each party counts for itself.
+const MAX_TRIES: u8 = 32;
+/// How long a query, and a background job, waits for all three parties to be ready for it.
+const TIMEOUT: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(60)];
+/// How long a background job stays open with nobody watching it.
+pub const LINGER: Duration = Duration::from_secs(60);
+const TASKS_PER_LOG_LINE: usize = 1000;
+
+/// How a job stands.
+#[derive(Default)]
+pub struct View {
+    /// Tasks that this party has settled, and all that the job needs.
+    pub tasks: (usize, usize),
+    /// For a job with one final task: its attempts that are settled here. The other parties may yet lose theirs.
+    pub candidates: Vec<Outcome>,
+    /// The outcome that all three parties have, or why there is none.
+    pub ended: Option<Result<Outcome, JobError>>,
+}
+
+/// An attempt that has not failed or been dropped.
+pub struct Entry {
+    pub placement: Placement,
+    pub state: AttemptState,
+}
+
+pub struct Job {
+    pub plan: Arc<Plan>,
+    pub parcel: Parcel,
+    /// The workers that have been sent the parcel.
+    pub told: HashSet<WorkerId>,
+    pub attempts: HashMap<AttemptName, Entry>,
+    pub view: watch::Sender<View>,
+    /// Since when it has not been open and manned at all three parties.
+    pub stalled_since: Option<Instant>,
+    pub has_scratch: bool,
+    pub last_fault: Option<String>,
+    /// By all attempts.
+    pub sent_bytes: u64,
+    last_watched: Instant,
+    tries: Vec<u8>,
+    /// Of all attempts that were started. None is used twice, or one's late messages could reach another.
+    names: HashSet<AttemptName>,
+    settled: Vec<bool>,
+}
+
+impl Job {
+    pub fn new(prepared: &Prepared, parcel: Parcel) -> Self {
+        let summary = &prepared.plan.summary;
+        let tasks = summary.tasks.len();
+        let needed = (0..tasks).filter(|&task| summary.is_needed(task)).count();
+        Self {
+            plan: prepared.plan.clone(),
+            has_scratch: matches!(parcel, Parcel::Stored(_)),
+            parcel,
+            told: HashSet::new(),
+            attempts: HashMap::new(),
+            view: watch::Sender::new(View { tasks: (0, needed), ..View::default() }),
+            stalled_since: Some(Instant::now()),
+            last_fault: None,
+            sent_bytes: 0,
+            last_watched: Instant::now(),
+            tries: vec![0; tasks],
+            names: HashSet::new(),
+            settled: vec![false; tasks],
+        }
+    }
+
+    pub fn is_background(&self) -> bool {
+        self.plan.spec.class == Class::Background
+    }
+
+    pub fn opened(&self, job: JobId) -> Opened {
+        let attempt = |entry: &Entry| Some((entry.placement.clone(), entry.state.progress()?));
+        Opened { job, attempts: self.attempts.values().filter_map(attempt).collect() }
+    }
+
+    /// Whether nobody wants the job any more.
+    pub fn is_abandoned(&mut self, now: Instant) -> bool {
+        if !self.view.is_closed() {
+            self.last_watched = now;
+        }
+        self.view.is_closed() && (!self.is_background() || now - self.last_watched > LINGER)
+    }
+
+    pub fn has_waited_too_long(&self, now: Instant) -> bool {
+        let timeout = TIMEOUT[usize::from(self.is_background())];
+        self.stalled_since.is_some_and(|since| now - since > timeout) && self.view.borrow().ended.is_none()
+    }
+
+    /// Checks a placement against the plan, and finds its inputs. `None` if it is wrong, or names what is gone.
+    pub fn check(
+        &self,
+        placement: Placement,
+        holder: impl Fn(&Placement) -> Option<SocketAddr>,
+    ) -> Option<Assignment> {
+        let task = self.plan.summary.tasks.get(placement.name.task)?;
+        let reads_the_right_tasks = placement.inputs.iter().map(|input| &input.task).eq(&task.inputs);
+        let is_new = !self.names.contains(&placement.name) && !self.attempts.contains_key(&placement.name);
+        if !reads_the_right_tasks || !is_new {
+            return None;
+        }
+        let inputs =
+            placement.inputs.iter().map(|input| self.attempts.get(input)).collect::<Option<Vec<_>>>()?;
+        let source = |input: &&Entry| match input.placement.checkpoint {
+            true => matches!(input.state, AttemptState::Settled(_))
+                .then(|| Source::Checkpoint(holder(&input.placement).filter(|_| input.placement.cached))),
+            false => holder(&input.placement).map(Source::Worker),
+        };
+        Some(Assignment {
+            sources: inputs.iter().map(source).collect::<Option<_>>()?,
+            placed_late: inputs.iter().all(|input| input.state.progress() >= Some(Progress::Computed)),
+            placement,
+        })
+    }
+
+    /// Counts an attempt that is about to start, and refuses one too many.
+    pub fn count_try(&mut self, name: AttemptName) -> Result<(), JobError> {
+        self.tries[name.task] += 1;
+        self.names.insert(name);
+        if self.tries[name.task] > MAX_TRIES || self.names.len() as u64 > trefoil_mpc::MAX_ATTEMPTS {
+            let why = self.last_fault.as_deref().unwrap_or("it failed at another party");
+            return Err(JobError::Unavailable(format!("task {} was tried too often: {why}", name.task)));
+        }
+        Ok(())
+    }
+
+    /// Adds an attempt, or moves one on.
+    pub fn record(&mut self, placement: Placement, state: AttemptState) {
+        let (name, settled) = (placement.name, matches!(state, AttemptState::Settled(_)));
+        self.has_scratch |= placement.checkpoint;
+        let before = self.attempts.insert(name, Entry { placement, state });
+        if settled && !before.is_some_and(|before| matches!(before.state, AttemptState::Settled(_))) {
+            let first = !std::mem::replace(&mut self.settled[name.task], true);
+            let (candidate, is_background) = (self.outcome(&[name]), self.is_background());
+            self.view.send_if_modified(|view| {
+                view.tasks.0 += usize::from(first);
+                if first && is_background && view.tasks.0.is_multiple_of(TASKS_PER_LOG_LINE) {
+                    tracing::info!(done = view.tasks.0, of = view.tasks.1, "a long job goes on");
+                }
+                // Progress alone wakes nobody.
+                candidate.map(|candidate| view.candidates.push(candidate)).is_some()
+            });
+        }
+    }
+
+    /// The outcome that `winners` make, if they are one for each final task and are settled at this party.
+    pub fn outcome(&self, winners: &[AttemptName]) -> Option<Outcome> {
+        let (summary, groups) = (&self.plan.summary, &self.plan.spec.graph.outputs);
+        if !winners.iter().map(|winner| &winner.task).eq(&summary.finals) {
+            return None;
+        }
+        let settlement = |winner| match &self.attempts.get(winner)?.state {
+            AttemptState::Settled(settlement) => Some(settlement),
+            _ => None,
+        };
+        let settlements: Vec<&Settlement> = winners.iter().map(settlement).collect::<Option<_>>()?;
+        let group = |number: usize| {
+            let stage = groups[number].stage;
+            let place = groups[..number].iter().filter(|earlier| earlier.stage == stage).count();
+            let first =
+                summary.finals.partition_point(|&task| task < summary.index(Task { stage, chunk: 0 }));
+            let chunks = &settlements[first..][..summary.stages[stage].tasks.len()];
+            chunks.iter().map(|settlement| settlement.deliveries[place].clone()).collect()
+        };
+        let lineages = settlements.iter().map(|settlement| settlement.lineage);
+        let unread = lineages
+            .clone()
+            .zip(&summary.finals)
+            .filter(|(_, task)| summary.tasks[**task].first_reader.is_none());
+        let bytes_sent = unread.map(|(lineage, _)| lineage.sent_bytes).sum();
+        let rounds = lineages.clone().map(|lineage| lineage.flights).max().unwrap_or(0);
+        Some(Outcome {
+            groups: (0..groups.len()).map(group).collect(),
+            lineage: Digest::of("trefoil lineage", &lineages.map(|lineage| lineage.id).collect::<Vec<_>>()),
+            traffic: Traffic { bytes_sent, bytes_wasted: self.sent_bytes.saturating_sub(bytes_sent), rounds },
+        })
+    }
+}

@@ -1,0 +1,446 @@
+//! All that a coordinator knows of its workers and its jobs. It is rebuilt from the workers after a restart.
+
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::sync::watch;
+use trefoil_protocol::job::{JobError, JobId, Plan, Sink};
+use trefoil_protocol::parcel::Parcel;
+use trefoil_protocol::schedule::{
+    AttemptName, Member, Placement, Progress, Report, SchedulerCommand, WorkerId,
+};
+use trefoil_protocol::status::{Pace, Status, WorkerStatus};
+use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
+use trefoil_store::{Folder, Scratch};
+use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
+use trefoil_wire::{Party, Sender};
+use trefoil_worker::checkpoint;
+use trefoil_worker::checkpoint::Record;
+
+use super::Prepared;
+use super::accounts::Accounts;
+use super::job::{Job, LINGER, View};
+use super::suspicion::Suspicion;
+
+/// A worker that has been silent this long is dropped, and so are its attempts, which hold memory at the other parties.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
+/// A longer gap between two ticks means that this process stood still, and silence proves nothing.
+const OWN_STALL: Duration = Duration::from_millis(60);
+const SCHEDULER_SILENCE: Duration = Duration::from_secs(1);
+const MAX_ALARMS: usize = 4096;
+
+struct Session {
+    number: u64,
+    member: Member,
+    fetch_address: SocketAddr,
+    sender: Sender,
+    last_heard: Instant,
+    pace: Pace,
+}
+
+/// What workers have of a job that this coordinator has not been asked to run, or not yet.
+struct Orphan {
+    since: Instant,
+    attempts: HashMap<AttemptName, (Placement, AttemptState)>,
+}
+
+pub struct JobTable {
+    pub(super) accounts: Accounts,
+    party: Party,
+    scratch: Scratch,
+    workers: HashMap<WorkerId, Session>,
+    sessions: u64,
+    suspicion: Suspicion,
+    jobs: HashMap<JobId, Job>,
+    orphans: HashMap<JobId, Orphan>,
+    /// The jobs in which a proof has failed, and how.
+    alarms: VecDeque<(JobId, String)>,
+    scheduler: Option<Sender>,
+    /// When the scheduler last said that all three parties are there.
+    last_ready: Option<Instant>,
+    last_tick: Instant,
+    last_heartbeat: Instant,
+}
+
+/// Jobs.
+impl JobTable {
+    pub fn new(party: Party, scratch: Scratch) -> Self {
+        let (workers, sessions, suspicion, jobs, orphans, alarms, scheduler, last_ready) = Default::default();
+        let (last_tick, last_heartbeat) = (Instant::now(), Instant::now());
+        Self {
+            accounts: Accounts::default(),
+            party,
+            scratch,
+            workers,
+            sessions,
+            suspicion,
+            jobs,
+            orphans,
+            alarms,
+            scheduler,
+            last_ready,
+            last_tick,
+            last_heartbeat,
+        }
+    }
+
+    pub fn open(
+        &mut self,
+        prepared: &Prepared,
+        parcel: Parcel,
+        records: Vec<Record>,
+    ) -> Result<watch::Receiver<View>, JobError> {
+        let id = prepared.id;
+        if let Some((_, why)) = self.alarms.iter().find(|(job, _)| *job == id) {
+            return Err(JobError::Tampered(why.clone()));
+        }
+        if let Some(job) = self.jobs.get(&id) {
+            return Ok(job.view.subscribe());
+        }
+        let memories = self.workers.values().map(|session| session.member.capacity.memory_bytes);
+        prepared.check_size(memories.max().unwrap_or(u64::MAX))?;
+        let mut job = Job::new(prepared, parcel);
+        let brought = self.orphans.remove(&id).into_iter().flat_map(|orphan| orphan.attempts.into_values());
+        let recovered =
+            records.into_iter().map(|record| (record.placement, AttemptState::Settled(record.settlement)));
+        brought.chain(recovered).for_each(|(placement, state)| job.record(placement, state));
+        tracing::info!(job = ?id, class = ?job.plan.spec.class, tasks = job.plan.summary.tasks.len(), plan_bytes = prepared.compressed.len(), resumed = job.attempts.len(), "opened");
+        self.report(Report::Opened(job.opened(id)));
+        // A query's plan is unpacked while the parties agree to start. Others go only to the workers that get a task.
+        if !job.is_background() {
+            job.told = self.workers.keys().copied().collect();
+            self.command_all(&Command::Job(id, job.parcel.clone()));
+        }
+        Ok(self.jobs.entry(id).or_insert(job).view.subscribe())
+    }
+
+    fn close(&mut self, id: JobId, error: Option<JobError>) {
+        let Some(job) = self.jobs.remove(&id) else { return };
+        if let Some(error) = error {
+            tracing::warn!(job = ?id, %error, "failed");
+            job.view.send_modify(|view| view.ended = Some(Err(error)));
+        }
+        self.report(Report::Closed(id));
+        self.command_all(&Command::End(id));
+        if job.has_scratch {
+            let scratch = self.scratch.clone();
+            // What cannot be deleted now is swept later.
+            tokio::spawn(async move { scratch.delete_job(&id.to_string()).await });
+        }
+    }
+
+    fn raise_alarm(&mut self, id: JobId, why: String) {
+        if self.alarms.iter().all(|(job, _)| *job != id) {
+            tracing::error!(job = ?id, why, "ALARM: tampering detected");
+            if self.alarms.len() == MAX_ALARMS {
+                self.alarms.pop_front();
+            }
+            self.alarms.push_back((id, why.clone()));
+        }
+        self.close(id, Some(JobError::Tampered(why)));
+    }
+
+    pub fn end_merges(&mut self, is_over: impl Fn(Folder) -> bool) {
+        let is_over = |job: &Job| matches!(job.plan.spec.sink, Sink::Store(folder) if is_over(folder));
+        let over: Vec<JobId> = self.jobs.iter().filter(|(_, job)| is_over(job)).map(|(&id, _)| id).collect();
+        for id in over {
+            let is_running = self.jobs[&id].view.borrow().ended.is_none();
+            self.close(id, is_running.then(|| JobError::Unavailable("the merge is no longer wanted".into())));
+        }
+    }
+
+    pub fn plan(&self, id: JobId) -> Option<Arc<Plan>> {
+        self.jobs.get(&id).map(|job| job.plan.clone())
+    }
+
+    pub fn is_orphan(&self, id: JobId) -> bool {
+        self.orphans.contains_key(&id)
+    }
+
+    pub fn worker_ids(&self) -> BTreeSet<WorkerId> {
+        self.workers.keys().copied().collect()
+    }
+
+    pub fn job_names(&self) -> HashSet<String> {
+        self.jobs.keys().map(JobId::to_string).collect()
+    }
+
+    pub fn status(&self) -> Status {
+        let running = || self.jobs.values().filter(|job| job.view.borrow().ended.is_none());
+        let going = running()
+            .flat_map(|job| job.attempts.values())
+            .filter(|e| matches!(e.state, AttemptState::Going(_)));
+        let mut attempts = HashMap::<WorkerId, usize>::new();
+        going.for_each(|entry| *attempts.entry(entry.placement.workers[self.party]).or_default() += 1);
+        let worker = |Session { member, pace, .. }: &Session| WorkerStatus {
+            address: member.id.socket,
+            cores: member.capacity.cores as usize,
+            suspected: member.suspected,
+            draining: member.draining,
+            pace: *pace,
+            attempts: attempts.get(&member.id).copied().unwrap_or(0),
+        };
+        let mut workers: Vec<_> = self.workers.values().map(worker).collect();
+        workers.sort_by_key(|worker| worker.address);
+        Status {
+            ready: self.last_ready.is_some(),
+            workers,
+            queries: running().filter(|job| !job.is_background()).count(),
+            background_jobs: running().filter(|job| job.is_background()).count(),
+            alarms: self.alarms.iter().map(|(job, why)| format!("job {job:?}: {why}")).collect(),
+            ..Status::default()
+        }
+    }
+
+    /// Sends heartbeats, and acts on all that has taken too long.
+    pub fn tick(&mut self) {
+        let now = Instant::now();
+        if now - std::mem::replace(&mut self.last_tick, now) > OWN_STALL {
+            self.workers.values_mut().for_each(|session| session.last_heard = now);
+        }
+        if now - self.last_heartbeat >= COORDINATOR_HEARTBEAT {
+            self.last_heartbeat = now;
+            self.report(Report::Heartbeat);
+            self.command_all(&Command::Heartbeat);
+        }
+        self.watch_workers(now);
+        if self.last_ready.is_some_and(|when| now - when > SCHEDULER_SILENCE) {
+            self.mark_active(None);
+        }
+
+        let abandoned = self.jobs.iter_mut().filter_map(|(&id, job)| job.is_abandoned(now).then_some(id));
+        abandoned.collect::<Vec<_>>().into_iter().for_each(|id| self.close(id, None));
+        let stalled = self.jobs.iter().filter_map(|(&id, job)| job.has_waited_too_long(now).then_some(id));
+        for id in stalled.collect::<Vec<_>>() {
+            let why = match (self.workers.is_empty(), self.last_ready) {
+                (true, _) => "it has no worker",
+                (false, None) => "another party is down, or has no worker",
+                (false, Some(_)) => "the other parties were not given the same job",
+            };
+            self.close(id, Some(JobError::Unavailable(why.into())));
+        }
+        for (id, _) in self.orphans.extract_if(|_, orphan| now - orphan.since > LINGER).collect::<Vec<_>>() {
+            self.command_all(&Command::End(id));
+        }
+    }
+}
+
+/// The scheduler, which may belong to a corrupt party.
+impl JobTable {
+    pub fn introduce(&mut self, scheduler: Sender) {
+        let members = self.workers.values().map(|session| session.member).collect();
+        scheduler.post(&Report::Hello {
+            members,
+            jobs: self.jobs.iter().map(|(&id, job)| job.opened(id)).collect(),
+        });
+        self.scheduler = Some(scheduler);
+    }
+
+    fn report(&self, report: Report) {
+        if let Some(scheduler) = &self.scheduler {
+            scheduler.post(&report);
+        }
+    }
+
+    pub fn apply(&mut self, commands: Vec<SchedulerCommand>) {
+        for order in commands {
+            match order {
+                SchedulerCommand::Heartbeat { active } => self.mark_active(active),
+                SchedulerCommand::Favour(id) => self.command_all(&Command::Favour(id)),
+                SchedulerCommand::Place(id, placement) => self.place(id, placement),
+                SchedulerCommand::Drop(id, name) => self.drop_attempt(id, name),
+                SchedulerCommand::Finish(id, winners) => {
+                    let Some(job) = self.jobs.get(&id) else { continue };
+                    let Some(outcome) = job.outcome(&winners) else { continue };
+                    tracing::info!(job = ?id, traffic = ?outcome.traffic, "finished");
+                    job.view.send_modify(|view| view.ended = Some(Ok(outcome)));
+                }
+            }
+        }
+    }
+
+    fn mark_active(&mut self, active: Option<Vec<JobId>>) {
+        let now = Instant::now();
+        self.last_ready = active.is_some().then_some(now);
+        let active: HashSet<_> = active.into_iter().flatten().collect();
+        for (id, job) in &mut self.jobs {
+            job.stalled_since = (!active.contains(id)).then(|| job.stalled_since.unwrap_or(now));
+        }
+    }
+
+    fn place(&mut self, id: JobId, placement: Placement) {
+        let name = placement.name;
+        let Some(job) = self.jobs.get_mut(&id) else { return };
+        let own_worker = |placement: &Placement| self.workers.get(&placement.workers[self.party]);
+        let holder = |placement: &Placement| own_worker(placement).map(|session| session.fetch_address);
+        let (Some(session), Some(assignment)) = (own_worker(&placement), job.check(placement, holder)) else {
+            return self.report(Report::Failed(id, name));
+        };
+        if let Err(error) = job.count_try(name) {
+            return self.close(id, Some(error));
+        }
+        if !self.accounts.charge(job.plan.spec.account) {
+            tracing::error!(job = ?id, "ALARM: so many attempts have failed that a party may be guessing at proofs");
+            return self.close(id, Some(JobError::TooLarge("too many of its attempts have failed".into())));
+        }
+        job.record(assignment.placement.clone(), AttemptState::Going(Progress::Placed));
+        if job.told.insert(session.member.id) {
+            session.sender.post(&Command::Job(id, job.parcel.clone()));
+        }
+        session.sender.post(&Command::Start(id, assignment));
+    }
+
+    fn drop_attempt(&mut self, id: JobId, name: AttemptName) {
+        let Some(entry) = self.jobs.get_mut(&id).and_then(|job| job.attempts.remove(&name)) else { return };
+        if let Some(session) = self.workers.get(&entry.placement.workers[self.party]) {
+            session.sender.post(&Command::Drop(id, name));
+        }
+        if entry.placement.checkpoint {
+            let scratch = self.scratch.clone();
+            // What cannot be deleted now goes with the job.
+            tokio::spawn(async move { checkpoint::delete(&scratch, id, name).await });
+        }
+    }
+
+    fn fail_attempt(&mut self, id: JobId, name: AttemptName) {
+        self.drop_attempt(id, name);
+        self.report(Report::Failed(id, name));
+    }
+}
+
+/// The party's own workers.
+impl JobTable {
+    fn command_all(&self, command: &Command) {
+        self.workers.values().for_each(|session| session.sender.post(command));
+    }
+
+    /// Takes a worker in, and squares what it has with what it should have. Returns the session's number.
+    pub fn welcome(&mut self, hello: Hello, sender: Sender) -> u64 {
+        let now = Instant::now();
+        let member =
+            Member { id: hello.id, capacity: hello.capacity, suspected: false, draining: hello.draining };
+        tracing::info!(worker = %hello.id.socket, attempts = hello.attempts.len(), "a worker joined");
+        for (_, job) in self.jobs.iter_mut().filter(|(id, _)| !hello.jobs.contains(id)) {
+            job.told.remove(&hello.id);
+        }
+        for &id in hello.jobs.iter().filter(|id| !self.jobs.contains_key(id)) {
+            self.orphans.entry(id).or_insert_with(|| Orphan { since: now, attempts: HashMap::new() });
+        }
+        self.sessions += 1;
+        let session = Session {
+            number: self.sessions,
+            member,
+            fetch_address: hello.fetch_address,
+            sender,
+            last_heard: now,
+            pace: Pace::default(),
+        };
+        self.workers.insert(member.id, session);
+        self.report(Report::Member(member));
+
+        let held: HashSet<_> =
+            hello.attempts.iter().map(|(id, placement, _)| (*id, placement.name)).collect();
+        let expected =
+            self.jobs.iter().flat_map(|(&id, job)| job.attempts.values().map(move |entry| (id, entry)));
+        let lost = expected.filter(|(id, entry)| {
+            let in_store = entry.placement.checkpoint && matches!(entry.state, AttemptState::Settled(_));
+            entry.placement.workers[self.party] == member.id
+                && !in_store
+                && !held.contains(&(*id, entry.placement.name))
+        });
+        for (id, name) in lost.map(|(id, entry)| (id, entry.placement.name)).collect::<Vec<_>>() {
+            self.fail_attempt(id, name);
+        }
+        for (id, placement, state) in hello.attempts {
+            let name = placement.name;
+            if let Some(orphan) = self.orphans.get_mut(&id) {
+                orphan.attempts.insert(name, (placement, AttemptState::Going(Progress::Placed)));
+            }
+            if !self.update(id, name, state) {
+                self.workers[&member.id].sender.post(&Command::Drop(id, name));
+            }
+        }
+        self.sessions
+    }
+
+    pub fn on_event(&mut self, worker: WorkerId, number: u64, event: WorkerEvent) {
+        let Some(session) = self.workers.get_mut(&worker).filter(|session| session.number == number) else {
+            return;
+        };
+        session.last_heard = Instant::now();
+        let before = session.member;
+        if let WorkerEvent::Condition { draining, pace } = event {
+            (session.member.draining, session.pace) = (draining, pace);
+        }
+        if std::mem::take(&mut session.member.suspected) {
+            tracing::info!(worker = %worker.socket, "a suspected worker is back");
+            self.suspicion.was_false(Instant::now());
+        }
+        let member = session.member;
+        if before.suspected || member.draining != before.draining {
+            self.report(Report::Member(member));
+        }
+        if let WorkerEvent::Attempt { job: id, name, state, sent_bytes } = event {
+            self.jobs.entry(id).and_modify(|job| job.sent_bytes += sent_bytes);
+            self.update(id, name, state);
+        }
+    }
+
+    /// Acts on an attempt's new state. Returns whether the attempt is still wanted.
+    fn update(&mut self, id: JobId, name: AttemptName, state: AttemptState) -> bool {
+        if let AttemptState::Failed(Fault::Tampered(why)) = state {
+            self.raise_alarm(id, why);
+            return false;
+        }
+        if let Some(orphan) = self.orphans.get_mut(&id) {
+            let placement = orphan.attempts.remove(&name).map(|(placement, _)| placement);
+            let alive = placement.filter(|_| state.progress().is_some());
+            return alive.map(|placement| orphan.attempts.insert(name, (placement, state))).is_some();
+        }
+        let Some(job) = self.jobs.get_mut(&id) else { return false };
+        let Some(entry) = job.attempts.get(&name) else { return false };
+        if let Some(progress) = state.progress() {
+            tracing::trace!(job = ?id, task = ?job.plan.summary.task(name.task), ?progress);
+            if progress == Progress::Settled && entry.state.progress() != Some(progress) {
+                self.accounts.refund(job.plan.spec.account);
+            }
+            job.record(entry.placement.clone(), state);
+            self.report(Report::Progress(id, name, progress));
+        } else if let AttemptState::Failed(fault) = state {
+            tracing::info!(job = ?id, task = name.task, %fault, "an attempt failed");
+            job.last_fault = Some(fault.to_string());
+            if let Fault::InputLost(input, _) = fault {
+                self.fail_attempt(id, input);
+            }
+            self.fail_attempt(id, name);
+        }
+        true
+    }
+
+    /// A worker's connection has ended. The scheduler works out what is lost with it.
+    pub fn part(&mut self, worker: WorkerId, number: u64) {
+        if self.workers.get(&worker).is_some_and(|session| session.number == number) {
+            tracing::warn!(worker = %worker.socket, "a worker is gone");
+            self.report(Report::Gone(worker));
+            if let Some(session) = self.workers.remove(&worker) {
+                self.command_all(&Command::Forget(session.fetch_address));
+            }
+        }
+    }
+
+    fn watch_workers(&mut self, now: Instant) {
+        let (timeout, mut suspects) = (self.suspicion.timeout(now), Vec::new());
+        for session in self.workers.values_mut() {
+            if now - session.last_heard > GIVE_UP_AFTER {
+                session.sender.close();
+            } else if now - session.last_heard > timeout && !session.member.suspected {
+                tracing::warn!(worker = %session.member.id.socket, "a worker is suspected");
+                session.member.suspected = true;
+                suspects.push(session.member);
+            }
+        }
+        suspects.into_iter().for_each(|member| self.report(Report::Member(member)));
+    }
+}

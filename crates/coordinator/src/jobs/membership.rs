@@ -1,0 +1,53 @@
+//! The party's list of workers, kept in its catalog so that a new coordinator knows whom to wait for.
+//!
+//! It is only a hint. A job that is opened before a worker has returned loses that worker's attempts, and no more.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use trefoil_protocol::schedule::WorkerId;
+use trefoil_store::catalog::Term;
+use trefoil_store::{decode, encode};
+use trefoil_wire::reconnecting::REDIAL;
+
+use super::Jobs;
+
+const KEY: &str = "roster";
+/// Long enough for a worker to give up dialling a coordinator that is paused.
+const RETURN_TIMEOUT: Duration = Duration::from_millis(1200);
+/// Changes are written at most this often, however many workers come and go.
+const WRITE_PERIOD: Duration = Duration::from_millis(500);
+
+impl Jobs {
+    /// Keeps what the next coordinator must know of workers and tries, for ever.
+    pub(crate) async fn keep_records(&self, term: &Term) {
+        tokio::join!(self.keep_accounts(term), self.keep_membership(term));
+    }
+
+    /// Lets jobs be opened once the listed workers are back or late, and then keeps the list true for ever.
+    async fn keep_membership(&self, term: &Term) {
+        let stored = term.catalog().get(KEY).await.ok().flatten();
+        let mut listed: BTreeSet<WorkerId> = stored.and_then(|bytes| decode(&bytes)).unwrap_or_default();
+        self.await_workers(&listed).await;
+        loop {
+            let present = self.job_table.lock().worker_ids();
+            if present != listed && term.write(&[(KEY, Some(&encode(&present)))]).await.is_ok() {
+                listed = present;
+            }
+            sleep(WRITE_PERIOD).await;
+        }
+    }
+
+    pub(super) async fn await_workers(&self, listed: &BTreeSet<WorkerId>) {
+        let all_are_back = async {
+            while !self.job_table.lock().worker_ids().is_superset(listed) {
+                sleep(REDIAL).await;
+            }
+        };
+        if timeout(RETURN_TIMEOUT, all_are_back).await.is_err() {
+            tracing::info!("carrying on without some of the last coordinator's workers");
+        }
+        self.workers_are_back.send_replace(true);
+    }
+}

@@ -1,0 +1,201 @@
+//! A coordinator's part in running jobs.
+//!
+//! All three coordinators open the same job, each from a plan that it compiled itself. The scheduler's commands are
+//! then checked against that plan and passed to the party's workers, and their news goes back to the scheduler.
+//! Outputs come only from this party's own workers, never on the scheduler's word.
+
+mod accounts;
+mod job;
+pub(crate) mod job_table;
+mod membership;
+mod suspicion;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use trefoil_gates::Outputs;
+use trefoil_protocol::job::{Class, JobError, JobId, JobSpec, Outcome, Plan, Sink};
+use trefoil_protocol::parcel;
+use trefoil_protocol::parcel::Parcel;
+use trefoil_protocol::schedule::SchedulerCommand;
+use trefoil_protocol::status::Status;
+use trefoil_protocol::summary::GraphSummary;
+use trefoil_protocol::work::WorkerEvent;
+use trefoil_scheduler::SCHEDULING_PARTY;
+use trefoil_store::{Folder, Scratch, StoreError};
+use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
+use trefoil_wire::{Channel, Endpoint, Service};
+use trefoil_worker::checkpoint;
+
+pub(crate) use self::job::View;
+use self::job_table::JobTable;
+
+/// Scratch files are deleted once their job has not been open for one to two such periods.
+const SWEEP_PERIOD: Duration = Duration::from_secs(300);
+/// The largest plan, and the largest result. Each travels as one message.
+const MAX_MESSAGE_BYTES: u64 = 128 << 20;
+/// A task of this size runs, alone, even on a worker that was given less.
+const ANY_WORKER_BYTES: u64 = 2 << 30;
+
+/// A job that is ready to be opened. Making one takes time in proportion to its circuit.
+pub(crate) struct Prepared {
+    pub id: JobId,
+    plan: Arc<Plan>,
+    encoded_bytes: usize,
+    compressed: bytes::Bytes,
+}
+
+impl Prepared {
+    pub fn new(spec: JobSpec) -> Self {
+        let id = spec.id();
+        let is_merge = matches!(spec.sink, Sink::Store(_));
+        let summary = Arc::new(GraphSummary { is_merge, ..GraphSummary::of(&spec.graph, &spec.class) });
+        let plan = Arc::new(Plan { summary, spec });
+        let encoded = trefoil_store::encode(&plan);
+        Self { id, encoded_bytes: encoded.len(), compressed: parcel::compress(&encoded), plan }
+    }
+
+    /// Refuses a job that would break a connection or kill a worker, and so harm other jobs.
+    fn check_size(&self, worker_bytes: u64) -> Result<(), JobError> {
+        let Plan { spec, summary } = &*self.plan;
+        let returned = |group: &Outputs| {
+            let stage = &spec.graph.stages[group.stage];
+            group
+                .indices
+                .iter()
+                .map(|&index| 2 * stage.program.output_lens()[index].div_ceil(8) as u64)
+                .sum::<u64>()
+        };
+        let result_bytes =
+            spec.graph.outputs.iter().filter(|_| matches!(spec.sink, Sink::Return)).map(returned).sum();
+        let task_bytes = summary.stages.iter().map(|stage| stage.cost.working_bytes).max().unwrap_or(0);
+        // Every worker unpacks the plan. A merge's may be larger than a researcher's, since no one chooses it.
+        let plan_bytes =
+            if spec.class == Class::Background { self.compressed.len() } else { self.encoded_bytes };
+        let limits = [
+            ("the padded result", result_bytes, MAX_MESSAGE_BYTES, "aggregate it further, or add a LIMIT"),
+            ("the plan", plan_bytes as u64, MAX_MESSAGE_BYTES, "split the query"),
+            (
+                "one task",
+                task_bytes,
+                worker_bytes.max(ANY_WORKER_BYTES),
+                "split the query, or give workers more memory",
+            ),
+        ];
+        match limits.into_iter().find(|(_, bytes, most, _)| bytes > most) {
+            Some((what, bytes, most, help)) => Err(JobError::TooLarge(format!(
+                "{what} takes {} MiB, and {} is the most: {help}",
+                bytes >> 20,
+                most >> 20
+            ))),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Runs jobs. Clones share one state.
+#[derive(Clone)]
+pub struct Jobs {
+    job_table: Arc<Mutex<JobTable>>,
+    scratch: Scratch,
+    /// Whether the workers have had time to bring what they did for the last coordinator.
+    workers_are_back: watch::Sender<bool>,
+}
+
+impl Jobs {
+    pub(crate) fn new(endpoint: &Endpoint, store: &str) -> Result<Self, StoreError> {
+        let scratch = Scratch::open(store)?;
+        let job_table = Arc::new(Mutex::new(JobTable::new(endpoint.party(), scratch.clone())));
+        Ok(Self { job_table, scratch, workers_are_back: watch::Sender::new(false) })
+    }
+
+    /// Runs a job, which the other two coordinators must run as well, until it is settled at all three parties.
+    ///
+    /// A background job stays open for a minute after this has returned or been dropped. Running it again, even on
+    /// a new coordinator, carries on from its finished tasks.
+    pub async fn run(&self, spec: JobSpec) -> Result<Outcome, JobError> {
+        let prepared = tokio::task::spawn_blocking(|| Prepared::new(spec)).await;
+        let prepared = prepared.map_err(|error| JobError::Unavailable(error.to_string()))?;
+        let mut view = self.open(&prepared).await?;
+        let ended = view.wait_for(|view| view.ended.is_some()).await.ok().and_then(|view| view.ended.clone());
+        ended.unwrap_or_else(|| Err(JobError::Unavailable("the coordinator is stopping".into())))
+    }
+
+    /// Opens a job, or joins it if it is open. It is closed when nobody watches it any more.
+    pub(crate) async fn open(&self, job: &Prepared) -> Result<watch::Receiver<View>, JobError> {
+        // It cannot fail: the sender is ours.
+        _ = self.workers_are_back.subscribe().wait_for(|&back| back).await;
+        // A query is spared the look into the store, unless an earlier coordinator may have begun it.
+        let resumed = job.plan.spec.class == Class::Background || self.job_table.lock().is_orphan(job.id);
+        let records = if resumed { checkpoint::recover(&self.scratch, job.id).await } else { Vec::new() };
+        let workers = self.job_table.lock().worker_ids().len();
+        let parcel = Parcel::of(&job.compressed, workers, &self.scratch, job.id).await;
+        self.job_table.lock().open(job, parcel, records)
+    }
+
+    /// Closes the jobs whose outputs go to a folder that `is_over`. They would otherwise run on for a minute, in the
+    /// way of the next merge, and read timelines that are being deleted.
+    pub(crate) fn end_merges(&self, is_over: impl Fn(Folder) -> bool) {
+        self.job_table.lock().end_merges(is_over);
+    }
+
+    pub(crate) fn plan(&self, job: JobId) -> Option<Arc<Plan>> {
+        self.job_table.lock().plan(job)
+    }
+
+    pub(crate) fn status(&self) -> Status {
+        self.job_table.lock().status()
+    }
+
+    /// Listens to one of the party's workers until it hangs up.
+    pub(crate) async fn serve_worker(&self, mut channel: Channel) {
+        let Ok(WorkerEvent::Hello(hello)) = channel.receiver.recv().await else { return };
+        let (worker, session) = (hello.id, self.job_table.lock().welcome(hello, channel.sender));
+        while let Ok(event) = channel.receiver.recv().await {
+            self.job_table.lock().on_event(worker, session, event);
+        }
+        self.job_table.lock().part(worker, session);
+    }
+
+    /// Takes the scheduler's commands, watches the workers, and tidies up, for ever.
+    pub(crate) async fn attend(&self, endpoint: &Endpoint) {
+        let take_commands = async {
+            let mut reconnecting = ReconnectingClient::new(endpoint, SCHEDULING_PARTY, Service::Schedule);
+            loop {
+                match reconnecting.next_patiently::<Vec<SchedulerCommand>>().await {
+                    ConnectionEvent::Connected(scheduler) => self.job_table.lock().introduce(scheduler),
+                    ConnectionEvent::Message(commands) => self.job_table.lock().apply(commands),
+                }
+            }
+        };
+        let watch = async {
+            loop {
+                tokio::time::sleep(trefoil_worker::HEARTBEAT / 2).await;
+                self.job_table.lock().tick();
+            }
+        };
+        tokio::join!(take_commands, watch, self.sweep_scratch());
+    }
+
+    /// Deletes what the jobs of crashed coordinators left behind.
+    async fn sweep_scratch(&self) {
+        let mut unclaimed = Vec::new();
+        loop {
+            let found = self.scratch.jobs().await.unwrap_or_default();
+            let open = self.job_table.lock().job_names();
+            let (old, new): (Vec<_>, _) =
+                found.into_iter().filter(|job| !open.contains(job)).partition(|job| unclaimed.contains(job));
+            for job in old {
+                if let Err(error) = self.scratch.delete_job(&job).await {
+                    tracing::warn!(job, %error, "cannot delete scratch files");
+                }
+            }
+            unclaimed = new;
+            tokio::time::sleep(SWEEP_PERIOD).await;
+        }
+    }
+}

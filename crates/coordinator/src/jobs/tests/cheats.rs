@@ -1,0 +1,107 @@
+//! A corrupt party's workers, and its scheduler.
+
+use trefoil_protocol::schedule::Placement;
+
+use super::puppeteer::{Puppeteer, name};
+use super::*;
+
+const TWO_CHUNKS: Shape = Shape { chunks: 2, len: 100 };
+
+/// Tasks 0 and 1 do a gate each, on other planes if `cheating`. Task 2 gathers them, and does no gate.
+fn gathered_products(cheating: bool) -> Graph {
+    let mut c = Circuit::new();
+    let [a, b] = [0, 1 + usize::from(cheating)].map(|plane| c.stored(0, plane, TWO_CHUNKS));
+    let product = c.and(a, b);
+    let all = c.gather(TWO_CHUNKS, product);
+    c.finish(&[(Shape::single(TWO_CHUNKS.rows()), vec![all])])
+}
+
+fn prepare(rig: &Rig, cheating: bool, label: u8) -> Prepared {
+    Prepared::new(rig.spec(&gathered_products(cheating), label, Class::Query("ada".into())))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_false_gate_in_an_earlier_task_ends_the_job_for_good_and_releases_nothing() {
+    let rig = Rig::new(TWO_CHUNKS).await.start([1; PARTIES], AMPLE_MIB);
+    for cheat in 0..PARTIES {
+        let honest = prepare(&rig, false, cheat as u8);
+        let crooked = Prepared { id: honest.id, ..prepare(&rig, true, cheat as u8) };
+        let open =
+            rig.jobs.iter().map(|(&party, jobs)| jobs.open(if party == cheat { &crooked } else { &honest }));
+        let views = try_join_all(open).await.unwrap();
+        let alarmed =
+            || views.iter().position(|view| matches!(view.borrow().ended, Some(Err(JobError::Tampered(_)))));
+        eventually(async || alarmed().is_some()).await;
+        assert!(views.iter().all(|view| view.borrow().candidates.is_empty()));
+        let jobs = &rig.jobs[&alarmed().unwrap()];
+        assert!(matches!(jobs.open(&honest).await, Err(JobError::Tampered(_))));
+        assert!(!jobs.status().alarms.is_empty());
+    }
+}
+
+async fn puppeteer() -> (Puppeteer, JobId, Vec<watch::Receiver<View>>) {
+    let cheat = Puppeteer::new(TWO_CHUNKS).await;
+    let job = prepare(&cheat.rig, false, 0);
+    let views = try_join_all(cheat.rig.jobs.values().map(|jobs| jobs.open(&job))).await.unwrap();
+    (cheat, job.id, views)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_scheduler_cannot_mix_attempts_skip_or_repeat_a_chunk_or_declare_a_job_done() {
+    let (mut cheat, job, views) = puppeteer().await;
+    let (first, again, second) = (name(0, 0), name(0, 1), name(1, 2));
+    for attempt in [first, again, second] {
+        assert_eq!(cheat.place(job, attempt, |_| vec![]).await, [true; PARTIES]);
+    }
+    let mixed = |party| vec![if party == 2 { again } else { first }, second];
+    assert_eq!(cheat.place(job, name(2, 3), mixed).await, [false; PARTIES]);
+    assert_eq!(cheat.place(job, name(2, 4), |_| vec![first]).await, [false; PARTIES]);
+    assert_eq!(cheat.place(job, name(2, 5), |_| vec![first, again]).await, [false; PARTIES]);
+    assert_eq!(cheat.place(job, name(9, 6), |_| vec![]).await, [false; PARTIES]);
+    for winners in [vec![], vec![first], vec![name(2, 3)]] {
+        (0..PARTIES).for_each(|party| cheat.order(party, SchedulerCommand::Finish(job, winners.clone())));
+    }
+    assert_eq!(cheat.place(job, name(2, 7), |_| vec![again, second]).await, [true; PARTIES]);
+    assert!(views.iter().all(|view| view.borrow().candidates.len() == 1 && view.borrow().ended.is_none()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_party_counts_tries_itself() {
+    let (cheat, job, mut views) = puppeteer().await;
+    for serial in 0..40 {
+        let placement = Placement {
+            name: name(0, serial),
+            workers: cheat.workers,
+            inputs: vec![],
+            checkpoint: false,
+            cached: false,
+        };
+        cheat.order(1, SchedulerCommand::Place(job, placement));
+        cheat.order(1, SchedulerCommand::Drop(job, name(0, serial)));
+    }
+    let view = views[1].wait_for(|view| view.ended.is_some()).await.unwrap();
+    assert!(matches!(&view.ended, Some(Err(JobError::Unavailable(why))) if why.contains("too often")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tries_count_on_when_a_job_is_opened_again_under_another_name() {
+    let (cheat, job, _views) = puppeteer().await;
+    let (jobs, first) = (&cheat.rig.jobs[&1], prepare(&cheat.rig, false, 0));
+    let account = first.plan.spec.account;
+    (1..trefoil_mpc::MAX_ATTEMPTS).for_each(|_| assert!(jobs.job_table.lock().accounts.charge(account)));
+    let again = cheat.rig.spec(&gathered_products(false), 1, Class::Query("ada".into()));
+    let again = Prepared::new(JobSpec { account, ..again });
+    let mut view = jobs.open(&again).await.unwrap();
+    for job in [job, again.id] {
+        let placement = Placement {
+            name: name(0, 0),
+            workers: cheat.workers,
+            inputs: vec![],
+            checkpoint: false,
+            cached: false,
+        };
+        cheat.order(1, SchedulerCommand::Place(job, placement));
+    }
+    let view = view.wait_for(|view| view.ended.is_some()).await.unwrap();
+    assert!(matches!(&view.ended, Some(Err(JobError::TooLarge(why))) if why.contains("too many")));
+}

@@ -1,0 +1,114 @@
+//! Jobs on real workers: in calm, with crashes, and with a party that cheats.
+
+mod cheats;
+mod forgeries;
+mod puppeteer;
+mod rig;
+mod rogue;
+mod shuffles;
+
+use futures::future::try_join_all;
+use trefoil_gates::{Circuit, Graph, Shape, Wire};
+use trefoil_protocol::job::Delivery;
+use trefoil_wire::PARTIES;
+
+use self::rig::{PLANES, Rig};
+use super::*;
+use crate::testing::eventually;
+
+/// Little enough for the outputs of [`stirring`] to go to the store.
+const SCANT_MIB: u64 = 1;
+/// Enough for them to stay in memory as well, where a party has two workers.
+const MIDDLING_MIB: u64 = 8;
+const AMPLE_MIB: u64 = 1024;
+const SHAPE: Shape = Shape { chunks: 6, len: 1 << 16 };
+
+/// Stages in which bits move between chunks. Gives a table, and counts of its bits.
+fn stirring(stages: usize) -> Graph {
+    let mut c = Circuit::new();
+    let mut wires: Vec<Wire> = (0..PLANES).map(|plane| c.stored(0, plane, SHAPE)).collect();
+    for _ in 0..stages {
+        let stir = |at: usize| {
+            let product = c.and(wires[at], wires[(at + 1) % PLANES]);
+            let mixed = c.xor(product, wires[(at + 2) % PLANES]);
+            let (moved, mirrored) = (c.shift_rows(SHAPE, mixed, 70_001), c.reverse_rows(SHAPE, mixed));
+            c.xor(moved, mirrored)
+        };
+        wires = (0..PLANES).map(stir).collect();
+    }
+    let counts = trefoil_circuits::reduce::count_rows(&mut c, SHAPE, &wires);
+    c.finish(&[(SHAPE, wires), (Shape::single(PLANES), counts)])
+}
+
+async fn run(rig: &Rig, graph: &Graph, label: u8) -> Vec<Outcome> {
+    let outcomes =
+        try_join_all(rig.jobs.values().map(|jobs| jobs.run(rig.spec(graph, label, Class::Background))));
+    let outcomes = outcomes.await.unwrap();
+    rig.assert_right(graph, &outcomes);
+    outcomes
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn answers_and_bytes_are_the_same_in_memory_and_through_checkpoints() {
+    let graph = stirring(3);
+    let summary = GraphSummary::of(&graph, &Class::Background);
+    let needed = (0..summary.tasks.len()).filter(|&task| summary.is_needed(task));
+    let bytes: u64 =
+        needed.map(|task| trefoil_mpc::cost(&graph.stages[summary.tasks[task].stage].program).bytes).sum();
+    for memory_mib in [AMPLE_MIB, SCANT_MIB] {
+        let rig = Rig::new(SHAPE).await.start([2, 1, 3], memory_mib);
+        for outcome in run(&rig, &graph, 0).await {
+            assert_eq!(outcome.traffic.bytes_sent, bytes);
+            assert!(outcome.traffic.rounds > graph.cost().rounds);
+        }
+        assert_eq!(rig.party_dir(0).join("store/scratch").exists(), memory_mib == SCANT_MIB);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_outlives_workers_and_coordinators() {
+    let graph = stirring(30);
+    for (memory_mib, party) in
+        [(AMPLE_MIB, 0), (AMPLE_MIB, 2), (SCANT_MIB, 0), (SCANT_MIB, 1), (MIDDLING_MIB, 1)]
+    {
+        let mut rig = Rig::new(SHAPE).await.start([2; PARTIES], memory_mib);
+        let job = Prepared::new(rig.spec(&graph, 0, Class::Background));
+        let views = try_join_all(rig.jobs.values().map(|jobs| jobs.open(&job))).await.unwrap();
+        eventually(async || views[1].borrow().tasks.0 >= 12).await;
+        rig.workers.remove(&(party, 0));
+        eventually(async || views[1].borrow().tasks.0 >= 60).await;
+        rig.start_coordinator(party);
+        let resumed = rig.jobs[&party].open(&job).await.unwrap().borrow().tasks.0;
+        assert!(resumed > 0 || memory_mib == AMPLE_MIB, "the checkpoints were not found");
+        run(&rig, &graph, 0).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_checkpoints_are_made_again() {
+    let (graph, rig) = (stirring(12), Rig::new(SHAPE).await.start([1; PARTIES], SCANT_MIB));
+    let job = Prepared::new(rig.spec(&graph, 0, Class::Background));
+    let views = try_join_all(rig.jobs.values().map(|jobs| jobs.open(&job))).await.unwrap();
+    eventually(async || views[1].borrow().tasks.0 >= 20).await;
+    let files = std::fs::read_dir(rig.party_dir(1).join(format!("store/scratch/{}", job.id))).unwrap();
+    for (number, file) in files.flatten().enumerate() {
+        // The file may have been read and deleted meanwhile.
+        if let Ok(bytes) = std::fs::read(file.path()) {
+            _ = match number % 3 {
+                0 => std::fs::write(file.path(), bytes.iter().map(|byte| byte ^ 4).collect::<Vec<_>>()),
+                1 => std::fs::write(file.path(), &bytes[..bytes.len() / 2]),
+                _ => std::fs::remove_file(file.path()),
+            };
+        }
+    }
+    run(&rig, &graph, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_result_too_large_to_send_is_refused_before_any_work() {
+    let (rig, mut c) = (Rig::new(Shape::single(8)).await.start([0; PARTIES], AMPLE_MIB), Circuit::new());
+    let shape = Shape::single(1 << 30);
+    let wire = c.stored(0, 0, shape);
+    let refusal = rig.jobs[&0].run(rig.spec(&c.finish(&[(shape, vec![wire])]), 0, Class::Background)).await;
+    assert!(matches!(refusal, Err(JobError::TooLarge(why)) if why.contains("LIMIT")));
+}

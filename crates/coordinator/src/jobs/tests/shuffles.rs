@@ -1,0 +1,125 @@
+//! Sorts that shuffle, on real workers: with crashes, and with a party that wants something opened too soon.
+
+use trefoil_circuits::sort::{Rows, sort};
+use trefoil_gates::Plain;
+use trefoil_gates::rows::Shuffles;
+use trefoil_mpc::{Error, Handshake, Peer};
+use trefoil_protocol::schedule::Placement;
+use trefoil_store::Digest;
+
+use super::puppeteer::{Puppeteer, name};
+use super::rig::salt;
+use super::rogue::{Forge, Rogue};
+use super::*;
+
+const TABLE: Shape = Shape::new(5, 200);
+
+/// Sorts the table several times over, by other keys.
+fn sorting(times: usize) -> Graph {
+    let mut c = Circuit::new();
+    c.shuffles = Shuffles::Always;
+    let mut wires: Vec<Wire> = (0..PLANES).map(|plane| c.stored(0, plane, TABLE)).collect();
+    for _ in 0..times {
+        let sorted =
+            sort(&mut c, &Rows { shape: TABLE, key: wires[..3].to_vec(), payload: wires[3..].to_vec() });
+        wires = [sorted.payload, sorted.key].concat();
+    }
+    c.finish(&[(TABLE, wires)])
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sort_outlives_workers_and_coordinators() {
+    let graph = sorting(3);
+    let bytes: u64 =
+        graph.tasks().map(|task| trefoil_mpc::cost(&graph.stages[task.stage].program).bytes).sum();
+    for (memory_mib, party) in [(AMPLE_MIB, 0), (SCANT_MIB, 1), (SCANT_MIB, 2)] {
+        let mut rig = Rig::new(TABLE).await.start([2; PARTIES], memory_mib);
+        let job = Prepared::new(rig.spec(&graph, 0, Class::Background));
+        let views = try_join_all(rig.jobs.values().map(|jobs| jobs.open(&job))).await.unwrap();
+        // In the middle of the first shuffle, and then of a later sort.
+        eventually(async || views[1].borrow().tasks.0 >= 6).await;
+        rig.workers.remove(&(party, 0));
+        eventually(async || views[1].borrow().tasks.0 >= 30).await;
+        rig.start_coordinator(party);
+        for outcome in run(&rig, &graph, 0).await {
+            assert_eq!(outcome.traffic.bytes_sent, bytes);
+        }
+    }
+}
+
+/// A sort gives the same rows under any seeds, even public ones, or ones that another query has opened ranks under.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pass_follows_from_the_job_and_from_the_salt_of_its_share() {
+    let mut c = Circuit::new();
+    let wires: Vec<Wire> = (0..PLANES).map(|plane| c.stored(0, plane, TABLE)).collect();
+    let shuffled = c.shuffle_chunks(TABLE, &wires, &[]);
+    let graph = c.finish(&[(TABLE, shuffled)]);
+    let rig = Rig::new(TABLE).await.start([1; PARTIES], AMPLE_MIB);
+    let spec = |label| rig.spec(&graph, label, Class::Background);
+    for label in 0..2 {
+        let outcomes = try_join_all(rig.jobs.values().map(|jobs| jobs.run(spec(label)))).await.unwrap();
+        let mut plain = Plain::default();
+        plain.seeds = std::array::from_fn(|share| {
+            Digest::of("trefoil shuffle seed", &(spec(label).id(), share, vec![salt(share)])).0
+        });
+        rig.assert_as_on(plain, &graph, &outcomes);
+    }
+}
+
+/// One task makes a product, and the next opens it. The cheat is the scheduler too, and places both at once.
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_opened_before_the_tasks_upstream_are_verified() {
+    const ROWS: Shape = Shape::single(64);
+    let (mut c, scheduler) = (Circuit::new(), Puppeteer::new(ROWS).await);
+    let [x, y] = [0, 1].map(|plane| c.stored(0, plane, ROWS));
+    let product = c.and(x, y);
+    let product = c.cut(product);
+    let opened = c.open(ROWS, product);
+    let graph = c.finish(&[(ROWS, vec![opened])]);
+
+    for (label, (cheat, proves)) in (0..PARTIES).flat_map(|cheat| [(cheat, true), (cheat, false)]).enumerate()
+    {
+        let (rogue, mut workers) = (Rogue::new(&scheduler.rig, cheat).await, scheduler.workers);
+        workers[cheat] = rogue.id();
+        let job = Prepared::new(scheduler.rig.spec(&graph, label as u8, Class::Query("ada".into())));
+        let placements = [vec![], vec![name(0, 0)]].map(|inputs| Placement {
+            name: name(inputs.len(), 0),
+            workers,
+            inputs,
+            checkpoint: false,
+            cached: false,
+        });
+        let timeout = if proves { Duration::from_secs(60) } else { Duration::from_secs(1) };
+        let links = placements.each_ref().map(|placement| {
+            let withhold: Forge = Box::new(move |(_, lane, _), message| {
+                Vec::from_iter((proves || lane == 0).then_some(message))
+            });
+            rogue.join(job.id, placement, timeout, withhold)
+        });
+        let mut views = Vec::new();
+        for party in (0..PARTIES).filter(|&party| party != cheat) {
+            views.push(scheduler.rig.jobs[&party].open(&job).await.unwrap());
+            placements.iter().for_each(|placement| {
+                scheduler.order(party, SchedulerCommand::Place(job.id, placement.clone()))
+            });
+        }
+        let (id, program, stored) = (job.id, graph.stages[0].program.clone(), rogue.stored.clone());
+        let play = move || {
+            let start = |task: usize, inputs: &[_]| {
+                let context = Digest::of("trefoil attempt", &(id, task, inputs));
+                Handshake::exchange(trefoil_mpc::Party::ALL[cheat], links[task].clone())?.start(&context.0)
+            };
+            let first = start(0, &[])?;
+            let made_by = first.id();
+            let (_, proving) = first.run(&program, 0, |plane| Ok::<_, Error>(stored[plane].clone()))?;
+            let proof = std::thread::spawn(|| proving.finish().is_ok());
+            let _second = start(1, &[made_by])?;
+            // The peer's id, and then the share that the cheat lacks.
+            let heard = [(); 2].map(|()| trefoil_mpc::Link::recv(&*links[1], Peer::Previous, 0).is_ok());
+            Ok::<_, Error>((proof.join().unwrap(), heard[1]))
+        };
+        let outcome = tokio::task::spawn_blocking(play).await.unwrap();
+        // On a busy machine the impatient cheat may give up even sooner.
+        assert_eq!(outcome.unwrap_or_default(), (proves, proves), "party {cheat}");
+    }
+}

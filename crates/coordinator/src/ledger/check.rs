@@ -1,0 +1,151 @@
+//! Testing a batch under MPC for all that circuits rely on, and opening the one bit that says so.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trefoil_bits::Plane;
+use trefoil_mpc::{Shared, reconstruct};
+use trefoil_protocol::job::{Class, Delivery, JobSpec, Outcome, Sink};
+use trefoil_store::upload::Failure;
+use trefoil_store::{Batch, Digest};
+use trefoil_wire::PARTIES;
+
+use super::hospital::sizes_of;
+use super::intake::{PendingChange, Stage};
+use super::parties::Request;
+use super::{Ledger, blocking};
+
+/// The proposer's word to check a batch.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct CheckCommand {
+    pub(super) pending: Digest,
+    pub(super) nonce: u64,
+}
+
+impl CheckCommand {
+    fn label(&self) -> Digest {
+        Digest::of("trefoil batch check", self)
+    }
+}
+
+/// One party's two shares of the bit. They exist only once the whole check is verified there.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct BitShares {
+    lineage: Digest,
+    bits: [bool; 2],
+}
+
+impl BitShares {
+    fn of(outcome: &Outcome) -> Option<Self> {
+        let Delivery::Shares(shares) = outcome.groups.first()?.first()? else { return None };
+        let [first, second] = shares.each_ref().map(|share| Some(share.planes()?.first()?.get(0)));
+        Some(Self { lineage: outcome.lineage, bits: [first?, second?] })
+    }
+}
+
+/// Each share comes from both its holders, so a party that lies about one is found out.
+fn open(shares: &[BitShares; PARTIES]) -> Result<bool, Failure> {
+    if shares.iter().any(|other| other.lineage != shares[0].lineage) {
+        return Err(Failure::Unavailable("the parties finished different runs of a batch's check".into()));
+    }
+    let held = shares.map(|party| Shared::new(party.bits.map(|bit| Plane::filled(1, bit))));
+    let bit = reconstruct(held.each_ref()).map_err(|tampering| Failure::Tampered(tampering.to_string()))?;
+    Ok(bit.get(0))
+}
+
+impl Ledger {
+    pub(super) async fn poll_check(
+        self: &Arc<Self>,
+        order: CheckCommand,
+        round: u64,
+    ) -> Result<Option<BitShares>, Failure> {
+        let Some(batch) = self.batch_to_check(&order).await? else { return Ok(None) };
+        self.checks.poll(order.label(), round, self.clone().check(order, batch)).await
+    }
+
+    pub(super) async fn poll_verdict(
+        self: &Arc<Self>,
+        order: CheckCommand,
+        round: u64,
+    ) -> Result<Option<()>, Failure> {
+        let Some(batch) = self.batch_to_check(&order).await? else { return Ok(None) };
+        self.verdicts.poll(order.label(), round, self.clone().judge(order, round, batch)).await
+    }
+
+    /// After a restart the batch is unknown here, until its hospital asks again.
+    async fn batch_to_check(&self, order: &CheckCommand) -> Result<Option<Arc<Batch>>, Failure> {
+        match self
+            .intake
+            .await_arrival(&order.pending)
+            .await
+            .and_then(|()| self.intake.look_up(&order.pending))
+        {
+            None => Ok(None),
+            Some((PendingChange::Add(batch), _)) => Ok(Some(batch)),
+            Some((PendingChange::Withdraw(_), _)) => {
+                Err(Failure::Refused("a withdrawal has no check".into()))
+            }
+        }
+    }
+
+    async fn check(self: Arc<Self>, order: CheckCommand, batch: Arc<Batch>) -> Result<BitShares, Failure> {
+        let (schema, hospital) = (self.parts.schema.clone(), batch.name.hospital);
+        let sizes = sizes_of(&schema, &batch)?;
+        let graph = blocking(move || trefoil_ingest::check_graph(&schema, hospital, &sizes)).await?;
+        let datasets = batch.datasets.clone();
+        let job = JobSpec {
+            label: order.label(),
+            account: order.pending,
+            graph,
+            datasets,
+            sink: Sink::Return,
+            class: Class::Background,
+        };
+        let outcome = self.parts.jobs.run(job).await?;
+        BitShares::of(&outcome).ok_or_else(|| Failure::Unavailable("a batch's check gave no bit".into()))
+    }
+
+    async fn judge(
+        self: Arc<Self>,
+        order: CheckCommand,
+        round: u64,
+        batch: Arc<Batch>,
+    ) -> Result<(), Failure> {
+        if self.intake.look_up(&order.pending).is_some_and(|(_, stage)| stage == Stage::Passed) {
+            return Ok(());
+        }
+        if open(&self.poll_all(&Request::Check { order, round }).await?)? {
+            return Ok(self.intake.pass(&PendingChange::Add(batch)).await?);
+        }
+        tracing::warn!(batch = %batch.name, "a batch has failed its check");
+        let failure =
+            Failure::Refused(format!("{} breaks the schema's rules, or is wrongly encoded", batch.name));
+        self.intake.fail(&order.pending, failure.clone());
+        self.discard(batch.folder()).await?;
+        Err(failure)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn honest(bits: [bool; PARTIES]) -> [BitShares; PARTIES] {
+        let lineage = Digest::default();
+        std::array::from_fn(|party| BitShares { lineage, bits: [bits[party], bits[(party + 1) % PARTIES]] })
+    }
+
+    #[test]
+    fn no_party_can_turn_a_verdict() {
+        for pattern in 0..8u8 {
+            let shares = honest([1, 2, 4].map(|mask| pattern & mask != 0));
+            assert_eq!(open(&shares), Ok(pattern.count_ones() % 2 == 1));
+            for (cheat, flips) in (0..PARTIES).flat_map(|party| [(party, 1), (party, 2), (party, 3)]) {
+                let mut told = shares;
+                told[cheat].bits[0] ^= flips & 1 != 0;
+                told[cheat].bits[1] ^= flips & 2 != 0;
+                assert!(matches!(open(&told), Err(Failure::Tampered(_))));
+            }
+        }
+    }
+}

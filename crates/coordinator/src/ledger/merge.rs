@@ -1,0 +1,260 @@
+//! Making the next snapshot: what each party checks, computes and signs for itself.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trefoil_protocol::job::{Class, Delivery, JobSpec, Outcome, Sink};
+use trefoil_schema::{Schema, Sizes};
+use trefoil_store::upload::Failure;
+use trefoil_store::{
+    Batch, Change, ChunkSize, Commitment, Dataset, Digest, Folder, Position, Snapshot, shares_of,
+};
+use trefoil_wire::{Party, Signature};
+
+use super::intake::{PendingChange, Stage};
+use super::pins::no_rows;
+use super::{Ledger, Pinned, blocking};
+
+/// The proposer's word to make a snapshot. It names the pending changes, but cannot make any up.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct MergeCommand {
+    pub(crate) parent: Position,
+    pub(crate) pending_changes: Vec<Digest>,
+    pub(super) time_s: u64,
+    pub(super) nonce: u64,
+}
+
+impl MergeCommand {
+    fn label(&self) -> Digest {
+        Digest::of("trefoil merge", self)
+    }
+
+    fn folder(&self) -> Folder {
+        // From the label, so that orders have folders of their own. A cheating proposer could search for two
+        // that collide in 64 bits, which is why `signed_folders` goes by folder and not by label.
+        let nonce = u64::from_le_bytes(*self.label().0.first_chunk().expect("a digest is long enough"));
+        Folder::Timelines { snapshot: self.parent.number.saturating_add(1), nonce }
+    }
+}
+
+/// For each new timeline and each of its chunks, the commitments to one party's two shares.
+pub(crate) type OwnCommitments = Vec<Vec<[Commitment; 2]>>;
+/// Likewise, to all three shares.
+pub(crate) type AllCommitments = Vec<Vec<[Commitment; 3]>>;
+
+/// A merge that has ended here: a snapshot that lacks only the commitments to the third shares.
+pub(super) struct Draft {
+    /// The new timelines have no chunks yet.
+    snapshot: Snapshot,
+    /// The table groups that have a new timeline.
+    table_groups: Vec<usize>,
+    own: OwnCommitments,
+}
+
+impl Draft {
+    /// The snapshot with these commitments, if those to this party's shares are what it computed.
+    /// Every share has an honest holder, so three signatures vouch for all of them.
+    fn complete(&self, party: Party, commitments: AllCommitments) -> Option<Snapshot> {
+        let own = |chunks: &Vec<[Commitment; 3]>| -> Vec<_> {
+            chunks.iter().map(|chunk| shares_of(party).map(|share| chunk[share])).collect()
+        };
+        if commitments.iter().map(own).collect::<Vec<_>>() != self.own {
+            return None;
+        }
+        let mut snapshot = self.snapshot.clone();
+        for (&table_group, chunks) in self.table_groups.iter().zip(commitments) {
+            snapshot.timelines[table_group].chunks = chunks;
+        }
+        Some(snapshot)
+    }
+}
+
+/// What a merge reads.
+struct Sources {
+    old: Sizes,
+    batches: Vec<Sizes>,
+    /// The old timelines, then each batch's datasets.
+    datasets: Vec<Dataset>,
+}
+
+impl Ledger {
+    pub(super) async fn poll_merge(
+        self: &Arc<Self>,
+        order: MergeCommand,
+        round: u64,
+    ) -> Result<Option<OwnCommitments>, Failure> {
+        order.pending_changes.iter().for_each(|pending| drop(self.intake.touch(pending)));
+        let draft = self.merges.poll(order.label(), round, self.clone().merge(order)).await?;
+        Ok(draft.map(|draft| draft.own.clone()))
+    }
+
+    async fn merge(self: Arc<Self>, order: MergeCommand) -> Result<Arc<Draft>, Failure> {
+        // A party that is being rebuilt would not sign, however well the merge went.
+        while self.await_restored().await.is_err() {}
+        let parent = self.pin(order.parent.number).await?;
+        let change = self.change_for(&order, &parent)?;
+        let raw: Vec<_> = change.added.iter().flat_map(|batch| batch.datasets.iter().cloned()).collect();
+        if !self.restore(&raw).await? {
+            return Err(Failure::Unavailable("some shares of a new batch are lost".into()));
+        }
+        let Sources { old, batches, datasets } = self.sources(&parent, &change)?;
+        let schema = self.parts.schema.clone();
+        let mut timelines = datasets[..schema.table_groups.len()].to_vec();
+        let merge = blocking(move || trefoil_ingest::merge_graph(&schema, &old, &batches)).await?;
+        for (&table_group, planes) in merge.table_groups.iter().zip(&merge.graph.outputs) {
+            let size =
+                ChunkSize { planes: planes.indices.len(), rows: merge.sizes.table_groups[table_group].len };
+            timelines[table_group] = Dataset { folder: order.folder(), size, chunks: Vec::new() };
+        }
+        let (graph, sink) = (merge.graph, Sink::Store(order.folder()));
+        let job = JobSpec {
+            label: order.label(),
+            account: order.parent.digest,
+            graph,
+            datasets,
+            sink,
+            class: Class::Background,
+        };
+        let own = if merge.table_groups.is_empty() {
+            Vec::new()
+        } else {
+            commitments_in(self.parts.jobs.run(job).await?)
+        };
+        let table_rows = merge.sizes.table_rows;
+        let snapshot = Snapshot { parent: order.parent, time_s: order.time_s, change, table_rows, timelines };
+        Ok(Arc::new(Draft { snapshot, table_groups: merge.table_groups, own }))
+    }
+
+    /// What an order asks for, if hospitals have asked this party for the same and it is still to do.
+    fn change_for(&self, order: &MergeCommand, parent: &Pinned) -> Result<Change, Failure> {
+        let stale = |why: &str| Err(Failure::Unavailable(format!("a merge was proposed {why}")));
+        let (mut change, mut names) = (Change::default(), BTreeSet::new());
+        let pending_changes: Vec<_> =
+            order.pending_changes.iter().map(|digest| self.intake.look_up(digest)).collect();
+        let history = self.log.history();
+        if history.head() != order.parent {
+            return stale("on another snapshot than the newest");
+        }
+        for pending in pending_changes {
+            let Some((pending, Stage::Passed | Stage::Admitted(_))) = pending else {
+                return stale("with a batch or a withdrawal that has not passed here");
+            };
+            if pending.is_settled_in(&history) || !names.insert(pending.name().clone()) {
+                return stale("that would use a batch's name twice");
+            }
+            match pending {
+                PendingChange::Add(batch) => change.added.push(Batch::clone(&batch)),
+                PendingChange::Withdraw(name) => change.withdrawn.push(name),
+            }
+        }
+        if names.is_empty() && !self.is_outdated(parent) { stale("that changes nothing") } else { Ok(change) }
+    }
+
+    /// The rows of one batch cannot be picked out of a timeline, so a withdrawal merges the others anew.
+    /// Outdated timelines are replaced in the same way.
+    fn sources(&self, parent: &Pinned, change: &Change) -> Result<Sources, Failure> {
+        let (schema, history) = (&self.parts.schema, self.log.history());
+        let (old, mut datasets, mut batches) = if change.withdrawn.is_empty() && !self.is_outdated(parent) {
+            (parent.sizes.clone(), parent.timelines.clone(), Vec::new())
+        } else {
+            let kept = history.live_batches().filter(|batch| !change.withdrawn.contains(&batch.name));
+            (Sizes::empty(schema), vec![no_rows(); schema.table_groups.len()], kept.collect())
+        };
+        batches.extend(&change.added);
+        if let Some(Batch { name, .. }) = batches.iter().find(|batch| !is_encoded_for(schema, batch)) {
+            return Err(Failure::Refused(format!("{name} was uploaded under another schema")));
+        }
+        datasets.extend(batches.iter().flat_map(|batch| batch.datasets.iter().cloned()));
+        let batches = batches.iter().map(|batch| Sizes::new(schema, batch.table_rows.clone())).collect();
+        Ok(Sources { old, batches, datasets })
+    }
+
+    /// The snapshot of a merge that has ended here, once this party holds all of it durably.
+    pub(super) async fn vouch_for(
+        self: &Arc<Self>,
+        order: &MergeCommand,
+        commitments: AllCommitments,
+    ) -> Result<Snapshot, Failure> {
+        let unavailable = |why: &str| Failure::Unavailable(why.into());
+        let draft =
+            self.merges.result(&order.label()).ok_or_else(|| unavailable("that merge has not ended here"))?;
+        let snapshot = draft.complete(self.party, commitments);
+        let snapshot =
+            snapshot.ok_or_else(|| unavailable("the proposal lists other shares than were merged here"))?;
+        self.signed_folders.lock().await.insert(order.folder());
+        self.await_restored().await?;
+        let raw = snapshot.change.added.iter().flat_map(|batch| &batch.datasets);
+        if !self.restore(&raw.chain(&snapshot.timelines).cloned().collect::<Vec<_>>()).await? {
+            return Err(unavailable("some shares of the proposed snapshot are lost"));
+        }
+        Ok(snapshot)
+    }
+
+    pub(super) async fn sign(
+        self: &Arc<Self>,
+        order: &MergeCommand,
+        commitments: AllCommitments,
+    ) -> Result<Signature, Failure> {
+        Ok(self.log.sign(&self.vouch_for(order, commitments).await?).await?)
+    }
+
+    /// Whether a merge has ended here, and some of what it stored is gone. Nothing can fetch that again, since no
+    /// signed snapshot lists it.
+    pub(super) async fn has_lost_draft(&self, order: &MergeCommand) -> Result<bool, Failure> {
+        let Some(draft) = self.merges.result(&order.label()) else { return Ok(false) };
+        let present = self.parts.shares.list(order.folder()).await?;
+        Ok(draft.own.iter().flatten().flatten().any(|commitment| !present.contains(commitment)))
+    }
+
+    /// Frees the disk of a merge that has failed. What may have been signed stays until its number
+    /// is taken, since a signature cannot be called back.
+    pub(super) async fn abandon(&self, order: &MergeCommand) -> Result<(), Failure> {
+        self.parts.jobs.end_merges(|folder| folder == order.folder());
+        // Held throughout, so that nothing is signed while it is being deleted.
+        let signed = self.signed_folders.lock().await;
+        if self.merges.stop(&order.label()) && !signed.contains(&order.folder()) {
+            self.discard(order.folder()).await?;
+        }
+        Ok(())
+    }
+}
+
+fn is_encoded_for(schema: &Schema, batch: &Batch) -> bool {
+    let mut datasets = batch.datasets.iter().zip(&schema.table_groups);
+    datasets.all(|(dataset, table_group)| {
+        dataset.chunks.is_empty() || dataset.size.planes == table_group.layout.batch_planes
+    })
+}
+
+fn commitments_in(outcome: Outcome) -> OwnCommitments {
+    let stored = |delivery| match delivery {
+        Delivery::Stored(commitments) => commitments,
+        Delivery::Shares(_) => unreachable!("a merge's outputs are stored"),
+    };
+    outcome.groups.into_iter().map(|chunks| chunks.into_iter().map(stored).collect()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_party_signs_only_for_the_shares_that_it_computed() {
+        let chunk = [0, 1, 2].map(|share| Digest([share; 32]));
+        for party in 0..3 {
+            let snapshot = Snapshot { timelines: vec![no_rows()], ..Snapshot::default() };
+            let own = vec![vec![shares_of(party).map(|share| chunk[share])]];
+            let draft = Draft { snapshot, table_groups: vec![0], own };
+            assert_eq!(draft.complete(party, vec![vec![chunk]]).unwrap().timelines[0].chunks, [chunk]);
+            for share in shares_of(party) {
+                let mut other = chunk;
+                other[share] = Digest([9; 32]);
+                assert!(draft.complete(party, vec![vec![other]]).is_none());
+            }
+            for misshapen in [vec![], vec![vec![]], vec![vec![chunk; 2]], vec![vec![chunk]; 2]] {
+                assert!(draft.complete(party, misshapen).is_none());
+            }
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! A coordinator's care of its party's data: uploads, merges, the snapshot log, repair and deletion.
+//!
+//! A batch passes through the files in this order:
+//!
+//! 1. `hospital` takes its shares, and `intake` keeps it while it waits;
+//! 2. `check` has the three parties test it, and open the one bit of their verdict;
+//! 3. `merge` makes the new timelines, and signs the snapshot that lists them;
+//! 4. `sync` brings the complete entry to the other parties, and `hospital` gives the receipt.
+//!
+//! One party, in `proposer`, says when each step is taken. It is trusted with nothing else: every
+//! party works each step out from what the hospital itself sent it. Meanwhile `repair` makes good what
+//! the disks lose, and `collect` deletes what has been replaced, unless it is `retained`.
+
+pub(crate) mod check;
+mod collect;
+pub(crate) mod hospital;
+mod intake;
+pub(crate) mod merge;
+pub(crate) mod parties;
+mod pins;
+pub(crate) mod proposer;
+mod repair;
+mod retained;
+mod running;
+pub(crate) mod sync;
+#[cfg(test)]
+pub(crate) mod tests;
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use intake::Intake;
+use parties::Parties;
+pub use pins::Pinned;
+use pins::Pins;
+use retained::Retained;
+use running::Running;
+use tokio::sync::{Mutex, Notify, Semaphore, watch};
+use trefoil_schema::Schema;
+use trefoil_store::catalog::Term;
+use trefoil_store::commit::PROPOSER;
+use trefoil_store::upload::Failure;
+use trefoil_store::{Folder, Log, Shares, StoreError};
+use trefoil_wire::{Channel, Endpoint, Party, PrivateKey, Role, rpc};
+
+use crate::jobs::Jobs;
+
+/// How long a question is held open for its answer, before the asker is told to ask again.
+const POLL: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// How long a request waits for this party to catch up after a start.
+const START_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// What a ledger is made from.
+pub struct Parts {
+    /// The coordinator's identity.
+    pub endpoint: Endpoint,
+    /// Its time in charge.
+    pub term: Arc<Term>,
+    /// The party's share objects.
+    pub shares: Shares,
+    /// The network's tables.
+    pub schema: Arc<Schema>,
+    /// Signs snapshots and receipts.
+    pub signing_key: PrivateKey,
+    /// Runs the checks and the merges.
+    pub jobs: Jobs,
+}
+
+/// One party's data, for one run of its coordinator.
+pub struct Ledger {
+    parts: Parts,
+    party: Party,
+    parties: Parties,
+    log: Log,
+    pins: Pins,
+    retained: Retained,
+    intake: Intake,
+    checks: Running<check::BitShares>,
+    verdicts: Running<()>,
+    merges: Running<Arc<merge::Draft>>,
+    /// The timelines that this run may have signed for. It outlasts `merges`, which the proposer can reset.
+    signed_folders: Mutex<BTreeSet<Folder>>,
+    /// Whether the log has been compared with both peers' since the start.
+    caught_up: watch::Sender<bool>,
+    /// Whether the objects that the log lists have been looked for, and fetched if missing.
+    restored: watch::Sender<bool>,
+    repairing: repair::Repairing,
+    /// Bounds the memory of objects on their way to a peer.
+    lending: Semaphore,
+    damage_found: Notify,
+}
+
+impl Ledger {
+    /// Reads what the catalog has. Nothing is signed or answered until [`Ledger::run`] has caught up.
+    pub async fn open(parts: Parts) -> Result<Arc<Self>, StoreError> {
+        let party = parts.endpoint.party();
+        let keys = parts.endpoint.network().parties.each_ref().map(|party| party.signing_keys());
+        Ok(Arc::new(Self {
+            party,
+            parties: Parties::new(&parts.endpoint),
+            log: Log::open(parts.term.clone(), party, parts.signing_key.clone(), keys).await?,
+            pins: Pins::default(),
+            retained: Retained::open(&parts.term).await?,
+            intake: Intake::open(parts.term.clone()).await?,
+            checks: Running::default(),
+            verdicts: Running::default(),
+            merges: Running::default(),
+            signed_folders: Mutex::default(),
+            caught_up: watch::Sender::new(false),
+            restored: watch::Sender::new(false),
+            repairing: repair::Repairing::default(),
+            lending: Semaphore::new(repair::OBJECTS_AT_ONCE),
+            damage_found: Notify::new(),
+            parts,
+        }))
+    }
+
+    /// Does the work that nobody asks for, until it is dropped.
+    pub async fn run(self: &Arc<Self>) -> Infallible {
+        self.catch_up().await;
+        tokio::select! {
+            never = self.keep_level_and_collect() => never,
+            never = self.restore_and_scrub() => never,
+            never = self.admit_pending_changes(), if self.party == PROPOSER => never,
+            never = self.propose_snapshots(), if self.party == PROPOSER => never,
+        }
+    }
+
+    /// Answers a hospital or another party's coordinator until it hangs up.
+    pub async fn serve(self: Arc<Self>, channel: Channel) {
+        match channel.peer.role {
+            Role::Hospital(number) if self.parts.endpoint.network().hospitals.contains(&number) => {
+                let session = Arc::new(hospital::UploadSession::new(self, number));
+                rpc::serve(channel, |request| session.clone().answer(request)).await;
+            }
+            Role::Coordinator => {
+                let asker = channel.peer.party;
+                rpc::serve(channel, |request| self.clone().answer(asker, request)).await;
+            }
+            _ => channel.refuse("only member hospitals may upload".into()).await,
+        }
+    }
+
+    /// Whether this party has compared its log with both others' since it started.
+    pub fn is_caught_up(&self) -> bool {
+        *self.caught_up.borrow()
+    }
+
+    /// The batches and withdrawals that have arrived and are in no snapshot, and the longest wait among them.
+    pub(crate) fn backlog(&self) -> (usize, Duration) {
+        let arrived = self.intake.arrived();
+        let history = self.log.history();
+        let waits: Vec<_> = arrived
+            .iter()
+            .filter(|(pending, _)| !pending.is_settled_in(&history))
+            .map(|(_, wait)| *wait)
+            .collect();
+        (waits.len(), waits.into_iter().max().unwrap_or_default())
+    }
+
+    /// When a snapshot was made, in seconds since 1970.
+    pub(crate) fn time_of(&self, snapshot: u64) -> Option<u64> {
+        self.log.history().snapshot(snapshot).map(|snapshot| snapshot.time_s)
+    }
+
+    async fn await_caught_up(&self) -> Result<(), Failure> {
+        await_flag(&self.caught_up, "it has not yet heard from both other parties since it started").await
+    }
+
+    async fn await_restored(&self) -> Result<(), Failure> {
+        await_flag(&self.restored, "it is still comparing its data with the other parties'").await
+    }
+}
+
+async fn await_flag(flag: &watch::Sender<bool>, otherwise: &str) -> Result<(), Failure> {
+    let raised = tokio::time::timeout(START_TIMEOUT, flag.subscribe().wait_for(|&up| up)).await.is_ok();
+    if raised { Ok(()) } else { Err(Failure::Unavailable(otherwise.into())) }
+}
+
+/// Runs work that keeps a processor busy away from the threads that serve the network.
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Failure> {
+    tokio::task::spawn_blocking(work).await.map_err(|error| Failure::Unavailable(error.to_string()))
+}

@@ -1,0 +1,281 @@
+//! The party that says when: it has each batch checked, gathers those that come close together into
+//! one merge, and leads the commit.
+
+use std::collections::{BTreeMap, HashMap};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use futures::future::{join, join_all, try_join};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep, timeout};
+use trefoil_node::monitor::metrics::{EVENTS, count};
+use trefoil_store::upload::Failure;
+use trefoil_store::{Digest, decode, encode};
+use trefoil_wire::{PARTIES, random_bytes};
+
+use super::check::CheckCommand;
+use super::intake::{PendingChange, PendingChanges, Stage};
+use super::merge::{AllCommitments, MergeCommand, OwnCommitments};
+use super::parties::Request;
+use super::{Ledger, POLL};
+
+/// The merge under way, kept so that a successor can carry it on.
+const ORDER_KEY: &str = "merge/order";
+/// A merge rewrites the whole timeline, so it waits for uploads that are under way, but only so long.
+const LONGEST_GATHERING: Duration = Duration::from_secs(60);
+/// Large batches take longer to arrive, and far longer to merge. So it may wait this long for each row that is ready.
+const GATHERING_PER_ROW: Duration = Duration::from_micros(1);
+/// Uploads that begin a moment apart need not overlap, and one that misses a merge pays for a second. So a merge
+/// also waits for a lull of this much for each stored row, which is about a twentieth of its own time.
+const LULL_PER_ROW: Duration = Duration::from_nanos(50);
+/// A network with more rows has more workers too, and its merges are not longer in proportion.
+const LONGEST_LULL: Duration = Duration::from_secs(10);
+/// An upload whose hospital has been silent for this long is not waited for.
+const SILENCE: Duration = Duration::from_secs(5);
+/// Keeps a log entry well under etcd's limit on a value.
+const PENDING_CHANGES_PER_MERGE: usize = 128;
+/// How often a check or a merge is tried before its hospitals are told to come back later.
+const TRIES: u32 = 4;
+
+impl Ledger {
+    /// Has each wish that arrives checked at all three parties, many at once.
+    pub(super) async fn admit_pending_changes(self: &Arc<Self>) -> Infallible {
+        let (mut pending_changes, mut tasks, mut admitting) =
+            (self.intake.subscribe(), JoinSet::new(), HashMap::<Digest, AbortHandle>::new());
+        loop {
+            let due: BTreeMap<Digest, PendingChange> = (pending_changes.borrow_and_update().waiting.iter())
+                .filter(|(_, waiting)| matches!(waiting.stage, Stage::Arrived | Stage::Passed))
+                .map(|(digest, waiting)| (*digest, waiting.pending.clone()))
+                .collect();
+            let over = admitting.extract_if(|digest, task| !due.contains_key(digest) || task.is_finished());
+            over.for_each(|(_, task)| task.abort());
+            for (digest, pending) in due {
+                admitting.entry(digest).or_insert_with(|| tasks.spawn(self.clone().admit(pending)));
+            }
+            while tasks.try_join_next().is_some() {}
+            pending_changes.changed().await.expect("the intake outlives this call");
+        }
+    }
+
+    async fn admit(self: Arc<Self>, pending: PendingChange) {
+        let order = CheckCommand { pending: pending.digest(), nonce: random_number() };
+        let admitted = self.persevere("a batch's check", || async {
+            self.poll_all::<()>(&Request::Leases(order.pending)).await?;
+            if let PendingChange::Add(_) = pending {
+                self.poll_all::<()>(&Request::Judge { order, round: random_number() }).await?;
+            }
+            Ok(())
+        });
+        match admitted.await {
+            Ok(()) => self.intake.advance(
+                &order.pending,
+                |it| *it == Stage::Passed,
+                Stage::Admitted(Instant::now()),
+            ),
+            Err(failure) => self.intake.fail(&order.pending, failure),
+        }
+    }
+
+    /// Makes one snapshot after another, for as long as hospitals ask for any.
+    pub(super) async fn propose_snapshots(self: &Arc<Self>) -> Infallible {
+        let mut interrupted = self.interrupted_order().await;
+        loop {
+            let order = match interrupted.take() {
+                Some(order) => order,
+                None => self.gather().await,
+            };
+            let began = Instant::now();
+            let attempt = || async {
+                match self.commit(&order).await {
+                    Err(Failure::Unavailable(_)) if self.readmit_forgotten(&order).await => Ok(false),
+                    Err(Failure::Unavailable(_)) if self.is_draft_lost(&order).await => Ok(false),
+                    ending => ending.map(|()| true),
+                }
+            };
+            match self.persevere("a merge", attempt).await {
+                Ok(false) => self.call_off(order).await,
+                Ok(true) => {
+                    count(&EVENTS.merges, "made");
+                    let (snapshot, pending_changes) =
+                        (self.log.history().head().number, order.pending_changes.len());
+                    tracing::info!(
+                        snapshot,
+                        pending_changes,
+                        seconds = began.elapsed().as_secs_f32(),
+                        "made a snapshot"
+                    );
+                    // Only a hint: the followers also ask every second.
+                    let (ledger, [first, second]) = (self.clone(), self.peers());
+                    tokio::spawn(async move {
+                        join(
+                            ledger.ask::<()>(first, &Request::Learn),
+                            ledger.ask::<()>(second, &Request::Learn),
+                        )
+                        .await
+                    });
+                }
+                Err(failure) => self.give_up(order, failure).await,
+            }
+        }
+    }
+
+    async fn interrupted_order(&self) -> Option<MergeCommand> {
+        let order: MergeCommand = decode(&self.parts.term.catalog().get(ORDER_KEY).await.ok()??)?;
+        let is_known = order.pending_changes.iter().all(|pending| self.intake.look_up(pending).is_some());
+        (is_known && order.parent == self.log.history().head()).then_some(order)
+    }
+
+    /// Waits until there is something to merge, and nothing more is about to come. Outdated timelines are
+    /// reason enough for a merge, with whatever is ready.
+    async fn gather(&self) -> MergeCommand {
+        let is_outdated = self.is_outdated(&self.newest_known());
+        if is_outdated {
+            tracing::warn!("another release stored the timelines, so all batches are merged anew");
+            // If that fails, it comes straight back here.
+            sleep(POLL).await;
+        }
+        let stored_rows: usize = self.newest_known().sizes.table_rows.iter().sum();
+        let lull = LULL_PER_ROW.mul_f64(stored_rows as f64).min(LONGEST_LULL);
+        let mut pending_changes = self.intake.subscribe();
+        let pending_changes = loop {
+            let (admitted, more_to_come) = {
+                let pending_changes = pending_changes.borrow_and_update();
+                (admitted(&pending_changes), is_more_to_come(&pending_changes))
+            };
+            let ready_rows: usize = admitted.iter().map(|(.., pending)| pending.rows()).sum();
+            let longest_wait = GATHERING_PER_ROW.mul_f64(ready_rows as f64).max(LONGEST_GATHERING);
+            let mut by_name = BTreeMap::new();
+            for (since, digest, pending) in admitted {
+                if by_name.len() < PENDING_CHANGES_PER_MERGE && !pending.is_settled_in(&self.log.history()) {
+                    by_name.entry(pending.name().clone()).or_insert((since, digest));
+                }
+            }
+            let waits = by_name.values().map(|(since, _)| since.elapsed());
+            let lull_left = waits.clone().min().and_then(|newest| lull.checked_sub(newest));
+            let is_complete = !more_to_come && lull_left.is_none();
+            if is_outdated || waits.max().is_some_and(|waited| is_complete || waited > longest_wait) {
+                break by_name.into_values().map(|(_, digest)| digest).collect();
+            }
+            let _ = timeout(lull_left.unwrap_or(POLL).min(POLL), pending_changes.changed()).await;
+        };
+        let time_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
+        MergeCommand { parent: self.log.history().head(), pending_changes, time_s, nonce: random_number() }
+    }
+
+    /// One try at the merge and at both phases of the commit.
+    async fn commit(self: &Arc<Self>, order: &MergeCommand) -> Result<(), Failure> {
+        if self.log.history().head() != order.parent {
+            // An earlier try, or an earlier coordinator, got further than it knew.
+            return Ok(());
+        }
+        self.parts.term.write(&[(ORDER_KEY, Some(&encode(order)))]).await?;
+        let own = self.poll_all(&Request::Merge { order: order.clone(), round: random_number() }).await?;
+        let commitments = assemble(&own).ok_or_else(|| {
+            Failure::Unavailable("two holders of a share have merged different things".into())
+        })?;
+        let request = Request::Sign { order: order.clone(), commitments: commitments.clone() };
+        let [first, second] = self.peers();
+        let signatures = try_join(self.ask(first, &request), self.ask(second, &request));
+        let (snapshot, signatures) = try_join(self.vouch_for(order, commitments), signatures).await?;
+        Ok(self.log.complete(snapshot, signatures.into()).await?)
+    }
+
+    /// A party that has lost a batch's shares, or the catalog that says it was checked, will never merge
+    /// it. Sends such pending changes back to be checked again, and says whether there were any.
+    async fn readmit_forgotten(self: &Arc<Self>, order: &MergeCommand) -> bool {
+        let request = Request::NotPassed(order.pending_changes.clone());
+        let replies = join_all((0..PARTIES).map(|party| self.ask::<Vec<Digest>>(party, &request))).await;
+        let forgotten: Vec<Digest> = replies.into_iter().flatten().flatten().collect();
+        for pending in &forgotten {
+            tracing::warn!(%pending, "a party has forgotten a wish, so it is checked again");
+            self.intake.advance(pending, |it| matches!(it, Stage::Admitted(_)), Stage::Passed);
+        }
+        !forgotten.is_empty()
+    }
+
+    /// Whether some party has lost its new timeline before the signing, so that only a new merge will do.
+    async fn is_draft_lost(self: &Arc<Self>, order: &MergeCommand) -> bool {
+        let request = Request::HasLost(order.clone());
+        let replies = join_all((0..PARTIES).map(|party| self.ask::<bool>(party, &request))).await;
+        let loser = replies.iter().position(|reply| *reply == Ok(true));
+        loser.inspect(|party| tracing::warn!(party, "a new timeline is lost, and is made again")).is_some()
+    }
+
+    async fn give_up(self: &Arc<Self>, order: MergeCommand, failure: Failure) {
+        tracing::error!(%failure, "gave up a merge");
+        count(&EVENTS.merges, "given_up");
+        // Whatever a party said, the batches are not at fault.
+        let failure = match failure {
+            Failure::Refused(why) => Failure::Unavailable(why),
+            other => other,
+        };
+        order.pending_changes.iter().for_each(|pending| self.intake.fail(pending, failure.clone()));
+        self.call_off(order).await;
+    }
+
+    async fn call_off(self: &Arc<Self>, order: MergeCommand) {
+        let request = Request::Abandon(order);
+        join_all((0..PARTIES).map(|party| self.ask::<()>(party, &request))).await;
+        if let Err(error) = self.parts.term.write(&[(ORDER_KEY, None)]).await {
+            tracing::warn!(%error, "cannot forget the merge that was given up");
+        }
+    }
+
+    /// Tries again after a crash or a timeout, and after nothing else. A try counts only once all
+    /// three parties are back, so an outage alone never costs the work done so far.
+    async fn persevere<T, F>(self: &Arc<Self>, what: &str, attempt: impl Fn() -> F) -> Result<T, Failure>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
+        for tries in 1..TRIES {
+            match attempt().await {
+                Err(Failure::Unavailable(why)) => {
+                    tracing::warn!(why, tries, "{what} failed, and is tried again")
+                }
+                ending => return ending,
+            }
+            sleep(POLL / 4 * tries).await;
+            self.catch_up().await;
+        }
+        attempt().await
+    }
+}
+
+/// The pending changes that have passed at all three parties, oldest first.
+fn admitted(pending_changes: &PendingChanges) -> Vec<(Instant, Digest, PendingChange)> {
+    let admitted = pending_changes.waiting.iter().filter_map(|(digest, waiting)| match waiting.stage {
+        Stage::Admitted(since) => Some((since, *digest, waiting.pending.clone())),
+        _ => None,
+    });
+    let mut admitted: Vec<_> = admitted.collect();
+    admitted.sort_by_key(|(since, ..)| *since);
+    admitted
+}
+
+fn is_more_to_come(pending_changes: &PendingChanges) -> bool {
+    let under_way = pending_changes
+        .waiting
+        .values()
+        .filter(|it| !matches!(it.stage, Stage::Admitted(_) | Stage::Failed(_)));
+    under_way
+        .map(|it| &it.touched)
+        .chain(pending_changes.announced.values())
+        .any(|heard| heard.elapsed() < SILENCE)
+}
+
+/// All the commitments, if the two holders of each share agree.
+pub(crate) fn assemble(own: &[OwnCommitments; PARTIES]) -> Option<AllCommitments> {
+    let side = |party: usize, which: usize| -> Vec<Vec<_>> {
+        own[party].iter().map(|chunks| chunks.iter().map(|pair| pair[which]).collect()).collect()
+    };
+    let agree = (0..PARTIES).all(|party| side(party, 1) == side((party + 1) % PARTIES, 0));
+    let timeline = |(ours, theirs): (&Vec<[_; 2]>, &Vec<[_; 2]>)| {
+        ours.iter().zip(theirs).map(|(ours, theirs)| [ours[0], ours[1], theirs[1]]).collect()
+    };
+    agree.then(|| own[0].iter().zip(&own[1]).map(timeline).collect())
+}
+
+fn random_number() -> u64 {
+    u64::from_le_bytes(random_bytes())
+}

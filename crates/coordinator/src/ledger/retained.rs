@@ -1,0 +1,276 @@
+//! Snapshots that researchers have asked to keep, so that a paper's figures can be made again.
+//!
+//! Each party grants or refuses a hold for itself, within its own limits, and writes it in its catalog. A
+//! catalog may be old or empty, so the parties also tell each other what they hold: nothing is deleted that any
+//! of them holds, and a party answers for a snapshot that both others hold. One of those two is honest. A party that
+//! has missed or forgotten a change takes it from the other two, before it answers anybody.
+//!
+//! A withdrawal outranks a hold. A snapshot that has a withdrawn batch is no longer read, and is erased.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use trefoil_node::Retention;
+use trefoil_protocol::retention::Lease;
+use trefoil_store::catalog::Term;
+use trefoil_store::upload::Failure;
+use trefoil_store::{Dataset, StoreError, decode, encode};
+use trefoil_wire::{PARTIES, Party};
+
+use super::{Ledger, Pinned};
+use crate::audit::{DAY_S, now_s};
+
+const KEY: &str = "kept/holds";
+
+/// One party's holds, and how recent they are.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Holdings {
+    leases: Vec<Lease>,
+    /// For each researcher, a number that grows with each of their changes. It outlasts their holds, since only it
+    /// tells a hold that was released from one that was forgotten.
+    stamps: BTreeMap<String, u64>,
+}
+
+impl Holdings {
+    fn stamp(&self, researcher: &str) -> u64 {
+        self.stamps.get(researcher).copied().unwrap_or(0)
+    }
+
+    fn find(&self, like: &Lease) -> Option<&Lease> {
+        self.leases
+            .iter()
+            .find(|lease| (lease.snapshot, &lease.researcher) == (like.snapshot, &like.researcher))
+    }
+
+    /// Drops a researcher's lease on a snapshot. Their `stamp` is the same at all three parties.
+    fn clear(&mut self, researcher: &str, number: u64, stamp: u64) {
+        self.leases.retain(|lease| (lease.snapshot, &*lease.researcher) != (number, researcher));
+        self.stamps.insert(researcher.to_owned(), stamp.max(self.stamp(researcher).saturating_add(1)));
+    }
+
+    /// Where both others have a later change of some researcher's, takes what the two agree on. So neither can add
+    /// or end a hold alone, and a change that has come here first is not taken back.
+    fn follow(&mut self, [one, other]: [&Holdings; 2]) {
+        for researcher in one.stamps.keys() {
+            let stamp = one.stamp(researcher).min(other.stamp(researcher));
+            if stamp <= self.stamp(researcher) {
+                continue;
+            }
+            self.stamps.insert(researcher.clone(), stamp);
+            self.leases.retain(|lease| {
+                lease.researcher != *researcher || one.find(lease).or(other.find(lease)).is_some()
+            });
+            for theirs in other.leases.iter().filter(|lease| lease.researcher == *researcher) {
+                let Some(twin) = one.find(theirs) else { continue };
+                let until_s =
+                    theirs.until_s.min(twin.until_s).max(self.find(theirs).map_or(0, |own| own.until_s));
+                self.leases
+                    .retain(|lease| (lease.snapshot, &lease.researcher) != (theirs.snapshot, researcher));
+                self.leases.push(Lease { until_s, ..theirs.clone() });
+            }
+        }
+    }
+}
+
+pub(super) struct Retained {
+    own: Mutex<Holdings>,
+    /// Held from the reading of `own` to the end of its writing.
+    changing: tokio::sync::Mutex<()>,
+    /// What each of the other parties last said that it holds.
+    elsewhere: Mutex<[Holdings; PARTIES]>,
+}
+
+impl Retained {
+    pub(super) async fn open(term: &Term) -> Result<Self, StoreError> {
+        let own = term.catalog().get(KEY).await?.as_deref().and_then(decode).unwrap_or_default();
+        Ok(Self { own: Mutex::new(own), changing: Default::default(), elsewhere: Mutex::default() })
+    }
+
+    pub(super) fn on_event(&self, peer: Party, holdings: Holdings) {
+        self.elsewhere.lock()[peer] = holdings;
+    }
+}
+
+impl Ledger {
+    /// This party's holds that are in force.
+    pub fn leases(&self) -> Vec<Lease> {
+        self.holdings().leases
+    }
+
+    pub(super) fn holdings(&self) -> Holdings {
+        let (mut own, now) = (self.retained.own.lock().clone(), now_s());
+        let history = self.log.history();
+        own.leases.retain(|lease| lease.until_s > now && history.withdrawn_from(lease.snapshot).is_none());
+        own
+    }
+
+    /// Makes good what this party's catalog has missed or lost, by what the others last said.
+    pub(super) async fn repair_leases(&self) -> Result<(), Failure> {
+        self.change_leases(|own| {
+            let elsewhere = self.retained.elsewhere.lock();
+            own.follow(self.peers().map(|peer| &elsewhere[peer]));
+            Ok(())
+        })
+        .await
+    }
+
+    /// Keeps a snapshot for `days` from now, in place of any hold that the researcher has on it.
+    pub async fn keep(
+        self: &Arc<Self>,
+        researcher: &str,
+        number: u64,
+        days: u32,
+        stamp: u64,
+        limits: &Retention,
+    ) -> Result<(), Failure> {
+        if days > limits.snapshot_days {
+            let most = limits.snapshot_days;
+            return Err(Failure::Refused(format!("a snapshot is kept for at most {most} days at a time")));
+        }
+        // The pin outlasts the write, so there is no moment at which neither protects the snapshot.
+        let _pinned = self.pin_retained(number).await?;
+        let made_s = self.log.history().snapshot(number).map(|snapshot| snapshot.time_s);
+        let made_s = made_s.ok_or_else(|| Failure::Refused("nothing has been uploaded yet".into()))?;
+        let until_s = now_s() + u64::from(days) * DAY_S;
+        self.change_leases(|own| {
+            own.clear(researcher, number, stamp);
+            check_room(&own.leases, researcher, number, limits)?;
+            own.leases.push(Lease { snapshot: number, made_s, researcher: researcher.to_owned(), until_s });
+            Ok(())
+        })
+        .await
+    }
+
+    /// Ends the researcher's lease on a snapshot, if they have one.
+    pub async fn release(&self, researcher: &str, number: u64, stamp: u64) -> Result<(), Failure> {
+        // A new stamp on an old catalog's holds would keep them from being repaired.
+        self.await_caught_up().await?;
+        self.change_leases(|own| {
+            own.clear(researcher, number, stamp);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Pins the snapshot with this number, if it is kept or is the newest.
+    pub async fn pin_retained(self: &Arc<Self>, number: u64) -> Result<Pinned, Failure> {
+        let newest = self.pin_newest().await?;
+        if newest.position.number < number {
+            self.level_with_peers().await?;
+        }
+        let (head, withdrawn) = {
+            let history = self.log.history();
+            (history.head().number, history.withdrawn_from(number).cloned())
+        };
+        let refusal = match withdrawn {
+            Some(batch) => format!("snapshot {number} is erased: it had {batch}, which was withdrawn"),
+            None if number > head => format!("there is no snapshot {number}; the newest is {head}"),
+            None if number >= newest.position.number || self.is_retained(number) => {
+                return self.pin(number).await;
+            }
+            None => format!("snapshot {number} is not kept; `trefoil snapshots list` shows those that are"),
+        };
+        Err(Failure::Refused(refusal))
+    }
+
+    /// The timelines of the snapshots that any party holds. None of them may be deleted.
+    pub(super) fn timelines_held_anywhere(&self) -> Vec<Dataset> {
+        self.timelines_of(self.holders().into_keys())
+    }
+
+    /// The timelines of the snapshots that this party answers for, and so has to keep sound.
+    pub(super) fn retained_timelines(&self) -> Vec<Dataset> {
+        self.timelines_of(
+            self.holders().into_keys().filter(|&number| self.is_retained(number)).collect::<Vec<_>>(),
+        )
+    }
+
+    fn is_retained(&self, number: u64) -> bool {
+        self.holders().get(&number).is_some_and(|holders| holders.contains(&self.party) || holders.len() > 1)
+    }
+
+    fn holders(&self) -> BTreeMap<u64, BTreeSet<Party>> {
+        let mut held = self.retained.elsewhere.lock().clone();
+        held[self.party] = self.holdings();
+        let mut holders = BTreeMap::<_, BTreeSet<_>>::new();
+        for (party, Holdings { leases, .. }) in held.into_iter().enumerate() {
+            leases.iter().for_each(|lease| _ = holders.entry(lease.snapshot).or_default().insert(party));
+        }
+        holders
+    }
+
+    fn timelines_of(&self, numbers: impl IntoIterator<Item = u64>) -> Vec<Dataset> {
+        let history = self.log.history();
+        let whole =
+            |&number: &u64| history.snapshot(number).is_some() && history.withdrawn_from(number).is_none();
+        let snapshots = numbers.into_iter().filter(whole).filter_map(|number| history.snapshot(number));
+        snapshots.flat_map(|snapshot| snapshot.timelines.clone()).collect()
+    }
+
+    async fn change_leases(
+        &self,
+        change: impl FnOnce(&mut Holdings) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        let _turn = self.retained.changing.lock().await;
+        let before = self.holdings();
+        let mut own = before.clone();
+        change(&mut own)?;
+        if own != before {
+            self.parts.term.write(&[(KEY, Some(&encode(&own)))]).await?;
+            *self.retained.own.lock() = own;
+        }
+        Ok(())
+    }
+}
+
+/// Each retained snapshot costs a whole copy of the timelines. A second hold on the same one costs nothing.
+fn check_room(leases: &[Lease], researcher: &str, number: u64, limits: &Retention) -> Result<(), Failure> {
+    let others: BTreeSet<u64> =
+        leases.iter().map(|lease| lease.snapshot).filter(|&it| it != number).collect();
+    let own = leases.iter().filter(|lease| lease.researcher == researcher).count();
+    if own >= limits.snapshots_each {
+        Err(Failure::Refused(format!("you keep {own} snapshots, which is the most; release one first")))
+    } else if others.len() >= limits.snapshots {
+        let why = format!("{} snapshots are kept, which is the most; use one of those", others.len());
+        Err(Failure::Refused(why))
+    } else {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn holdings(stamp: u64, snapshots: &[u64]) -> Holdings {
+        let lease = |&snapshot| Lease { snapshot, made_s: 0, researcher: "ada".into(), until_s: 9 };
+        Holdings { leases: snapshots.iter().map(lease).collect(), stamps: [("ada".into(), stamp)].into() }
+    }
+
+    fn followed(mut own: Holdings, one: Holdings, other: Holdings) -> Holdings {
+        own.follow([&one, &other]);
+        own
+    }
+
+    #[test]
+    fn an_empty_or_old_catalog_takes_what_both_others_have() {
+        for own in [Holdings::default(), holdings(3, &[1, 2])] {
+            assert_eq!(followed(own, holdings(5, &[2, 4]), holdings(5, &[2, 4])), holdings(5, &[2, 4]));
+        }
+    }
+
+    #[test]
+    fn a_change_that_comes_here_first_stands_as_do_holds_that_both_others_have_lost() {
+        assert_eq!(followed(holdings(6, &[]), holdings(5, &[2]), holdings(5, &[2])), holdings(6, &[]));
+        assert_eq!(followed(holdings(6, &[2]), Holdings::default(), holdings(5, &[])), holdings(6, &[2]));
+    }
+
+    #[test]
+    fn one_party_can_neither_add_nor_end_a_hold() {
+        let lie = || holdings(u64::MAX, &[7]);
+        assert_eq!(followed(holdings(3, &[2]), lie(), holdings(5, &[2])), holdings(5, &[2]));
+        assert_eq!(followed(holdings(3, &[2]), holdings(5, &[2]), lie()), holdings(5, &[2]));
+    }
+}

@@ -1,0 +1,159 @@
+//! Three real parties in one process, and a judge who may look into all their disks.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+
+use tempfile::TempDir;
+use trefoil_bits::Plane;
+use trefoil_client::upload::{Acknowledgment, Failure, Workspace, upload};
+use trefoil_node::Config;
+use trefoil_node::dev::DevNetwork;
+use trefoil_schema::Schema;
+use trefoil_store::{Dataset, Entry, Folder, Shares, Snapshot, catalog, decode};
+use trefoil_wire::{Network, PARTIES, Party, Policy, Profile, Role};
+
+use crate::testing::{Node, eventually};
+
+pub const HOSPITALS: u32 = 4;
+pub const SCHEMA: &str = "
+    CREATE TABLE visits (person INT NOT NULL CHECK (person BETWEEN 0 AND 1000), hospital_id INT NOT NULL);
+    CREATE INDEX ON visits (person);
+    CREATE TABLE notes (note INT NOT NULL CHECK (note BETWEEN 0 AND 1000));";
+
+pub struct Cluster {
+    nodes: parking_lot::Mutex<BTreeMap<(Party, &'static str), Node>>,
+    pub keys: DevNetwork,
+    /// The network as the nodes are told it.
+    pub network: Network,
+    pub schema: Schema,
+    pub hospitals: BTreeMap<u32, Profile>,
+    folder: TempDir,
+}
+
+impl Cluster {
+    pub fn start() -> Self {
+        let cluster = Self::stopped(SCHEMA, Policy::Open);
+        (0..PARTIES).for_each(|party| cluster.start_party(party));
+        cluster
+    }
+
+    pub fn stopped(ddl: &str, policy: Policy) -> Self {
+        let keys = DevNetwork::generate(ddl.into(), HOSPITALS, policy, 2).unwrap();
+        let hospitals = (1..=HOSPITALS).map(|k| (k, keys.profile(Role::Hospital(k)).unwrap())).collect();
+        let (schema, folder) = (Schema::parse(ddl, HOSPITALS).unwrap(), TempDir::new().unwrap());
+        Self { nodes: Default::default(), network: keys.network.clone(), keys, schema, hospitals, folder }
+    }
+
+    pub fn start_party(&self, party: Party) {
+        self.start_node(party, "coordinator");
+        self.start_node(party, "worker");
+    }
+
+    pub fn start_node(&self, party: Party, role: &'static str) {
+        let config = match role {
+            "worker" => self.keys.worker(party, 2, 256, &self.path(party, "")),
+            _ => self.keys.coordinator(party, usize::from(role == "standby"), &self.path(party, "")),
+        };
+        let config = Config { network: self.network.clone(), ..config.unwrap() };
+        self.nodes.lock().insert((party, role), Node::start(config));
+    }
+
+    pub fn kill_node(&self, party: Party, role: &'static str) {
+        self.nodes.lock().remove(&(party, role));
+    }
+
+    pub fn kill_party(&self, party: Party) {
+        self.nodes.lock().retain(|&(owner, _), _| owner != party);
+    }
+
+    pub fn path(&self, party: Party, inside: &str) -> PathBuf {
+        self.folder.path().join(format!("party-{party}")).join(inside)
+    }
+
+    /// The hospitals'.
+    pub fn work_folder(&self) -> PathBuf {
+        self.folder.path().join("work")
+    }
+
+    pub fn shares(&self, party: Party) -> Shares {
+        Shares::open(self.path(party, "store").to_str().unwrap()).unwrap()
+    }
+
+    /// Uploads a visit and a note for each of `people`.
+    pub async fn upload(&self, hospital: u32, name: &str, people: &[u64]) -> Result<Acknowledgment, Failure> {
+        self.upload_tables(hospital, name, [people; 2]).await
+    }
+
+    /// Uploads these visits and these notes.
+    pub async fn upload_tables(
+        &self,
+        hospital: u32,
+        name: &str,
+        [visits, notes]: [&[u64]; 2],
+    ) -> Result<Acknowledgment, Failure> {
+        let folder = TempDir::new().unwrap();
+        let file = |table: &str, header: &str, people: &[u64], suffix: String| {
+            let rows: String = people.iter().map(|person| format!("{person}{suffix}\n")).collect();
+            fs::write(folder.path().join(format!("{table}.csv")), format!("{header}\n{rows}")).unwrap();
+            (table.to_owned(), folder.path().join(format!("{table}.csv")))
+        };
+        let files = [
+            file("visits", "person,hospital_id", visits, format!(",{hospital}")),
+            file("notes", "note", notes, "".into()),
+        ];
+        upload(&self.hospitals[&hospital], name, &files, &Workspace::new(self.work_folder()), drop).await
+    }
+
+    /// The newest snapshot in a party's catalog.
+    pub async fn newest(&self, party: Party) -> Snapshot {
+        self.log(party).await.pop().expect("the log is empty")
+    }
+
+    pub async fn log(&self, party: Party) -> Vec<Snapshot> {
+        let catalog = catalog::open(self.path(party, "catalog").to_str().unwrap()).await.unwrap();
+        let entries = catalog.list("log/").await.unwrap();
+        entries.iter().map(|(_, bytes)| Snapshot::clone(&decode::<Entry>(bytes).unwrap().snapshot)).collect()
+    }
+
+    /// Checks that all three parties have one newest snapshot, hold all of it, and that it has just `people`.
+    pub async fn assert_holds(&self, people: &[u64]) {
+        let snapshot = self.newest(0).await;
+        assert_eq!([&self.newest(1).await, &self.newest(2).await], [&snapshot; 2]);
+        assert_eq!(self.first_column(0, &snapshot.timelines[0]).await, people, "visits are in order");
+        let mut notes = self.first_column(1, &snapshot.timelines[1]).await;
+        notes.sort();
+        assert_eq!(notes, people);
+    }
+
+    /// From the disks, on which both copies of each share must be sound.
+    pub async fn first_column(&self, table: usize, timeline: &Dataset) -> Vec<u64> {
+        let layout = self.schema.table_layout(table);
+        let wanted: Vec<usize> = layout.columns[0].value.clone().chain([layout.tag]).collect();
+        let mut values = Vec::new();
+        for chunk in 0..timeline.chunks.len() {
+            let mut planes = vec![Plane::zeros(timeline.size.rows); wanted.len()];
+            for share in 0..PARTIES {
+                let id = timeline.object(chunk, share);
+                self.shares((share + 2) % PARTIES).get(&id).await.unwrap();
+                let read = self.shares(share).read(&id, &wanted).await.unwrap();
+                planes = planes.iter().zip(&read).map(|(sum, share)| Plane::xor_all(&[sum, share])).collect();
+            }
+            let tag = planes.pop().unwrap();
+            let value =
+                |row| planes.iter().rev().fold(0, |value, plane| 2 * value + u64::from(plane.get(row)));
+            values.extend((0..tag.len()).filter(|&row| tag.get(row)).map(value));
+        }
+        values
+    }
+
+    /// Waits until every party's store has just these folders.
+    pub async fn await_folders(&self, mut expected: Vec<Folder>) {
+        expected.sort();
+        expected.dedup();
+        for party in 0..PARTIES {
+            let folders = async || self.shares(party).folders().await.map(|mut all| (all.sort(), all).1);
+            eventually(async || folders().await.is_ok_and(|folders| folders == expected)).await;
+        }
+    }
+}

@@ -1,0 +1,460 @@
+//! The ledger of three real parties, under honest and cheating callers and failing disks.
+
+pub mod cluster;
+mod results;
+mod upgrade;
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cluster::{Cluster, HOSPITALS};
+use futures::future::try_join_all;
+use trefoil_bits::Plane;
+use trefoil_client::upload::{list_batches, withdraw};
+use trefoil_store::upload::{self, Failure, Part, Reply};
+use trefoil_store::{Batch, BatchName, ChunkSize, Dataset, Digest, Folder, Object, decode, shares_of};
+use trefoil_wire::{Endpoint, PARTIES, Service, rpc};
+
+use super::intake::PendingChange;
+use super::merge::{MergeCommand, OwnCommitments};
+use super::parties::Request;
+use crate::testing::eventually;
+
+const LONG: Duration = Duration::from_secs(60);
+
+#[tokio::test]
+async fn a_name_is_added_once_and_replaced_timelines_go() {
+    let cluster = Cluster::start();
+    let people: Vec<Vec<u64>> =
+        (1..=HOSPITALS).map(|k| (0..90).map(|i| i * u64::from(k)).collect()).collect();
+    let uploads = (1..).zip(&people).map(|(hospital, people)| cluster.upload(hospital, "first", people));
+    let acknowledged = try_join_all(uploads).await.unwrap();
+    let again = cluster.upload(1, "first", &people[0]).await.unwrap();
+    assert_eq!(again.receipt, acknowledged[0].receipt);
+    assert!(matches!(cluster.upload(1, "first", &[5]).await, Err(Failure::Refused(_))));
+    cluster.upload(1, "empty", &[]).await.unwrap();
+    cluster.upload(1, "second", &[1000]).await.unwrap();
+
+    let mut all = [people.concat(), vec![1000]].concat();
+    all.sort();
+    cluster.assert_holds(&all).await;
+    let listed = list_batches(&cluster.hospitals[&1]).await.unwrap();
+    assert!(listed.iter().map(|batch| &batch.receipt.name.name).eq(["first", "empty", "second"]));
+    for party in 0..PARTIES {
+        eventually(async || fs::read_dir(cluster.path(party, "store/timelines")).unwrap().count() == 1).await;
+    }
+}
+
+#[tokio::test]
+async fn a_withdrawn_batch_is_gone_from_the_snapshot_and_the_disks() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "kept", &[1, 3]).await.unwrap();
+    let kept = cluster.newest(0).await.change.added[0].folder();
+    cluster.upload(2, "taken", &[2, 4]).await.unwrap();
+    assert!(matches!(withdraw(&cluster.hospitals[&1], "taken").await, Err(Failure::Refused(_))));
+    for _ in 0..2 {
+        withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+    }
+    cluster.assert_holds(&[1, 3]).await;
+    cluster.await_folders(vec![kept, cluster.newest(0).await.timelines[0].folder]).await;
+    assert!(matches!(cluster.upload(2, "taken", &[2, 4]).await, Err(Failure::Refused(_))));
+
+    withdraw(&cluster.hospitals[&1], "kept").await.unwrap();
+    cluster.await_folders(Vec::new()).await;
+    cluster.upload(1, "anew", &[7]).await.unwrap();
+    cluster.assert_holds(&[7]).await;
+}
+
+#[tokio::test]
+async fn an_interrupted_upload_goes_on_with_the_shares_that_were_sent() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let before = cluster.shares(0).folders().await.unwrap();
+    let begun =
+        async || cluster.shares(0).folders().await.unwrap().into_iter().find(|it| !before.contains(it));
+    cluster.kill_party(2);
+    tokio::select! {
+        ended = cluster.upload(2, "second", &[2]) => panic!("{ended:?}"),
+        () = eventually(async || begun().await.is_some()) => {}
+    }
+    let begun = begun().await;
+    cluster.start_party(2);
+    cluster.upload(2, "second", &[2]).await.unwrap();
+    assert_eq!(Some(cluster.newest(0).await.change.added[0].folder()), begun);
+    cluster.assert_holds(&[1, 2]).await;
+    assert_eq!(fs::read_dir(cluster.work_folder()).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn a_late_reader_of_a_replaced_timeline_raises_no_alarm() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let old = cluster.newest(0).await;
+    cluster.upload(1, "second", &[2]).await.unwrap();
+    let new = cluster.newest(0).await;
+    let batches = [&old, &new].map(|snapshot| snapshot.change.added[0].folder());
+    cluster.await_folders([&batches[..], &[new.timelines[0].folder]].concat()).await;
+
+    let worker = cluster.keys.worker(0, 1, 64, &cluster.path(0, "")).unwrap();
+    let endpoint = Endpoint::node(&worker.network, &worker.credential, worker.shaping).unwrap();
+    let repairer = rpc::Client::<_, Result<(), Failure>>::coordinator(&endpoint, 0, Service::Repair);
+    let answer = repairer.call(&old.timelines[0].object(0, 0), LONG).await.unwrap();
+    assert!(matches!(answer, Err(Failure::Unavailable(why)) if why.contains("has been replaced")));
+}
+
+#[tokio::test]
+async fn a_cheating_hospital_is_refused_alone() {
+    let cluster = Cluster::start();
+    let (as_itself, as_another, honest) = tokio::join!(
+        send_ones(&cluster, 1, 1, 0),
+        send_ones(&cluster, 1, 2, 0),
+        cluster.upload(2, "x", &[9])
+    );
+    assert!(matches!(as_itself, Failure::Refused(why) if why.contains("breaks the schema's rules")));
+    assert!(matches!(as_another, Failure::Refused(why) if why.contains("only as itself")));
+    honest.unwrap();
+    cluster.assert_holds(&[9]).await;
+    let snapshot = cluster.newest(0).await;
+    cluster.await_folders(vec![snapshot.change.added[0].folder(), snapshot.timelines[0].folder]).await;
+}
+
+/// Uploads well-formed shares of a batch in which every bit is set, and returns how that ends.
+pub async fn send_ones(cluster: &Cluster, sender: u32, hospital: u32, name: u64) -> Failure {
+    let (name, nonce) = (BatchName { hospital, name: name.to_string() }, Digest::default());
+    let sizes = trefoil_ingest::batch_sizes(&cluster.schema, &[16, 16]).unwrap();
+    let (mut objects, mut datasets) = (Vec::new(), Vec::new());
+    for (table_group, extent) in cluster.schema.table_groups.iter().zip(&sizes.table_groups) {
+        let size = ChunkSize { planes: table_group.layout.batch_planes, rows: extent.len };
+        let ones = vec![Plane::filled(size.rows, true); size.planes];
+        let shares = [0, 1, 2].map(|salt| Object::from_planes(&[salt; 32], &ones));
+        let chunks = vec![shares.each_ref().map(Object::commitment)];
+        datasets.push(Dataset { folder: name.folder(&nonce), size, chunks });
+        objects.extend(shares);
+    }
+    let submit = upload::Request::Submit(Batch {
+        name,
+        content: nonce,
+        nonce,
+        table_rows: sizes.table_rows,
+        datasets,
+    });
+    let endpoint = Endpoint::client(&cluster.hospitals[&sender]).unwrap();
+    let converse = async |party| -> Result<(), Failure> {
+        let client =
+            rpc::Client::<_, Result<Reply, Failure>>::coordinator(&endpoint, party, Service::Storage);
+        loop {
+            let Ok(reply) = client.call(&submit, LONG).await else { continue };
+            let Reply::Missing(missing) = reply? else { continue };
+            for object in missing {
+                let found = objects.iter().find(|it| it.commitment() == object.commitment);
+                let bytes = found.map(|it| it.bytes().clone()).unwrap_or_default();
+                client
+                    .call(&upload::Request::Put(Part { object, offset: 0, bytes, last: true }), LONG)
+                    .await??;
+            }
+        }
+    };
+    try_join_all((0..PARTIES).map(converse)).await.unwrap_err()
+}
+
+#[tokio::test]
+async fn no_party_is_lent_the_third_share() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let snapshot = cluster.newest(0).await;
+    for (asker, holder) in (0..PARTIES).flat_map(|asker| [1, 2].map(|step| (asker, (asker + step) % PARTIES)))
+    {
+        let client = posing_as(&cluster, asker, holder);
+        for dataset in snapshot.timelines.iter().chain(&snapshot.change.added[0].datasets) {
+            for (share, object) in dataset.objects_of_party(holder) {
+                let reply = client.call(&Request::Fetch { object, offset: 0 }, LONG).await.unwrap();
+                let lent = reply.ok().and_then(|bytes| decode::<Option<Bytes>>(&bytes).unwrap());
+                assert_eq!(lent.is_some(), shares_of(asker).contains(&share));
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_cheating_proposer_gets_no_merge_and_no_signature() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let snapshot = cluster.newest(0).await;
+    let batch = snapshot.change.added[0].clone();
+    let renamed = Batch { name: BatchName { hospital: 1, name: "copy".into() }, ..batch.clone() };
+    // No hospital has asked for any of these: a withdrawal, the same batch again, or a copy of it.
+    for pending in [
+        PendingChange::Withdraw(batch.name.clone()),
+        PendingChange::Add(batch.into()),
+        PendingChange::Add(renamed.into()),
+    ] {
+        for (parent, follower) in [snapshot.position(), snapshot.parent].into_iter().zip([1, 2]) {
+            let order = MergeCommand { parent, pending_changes: vec![pending.digest()], time_s: 0, nonce: 0 };
+            let client = posing_as(&cluster, 0, follower);
+            let merge = Request::Merge { order: order.clone(), round: 0 };
+            while let Ok(reply) = client.call(&merge, LONG).await.unwrap() {
+                assert_eq!(decode::<Option<OwnCommitments>>(&reply), Some(None));
+            }
+            assert!(
+                client.call(&Request::Sign { order, commitments: Vec::new() }, LONG).await.unwrap().is_err()
+            );
+        }
+    }
+    let out_of_turn = posing_as(&cluster, 1, 2).call(&Request::Learn, LONG).await.unwrap();
+    assert!(matches!(out_of_turn, Err(Failure::Refused(_))));
+}
+
+#[tokio::test]
+async fn a_cheating_proposer_cannot_have_signed_shares_deleted() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "kept", &[1]).await.unwrap();
+    let name = cluster.upload(2, "taken", &[2]).await.unwrap().receipt.name;
+    let endpoint = Endpoint::client(&cluster.hospitals[&2]).unwrap();
+    let hospital =
+        |party| rpc::Client::<_, Result<Reply, Failure>>::coordinator(&endpoint, party, Service::Storage);
+    // While an upload is announced, the real proposer waits.
+    let proposer = hospital(0);
+    proposer.call(&upload::Request::Announce, LONG).await.unwrap().unwrap();
+    let announcing = async {
+        while proposer.call(&upload::Request::Announce, LONG).await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let (parent, withdrawal) =
+        (cluster.newest(0).await.position(), upload::Request::Withdraw(name.name.clone()));
+    let order = MergeCommand {
+        parent,
+        pending_changes: vec![PendingChange::Withdraw(name).digest()],
+        time_s: 0,
+        nonce: 0,
+    };
+    let merge = Request::Merge { order: order.clone(), round: 0 };
+    let merged = async |party| {
+        _ = hospital(party).call(&withdrawal, LONG).await.unwrap();
+        let client = posing_as(&cluster, 0, party);
+        loop {
+            if let Some(own) = decode(&client.call(&merge, LONG).await.unwrap().unwrap()).unwrap() {
+                break own;
+            }
+        }
+    };
+    let cheating = async {
+        let own: [OwnCommitments; PARTIES] = tokio::join!(merged(0), merged(1), merged(2)).into();
+        let (follower, signed) = (posing_as(&cluster, 0, 1), cluster.shares(1).folders().await.unwrap());
+        let sign =
+            Request::Sign { order: order.clone(), commitments: super::proposer::assemble(&own).unwrap() };
+        let abandon = Request::Abandon(order.clone());
+        for request in [&sign, &abandon, &merge, &abandon] {
+            follower.call(request, LONG).await.unwrap().unwrap();
+        }
+        let newest = |folders: Vec<Folder>| folders.into_iter().max();
+        assert_eq!(newest(cluster.shares(1).folders().await.unwrap()), newest(signed));
+    };
+    tokio::select! {
+        () = cheating => {}
+        () = announcing => panic!("the proposer is gone"),
+    }
+}
+
+/// A line to `party`'s coordinator, with the credentials of `asker`'s.
+fn posing_as(cluster: &Cluster, asker: usize, party: usize) -> rpc::Client<Request, Result<Bytes, Failure>> {
+    let config = cluster.keys.coordinator(asker, 0, Path::new("")).unwrap();
+    let endpoint = Endpoint::node(&config.network, &config.credential, config.shaping).unwrap();
+    rpc::Client::coordinator(&endpoint, party, Service::Storage)
+}
+
+#[tokio::test]
+async fn a_party_that_has_lost_everything_is_rebuilt() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1, 2]).await.unwrap();
+    for party in 0..PARTIES {
+        cluster.kill_party(party);
+        fs::remove_dir_all(cluster.path(party, "")).unwrap();
+        cluster.start_party(party);
+        cluster.upload(1, "first", &[1, 2]).await.unwrap();
+        cluster.assert_holds(&[1, 2]).await;
+    }
+    cluster.upload(2, "second", &[3]).await.unwrap();
+    withdraw(&cluster.hospitals[&2], "second").await.unwrap();
+    cluster.assert_holds(&[1, 2]).await;
+}
+
+#[tokio::test]
+async fn an_old_catalog_catches_up_and_deletes_nothing() {
+    let cluster = Cluster::start();
+    let mut people = vec![0];
+    cluster.upload(1, "0", &people).await.unwrap();
+    for party in 0..PARTIES {
+        let (catalog, old) = (cluster.path(party, "catalog"), cluster.path(party, "old"));
+        cluster.kill_party(party);
+        fs::create_dir(&old).unwrap();
+        files_under(&catalog)
+            .iter()
+            .for_each(|it| _ = fs::copy(it, old.join(it.file_name().unwrap())).unwrap());
+        for goes_back in [true, false] {
+            cluster.start_party(party);
+            let person = people.len() as u64;
+            cluster.upload(1, &person.to_string(), &[person]).await.unwrap();
+            people.push(person);
+            if goes_back {
+                cluster.kill_party(party);
+                fs::remove_dir_all(&catalog).and_then(|()| fs::rename(&old, &catalog)).unwrap();
+            }
+        }
+        cluster.assert_holds(&people).await;
+    }
+}
+
+#[tokio::test]
+async fn damage_is_repaired_when_read_and_the_rest_by_the_scrub() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1, 2]).await.unwrap();
+    let raw = cluster.newest(0).await.change.added[0].clone();
+    cluster.kill_party(1);
+    for file in files_under(&cluster.path(1, "store")) {
+        fs::write(&file, fs::read(&file).unwrap().iter().map(|byte| byte ^ 0x10).collect::<Vec<_>>())
+            .unwrap();
+    }
+    cluster.start_party(1);
+    cluster.upload(1, "second", &[3]).await.unwrap();
+    cluster.assert_holds(&[1, 2, 3]).await;
+    for (_, id) in raw.datasets.iter().flat_map(|dataset| dataset.objects_of_party(1)) {
+        eventually(async || cluster.shares(1).get(&id).await.is_ok()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_raw_batch_that_vanishes_from_a_running_party_is_fetched_again() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let raw = cluster.newest(0).await.change.added[0].clone();
+    fs::remove_dir_all(cluster.path(1, "store/uploads")).unwrap();
+    cluster.upload(2, "second", &[2]).await.unwrap();
+    for (_, id) in raw.datasets.iter().flat_map(|dataset| dataset.objects_of_party(1)) {
+        eventually(async || cluster.shares(1).get(&id).await.is_ok()).await;
+    }
+}
+
+#[tokio::test]
+async fn an_upload_outlives_a_catalog_that_is_lost_during_its_merge() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let catalog = trefoil_store::catalog::open(cluster.path(0, "catalog").to_str().unwrap()).await.unwrap();
+    let order = async || catalog.get("merge/order").await.unwrap();
+    let earlier = order().await;
+    let lose_catalog = async {
+        eventually(async || order().await != earlier).await;
+        cluster.kill_party(1);
+        fs::remove_dir_all(cluster.path(1, "catalog")).unwrap();
+        cluster.start_party(1);
+    };
+    tokio::join!(cluster.upload(2, "second", &[2]), lose_catalog).0.unwrap();
+    cluster.assert_holds(&[1, 2]).await;
+}
+
+#[tokio::test]
+async fn a_new_batch_that_two_parties_lose_is_sent_again() {
+    let cluster = Cluster::start();
+    let catalog = trefoil_store::catalog::open(cluster.path(0, "catalog").to_str().unwrap()).await.unwrap();
+    let lose_stores = async {
+        eventually(async || catalog.get("merge/order").await.unwrap().is_some()).await;
+        (0..PARTIES).for_each(|party| cluster.kill_party(party));
+        // On a fast machine the merge may have been committed, and then there is nothing to test.
+        if catalog.list("log/").await.unwrap().is_empty() {
+            [1, 2].into_iter().for_each(|party| fs::remove_dir_all(cluster.path(party, "store")).unwrap());
+        }
+        (0..PARTIES).for_each(|party| cluster.start_party(party));
+    };
+    tokio::join!(cluster.upload(1, "first", &[1]), lose_stores).0.unwrap();
+    cluster.assert_holds(&[1]).await;
+}
+
+#[tokio::test]
+async fn a_new_timeline_that_is_lost_before_it_is_signed_is_merged_again() {
+    let (cluster, mut people) = (Cluster::start(), Vec::new());
+    for party in [0, 1] {
+        // A loss that comes after the signing is repaired from the other holder, and then the test tries again.
+        loop {
+            people.push(people.len() as u64);
+            let (name, person) = (people.len().to_string(), &people[people.len() - 1..]);
+            let (uploaded, lost) = tokio::join!(
+                cluster.upload(1, &name, person),
+                lose_timeline_object(&cluster, party, people.len() as u64)
+            );
+            uploaded.unwrap();
+            if cluster.newest(0).await.timelines[0].folder != lost {
+                break;
+            }
+            assert!(people.len() < 20, "no merge was made again");
+        }
+    }
+    eventually(async || cluster.newest(2).await == cluster.newest(0).await).await;
+    cluster.assert_holds(&people).await;
+}
+
+/// Deletes the first object that `party` stores for the snapshot with this number, and says in which folder.
+async fn lose_timeline_object(cluster: &Cluster, party: usize, number: u64) -> Folder {
+    let (shares, lost) = (cluster.shares(party), std::sync::OnceLock::new());
+    let is_new =
+        |folder: &Folder| matches!(folder, Folder::Timelines { snapshot, .. } if *snapshot == number);
+    let lose = async || {
+        let folder = shares.folders().await.ok()?.into_iter().find(is_new)?;
+        let object = shares.list(folder).await.ok()?.pop_first()?;
+        fs::remove_file(cluster.path(party, &format!("store/{folder}/{object}"))).ok()?;
+        lost.set(folder).ok()
+    };
+    eventually(async || lose().await.is_some()).await;
+    lost.into_inner().unwrap()
+}
+
+#[tokio::test]
+async fn a_store_that_takes_no_upload_harms_nothing() {
+    refuses_and_recovers("store/uploads").await;
+}
+
+#[tokio::test]
+#[ignore = "sits through all the tries of a merge, which takes two minutes"]
+async fn a_store_that_takes_no_timeline_harms_nothing() {
+    refuses_and_recovers("store/timelines").await;
+}
+
+async fn refuses_and_recovers(blocked: &str) {
+    let cluster = Cluster::start();
+    fs::create_dir_all(cluster.path(2, "store")).unwrap();
+    fs::write(cluster.path(2, blocked), "a file where a folder has to go").unwrap();
+    assert!(matches!(cluster.upload(1, "first", &[1]).await, Err(Failure::Unavailable(_))));
+    fs::remove_file(cluster.path(2, blocked)).unwrap();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    cluster.assert_holds(&[1]).await;
+}
+
+#[tokio::test]
+async fn a_standby_carries_on_the_merge_that_was_under_way() {
+    for party in 0..PARTIES {
+        let cluster = Cluster::start();
+        cluster.upload(1, "first", &[1]).await.unwrap();
+        cluster.start_node(party, "standby");
+        let catalog =
+            trefoil_store::catalog::open(cluster.path(0, "catalog").to_str().unwrap()).await.unwrap();
+        let order = async || catalog.get("merge/order").await.unwrap();
+        let earlier = order().await;
+        let fail_over = async {
+            eventually(async || order().await != earlier).await;
+            cluster.kill_node(party, "coordinator");
+            order().await
+        };
+        let (uploaded, interrupted) = tokio::join!(cluster.upload(2, "second", &[2]), fail_over);
+        uploaded.unwrap();
+        assert_eq!(order().await, interrupted);
+        cluster.assert_holds(&[1, 2]).await;
+    }
+}
+
+fn files_under(path: &Path) -> Vec<std::path::PathBuf> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flat_map(|entry| files_under(&entry.unwrap().path())).collect(),
+        Err(_) => vec![path.to_owned()],
+    }
+}

@@ -1,0 +1,72 @@
+//! Real queries: a party alters its shares of the result on their way to the client, or the client never hangs up.
+
+use tokio::net::TcpListener;
+use trefoil_client::query::{QueryError, run};
+use trefoil_protocol::job::{Delivery, Packed};
+use trefoil_protocol::query::{Ask, Reading, Reply, Request};
+use trefoil_wire::{Channel, Party, Profile, Role};
+
+use super::*;
+
+/// A profile that reaches `party` through a front with that party's own certificate. The front flips a bit of
+/// the share on `side`, if there is one.
+async fn through_front(cluster: &Cluster, party: Party, side: Option<usize>) -> Profile {
+    let mut profile = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+    let config = cluster.keys.coordinator(party, 0, &cluster.path(party, "")).unwrap();
+    let front = Endpoint::node(&config.network, &config.credential, config.shaping).unwrap();
+    let (back, listener) =
+        (Endpoint::client(&profile).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    profile.network.parties[party].coordinators = vec![listener.local_addr().unwrap().to_string()];
+    let relay = move |service, mut client: Channel| {
+        let back = back.clone();
+        async move {
+            let mut real = back.connect_coordinator(party, service).await.unwrap();
+            real.sender.post(&client.receiver.recv::<Ask>().await.unwrap());
+            while let Ok(mut reply) = real.receiver.recv::<Reply>().await {
+                if let (Reply::Shares(outcome), Some(side)) = (&mut reply, side) {
+                    flip(&mut outcome.groups[0][0], side);
+                }
+                client.sender.post(&reply);
+            }
+        }
+    };
+    tokio::spawn(async move { front.listen(listener, relay).await });
+    profile
+}
+
+fn flip(delivery: &mut Delivery, side: usize) {
+    let Delivery::Shares(shares) = delivery else { panic!("a result is not stored") };
+    let mut planes = shares[side].planes().unwrap();
+    planes[1] = !&planes[1];
+    shares[side] = Packed::new(&planes);
+}
+
+#[tokio::test]
+async fn no_party_can_alter_its_shares_of_a_result() {
+    let (cluster, sql) = (Cluster::start(), "SELECT COUNT(*) FROM visits WHERE person > 1");
+    cluster.upload(1, "first", &[1, 2, 3]).await.unwrap();
+    let answer = run(&through_front(&cluster, 0, None).await, sql, None, drop).await.unwrap();
+    assert_eq!(answer.rows.rows, [[trefoil_schema::Datum::Integer(2)]]);
+    for (party, side) in (0..PARTIES).flat_map(|party| [(party, 0), (party, 1)]) {
+        let error = run(&through_front(&cluster, party, Some(side)).await, sql, None, drop).await.err();
+        assert!(matches!(error, Some(QueryError::Failed(Failure::Tampered(_)))), "party {party}: {error:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_researcher_who_stays_connected_keeps_no_withdrawn_batch_alive() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "taken", &[1, 2, 3]).await.unwrap();
+    let profile = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+    let (endpoint, sql) = (Endpoint::client(&profile).unwrap(), "SELECT COUNT(*) FROM visits".into());
+    let request = Request { nonce: Digest::default(), sql, reading: Reading::Newest { at_least: 0 } };
+    let ask = async |party| {
+        let mut channel = endpoint.connect_coordinator(party, Service::Query).await.unwrap();
+        channel.sender.post(&Ask::Submit(request.clone(), request.sign(&profile.key)));
+        while !matches!(channel.receiver.recv().await.unwrap(), Reply::Shares(_)) {}
+        channel
+    };
+    let _connected = tokio::join!(ask(0), ask(1), ask(2));
+    withdraw(&cluster.hospitals[&1], "taken").await.unwrap();
+    cluster.await_folders(Vec::new()).await;
+}

@@ -1,0 +1,43 @@
+//! From a query's text to this party's own plan for it.
+
+use tokio::sync::oneshot;
+use trefoil_plan::{Query as Plan, ResultLayout};
+use trefoil_protocol::job::{Class, JobSpec, Sink};
+use trefoil_protocol::planning::{STACK_BYTES, plan};
+use trefoil_protocol::query::Refusal;
+use trefoil_store::Digest;
+use trefoil_store::upload::Failure;
+
+use super::{Queries, Query};
+use crate::jobs::Prepared;
+use crate::ledger::Pinned;
+
+impl Queries {
+    /// Compiles on a thread of its own, where a panic harms no other query.
+    pub(super) async fn compile(
+        &self,
+        query: &Query,
+        snapshot: &Pinned,
+    ) -> Result<(Prepared, ResultLayout), Refusal> {
+        let turn = self.compilers.take(&query.researcher).await;
+        let (schema, policy, sql) = (self.schema.clone(), self.policy, query.request.sql.clone());
+        let (sizes, datasets) = (snapshot.sizes.clone(), snapshot.timelines.clone());
+        let label = Digest::of("trefoil query on a snapshot", &(query.label, snapshot.position));
+        let account = Digest::of("trefoil query's tries", &(&query.researcher, query.request.series()));
+        let class = Class::Query(query.researcher.clone());
+        let compile = move || {
+            let _turn = turn;
+            let Plan { graph, result: layout, .. } = plan(&schema, &sizes, &sql, policy)?;
+            Ok((
+                Prepared::new(JobSpec { label, account, graph, datasets, sink: Sink::Return, class }),
+                layout,
+            ))
+        };
+
+        let (done, compiled) = oneshot::channel();
+        let thread = std::thread::Builder::new().name("compile".into()).stack_size(STACK_BYTES);
+        thread.spawn(|| _ = done.send(compile())).map_err(|error| Failure::Unavailable(error.to_string()))?;
+        let bug = "the planner failed on this query; please report it, and try another spelling";
+        compiled.await.map_err(|_| Failure::Refused(bug.into()))?
+    }
+}

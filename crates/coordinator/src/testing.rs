@@ -1,0 +1,46 @@
+//! What the tests of whole nodes share.
+
+use std::time::Duration;
+
+use tokio::runtime::Runtime;
+use trefoil_node::{Config, Duty, Monitor};
+
+/// A node on a runtime of its own, so that dropping it stops all its tasks at once, like a crash.
+pub struct Node(Option<Runtime>);
+
+impl Node {
+    pub fn start(config: Config) -> Self {
+        // Otherwise a node that cannot start shows only as a refused connection.
+        Self::running(async move {
+            let monitor = Monitor::new(&config);
+            let ended = match &config.duty {
+                Duty::Coordinator(own) => crate::run(&config, own, &monitor).await,
+                Duty::Worker(own) => trefoil_worker::run(&config, own, &monitor).await,
+            };
+            ended.inspect_err(|error| eprintln!("a node stopped: {error}"))
+        })
+    }
+
+    pub fn running(node: impl Future<Output: Send> + Send + 'static) -> Self {
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        runtime.spawn(node);
+        Self(Some(runtime))
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        let runtime = self.0.take();
+        std::thread::spawn(move || drop(runtime)).join().unwrap();
+    }
+}
+
+pub async fn eventually(condition: impl AsyncFn() -> bool) {
+    let waiting = async {
+        while !condition().await {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), waiting).await.expect("it never came about");
+}

@@ -1,0 +1,127 @@
+//! What the relays saw during one upload or query, without what is random or depends on timing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde_json::Value;
+use trefoil_protocol::job::JobId;
+use trefoil_protocol::schedule::AttemptName;
+use trefoil_wire::Party;
+
+use crate::tests::message::Message;
+
+/// How many of these are sent, and when, depends on timing: heartbeats, polls, news of attempts, and passing errors.
+const UNTIMED: [&str; 15] = [
+    "report",
+    "order: Heartbeat",
+    "order: Favour",
+    "order: Drop",
+    "order: Finish",
+    "request: Log",
+    "reply: Log",
+    "request: Learn",
+    "reply: Learn",
+    "from hospital: Announce",
+    "to hospital: Noted",
+    "to hospital: Err",
+    "from researcher: Leave",
+    "to researcher: Progress",
+    "to researcher: Refused",
+];
+/// Fields that are drawn at random, or are read from a clock, or count what timing has caused.
+const UNTIMED_FIELDS: [&str; 8] =
+    ["serial", "nonce", "round", "run", "socket", "time_s", "rounds", "bytes_wasted"];
+
+/// Sender, receiver, lane, and how many came before it there.
+type Slot = (Party, Party, u8, u32);
+type Lengths = BTreeMap<Slot, usize>;
+
+#[derive(Default)]
+pub struct Recorder {
+    /// In the order in which they began.
+    jobs: Vec<JobId>,
+    attempts: BTreeMap<(usize, AttemptName), Lengths>,
+    control: BTreeSet<String>,
+}
+
+#[derive(Default)]
+pub struct Transcript {
+    /// For each job and task, the length of the message in each place of each link.
+    tasks: BTreeMap<(usize, usize), Lengths>,
+    /// The different control messages on each link.
+    control: BTreeSet<String>,
+    pub messages: usize,
+    /// Attempts that sent only a part of their task's messages.
+    pub broken: usize,
+}
+
+impl Recorder {
+    pub fn record(&mut self, message: &Message) {
+        let (from, to) = (&message.path.from, &message.path.to);
+        if let (Some(attempt), true) = (&message.attempt, message.is_internal()) {
+            self.jobs.extend(Some(attempt.job).filter(|job| !self.jobs.contains(job)));
+        } else if let (Some(attempt), Some((_, lane, number))) = (&message.attempt, message.frame.place()) {
+            // A message of an earlier step's lost attempt may still be on its way.
+            let Some(job) = self.jobs.iter().position(|job| *job == attempt.job) else { return };
+            let lengths = self.attempts.entry((job, attempt.name)).or_default();
+            lengths.insert((from.party, to.party, lane, number), message.payload().len());
+        } else if let Some((table_group, content)) = message.content() {
+            let is_a_wait =
+                table_group == "reply" && content.get("Ok").is_none_or(|reply| *reply == Value::from([0]));
+            if !is_a_wait && !UNTIMED.iter().any(|kind| message.kind.starts_with(kind)) {
+                self.control.insert(format!("{from} to {to}, {}: {}", message.kind, blanked("", content)));
+            }
+        }
+    }
+
+    /// Fails unless each attempt sent its task's messages, or some of them, and nothing else.
+    pub fn finish(self) -> Transcript {
+        let mut transcript = Transcript { control: self.control, ..Transcript::default() };
+        for ((job, name), lengths) in &self.attempts {
+            let task = transcript.tasks.entry((*job, name.task)).or_default();
+            for (slot, length) in lengths {
+                assert_eq!(task.entry(*slot).or_insert(*length), length, "two attempts differ at {slot:?}");
+            }
+            transcript.messages += lengths.len();
+        }
+        let is_whole = |((job, name), lengths): (&(usize, AttemptName), &Lengths)| {
+            transcript.tasks[&(*job, name.task)] == *lengths
+        };
+        transcript.broken = self.attempts.iter().filter(|&attempt| !is_whole(attempt)).count();
+        transcript
+    }
+}
+
+/// Of shares, digests and signatures, only the length is left.
+fn blanked(field: &str, value: Value) -> Value {
+    let is_byte = |item: &Value| item.as_u64().is_some_and(|number| number < 256);
+    let is_digest = |text: &str| text.len() == 64 && text.chars().all(|c| c.is_ascii_hexdigit());
+    match value {
+        _ if UNTIMED_FIELDS.contains(&field) => Value::Null,
+        Value::String(text) if is_digest(&text) => "a digest".into(),
+        Value::Array(items)
+            if (["bytes", "Ok"].contains(&field) || items.len() == 64) && items.iter().all(is_byte) =>
+        {
+            format!("{} bytes", items.len()).into()
+        }
+        Value::Array(items) => items.into_iter().map(|item| blanked("", item)).collect(),
+        Value::Object(fields) => {
+            fields.into_iter().map(|(name, it)| (name.clone(), blanked(&name, it))).collect()
+        }
+        other => other,
+    }
+}
+
+impl Transcript {
+    /// The first thing that one has and the other has not.
+    pub fn difference(&self, other: &Self) -> Option<String> {
+        let gates = |it: &Self| -> BTreeSet<_> {
+            it.tasks
+                .iter()
+                .flat_map(|(&task, lengths)| lengths.iter().map(move |(&slot, &len)| (task, slot, len)))
+                .collect()
+        };
+        let on_mesh =
+            gates(self).symmetric_difference(&gates(other)).next().map(|it| format!("on the mesh: {it:?}"));
+        on_mesh.or_else(|| self.control.symmetric_difference(&other.control).next().cloned())
+    }
+}

@@ -1,0 +1,144 @@
+//! What a job is, and what comes of it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trefoil_bits::Plane;
+use trefoil_gates::Graph;
+use trefoil_store::upload::Failure;
+use trefoil_store::{Commitment, Dataset, Digest, Folder};
+
+use crate::summary::GraphSummary;
+
+/// Names a job by all that it computes. Parties that disagree on anything get different names, and nothing runs.
+pub type JobId = Digest;
+
+/// A job, as each party's coordinator works it out for itself.
+#[derive(Serialize, Deserialize)]
+pub struct JobSpec {
+    /// Covers the request and the snapshot. The same again after a restart, so that the job carries on.
+    pub label: Digest,
+    /// Names what was asked for. Failed tries are counted under it, however often a job is opened for that.
+    pub account: Digest,
+    /// What to compute.
+    pub graph: Graph,
+    /// The stored planes, by the graph's dataset numbers.
+    pub datasets: Vec<Dataset>,
+    /// What to do with the graph's outputs.
+    pub sink: Sink,
+    /// How urgent it is.
+    pub class: Class,
+}
+
+impl JobSpec {
+    pub fn id(&self) -> JobId {
+        Digest::of("trefoil job", &(self.label, self.graph.digest(), &self.datasets, self.sink, &self.class))
+    }
+}
+
+/// A job as its coordinator gives it to the party's workers.
+#[derive(Serialize, Deserialize)]
+pub struct Plan {
+    pub spec: JobSpec,
+    pub summary: Arc<GraphSummary>,
+}
+
+/// What is done with a job's outputs, once all that they depend on is verified.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Sink {
+    /// The party's shares go to its coordinator.
+    Return,
+    /// They are stored durably in this folder.
+    Store(Folder),
+}
+
+/// Who waits for a job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Class {
+    /// A researcher, by name.
+    Query(String),
+    /// A hospital. The job has capacity of its own, and yields the processors to queries.
+    Background,
+}
+
+/// This party's part of one chunk of one group of outputs. Its two shares are in the order of `shares_of`.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Delivery {
+    /// For [`Sink::Return`].
+    Shares([Packed; 2]),
+    /// For [`Sink::Store`].
+    Stored([Commitment; 2]),
+}
+
+/// Planes in a form that can be sent. It may hold a share, and cannot be printed.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Packed {
+    lens: Vec<usize>,
+    bytes: Bytes,
+}
+
+impl Packed {
+    /// Lays `planes` end to end, each from a whole byte.
+    pub fn new<'a>(planes: impl IntoIterator<Item = &'a Plane>) -> Self {
+        let (mut lens, mut bytes) = (Vec::new(), Vec::new());
+        for plane in planes {
+            lens.push(plane.len());
+            bytes.extend_from_slice(plane.as_ref());
+        }
+        Self { lens, bytes: bytes.into() }
+    }
+
+    /// The planes, or `None` if the sender's lengths do not fit its bytes.
+    pub fn planes(&self) -> Option<Vec<Plane>> {
+        let mut rest = &self.bytes[..];
+        let planes = self.lens.iter().map(|&len| Plane::from_bytes(len, rest.split_off(..len.div_ceil(8))?));
+        planes.collect::<Option<_>>().filter(|_| rest.is_empty())
+    }
+}
+
+/// A job's outputs. All that they depend on has been verified by this party.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Outcome {
+    /// For each group of the graph's outputs, for each chunk.
+    pub groups: Vec<Vec<Delivery>>,
+    /// Covers every attempt in the lineage. Two parties' shares belong together only if they agree on it.
+    pub lineage: Digest,
+    /// What this party sent.
+    pub traffic: Traffic,
+}
+
+/// What a job cost one party.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Sent to the other two in the attempts whose output was used, proofs included.
+    pub bytes_sent: u64,
+    /// Sent in the other attempts, as far as their workers lived to tell.
+    pub bytes_wasted: u64,
+    /// Flights between parties on the longest dependent path.
+    pub rounds: u32,
+}
+
+/// Why a job ended without outputs.
+#[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
+pub enum JobError {
+    /// Nothing was lost, and the job may be tried again.
+    #[error("{0}")]
+    Unavailable(String),
+    /// It would be refused again.
+    #[error("{0}")]
+    TooLarge(String),
+    /// A proof failed. The job must not be tried again.
+    #[error("tampering detected: {0}")]
+    Tampered(String),
+}
+
+impl From<JobError> for Failure {
+    fn from(error: JobError) -> Self {
+        match error {
+            JobError::Unavailable(why) => Self::Unavailable(why),
+            JobError::TooLarge(why) => Self::Refused(why),
+            JobError::Tampered(why) => Self::Tampered(why),
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! What a researcher's client and a coordinator say to each other.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use trefoil_operators::ResultLayout;
+use trefoil_store::upload::Failure;
+use trefoil_store::{Digest, Position};
+use trefoil_wire::{PrivateKey, PublicKey, Signature};
+
+use crate::job::{JobId, Outcome};
+
+const SIGNING_CONTEXT: &str = "trefoil query";
+
+/// A query, as it goes to all three parties.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    /// Drawn by the client. Sending the same request again attaches to the query that is running.
+    pub nonce: Digest,
+    /// The text.
+    pub sql: String,
+    /// The snapshot to run it on.
+    pub reading: Reading,
+}
+
+/// Which snapshot a query reads. The researcher signs it, so no party can put an older one in its place.
+///
+/// It is encoded as the one number that a request has always ended in, since audit logs outlast releases.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(from = "u64", into = "u64")]
+pub enum Reading {
+    /// The party's newest.
+    Newest {
+        /// It first catches up to this number, if it is behind.
+        at_least: u64,
+    },
+    /// The one with this number, which must be kept, or be the newest.
+    Retained(u64),
+}
+
+/// Marks a [`Reading::Retained`]. No log is that long.
+const RETAINED: u64 = 1 << 63;
+
+impl From<Reading> for u64 {
+    fn from(reading: Reading) -> u64 {
+        match reading {
+            Reading::Newest { at_least } => at_least.min(RETAINED - 1),
+            Reading::Retained(number) => number.min(RETAINED - 1) | RETAINED,
+        }
+    }
+}
+
+impl From<u64> for Reading {
+    fn from(code: u64) -> Reading {
+        code.checked_sub(RETAINED).map_or(Reading::Newest { at_least: code }, Reading::Retained)
+    }
+}
+
+impl Request {
+    /// The second half of the nonce. A client that has to send its query afresh keeps it, so that all tries count.
+    pub fn series(&self) -> &[u8] {
+        &self.nonce.0[16..]
+    }
+
+    /// The researcher's signature, which a party can show to others.
+    pub fn sign(&self, key: &PrivateKey) -> Signature {
+        key.sign(SIGNING_CONTEXT, &trefoil_store::encode(self))
+    }
+
+    pub fn is_signed(&self, key: &PublicKey, signature: &Signature) -> bool {
+        key.verifies(SIGNING_CONTEXT, &trefoil_store::encode(self), signature)
+    }
+}
+
+/// From the client.
+#[derive(Serialize, Deserialize)]
+pub enum Ask {
+    /// First on each connection.
+    Submit(Request, Signature),
+    /// The client has its answer, or wants none, and will not attach again.
+    Leave,
+}
+
+/// From a coordinator.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Reply {
+    /// Sent ten times a second, as a sign of life too.
+    Progress(Progress),
+    /// The query runs once all three parties have admitted it alike.
+    Admitted(Admission),
+    /// This party's shares of the result. If attempts raced there may be several, of which the client needs the
+    /// one that all three parties have.
+    Shares(Outcome),
+    /// There will be no result.
+    Refused(Refusal),
+}
+
+/// How far a query has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The tasks that are verified.
+    pub done: usize,
+    /// All tasks, or 0 while the query is compiled.
+    pub total: usize,
+}
+
+/// What one party has made of a request.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admission {
+    /// The snapshot that it reads.
+    pub snapshot: Position,
+    /// Covers the researcher, the request, the snapshot and the plan.
+    pub job: JobId,
+    /// How to read the result.
+    pub layout: ResultLayout,
+}
+
+/// Why a party gives no result.
+#[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
+pub enum Refusal {
+    /// The text is wrong, is not supported, or is against the policy.
+    #[error("{message}")]
+    Sql {
+        /// What is wrong.
+        message: String,
+        /// The bytes of the text that are at fault.
+        span: Option<Range<usize>>,
+        /// How to repair it.
+        help: Option<String>,
+    },
+    /// Anything else.
+    #[error(transparent)]
+    Failed(#[from] Failure),
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_store::{decode, encode};
+
+    use super::*;
+
+    #[test]
+    fn requests_in_old_audit_logs_keep_their_bytes() {
+        let old = encode(&(Digest::default(), "SELECT 1", 300u64));
+        let request: Request = decode(&old).unwrap();
+        assert!(matches!(request.reading, Reading::Newest { at_least: 300 }));
+        assert_eq!(encode(&request), old);
+        assert!(matches!(decode(&encode(&Reading::Retained(300))), Some(Reading::Retained(300))));
+    }
+}

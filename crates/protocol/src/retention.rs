@@ -1,0 +1,113 @@
+//! What a researcher can ask a party to keep: snapshots, and the results of detached queries.
+
+use std::fmt;
+use std::str::FromStr;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trefoil_store::upload::Failure;
+
+use crate::query::{Progress, Refusal, Request};
+
+const TICKET_DIGITS: usize = 12;
+
+/// Names a detached query among those of its researcher. It is no secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket(u64);
+
+impl Request {
+    /// The beginning of the nonce.
+    pub fn ticket(&self) -> Ticket {
+        Ticket(self.nonce.0[..TICKET_DIGITS / 2].iter().fold(0, |sum, &byte| sum << 8 | u64::from(byte)))
+    }
+}
+
+impl fmt::Display for Ticket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:0TICKET_DIGITS$x}", self.0)
+    }
+}
+
+impl FromStr for Ticket {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let number = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == TICKET_DIGITS);
+        number.map(Self).ok_or_else(|| format!("a ticket is {TICKET_DIGITS} hexadecimal digits"))
+    }
+}
+
+/// A call on [`trefoil_wire::Service::Keep`]. Each may be repeated. Who asks is known from the certificate.
+#[derive(Serialize, Deserialize)]
+pub enum RetentionRequest {
+    /// Keep this snapshot for so many days from now.
+    Keep {
+        /// Its number.
+        snapshot: u64,
+        /// At most what the party allows.
+        days: u32,
+        /// Greater than that of my earlier changes, so that the parties can tell which of them has missed one.
+        stamp: u64,
+    },
+    /// End my lease on this snapshot.
+    Release {
+        /// Its number.
+        snapshot: u64,
+        /// As above.
+        stamp: u64,
+    },
+    /// Gives every [`crate::retention::Lease`].
+    Leases,
+    /// Run this query on without me.
+    Detach(Ticket),
+    /// Gives each of my [`StoredResult`] queries.
+    StoredResult,
+    /// Gives this one's [`Stage`].
+    Look(Ticket),
+    /// Gives its admission and its outcome.
+    Fetch(Ticket),
+    /// Cancel it, or delete its result.
+    Discard(Ticket),
+}
+
+/// The encoding of what a retention request gives.
+pub type RetentionReply = Result<Bytes, Failure>;
+
+/// A detached query, as one party has it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoredResult {
+    /// Its name.
+    pub ticket: Ticket,
+    /// Its text.
+    pub sql: String,
+    /// When it was detached, in seconds since 1970.
+    pub since_s: u64,
+    /// When it will be deleted.
+    pub until_s: u64,
+    /// How far it is.
+    pub stage: Stage,
+}
+
+/// How far a detached query is at one party.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Stage {
+    /// It runs, or waits its turn.
+    Running(Progress),
+    /// The party's shares are on its disk.
+    Ready,
+    /// There will be no result.
+    Failed(Refusal),
+}
+
+/// One researcher's lease on one snapshot. It is public.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lease {
+    /// The snapshot's number.
+    pub snapshot: u64,
+    /// When the snapshot was made, in seconds since 1970.
+    pub made_s: u64,
+    /// Who asked for it.
+    pub researcher: String,
+    /// When the lease ends, by this party's clock.
+    pub until_s: u64,
+}

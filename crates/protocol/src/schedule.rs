@@ -1,0 +1,118 @@
+//! What the scheduler and the three coordinators say to each other.
+
+use serde::{Deserialize, Serialize};
+use trefoil_wire::{PARTIES, mesh};
+
+use crate::job::JobId;
+use crate::summary::TaskIndex;
+
+/// One run of one worker.
+pub type WorkerId = mesh::Address;
+
+/// The scheduler's name for an attempt. It only routes messages: an attempt's id comes from its three workers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttemptName {
+    pub task: TaskIndex,
+    pub serial: u64,
+}
+
+impl AttemptName {
+    /// What its messages on the mesh go by.
+    pub fn tag(self, job: JobId) -> mesh::Tag {
+        let digest = trefoil_store::Digest::of("trefoil line", &(job, self));
+        *digest.0.first_chunk().expect("a digest is longer than a tag")
+    }
+}
+
+/// An attempt: who runs it, and on which earlier attempts' outputs. Those need not exist yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    pub name: AttemptName,
+    pub workers: [WorkerId; PARTIES],
+    /// One for each task that this one reads from.
+    pub inputs: Vec<AttemptName>,
+    /// Whether the outputs go to the party's store. Otherwise they are only in the worker's memory.
+    pub checkpoint: bool,
+    /// Whether the worker keeps a checkpoint in its memory too, so that the store is read only if the worker is lost.
+    pub cached: bool,
+}
+
+impl Placement {
+    /// Whether the worker holds the outputs until the attempt is dropped.
+    pub fn stays_in_memory(&self) -> bool {
+        self.cached || !self.checkpoint
+    }
+}
+
+/// How far an attempt has come at one party.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Progress {
+    /// It waits for its peers or its inputs.
+    Placed,
+    /// It has its inputs.
+    Running,
+    /// Its gates are done, and later attempts may compute on its outputs.
+    Computed,
+    /// It is verified, and so is every attempt that it depends on.
+    Settled,
+}
+
+/// What a worker offers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Capacity {
+    pub cores: u32,
+    /// For attempts and their outputs.
+    pub memory_bytes: u64,
+}
+
+/// A worker that is connected to its coordinator.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Member {
+    pub id: WorkerId,
+    pub capacity: Capacity,
+    /// It has missed heartbeats, and may yet come back.
+    pub suspected: bool,
+    /// It wants to stop, and gets new attempts only if its party has no other worker.
+    pub draining: bool,
+}
+
+/// A job that a party has compiled, and its attempts that the party has already.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Opened {
+    pub job: JobId,
+    pub attempts: Vec<(Placement, Progress)>,
+}
+
+/// From a coordinator to the scheduler.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Report {
+    /// First on each connection. It replaces all that the scheduler knew of the party.
+    Hello {
+        members: Vec<Member>,
+        jobs: Vec<Opened>,
+    },
+    Heartbeat,
+    Member(Member),
+    Gone(WorkerId),
+    Opened(Opened),
+    Closed(JobId),
+    Progress(JobId, AttemptName, Progress),
+    /// The attempt has broken off, or its outputs are lost.
+    Failed(JobId, AttemptName),
+}
+
+/// From the scheduler to a coordinator, which checks each against its own plan.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SchedulerCommand {
+    /// The jobs that all three parties have opened; or `None` if a party is not connected, or has no worker.
+    Heartbeat {
+        active: Option<Vec<JobId>>,
+    },
+    /// The query whose attempts get the processors first.
+    Favour(Option<JobId>),
+    Place(JobId, Placement),
+    /// Stop the attempt, and free its outputs.
+    Drop(JobId, AttemptName),
+    /// These attempts, one for each final task, are settled at all three parties.
+    Finish(JobId, Vec<AttemptName>),
+}

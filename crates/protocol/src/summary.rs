@@ -1,0 +1,170 @@
+//! A job without its programs: which task reads which, and what each costs.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use trefoil_gates::{Graph, Stage, Task};
+
+use crate::job::Class;
+
+/// A task's place in [`GraphSummary::tasks`], after all the tasks that it reads from.
+pub type TaskIndex = usize;
+
+/// What the scheduler needs to know of a job.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct GraphSummary {
+    pub stages: Vec<StageSummary>,
+    pub tasks: Vec<TaskSummary>,
+    /// The tasks that make the job's outputs, ascending.
+    pub finals: Vec<TaskIndex>,
+    /// Whether those outputs are new timelines, for which uploads wait.
+    pub is_merge: bool,
+}
+
+/// The tasks of one stage, and what each of them costs.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StageSummary {
+    pub tasks: Range<TaskIndex>,
+    pub cost: TaskCost,
+}
+
+/// What one task costs one party.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TaskCost {
+    /// The most memory that it takes while it runs.
+    pub working_bytes: u64,
+    /// The memory that its outputs take afterwards.
+    pub output_bytes: u64,
+    /// Roughly, nanoseconds of a processor.
+    pub work: u64,
+    /// The flights of its gates.
+    pub rounds: u32,
+    /// The flights from its last gate to its last verdict.
+    pub proof_flights: u32,
+}
+
+/// One task's neighbours.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TaskSummary {
+    pub stage: usize,
+    /// The tasks that it reads from, ascending.
+    pub inputs: Vec<TaskIndex>,
+    /// The first task that reads from it, of those that the job's outputs depend on.
+    pub first_reader: Option<TaskIndex>,
+}
+
+impl TaskCost {
+    /// For a thread's stack, and the messages in flight.
+    const FIXED_BYTES: u64 = 1 << 20;
+
+    fn of(stage: &Stage, class: &Class) -> Self {
+        let (program, cost) = (&stage.program, trefoil_mpc::cost(&stage.program));
+        let both_shares = |lens: &[usize]| lens.iter().map(|&len| 2 * len.div_ceil(8) as u64).sum::<u64>();
+        let (input_bytes, output_bytes) =
+            (both_shares(program.input_lens()), both_shares(program.output_lens()));
+        // A query's task runs at its chunk's home, and shares that chunk's planes with the cache or their maker.
+        let copied = stage.inputs.iter().filter(|input| input.is_routed() || *class == Class::Background);
+        let copied_bytes = both_shares(&copied.map(|input| input.len).collect::<Vec<_>>());
+        // Before its gates, a merge's task holds whole stored planes: both shares, and one as it came from the store.
+        let cut_bits = if *class == Class::Background { stage.stored_bits_cut(stage.chunks / 2) } else { 0 };
+        let loading_bytes = 3 * cut_bits.div_ceil(8) as u64;
+        Self {
+            working_bytes: Self::FIXED_BYTES + copied_bytes + cost.peak_memory_bytes.max(loading_bytes),
+            output_bytes,
+            work: program.products() + input_bytes + output_bytes,
+            rounds: cost.rounds,
+            proof_flights: cost.proof_flights,
+        }
+    }
+}
+
+impl GraphSummary {
+    pub fn of(graph: &Graph, class: &Class) -> Self {
+        let mut summary = Self::default();
+        for (number, stage) in graph.stages.iter().enumerate() {
+            let inputs_of = |chunk| graph.dependencies(Task { stage: number, chunk });
+            let inputs =
+                (0..stage.chunks).map(|chunk| inputs_of(chunk).iter().map(|&t| summary.index(t)).collect());
+            summary.add_stage(TaskCost::of(stage, class), inputs.collect());
+        }
+        summary.set_outputs(graph.outputs.iter().map(|group| group.stage));
+        summary
+    }
+
+    /// Adds a stage with one task for each list of `inputs`.
+    pub fn add_stage(&mut self, cost: TaskCost, inputs: Vec<Vec<TaskIndex>>) {
+        let (stage, first) = (self.stages.len(), self.tasks.len());
+        self.tasks.extend(inputs.into_iter().map(|inputs| TaskSummary { stage, inputs, first_reader: None }));
+        self.stages.push(StageSummary { tasks: first..self.tasks.len(), cost });
+    }
+
+    /// Completes the graph summary with the stages that make the job's outputs.
+    pub fn set_outputs(&mut self, stages: impl Iterator<Item = usize>) {
+        let finals: BTreeSet<_> = stages.flat_map(|stage| self.stages[stage].tasks.clone()).collect();
+        self.finals = finals.into_iter().collect();
+        for task in (0..self.tasks.len()).rev() {
+            if self.is_needed(task) {
+                for input in self.tasks[task].inputs.clone() {
+                    self.tasks[input].first_reader = Some(task);
+                }
+            }
+        }
+    }
+
+    /// Whether the job's outputs depend on `task`.
+    pub fn is_needed(&self, task: TaskIndex) -> bool {
+        self.tasks[task].first_reader.is_some() || self.is_final(task)
+    }
+
+    pub fn index(&self, task: Task) -> TaskIndex {
+        self.stages[task.stage].tasks.start + task.chunk
+    }
+
+    pub fn task(&self, index: TaskIndex) -> Task {
+        let stage = self.tasks[index].stage;
+        Task { stage, chunk: index - self.stages[stage].tasks.start }
+    }
+
+    pub fn stage_of(&self, task: TaskIndex) -> &StageSummary {
+        &self.stages[self.tasks[task].stage]
+    }
+
+    pub fn is_final(&self, task: TaskIndex) -> bool {
+        self.finals.binary_search(&task).is_ok()
+    }
+
+    /// The sum of all tasks' work.
+    pub fn work(&self) -> u64 {
+        self.stages.iter().map(|stage| stage.tasks.len() as u64 * stage.cost.work).sum()
+    }
+
+    /// The most bytes of outputs that wait for a reader at once, if the stages run in order.
+    pub fn peak_output_bytes(&self) -> u64 {
+        let mut last_read_in: Vec<usize> = (0..self.stages.len()).collect();
+        for task in &self.tasks {
+            task.inputs.iter().for_each(|&input| last_read_in[self.tasks[input].stage] = task.stage);
+        }
+        let bytes =
+            |stage: usize| self.stages[stage].tasks.len() as u64 * self.stages[stage].cost.output_bytes;
+        let alive_in = |now: usize| (0..=now).filter(|&stage| last_read_in[stage] >= now).map(bytes).sum();
+        (0..self.stages.len()).map(alive_in).max().unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_gates::{Circuit, Piece, Route, Shape};
+
+    use super::*;
+
+    #[test]
+    fn a_task_that_keeps_little_of_large_stored_chunks_is_charged_for_them_whole() {
+        let (mut c, shape) = (Circuit::new(), Shape::new(4, 1 << 24));
+        let heads = (0..shape.chunks).map(|chunk| Piece::Range { source: 0, chunk, start: 0, len: 64 });
+        let (route, stored) = (Route::new(vec![shape], vec![heads.collect()]), c.stored(0, 0, shape));
+        let wire = c.route(&route, &[stored]);
+        let summary = GraphSummary::of(&c.finish(&[(route.shape(), vec![wire])]), &Class::Background);
+        assert!(summary.stages.iter().any(|stage| stage.cost.working_bytes > 2 * shape.rows() as u64 / 8));
+    }
+}

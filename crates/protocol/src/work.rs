@@ -1,0 +1,153 @@
+//! What a worker and its own party's coordinator say to each other. They trust each other.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use trefoil_mpc::AttemptId;
+
+use crate::job::{Delivery, JobId};
+use crate::parcel::Parcel;
+use crate::schedule::{AttemptName, Capacity, Placement, Progress, WorkerId};
+use crate::status::Pace;
+
+/// From a job's opening, or an input's end, to the first gate of an attempt that is placed only then: a report to
+/// the scheduler, its command, and the handshake.
+pub const PLACING_FLIGHTS: u32 = 3;
+
+/// From a coordinator to a worker.
+#[derive(Serialize, Deserialize)]
+pub enum Command {
+    Heartbeat,
+    /// A job's plan. It comes before any attempt of the job.
+    Job(JobId, Parcel),
+    /// The query whose attempts get the processors first.
+    Favour(Option<JobId>),
+    Start(JobId, Assignment),
+    /// Stop the attempt, and free its outputs.
+    Drop(JobId, AttemptName),
+    /// Drop all of the job.
+    End(JobId),
+    /// The worker that took fetches at this address has been given up: stop waiting for it.
+    Forget(SocketAddr),
+}
+
+/// An attempt that the coordinator has checked against its party's plan.
+#[derive(Serialize, Deserialize)]
+pub struct Assignment {
+    pub placement: Placement,
+    /// For each of the placement's inputs.
+    pub sources: Vec<Source>,
+    /// Whether the inputs were there before the attempt was placed, so that placing it was a wait.
+    pub placed_late: bool,
+}
+
+/// Where this party keeps an attempt's outputs.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Source {
+    /// In the memory of the worker that takes fetches at this address.
+    Worker(SocketAddr),
+    /// In the store, and perhaps in the memory of such a worker too.
+    Checkpoint(Option<SocketAddr>),
+}
+
+/// From a worker to its coordinator.
+#[derive(Serialize, Deserialize)]
+pub enum WorkerEvent {
+    /// First on each connection.
+    Hello(Hello),
+    Heartbeat,
+    /// A few times a second.
+    Condition {
+        draining: bool,
+        pace: Pace,
+    },
+    /// `sent_bytes`: what the attempt has sent since the last news of it.
+    Attempt {
+        job: JobId,
+        name: AttemptName,
+        state: AttemptState,
+        sent_bytes: u64,
+    },
+}
+
+/// Who a worker is, and all that it has. A new coordinator carries on from this.
+#[derive(Serialize, Deserialize)]
+pub struct Hello {
+    pub id: WorkerId,
+    pub fetch_address: SocketAddr,
+    pub capacity: Capacity,
+    pub draining: bool,
+    pub jobs: Vec<JobId>,
+    pub attempts: Vec<(JobId, Placement, AttemptState)>,
+}
+
+/// How an attempt stands at one worker.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum AttemptState {
+    /// Short of [`Progress::Settled`].
+    Going(Progress),
+    Settled(Settlement),
+    Failed(Fault),
+}
+
+impl AttemptState {
+    /// `None` if it has failed.
+    pub fn progress(&self) -> Option<Progress> {
+        match self {
+            Self::Going(progress) => Some(*progress),
+            Self::Settled(_) => Some(Progress::Settled),
+            Self::Failed(_) => None,
+        }
+    }
+}
+
+/// A settled attempt.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Settlement {
+    pub lineage: Lineage,
+    /// For each of the graph's groups of outputs that its stage makes, in order.
+    pub deliveries: Vec<Delivery>,
+}
+
+/// A worker's word, inside its party, that an attempt and all that it depends on are verified; and what they cost.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Lineage {
+    /// Covers the ids of all those attempts.
+    pub id: AttemptId,
+    /// Sent by the attempt, and by the lineages of the inputs of which it is the first reader: so each task of
+    /// a job is counted once.
+    pub sent_bytes: u64,
+    /// Flights between parties on the longest path to the last verdict.
+    pub flights: u32,
+}
+
+/// Why an attempt ended without settling.
+#[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
+pub enum Fault {
+    /// It may be tried again.
+    #[error("{0}")]
+    Broken(String),
+    /// It may be tried again, once this input has been made again.
+    #[error("the outputs of task {task} are lost: {1}", task = .0.task)]
+    InputLost(AttemptName, String),
+    /// The job must end.
+    #[error("{0}")]
+    Tampered(String),
+}
+
+impl Fault {
+    pub fn broken(cause: impl ToString) -> Self {
+        Self::Broken(cause.to_string())
+    }
+}
+
+impl From<trefoil_mpc::Error> for Fault {
+    fn from(error: trefoil_mpc::Error) -> Self {
+        match error {
+            trefoil_mpc::Error::Tampering(tampering) => Self::Tampered(tampering.to_string()),
+            trefoil_mpc::Error::Link(_)
+            | trefoil_mpc::Error::Disagreement(_)
+            | trefoil_mpc::Error::Overflow => Self::broken(error),
+        }
+    }
+}

@@ -1,0 +1,319 @@
+//! The three parties' workers: who has room, and who has which chunk in its cache.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use trefoil_protocol::job::JobId;
+use trefoil_protocol::schedule::{Member, WorkerId};
+use trefoil_wire::{PARTIES, Party};
+
+use crate::{STAGES_AHEAD, Time};
+
+/// Each attempt is a thread.
+const MAX_ATTEMPTS: u32 = 1024;
+/// The share of a worker's memory that background attempts may take. The rest is ready for queries.
+const BACKGROUND_SHARE: f64 = 0.6;
+/// The share up to which attempts are placed in the background, or before their inputs exist.
+const EARLY_SHARE: f64 = 0.8;
+/// A worker is notably slow if its tasks take this many times as long as the others'.
+const NOTABLE_RATIO: f64 = 1.5;
+/// One slow stage among many workers is chance, and moving a chunk costs a read of the store. So a worker counts as
+/// slow only after this many in a row.
+const SLOW_STAGES: u32 = 3;
+/// A worker's usual partner is passed over only if it is this many times as busy as another.
+const PARTNER_SLACK: f64 = 1.5;
+const MAX_SLOWNESS: f64 = 64.0;
+/// How soon a worker's slowness is forgotten, if nothing confirms it.
+const SLOWNESS_HALF_LIFE: Duration = Duration::from_secs(30);
+const MAX_HOMES: usize = 1 << 20;
+
+/// What an attempt takes of each of its workers while it runs, or waits for its inputs.
+#[derive(Clone, Copy)]
+pub struct Claim {
+    pub job: JobId,
+    /// What it gives back when it ends.
+    pub bytes: u64,
+    /// What it keeps.
+    pub output_bytes: u64,
+    pub background: bool,
+    /// How many stages of gates it waits for.
+    pub ahead: u32,
+}
+
+/// An attempt that is to be placed.
+pub struct Need {
+    pub claim: Claim,
+    pub chunk: usize,
+    /// The number of tasks in its stage.
+    pub chunks: usize,
+    /// Taken only if there is no other.
+    pub avoid: Vec<WorkerId>,
+}
+
+/// What an attempt takes of each of its workers.
+pub enum Charge {
+    /// Outputs that wait for their readers.
+    Held {
+        bytes: u64,
+    },
+    /// An attempt that is not expected to end, but still has its memory.
+    Stuck {
+        bytes: u64,
+    },
+    Working(Claim),
+}
+
+#[derive(Default)]
+struct Load {
+    bytes: u64,
+    background_bytes: u64,
+    has_stuck: bool,
+    /// Of working attempts: those of queries, then those in the background.
+    attempts: [u32; 2],
+    /// For each job, the memory of its attempts by how far ahead they are. Those that are further ahead run later,
+    /// in the memory that the others give back, so only the largest sum counts.
+    levels: BTreeMap<JobId, [u64; STAGES_AHEAD as usize + 1]>,
+}
+
+impl Load {
+    fn level(claim: &Claim) -> usize {
+        claim.ahead.min(STAGES_AHEAD) as usize
+    }
+
+    /// The memory that `claim` would add, beside its outputs.
+    fn extra_bytes(&self, claim: &Claim) -> u64 {
+        let levels = self.levels.get(&claim.job).copied().unwrap_or_default();
+        (levels[Self::level(claim)] + claim.bytes).saturating_sub(levels.into_iter().fold(0, u64::max))
+    }
+
+    fn add(&mut self, charge: &Charge) {
+        match charge {
+            Charge::Held { bytes } => self.bytes += bytes,
+            Charge::Stuck { bytes } => (self.bytes, self.has_stuck) = (self.bytes + bytes, true),
+            Charge::Working(claim) => {
+                let extra_bytes = self.extra_bytes(claim) + claim.output_bytes;
+                self.bytes += extra_bytes;
+                self.background_bytes += if claim.background { extra_bytes } else { 0 };
+                self.attempts[usize::from(claim.background)] += 1;
+                self.levels.entry(claim.job).or_default()[Self::level(claim)] += claim.bytes;
+            }
+        }
+    }
+}
+
+struct Worker {
+    member: Member,
+    /// 1 for a worker as fast as the others.
+    slowness: f64,
+    /// In how many of its last stages it was notably slow.
+    slow_stages: u32,
+    /// How many chunks are at home here, by the number of chunks in their table.
+    homes: BTreeMap<usize, u32>,
+    load: Load,
+}
+
+impl Worker {
+    fn speed(&self) -> f64 {
+        f64::from(self.member.capacity.cores.max(1)) / self.slowness
+    }
+
+    fn homes_among(&self, chunks: usize) -> f64 {
+        self.homes.get(&chunks).map_or(0.0, |&count| count.into())
+    }
+
+    fn has_room(&self, claim: &Claim) -> bool {
+        let (load, capacity, extra_bytes) = (&self.load, self.member.capacity, self.load.extra_bytes(claim));
+        let within = |bytes: u64, share: f64| {
+            (bytes + extra_bytes + claim.output_bytes) as f64 <= share * capacity.memory_bytes as f64
+        };
+        let (attempts, early) = (load.attempts[usize::from(claim.background)], claim.ahead > 0);
+        // One attempt of each kind is always taken, so that too little memory means slow and never stuck.
+        (attempts == 0 && !early)
+            || within(
+                load.bytes,
+                if claim.background || early && extra_bytes > 0 { EARLY_SHARE } else { 1.0 },
+            ) && match claim.background {
+                true => within(load.background_bytes, BACKGROUND_SHARE) && attempts / 8 <= capacity.cores,
+                false => attempts < MAX_ATTEMPTS,
+            }
+    }
+}
+
+/// One party's workers.
+#[derive(Default)]
+struct Crew {
+    workers: BTreeMap<WorkerId, Worker>,
+    /// The sum of their speeds.
+    speed: f64,
+    /// The worker that has a chunk in its cache, by the chunk's number and the number of chunks.
+    homes: HashMap<(usize, usize), WorkerId>,
+}
+
+impl Crew {
+    fn available(&self) -> impl Iterator<Item = &Worker> {
+        let heard = || self.workers.values().filter(|worker| !worker.member.suspected);
+        let all_drain = heard().all(|worker| worker.member.draining);
+        heard().filter(move |worker| all_drain || !worker.member.draining)
+    }
+
+    /// A query's task waits for room at its chunk's home, where its stored planes and its inputs are. Other tasks
+    /// go to the worker at the place `partner` if they can: each new pair of workers costs a dozen connections.
+    fn choose(&mut self, need: &Need, partner: Option<usize>) -> Option<WorkerId> {
+        let home = if need.claim.background { None } else { self.home(need.chunk, need.chunks) };
+        let avoided = |worker: &Worker| need.avoid.contains(&worker.member.id);
+        // With fewer chunks than workers, homes alone would leave some idle while others queue.
+        let crowded = |worker: &Worker| {
+            need.chunks < self.workers.len() && worker.load.attempts[0] / 4 >= worker.member.capacity.cores
+        };
+        let home = home.map(|home| &self.workers[&home]);
+        if let Some(home) = home.filter(|home| {
+            !home.member.suspected && !home.member.draining && !avoided(home) && !crowded(home)
+        }) {
+            match (home.has_room(&need.claim), home.load.has_stuck) {
+                (true, _) => return Some(home.member.id),
+                (false, false) => return None,
+                // Its room may be long in coming.
+                (false, true) => {}
+            }
+        }
+        let busy = |worker: &Worker| f64::from(worker.load.attempts.iter().sum::<u32>() + 1) / worker.speed();
+        let candidates = self.available().filter(|worker| worker.has_room(&need.claim));
+        let partner = partner.and_then(|place| self.workers.keys().nth(place % self.workers.len().max(1)));
+        let cost = |worker: &Worker| {
+            busy(worker) / if Some(&worker.member.id) == partner { PARTNER_SLACK } else { 1.0 }
+        };
+        let best = candidates.min_by(|a, b| avoided(a).cmp(&avoided(b)).then(cost(a).total_cmp(&cost(b))));
+        best.map(|worker| worker.member.id)
+    }
+
+    /// A chunk's home. It moves only if its worker has gone, or has more than its share.
+    fn home(&mut self, chunk: usize, chunks: usize) -> Option<WorkerId> {
+        if let Some(home) = self.homes.get(&(chunk, chunks)).and_then(|home| self.workers.get_mut(home)) {
+            // A share is rounded up, but a slow worker's down: even one task on it may be the last to end.
+            let most = chunks as f64 * home.speed() / self.speed + 1.0 / home.slowness;
+            if home.homes_among(chunks) < most {
+                return Some(home.member.id);
+            }
+            home.homes.entry(chunks).and_modify(|count| *count = count.saturating_sub(1));
+        }
+        self.homes.remove(&(chunk, chunks));
+        let fullness = |worker: &Worker| (worker.homes_among(chunks) + 1.0) / worker.speed();
+        let home = self.workers.values_mut().min_by(|a, b| fullness(a).total_cmp(&fullness(b)))?;
+        *home.homes.entry(chunks).or_default() += 1;
+        self.homes.insert((chunk, chunks), home.member.id);
+        Some(home.member.id)
+    }
+}
+
+/// All three parties' workers.
+#[derive(Default)]
+pub struct Fleet {
+    crews: [Crew; PARTIES],
+    last_pass: Time,
+}
+
+impl Fleet {
+    pub fn replace(&mut self, party: Party, members: &[Member]) {
+        self.crews[party].workers.retain(|id, _| members.iter().any(|member| member.id == *id));
+        members.iter().for_each(|&member| self.update(party, member));
+    }
+
+    pub fn update(&mut self, party: Party, member: Member) {
+        let new = || Worker {
+            member,
+            slowness: 1.0,
+            slow_stages: 0,
+            homes: BTreeMap::new(),
+            load: Load::default(),
+        };
+        self.crews[party].workers.entry(member.id).or_insert_with(new).member = member;
+    }
+
+    pub fn remove(&mut self, party: Party, worker: WorkerId) {
+        self.crews[party].workers.remove(&worker);
+    }
+
+    /// Whether a worker is suspected, or `None` if it has gone.
+    pub fn suspects(&self, party: Party, worker: WorkerId) -> Option<bool> {
+        self.crews[party].workers.get(&worker).map(|worker| worker.member.suspected)
+    }
+
+    pub fn is_manned(&self) -> bool {
+        self.crews.iter().all(|crew| !crew.workers.is_empty())
+    }
+
+    /// Whether an attempt could be placed on other workers than it was.
+    pub fn has_choice(&self) -> bool {
+        self.crews.iter().any(|crew| crew.available().nth(1).is_some())
+    }
+
+    /// The least that any party has of what `each` worker has.
+    fn least(&self, each: impl Fn(&Member) -> u64) -> u64 {
+        let total = |crew: &Crew| crew.workers.values().fold(0, |sum, w| each(&w.member).saturating_add(sum));
+        self.crews.iter().map(total).min().unwrap_or(0)
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        self.least(|member| member.capacity.memory_bytes)
+    }
+
+    /// How long so much work would keep all workers busy.
+    pub fn time_for(&self, work: u64) -> Duration {
+        Duration::from_nanos(work / self.least(|member| member.capacity.cores.into()).max(1))
+    }
+
+    /// Forgets all loads, which the jobs then charge afresh.
+    pub fn begin_pass(&mut self, now: Time) {
+        let kept = 0.5_f64.powf((now - self.last_pass).div_duration_f64(SLOWNESS_HALF_LIFE));
+        self.last_pass = now;
+        for crew in &mut self.crews {
+            for worker in crew.workers.values_mut() {
+                worker.load = Load::default();
+                worker.slowness = 1.0 + (worker.slowness - 1.0) * kept;
+            }
+            crew.speed = crew.workers.values().map(Worker::speed).sum();
+            if crew.homes.len() > MAX_HOMES {
+                crew.homes.clear();
+                crew.workers.values_mut().for_each(|worker| worker.homes.clear());
+            }
+        }
+    }
+
+    pub fn charge(&mut self, workers: &[WorkerId; PARTIES], charge: &Charge) {
+        for (crew, id) in self.crews.iter_mut().zip(workers) {
+            crew.workers.entry(*id).and_modify(|worker| worker.load.add(charge));
+        }
+    }
+
+    /// Takes room on one worker of each party, or on none.
+    pub fn reserve(&mut self, need: &Need) -> Option<[WorkerId; PARTIES]> {
+        let [a, b, c] = &mut self.crews;
+        let first = a.choose(need, None)?;
+        let place = Some(a.workers.range(..first).count());
+        let workers = [first, b.choose(need, place)?, c.choose(need, place)?];
+        self.charge(&workers, &Charge::Working(need.claim));
+        Some(workers)
+    }
+
+    /// Learns who is slow from the times that the attempts of one stage took, which should all be `usual`.
+    pub fn learn(&mut self, timings: &[(Duration, [WorkerId; PARTIES])], usual: Duration) {
+        for (party, crew) in self.crews.iter_mut().enumerate() {
+            let mut totals = BTreeMap::<WorkerId, (Duration, u32)>::new();
+            for (time, workers) in timings {
+                let (sum, count) = totals.entry(workers[party]).or_default();
+                (*sum, *count) = (*sum + *time, *count + 1);
+            }
+            for (id, (sum, count)) in totals {
+                let Some(worker) = crew.workers.get_mut(&id) else { continue };
+                // Shares are rounded to whole chunks, and one that has more than its due is slower through no fault.
+                let excess = f64::from(count) / (timings.len() as f64 * worker.speed() / crew.speed).max(1.0);
+                let ratio = (sum / count).div_duration_f64(usual) / excess.max(1.0);
+                worker.slow_stages = if ratio > NOTABLE_RATIO { worker.slow_stages + 1 } else { 0 };
+                // A known laggard's share is tuned finely.
+                if worker.slowness > NOTABLE_RATIO || worker.slow_stages >= SLOW_STAGES {
+                    worker.slowness = (worker.slowness * ratio).clamp(1.0, MAX_SLOWNESS);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,447 @@
+//! One job's attempts: which are healthy, which are missing, and which are of no more use.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use trefoil_protocol::job::{Class, JobId};
+use trefoil_protocol::schedule::{AttemptName, Placement, Progress, WorkerId};
+use trefoil_protocol::summary::{GraphSummary, TaskCost, TaskIndex};
+use trefoil_wire::{PARTIES, Party};
+
+use crate::Time;
+use crate::fleet::{Charge, Claim, Fleet};
+
+/// The tasks of a stage cost the same, so one is late once it has taken this many times as long as is usual in its
+/// stage, and [`LATE_SLACK`] more. Background tasks get the processors unevenly, and so more patience.
+const LATE_FACTOR: [u32; 2] = [2, 4];
+const LATE_SLACK: Duration = Duration::from_millis(250);
+/// With nothing to compare it to, a task is late only after this long, and a generous time for its cost.
+const LATE_ALONE: Duration = Duration::from_secs(5);
+/// A task that keeps failing waits this long before its third try, and twice as long before each further one.
+const FIRST_BACKOFF: Duration = Duration::from_millis(20);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// After this many attempts a task is no longer placed early: each new attempt at any input would need another.
+const EARLY_TRIES: u32 = 3;
+const HEDGING_TRIES: u32 = 8;
+/// A review follows every link between two tasks, and a large merge has millions. So a background job rests this
+/// long for each between two reviews, and queries need not wait for the scheduler.
+const REST_PER_LINK: Duration = Duration::from_nanos(50);
+const MAX_REST: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Health {
+    /// It is dropped.
+    Lost,
+    /// It runs on, but another attempt is placed beside it.
+    Doubtful,
+    Healthy,
+}
+
+struct Attempt {
+    placement: Placement,
+    /// `None` where a party does not have it.
+    progress: [Option<Progress>; PARTIES],
+    failed: bool,
+    late: bool,
+    /// It has read its inputs and they are settled, so it no longer matters what becomes of them.
+    independent: bool,
+    /// Since when it has had nothing to wait for.
+    ready_since: Option<Time>,
+    /// How many stages of gates it waits for.
+    ahead: u32,
+    health: Health,
+}
+
+impl Attempt {
+    fn new(placement: Placement, progress: Option<Progress>) -> Self {
+        Self {
+            placement,
+            progress: [progress; PARTIES],
+            failed: false,
+            late: false,
+            independent: false,
+            ready_since: None,
+            ahead: 0,
+            health: Health::Healthy,
+        }
+    }
+
+    fn has_reached(&self, progress: Progress) -> bool {
+        self.progress.iter().all(|&at| at >= Some(progress))
+    }
+
+    fn is_settled(&self) -> bool {
+        self.has_reached(Progress::Settled)
+    }
+
+    /// How many stages of gates a reader of its outputs waits for.
+    fn reader_ahead(&self) -> u32 {
+        if self.has_reached(Progress::Computed) { 0 } else { self.ahead + 1 }
+    }
+}
+
+#[derive(Clone, Default)]
+struct TaskState {
+    /// The healthy attempt that has come furthest.
+    best: Option<AttemptName>,
+    tries: u32,
+    failures: u32,
+    not_before: Time,
+    /// The workers of its last attempt that was late, or that failed when others had failed already.
+    avoid: Option<[WorkerId; PARTIES]>,
+}
+
+impl TaskState {
+    /// An attempt has failed though its workers and inputs seem sound. Once may be chance.
+    fn fail_unexplained(&mut self, workers: [WorkerId; PARTIES], now: Time) {
+        self.failures += 1;
+        if let Some(doublings) = self.failures.checked_sub(2) {
+            self.not_before = now + MAX_BACKOFF.min(FIRST_BACKOFF * (1 << doublings.min(16)));
+            self.avoid = Some(workers);
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+struct StageState {
+    timings: Vec<(Duration, [WorkerId; PARTIES])>,
+    /// The time that it took half of the stage's tasks to settle.
+    usual: Option<Duration>,
+    settled: usize,
+}
+
+/// What a job needs done now.
+pub struct Review {
+    /// Tasks that need an attempt, each after its inputs.
+    pub missing: Vec<TaskIndex>,
+    pub dropped: Vec<AttemptName>,
+    /// If the job is done: an attempt for each final task.
+    pub winners: Option<Vec<AttemptName>>,
+}
+
+#[derive(Default)]
+pub struct Job {
+    /// The parties that have opened it.
+    pub open: [bool; PARTIES],
+    pub finished: bool,
+    /// Its place in the queue.
+    pub due: Time,
+    /// Whether its outputs go to the store. `None` until it is admitted.
+    pub checkpoint: Option<bool>,
+    pub peak_output_bytes: u64,
+    /// Another query is favoured. Its tasks then take as long as that one leaves them, and doubling them only adds load.
+    pub yields: bool,
+    rest: Duration,
+    next_review: Time,
+    summary: Arc<GraphSummary>,
+    class: Option<Class>,
+    /// In the order of their tasks, and so each after its inputs.
+    attempts: BTreeMap<AttemptName, Attempt>,
+    tasks: Vec<TaskState>,
+    stages: Vec<StageState>,
+    /// Of any one task.
+    max_tries: u32,
+}
+
+impl Job {
+    pub fn describe(&mut self, summary: Arc<GraphSummary>, class: Class, due: Time) {
+        self.tasks = vec![TaskState::default(); summary.tasks.len()];
+        self.stages = vec![StageState::default(); summary.stages.len()];
+        self.peak_output_bytes = summary.peak_output_bytes();
+        if class == Class::Background {
+            let links: usize = summary.tasks.iter().map(|task| task.inputs.len()).sum();
+            self.rest = REST_PER_LINK.mul_f64(links as f64).min(MAX_REST);
+        }
+        (self.summary, self.class, self.due) = (summary, Some(class), due);
+    }
+
+    pub fn summary(&self) -> &Arc<GraphSummary> {
+        &self.summary
+    }
+
+    pub fn class(&self) -> Option<&Class> {
+        self.class.as_ref()
+    }
+
+    pub fn is_background(&self) -> bool {
+        self.class == Some(Class::Background)
+    }
+
+    pub fn is_open_everywhere(&self) -> bool {
+        self.class.is_some() && self.open == [true; PARTIES]
+    }
+
+    pub fn may_be_favoured(&self) -> bool {
+        self.checkpoint == Some(false) && self.is_open_everywhere() && !self.is_background() && !self.finished
+    }
+
+    pub fn is_to_be_reviewed(&self, now: Time) -> bool {
+        !self.finished && now >= self.next_review
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.checkpoint.is_some() || !self.attempts.is_empty()
+    }
+
+    pub fn open_at(&mut self, party: Party, attempts: Vec<(Placement, Progress)>) {
+        (self.open[party], self.finished) = (true, false);
+        for attempt in self.attempts.values_mut() {
+            // While a coordinator was away, no news did not mean no progress.
+            (attempt.progress[party], attempt.ready_since) = (None, None);
+        }
+        for (placement, progress) in attempts {
+            let attempt =
+                self.attempts.entry(placement.name).or_insert_with(|| Attempt::new(placement, None));
+            attempt.progress[party] = Some(progress);
+        }
+    }
+
+    /// Returns all attempts: with one party's part gone, none is of any use.
+    pub fn close_at(&mut self, party: Party) -> impl Iterator<Item = AttemptName> {
+        (self.open[party], self.checkpoint) = (false, None);
+        std::mem::take(&mut self.attempts).into_keys()
+    }
+
+    pub fn advance(&mut self, party: Party, name: AttemptName, progress: Progress, now: Time) {
+        let Some(attempt) = self.attempts.get_mut(&name).filter(|attempt| !attempt.is_settled()) else {
+            return;
+        };
+        let had_inputs = attempt.has_reached(Progress::Running);
+        attempt.progress[party] = attempt.progress[party].max(Some(progress));
+        // The time that a cold cache took tells nothing of the workers' speed.
+        if !had_inputs && attempt.has_reached(Progress::Running) {
+            attempt.ready_since = attempt.ready_since.and(Some(now));
+        }
+        if let Some(since) = attempt.ready_since.filter(|_| attempt.is_settled()) {
+            let stage = &mut self.stages[self.summary.tasks[name.task].stage];
+            stage.timings.push((now - since, attempt.placement.workers));
+            stage.settled += 1;
+        }
+    }
+
+    pub fn fail(&mut self, name: AttemptName) {
+        self.attempts.entry(name).and_modify(|attempt| attempt.failed = true);
+    }
+
+    pub fn add(&mut self, placement: Placement, ahead: u32, now: Time) {
+        let name = placement.name;
+        let ready_since = (ahead == 0).then_some(now);
+        self.attempts
+            .insert(name, Attempt { ahead, ready_since, ..Attempt::new(placement, Some(Progress::Placed)) });
+        let state = &mut self.tasks[name.task];
+        (state.best, state.tries) = (Some(name), state.tries + 1);
+        self.max_tries = self.max_tries.max(state.tries);
+    }
+
+    /// The attempts that a new attempt at `task` would read, and how many stages it would wait; or `None` if it
+    /// cannot be placed yet.
+    pub fn inputs_for(&self, task: TaskIndex, now: Time) -> Option<(Vec<AttemptName>, u32)> {
+        let mut ahead = 0;
+        let input = |&input: &TaskIndex| {
+            let name = self.tasks[input].best?;
+            let attempt = self.attempts.get(&name)?;
+            ahead = attempt.reader_ahead().max(ahead);
+            // A checkpoint is written only when it is settled.
+            (attempt.is_settled() || !attempt.placement.checkpoint).then_some(name)
+        };
+        let inputs = self.summary.tasks[task].inputs.iter().map(input).collect::<Option<_>>()?;
+        let TaskState { not_before, tries, .. } = self.tasks[task];
+        (not_before <= now && (ahead == 0 || tries < EARLY_TRIES)).then_some((inputs, ahead))
+    }
+
+    pub fn workers_to_avoid(&self, task: TaskIndex) -> Vec<WorkerId> {
+        self.tasks[task].avoid.into_iter().flatten().collect()
+    }
+
+    /// Whether a settled attempt's outputs are with the coordinator or in the store, and need no worker.
+    fn is_durable(&self, attempt: &Attempt) -> bool {
+        let task = self.summary.tasks.get(attempt.placement.name.task);
+        attempt.is_settled()
+            && (attempt.placement.checkpoint || task.is_some_and(|task| task.first_reader.is_none()))
+    }
+
+    pub fn claim(&self, id: JobId, task: TaskIndex, ahead: u32) -> Claim {
+        let TaskCost { working_bytes, output_bytes, .. } = self.summary.stage_of(task).cost;
+        let bytes = working_bytes.saturating_sub(output_bytes);
+        Claim { job: id, bytes, output_bytes, background: self.is_background(), ahead }
+    }
+
+    /// The size of its checkpoints that are, or will be, in the workers' memory too.
+    pub fn cached_bytes(&self) -> u64 {
+        let cached = self.attempts.values().filter(|attempt| attempt.placement.cached);
+        let tasks = cached.filter_map(|attempt| self.summary.tasks.get(attempt.placement.name.task));
+        tasks.map(|task| self.summary.stages[task.stage].cost.output_bytes).sum()
+    }
+
+    /// Adds what its attempts take to their workers' loads.
+    pub fn charge(&self, id: JobId, fleet: &mut Fleet) {
+        let takes_memory = |attempt: &Attempt| attempt.placement.cached || !self.is_durable(attempt);
+        for (name, attempt) in self.attempts.iter().filter(|(_, attempt)| takes_memory(attempt)) {
+            let Some(task) = self.summary.tasks.get(name.task) else { continue };
+            let cost = self.summary.stages[task.stage].cost;
+            let charge = match attempt.health {
+                _ if attempt.is_settled() => Charge::Held { bytes: cost.output_bytes },
+                Health::Lost | Health::Doubtful => Charge::Stuck { bytes: cost.working_bytes },
+                Health::Healthy => Charge::Working(self.claim(id, name.task, attempt.ahead)),
+            };
+            fleet.charge(&attempt.placement.workers, &charge);
+        }
+    }
+
+    pub fn review(&mut self, fleet: &mut Fleet, now: Time) -> Review {
+        self.next_review = now + self.rest;
+        self.time_stages(fleet);
+        self.tasks.iter_mut().for_each(|task| task.best = None);
+        for name in self.attempts.keys().copied().collect::<Vec<_>>() {
+            self.judge(name, fleet, now);
+        }
+        let (missing, kept) = self.demand();
+        let dropped: Vec<_> = self.attempts.extract_if(.., |name, _| !kept.contains(name)).collect();
+        let settled =
+            |&task: &TaskIndex| self.tasks[task].best.filter(|best| self.attempts[best].is_settled());
+        let winners: Option<Vec<_>> = self.summary.finals.iter().map(settled).collect();
+        self.finished = winners.is_some();
+        Review { missing, dropped: dropped.into_iter().map(|(name, _)| name).collect(), winners }
+    }
+
+    /// Finds each stage's usual time once half of it has settled, and learns from it once all of it has.
+    fn time_stages(&mut self, fleet: &mut Fleet) {
+        // Background tasks get the processors too unevenly to learn from.
+        let teaches = !self.is_background();
+        for (stage, summary) in self.stages.iter_mut().zip(&self.summary.stages) {
+            let tasks = summary.tasks.len();
+            if stage.usual.is_none() && tasks > 1 && 2 * stage.settled >= tasks {
+                stage.usual = stage.timings.iter().map(|&(time, _)| time).max();
+            }
+            if stage.usual.is_some() && stage.settled >= tasks && !stage.timings.is_empty() {
+                let mut timings = std::mem::take(&mut stage.timings);
+                timings.sort_unstable();
+                let median = timings[(timings.len() - 1) / 2].0;
+                if teaches && timings.len() >= tasks && !median.is_zero() {
+                    fleet.learn(&timings, median);
+                }
+            }
+        }
+    }
+
+    /// Settles one attempt's health, after that of its inputs.
+    fn judge(&mut self, name: AttemptName, fleet: &Fleet, now: Time) {
+        let attempt = &self.attempts[&name];
+        let Some(task) = self.summary.tasks.get(name.task) else { return };
+        let inputs = || attempt.placement.inputs.iter().map(|input| self.attempts.get(input));
+        let independent = attempt.independent
+            || attempt.is_settled()
+            || attempt.has_reached(Progress::Running)
+                && inputs().all(|input| input.is_some_and(Attempt::is_settled));
+        let ahead = if independent { None } else { inputs().flatten().map(Attempt::reader_ahead).max() };
+        let ahead = ahead.unwrap_or(0);
+        let first_late = !attempt.late && !self.yields && self.is_late(attempt, task.stage, fleet, now);
+        let mut health = self.own_health(attempt, fleet);
+        if !independent {
+            health = inputs()
+                .map(|input| input.map_or(Health::Lost, |input| input.health))
+                .fold(health, Health::min);
+        }
+        // One that still waits for its inputs has done no work, and its room is better given to another.
+        if ahead > 0 && (health == Health::Doubtful || self.is_overtaken(name.task)) {
+            health = Health::Lost;
+        }
+
+        let attempt = self.attempts.get_mut(&name).expect("it was just read");
+        (attempt.independent, attempt.ahead, attempt.health) = (independent, ahead, health);
+        let state = &mut self.tasks[name.task];
+        if attempt.failed {
+            attempt.health = Health::Lost;
+            if health == Health::Healthy {
+                state.fail_unexplained(attempt.placement.workers, now);
+            }
+        } else if health != Health::Healthy || ahead > 0 {
+            // Its time tells nothing of its workers' speed while it waits for something else.
+            attempt.ready_since = None;
+        } else if first_late {
+            let (workers, since) = (attempt.placement.workers, attempt.ready_since.take().unwrap_or(now));
+            (attempt.late, attempt.health, state.avoid) = (true, Health::Doubtful, Some(workers));
+            self.stages[task.stage].timings.push((now - since, workers));
+        } else {
+            attempt.ready_since.get_or_insert(now);
+        }
+        if attempt.health == Health::Healthy {
+            let rank =
+                |name: &AttemptName| (self.attempts[name].progress.into_iter().min(), Reverse(name.serial));
+            state.best = state.best.into_iter().chain([name]).max_by_key(rank);
+        }
+    }
+
+    /// Whether all of a task's inputs exist, be it from other attempts than those that it waits for.
+    fn is_overtaken(&self, task: TaskIndex) -> bool {
+        let best = |&input: &TaskIndex| self.attempts.get(&self.tasks[input].best?);
+        let mut inputs = self.summary.tasks[task].inputs.iter().map(best);
+        inputs.all(|input| input.is_some_and(|input| input.has_reached(Progress::Computed)))
+    }
+
+    /// An attempt's health, whatever that of its inputs.
+    fn own_health(&self, attempt: &Attempt, fleet: &Fleet) -> Health {
+        if attempt.progress.contains(&None) {
+            return Health::Lost;
+        }
+        if self.is_durable(attempt) {
+            return Health::Healthy;
+        }
+        let of_worker = |(party, &worker)| match fleet.suspects(party, worker) {
+            None => Health::Lost,
+            Some(true) if self.heeds_suspicion() => Health::Doubtful,
+            Some(_) => Health::Healthy,
+        };
+        let timely = if attempt.late && !attempt.is_settled() { Health::Doubtful } else { Health::Healthy };
+        attempt.placement.workers.iter().enumerate().map(of_worker).fold(timely, Health::min)
+    }
+
+    /// Most suspicions on an overloaded machine are false. So a merge waits to be sure, and a query stops hedging
+    /// before that could use up a task's tries.
+    fn heeds_suspicion(&self) -> bool {
+        !self.is_background() && self.max_tries < HEDGING_TRIES
+    }
+
+    fn is_late(&self, attempt: &Attempt, stage: usize, fleet: &Fleet, now: Time) -> bool {
+        let Some(since) = attempt.ready_since.filter(|_| !attempt.is_settled()) else { return false };
+        let cost = self.summary.stages[stage].cost;
+        let limit = match self.stages[stage].usual {
+            Some(usual) => usual * LATE_FACTOR[usize::from(self.is_background())] + LATE_SLACK,
+            None if self.is_background() || self.summary.stages[stage].tasks.len() > 1 => return false,
+            None => {
+                LATE_ALONE + Duration::from_millis(100) * cost.rounds + Duration::from_nanos(cost.work) * 20
+            }
+        };
+        // A task is doubled only once: if the second attempt is late too, the cause is not its workers.
+        now - since > limit && self.tasks[attempt.placement.name.task].avoid.is_none() && fleet.has_choice()
+    }
+
+    /// Works back from the job's outputs to the tasks that lack an attempt, and the attempts worth keeping.
+    fn demand(&self) -> (Vec<TaskIndex>, BTreeSet<AttemptName>) {
+        let mut needed = vec![false; self.tasks.len()];
+        self.summary.finals.iter().for_each(|&task| needed[task] = true);
+        let (mut missing, mut kept, mut read) = (Vec::new(), BTreeSet::new(), BTreeSet::<AttemptName>::new());
+        let mut attempts = self.attempts.iter().rev().skip_while(|(name, _)| name.task >= self.tasks.len());
+        let mut next = attempts.next();
+        for (task, TaskState { best, .. }) in self.tasks.iter().enumerate().rev() {
+            if needed[task] && best.is_none() {
+                missing.push(task);
+                self.summary.tasks[task].inputs.iter().for_each(|&input| needed[input] = true);
+            }
+            // Until one attempt at a task has settled, all that are not lost race for it.
+            let decided = best.is_some_and(|best| self.attempts[&best].is_settled());
+            while let Some((&name, attempt)) = next.filter(|(name, _)| name.task == task) {
+                let wanted = read.contains(&name) || needed[task] && (*best == Some(name) || !decided);
+                if wanted && attempt.health != Health::Lost {
+                    kept.insert(name);
+                    read.extend(attempt.placement.inputs.iter().filter(|_| !attempt.is_settled()));
+                }
+                next = attempts.next();
+            }
+        }
+        missing.reverse();
+        (missing, kept)
+    }
+}

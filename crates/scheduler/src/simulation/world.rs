@@ -1,0 +1,339 @@
+//! Three parties in simulated time, around the real scheduler. Each step is one flight between parties.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use trefoil_protocol::job::{Class, JobId};
+use trefoil_protocol::schedule::{Capacity, Member, Opened, Progress, WorkerId};
+use trefoil_protocol::summary::GraphSummary;
+use trefoil_store::Digest;
+use trefoil_wire::{PARTIES, Party};
+
+use crate::*;
+
+pub const STEP: Duration = Duration::from_millis(5);
+pub const CAPACITY: Capacity = Capacity { cores: 4, memory_bytes: 2 << 30 };
+const SUSPECT_STEPS: u32 = 30;
+const GIVE_UP_STEPS: u32 = 600;
+
+type Key = (JobId, AttemptName);
+
+#[derive(Clone, Default)]
+pub struct Machine {
+    /// For how many steps it has been paused.
+    pub paused: Option<u32>,
+    /// How many times slower than the others it is, less one.
+    pub handicap: u64,
+}
+
+/// An attempt as it really is, whatever the scheduler believes.
+struct Real {
+    placement: Placement,
+    progress: Progress,
+    work_left: u64,
+    flights_left: u32,
+    /// The inputs that it has not yet seen settled.
+    unsettled: Vec<AttemptName>,
+}
+
+pub struct Submitted {
+    summary: Arc<GraphSummary>,
+    class: Class,
+    since: Duration,
+    pub took: Option<Duration>,
+    pub placements: Vec<Placement>,
+}
+
+pub struct World {
+    pub now: Duration,
+    pub machines: [BTreeMap<WorkerId, Machine>; PARTIES],
+    pub jobs: BTreeMap<JobId, Submitted>,
+    /// The most memory that was in use on any worker.
+    pub peak_bytes: u64,
+    scheduler: Scheduler,
+    attempts: BTreeMap<Key, Real>,
+    reports: Vec<(Party, Report)>,
+    commands: Vec<SchedulerCommand>,
+    /// The parties whose coordinator is down.
+    away: BTreeSet<Party>,
+    serial: u64,
+}
+
+impl World {
+    pub fn new(workers: [usize; PARTIES]) -> Self {
+        let (now, machines, jobs, peak_bytes, attempts, reports, commands, away, serial) = Default::default();
+        let scheduler = Scheduler::new(0);
+        let mut world =
+            Self { now, machines, jobs, peak_bytes, scheduler, attempts, reports, commands, away, serial };
+        for (party, count) in workers.into_iter().enumerate() {
+            world.start_coordinator(party);
+            (0..count).for_each(|_| world.start_worker(party));
+        }
+        world.step();
+        world
+    }
+
+    fn report(&mut self, party: Party, report: Report) {
+        if !self.away.contains(&party) {
+            self.reports.push((party, report));
+        }
+    }
+
+    fn report_all(&mut self, report: Report) {
+        (0..PARTIES).for_each(|party| self.report(party, report.clone()));
+    }
+
+    pub fn start_worker(&mut self, party: Party) {
+        self.serial += 1;
+        let id = WorkerId { socket: ([127, 0, 0, 1], 1).into(), run: self.serial };
+        self.machines[party].insert(id, Machine::default());
+        self.report(
+            party,
+            Report::Member(Member { id, capacity: CAPACITY, suspected: false, draining: false }),
+        );
+    }
+
+    pub fn kill_worker(&mut self, party: Party, id: WorkerId) {
+        self.machines[party].remove(&id);
+        self.report(party, Report::Gone(id));
+    }
+
+    pub fn resume_worker(&mut self, party: Party, id: WorkerId) {
+        if let Some(machine) = self.machines[party].get_mut(&id) {
+            machine.paused = None;
+            self.report(
+                party,
+                Report::Member(Member { id, capacity: CAPACITY, suspected: false, draining: false }),
+            );
+        }
+    }
+
+    pub fn kill_coordinator(&mut self, party: Party) {
+        self.away.insert(party);
+        self.reports.retain(|(from, _)| *from != party);
+        self.commands.clear();
+        self.scheduler.disconnect(party);
+    }
+
+    /// The scheduling party's new coordinator has a new scheduler, to which all three introduce themselves.
+    pub fn start_coordinator(&mut self, party: Party) {
+        self.away.remove(&party);
+        if party == SCHEDULING_PARTY {
+            self.serial += 1;
+            self.scheduler = Scheduler::new(self.serial << 32);
+            self.commands.clear();
+            self.reports.clear();
+        }
+        for party in (0..PARTIES).filter(|&other| other == party || party == SCHEDULING_PARTY) {
+            let member = |(&id, machine): (_, &Machine)| Member {
+                id,
+                capacity: CAPACITY,
+                suspected: machine.paused >= Some(SUSPECT_STEPS),
+                draining: false,
+            };
+            let open = self.jobs.iter().filter(|(_, job)| job.took.is_none());
+            let jobs = open.map(|(&job, _)| self.opened(job)).collect();
+            self.report(
+                party,
+                Report::Hello { members: self.machines[party].iter().map(member).collect(), jobs },
+            );
+        }
+    }
+
+    fn opened(&self, job: JobId) -> Opened {
+        let own = self.attempts.iter().filter(|((id, _), _)| *id == job);
+        Opened { job, attempts: own.map(|(_, real)| (real.placement.clone(), real.progress)).collect() }
+    }
+
+    pub fn submit(&mut self, summary: &Arc<GraphSummary>, class: Class) -> JobId {
+        let id = Digest::of("simulated job", &self.jobs.len());
+        let job = Submitted {
+            summary: summary.clone(),
+            class,
+            since: self.now,
+            took: None,
+            placements: Vec::new(),
+        };
+        self.jobs.insert(id, job);
+        self.report_all(Report::Opened(self.opened(id)));
+        id
+    }
+
+    pub fn run_for(&mut self, time: Duration) {
+        (0..time.div_duration_f64(STEP) as u64).for_each(|_| self.step());
+    }
+
+    /// Runs until `job` is finished, and returns how long it took.
+    pub fn finish(&mut self, job: JobId) -> Duration {
+        let deadline = self.now + Duration::from_secs(600);
+        while self.jobs[&job].took.is_none() {
+            assert!(self.now < deadline, "a job is stuck");
+            self.step();
+        }
+        self.jobs[&job].took.unwrap()
+    }
+
+    pub fn step(&mut self) {
+        self.now += STEP;
+        std::mem::take(&mut self.commands).into_iter().for_each(|order| self.apply(order));
+        for (party, report) in std::mem::take(&mut self.reports) {
+            for (&id, job) in self.jobs.iter().filter(|(_, job)| job.took.is_none()) {
+                if party == SCHEDULING_PARTY && matches!(report, Report::Hello { .. } | Report::Opened(_)) {
+                    self.scheduler.describe(id, job.summary.clone(), job.class.clone(), self.now);
+                }
+            }
+            self.scheduler.report(party, report, self.now);
+        }
+        if !self.away.contains(&SCHEDULING_PARTY) {
+            self.commands = self.scheduler.commands(self.now);
+        }
+        self.miss_heartbeats();
+        self.work();
+    }
+
+    fn apply(&mut self, order: SchedulerCommand) {
+        match order {
+            SchedulerCommand::Heartbeat { .. } | SchedulerCommand::Favour(_) => {}
+            SchedulerCommand::Drop(id, name) => _ = self.attempts.remove(&(id, name)),
+            SchedulerCommand::Place(id, placement) => {
+                let job = self.jobs.get_mut(&id).unwrap();
+                let task = placement.name.task;
+                assert!(placement.inputs.iter().map(|input| &input.task).eq(&job.summary.tasks[task].inputs));
+                job.placements.push(placement.clone());
+                let cost = job.summary.stage_of(task).cost;
+                let (work_left, flights_left, unsettled) =
+                    (cost.work, cost.rounds + 1, placement.inputs.clone());
+                let real = Real { placement, progress: Progress::Placed, work_left, flights_left, unsettled };
+                assert!(self.attempts.insert((id, real.placement.name), real).is_none());
+            }
+            SchedulerCommand::Finish(id, winners) => {
+                let job = self.jobs.get_mut(&id).unwrap();
+                if job.took.is_none() {
+                    assert!(winners.iter().map(|winner| &winner.task).eq(&job.summary.finals));
+                    assert!(
+                        winners.iter().all(|&name| self.attempts[&(id, name)].progress == Progress::Settled)
+                    );
+                    job.took = Some(self.now - job.since);
+                    self.attempts.retain(|(other, _), _| *other != id);
+                    self.report_all(Report::Closed(id));
+                }
+            }
+        }
+    }
+
+    fn miss_heartbeats(&mut self) {
+        for party in 0..PARTIES {
+            let count = |(&id, machine): (_, &mut Machine)| {
+                machine.paused = Some(machine.paused? + 1);
+                Some((id, machine.paused?))
+            };
+            for (id, steps) in self.machines[party].iter_mut().filter_map(count).collect::<Vec<_>>() {
+                match steps {
+                    SUSPECT_STEPS => self.report(
+                        party,
+                        Report::Member(Member { id, capacity: CAPACITY, suspected: true, draining: false }),
+                    ),
+                    GIVE_UP_STEPS => self.kill_worker(party, id),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    /// The three machines of an attempt, if all are up and running.
+    fn running(&self, real: &Real) -> Option<Vec<&Machine>> {
+        let machines =
+            real.placement.workers.iter().zip(&self.machines).map(|(id, machines)| machines.get(id));
+        machines.map(|machine| machine.filter(|machine| machine.paused.is_none())).collect()
+    }
+
+    /// How far an input has come, as far as its reader can find out.
+    fn seen(&self, job: JobId, name: AttemptName) -> Option<Progress> {
+        let input = self.attempts.get(&(job, name))?;
+        let stored = input.placement.checkpoint && input.progress == Progress::Settled;
+        (stored || self.running(input).is_some()).then_some(input.progress)
+    }
+
+    /// Whether a reader of this input would be told that it is gone.
+    fn is_lost(&self, job: JobId, name: AttemptName) -> bool {
+        let Some(input) = self.attempts.get(&(job, name)) else { return true };
+        let mut holders = input.placement.workers.iter().zip(&self.machines);
+        !input.placement.checkpoint && holders.any(|(id, machines)| !machines.contains_key(id))
+    }
+
+    fn fail(&mut self, job: JobId, name: AttemptName) {
+        self.attempts.remove(&(job, name));
+        self.report_all(Report::Failed(job, name));
+    }
+
+    /// Moves every attempt on by one step. A worker's processors are shared among its attempts.
+    fn work(&mut self) {
+        let (mut busy, mut bytes) = (BTreeMap::<WorkerId, u64>::new(), BTreeMap::<WorkerId, u64>::new());
+        for ((job, name), real) in &self.attempts {
+            let cost = self.jobs[job].summary.stage_of(name.task).cost;
+            let held_bytes = if real.placement.stays_in_memory() { cost.output_bytes } else { 0 };
+            let computes =
+                real.progress == Progress::Running && real.work_left > 0 && self.running(real).is_some();
+            for worker in real.placement.workers {
+                *busy.entry(worker).or_default() += u64::from(computes);
+                *bytes.entry(worker).or_default() += match real.progress {
+                    Progress::Placed => 0,
+                    Progress::Running | Progress::Computed => cost.working_bytes,
+                    Progress::Settled => held_bytes,
+                };
+            }
+        }
+        self.peak_bytes = bytes.into_values().fold(self.peak_bytes, u64::max);
+        let going = self.attempts.iter().filter(|(_, real)| real.progress < Progress::Settled);
+        for key in going.map(|(&key, _)| key).collect::<Vec<_>>() {
+            self.advance(key, &busy);
+        }
+    }
+
+    fn advance(&mut self, (job, name): Key, busy: &BTreeMap<WorkerId, u64>) {
+        let real = &self.attempts[&(job, name)];
+        let Some(machines) = self.running(real) else { return };
+        let share = |(id, machine): (_, &Machine)| {
+            let cores = u64::from(CAPACITY.cores);
+            STEP.as_nanos() as u64 * cores / busy[id].max(cores) / (1 + machine.handicap)
+        };
+        let work = real.placement.workers.iter().zip(machines).map(share).min().unwrap();
+        if real.unsettled.iter().any(|&input| self.is_lost(job, input)) {
+            return self.fail(job, name);
+        }
+        let seen = |input: &AttemptName| self.seen(job, *input);
+        let fed = real.progress > Progress::Placed
+            || real.placement.inputs.iter().all(|i| seen(i) >= Some(Progress::Computed));
+        let unsettled =
+            real.unsettled.iter().copied().filter(|input| seen(input) != Some(Progress::Settled)).collect();
+
+        let real = self.attempts.get_mut(&(job, name)).unwrap();
+        real.unsettled = unsettled;
+        let before = real.progress;
+        match real.progress {
+            Progress::Placed if fed => real.progress = Progress::Running,
+            Progress::Running if real.work_left > 0 => real.work_left = real.work_left.saturating_sub(work),
+            Progress::Running | Progress::Computed if real.flights_left > 0 => real.flights_left -= 1,
+            Progress::Running => {
+                let cost = self.jobs[&job].summary.stage_of(name.task).cost;
+                (real.progress, real.flights_left) = (Progress::Computed, cost.proof_flights);
+            }
+            Progress::Computed if real.unsettled.is_empty() => real.progress = Progress::Settled,
+            _ => {}
+        }
+        let progress = real.progress;
+        if progress != before {
+            self.report_all(Report::Progress(job, name, progress));
+        }
+    }
+
+    /// Breaks the attempt with this place among those that run, as a lost connection would.
+    pub fn break_attempt(&mut self, place: usize) {
+        let going: Vec<_> =
+            self.attempts.iter().filter(|(_, real)| real.progress < Progress::Settled).collect();
+        if let Some(&(&(job, name), _)) = going.get(place % going.len().max(1)) {
+            self.fail(job, name);
+        }
+    }
+}

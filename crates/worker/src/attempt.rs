@@ -1,0 +1,242 @@
+//! One attempt at one worker: a thread that meets its peers, reads its inputs, runs the gates, and proves them.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+use trefoil_gates::rows::RowOp;
+use trefoil_mpc::{AttemptId, Handshake, Party, Shared};
+use trefoil_node::monitor::metrics::{EVENTS, count};
+use trefoil_protocol::job::{Class, JobId, Plan};
+use trefoil_protocol::schedule::{Placement, Progress};
+use trefoil_protocol::work::{
+    Assignment, AttemptState, Fault, Lineage, PLACING_FLIGHTS, Settlement, WorkerEvent,
+};
+use trefoil_store::Digest;
+use trefoil_wire::mesh;
+
+use crate::inputs::Inputs;
+use crate::link::MeshLink;
+use crate::settled::{Settled, SettledInputs};
+use crate::{EncodedPlan, Worker, checkpoint, seeds};
+
+/// A query, or a task, of so little work need not wait for the favoured query.
+const CHEAP_QUERY_WORK: u64 = 1 << 28;
+const CHEAP_TASK_WORK: u64 = 1 << 21;
+/// A check or a merge of so little work, some seconds of one processor, can hardly delay a query. In the background
+/// it would get next to nothing of a saturated machine, and its hospitals would wait for minutes.
+const SMALL_BACKGROUND_WORK: u64 = 1 << 33;
+/// Each step costs a fifth of a thread's share of a busy processor.
+const FAVOURED_NICENESS: i32 = 1;
+const SMALL_BACKGROUND_NICENESS: i32 = 3;
+const OTHER_NICENESS: i32 = 13;
+
+/// An attempt's outputs. Later attempts may compute on them, though they may not be verified yet.
+pub struct Computed {
+    pub id: AttemptId,
+    /// Flights between parties on the longest path to its last gate.
+    pub flights: u32,
+    pub outputs: Vec<Shared>,
+}
+
+/// What the rest of the worker sees of an attempt.
+pub struct Attempt {
+    pub job: JobId,
+    pub placement: Placement,
+    state: watch::Sender<AttemptState>,
+    computed: OnceLock<Computed>,
+    link: OnceLock<Weak<MeshLink>>,
+    cancelled: CancellationToken,
+    unreported_bytes: Arc<AtomicU64>,
+}
+
+impl Attempt {
+    pub fn new(job: JobId, placement: Placement) -> Self {
+        let state = watch::Sender::new(AttemptState::Going(Progress::Placed));
+        let (computed, link, cancelled, unreported_bytes) = Default::default();
+        Self { job, placement, state, computed, link, cancelled, unreported_bytes }
+    }
+
+    pub fn state(&self) -> AttemptState {
+        self.state.borrow().clone()
+    }
+
+    /// Whether work would have to be done again if this worker stopped now.
+    pub fn would_be_missed(&self) -> bool {
+        matches!(*self.state.borrow(), AttemptState::Going(_)) || self.computed.get().is_some()
+    }
+
+    pub fn set_state(&self, state: AttemptState) {
+        self.state.send_replace(state);
+    }
+
+    pub fn event(&self, state: AttemptState) -> WorkerEvent {
+        let sent_bytes = self.unreported_bytes.swap(0, Ordering::Relaxed);
+        EVENTS.sent_bytes.inc_by(sent_bytes);
+        WorkerEvent::Attempt { job: self.job, name: self.placement.name, state, sent_bytes }
+    }
+
+    /// Wakes the attempt's threads, and all who wait for its outputs, with an error.
+    pub fn cancel(&self) {
+        self.cancelled.cancel();
+        if let Some(link) = self.link.get().and_then(Weak::upgrade) {
+            link.line.close();
+        }
+    }
+
+    /// Waits for the gates to end. `None` if they never will.
+    pub async fn computed(&self) -> Option<&Computed> {
+        self.reached(Progress::Computed).await?;
+        self.computed.get()
+    }
+
+    /// Waits for the attempt to settle. `None` if it never will.
+    pub async fn lineage(&self) -> Option<Lineage> {
+        self.reached(Progress::Settled).await?;
+        let AttemptState::Settled(settlement) = &*self.state.borrow() else { return None };
+        Some(settlement.lineage)
+    }
+
+    async fn reached(&self, progress: Progress) -> Option<()> {
+        let mut state = self.state.subscribe();
+        let decided = state.wait_for(|state| state.progress().is_none_or(|at| at >= progress));
+        self.cancelled.run_until_cancelled(decided).await?.ok()?.progress().map(drop)
+    }
+}
+
+/// Starts the attempt's thread. However it ends, the coordinator hears of it.
+pub fn spawn(worker: Arc<Worker>, attempt: Arc<Attempt>, plan: Arc<EncodedPlan>, assignment: Assignment) {
+    let thread = std::thread::Builder::new().name("attempt".into()).spawn({
+        let (worker, attempt) = (worker.clone(), attempt.clone());
+        move || {
+            let run = || {
+                let plan = worker.runtime.block_on(plan.get(&worker.scratch))?;
+                Run { worker: &worker, attempt: &attempt, plan, assignment }.run()
+            };
+            let outcome =
+                catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| Err(Fault::broken("it panicked")));
+            count(&EVENTS.attempts, if outcome.is_ok() { "settled" } else { "failed" });
+            worker.report(&attempt, outcome.map_or_else(AttemptState::Failed, AttemptState::Settled));
+        }
+    });
+    if let Err(error) = thread {
+        worker.report(&attempt, AttemptState::Failed(Fault::broken(error)));
+    }
+}
+
+/// What the attempt's own thread works with.
+pub struct Run<'a> {
+    pub worker: &'a Arc<Worker>,
+    pub attempt: &'a Arc<Attempt>,
+    pub plan: &'a Plan,
+    pub assignment: Assignment,
+}
+
+/// Closes a link, so that no proof's thread outlives its attempt.
+struct Hangup(Arc<MeshLink>);
+
+impl Drop for Hangup {
+    fn drop(&mut self) {
+        self.0.line.close();
+    }
+}
+
+impl Run<'_> {
+    fn run(&self) -> Result<Settlement, Fault> {
+        let Self { worker, attempt, plan, assignment } = self;
+        let index = attempt.placement.name.task;
+        let (task, cost) = (plan.summary.task(index), plan.summary.stage_of(index).cost);
+        let link = Hangup(self.connect(cost.working_bytes)?);
+
+        let (pending, lineages) = Inputs::request(self);
+        let lineages = lineages.shared();
+        let handshake = Handshake::exchange(link.0.party, link.0.clone())?;
+        let mut inputs = self.wait(pending)?;
+        worker.report(attempt, AttemptState::Going(Progress::Running));
+        mesh::lower_priority(self.niceness(cost.work));
+
+        // The job's id covers the plan and the snapshot. If a peer was given other inputs, its keys differ too.
+        let mut session =
+            handshake.start(&Digest::of("trefoil attempt", &(attempt.job, index, &inputs.ids)).0)?;
+        let (id, salts) = (session.id(), session.salts());
+        let placing = if assignment.placed_late { PLACING_FLIGHTS } else { 0 };
+        let mut flights = inputs.flights + placing + cost.rounds;
+        let program = &plan.spec.graph.stages[task.stage].program;
+        if program.row_ops().any(|op| matches!(op, RowOp::Permute(_))) {
+            session.set_seeds(seeds::of_job(self)?);
+        }
+        if program.row_ops().any(|op| *op == RowOp::Open) {
+            let settled = SettledInputs::new(&inputs.ids, self.wait(lineages.clone())?)?;
+            settled.allow_opening(&mut session);
+            flights = flights.max(settled.flights() + cost.rounds);
+        }
+        let gates = || session.run(program, task.chunk, |index| Ok::<_, Fault>(inputs.take(index)));
+        let (outputs, proving) = worker.stopwatch.time(Duration::from_nanos(cost.work), gates)?;
+        let has_readers = plan.summary.tasks[index].first_reader.is_some();
+        if has_readers && attempt.placement.stays_in_memory() {
+            attempt.computed.get_or_init(|| Computed { id, flights, outputs: outputs.clone() });
+        }
+        worker.report(attempt, AttemptState::Going(Progress::Computed));
+
+        let verified = proving.finish()?;
+        let inputs = SettledInputs::new(&inputs.ids, self.wait(lineages)?)?;
+        let settled = Settled::new(self, verified, &inputs, flights + cost.proof_flights);
+        let settlement = settled.deliver(self, &outputs, salts)?;
+        if attempt.placement.checkpoint {
+            checkpoint::write(self, &settlement, if has_readers { &outputs } else { &[] })?;
+        }
+        Ok(settlement)
+    }
+
+    fn connect(&self, working_bytes: u64) -> Result<Arc<MeshLink>, Fault> {
+        let Attempt { job, placement, .. } = &**self.attempt;
+        let tag = placement.name.tag(*job);
+        // A peer's gates can be two rounds ahead, and a round's messages are smaller than its operands.
+        let line = self.worker.mesh.open(tag, placement.workers, 2 * working_bytes as usize);
+        let party = Party::ALL[self.worker.endpoint.party()];
+        let link = Arc::new(MeshLink { party, line, sent_bytes: self.attempt.unreported_bytes.clone() });
+        self.attempt.link.get_or_init(|| Arc::downgrade(&link));
+        // A cancellation before this point found no link to close.
+        self.wait(async { Ok(link) })
+    }
+
+    pub fn is_background(&self) -> bool {
+        self.plan.spec.class == Class::Background
+    }
+
+    /// Always below the threads that move messages and heartbeats. A thread cannot raise its priority again, so this
+    /// is asked only when the gates are about to start.
+    fn niceness(&self, task_work: u64) -> i32 {
+        let cheap = task_work <= CHEAP_TASK_WORK || self.plan.summary.work() <= CHEAP_QUERY_WORK;
+        if self.is_background() && self.plan.summary.work() <= SMALL_BACKGROUND_WORK {
+            SMALL_BACKGROUND_NICENESS
+        } else if self.is_background() {
+            mesh::BACKGROUND_NICENESS
+        } else if cheap || *self.worker.favoured.lock() == Some(self.attempt.job) {
+            FAVOURED_NICENESS
+        } else {
+            OTHER_NICENESS
+        }
+    }
+
+    /// Blocks this thread on `future`, unless the attempt is cancelled.
+    pub fn wait<T>(&self, future: impl Future<Output = Result<T, Fault>>) -> Result<T, Fault> {
+        let outcome = self.worker.runtime.block_on(self.attempt.cancelled.run_until_cancelled(future));
+        outcome.unwrap_or_else(|| Err(Fault::broken("cancelled")))
+    }
+
+    /// Starts `future` on the worker's own threads, and stops it if the result is no longer wanted. The store must
+    /// be used this way: the threads that it starts would inherit this one's low priority, and be used by all.
+    pub fn spawn<T, F>(&self, future: F) -> impl Future<Output = Result<T, Fault>> + use<T, F>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, Fault>> + Send + 'static,
+    {
+        let task = tokio_util::task::AbortOnDropHandle::new(self.worker.runtime.spawn(future));
+        async { task.await.map_err(Fault::broken)? }
+    }
+}

@@ -1,0 +1,118 @@
+//! A settled attempt in the party's scratch space, where it outlives its worker and its coordinator.
+//!
+//! It is two files: the outputs, and then a record that holds their hashes. Neither waits for the disk. One that
+//! is missing or damaged is noticed by its reader, and made again. The hashes never leave the party.
+
+use bytes::Bytes;
+use futures::StreamExt;
+use serde::{Deserialize, Serialize};
+use trefoil_mpc::Shared;
+use trefoil_protocol::job::JobId;
+use trefoil_protocol::schedule::{AttemptName, Placement};
+use trefoil_protocol::work::{Fault, Lineage, Settlement};
+use trefoil_store::{Scratch, StoreError};
+
+use crate::attempt::Run;
+use crate::inputs::{Fetched, Span};
+use crate::stripes::Stripes;
+
+const RECORD: &str = ".record";
+
+/// All about a checkpoint but its outputs.
+#[derive(Serialize, Deserialize)]
+pub struct Record {
+    pub placement: Placement,
+    pub settlement: Settlement,
+    /// Of each of the outputs' [`Stripes`].
+    hashes: Vec<[u8; 32]>,
+}
+
+fn file(name: AttemptName, suffix: &str) -> String {
+    format!("{}-{}{suffix}", name.task, name.serial)
+}
+
+/// The record's file begins with the hash of the rest.
+fn checked(bytes: &[u8]) -> Option<Record> {
+    let (_, rest) = bytes.split_first_chunk().filter(|(hash, rest)| blake3::hash(rest) == **hash)?;
+    trefoil_store::decode(rest)
+}
+
+async fn record(scratch: &Scratch, job: JobId, name: AttemptName) -> Result<Record, Fault> {
+    match scratch.get(&job.to_string(), &file(name, RECORD)).await {
+        Ok(bytes) => checked(&bytes).ok_or_else(|| Fault::InputLost(name, "the record is damaged".into())),
+        Err(error) => Err(blame(scratch, job, name, (RECORD, 0), error).await),
+    }
+}
+
+/// Making a checkpoint again can mean making all before it again, since its own inputs are gone. So a store that is
+/// only slow fails the reader, and not the checkpoint.
+async fn blame(
+    scratch: &Scratch,
+    job: JobId,
+    name: AttemptName,
+    (suffix, least_bytes): (&str, u64),
+    error: StoreError,
+) -> Fault {
+    match scratch.lacks(&job.to_string(), &file(name, suffix), least_bytes).await {
+        true => Fault::InputLost(name, error.to_string()),
+        false => Fault::broken(error),
+    }
+}
+
+pub(super) fn write(run: &Run, settlement: &Settlement, outputs: &[Shared]) -> Result<(), Fault> {
+    let parts = Stripes::new(&outputs.iter().map(Shared::len).collect::<Vec<_>>()).write(outputs);
+    let (placement, job) = (run.attempt.placement.clone(), run.attempt.job.to_string());
+    let (name, scratch) = (placement.name, run.worker.scratch.clone());
+    let hashes = parts.iter().map(|part| blake3::hash(part).into()).collect();
+    let record = trefoil_store::encode(&Record { placement, settlement: settlement.clone(), hashes });
+    let record = vec![Bytes::copy_from_slice(blake3::hash(&record).as_bytes()), record.into()];
+    run.wait(run.spawn(async move {
+        scratch.put(&job, &file(name, ""), parts).await.map_err(Fault::broken)?;
+        scratch.put(&job, &file(name, RECORD), record).await.map_err(Fault::broken)
+    }))
+}
+
+pub(super) async fn read(run: &Run<'_>, name: AttemptName, spans: &[Span]) -> Result<Fetched, Fault> {
+    let lens = run.plan.spec.graph.stages[run.plan.summary.tasks[name.task].stage].program.output_lens();
+    let layout = Stripes::new(lens);
+    let (wanted, ranges): (Vec<_>, Vec<_>) = layout.holding(spans).into_iter().unzip();
+    let (scratch, job) = (run.worker.scratch.clone(), run.attempt.job);
+    let (record, parts) = run
+        .spawn(async move {
+            let record = record(&scratch, job, name).await?;
+            let end = ranges.last().map_or(0, |range| range.end);
+            match scratch.get_ranges(&job.to_string(), &file(name, ""), &ranges).await {
+                Ok(parts) => Ok((record, parts)),
+                Err(error) => Err(blame(&scratch, job, name, ("", end), error).await),
+            }
+        })
+        .await?;
+
+    let check = |(stripe, bytes): (usize, Bytes)| {
+        record.hashes.get(stripe).is_some_and(|hash| blake3::hash(&bytes) == *hash).then_some((stripe, bytes))
+    };
+    let stripes = wanted.into_iter().zip(parts).map(check).collect::<Option<_>>();
+    let stripes = stripes.ok_or_else(|| Fault::InputLost(name, "the checkpoint is damaged".into()))?;
+    let Lineage { id, flights, .. } = record.settlement.lineage;
+    Ok(Fetched { id, flights, spans: layout.read(&stripes, spans) })
+}
+
+pub(super) async fn lineage(scratch: &Scratch, job: JobId, name: AttemptName) -> Result<Lineage, Fault> {
+    Ok(record(scratch, job, name).await?.settlement.lineage)
+}
+
+/// The records of a job that can still be read.
+pub async fn recover(scratch: &Scratch, job: JobId) -> Vec<Record> {
+    let files = scratch.list(&job.to_string()).await.unwrap_or_default();
+    let files = futures::stream::iter(files.into_iter().filter(|file| file.ends_with(RECORD)));
+    let records = files
+        .map(|file| async move { checked(&scratch.get(&job.to_string(), &file).await.ok()?) })
+        .buffered(32);
+    records.collect::<Vec<_>>().await.into_iter().flatten().collect()
+}
+
+/// Deletes a checkpoint, if it exists.
+pub async fn delete(scratch: &Scratch, job: JobId, name: AttemptName) -> Result<(), StoreError> {
+    scratch.delete(&job.to_string(), &file(name, RECORD)).await?;
+    scratch.delete(&job.to_string(), &file(name, "")).await
+}

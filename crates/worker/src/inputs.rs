@@ -1,0 +1,203 @@
+//! Gathers a task's inputs from the store, from checkpoints, and from the memory of this party's workers.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use futures::future::{OptionFuture, try_join, try_join_all};
+use serde::{Deserialize, Serialize};
+use trefoil_bits::Plane;
+use trefoil_gates::{Origin, Piece, Stage, Task};
+use trefoil_mpc::{AttemptId, Shared};
+use trefoil_protocol::job::JobId;
+use trefoil_protocol::schedule::AttemptName;
+use trefoil_protocol::summary::{GraphSummary, TaskIndex};
+use trefoil_protocol::work::{Fault, Lineage, Source};
+
+use crate::attempt::Run;
+use crate::{Worker, checkpoint, fetch};
+
+/// Some places of one plane of a chunk, or of one output of a task.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Span {
+    pub plane: usize,
+    pub start: usize,
+    pub len: usize,
+}
+
+/// The planes that `spans` lie in, ascending.
+fn planes_of(spans: &[Span]) -> Vec<usize> {
+    let mut planes: Vec<_> = spans.iter().map(|span| span.plane).collect();
+    planes.sort_unstable();
+    planes.dedup();
+    planes
+}
+
+/// Cuts `spans` out of the `whole` planes, which are those of [`planes_of`].
+fn cut(spans: &[Span], whole: &[Shared]) -> Vec<Shared> {
+    let planes = planes_of(spans);
+    let one =
+        |span: &Span| whole[planes.partition_point(|&plane| plane < span.plane)].slice(span.start, span.len);
+    spans.iter().map(one).collect()
+}
+
+/// Spans of one attempt's outputs.
+pub struct Fetched {
+    pub id: AttemptId,
+    /// Flights between parties on the longest path to the moment when they could be read.
+    pub flights: u32,
+    pub spans: Vec<Shared>,
+}
+
+/// A chunk that a task reads from.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Chunk {
+    Stored { dataset: usize, chunk: usize },
+    Made(TaskIndex),
+}
+
+/// A task's inputs, in pieces.
+pub struct Inputs<'a> {
+    /// The attempts that were read, in the order of their tasks.
+    pub ids: Vec<AttemptId>,
+    /// The most flights of any of them.
+    pub flights: u32,
+    parts: Parts<'a>,
+    /// In the order in which they will be taken.
+    pieces: BTreeMap<Chunk, VecDeque<Shared>>,
+}
+
+/// What one task's inputs are made of.
+#[derive(Clone, Copy)]
+struct Parts<'a> {
+    summary: &'a GraphSummary,
+    stage: &'a Stage,
+    chunk: usize,
+}
+
+enum Part {
+    Zeros(usize),
+    Span(Chunk, Span),
+}
+
+impl Parts<'_> {
+    fn of(self, input: usize) -> impl Iterator<Item = Part> {
+        self.stage.pieces(input, self.chunk).map(move |piece| match piece {
+            Piece::Zeros(len) => Part::Zeros(len),
+            Piece::Range { source, chunk, start, len } => match self.stage.inputs[input].origins[source] {
+                Origin::Stored { dataset, plane } => {
+                    Part::Span(Chunk::Stored { dataset, chunk }, Span { plane, start, len })
+                }
+                Origin::Output { stage, index: plane } => Part::Span(
+                    Chunk::Made(self.summary.index(Task { stage, chunk })),
+                    Span { plane, start, len },
+                ),
+            },
+        })
+    }
+
+    fn by_chunk(self) -> BTreeMap<Chunk, Vec<Span>> {
+        let mut spans = BTreeMap::<_, Vec<_>>::new();
+        for part in (0..self.stage.inputs.len()).flat_map(|input| self.of(input)) {
+            if let Part::Span(chunk, span) = part {
+                spans.entry(chunk).or_default().push(span);
+            }
+        }
+        spans
+    }
+}
+
+impl<'a> Inputs<'a> {
+    /// Starts to read. Returns the inputs, and the word that they are settled, which comes later.
+    pub fn request(
+        run: &'a Run,
+    ) -> (impl Future<Output = Result<Self, Fault>>, impl Future<Output = Result<Vec<Lineage>, Fault>>) {
+        let (plan, placement) = (run.plan, &run.attempt.placement);
+        let task = plan.summary.task(placement.name.task);
+        let parts =
+            Parts { summary: &plan.summary, stage: &plan.spec.graph.stages[task.stage], chunk: task.chunk };
+        let mut spans = parts.by_chunk();
+
+        let (mut made, mut lineages) = (Vec::new(), Vec::new());
+        for (&name, &source) in placement.inputs.iter().zip(&run.assignment.sources) {
+            let spans = spans.remove(&Chunk::Made(name.task)).expect("the coordinator checked the inputs");
+            let (worker, job) = (run.worker.clone(), run.attempt.job);
+            made.push(read_made(run, source, name, spans));
+            // Asked for at once, so that it is here even if the input's worker dies after settling.
+            lineages.push(run.spawn(async move { read_lineage(&worker, source, job, name).await }));
+        }
+        let stored = try_join_all(spans.into_iter().map(|(chunk, spans)| read_stored(run, chunk, spans)));
+
+        let inputs = async move {
+            let (stored, made) = try_join(stored, try_join_all(made)).await?;
+            let ids = made.iter().map(|fetched| fetched.id).collect();
+            let flights = made.iter().map(|fetched| fetched.flights).max().unwrap_or(0);
+            let made = placement
+                .inputs
+                .iter()
+                .zip(made)
+                .map(|(name, fetched)| (Chunk::Made(name.task), fetched.spans));
+            let pieces = made.chain(stored).map(|(chunk, pieces)| (chunk, pieces.into())).collect();
+            Ok(Self { ids, flights, parts, pieces })
+        };
+        (inputs, try_join_all(lineages))
+    }
+
+    /// Puts one input together. Each must be taken once, in order.
+    pub fn take(&mut self, input: usize) -> Shared {
+        let piece = |part| match part {
+            Part::Zeros(len) => Shared::public(Plane::zeros(len)),
+            Part::Span(chunk, _) => {
+                self.pieces.get_mut(&chunk).and_then(VecDeque::pop_front).expect("it was read")
+            }
+        };
+        match &self.parts.of(input).map(piece).collect::<Vec<_>>()[..] {
+            [whole] => whole.clone(),
+            pieces => Shared::concat(&pieces.iter().collect::<Vec<_>>()),
+        }
+    }
+}
+
+async fn read_made(
+    run: &Run<'_>,
+    source: Source,
+    name: AttemptName,
+    spans: Vec<Span>,
+) -> Result<Fetched, Fault> {
+    let fetch_from = |holder| fetch::outputs(run.worker, holder, run.attempt.job, name, &spans);
+    match source {
+        Source::Worker(holder) => fetch_from(holder).await,
+        Source::Checkpoint(holder) => match OptionFuture::from(holder.map(fetch_from)).await {
+            Some(Ok(fetched)) => Ok(fetched),
+            _ => checkpoint::read(run, name, &spans).await,
+        },
+    }
+}
+
+async fn read_lineage(
+    worker: &Worker,
+    source: Source,
+    job: JobId,
+    name: AttemptName,
+) -> Result<Lineage, Fault> {
+    let fetch_from = |holder| fetch::lineage(worker, holder, job, name);
+    match source {
+        Source::Worker(holder) => fetch_from(holder).await,
+        Source::Checkpoint(holder) => match OptionFuture::from(holder.map(fetch_from)).await {
+            Some(Ok(lineage)) => Ok(lineage),
+            _ => checkpoint::lineage(&worker.scratch, job, name).await,
+        },
+    }
+}
+
+fn read_stored(
+    run: &Run,
+    key: Chunk,
+    spans: Vec<Span>,
+) -> impl Future<Output = Result<(Chunk, Vec<Shared>), Fault>> {
+    let Chunk::Stored { dataset, chunk } = key else { unreachable!("the coordinator checked the inputs") };
+    let shares = trefoil_store::shares_of(run.worker.endpoint.party());
+    let objects = shares.map(|share| run.plan.spec.datasets[dataset].object(chunk, share));
+    // A merge reads each chunk once, and would only push out what queries use.
+    let (worker, planes, keep) = (run.worker.clone(), planes_of(&spans), !run.is_background());
+    let whole = run.spawn(async move { worker.stored.read(objects, &planes, keep).await });
+    async move { Ok((key, cut(&spans, &whole.await?))) }
+}

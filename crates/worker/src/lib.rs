@@ -1,0 +1,287 @@
+//! A worker: runs attempts, and keeps their outputs until they are read. It has nothing that cannot be made again.
+
+mod attempt;
+mod cache;
+pub mod checkpoint;
+mod fetch;
+mod inputs;
+mod link;
+mod pace;
+mod seeds;
+mod settled;
+mod stripes;
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, OnceCell, mpsc};
+use tokio::task::JoinSet;
+use trefoil_node::monitor::{Condition, Monitor};
+use trefoil_node::{Config, NodeError, WorkerConfig, monitor};
+use trefoil_protocol::job::{JobId, Plan};
+use trefoil_protocol::parcel::Parcel;
+use trefoil_protocol::schedule::{AttemptName, Capacity};
+use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
+use trefoil_store::Scratch;
+use trefoil_wire::mesh::Mesh;
+use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
+use trefoil_wire::{Endpoint, Sender, Service};
+
+use self::attempt::Attempt;
+use self::cache::StoredPlanes;
+use self::fetch::Siblings;
+use self::pace::Stopwatch;
+
+/// How often a worker tells its coordinator that it is alive.
+pub const HEARTBEAT: Duration = Duration::from_millis(20);
+/// A worker that has had no coordinator for this long forgets its jobs.
+const ORPHANED: Duration = Duration::from_secs(120);
+/// After this long without a word from a coordinator, a worker does not count as ready.
+const COORDINATOR_SILENCE: Duration = Duration::from_secs(3);
+/// This many twelfths of a worker's memory are for the cache of stored planes.
+const CACHE_TWELFTHS: u64 = 5;
+
+struct Worker {
+    endpoint: Endpoint,
+    runtime: Handle,
+    mesh: Mesh,
+    fetch_address: SocketAddr,
+    capacity: Capacity,
+    stored: StoredPlanes,
+    scratch: Scratch,
+    siblings: Siblings,
+    monitor: Monitor,
+    stopwatch: Stopwatch,
+    holdings: Mutex<Holdings>,
+    favoured: Mutex<Option<JobId>>,
+    /// Attempts' threads have a low priority. One that lost its processor while it held a lock would hold up all.
+    reports: mpsc::UnboundedSender<(Arc<Attempt>, AttemptState)>,
+    /// Notified whenever an attempt is added.
+    started: Notify,
+}
+
+#[derive(Default)]
+struct Holdings {
+    /// Under the same lock as the attempts, so that no news falls between a hello and what follows it.
+    coordinator: Option<Sender>,
+    last_heard: Option<Instant>,
+    jobs: HashMap<JobId, Arc<EncodedPlan>>,
+    attempts: HashMap<(JobId, AttemptName), Arc<Attempt>>,
+}
+
+/// A plan, unpacked by whoever needs it first.
+struct EncodedPlan {
+    job: JobId,
+    parcel: Parcel,
+    decoded: OnceCell<Plan>,
+}
+
+impl EncodedPlan {
+    async fn get(&self, scratch: &Scratch) -> Result<&Plan, Fault> {
+        self.decoded.get_or_try_init(|| self.parcel.open(scratch, self.job)).await.map_err(Fault::Broken)
+    }
+}
+
+/// Runs a worker until it is drained.
+pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Result<(), NodeError> {
+    let endpoint = config.endpoint()?;
+    let (gates, gate_address) = trefoil_node::listen(SocketAddr::new(own.host, own.gate_port))?;
+    let (fetches, fetch_address) = trefoil_node::listen(SocketAddr::new(own.host, own.fetch_port))?;
+    let memory_bytes = own.memory_mib.saturating_mul(1 << 20);
+    let cache_bytes = memory_bytes / 12 * CACHE_TWELFTHS;
+    let (reports, mut reported) = mpsc::unbounded_channel();
+    let worker = Arc::new(Worker {
+        runtime: Handle::current(),
+        mesh: Mesh::start(&endpoint, gates, gate_address, own.cores)?,
+        fetch_address,
+        capacity: Capacity {
+            cores: own.cores.try_into().unwrap_or(u32::MAX),
+            memory_bytes: memory_bytes - cache_bytes,
+        },
+        stored: StoredPlanes::open(&config.store, &endpoint, cache_bytes)?,
+        scratch: Scratch::open(&config.store)?,
+        siblings: Siblings::new(&endpoint),
+        monitor: monitor.clone(),
+        stopwatch: Stopwatch::new(),
+        holdings: Mutex::default(),
+        favoured: Mutex::default(),
+        reports,
+        started: Notify::new(),
+        endpoint,
+    });
+    tracing::info!(%gate_address, %fetch_address, "worker started");
+    let _stop = StopAttempts(worker.clone());
+    let fetches = trefoil_node::asynchronous(fetches)?;
+    let record = async {
+        while let Some((attempt, state)) = reported.recv().await {
+            worker.record(&attempt, state);
+        }
+    };
+    let (commands, fetches) = (worker.take_commands(), fetch::serve(&worker, fetches));
+    let work = async {
+        tokio::join!(commands, worker.forget_when_orphaned(), worker.keep_reporting(), record, fetches)
+    };
+    tokio::select! {
+        _ = work => {}
+        () = monitor.drain_by(worker.finish()) => {}
+    }
+    Ok(())
+}
+
+/// Takes no lock, and so says only that the process runs: attempts that are stuck show by being late.
+async fn beat(coordinator: Sender) {
+    loop {
+        tokio::time::sleep(HEARTBEAT).await;
+        coordinator.post(&WorkerEvent::Heartbeat);
+    }
+}
+
+/// Ends the attempts' threads when the worker's future is dropped.
+struct StopAttempts(Arc<Worker>);
+
+impl Drop for StopAttempts {
+    fn drop(&mut self) {
+        let mut holdings = self.0.holdings.lock();
+        holdings.coordinator = None;
+        holdings.end(|_| true);
+    }
+}
+
+impl Holdings {
+    fn end(&mut self, which: impl Fn(&JobId) -> bool) {
+        self.jobs.retain(|job, _| !which(job));
+        self.attempts.extract_if(|(job, _), _| which(job)).for_each(|(_, attempt)| attempt.cancel());
+    }
+
+    fn tell(&self, event: &WorkerEvent) {
+        if let Some(coordinator) = &self.coordinator {
+            coordinator.post(event);
+        }
+    }
+}
+
+impl Worker {
+    async fn take_commands(self: &Arc<Self>) {
+        let mut reconnecting = ReconnectingClient::new(&self.endpoint, self.endpoint.party(), Service::Work);
+        let mut heartbeat = JoinSet::new();
+        loop {
+            match reconnecting.next_patiently().await {
+                ConnectionEvent::Connected(coordinator) => {
+                    self.introduce(coordinator.clone());
+                    heartbeat.shutdown().await;
+                    heartbeat.spawn(beat(coordinator));
+                }
+                ConnectionEvent::Message(command) => self.apply(command),
+            }
+        }
+    }
+
+    async fn keep_reporting(&self) {
+        loop {
+            self.report_condition();
+            tokio::time::sleep(monitor::PERIOD).await;
+        }
+    }
+
+    fn report_condition(&self) {
+        let (pace, holdings) = (self.stopwatch.pace(), self.holdings.lock());
+        holdings.tell(&WorkerEvent::Condition { draining: self.monitor.is_draining(), pace });
+        let has_coordinator = holdings.last_heard.is_some_and(|heard| heard.elapsed() < COORDINATOR_SILENCE);
+        self.monitor.note(Condition::Working { has_coordinator, attempts: holdings.attempts.len(), pace });
+    }
+
+    /// Asks for no more attempts, and waits until those that it has are done and their outputs read. One that is
+    /// placed at the last moment is lost as in a crash, and runs again elsewhere.
+    async fn finish(&self) {
+        self.report_condition();
+        loop {
+            tokio::time::sleep(monitor::PERIOD).await;
+            if !self.holdings.lock().attempts.values().any(|attempt| attempt.would_be_missed()) {
+                return;
+            }
+        }
+    }
+
+    async fn forget_when_orphaned(&self) {
+        loop {
+            tokio::time::sleep(ORPHANED / 4).await;
+            let mut holdings = self.holdings.lock();
+            if holdings.last_heard.take_if(|heard| heard.elapsed() > ORPHANED).is_some() {
+                holdings.end(|_| true);
+                holdings.coordinator.take().inspect(Sender::close);
+            }
+        }
+    }
+
+    fn introduce(&self, coordinator: Sender) {
+        let mut holdings = self.holdings.lock();
+        let attempts =
+            holdings.attempts.iter().map(|(&(job, _), held)| (job, held.placement.clone(), held.state()));
+        coordinator.post(&WorkerEvent::Hello(Hello {
+            id: self.mesh.address(),
+            fetch_address: self.fetch_address,
+            capacity: self.capacity,
+            draining: self.monitor.is_draining(),
+            jobs: holdings.jobs.keys().copied().collect(),
+            attempts: attempts.collect(),
+        }));
+        holdings.coordinator = Some(coordinator);
+    }
+
+    fn apply(self: &Arc<Self>, command: Command) {
+        let mut holdings = self.holdings.lock();
+        holdings.last_heard = Some(Instant::now());
+        match command {
+            Command::Heartbeat => {}
+            Command::Job(job, parcel) => {
+                let plan = Arc::new(EncodedPlan { job, parcel, decoded: OnceCell::new() });
+                holdings.jobs.insert(job, plan.clone());
+                // It is decoded while the parties agree to start.
+                let scratch = self.scratch.clone();
+                tokio::spawn(async move { _ = plan.get(&scratch).await });
+            }
+            Command::Start(job, assignment) => {
+                let Some(plan) = holdings.jobs.get(&job).cloned() else { return };
+                let attempt = Arc::new(Attempt::new(job, assignment.placement.clone()));
+                holdings.attempts.insert((job, assignment.placement.name), attempt.clone());
+                drop(holdings);
+                self.started.notify_waiters();
+                attempt::spawn(self.clone(), attempt, plan, assignment);
+            }
+            Command::Drop(job, name) => {
+                if let Some(attempt) = holdings.attempts.remove(&(job, name)) {
+                    attempt.cancel();
+                    // For the count of wasted bytes.
+                    holdings.tell(&attempt.event(AttemptState::Failed(Fault::broken("dropped"))));
+                }
+            }
+            Command::Favour(job) => *self.favoured.lock() = job,
+            Command::Forget(sibling) => self.siblings.forget(sibling),
+            Command::End(job) => holdings.end(|other| *other == job),
+        }
+    }
+
+    fn report(&self, attempt: &Arc<Attempt>, state: AttemptState) {
+        // It fails only when the worker has stopped.
+        _ = self.reports.send((attempt.clone(), state));
+    }
+
+    /// Records an attempt's new state, and tells the coordinator.
+    fn record(&self, attempt: &Attempt, state: AttemptState) {
+        let mut holdings = self.holdings.lock();
+        let key = (attempt.job, attempt.placement.name);
+        let held = holdings.attempts.get(&key).is_some_and(|held| std::ptr::eq(&**held, attempt));
+        // A failed proof counts even if the scheduler has dropped the attempt, which a cheat would do.
+        if held || matches!(state, AttemptState::Failed(Fault::Tampered(_))) {
+            holdings.tell(&attempt.event(state.clone()));
+        }
+        if held && !attempt.placement.stays_in_memory() && matches!(state, AttemptState::Settled(_)) {
+            holdings.attempts.remove(&key);
+        }
+        attempt.set_state(state);
+    }
+}

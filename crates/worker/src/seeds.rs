@@ -1,0 +1,31 @@
+//! The seeds of a job's shuffles.
+//!
+//! Every attempt of a job must use the same, on any worker and after any restart, or one row's key would meet
+//! another's payload. So they are not agreed, but derived from what lasts: the salts of the stored shares. A
+//! timeline's salts are known only to each share's two holders, and the job's id fixes them through the commitments.
+
+use futures::future::{try_join, try_join_all};
+use trefoil_gates::rows::Seed;
+use trefoil_protocol::work::Fault;
+use trefoil_store::{Digest, Folder, shares_of};
+
+use crate::attempt::Run;
+
+/// For each of this party's two shares, a secret of its holders that serves this job alone.
+pub fn of_job(run: &Run) -> Result<[Seed; 2], Fault> {
+    let datasets = || run.plan.spec.datasets.iter().filter(|dataset| !dataset.chunks.is_empty());
+    // A hospital chose the salts of its upload, and may work with a party.
+    if datasets().any(|dataset| !matches!(dataset.folder, Folder::Timelines { .. })) {
+        return Err(Fault::broken("only a job that reads timelines alone can shuffle"));
+    }
+    let [first, second] = shares_of(run.worker.endpoint.party()).map(|share| {
+        let objects: Vec<_> = datasets().map(|dataset| dataset.object(0, share)).collect();
+        let (worker, job) = (run.worker.clone(), run.attempt.job);
+        run.spawn(async move {
+            // With no stored row there is no salt, and nothing to hide.
+            let salts = try_join_all(objects.into_iter().map(|object| worker.stored.salt(object))).await?;
+            Ok(Digest::of("trefoil shuffle seed", &(job, share, salts)).0)
+        })
+    });
+    Ok(run.wait(try_join(first, second))?.into())
+}

@@ -1,0 +1,106 @@
+//! The one way by which a job's outputs leave a worker.
+
+use trefoil_gates::Outputs;
+use trefoil_mpc::{AttemptId, Session, Shared, Verified, reshare};
+use trefoil_protocol::job::{Delivery, Packed, Sink};
+use trefoil_protocol::work::{Fault, Lineage, Settlement};
+use trefoil_store::{ChunkSize, Commitment, Digest, Folder, Object, Salt, Seed, shares_of};
+use trefoil_wire::PARTIES;
+
+use crate::attempt::Run;
+
+/// The word of this party's workers that all that an attempt read is settled.
+pub struct SettledInputs(Vec<Lineage>);
+
+impl SettledInputs {
+    /// Matches `lineages` to the attempts that were `read`.
+    pub fn new(read: &[AttemptId], lineages: Vec<Lineage>) -> Result<Self, Fault> {
+        // Names are the scheduler's, and a new coordinator does not know the old ones. Ids cannot be reused.
+        if !lineages.iter().map(|input| &input.id).eq(read) {
+            return Err(Fault::broken("an input was replaced after it had been read"));
+        }
+        Ok(Self(lineages))
+    }
+
+    /// The one way by which a task gets to open bits among the parties.
+    pub fn allow_opening(&self, session: &mut Session) {
+        session.vouch_for_inputs();
+    }
+
+    /// On the longest path to the last of their verdicts.
+    pub fn flights(&self) -> u32 {
+        self.0.iter().map(|input| input.flights).max().unwrap_or(0)
+    }
+}
+
+/// This party has verified an attempt, and every attempt that it depends on.
+pub struct Settled {
+    lineage: Lineage,
+    own: Verified,
+}
+
+impl Settled {
+    /// From the attempt's own proofs, and the word on its inputs.
+    pub fn new(run: &Run, own: Verified, inputs: &SettledInputs, flights: u32) -> Self {
+        let (tasks, task) = (&run.plan.summary.tasks, run.attempt.placement.name.task);
+        let counted = inputs
+            .0
+            .iter()
+            .zip(&tasks[task].inputs)
+            .filter(|&(_, &input)| tasks[input].first_reader == Some(task));
+        let lineage = Lineage {
+            id: own.id(),
+            sent_bytes: own.sent_bytes() + counted.map(|(input, _)| input.sent_bytes).sum::<u64>(),
+            flights: flights.max(inputs.flights()),
+        };
+        Self { lineage, own }
+    }
+
+    /// Does with those of the attempt's `outputs` that are the job's what its sink says.
+    pub fn deliver(self, run: &Run, outputs: &[Shared], salts: [Salt; 2]) -> Result<Settlement, Fault> {
+        let task = run.plan.summary.task(run.attempt.placement.name.task);
+        let groups = run.plan.spec.graph.outputs.iter().enumerate();
+        let deliver = |(number, group): (usize, &Outputs)| {
+            let planes: Vec<&Shared> = group.indices.iter().map(|&index| &outputs[index]).collect();
+            Ok(match run.plan.spec.sink {
+                Sink::Return => {
+                    Delivery::Shares([0, 1].map(|side| Packed::new(planes.iter().map(|x| x.shares()[side]))))
+                }
+                Sink::Store(folder) => {
+                    let salts = salts.map(|salt| Digest::of("trefoil stored group", &(salt, number)).0);
+                    let [first, second] = self.objects(run, &planes, salts, task.chunk % PARTIES)?;
+                    Delivery::Stored([store(run, folder, first)?, store(run, folder, second)?])
+                }
+            })
+        };
+        let sent_before = self.own.sent_bytes();
+        let deliveries = groups.filter(|(_, group)| group.stage == task.stage).map(deliver);
+        let deliveries = deliveries.collect::<Result<_, Fault>>()?;
+        let sent_bytes = self.lineage.sent_bytes + self.own.sent_bytes() - sent_before;
+        Ok(Settlement { lineage: Lineage { sent_bytes, ..self.lineage }, deliveries })
+    }
+
+    /// This party's two objects for a chunk. Only share number `written_out` takes room on a disk.
+    fn objects(
+        &self,
+        run: &Run,
+        planes: &[&Shared],
+        salts: [Salt; 2],
+        written_out: usize,
+    ) -> Result<[Object; 2], Fault> {
+        let seeds = salts.each_ref().map(Seed::derive);
+        let written = reshare(&self.own, planes, seeds.each_ref().map(Seed::planes).each_ref(), written_out)?;
+        let size = ChunkSize { planes: planes.len(), rows: planes.first().map_or(0, |plane| plane.len()) };
+        let shares = shares_of(run.worker.endpoint.party());
+        Ok([0, 1].map(|side| match &written {
+            Some(planes) if shares[side] == written_out => Object::from_planes(&salts[side], planes),
+            _ => Object::from_seed(&salts[side], &seeds[side], size),
+        }))
+    }
+}
+
+fn store(run: &Run, folder: Folder, object: Object) -> Result<Commitment, Fault> {
+    let worker = run.worker.clone();
+    let put = async move { worker.stored.shares().put(folder, &object).await.map_err(Fault::broken) };
+    Ok(run.wait(run.spawn(put))?.commitment)
+}

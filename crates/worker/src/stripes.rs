@@ -1,0 +1,123 @@
+//! The layout of a checkpoint's file: the same few places of every output, then the next few.
+//!
+//! A task of a merge or a sort takes a narrow range of all outputs from each task of the stage before. In stripes,
+//! that range can be read and checked without the rest.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use bytes::Bytes;
+use trefoil_bits::Plane;
+use trefoil_mpc::Shared;
+
+use crate::inputs::Span;
+
+/// Large enough to be worth a read and a hash of its own.
+const STRIPE_BYTES: usize = 64 << 10;
+/// A stripe has at least this much of each share, since smaller pieces are slow to copy.
+const LEAST_PIECE_BYTES: usize = 128;
+
+/// Where the outputs of one task lie.
+pub struct Stripes {
+    /// The bytes of one share of each output.
+    share_bytes: Vec<usize>,
+    /// How many of them go in each stripe.
+    piece_bytes: usize,
+}
+
+impl Stripes {
+    /// For outputs of so many bits.
+    pub fn new(lens: &[usize]) -> Self {
+        let piece_bytes = (STRIPE_BYTES / (2 * lens.len()).max(1)).next_power_of_two().max(LEAST_PIECE_BYTES);
+        Self { share_bytes: lens.iter().map(|len| len.div_ceil(8)).collect(), piece_bytes }
+    }
+
+    /// The stripes, in the order of the file.
+    pub fn write(&self, outputs: &[Shared]) -> Vec<Bytes> {
+        let stripe = |stripe: usize| {
+            let mut bytes = Vec::with_capacity(self.start_of(stripe + 1) - self.start_of(stripe));
+            for (output, shared) in outputs.iter().enumerate() {
+                for share in shared.shares() {
+                    bytes.extend_from_slice(&share.as_ref()[self.piece(output, stripe)]);
+                }
+            }
+            Bytes::from(bytes)
+        };
+        (0..self.share_bytes.iter().max().unwrap_or(&0).div_ceil(self.piece_bytes)).map(stripe).collect()
+    }
+
+    /// The stripes that `spans` lie in, each with its place in the file.
+    pub fn holding(&self, spans: &[Span]) -> Vec<(usize, Range<u64>)> {
+        let ranges: BTreeSet<_> =
+            spans.iter().map(|span| self.stripes_of(span)).map(|r| (r.start, r.end)).collect();
+        let stripes: BTreeSet<usize> = ranges.into_iter().flat_map(|(start, end)| start..end).collect();
+        let place = |stripe: usize| (stripe, self.start_of(stripe) as u64..self.start_of(stripe + 1) as u64);
+        stripes.into_iter().map(place).collect()
+    }
+
+    /// Cuts `spans` out of the stripes that [`Stripes::holding`] named.
+    pub fn read(&self, stripes: &BTreeMap<usize, Bytes>, spans: &[Span]) -> Vec<Shared> {
+        let split = |(&stripe, bytes): (&usize, &'_ Bytes)| {
+            let sizes = (0..self.share_bytes.len()).map(|output| 2 * self.piece(output, stripe).len());
+            let starts = sizes.scan(0, |end, size| Some(std::mem::replace(end, *end + size)));
+            (stripe, (bytes.clone(), starts.collect::<Vec<usize>>()))
+        };
+        let stripes: BTreeMap<_, _> = stripes.iter().map(split).collect();
+        let mut buffer = Vec::new();
+        let mut share = |span: &Span, share: usize| {
+            let wanted = self.stripes_of(span);
+            buffer.clear();
+            for (&stripe, (bytes, starts)) in stripes.range(wanted.clone()) {
+                let size = self.piece(span.plane, stripe).len();
+                buffer.extend_from_slice(&bytes[starts[span.plane] + share * size..][..size]);
+            }
+            let whole = Plane::from_bytes(8 * buffer.len(), &buffer).expect("any bytes are a plane");
+            whole.slice(span.start - 8 * self.piece_bytes * wanted.start, span.len)
+        };
+        spans.iter().map(|span| Shared::new([share(span, 0), share(span, 1)])).collect()
+    }
+
+    fn stripes_of(&self, span: &Span) -> Range<usize> {
+        span.start / (8 * self.piece_bytes)..(span.start + span.len).div_ceil(8 * self.piece_bytes)
+    }
+
+    /// The bytes of a share of `output` that are in `stripe`.
+    fn piece(&self, output: usize, stripe: usize) -> Range<usize> {
+        let before = |stripe: usize| self.share_bytes[output].min(stripe * self.piece_bytes);
+        before(stripe)..before(stripe + 1)
+    }
+
+    fn start_of(&self, stripe: usize) -> usize {
+        self.share_bytes.iter().map(|&bytes| 2 * bytes.min(stripe * self.piece_bytes)).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_span_is_read_from_its_own_stripes_alone() {
+        let lens: Vec<usize> = [0, 1, 1024, 5003, 9000].into_iter().cycle().take(300).collect();
+        let output = |(number, &len): (usize, &usize)| {
+            Shared::new([3, 5].map(|seed| Plane::from_fn(len, |bit| (bit * bit / seed + number) % 7 < 3)))
+        };
+        let outputs: Vec<Shared> = lens.iter().enumerate().map(output).collect();
+        let layout = Stripes::new(&lens);
+        let file = Bytes::from(layout.write(&outputs).concat());
+
+        for (places, stripes_read) in [((0, 9000), 9), ((1000, 30), 2), ((4096, 907), 1), ((0, 1), 1)] {
+            let span = |plane: usize| Span { plane, start: places.0, len: places.1 };
+            let spans: Vec<Span> =
+                (0..lens.len()).filter(|&p| lens[p] >= places.0 + places.1).map(span).collect();
+            let part = |(stripe, place): (usize, Range<u64>)| {
+                (stripe, file.slice(place.start as usize..place.end as usize))
+            };
+            let stripes: BTreeMap<_, _> = layout.holding(&spans).into_iter().map(part).collect();
+            assert_eq!(stripes.len(), stripes_read);
+            for (span, read) in spans.iter().zip(layout.read(&stripes, &spans)) {
+                assert_eq!(read.shares(), outputs[span.plane].slice(span.start, span.len).shares());
+            }
+        }
+    }
+}
