@@ -23,7 +23,7 @@ pub use moves::Copies;
 pub use number::{Number, Sum};
 pub use ordered::{Merged, Ordered};
 pub use result::{
-    DataError, Finished, Heading, Kind, Page, ResultLayout, Rows, Withholding, finish, first_rows,
+    DataError, Finished, Heading, Kind, Page, ResultLayout, Rows, CellChecks, OnSmall, Suppression, finish, first_rows,
 };
 pub use table::Table;
 pub use value::{Listing, Value};

@@ -1,6 +1,8 @@
 //! Counts what queries cost on Tidewater at full size, without running them.
 //!
 //!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--guarded] workload/queries/cohort/*.sql
+//!
+//! `--guarded` counts them for an approved researcher who asks for suppression, and `--self-service` for another.
 
 use std::time::Instant;
 
@@ -17,7 +19,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (flags, files): (Vec<_>, Vec<_>) =
         std::env::args().skip(1).partition(|argument| argument.starts_with("--"));
     let has = |flag| flags.iter().any(|given| given == flag);
-    let disclosure = has("--guarded").then_some(Disclosure { min_cell: 11, suppresses: false });
+    let disclosure = match (has("--guarded"), has("--self-service")) {
+        (true, _) => Some(Disclosure { suppresses: true, ..Disclosure::approved(11) }),
+        (_, true) => Some(Disclosure { suppresses: true, ..Disclosure::self_service(11) }),
+        _ => None,
+    };
 
     println!(
         "{:<28} {:>9} {:>12} {:>6} {:>6} {:>7}",

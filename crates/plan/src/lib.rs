@@ -6,24 +6,23 @@ mod explain;
 mod general;
 mod lower;
 mod narrow;
-mod policy;
 mod rewrite;
 mod settings;
 mod timeline;
 
 use trefoil_budget as budget;
 use trefoil_gates::Graph;
-use trefoil_operators::{Finished, Page, Withholding, finish};
+use trefoil_operators::{CellChecks, Finished, OnSmall, Page, finish};
 use trefoil_schema::{Schema, Sizes};
-use trefoil_sql::{ColumnSet, Field, Rel, Statement};
+use trefoil_sql::{Field, Rel, Statement};
 
 pub use explain::Operator;
 pub use general::SortOptions;
 use lower::{Lowering, NeedsRewriting};
-pub use policy::Disclosure;
-use policy::Guarded;
 pub use trefoil_gates::rows::Shuffles;
 pub use trefoil_operators::{DataError, ResultLayout, Rows};
+use trefoil_policy::Guarded;
+pub use trefoil_policy::{Clearance, Disclosure};
 pub use trefoil_sql::SqlError as PlanError;
 
 /// What steers the planner. All parties must use the same.
@@ -82,42 +81,36 @@ fn plan(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) -> Result
     let Statement { rel, fields, mut ids } = trefoil_sql::parse(schema, &text)?;
     let query = match options.disclosure {
         Some(disclosure) => disclosure.guard(rel, &fields, schema, &mut ids)?,
-        None => Guarded { rel, small: None, alarms: Vec::new() },
+        None => Guarded::open(rel),
     };
     let query = Guarded { rel: narrow::keys(query.rel), ..query };
     let as_written = build(Lowering::new(schema, sizes, &options, ids.clone(), false), &query, &fields);
     Ok(as_written.unwrap_or_else(|NeedsRewriting| {
-        let mut rewrite = |rel| rewrite::rewrite(rel, &mut ids, schema, sizes);
-        let query = Guarded {
-            rel: rewrite(query.rel),
-            alarms: query.alarms.into_iter().map(rewrite).collect(),
-            ..query
-        };
+        let query = Guarded { rel: rewrite::rewrite(query.rel, &mut ids, schema, sizes), ..query };
         let rewritten = build(Lowering::new(schema, sizes, &options, ids, true), &query, &fields);
         rewritten.unwrap_or_else(|NeedsRewriting| unreachable!("any join can be sorted"))
     }))
 }
 
 fn build(mut lowering: Lowering<'_>, query: &Guarded, fields: &[Field]) -> Result<Query, NeedsRewriting> {
-    let (rel, disclosure) = (&query.rel, lowering.options.disclosure);
-    let withholding =
-        disclosure.map(|disclosure| Withholding { small: query.small, message: disclosure.message() });
+    let rel = &query.rel;
+    let checks = lowering.options.disclosure.map(|disclosure| CellChecks {
+        small_row: query.small_row,
+        action: match disclosure.suppresses {
+            true => OnSmall::Suppress { small_cells: query.small_cells.clone(), min_cell: disclosure.min_cell },
+            false => OnSmall::Withhold { if_empty: query.withholds_nothing_found, message: disclosure.withheld_message() },
+        },
+    });
     let (rows, page) = match rel {
         Rel::Sort { input, keys, offset, limit } => (&**input, Page { keys, offset: *offset, limit: *limit }),
         rows => (rows, Page::default()),
     };
     let step = lowering.begin("result".to_owned());
     let needed = fields.iter().map(|field| field.column).chain(page.keys.iter().map(|key| key.column));
-    let table = lowering.lower(rows, &needed.chain(query.small).collect())?;
+    let table = lowering.lower(rows, &needed.chain(query.flags()).collect())?;
     let table = lowering.general().tightened(rows, table);
-    for (alarm, Withholding { message, .. }) in query.alarms.iter().zip(withholding.iter().cycle()) {
-        let step = lowering.begin("look for small cells".to_owned());
-        let small = lowering.lower(alarm, &ColumnSet::new())?;
-        lowering.faults.raise(small.shape, small.valid, message);
-        lowering.end(step, [small.valid]);
-    }
     let Finished { shape, wires, layout } =
-        finish(&mut lowering.circuit, &lowering.faults, &table, fields, page, withholding.as_ref());
+        finish(&mut lowering.circuit, &lowering.faults, &table, fields, page, checks.as_ref());
     lowering.end(step, wires.iter().copied());
     let graph = lowering.circuit.finish(&[(shape, wires)]);
     Ok(Query { operators: lowering.steps.in_graph(&graph), graph, result: layout })

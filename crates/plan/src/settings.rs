@@ -21,7 +21,7 @@ pub fn take(text: &str, options: &Options) -> Result<(String, Options), PlanErro
             span: Some(span.clone()),
             help: Some(format!(
                 "the settings are `SET join_rows = N;`, with N from 1 to {MAX_JOIN_ROWS}, `SET sort_method = 'shuffle';`, \
-                 `'network'` or `'cheapest'`, and \
+                 `'network'` or `'cheapest'`, `SET patient_counts = 'exact';` or `'cheapest'`, and \
                  `SET small_cells = 'suppress';` or `'withhold'`"
             )),
         })?;
@@ -45,6 +45,9 @@ fn apply(setting: &str, options: &mut Options) -> Option<()> {
         // On an open network no cell is small.
         ("small_cells", how @ ("suppress" | "withhold")) => {
             options.disclosure.iter_mut().for_each(|disclosure| disclosure.suppresses = how == "suppress");
+        }
+        ("patient_counts", how @ ("exact" | "cheapest")) => {
+            options.disclosure.iter_mut().for_each(|disclosure| disclosure.counts_exactly = how == "exact");
         }
         _ => return None,
     }

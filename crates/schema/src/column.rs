@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use trefoil_bits::bits_for;
 
-use crate::{Datum, Type};
+use crate::{Datum, Privacy, Type};
 
 /// One column of a table.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -17,6 +17,8 @@ pub struct Column {
     /// How they are stored. The key columns of a table group share one encoding, and so do its order
     /// columns; it may therefore cover more than the domain.
     pub encoding: Encoding,
+    /// What the disclosure policy takes it for.
+    pub privacy: Privacy,
 }
 
 /// The values that a column's type and its `CHECK`s allow. Never empty.

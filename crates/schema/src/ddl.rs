@@ -3,7 +3,7 @@
 use std::mem::take;
 
 use sqlparser::ast::{
-    CharacterLength, ColumnDef, ColumnOption, CreateIndex, CreateTable, DataType, ExactNumberInfo, Expr,
+    CharacterLength, ColumnDef, ColumnOption, CommentObject, CreateIndex, CreateTable, DataType, ExactNumberInfo, Expr,
     Ident, IndexColumn, Insert, ObjectName, Statement, TableConstraint, TableObject, TimezoneInfo,
 };
 use sqlparser::dialect::PostgreSqlDialect;
@@ -11,7 +11,7 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, Tokenizer};
 
-use crate::{Column, Domain, HOSPITAL_COLUMN, Reference, Table, Type, check};
+use crate::{Column, Domain, HOSPITAL_COLUMN, Privacy, Reference, Table, Type, check, privacy};
 
 /// Every byte of declared width is eight planes for every row, used or not.
 const LONGEST_TEXT_BYTES: u64 = 1024;
@@ -51,10 +51,15 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<(Vec<Table>, Vec<Refer
             Statement::CreateIndex(create) => {
                 index(create, &mut tables).map_err(|why| SchemaError(format!("`{create}`: {why}")))?;
             }
+            Statement::Comment { object_type: CommentObject::Column, object_name, comment, .. } => {
+                privacy::declare(object_name, comment.as_deref().unwrap_or_default(), &mut tables)
+                    .map_err(|why| SchemaError(format!("the comment on {object_name}: {why}")))?;
+            }
+            Statement::Comment { .. } => {}
             Statement::Insert(insert) => inserts.push(insert),
             other => {
                 return Err(SchemaError(format!(
-                    "only CREATE TABLE, CREATE INDEX and INSERT are allowed, not `{other}`"
+                    "only CREATE TABLE, CREATE INDEX, COMMENT ON and INSERT are allowed, not `{other}`"
                 )));
             }
         }
@@ -63,6 +68,7 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<(Vec<Table>, Vec<Refer
     if tables.is_empty() {
         return Err(SchemaError("there is no CREATE TABLE in it for hospitals to fill".to_owned()));
     }
+    privacy::complete(&mut tables).map_err(SchemaError)?;
     Ok((tables, references))
 }
 
@@ -183,7 +189,8 @@ fn column(definition: &ColumnDef) -> Result<Column, String> {
             ordinals.map(|(min, max)| Domain::Range { min, max }).expect("only text has no ordinals")
         }
     };
-    Ok(Column { name: name(&definition.name), ty, nullable, encoding: domain.encoding(), domain })
+    let (encoding, privacy) = (domain.encoding(), Privacy::Undeclared);
+    Ok(Column { name: name(&definition.name), ty, nullable, encoding, domain, privacy })
 }
 
 fn column_type(declared: &DataType) -> Result<Type, String> {
@@ -279,7 +286,7 @@ pub(crate) fn column_number(ident: &Ident, table: &Table) -> Result<usize, Strin
     table.column_number(&name(ident)).ok_or(format!("there is no column {ident}"))
 }
 
-fn name(ident: &Ident) -> String {
+pub(crate) fn name(ident: &Ident) -> String {
     if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_lowercase() }
 }
 

@@ -13,6 +13,7 @@ mod ddl;
 mod derived_columns;
 mod layout;
 mod projection;
+mod privacy;
 mod reference;
 mod rule;
 mod secondary_index;
@@ -23,6 +24,7 @@ pub use datum::{Datum, Type};
 pub use ddl::SchemaError;
 pub use derived_columns::DerivedColumn;
 pub use layout::{Field, Layout, TableGroup, TableLayout, Year};
+pub use privacy::Privacy;
 pub use reference::Reference;
 pub use rule::Rule;
 pub use secondary_index::SecondaryIndexLayout;
@@ -60,7 +62,7 @@ pub struct Table {
 }
 
 impl Schema {
-    /// Reads `CREATE TABLE`, `CREATE INDEX` and `INSERT` statements, for a network whose hospitals are
+    /// Reads `CREATE TABLE`, `CREATE INDEX`, `COMMENT ON` and `INSERT` statements, for a network whose hospitals are
     /// numbered from 1 to `hospitals`.
     pub fn parse(ddl: &str, hospitals: u32) -> Result<Schema, SchemaError> {
         let (mut tables, references) = ddl::tables(ddl, hospitals)?;
@@ -81,17 +83,6 @@ impl Schema {
     /// All tables that a query can name, secret and public.
     pub fn all_tables(&self) -> impl Iterator<Item = &Table> {
         self.tables.iter().chain(self.references.iter().map(|reference| &reference.table))
-    }
-
-    /// The name of the column that says which patient a row is about: the key of the first index.
-    pub fn patient_column(&self) -> Option<&str> {
-        self.tables.iter().find_map(|table| Some(table.columns[table.key_column?].name.as_str()))
-    }
-
-    /// Whether the disclosure policy keeps a column's values from being shown or tested.
-    pub fn is_identifier(&self, column: &Column) -> bool {
-        Some(column.name.as_str()) == self.patient_column()
-            || column.ty == Type::BigInt && column.name.ends_with("_id")
     }
 
     /// Where a table's rows lie among the planes of its table group.

@@ -15,8 +15,8 @@ use crate::value::{Clear, Encoding, numbers_of};
 
 /// What the planes of a result mean. It is public.
 ///
-/// They are a flag for each fault, the rows that are real, and then for each column its bits and
-/// the rows in which it is not NULL.
+/// They are a flag for each fault, the rows that are real, and then for each column its bits,
+/// the rows in which it is not NULL, and, if the policy can mask it, the rows in which it did.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResultLayout {
     pub(super) rows: usize,
@@ -24,6 +24,8 @@ pub struct ResultLayout {
     pub(super) columns: Vec<ColumnLayout>,
     /// The order that is left to the client.
     pub(super) order: Vec<Direction>,
+    /// The least cell, if smaller ones are suppressed.
+    pub(super) suppressed_below: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +35,7 @@ pub(super) struct ColumnLayout {
     pub encoding: Encoding,
     /// The digits after a double's point.
     pub digits: u8,
+    pub has_mask: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +73,28 @@ pub enum Kind {
 pub struct Rows {
     pub columns: Vec<Heading>,
     pub rows: Vec<Vec<Datum>>,
+    /// Set whenever the query asked for suppression. Every client shows it.
+    pub suppression: Option<Suppression>,
+}
+
+/// What suppression did to an answer. Whether it left out any row is not known, since that would tell none from a few.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Suppression {
+    pub min_cell: u32,
+    /// How many of the answer's NULLs stand for small cells.
+    pub masked_cells: usize,
+}
+
+impl std::fmt::Display for Suppression {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Suppression { min_cell, masked_cells } = self;
+        let cells = if *masked_cells == 1 { "cell is" } else { "cells are" };
+        write!(
+            f,
+            "small cells are suppressed: {masked_cells} {cells} masked as NULL, and any row whose keys or place \
+             rest on fewer than {min_cell} patients is left out"
+        )
+    }
 }
 
 /// Why a result holds no answer.
@@ -106,6 +131,15 @@ impl ResultLayout {
         self.rows
     }
 
+    /// The most that the result can say: all its bits, padding included.
+    pub fn output_bits(&self) -> u64 {
+        self.rows as u64 * (self.planes() - self.faults.len()) as u64 + self.faults.len() as u64
+    }
+
+    fn planes(&self) -> usize {
+        self.faults.len() + 1 + self.columns.iter().map(ColumnLayout::planes).sum::<usize>()
+    }
+
     /// The columns of the answer.
     pub fn headings(&self) -> Vec<Heading> {
         self.columns.iter().map(|column| column.heading.clone()).collect()
@@ -118,28 +152,28 @@ impl ResultLayout {
 
     /// The answer in the opened planes.
     pub fn decode(&self, planes: &[Plane]) -> Result<Rows, DataError> {
-        let expected =
-            self.faults.len() + 1 + self.columns.iter().map(|column| column.width + 1).sum::<usize>();
-        if planes.len() != expected || planes.iter().any(|plane| plane.len() != self.rows) {
+        if planes.len() != self.planes() || planes.iter().any(|plane| plane.len() != self.rows) {
             return Err(DataError::Malformed);
         }
         let (flags, planes) = planes.split_at(self.faults.len());
         if let Some(raised) = flags.iter().position(|flag| flag.get(0)) {
             return Err(DataError::Fault(self.faults[raised].clone()));
         }
-        let mut rows = self.cells(planes)?;
+        let (mut rows, masked_cells) = self.cells(planes)?;
         rows.sort_by(|a, b| {
             self.order.iter().fold(Ordering::Equal, |so_far, key| so_far.then_with(|| key.compare(a, b)))
         });
         let row = |cells: Vec<Option<Clear>>| {
             self.columns.iter().zip(cells).map(|(column, cell)| column.datum(cell)).collect()
         };
-        Ok(Rows { columns: self.headings(), rows: rows.into_iter().map(row).collect::<Result<_, _>>()? })
+        let suppression = self.suppressed_below.map(|min_cell| Suppression { min_cell, masked_cells });
+        Ok(Rows { columns: self.headings(), rows: rows.into_iter().map(row).collect::<Result<_, _>>()?, suppression })
     }
 
-    fn cells(&self, planes: &[Plane]) -> Result<Vec<Vec<Option<Clear>>>, DataError> {
+    /// The rows, and how many of their cells are masked.
+    fn cells(&self, planes: &[Plane]) -> Result<(Vec<Vec<Option<Clear>>>, usize), DataError> {
         let real: Vec<usize> = (0..self.rows).filter(|&row| planes[0].get(row)).collect();
-        let (mut rows, mut start) = (vec![Vec::new(); real.len()], 1);
+        let (mut rows, mut start, mut masked) = (vec![Vec::new(); real.len()], 1, 0);
         for column in &self.columns {
             let (bits, is_known) = (&planes[start..start + column.width], &planes[start + column.width]);
             for ((cells, &row), code) in
@@ -149,9 +183,12 @@ impl ResultLayout {
                     is_known.get(row).then(|| column.encoding.decode(&code).ok_or(DataError::Malformed));
                 cells.push(cell.transpose()?);
             }
-            start += column.width + 1;
+            start += column.planes();
+            if column.has_mask {
+                masked += real.iter().filter(|&&row| planes[start - 1].get(row)).count();
+            }
         }
-        Ok(rows)
+        Ok((rows, masked))
     }
 }
 
@@ -164,6 +201,10 @@ impl Direction {
 }
 
 impl ColumnLayout {
+    fn planes(&self) -> usize {
+        self.width + 1 + usize::from(self.has_mask)
+    }
+
     fn datum(&self, cell: Option<Clear>) -> Result<Datum, DataError> {
         match cell {
             None => Ok(Datum::Null),

@@ -3,12 +3,12 @@
 //! Padding rows are zero, and so is whatever lies under a NULL. A fraction is divided out. The place
 //! of a row follows from what the researcher may see. A fault zeroes everything but its own flag.
 
+mod checks;
 mod layout;
 mod order;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trefoil_circuits::reduce::any_row;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_sql::{ColumnId, Field, SortKey, Type};
@@ -16,8 +16,9 @@ use trefoil_sql::{ColumnId, Field, SortKey, Type};
 use crate::number::Ratio;
 use crate::value::{Encoding, numbers_of};
 use crate::{Faults, Table, Value};
+pub use checks::{CellChecks, OnSmall};
 use layout::{ColumnLayout, Direction};
-pub use layout::{DataError, Heading, Kind, ResultLayout, Rows};
+pub use layout::{DataError, Heading, Kind, ResultLayout, Rows, Suppression};
 pub use order::{Page, first_rows};
 
 /// A query's one group of outputs, which has one chunk, and how to read it.
@@ -28,16 +29,6 @@ pub struct Finished {
     pub layout: ResultLayout,
 }
 
-/// What a disclosure policy asks of a result. Whatever goes wrong then raises one and the same flag, so
-/// that errors can say no more than that.
-#[derive(Clone, Debug)]
-pub struct Withholding {
-    /// The result is withheld if this column is true in a row on the page, or if the page is empty.
-    pub small: Option<ColumnId>,
-    /// What the researcher is then told.
-    pub message: String,
-}
-
 /// Makes the result that shows `fields` of the rows of `table` that are on `page`.
 pub fn finish(
     c: &mut Circuit,
@@ -45,13 +36,18 @@ pub fn finish(
     table: &Table,
     fields: &[Field],
     page: Page<'_>,
-    withholding: Option<&Withholding>,
+    checks: Option<&CellChecks>,
 ) -> Finished {
-    let shown: BTreeSet<ColumnId> = fields.iter().map(|field| field.column).collect();
-    let small =
-        withholding.and_then(|withholding| withholding.small).map(|id| (id, table.columns[&id].clone()));
+    let masks = checks.map(CellChecks::masks).unwrap_or_default();
+    let shown: BTreeSet<ColumnId> = fields.iter().map(|field| field.column).chain(masks.values().copied()).collect();
+    let small_row = checks.and_then(|checks| checks.small_row).map(|id| (id, table.columns[&id].clone()));
     let (mut table, digits) = divided_out(c, table, &shown, page.keys);
-    table.columns.extend(small);
+    table.columns.extend(small_row);
+    // Before the rows are ordered, or ties would be broken by what is masked.
+    for (id, mask) in &masks {
+        let mask = table.columns[mask].is_true(c);
+        table.columns.insert(*id, table.columns[id].or_null(c, mask));
+    }
     let direction = |key: &SortKey| {
         let column = fields.iter().position(|field| field.column == key.column)?;
         Some(Direction { column, descending: key.descending, nulls_first: key.nulls_first })
@@ -59,7 +55,7 @@ pub fn finish(
     let client_order: Option<Vec<Direction>> = page.keys.iter().map(direction).collect();
     let telling = telling_columns(c, &table, &shown);
     let is_whole = page.places(table.shape.rows()) == (0..table.shape.rows());
-    let (table, order) = match (client_order, telling) {
+    let (mut table, order) = match (client_order, telling) {
         (Some(order), Some(_)) if is_whole => (table, order),
         (_, telling) => {
             // Rows that tie must not keep their places, which would tell where they came from.
@@ -70,9 +66,7 @@ pub fn finish(
     };
 
     let shape = Shape::single(table.shape.rows());
-    let flags = withholding
-        .map_or_else(|| faults.clone(), |withholding| withholding.faults(c, faults, &table))
-        .flags(c);
+    let flags = checks.map_or_else(|| faults.clone(), |checks| checks.apply(c, faults, &mut table)).flags(c);
     let (messages, flags): (Vec<String>, Vec<Wire>) = flags.into_iter().unzip();
     let has_failed = word::any(c, &flags);
     let (valid, has_failed) = (c.gather(table.shape, table.valid), c.spread(has_failed, shape.len));
@@ -84,23 +78,18 @@ pub fn finish(
         let (bits, is_known) = (value.ordered(c).0, c.and(valid, !value.null));
         wires.extend(word::mask(c, is_known, &bits));
         wires.push(is_known);
-        let (heading, digits) = (Heading::of(field), digits.get(&field.column).copied().unwrap_or(0));
-        columns.push(ColumnLayout { heading, width: bits.len(), encoding: Encoding::of(&value), digits });
-    }
-    Finished { shape, wires, layout: ResultLayout { rows: shape.len, faults: messages, columns, order } }
-}
-
-impl Withholding {
-    fn faults(&self, c: &mut Circuit, faults: &Faults, page: &Table) -> Faults {
-        let mut faults = faults.clone();
-        if let Some(small) = self.small {
-            let small = page.columns[&small].is_true(c);
-            let (small, has_rows) = (c.and(page.valid, small), any_row(c, page.shape, &[page.valid]));
-            faults.raise(page.shape, small, &self.message);
-            faults.raise(Shape::single(1), !has_rows, &self.message);
+        let mask = masks.get(&field.column).map(|mask| table.columns[mask].is_true(c));
+        if let Some(mask) = mask {
+            let mask = c.gather(table.shape, mask);
+            wires.push(c.and(valid, mask));
         }
-        faults.merged()
+        let (heading, digits) = (Heading::of(field), digits.get(&field.column).copied().unwrap_or(0));
+        let (width, encoding) = (bits.len(), Encoding::of(&value));
+        columns.push(ColumnLayout { heading, width, encoding, digits, has_mask: mask.is_some() });
     }
+    let suppressed_below = checks.and_then(CellChecks::suppressed_below);
+    let layout = ResultLayout { rows: shape.len, faults: messages, columns, order, suppressed_below };
+    Finished { shape, wires, layout }
 }
 
 /// The columns that are shown or sorted by, with doubles cut to the digits that are shown, and

@@ -160,6 +160,9 @@ pub enum Function {
     },
     /// The integer that a text spells. Any other text is an error.
     ReadInteger,
+    /// An integer that is equal for equal arguments, and seldom otherwise. The planner chooses which, so a count
+    /// of distinct buckets is a cheap lower bound on the count of distinct arguments. SQL has no name for it.
+    Bucket,
 }
 
 impl Scalar {
@@ -263,7 +266,7 @@ impl Scalar {
             Scalar::Arithmetic(operator, left, right) => operator.result(left.ty(), right.ty()),
             Scalar::Case { otherwise, .. } => otherwise.ty(),
             Scalar::Call(Function::Floor | Function::Extract(_) | Function::Length, _) => Type::Integer,
-            Scalar::Call(Function::Position | Function::ReadInteger, _) => Type::Integer,
+            Scalar::Call(Function::Position | Function::ReadInteger | Function::Bucket, _) => Type::Integer,
             Scalar::Call(Function::MakeDate, _) => Type::Date,
             Scalar::Call(_, arguments) => arguments[0].ty(),
             _ => Type::Boolean,

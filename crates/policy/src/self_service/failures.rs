@@ -2,26 +2,36 @@
 //!
 //! So what is evaluated on rows must be seen not to fail. Cells may be divided freely.
 
-use trefoil_schema::{Column, Domain};
-use trefoil_sql::{Aggregate, Arithmetic, Comparison, Function};
+use trefoil_schema::{Column, Domain, Schema};
+use trefoil_sql::{Aggregate, Arithmetic, ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel, Scalar};
 
-use super::*;
+use super::needs_steward;
+use crate::Result;
 
-impl Guard<'_> {
+/// What is known to be safe to compute with.
+#[derive(Default)]
+pub(super) struct Failures {
+    /// The columns that are never zero.
+    never_zero: ColumnSet,
+    /// The columns that always hold a year of the calendar.
+    years: ColumnSet,
+}
+
+impl Failures {
     /// Checks a node that reads or makes rows.
-    pub(super) fn refuse_failures(&mut self, node: &Rel) -> Result<()> {
+    pub fn check(&mut self, node: &Rel, schema: &Schema) -> Result<()> {
         if let Rel::Join { kind: JoinKind::Single, .. } = node {
-            let help = "make it an aggregate, or give it ORDER BY and LIMIT 1";
-            return Err(refusal("a scalar subquery could fail on one patient's second row", help));
+            let instead = "make it an aggregate, or give it ORDER BY and LIMIT 1";
+            return Err(needs_steward("a scalar subquery that could fail on one patient's second row", instead));
         }
         let mut failure = None;
         for scalar in node.scalars() {
             scalar.walk(&mut |part| failure = failure.or(self.failure(part)));
         }
-        if let Some((what, help)) = failure {
-            return Err(refusal(format!("{what} could fail on one patient's row"), help));
+        if let Some((what, instead)) = failure {
+            return Err(needs_steward(format!("{what} that could fail on one patient's row"), instead));
         }
-        self.note_safe_columns(node);
+        self.note_safe_columns(node, schema);
         Ok(())
     }
 
@@ -70,15 +80,18 @@ impl Guard<'_> {
             && matches!((parts[1].as_number(), parts[2].as_number()), (Some(1..=12), Some(1..=28)))
     }
 
-    fn note_safe_columns(&mut self, node: &Rel) {
+    fn note_safe_columns(&mut self, node: &Rel, schema: &Schema) {
         match node {
             Rel::Scan { table, columns } => {
                 for &(id, place) in columns {
-                    let Column { domain, .. } = &self.schema.tables[*table].columns[place];
+                    let Column { domain, .. } = &schema.tables[*table].columns[place];
                     self.never_zero.extend((!domain.has_ordinal(0)).then_some(id));
                     self.years
                         .extend(matches!(domain, Domain::Range { min: 1.., max: ..=9999 }).then_some(id));
                 }
+            }
+            Rel::Filter { predicate, .. } => {
+                self.never_zero.extend(predicate.conjuncts().iter().filter_map(excludes_zero));
             }
             // A group has a row.
             Rel::Aggregate { keys, aggregates, .. } if !keys.is_empty() => {
@@ -92,4 +105,11 @@ impl Guard<'_> {
 
 fn uncast(value: &Scalar) -> &Scalar {
     if let Scalar::Cast(from, _) = value { from } else { value }
+}
+
+/// The column that is not zero wherever `term` is true, as in `x > 0`.
+fn excludes_zero(term: &Scalar) -> Option<ColumnId> {
+    let Scalar::Compare(how, tested, limit) = term else { return None };
+    let excludes = matches!((how, limit.as_number()?), (Comparison::Gt, 0..) | (Comparison::Ge, 1..) | (Comparison::Ne, 0));
+    tested.as_column().filter(|_| excludes)
 }

@@ -1,0 +1,137 @@
+//! The end of a query: from supports to the flags that withhold the answer, or mask parts of it.
+
+use std::collections::BTreeMap;
+
+use trefoil_sql::{
+    Aggregate, ColumnId, ColumnIds, ColumnSet, Comparison, Field, JoinKind, Rel, Scalar, Type, normalize,
+};
+
+use crate::cells::Cells;
+use crate::{Guard, Known, Place, Result, refusal};
+
+/// A query, with the columns that enforce the policy on it.
+#[derive(Clone, Debug)]
+pub struct Guarded {
+    pub rel: Rel,
+    /// True in the rows that may not be shown. With suppression they are left out, after any LIMIT has counted
+    /// them. Without, one of them withholds the answer.
+    pub small_row: Option<ColumnId>,
+    /// With suppression: for a column of the answer, the column that is true where it must be masked.
+    pub small_cells: BTreeMap<ColumnId, ColumnId>,
+    /// Whether an answer with no rows is withheld too, so that none looks like a few.
+    pub withholds_nothing_found: bool,
+}
+
+impl Guarded {
+    /// A query on a network that has no policy.
+    pub fn open(rel: Rel) -> Guarded {
+        Guarded { rel, small_row: None, small_cells: BTreeMap::new(), withholds_nothing_found: false }
+    }
+
+    /// The columns that the policy has added to the answer.
+    pub fn flags(&self) -> impl Iterator<Item = ColumnId> {
+        self.small_cells.values().copied().chain(self.small_row)
+    }
+}
+
+/// Clients probe a table with `LIMIT 0`, `WHERE 0 = 1` or `SELECT 1 ... LIMIT 1`. This says the same without rows.
+pub(crate) fn without_rows(rel: Rel, ids: &mut ColumnIds) -> Rel {
+    if is_empty(&rel) {
+        return Rel::Values { columns: rel.columns().into_iter().collect(), rows: Vec::new() };
+    }
+    if let Rel::Sort { input, keys, offset: 0, limit: Some(1) } = &rel
+        && let Rel::Project { input, columns } = &**input
+        && keys.is_empty()
+        && columns.iter().all(|(_, value)| value.columns().is_empty())
+    {
+        let count = ids.fresh(Type::Integer);
+        let counted = (**input).clone().aggregate(Vec::new(), vec![(count, Aggregate::count_rows())]);
+        return counted.filter(Scalar::from(count).compare(Comparison::Gt, Scalar::integer(0))).project(columns.clone());
+    }
+    rel
+}
+
+fn is_empty(rel: &Rel) -> bool {
+    match rel {
+        Rel::Sort { limit: Some(0), .. } => true,
+        Rel::Filter { predicate, .. } if *predicate == Scalar::FALSE => true,
+        Rel::Filter { input, .. } | Rel::Project { input, .. } | Rel::Sort { input, .. } => is_empty(input),
+        _ => false,
+    }
+}
+
+impl Guard<'_> {
+    pub(crate) fn answer(mut self, mut rel: Rel, fields: &[Field]) -> Result<Guarded> {
+        let (body, sorted_by, is_paged) = match &mut rel {
+            Rel::Sort { input, keys, offset, limit } => {
+                let sorted_by: ColumnSet = keys.iter().map(|key| key.column).collect();
+                (&mut **input, sorted_by, *offset > 0 || limit.is_some())
+            }
+            body => (body, ColumnSet::new(), false),
+        };
+        let (mut rows, Known::Cells(mut cells)) = self.relation(body.take(), Place::Shown) else {
+            let help = "use COUNT, SUM or AVG, and GROUP BY something that many patients share";
+            return Err(refusal("only aggregates over patients may leave, and this query returns rows", help));
+        };
+        // A row's place in the order would tell what is masked in it.
+        cells.row.extend(cells.supports_of(&sorted_by));
+        self.mask_before_errors(&mut rows, &cells, if is_paged { &sorted_by } else { const { &ColumnSet::new() } });
+        rows = self.with_overall_supports(rows, &mut cells);
+
+        let (mut flags, mut guarded) = (Vec::new(), Guarded::open(Rel::one_row()));
+        let mut small_row = self.any_is_small(&cells.row);
+        for field in fields {
+            let is_small = self.is_masked(field, &cells)?;
+            if !self.disclosure.suppresses {
+                small_row = Scalar::any([small_row, is_small]);
+            } else if is_small != Scalar::FALSE {
+                guarded.small_cells.insert(field.column, self.find_or_add(&mut flags, is_small, Type::Boolean));
+            }
+        }
+        if self.disclosure.suppresses && !is_paged {
+            rows = rows.filter(!small_row);
+        } else if small_row != Scalar::FALSE {
+            guarded.small_row = Some(self.find_or_add(&mut flags, small_row, Type::Boolean));
+            guarded.withholds_nothing_found = !self.disclosure.suppresses && !self.disclosure.shows_zeros;
+        }
+        *body = rows.extend(flags);
+        let wanted = fields.iter().map(|field| field.column).chain(guarded.flags()).collect();
+        Ok(Guarded { rel: normalize(rel, &wanted, self.schema, self.ids), ..guarded })
+    }
+
+    fn any_is_small(&self, supports: &ColumnSet) -> Scalar {
+        Scalar::any(supports.iter().map(|&support| self.is_small(support.into())))
+    }
+
+    /// Where a field may not be shown, in a row that may.
+    fn is_masked(&self, field: &Field, cells: &Cells) -> Result<Scalar> {
+        match self.lineage.of(&field.column.into()).reveals {
+            None => Ok(self.any_is_small(&(&cells.supports_of(&ColumnSet::from([field.column])) - &cells.row))),
+            Some(_) if self.disclosure.suppresses => Ok(Scalar::TRUE),
+            Some(column) => Err(refusal(
+                format!("the column {} would show a value of the identifier {}", field.name, column.name),
+                "count it, or group by it; if it identifies nobody, the schema can declare it ordinary",
+            )),
+        }
+    }
+
+    /// `1 / COUNT(*)` would fail for none and not for a few. So what is masked is not computed, unless it is `kept`.
+    fn mask_before_errors(&self, rows: &mut Rel, cells: &Cells, kept: &ColumnSet) {
+        let Rel::Project { columns, .. } = rows else { return };
+        for (id, value) in columns.iter_mut().filter(|(id, value)| value.can_fail() && !kept.contains(id)) {
+            let is_small = self.any_is_small(&(&cells.supports_of(&ColumnSet::from([*id])) | &cells.row));
+            *value = is_small.choose(Scalar::null(id.ty()), value.clone());
+        }
+    }
+
+    /// Adds the supports that the whole answer rests on.
+    fn with_overall_supports(&mut self, rows: Rel, cells: &mut Cells) -> Rel {
+        let (rels, supports): (Vec<Rel>, ColumnSet) = std::mem::take(&mut self.overall).into_iter().unzip();
+        let beside = |left: Rel, right| left.join(JoinKind::Inner, right, Scalar::TRUE);
+        let Some(overall) = rels.into_iter().reduce(beside) else { return rows };
+        for own in cells.columns.values_mut().chain([&mut cells.row]).filter(|own| !own.is_empty()) {
+            own.extend(&supports);
+        }
+        beside(rows, overall)
+    }
+}

@@ -1,0 +1,216 @@
+//! The disclosure policy: what an answer may say. docs/policy.md has the rules.
+//!
+//! Nothing here sees data. [`Disclosure::guard`] takes a query in normal form, and does two things:
+//!
+//! 1. Without a steward's approval, it refuses all that is not on the allow-list (`self_service`).
+//! 2. It adds counts of the patients behind each value, which the parties compute like any other column.
+//!
+//! Each relation is either *rows*, which each tell about somebody (`rows`), or *cells*, which are made of
+//! aggregates and constants. Where rows become cells, each gets its *supports*: lower bounds on the patients
+//! behind it (`counting`). Supports follow the values through the rest of the query (`cells`). The answer must be
+//! cells, and a value in it is small if a support is below the network's least cell (`answer`).
+
+mod answer;
+mod cells;
+mod complements;
+mod counting;
+mod lineage;
+mod rows;
+mod self_service;
+pub mod template;
+
+use trefoil_schema::Schema;
+use trefoil_sql::{
+    ColumnId, ColumnIds, Comparison, Field, Function, JoinKind, Rel, Scalar, SqlError, Type,
+};
+
+pub use answer::Guarded;
+use cells::Cells;
+use lineage::Lineage;
+use rows::Rows;
+
+/// What the policy demands of one query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Disclosure {
+    /// The fewest patients behind any value in an answer.
+    pub min_cell: u32,
+    pub clearance: Clearance,
+    /// Whether a value with nobody behind it is shown. If not, none looks like a few.
+    pub shows_zeros: bool,
+    /// Whether the researcher has asked to mask small cells. If not, one of them withholds the answer.
+    pub suppresses: bool,
+    /// Whether suppression counts patients exactly, where a lower bound would be cheaper.
+    pub counts_exactly: bool,
+}
+
+/// Which queries a researcher may ask.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Clearance {
+    /// Those on the allow-list.
+    SelfService,
+    /// Any aggregate. A steward has approved the study, or the query.
+    Approved,
+}
+
+impl Disclosure {
+    /// The defaults for a researcher without an approval.
+    pub fn self_service(min_cell: u32) -> Disclosure {
+        let clearance = Clearance::SelfService;
+        Disclosure { min_cell, clearance, shows_zeros: false, suppresses: false, counts_exactly: false }
+    }
+
+    /// The defaults for a researcher with one.
+    pub fn approved(min_cell: u32) -> Disclosure {
+        Disclosure { clearance: Clearance::Approved, shows_zeros: true, ..Disclosure::self_service(min_cell) }
+    }
+
+    /// Refuses a query that may not be asked, and adds to any other the checks that depend on data.
+    pub fn guard(self, rel: Rel, fields: &[Field], schema: &Schema, ids: &mut ColumnIds) -> Result<Guarded> {
+        let rel = answer::without_rows(rel, ids);
+        let is_self_service = self.clearance == Clearance::SelfService;
+        if is_self_service {
+            self_service::check(&rel, schema)?;
+        }
+        let (lineage, overall) = Default::default();
+        let mut guard = Guard { disclosure: self, is_self_service, schema, ids, lineage, overall };
+        if is_self_service {
+            guard.check_filters(&rel, true);
+        }
+        guard.answer(rel, fields)
+    }
+
+    /// What the researcher is told when the answer is withheld.
+    pub fn withheld_message(self) -> String {
+        let but = if self.clearance == Clearance::SelfService { " in it or outside it" } else { "" };
+        let or_none = if self.shows_zeros { "" } else { ", or none" };
+        format!(
+            "withheld by the disclosure policy: a cell has fewer than {} patients{but}{or_none}. Use wider groups; \
+             or, to mask such cells, put `SET small_cells = 'suppress';` before the query",
+            self.min_cell
+        )
+    }
+}
+
+type Result<T> = std::result::Result<T, SqlError>;
+
+fn refusal(why: impl std::fmt::Display, help: impl Into<String>) -> SqlError {
+    SqlError { message: format!("refused by the disclosure policy: {why}"), span: None, help: Some(help.into()) }
+}
+
+/// What is known about a relation.
+enum Known {
+    Rows(Rows),
+    Cells(Cells),
+}
+
+/// Where a relation stands in its query.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Place {
+    /// Each of its rows becomes a row of the answer, or is left out.
+    Shown,
+    /// A join, a window or a limit reads it, but no aggregate.
+    Inside,
+    Aggregated,
+}
+
+/// The adding of the checks to one query.
+struct Guard<'a> {
+    disclosure: Disclosure,
+    is_self_service: bool,
+    schema: &'a Schema,
+    ids: &'a mut ColumnIds,
+    lineage: Lineage<'a>,
+    /// Relations of one row, each with a support that every value of the answer depends on.
+    overall: Vec<(Rel, ColumnId)>,
+}
+
+impl Guard<'_> {
+    /// `rel` with the columns that the checks need.
+    fn relation(&mut self, rel: Rel, place: Place) -> (Rel, Known) {
+        let below = place.max(match rel {
+            Rel::Filter { .. } | Rel::Project { .. } | Rel::UnionAll { .. } => Place::Shown,
+            Rel::Aggregate { .. } => Place::Aggregated,
+            _ => Place::Inside,
+        });
+        let mut known = Vec::new();
+        let node = rel.map_inputs(&mut |input| {
+            let (input, of_input) = self.relation(input, below);
+            known.push(of_input);
+            input
+        });
+        self.lineage.follow(&node, self.schema);
+        if self.makes_cells(&node, &known, place) {
+            let (node, cells) = self.counted(node, known, place);
+            (node, Known::Cells(cells))
+        } else if self.stays_cells(&node, &known) {
+            let (node, cells) = self.of_cells(node, known.into_iter().map(Known::into_cells).collect());
+            (node, Known::Cells(cells))
+        } else {
+            let (node, rows) = self.of_rows(node, known);
+            (node, Known::Rows(rows))
+        }
+    }
+
+    /// Whether `node` sums up the rows of many patients.
+    fn makes_cells(&self, node: &Rel, inputs: &[Known], place: Place) -> bool {
+        match (node, inputs) {
+            (Rel::Aggregate { keys, .. }, [Known::Rows(rows)]) => !self.keeps_rows_apart(keys, rows, place),
+            (Rel::Join { kind: JoinKind::Group(_), .. }, [Known::Rows(left), Known::Rows(right)]) => {
+                left.is_directory && !right.is_directory
+            }
+            (Rel::Join { kind, .. }, [Known::Cells(_), Known::Rows(_)]) => !kind.keeps_right_columns(),
+            _ => false,
+        }
+    }
+
+    /// Whether `node` reads only cells, or looks up their keys in a directory.
+    fn stays_cells(&self, node: &Rel, inputs: &[Known]) -> bool {
+        match (node, inputs) {
+            (Rel::Scan { .. }, _) => false,
+            (Rel::Join { .. }, [Known::Cells(cells), Known::Rows(rows)] | [Known::Rows(rows), Known::Cells(cells)]) => {
+                rows.is_directory && !cells.row.is_empty()
+            }
+            _ => inputs.iter().all(|input| matches!(input, Known::Cells(_))),
+        }
+    }
+
+    /// Whether a support is too small. One that is NULL has nothing to hide.
+    fn is_small(&self, support: Scalar) -> Scalar {
+        let is_below = support.compare(Comparison::Lt, Scalar::integer(self.disclosure.min_cell.into()));
+        coalesce(is_below, Scalar::FALSE)
+    }
+
+    /// Adds to a union a column with this value in each input.
+    fn add_to_union(&mut self, union: &mut Rel, values: Vec<Scalar>) -> ColumnId {
+        let Rel::UnionAll { inputs, columns } = union else { unreachable!("it is a union") };
+        let id = self.ids.fresh(values[0].ty());
+        let sources = inputs.iter_mut().zip(values).map(|(input, value)| input.materialize(value, self.ids));
+        columns.push((id, sources.collect()));
+        id
+    }
+}
+
+impl Known {
+    /// A directory's rows count as public.
+    fn into_cells(self) -> Cells {
+        if let Known::Cells(cells) = self { cells } else { Cells::default() }
+    }
+}
+
+/// Makes sure that `node`, if it is a projection, does not drop `column`.
+fn pass_through(node: &mut Rel, column: ColumnId) {
+    if let Rel::Project { columns, .. } = node
+        && columns.iter().all(|(id, _)| *id != column)
+    {
+        columns.push((column, column.into()));
+    }
+}
+
+fn coalesce(value: Scalar, otherwise: Scalar) -> Scalar {
+    Scalar::Call(Function::Coalesce, vec![value, otherwise])
+}
+
+/// `NULLIF(count, 0)`.
+fn unless_zero(count: Scalar) -> Scalar {
+    count.clone().compare(Comparison::Eq, Scalar::integer(0)).choose(Scalar::null(Type::Integer), count)
+}

@@ -1,0 +1,109 @@
+//! Which stored column each column of a query comes from.
+
+use std::collections::BTreeMap;
+
+use trefoil_schema::{Column, Schema};
+use trefoil_sql::{
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, Constant, Function, JoinKind, Rel, Scalar, Type,
+    WindowFunction,
+};
+
+/// What is known of a value from the way that it is computed.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Origin<'a> {
+    /// Unless it is NULL, it is a value of this stored column.
+    pub copy_of: Option<&'a Column>,
+    /// The value of this identifier could be worked out from it.
+    pub reveals: Option<&'a Column>,
+    /// It is one of a few constants, so that a sum of it is a count.
+    pub is_indicator: bool,
+}
+
+/// The origins of the columns that have been made so far.
+#[derive(Default)]
+pub(crate) struct Lineage<'a>(BTreeMap<ColumnId, Origin<'a>>);
+
+impl<'a> Lineage<'a> {
+    /// Notes the columns that `node` makes.
+    pub fn follow(&mut self, node: &Rel, schema: &'a Schema) {
+        let made: Vec<(ColumnId, Origin<'a>)> = match node {
+            Rel::Scan { table, columns } => each(columns, |&place| {
+                let column = &schema.tables[*table].columns[place];
+                let reveals = column.likely_identifies().then_some(column);
+                Origin { copy_of: Some(column), reveals, is_indicator: has_two_values(column) }
+            }),
+            Rel::Project { columns, .. } => each(columns, |value| self.of(value)),
+            Rel::Aggregate { aggregates, .. } | Rel::Join { kind: JoinKind::Group(aggregates), .. } => {
+                each(aggregates, |aggregate| self.of_aggregate(aggregate))
+            }
+            Rel::Window { functions, .. } => each(functions, |function| match function {
+                WindowFunction::Aggregate(aggregate, _) => self.of_aggregate(aggregate),
+                ranking if ranking.scalars().is_empty() => Origin::default(),
+                copying => self.one_of(copying.scalars()),
+            }),
+            Rel::UnionAll { columns, .. } => {
+                each(columns, |sources| self.one_of(&Vec::from_iter(sources.iter().map(|&id| id.into()))))
+            }
+            Rel::Values { .. } | Rel::Filter { .. } | Rel::Join { .. } | Rel::Sort { .. } => Vec::new(),
+        };
+        self.0.extend(made);
+    }
+
+    /// Notes that enough patients share each value of `key`, which therefore names none of them.
+    pub fn share(&mut self, key: ColumnId) {
+        self.0.entry(key).or_default().reveals = None;
+    }
+
+    pub fn of(&self, value: &Scalar) -> Origin<'a> {
+        match value {
+            Scalar::Literal(..) => Origin { is_indicator: true, ..Origin::default() },
+            _ if value.ty() == Type::Boolean => Origin { is_indicator: true, ..Origin::default() },
+            Scalar::Column(id) => self.0.get(id).copied().unwrap_or_default(),
+            Scalar::Cast(from, _) => self.of(from),
+            Scalar::Case { branches, otherwise } => {
+                self.one_of(branches.iter().map(|(_, then)| then).chain([&**otherwise]))
+            }
+            Scalar::Call(Function::Coalesce | Function::Least | Function::Greatest, choices) => {
+                self.one_of(choices)
+            }
+            Scalar::Call(Function::Length, _) => Origin::default(),
+            Scalar::Arithmetic(Arithmetic::Multiply | Arithmetic::Subtract, ..) => {
+                Origin { copy_of: None, ..self.one_of(value.children()) }
+            }
+            _ => Origin { reveals: self.one_of(value.children()).reveals, ..Origin::default() },
+        }
+    }
+
+    fn of_aggregate(&self, aggregate: &Aggregate) -> Origin<'a> {
+        use AggregateFunction::*;
+        let argument = self.of(&aggregate.argument);
+        match aggregate.function {
+            Count => Origin::default(),
+            Min | Max | PercentileDisc { .. } => argument,
+            // An undeclared column that somebody adds up is an amount.
+            _ => Origin { reveals: argument.reveals.filter(|it| is_declared(it)), ..Origin::default() },
+        }
+    }
+
+    fn one_of<'s>(&self, values: impl IntoIterator<Item = &'s Scalar>) -> Origin<'a> {
+        let values = values.into_iter().filter(|value| !matches!(value, Scalar::Literal(Constant::Null, _)));
+        let either = |a: Origin<'a>, b: Origin<'a>| Origin {
+            copy_of: a.copy_of.filter(|_| b.copy_of.is_some()),
+            reveals: a.reveals.or(b.reveals),
+            is_indicator: a.is_indicator && b.is_indicator,
+        };
+        values.map(|value| self.of(value)).reduce(either).unwrap_or_default()
+    }
+}
+
+pub(crate) fn is_declared(column: &Column) -> bool {
+    column.privacy != trefoil_schema::Privacy::Undeclared
+}
+
+fn has_two_values(column: &Column) -> bool {
+    column.domain.encoding().bits() <= 1
+}
+
+fn each<T, R>(columns: &[(ColumnId, T)], find: impl Fn(&T) -> R) -> Vec<(ColumnId, R)> {
+    columns.iter().map(|(id, definition)| (*id, find(definition))).collect()
+}

@@ -1,0 +1,243 @@
+//! How many values an expression can take, and whether it is a plain measure, from public domains alone.
+//!
+//! A plain measure gives no row a weight. With weights, one sum would hold one patient's value in its high digits
+//! and everybody else's in its low ones.
+
+use std::collections::BTreeMap;
+
+use trefoil_schema::{Column, Domain, Schema};
+use trefoil_sql::{
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, Comparison, Constant, DatePart, Function, JoinKind, Rel,
+    Scalar, Type, WindowFunction,
+};
+
+/// The most values that a stored measure may have.
+const MAX_MEASURE_VALUES: f64 = (1_u64 << 32) as f64;
+/// The most values that a measure may add up. Adding one to itself again and again would be a weight.
+const MAX_TERMS: u32 = 6;
+/// The largest constant in a measure: the days of a lifetime.
+const MAX_CONSTANT: f64 = 40_000.0;
+const DAYS_IN_YEAR: f64 = 365.2425;
+
+/// What is public about a value. The numbers are estimates from above.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Bound {
+    low: f64,
+    high: f64,
+    /// How many different values it can take.
+    pub values: f64,
+    /// If it is a plain measure, how many values are added up in it.
+    terms: Option<u32>,
+}
+
+impl Bound {
+    const UNKNOWN: Bound = Bound { low: f64::MIN, high: f64::MAX, values: f64::MAX, terms: None };
+    const NULL: Bound = Bound { low: f64::MAX, high: f64::MIN, values: 0.0, terms: Some(0) };
+    const COUNT: Bound = Bound { low: 0.0, terms: Some(1), ..Bound::UNKNOWN };
+
+    fn whole(low: f64, high: f64) -> Bound {
+        Bound { low, high, values: high - low + 1.0, terms: Some(1) }
+    }
+
+    fn either(self, other: Bound) -> Bound {
+        Bound {
+            low: self.low.min(other.low),
+            high: self.high.max(other.high),
+            values: self.values + other.values,
+            terms: self.terms.zip(other.terms).map(|(a, b)| a.max(b)),
+        }
+    }
+
+    /// The same, with no more values than the whole numbers in its range.
+    fn as_whole(self) -> Bound {
+        let (low, high) = (self.low.floor(), self.high.ceil());
+        Bound { low, high, values: self.values.min(high - low + 1.0).max(0.0), ..self }
+    }
+
+    fn is_indicator(self) -> bool {
+        self.low >= 0.0 && self.high <= 1.0 && self.terms.is_some()
+    }
+}
+
+/// The bounds of the columns that have been made so far.
+#[derive(Default)]
+pub(super) struct Bounds(BTreeMap<ColumnId, Bound>);
+
+impl Bounds {
+    /// Notes the columns that `node` makes, and what its filter says of the others.
+    pub fn follow(&mut self, node: &Rel, schema: &Schema) {
+        let made: Vec<(ColumnId, Bound)> = match node {
+            Rel::Scan { table, columns } => {
+                columns.iter().map(|&(id, place)| (id, stored(&schema.tables[*table].columns[place]))).collect()
+            }
+            Rel::Project { columns, .. } => columns.iter().map(|(id, value)| (*id, self.of(value))).collect(),
+            Rel::Aggregate { aggregates, .. } | Rel::Join { kind: JoinKind::Group(aggregates), .. } => {
+                aggregates.iter().map(|(id, aggregate)| (*id, self.of_aggregate(aggregate))).collect()
+            }
+            Rel::Window { functions, .. } => functions.iter().map(|(id, it)| (*id, self.of_window(it))).collect(),
+            Rel::UnionAll { columns, .. } => {
+                let united = |sources: &[ColumnId]| self.chosen(&Vec::from_iter(sources.iter().map(|&id| id.into())));
+                columns.iter().map(|(id, sources)| (*id, united(sources))).collect()
+            }
+            Rel::Filter { predicate, .. } => return predicate.conjuncts().iter().for_each(|term| self.narrow(term)),
+            Rel::Values { .. } | Rel::Join { .. } | Rel::Sort { .. } => Vec::new(),
+        };
+        self.0.extend(made);
+    }
+
+    fn narrow(&mut self, term: &Scalar) {
+        let Some(id) = term.children().first().and_then(|tested| tested.as_column()) else { return };
+        let mut bound = self.of(&id.into());
+        match term {
+            Scalar::InList(_, list) => bound.values = bound.values.min(list.len() as f64),
+            Scalar::Compare(how, _, limit) if matches!(**limit, Scalar::Literal(..)) => match how {
+                Comparison::Eq => bound.values = 1.0,
+                Comparison::Lt | Comparison::Le => bound.high = bound.high.min(self.of(limit).high),
+                Comparison::Gt | Comparison::Ge => bound.low = bound.low.max(self.of(limit).low),
+                Comparison::Ne | Comparison::NotDistinct => {}
+            },
+            _ => {}
+        }
+        self.0.insert(id, bound);
+    }
+
+    /// Whether `value` may be summed over many patients. A factor for all rows alike, as in a percentage, is no weight.
+    pub fn is_plain_measure(&self, value: &Scalar) -> bool {
+        match value {
+            Scalar::Cast(from, _) => self.is_plain_measure(from),
+            Scalar::Arithmetic(Arithmetic::Multiply, a, b) if is_constant(a) => self.is_plain_measure(b),
+            Scalar::Arithmetic(Arithmetic::Multiply, a, b) if is_constant(b) => self.is_plain_measure(a),
+            _ => self.of(value).terms.is_some_and(|terms| terms <= MAX_TERMS),
+        }
+    }
+
+    pub fn of(&self, value: &Scalar) -> Bound {
+        let bound = match value {
+            Scalar::Literal(constant, ty) => literal(constant, *ty),
+            _ if value.ty() == Type::Boolean => Bound::whole(0.0, 1.0),
+            Scalar::Column(id) => self.0.get(id).copied().unwrap_or(Bound::UNKNOWN),
+            Scalar::Cast(from, _) => self.of(from),
+            Scalar::Arithmetic(operator, a, b) => self.arithmetic(*operator, a, b),
+            Scalar::Case { branches, otherwise } => {
+                self.chosen(branches.iter().map(|(_, then)| then).chain([&**otherwise]))
+            }
+            Scalar::Call(function, arguments) => self.call(*function, arguments),
+            _ => Bound::UNKNOWN,
+        };
+        if matches!(value.ty(), Type::Integer | Type::Date) { bound.as_whole() } else { bound }
+    }
+
+    /// One of some values, by a condition. That weighs rows unless they are alike but for zeros and NULLs.
+    fn chosen<'s>(&self, values: impl IntoIterator<Item = &'s Scalar>) -> Bound {
+        let bounds: Vec<Bound> = values.into_iter().map(|value| self.of(value)).collect();
+        let all = bounds.iter().copied().fold(Bound::NULL, Bound::either);
+        let mut nonzero = bounds.iter().filter(|bound| bound.low < 0.0 || bound.high > 0.0);
+        let first = nonzero.next();
+        let are_alike = nonzero.all(|bound| first.is_some_and(|it| (it.low, it.high) == (bound.low, bound.high)));
+        Bound { terms: all.terms.filter(|_| are_alike), ..all }
+    }
+
+    fn arithmetic(&self, operator: Arithmetic, left: &Scalar, right: &Scalar) -> Bound {
+        let (a, b) = (self.of(left), self.of(right));
+        let added = a.terms.zip(b.terms).map(|(a, b)| a.saturating_add(b));
+        let corners = |of: fn(f64, f64) -> f64| {
+            let ends = [of(a.low, b.low), of(a.low, b.high), of(a.high, b.low), of(a.high, b.high)];
+            (ends.into_iter().fold(f64::MAX, f64::min), ends.into_iter().fold(f64::MIN, f64::max))
+        };
+        let ((low, high), terms) = match operator {
+            Arithmetic::Add => (corners(|a, b| a + b), added),
+            Arithmetic::Subtract => (corners(|a, b| a - b), added),
+            Arithmetic::Multiply => (corners(|a, b| a * b), added.filter(|_| a.is_indicator() || b.is_indicator())),
+            Arithmetic::Divide if is_constant(right) && b.low >= 1.0 => (corners(|a, b| a / b), a.terms),
+            Arithmetic::Divide => ((f64::MIN, f64::MAX), None),
+            Arithmetic::Remainder => {
+                let reach = b.high.abs().max(b.low.abs());
+                ((if a.low >= 0.0 { 0.0 } else { -reach }, reach), None)
+            }
+        };
+        Bound { low: low.max(f64::MIN), high: high.min(f64::MAX), values: (a.values * b.values).min(f64::MAX), terms }
+    }
+
+    fn call(&self, function: Function, arguments: &[Scalar]) -> Bound {
+        let bounds: Vec<Bound> = arguments.iter().map(|argument| self.of(argument)).collect();
+        let (first, any) = (bounds[0], bounds.iter().copied().fold(Bound::NULL, Bound::either));
+        // A constant caps the others, which may be NULL.
+        let constants = || arguments.iter().zip(&bounds).filter(|(it, _)| is_constant(it)).map(|(_, bound)| bound);
+        let per = |days: f64| Bound { values: first.values.min((first.high - first.low) / days + 2.0), ..first };
+        match function {
+            Function::Coalesce => any,
+            Function::Least => Bound { high: constants().fold(any.high, |high, it| high.min(it.high)), ..any },
+            Function::Greatest => Bound { low: constants().fold(any.low, |low, it| low.max(it.low)), ..any },
+            Function::Abs => Bound { low: 0.0, high: first.high.abs().max(first.low.abs()), ..first },
+            Function::Floor => first.as_whole(),
+            Function::Extract(DatePart::Year) => {
+                Bound::whole(1969.0 + first.low / DAYS_IN_YEAR, 1971.0 + first.high / DAYS_IN_YEAR)
+            }
+            Function::Extract(DatePart::DayOfYear) => Bound::whole(1.0, 366.0),
+            Function::Extract(_) => Bound::whole(0.0, 31.0),
+            Function::DateTrunc(DatePart::Year) => per(365.0),
+            Function::DateTrunc(DatePart::Quarter) => per(90.0),
+            Function::DateTrunc(_) => per(28.0),
+            Function::AddMonths(months) => {
+                let days = f64::from(months) * 31.0;
+                Bound { low: first.low + days.min(0.0), high: first.high + days.max(0.0), ..first }
+            }
+            Function::Substring { take: Some(1), .. } => Bound { values: first.values.min(256.0), ..Bound::UNKNOWN },
+            _ => Bound { values: bounds.iter().map(|it| it.values).product::<f64>().min(f64::MAX), ..Bound::UNKNOWN },
+        }
+    }
+
+    /// An aggregate within one patient.
+    fn of_aggregate(&self, aggregate: &Aggregate) -> Bound {
+        use AggregateFunction::*;
+        let argument = self.of(&aggregate.argument);
+        match aggregate.function {
+            Count if aggregate.distinct => Bound { high: argument.values, ..Bound::COUNT },
+            Count => Bound::COUNT,
+            Min | Max | PercentileDisc { .. } => argument,
+            Avg | PercentileCont { .. } => Bound { values: f64::MAX, ..argument },
+            Sum if argument.low >= 0.0 => Bound { terms: argument.terms, ..Bound::COUNT },
+            Sum => Bound { terms: argument.terms, ..Bound::UNKNOWN },
+            _ => Bound::UNKNOWN,
+        }
+    }
+
+    fn of_window(&self, function: &WindowFunction) -> Bound {
+        match function {
+            WindowFunction::Aggregate(aggregate, _) => self.of_aggregate(aggregate),
+            ranking if ranking.scalars().is_empty() => Bound::COUNT,
+            copying => copying.scalars().into_iter().map(|it| self.of(it)).fold(Bound::NULL, Bound::either),
+        }
+    }
+}
+
+fn is_constant(value: &Scalar) -> bool {
+    value.columns().is_empty()
+}
+
+fn unit(ty: Type) -> f64 {
+    (0..ty.scale().unwrap_or(0)).map(|_| 10.0).product()
+}
+
+fn literal(constant: &Constant, ty: Type) -> Bound {
+    match constant {
+        Constant::Null => Bound::NULL,
+        Constant::Text(_) => Bound { values: 1.0, ..Bound::UNKNOWN },
+        Constant::Number(units) => {
+            let number = *units as f64 / unit(ty);
+            Bound { low: number, high: number, values: 1.0, terms: (number.abs() <= MAX_CONSTANT).then_some(0) }
+        }
+    }
+}
+
+fn stored(column: &Column) -> Bound {
+    let (low, high, values) = match &column.domain {
+        &Domain::Range { min, max } => (min as f64, max as f64, max.abs_diff(min) as f64 + 1.0),
+        Domain::Ordinals(list) => (list[0] as f64, list[list.len() - 1] as f64, list.len() as f64),
+        Domain::Strings(list) => return Bound { values: list.len() as f64, ..Bound::UNKNOWN },
+        Domain::Text { bytes: 1 } => return Bound { values: 256.0, ..Bound::UNKNOWN },
+        Domain::Text { .. } => return Bound::UNKNOWN,
+    };
+    let unit = unit(Type::of(column.ty));
+    Bound { low: low / unit, high: high / unit, values, terms: (high - low < MAX_MEASURE_VALUES).then_some(1) }
+}
