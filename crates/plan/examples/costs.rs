@@ -1,7 +1,11 @@
 //! Counts what queries cost on Tidewater at full size, without running them.
 //!
 //!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--guarded] workload/queries/cohort/*.sql
+//!
+//! A comment such as `-- weight: 5` says how often a query is asked, which the 95th percentile takes into account.
 
+use std::error::Error;
+use std::path::Path;
 use std::time::Instant;
 
 use trefoil_plan::{Disclosure, Options, compile};
@@ -10,39 +14,83 @@ use trefoil_schema::{Schema, Sizes};
 /// Patients, encounters and medications.
 const TABLE_ROWS: [usize; 3] = [6_000_000, 60_000_000, 9_000_000];
 
-fn main() -> Result<(), Box<dyn std::error::Error>> {
+struct Counted {
+    name: String,
+    weight: f64,
+    gates_per_row: f64,
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
     let schema = Schema::parse(include_str!("../../../workload/schema.sql"), 18)?;
     let sizes = Sizes::new(&schema, TABLE_ROWS.to_vec());
-    let per_row = |count: u64| count as f64 / TABLE_ROWS.iter().sum::<usize>() as f64;
     let (flags, files): (Vec<_>, Vec<_>) =
         std::env::args().skip(1).partition(|argument| argument.starts_with("--"));
     let has = |flag| flags.iter().any(|given| given == flag);
     let disclosure = has("--guarded").then_some(Disclosure { min_cell: 11, suppresses: false });
+    let options = Options { disclosure, ..Options::default() };
 
     println!(
-        "{:<28} {:>9} {:>12} {:>6} {:>6} {:>7}",
+        "{:<36} {:>9} {:>12} {:>6} {:>6} {:>7}",
         "query", "ANDs/row", "products/row", "rounds", "stages", "plan ms"
     );
-    let mut logarithms = 0.0;
+    let mut counted = Vec::new();
     for file in &files {
+        let name = Path::new(file).file_stem().unwrap_or_default().display().to_string();
         let (text, started) = (std::fs::read_to_string(file)?, Instant::now());
-        let query = compile(&schema, &sizes, &text, &Options { disclosure, ..Options::default() })?;
+        let query = match compile(&schema, &sizes, &text, &options) {
+            Ok(query) => query,
+            Err(error) => {
+                println!("{name:<36} failed: {}", error.to_string().lines().next().unwrap_or_default());
+                continue;
+            }
+        };
         let (time_ms, cost) = (started.elapsed().as_secs_f64() * 1e3, query.graph.cost());
-        let name = std::path::Path::new(file).file_stem().unwrap_or_default().display().to_string();
         let (gates, products, stages) =
             (per_row(cost.gates), per_row(cost.products), query.graph.stages.len());
-        println!("{name:<28} {gates:>9.1} {products:>12.1} {:>6} {stages:>6} {time_ms:>7.1}", cost.rounds);
-        logarithms += gates.ln();
+        println!("{name:<36} {gates:>9.1} {products:>12.1} {:>6} {stages:>6} {time_ms:>7.1}", cost.rounds);
         for operator in query.operators.iter().filter(|_| has("--plans")) {
             let indent = "  ".repeat(operator.depth);
             println!(
-                "{:>38.1} {:>19} {indent}{}",
+                "{:>46.1} {:>19} {indent}{}",
                 per_row(operator.gates),
                 operator.round,
                 operator.description
             );
         }
+        counted.push(Counted { name, weight: weight(&text), gates_per_row: gates });
     }
-    println!("{:<28} {:>9.1}", "geometric mean", (logarithms / files.len() as f64).exp());
+    print_summary(counted, files.len());
     Ok(())
+}
+
+fn per_row(count: u64) -> f64 {
+    count as f64 / TABLE_ROWS.iter().sum::<usize>() as f64
+}
+
+fn weight(text: &str) -> f64 {
+    let stated = text.lines().find_map(|line| line.strip_prefix("-- weight:"));
+    stated.and_then(|weight| weight.trim().parse().ok()).unwrap_or(1.0)
+}
+
+fn print_summary(mut counted: Vec<Counted>, asked: usize) {
+    counted.sort_by(|a, b| a.gates_per_row.total_cmp(&b.gates_per_row));
+    let Some(worst) = counted.last() else { return };
+    let logarithms: f64 = counted.iter().map(|query| query.gates_per_row.ln()).sum();
+    let mean = (logarithms / counted.len() as f64).exp();
+    println!(
+        "{:<36} {mean:>9.1} of {} queries; {} failed",
+        "geometric mean",
+        counted.len(),
+        asked - counted.len()
+    );
+
+    let mut weight_left = 0.95 * counted.iter().map(|query| query.weight).sum::<f64>();
+    for query in &counted {
+        weight_left -= query.weight;
+        if weight_left <= 0.0 {
+            println!("{:<36} {:>9.1} {}", "weighted p95", query.gates_per_row, query.name);
+            break;
+        }
+    }
+    println!("{:<36} {:>9.1} {}", "worst", worst.gates_per_row, worst.name);
 }
