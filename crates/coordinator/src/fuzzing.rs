@@ -131,7 +131,7 @@ fn ledger_reply((_, reply): (u64, Result<Bytes, Failure>)) {
 }
 
 fn to_auditor((_, page): (u64, Result<Page, Failure>)) {
-    for record in page.iter().flatten().filter_map(|bytes| decode::<Record>(bytes)) {
+    for record in page.iter().flat_map(|page| &page.records).filter_map(|bytes| decode::<Record>(bytes)) {
         _ = record.position();
         if let Event::Asked(question) = record.event {
             _ = question.is_genuine();

@@ -23,7 +23,6 @@ use trefoil_node::{Config, CoordinatorConfig, NodeError, RELEASE, monitor};
 use trefoil_protocol::status::{Probes, Status};
 use trefoil_scheduler::SCHEDULING_PARTY;
 use trefoil_store::catalog::{self, Term};
-use trefoil_store::upload::Failure;
 use trefoil_store::{ObjectId, Scratch, Shares};
 use trefoil_wire::{Channel, Endpoint, Service, rpc};
 
@@ -64,7 +63,7 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) ->
     };
 
     let serve = async {
-        let audit = Audit::open(term.clone(), own.quota.clone()).await?;
+        let audit = Audit::open(term.clone(), &config.store, own.quota.clone()).await?;
         let detached = Detached::open(term.clone(), &config.store, own.retention.clone()).await?;
         let jobs = Jobs::new(&endpoint, &config.store)?;
         let (endpoint, term, signing_key) = (endpoint.clone(), term.clone(), own.signing_key.clone());
@@ -129,6 +128,8 @@ impl Coordinator {
             schedule,
             self.ledger.run(),
             self.audit.keep_writing(),
+            self.audit.keep_archiving(),
+            audit::keep_restoring(&self.audit, endpoint),
             self.queries.sweep_detached(),
             self.keep_reporting(monitor),
             keep_probing(&self.probes, endpoint, scratch, term),
@@ -153,7 +154,7 @@ impl Coordinator {
             (Service::Audit, _) => {
                 let read = |page: u64| {
                     let audit = self.audit.clone();
-                    async move { audit.page(page).await.map_err(Failure::from) }
+                    async move { audit.page(page).await }
                 };
                 rpc::serve(channel, read).await;
             }

@@ -32,7 +32,7 @@ impl Origin {
 }
 
 /// Where one input of a stage's program comes from.
-#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Input {
     /// What the `source` of a [`Piece::Range`] counts.
     pub origins: Vec<Origin>,
@@ -50,7 +50,7 @@ impl Input {
 }
 
 /// Tasks that run the same program on different chunks, and so cost the same.
-#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stage {
     /// The number of tasks.
     pub chunks: usize,
@@ -94,7 +94,7 @@ impl Stage {
 }
 
 /// Where one of the groups given to [`Circuit::finish`](crate::Circuit::finish) is made.
-#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outputs {
     /// The stage that makes all of the group.
     pub stage: usize,
@@ -103,7 +103,7 @@ pub struct Outputs {
 }
 
 /// A compiled job. A stage reads only from stages before it.
-#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Graph {
     /// The stages.
     pub stages: Vec<Stage>,

@@ -51,7 +51,7 @@ pub trait Gates {
 /// A value's place in a running program. Each is written once.
 pub(crate) type Slot = u32;
 
-#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Step {
     Input { to: Slot, index: usize },
     Public { to: Slot, pattern: Pattern, len: usize },
@@ -63,7 +63,7 @@ pub(crate) enum Step {
 }
 
 /// A call of [`Gates::on_rows`], each of whose results has `len` bits.
-#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RowStep {
     pub op: Arc<RowOp>,
     pub controls: Vec<Slot>,
@@ -119,7 +119,7 @@ fn with_short_results_first(steps: Vec<Step>, lens: &[usize]) -> Vec<Step> {
 }
 
 /// The steps of one stage, the same for each of its chunks.
-#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Program {
     steps: Vec<Step>,
     slots: usize,

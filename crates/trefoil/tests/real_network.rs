@@ -157,7 +157,7 @@ fn three_strangers_set_up_a_network_and_each_keeps_its_own_door() {
 
     a_party_replaces_its_root_while_queries_go_on(&mut site);
     quota_outlasts_a_restart(&mut site);
-    audit_finds_a_lost_log(&mut site);
+    the_audit_log_outlasts_the_loss_of_each_party_in_turn(&mut site);
 }
 
 /// At each step, nodes and clients with the last network file work with those that have the next.
@@ -211,13 +211,39 @@ fn quota_outlasts_a_restart(site: &mut Site) {
     site.ok(&format!("{COUNT} late"));
 }
 
-fn audit_finds_a_lost_log(site: &mut Site) {
-    let report = site.expect("audit --profile eve --heads heads", 0, "SELECT COUNT(*) AS n FROM visits");
-    assert!(report.contains("not answered"), "{report}");
-    site.ok("audit --profile eve --heads heads");
-    site.nodes.get_mut("coordinator-1").map(stop);
-    fs::remove_dir_all(site.folder.path().join("catalog-1")).unwrap();
-    site.start(1, "coordinator");
-    site.expect("audit --profile eve", 4, "that party 1's log lacks");
-    site.expect("audit --profile eve --heads heads", 4, "are not what they were");
+fn the_audit_log_outlasts_the_loss_of_each_party_in_turn(site: &mut Site) {
+    let long = format!("SELECT COUNT(*) AS n FROM visits -- {} the end", "and so on ".repeat(30));
+    site.write("long.sql", &long);
+    // Enough for some pages to go to the store.
+    for name in ["bo", "cy", "di"] {
+        site.enrol("researcher", name, [9; 3]);
+        (0..10).for_each(|_| drop(site.ok(&format!("query --file long.sql --profile {name}"))));
+    }
+    let report = site.expect("audit --profile eve --heads heads", 0, &long);
+    assert!(report.contains("not answered") && report.contains("bits of output"), "{report}");
+    let shown =
+        |site: &Site, filter: &str| site.ok(&format!("audit --profile eve {filter}")).matches(&long).count();
+    assert_eq!(shown(site, "--researcher cy --since 2020-01-01"), 10);
+    for filter in ["--researcher ada", "--until 2020-01-01", "--study none"] {
+        assert_eq!(shown(site, filter), 0);
+    }
+
+    for party in 0..3 {
+        site.nodes.get_mut(&format!("coordinator-{party}")).map(stop);
+        site.expect("audit --profile eve", 0, &format!("party {party}'s log cannot be read"));
+        fs::remove_dir_all(site.folder.path().join(format!("catalog-{party}"))).unwrap();
+        // Party 0 keeps the pages in its store.
+        if party > 0 {
+            fs::remove_dir_all(site.folder.path().join(format!("store-{party}/audit"))).unwrap();
+        }
+        site.start(party, "coordinator");
+        let deadline = Instant::now() + Duration::from_secs(120);
+        let is_whole = |(code, report): (i32, String)| code == 0 && !report.contains("cannot be read");
+        while !is_whole(site.run("audit --profile eve")) {
+            assert!(Instant::now() < deadline, "party {party}'s log was not restored");
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    }
+    site.expect("audit --profile eve --heads heads", 0, "it has restored queries");
+    assert_eq!(shown(site, "--heads heads"), 30);
 }

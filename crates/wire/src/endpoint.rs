@@ -39,7 +39,7 @@ pub enum Service {
     Fetch,
     /// A worker asks its own coordinator to repair a damaged object.
     Repair,
-    /// An auditor reads a coordinator's audit log.
+    /// An auditor, or another party, reads a coordinator's audit log.
     Audit,
     /// A researcher's retained snapshots and detached queries, at a coordinator.
     Keep,
@@ -54,7 +54,7 @@ impl Service {
             Self::Query | Self::Keep => matches!(peer.role, Role::Researcher(_)),
             Self::Storage => matches!(peer.role, Role::Hospital(_) | Role::Coordinator),
             Self::Work | Self::Fetch | Self::Repair => peer.role == Role::Worker && peer.party == own_party,
-            Self::Audit => matches!(peer.role, Role::Auditor(_)),
+            Self::Audit => matches!(peer.role, Role::Auditor(_) | Role::Coordinator),
             Self::Schedule | Self::Ping => peer.role == Role::Coordinator,
         }
     }

@@ -1,5 +1,9 @@
 //! A party's hash-chained record of every query, and the researchers' quotas, which are counted from it.
 
+mod pages;
+mod restore;
+mod usage;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -8,12 +12,15 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use trefoil_node::Quota;
-use trefoil_protocol::audit::{Ending, Event, PAGE_RECORDS, Page, Question, Record};
+use trefoil_protocol::audit::{Ending, Entries, Entry, Event, Output, PAGE_RECORDS, Page, Question, Record};
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Position, StoreError, decode, encode};
 
-const HEAD_KEY: &str = "audit/head";
+use self::pages::Pages;
+pub(crate) use self::restore::keep_restoring;
+use self::usage::Usage;
+
 pub(crate) const DAY_S: u64 = 24 * 3600;
 /// A record is one value in etcd, and a write one transaction. Both must stay under 1.5 MiB.
 const MAX_SQL_BYTES: usize = 1_000_000;
@@ -29,12 +36,21 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 struct State {
     head: Position,
     unwritten: VecDeque<(Position, Vec<u8>)>,
-    /// When each researcher asked within the last day.
-    recent: BTreeMap<String, Vec<u64>>,
+    /// By researcher.
+    usage: BTreeMap<String, Usage>,
+}
+
+impl State {
+    /// Holds an entry of the log against its researcher's quota, unless it rests on one other party's word.
+    fn count(&mut self, number: u64, entry: &Entry) {
+        if entry.restored_from.len() != 1 && entry.time_s.saturating_add(DAY_S) > now_s() {
+            self.usage.entry(entry.question.researcher.clone()).or_default().add_entry(number, entry);
+        }
+    }
 }
 
 pub(crate) struct Audit {
-    term: Arc<Term>,
+    pages: Pages,
     quota: Quota,
     state: Mutex<State>,
     appended: Notify,
@@ -44,24 +60,14 @@ pub(crate) struct Audit {
 
 impl Audit {
     /// Finds the end of the chain, and counts the last day's queries.
-    pub async fn open(term: Arc<Term>, quota: Quota) -> Result<Arc<Self>, StoreError> {
-        let head: Position =
-            term.catalog().get(HEAD_KEY).await?.as_deref().and_then(decode).unwrap_or_default();
+    pub async fn open(term: Arc<Term>, store: &str, quota: Quota) -> Result<Arc<Self>, StoreError> {
+        let pages = Pages::open(term, store)?;
+        let head = pages.head().await?;
         let (state, written) =
             (Mutex::new(State { head, ..State::default() }), watch::Sender::new(head.number));
-        let audit = Self { term, quota, state, appended: Notify::new(), written };
-        for page in (0..=head.number / PAGE_RECORDS).rev() {
-            let records: Vec<Record> =
-                audit.page(page).await?.iter().filter_map(|bytes| decode(bytes)).collect();
-            for Record { time_s, event, .. } in &records {
-                if let Event::Asked(question) = event {
-                    audit.state.lock().recent.entry(question.researcher.clone()).or_default().push(*time_s);
-                }
-            }
-            if records.first().is_some_and(|oldest| oldest.time_s + DAY_S < now_s()) {
-                break;
-            }
-        }
+        let audit = Self { pages, quota, state, appended: Notify::new(), written };
+        let count = |number, entry| audit.state.lock().count(number, &entry);
+        read_since(now_s().saturating_sub(DAY_S), |page| audit.stored_page(page), count).await?;
         Ok(Arc::new(audit))
     }
 
@@ -74,18 +80,26 @@ impl Audit {
         if state.unwritten.len() >= MAX_UNWRITTEN {
             return Err(cannot_write());
         }
-        let recent = state.recent.entry(name.clone()).or_default();
-        recent.retain(|time_s| time_s + DAY_S > now);
-        let limit = self.quota.exceptions.get(name).copied().or(self.quota.queries_per_day);
-        if let Some(limit) = limit.filter(|&limit| recent.len() >= limit) {
-            let minutes = recent.iter().min().map_or(DAY_S, |oldest| oldest + DAY_S - now).div_ceil(60);
-            return Err(Failure::Refused(format!(
-                "{name} has used up a quota of {limit} queries a day; wait {minutes} minutes, or ask for more"
-            )));
+        let max_queries = self.quota.exceptions.get(name).copied().or(self.quota.queries_per_day);
+        let (asked, researcher) = (state.head.number + 1, name.clone());
+        let usage = state.usage.entry(name.clone()).or_default();
+        usage.check_asking(&question, max_queries, now)?;
+        usage.add(asked, &question, now);
+        self.append(&mut state, Event::Asked(Box::new(question)));
+        let (last_record, ending) = (Mutex::new(asked), Mutex::new(Ending::Abandoned));
+        Ok(Trail { audit: self.clone(), researcher, asked, last_record, ending })
+    }
+
+    /// Appends the entries a few at a time, so that new queries find room between them.
+    async fn add_restored(&self, entries: Vec<Entry>) {
+        for some in entries.chunks(RECORDS_PER_WRITE) {
+            for entry in some {
+                let mut state = self.state.lock();
+                let number = self.append(&mut state, Event::Restored(Box::new(entry.clone())));
+                state.count(number, entry);
+            }
+            self.flush().await;
         }
-        recent.push(now);
-        let asked = self.append(&mut state, Event::Asked(Box::new(question)));
-        Ok(Trail { audit: self.clone(), asked, ending: Mutex::new(Ending::Abandoned) })
     }
 
     fn append(&self, state: &mut State, event: Event) -> u64 {
@@ -104,10 +118,7 @@ impl Audit {
                 self.appended.notified().await;
                 continue;
             };
-            let (keys, head): (Vec<_>, _) =
-                (group.iter().map(|(at, _)| key_of(at.number)).collect(), encode(last));
-            let records = keys.iter().zip(&group).map(|(key, (_, bytes))| (&key[..], Some(&bytes[..])));
-            match self.term.write(&records.chain([(HEAD_KEY, Some(&head[..]))]).collect::<Vec<_>>()).await {
+            match self.pages.append(&group).await {
                 Ok(()) => {
                     self.state.lock().unwritten.drain(..group.len());
                     self.written.send_replace(last.number);
@@ -115,6 +126,21 @@ impl Audit {
                 Err(error) => {
                     tracing::warn!(%error, "cannot write the audit log");
                     tokio::time::sleep(RETRY_PAUSE).await;
+                }
+            }
+        }
+    }
+
+    /// Moves each page to the store when it is full. It is apart from the writing, which a slow store must not hold up.
+    pub async fn keep_archiving(&self) -> Infallible {
+        let mut written = self.written.subscribe();
+        loop {
+            let newest = self.newest_page();
+            match self.pages.archive_before(newest).await {
+                Ok(()) => _ = written.wait_for(|number| number / PAGE_RECORDS > newest).await,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot archive the audit log");
+                    tokio::time::sleep(WRITE_TIMEOUT).await;
                 }
             }
         }
@@ -137,23 +163,76 @@ impl Audit {
     }
 
     /// One page of what is on the disk.
-    pub async fn page(&self, page: u64) -> Result<Page, StoreError> {
-        Ok(self.term.catalog().list(&page_prefix(page)).await?.into_iter().map(|(_, bytes)| bytes).collect())
+    pub async fn page(&self, page: u64) -> Result<Page, Failure> {
+        Ok(self.stored_page(page).await?)
     }
+
+    async fn stored_page(&self, page: u64) -> Result<Page, StoreError> {
+        Ok(Page { newest: self.newest_page(), records: self.pages.read(page).await? })
+    }
+
+    fn newest_page(&self) -> u64 {
+        *self.written.borrow() / PAGE_RECORDS
+    }
+}
+
+/// Gives `take` the entries of a log, newest first and with their records' numbers, back to `since_s` at least.
+async fn read_since<E, Read: Future<Output = Result<Page, E>>>(
+    since_s: u64,
+    read: impl Fn(u64) -> Read,
+    mut take: impl FnMut(u64, Entry),
+) -> Result<(), E> {
+    let mut entries = Entries::default();
+    for page in (0..=read(0).await?.newest).rev() {
+        let records: Vec<Record> =
+            read(page).await?.records.iter().filter_map(|bytes| decode(bytes)).collect();
+        let is_far_enough = records.first().is_some_and(|oldest| oldest.time_s < since_s);
+        for record in records.into_iter().rev() {
+            let number = record.previous.number.saturating_add(1);
+            if let Some(entry) = entries.take(record) {
+                take(number, entry);
+            }
+        }
+        if is_far_enough {
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// A query's place in the audit log. Dropping it records how the query ended.
 pub(crate) struct Trail {
     audit: Arc<Audit>,
+    researcher: String,
     asked: u64,
+    /// The number of the newest record that must be on the disk before an answer.
+    last_record: Mutex<u64>,
     ending: Mutex<Ending>,
 }
 
 impl Trail {
+    /// Records what the query gives out, if that is within its researcher's `budget_bits` for any 24 hours.
+    pub fn note_output(&self, output: Output, budget_bits: Option<u64>) -> Result<(), Failure> {
+        let mut state = self.audit.state.lock();
+        let usage = state.usage.entry(self.researcher.clone()).or_default();
+        let left = budget_bits.map(|budget| budget.saturating_sub(usage.output_bits_besides(self.asked)));
+        if let Some(left) = left.filter(|&left| output.bits > left) {
+            return Err(Failure::Refused(format!(
+                "the result takes {} bits, and {} has {left} left of the budget for 24 hours; \
+                 ask for less, wait, or ask a steward for a study with a larger budget",
+                output.bits, self.researcher
+            )));
+        }
+        usage.set_output_bits(self.asked, output.bits);
+        *self.last_record.lock() =
+            self.audit.append(&mut state, Event::Planned { asked: self.asked, output });
+        Ok(())
+    }
+
     /// Must return `Ok` before any share of the result is sent.
     pub async fn clear_for_answer(&self) -> Result<(), Failure> {
-        let mut written = self.audit.written.subscribe();
-        let on_disk = tokio::time::timeout(WRITE_TIMEOUT, written.wait_for(|&number| number >= self.asked));
+        let (mut written, last_record) = (self.audit.written.subscribe(), *self.last_record.lock());
+        let on_disk = tokio::time::timeout(WRITE_TIMEOUT, written.wait_for(|&number| number >= last_record));
         on_disk.await.map(drop).map_err(|_| cannot_write())?;
         *self.ending.lock() = Ending::Answered;
         Ok(())
@@ -170,21 +249,16 @@ impl Trail {
 
 impl Drop for Trail {
     fn drop(&mut self) {
-        let event = Event::Ended { asked: self.asked, ending: self.ending.get_mut().clone() };
-        self.audit.append(&mut self.audit.state.lock(), event);
+        let (mut state, ending) = (self.audit.state.lock(), self.ending.get_mut().clone());
+        if ending != Ending::Answered {
+            state.usage.entry(self.researcher.clone()).or_default().set_output_bits(self.asked, 0);
+        }
+        self.audit.append(&mut state, Event::Ended { asked: self.asked, ending });
     }
 }
 
 fn cannot_write() -> Failure {
     Failure::Unavailable("the audit log cannot be written".into())
-}
-
-fn page_prefix(page: u64) -> String {
-    format!("audit/{page:020}/")
-}
-
-fn key_of(number: u64) -> String {
-    format!("{}{number:020}", page_prefix(number / PAGE_RECORDS))
 }
 
 pub(crate) fn now_s() -> u64 {

@@ -18,7 +18,7 @@ use trefoil_protocol::query::{Admission, Refusal};
 use trefoil_protocol::retention::{Stage, StoredResult, Ticket};
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Digest, ResultStore, StoreError, decode, encode};
+use trefoil_store::{Digest, Files, StoreError, decode, encode};
 
 use super::{Queries, Query};
 use crate::audit::{DAY_S, now_s};
@@ -42,7 +42,7 @@ struct Record {
 /// The detached queries of one party.
 pub(crate) struct Detached {
     term: Arc<Term>,
-    result_store: ResultStore,
+    result_store: Files,
     pub(super) limits: Retention,
     /// By their names. Locked across each write, so that it and the catalog change in the same order.
     records: tokio::sync::Mutex<BTreeMap<String, Record>>,
@@ -70,7 +70,7 @@ impl Detached {
     pub async fn open(term: Arc<Term>, store: &str, limits: Retention) -> Result<Self, StoreError> {
         let read = |(key, bytes): (String, Vec<u8>)| Some((key[PREFIX.len()..].to_owned(), decode(&bytes)?));
         let records = term.catalog().list(PREFIX).await?.into_iter().filter_map(read).collect();
-        let (result_store, records) = (ResultStore::open(store)?, tokio::sync::Mutex::new(records));
+        let (result_store, records) = (Files::results(store)?, tokio::sync::Mutex::new(records));
         Ok(Self { term, result_store, limits, records, running: Mutex::default() })
     }
 

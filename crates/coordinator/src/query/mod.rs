@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
 use tokio_util::task::AbortOnDropHandle;
 use trefoil_node::monitor::metrics::{EVENTS, count};
-use trefoil_protocol::audit::Question;
+use trefoil_protocol::audit::{Output, Question};
 use trefoil_protocol::query::{Admission, Ask, Progress, Reading, Refusal, Reply, Request};
 use trefoil_protocol::retention::Ticket;
 use trefoil_schema::Schema;
@@ -242,8 +242,10 @@ impl Queries {
             return Err(outdated(snapshot.position.number, query.request.reading).into());
         }
         // A start that was cut short with its connection is begun again, perhaps on a newer snapshot.
-        *query.trail.lock() = Some(self.audit.admit(query.question(snapshot.position))?.into());
+        let trail = Arc::new(self.audit.admit(query.question(snapshot.position))?);
+        *query.trail.lock() = Some(trail.clone());
         let (job, layout) = self.compile(query, &snapshot).await?;
+        trail.note_output(Output { study: None, bits: job.result_bits() }, None)?;
         let view = self.jobs.open(&job).await.map_err(Failure::from)?;
         query.resumed_on.lock().take();
         Ok(Started {

@@ -75,7 +75,7 @@ impl Message {
         matches!(self.path.service, Some(Service::Work | Service::Repair))
     }
 
-    /// The table group of a control message, and its content if the receiver could decode it.
+    /// The sort of a control message, and its content if the receiver could decode it.
     pub fn content(&self) -> Option<(&'static str, Value)> {
         fn json<T: DeserializeOwned + Serialize>(bytes: &[u8]) -> Option<Value> {
             serde_json::to_value(decode::<T>(bytes)?).ok()
@@ -141,17 +141,17 @@ impl Reader {
             }
             _ => {}
         }
-        let Some((table_group, content)) = message.content() else { return message };
+        let Some((sort, content)) = message.content() else { return message };
         let variant = content.as_str().or_else(|| Some(content.as_object()?.keys().next()?)).unwrap();
         if message.path.from_caller && message.call_bytes > 0 {
             self.calls.insert(call, variant.into());
         }
-        let variant = if table_group.ends_with("reply") {
+        let variant = if sort.ends_with("reply") {
             self.calls.remove(&call).unwrap_or_default()
         } else {
             variant.into()
         };
-        Message { kind: format!("{table_group}: {variant}"), ..message }
+        Message { kind: format!("{sort}: {variant}"), ..message }
     }
 
     fn follow(&mut self, command: Command) -> Option<Attempt> {

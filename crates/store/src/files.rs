@@ -1,0 +1,83 @@
+//! Named files in a party's store: results that wait to be fetched, and full pages of the audit log.
+
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+
+use crate::StoreError;
+use crate::bucket::Bucket;
+
+/// Files that are written durably, each with a checksum, so that a bad disk is not taken for a cheat.
+#[derive(Clone)]
+pub struct Files {
+    bucket: Bucket,
+    root: &'static str,
+}
+
+impl Files {
+    /// The stored results of the store at `location`, as given to [`crate::Shares::open`].
+    pub fn results(location: &str) -> Result<Self, StoreError> {
+        Ok(Self { bucket: Bucket::open(location, true)?, root: "results" })
+    }
+
+    /// Its archive of the audit log.
+    pub fn audit_archive(location: &str) -> Result<Self, StoreError> {
+        Ok(Self { bucket: Bucket::open(location, true)?, root: "audit" })
+    }
+
+    /// Writes a file, or replaces it.
+    pub async fn put(&self, name: &str, mut bytes: Vec<u8>) -> Result<(), StoreError> {
+        // It may be a digest of shares, and never leaves the file.
+        bytes.extend(blake3::hash(&bytes).as_bytes());
+        self.bucket.objects.put(&self.path(name), bytes.into()).await?;
+        Ok(())
+    }
+
+    /// What a file holds, or `None` if that is lost or damaged.
+    pub async fn get(&self, name: &str) -> Result<Option<Vec<u8>>, StoreError> {
+        let file = match self.bucket.objects.get(&self.path(name)).await {
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            found => found?.bytes().await?,
+        };
+        let sound = file.split_last_chunk().filter(|(bytes, sum)| blake3::hash(bytes) == **sum);
+        Ok(sound.map(|(bytes, _)| bytes.to_vec()))
+    }
+
+    /// The names of the files.
+    pub async fn list(&self) -> Result<Vec<String>, StoreError> {
+        Ok(self
+            .bucket
+            .folders_in(self.root)
+            .await?
+            .iter()
+            .filter_map(Path::filename)
+            .map(str::to_owned)
+            .collect())
+    }
+
+    /// Deletes a file.
+    pub async fn delete(&self, name: &str) -> Result<(), StoreError> {
+        self.bucket.delete_folder(&format!("{}/{name}", self.root)).await
+    }
+
+    fn path(&self, name: &str) -> Path {
+        Path::from_iter([self.root, name, "content"])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn damage_is_noticed() {
+        let folder = tempfile::tempdir().unwrap();
+        let files = Files::results(folder.path().to_str().unwrap()).unwrap();
+        files.put("a", b"shares".to_vec()).await.unwrap();
+        assert_eq!(files.get("a").await.unwrap().unwrap(), b"shares");
+
+        std::fs::write(folder.path().join("results/a/content"), [0; 38]).unwrap();
+        assert_eq!(files.get("a").await.unwrap(), None);
+        files.delete("a").await.unwrap();
+        assert!(files.list().await.unwrap().is_empty());
+    }
+}
