@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use trefoil_protocol::approval::Basis;
 use trefoil_protocol::status::Status;
 use trefoil_schema::Sizes;
 use trefoil_store::upload::Failure;
-use trefoil_wire::{Endpoint, PARTIES, Profile};
+use trefoil_wire::{Endpoint, PARTIES, Profile, Role};
 
 pub use crate::explanation::Explanation;
 use crate::query::QueryError;
@@ -80,8 +81,10 @@ pub async fn run(profile: &Profile, sql: &str) -> Result<Forecast, QueryError> {
     if table_rows.len() != schema.tables.len() {
         return Err(Failure::Refused("the parties have another schema than this profile".into()).into());
     }
-    let (sql, policy) = (sql.to_owned(), profile.network.policy);
-    let explain = move || Explanation::of(&schema, &Sizes::new(&schema, table_rows), &sql, policy);
+    let researcher = if let Role::Researcher(name) = &profile.role { name.as_str() } else { "" };
+    let permit = Basis::of(profile, sql).permit(&profile.network.policy, researcher, sql)?;
+    let sql = sql.to_owned();
+    let explain = move || Explanation::of(&schema, &Sizes::new(&schema, table_rows), &sql, &permit);
     let explained = tokio::task::spawn_blocking(explain).await;
     let explanation = explained.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))?;
     Ok(Forecast { explanation, snapshot, cores })

@@ -4,6 +4,7 @@ use serde::Serialize;
 use trefoil_gates::rows::RowOp;
 use trefoil_gates::{Graph, Stage};
 use trefoil_plan::{Operator, Query as Plan};
+use trefoil_protocol::approval::Permit;
 use trefoil_protocol::job::Class;
 use trefoil_protocol::planning::{STACK_BYTES, plan};
 use trefoil_protocol::query::Refusal;
@@ -11,7 +12,6 @@ use trefoil_protocol::summary::GraphSummary;
 use trefoil_protocol::work::PLACING_FLIGHTS;
 use trefoil_schema::{Schema, Sizes};
 use trefoil_store::upload::Failure;
-use trefoil_wire::Policy;
 
 /// A query's plan, and its cost if no attempt fails.
 #[derive(Clone, Debug, Serialize)]
@@ -34,9 +34,9 @@ pub struct Explanation {
 
 impl Explanation {
     /// Compiles `sql` as the parties would. It blocks for as long as that takes.
-    pub fn of(schema: &Schema, sizes: &Sizes, sql: &str, policy: Policy) -> Result<Explanation, Refusal> {
+    pub fn of(schema: &Schema, sizes: &Sizes, sql: &str, permit: &Permit) -> Result<Explanation, Refusal> {
         let explain = || {
-            let Plan { graph, operators, .. } = plan(schema, sizes, sql, policy)?;
+            let Plan { graph, operators, .. } = plan(schema, sizes, sql, permit)?;
             let summary = GraphSummary::of(&graph, &Class::Query(String::new()));
             let bytes: Vec<u64> =
                 graph.stages.iter().map(|stage| trefoil_mpc::cost(&stage.program).bytes).collect();

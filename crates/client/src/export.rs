@@ -12,7 +12,7 @@ use trefoil_operators::{Kind, Rows};
 use trefoil_schema::{Datum, Type};
 
 /// NULL is an empty field and the empty string a quoted one, a difference that CSV libraries do not make.
-pub fn csv(Rows { columns, rows }: &Rows) -> String {
+pub fn csv(Rows { columns, rows, .. }: &Rows) -> String {
     let quote = |text: &str| {
         let is_plain = !text.is_empty() && !text.contains([',', '"', '\n', '\r']);
         if is_plain { text.to_owned() } else { format!("\"{}\"", text.replace('"', "\"\"")) }
@@ -24,7 +24,7 @@ pub fn csv(Rows { columns, rows }: &Rows) -> String {
 }
 
 /// An array of objects. Numbers keep all their digits, and columns their order.
-pub fn json(Rows { columns, rows }: &Rows) -> String {
+pub fn json(Rows { columns, rows, .. }: &Rows) -> String {
     let string = |text: &str| serde_json::Value::from(text).to_string();
     let value = |datum: &Datum| match datum {
         Datum::Null => "null".to_owned(),
@@ -43,7 +43,7 @@ pub fn json(Rows { columns, rows }: &Rows) -> String {
 }
 
 /// One row group, in which every column may be NULL.
-pub fn parquet(Rows { columns, rows }: &Rows) -> Result<Vec<u8>, Box<dyn Error>> {
+pub fn parquet(Rows { columns, rows, .. }: &Rows) -> Result<Vec<u8>, Box<dyn Error>> {
     let mut arrays = Vec::new();
     for (index, column) in columns.iter().enumerate() {
         let values: Vec<&Datum> = rows.iter().map(|row| &row[index]).collect();
@@ -95,7 +95,11 @@ mod tests {
             vec![Datum::Text(String::new()), Datum::Decimal { units: -150, scale: 2 }, Datum::Date(1)],
             vec![Datum::Text("say \"no\"".into()), Datum::Null, Datum::Null],
         ];
-        Rows { columns: kinds.map(|(name, kind)| Heading { name: name.into(), kind }).into(), rows }
+        Rows {
+            columns: kinds.map(|(name, kind)| Heading { name: name.into(), kind }).into(),
+            rows,
+            suppression: None,
+        }
     }
 
     #[test]

@@ -6,6 +6,7 @@ use serde::Serialize;
 use trefoil_bits::Plane;
 use trefoil_mpc::Shared;
 use trefoil_operators::{DataError, Rows};
+use trefoil_protocol::approval::Basis;
 use trefoil_protocol::job::{Delivery, Outcome};
 pub use trefoil_protocol::query::Progress;
 use trefoil_protocol::query::{Admission, Ask, Reading, Refusal, Reply, Request};
@@ -93,7 +94,7 @@ pub async fn run(
     pinned: Option<u64>,
     mut progress: impl FnMut(Progress),
 ) -> Result<Answer, QueryError> {
-    let mut submissions = Submissions::new(profile, sql, pinned)?;
+    let mut submissions = Submissions::new(profile, sql, Basis::of(profile, sql), pinned)?;
     loop {
         let (submission, admission) = submissions.next_admitted(&mut progress).await?;
         if let Some(outcomes) = submission.outcomes() {
@@ -104,9 +105,26 @@ pub async fn run(
 
 /// Starts a query as [`run`] does, and leaves it to the parties. [`crate::retention::RetentionClient::fetch`] gets its result.
 pub async fn detach(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result<Ticket, QueryError> {
+    detach_on(Basis::of(profile, sql), profile, sql, pinned).await
+}
+
+/// Detaches a query whose result stays in shares until a steward releases it.
+pub async fn for_release(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result<Ticket, QueryError> {
+    if profile.network.policy.rules().is_none_or(|rules| rules.stewards.is_empty()) {
+        return Err(Failure::Refused("this network has no steward".into()).into());
+    }
+    detach_on(Basis::Release, profile, sql, pinned).await
+}
+
+async fn detach_on(
+    basis: Basis,
+    profile: &Profile,
+    sql: &str,
+    pinned: Option<u64>,
+) -> Result<Ticket, QueryError> {
     let (retention, mut tries) = (RetentionClient::new(profile)?, 0);
     loop {
-        let mut submissions = Submissions::new(profile, sql, pinned)?;
+        let mut submissions = Submissions::new(profile, sql, basis.clone(), pinned)?;
         let ticket = submissions.next_admitted(&mut |_| ()).await?.0.ticket;
         let Err(failure) = retention.all::<()>(&RetentionRequest::Detach(ticket)).await else {
             return Ok(ticket);
@@ -125,6 +143,7 @@ struct Submissions<'a> {
     profile: &'a Profile,
     endpoint: Endpoint,
     sql: &'a str,
+    basis: Basis,
     reading: Reading,
     sent: usize,
     /// See [`Request::series`].
@@ -133,12 +152,13 @@ struct Submissions<'a> {
 }
 
 impl<'a> Submissions<'a> {
-    fn new(profile: &'a Profile, sql: &'a str, pinned: Option<u64>) -> Result<Self, Failure> {
+    fn new(profile: &'a Profile, sql: &'a str, basis: Basis, pinned: Option<u64>) -> Result<Self, Failure> {
         let reading = pinned.map_or(Reading::Newest { at_least: 0 }, Reading::Retained);
         Ok(Self {
             profile,
             endpoint: Endpoint::client(profile)?,
             sql,
+            basis,
             reading,
             sent: 0,
             series: random_bytes(),
@@ -185,7 +205,7 @@ impl<'a> Submissions<'a> {
         let (ticket, signature) = (request.ticket(), request.sign(&self.profile.key));
         let replies_of = |party| {
             let reconnecting = ReconnectingClient::new(&self.endpoint, party, Service::Query);
-            let submit = Ask::Submit(request.clone(), signature.clone());
+            let submit = Ask::Submit(request.clone(), signature.clone(), self.basis.clone());
             let next = move |mut attachment: Attachment| async move {
                 Some(((party, attachment.next().await), attachment))
             };

@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 use trefoil_protocol::job::Outcome;
 use trefoil_protocol::query::{Admission, Progress};
-pub use trefoil_protocol::retention::{Lease, Stage, StoredResult, Ticket};
+pub use trefoil_protocol::retention::{Lease, Stage, StoredResult, Ticket, Waiting};
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
 use trefoil_protocol::status::Status;
 use trefoil_store::upload::Failure;
@@ -99,6 +99,11 @@ impl RetentionClient {
                     return Err(ended_badly(QueryError::at(refusal, party)));
                 }
                 Some((_, Stage::Running(now))) => progress(now),
+                Some((_, Stage::Waiting)) => {
+                    let why =
+                        "the result waits in shares; ask a steward to release it (`trefoil steward waiting`)";
+                    return Err(Failure::Refused(why.into()).into());
+                }
                 _ => break,
             }
             sleep(POLL).await;
@@ -115,6 +120,32 @@ impl RetentionClient {
     /// Cancels a detached query, or deletes its result.
     pub async fn discard(&self, ticket: Ticket) -> Result<(), Failure> {
         self.all::<()>(&RetentionRequest::Discard(ticket)).await.map(drop)
+    }
+
+    /// For a steward: the results that wait at two parties or more, oldest first, each with its largest stated size.
+    pub async fn waiting(&self) -> Result<Vec<Waiting>, Failure> {
+        let mut lists = self.all::<Vec<Waiting>>(&RetentionRequest::Waiting).await?;
+        let name = |waiting: &Waiting| waiting.question.release_name();
+        for list in &mut lists {
+            list.sort_by_cached_key(name);
+            list.dedup_by_key(|waiting| name(waiting));
+        }
+        let mut all = lists.concat();
+        all.sort_by_cached_key(|waiting| (name(waiting), std::cmp::Reverse(waiting.output_bits)));
+        let copies = all.chunk_by(|one, other| name(one) == name(other)).filter(|copies| copies.len() > 1);
+        let mut waiting: Vec<Waiting> = copies.map(|copies| copies[0].clone()).collect();
+        waiting.sort_by_key(|waiting| waiting.since_s);
+        Ok(waiting)
+    }
+
+    /// For a steward: lets the researcher fetch a result that waits.
+    pub async fn release_result(&self, name: String) -> Result<(), Failure> {
+        self.all::<()>(&RetentionRequest::ReleaseResult(name)).await.map(drop)
+    }
+
+    /// For a steward: ends every approval of a study.
+    pub async fn withdraw_study(&self, study: String) -> Result<(), Failure> {
+        self.all::<()>(&RetentionRequest::WithdrawStudy(study)).await.map(drop)
     }
 
     pub(crate) async fn all<T: DeserializeOwned>(
@@ -156,7 +187,8 @@ fn readiness(stage: &Stage) -> (u8, usize) {
         Stage::Failed(trefoil_protocol::query::Refusal::Failed(Failure::Tampered(_))) => (0, 0),
         Stage::Failed(_) => (1, 0),
         Stage::Running(progress) => (2, progress.done),
-        Stage::Ready => (3, 0),
+        Stage::Waiting => (3, 0),
+        Stage::Ready => (4, 0),
     }
 }
 

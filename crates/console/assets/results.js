@@ -17,6 +17,7 @@ export function tableCard(answer) {
     duration(seconds),
     `${bytes(stats.bytes_sent[0])} from each party`,
     "every gate proved",
+    ...(answer.suppression ? [answer.suppression] : []),
   ];
   const footer = h("div.footer", {}, facts.join(" · "));
   const save = (format) => () =>

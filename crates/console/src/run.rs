@@ -95,6 +95,7 @@ impl Answers {
             "columns": rows.columns.iter().map(column).collect::<Value>(),
             "rows": shown.collect::<Value>(),
             "count": rows.rows.len(),
+            "suppression": rows.suppression.map(|suppression| suppression.to_string()),
             "stats": stats,
             "seconds": seconds,
         });

@@ -2,14 +2,13 @@
 
 use serde_json::{Value, json};
 use trefoil_schema::{Column, Domain, Schema, Table, Type};
-use trefoil_wire::{Policy, Profile, Role};
+use trefoil_wire::{Profile, Role};
 
 use crate::cohort::{MAX_GROUPS, holds_years, is_about_patients, quoted};
 
 pub fn describe(profile: &Profile, schema: &Schema) -> Value {
     let researcher = if let Role::Researcher(name) = &profile.role { Some(name) } else { None };
-    let min_cell =
-        if let Policy::Guarded { min_cell } = profile.network.policy { Some(min_cell) } else { None };
+    let min_cell = profile.network.policy.rules().map(|rules| rules.min_cell);
     json!({
         "researcher": researcher,
         "hospitals": profile.network.hospitals.len(),
@@ -24,14 +23,14 @@ fn table(table: &Table, schema: &Schema) -> Value {
         "name": table.name,
         "sql": quoted(&table.name),
         "isPublic": schema.reference(&table.name).is_some(),
-        "isAboutPatients": is_about_patients(table, schema),
+        "isAboutPatients": is_about_patients(table),
         "key": name_of(table.key_column),
         "order": name_of(table.order_column),
-        "columns": table.columns.iter().map(|it| column(it, schema)).collect::<Value>(),
+        "columns": table.columns.iter().map(column).collect::<Value>(),
     })
 }
 
-fn column(column: &Column, schema: &Schema) -> Value {
+fn column(column: &Column) -> Value {
     let show = |ordinal: &i128| column.ty.datum(*ordinal).map(|datum| datum.to_string());
     let (range, values) = match &column.domain {
         &Domain::Range { min, max } if column.ty.ordinals() == Some((min, max)) => (None, None),
@@ -53,7 +52,7 @@ fn column(column: &Column, schema: &Schema) -> Value {
         "type": column.ty.to_string().to_lowercase(),
         "kind": kind,
         "isNullable": column.nullable,
-        "isIdentifier": schema.is_identifier(column),
+        "isIdentifier": column.likely_identifies(),
         "holdsYears": holds_years(column),
         "hasFewValues": crate::cohort::values_of(column) <= MAX_GROUPS,
         "range": range,

@@ -64,6 +64,7 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) ->
 
     let serve = async {
         let audit = Audit::open(term.clone(), &config.store, own.quota.clone()).await?;
+        let withdrawn = query::WithdrawnStudies::open(term.clone()).await?;
         let detached = Detached::open(term.clone(), &config.store, own.retention.clone()).await?;
         let jobs = Jobs::new(&endpoint, &config.store)?;
         let (endpoint, term, signing_key) = (endpoint.clone(), term.clone(), own.signing_key.clone());
@@ -82,8 +83,9 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) ->
 
         let (inbox, schedule) = scheduling::start(jobs.clone());
         let scheduler = (endpoint.party() == SCHEDULING_PARTY).then_some(inbox);
-        let policy = config.network.policy;
-        let queries = Queries::new(jobs.clone(), ledger.clone(), audit.clone(), detached, schema, policy);
+        let policy = config.network.policy.clone();
+        let queries =
+            Queries::new(jobs.clone(), ledger.clone(), audit.clone(), detached, withdrawn, schema, policy);
         queries.resume_detached().await;
         let coordinator = Arc::new(Coordinator {
             name: own.name.clone(),

@@ -38,7 +38,7 @@ pub fn mangled(seed: u64) -> String {
 /// Whether compiling `sql`, with or without a disclosure policy, ends in anything but a plan or a refusal.
 pub fn crashes(schema: &Schema, sql: &str) -> bool {
     let sizes = Sizes::new(schema, vec![4; schema.tables.len()]);
-    [None, Some(Disclosure { min_cell: 11, suppresses: false })].into_iter().any(|disclosure| {
+    [None, Some(Disclosure::self_service(11)), Some(Disclosure::approved(11))].into_iter().any(|disclosure| {
         let outcome = std::panic::catch_unwind(|| {
             compile(schema, &sizes, sql, &Options { disclosure, ..Options::default() })
         });

@@ -55,7 +55,7 @@ impl Plain {
 
     /// The same, under a disclosure policy with this least cell, if there is one.
     pub fn guarded(mut self, min_cell: Option<u32>) -> Plain {
-        self.options.disclosure = min_cell.map(|min_cell| Disclosure { min_cell, suppresses: false });
+        self.options.disclosure = min_cell.map(Disclosure::approved);
         self
     }
 

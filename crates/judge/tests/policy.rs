@@ -54,10 +54,7 @@ impl Network {
     }
 
     fn ask(&self, sql: &str) -> Result<Rows, String> {
-        let options = Options {
-            disclosure: Some(Disclosure { min_cell: 11, suppresses: false }),
-            ..Options::default()
-        };
+        let options = Options { disclosure: Some(Disclosure::self_service(11)), ..Options::default() };
         self.plain
             .run_with(&sql.replace("VICTIM", VICTIM), &options)
             .map(|run| run.rows)

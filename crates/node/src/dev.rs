@@ -9,8 +9,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trefoil_store::Servers;
 use trefoil_wire::{
-    Authority, Network, PARTIES, Party, PartyInfo, Policy, PrivateKey, Profile, Role, Shaping, WireError,
-    random_bytes,
+    Authority, Budget, Network, PARTIES, Party, PartyInfo, Policy, PrivateKey, Profile, Role, Shaping,
+    Steward, Terms, WireError, random_bytes,
 };
 
 use crate::{Config, CoordinatorConfig, Duty, WorkerConfig};
@@ -18,6 +18,9 @@ use crate::{Config, CoordinatorConfig, Duty, WorkerConfig};
 /// Below the ports that the system hands out, so that no connection takes a coordinator's while it is down.
 const PORTS: std::ops::Range<u16> = 10_000..32_000;
 const PORT_MARK_LIFE: Duration = Duration::from_secs(300);
+
+/// The name of a guarded network's one steward.
+pub const STEWARD: &str = "steward";
 
 /// A network with all its keys. Keep it, to start the same network again.
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,6 +31,9 @@ pub struct DevNetwork {
     pub servers: Option<[Servers; PARTIES]>,
     authorities: [Authority; PARTIES],
     signing_keys: [PrivateKey; PARTIES],
+    /// The key of the steward named [`STEWARD`].
+    #[serde(default = "PrivateKey::generate")]
+    steward_key: PrivateKey,
 }
 
 impl DevNetwork {
@@ -35,7 +41,7 @@ impl DevNetwork {
     pub fn generate(
         schema: String,
         hospitals: u32,
-        policy: Policy,
+        mut policy: Policy,
         coordinators: usize,
     ) -> Result<Self, WireError> {
         let authorities: [_; PARTIES] = std::array::from_fn(Authority::generate);
@@ -46,8 +52,12 @@ impl DevNetwork {
             let addresses = addresses.collect::<Result<_, _>>()?;
             Ok(PartyInfo::new(authorities[party].root()?, signing_keys[party].public(), addresses))
         });
+        let steward_key = PrivateKey::generate();
+        if let Policy::Guarded(rules) = &mut policy {
+            rules.stewards.push(Steward { name: STEWARD.to_owned(), key: steward_key.public() });
+        }
         let network = Network { hospitals: (1..=hospitals).collect(), schema, policy, parties: [a?, b?, c?] };
-        Ok(Self { network, servers: None, authorities, signing_keys })
+        Ok(Self { network, servers: None, authorities, signing_keys, steward_key })
     }
 
     /// The same network with etcd and S3 servers, on free ports. The caller runs them.
@@ -61,6 +71,26 @@ impl DevNetwork {
     /// A new client's credentials.
     pub fn profile(&self, role: Role) -> Result<Profile, WireError> {
         Profile::enrol(role, &self.authorities, &self.network)
+    }
+
+    /// The credentials of the network's steward.
+    pub fn steward(&self) -> Result<Profile, WireError> {
+        let role = Role::Steward(STEWARD.to_owned());
+        Profile::enrol_key(role, self.steward_key.clone(), &self.authorities, &self.network)
+    }
+
+    /// A new researcher whose study may ask for any aggregate, with a budget that no benchmark reaches.
+    pub fn approved(&self, researcher: &str) -> Result<Profile, WireError> {
+        let terms = Terms {
+            study: "development".to_owned(),
+            steward: STEWARD.to_owned(),
+            researcher: researcher.to_owned(),
+            template: None,
+            until_s: u32::MAX.into(),
+            budget: Budget { query_bits: 1 << 48, day_bits: 1 << 60 },
+        };
+        let approvals = vec![terms.sign(&self.steward_key)];
+        Ok(Profile { approvals, ..self.profile(Role::Researcher(researcher.to_owned()))? })
     }
 
     /// Settings for coordinator number `index` of `party`, whose store and catalog are in `party_dir`.

@@ -23,7 +23,8 @@ pub use moves::Copies;
 pub use number::{Number, Sum};
 pub use ordered::{Merged, Ordered};
 pub use result::{
-    DataError, Finished, Heading, Kind, Page, ResultLayout, Rows, CellChecks, OnSmall, Suppression, finish, first_rows,
+    CellChecks, DataError, Finished, Heading, Kind, OnSmall, Page, ResultLayout, Rows, Suppression, finish,
+    first_rows,
 };
 pub use table::Table;
 pub use value::{Listing, Value};

@@ -97,8 +97,13 @@ fn build(mut lowering: Lowering<'_>, query: &Guarded, fields: &[Field]) -> Resul
     let checks = lowering.options.disclosure.map(|disclosure| CellChecks {
         small_row: query.small_row,
         action: match disclosure.suppresses {
-            true => OnSmall::Suppress { small_cells: query.small_cells.clone(), min_cell: disclosure.min_cell },
-            false => OnSmall::Withhold { if_empty: query.withholds_nothing_found, message: disclosure.withheld_message() },
+            true => {
+                OnSmall::Suppress { small_cells: query.small_cells.clone(), min_cell: disclosure.min_cell }
+            }
+            false => OnSmall::Withhold {
+                if_empty: query.withholds_nothing_found,
+                message: disclosure.withheld_message(),
+            },
         },
     });
     let (rows, page) = match rel {

@@ -46,7 +46,9 @@ pub(crate) fn without_rows(rel: Rel, ids: &mut ColumnIds) -> Rel {
     {
         let count = ids.fresh(Type::Integer);
         let counted = (**input).clone().aggregate(Vec::new(), vec![(count, Aggregate::count_rows())]);
-        return counted.filter(Scalar::from(count).compare(Comparison::Gt, Scalar::integer(0))).project(columns.clone());
+        return counted
+            .filter(Scalar::from(count).compare(Comparison::Gt, Scalar::integer(0)))
+            .project(columns.clone());
     }
     rel
 }
@@ -71,11 +73,18 @@ impl Guard<'_> {
         };
         let (mut rows, Known::Cells(mut cells)) = self.relation(body.take(), Place::Shown) else {
             let help = "use COUNT, SUM or AVG, and GROUP BY something that many patients share";
-            return Err(refusal("only aggregates over patients may leave, and this query returns rows", help));
+            return Err(refusal(
+                "only aggregates over patients may leave, and this query returns rows",
+                help,
+            ));
         };
         // A row's place in the order would tell what is masked in it.
         cells.row.extend(cells.supports_of(&sorted_by));
-        self.mask_before_errors(&mut rows, &cells, if is_paged { &sorted_by } else { const { &ColumnSet::new() } });
+        self.mask_before_errors(
+            &mut rows,
+            &cells,
+            if is_paged { &sorted_by } else { const { &ColumnSet::new() } },
+        );
         rows = self.with_overall_supports(rows, &mut cells);
 
         let (mut flags, mut guarded) = (Vec::new(), Guarded::open(Rel::one_row()));
@@ -85,7 +94,9 @@ impl Guard<'_> {
             if !self.disclosure.suppresses {
                 small_row = Scalar::any([small_row, is_small]);
             } else if is_small != Scalar::FALSE {
-                guarded.small_cells.insert(field.column, self.find_or_add(&mut flags, is_small, Type::Boolean));
+                guarded
+                    .small_cells
+                    .insert(field.column, self.find_or_add(&mut flags, is_small, Type::Boolean));
             }
         }
         if self.disclosure.suppresses && !is_paged {
@@ -106,7 +117,9 @@ impl Guard<'_> {
     /// Where a field may not be shown, in a row that may.
     fn is_masked(&self, field: &Field, cells: &Cells) -> Result<Scalar> {
         match self.lineage.of(&field.column.into()).reveals {
-            None => Ok(self.any_is_small(&(&cells.supports_of(&ColumnSet::from([field.column])) - &cells.row))),
+            None => {
+                Ok(self.any_is_small(&(&cells.supports_of(&ColumnSet::from([field.column])) - &cells.row)))
+            }
             Some(_) if self.disclosure.suppresses => Ok(Scalar::TRUE),
             Some(column) => Err(refusal(
                 format!("the column {} would show a value of the identifier {}", field.name, column.name),

@@ -44,7 +44,8 @@ pub(crate) struct Test {
 
 /// A join that tests for matches, as one that counts them. Any other node stays as it is.
 pub(crate) fn as_group_join(mut node: Rel, ids: &mut ColumnIds) -> (Rel, Option<Test>) {
-    let Rel::Join { kind: kind @ (JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_)), .. } = &mut node else {
+    let Rel::Join { kind: kind @ (JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_)), .. } = &mut node
+    else {
         return (node, None);
     };
     let matches = ids.fresh(Type::Integer);
@@ -71,7 +72,8 @@ impl Guard<'_> {
         let mut cells = inputs.pop().unwrap_or_default();
         match &node {
             Rel::Project { columns, .. } => {
-                cells.columns = columns.iter().map(|(id, value)| (*id, cells.supports_of(&value.columns()))).collect();
+                cells.columns =
+                    columns.iter().map(|(id, value)| (*id, cells.supports_of(&value.columns()))).collect();
                 cells.all().into_iter().for_each(|support| pass_through(&mut node, support));
             }
             Rel::Filter { .. } | Rel::Sort { limit: Some(_), .. } | Rel::Sort { offset: 1.., .. } => {
@@ -112,7 +114,8 @@ impl Guard<'_> {
         if matches!(node, Rel::UnionAll { .. }) {
             self.disclosure.shows_zeros = false;
         } else if input.is_unique_on(&ColumnSet::new()) {
-            let (id, least) = (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Min, weakest(&supports)));
+            let (id, least) =
+                (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Min, weakest(&supports)));
             let (rel, names) = input.clone().aggregate(Vec::new(), vec![(id, least)]).duplicate(self.ids);
             self.overall.push((rel, names[&id]));
         }
@@ -131,7 +134,8 @@ impl Guard<'_> {
         let row = united(inputs.iter().map(|cells| cells.row.clone()).collect());
         let mut cells = Cells { row, ..Cells::default() };
         for (id, sources) in columns {
-            let each = inputs.iter().zip(sources).map(|(cells, id)| cells.supports_of(&ColumnSet::from([id])));
+            let each =
+                inputs.iter().zip(sources).map(|(cells, id)| cells.supports_of(&ColumnSet::from([id])));
             cells.columns.insert(id, united(each.collect()));
         }
         cells
@@ -150,7 +154,8 @@ impl Guard<'_> {
             for id in side.columns() {
                 let mut own = cells.columns.get(&id).cloned().unwrap_or_default();
                 if may_be_absent {
-                    own = (&own | &cells.row).into_iter().map(|it| self.or_nobody(&mut supports, it)).collect();
+                    own =
+                        (&own | &cells.row).into_iter().map(|it| self.or_nobody(&mut supports, it)).collect();
                 }
                 columns.insert(id, own);
             }
@@ -169,7 +174,8 @@ impl Guard<'_> {
     /// The support of an aggregate of many rows, from one of theirs.
     fn combined(&self, rows: &Cells, support: ColumnId, of: &Aggregate) -> Aggregate {
         // The least of some counts is one of them, and likely the small one.
-        let is_counted = of.argument.as_column().is_some_and(|id| rows.columns.get(&id).is_some_and(|it| !it.is_empty()));
+        let is_counted =
+            of.argument.as_column().is_some_and(|id| rows.columns.get(&id).is_some_and(|it| !it.is_empty()));
         let function = if self.is_self_service || of.function == AggregateFunction::Min && is_counted {
             AggregateFunction::Min
         } else if rows.additive.contains(&support) {
@@ -196,7 +202,8 @@ impl Guard<'_> {
             let read = &grouped_by | &aggregate.scalars().into_iter().flat_map(Scalar::columns).collect();
             let mut own = cells.supports_of(&read);
             for support in &rows.row | &rows.supports_of(&read) {
-                let combined = self.find_or_add(aggregates, self.combined(rows, support, &aggregate), Type::Integer);
+                let combined =
+                    self.find_or_add(aggregates, self.combined(rows, support, &aggregate), Type::Integer);
                 let combined = self.or_nobody(&mut supports, combined);
                 cells.additive.extend((!is_join && rows.additive.contains(&support)).then_some(combined));
                 own.insert(combined);
@@ -213,7 +220,9 @@ impl Guard<'_> {
     }
 
     fn window_of_cells(&mut self, mut node: Rel, mut cells: Cells) -> (Rel, Cells) {
-        let Rel::Window { partition, order, functions, .. } = &mut node else { unreachable!("it is a window") };
+        let Rel::Window { partition, order, functions, .. } = &mut node else {
+            unreachable!("it is a window")
+        };
         let placed_by = partition.iter().copied().chain(order.iter().map(|key| key.column)).collect();
         let (partition, mut strictest, mut supports) = (partition.clone(), Vec::new(), Vec::new());
         let rows = cells.clone();
@@ -222,7 +231,10 @@ impl Guard<'_> {
             let mut own = rows.supports_of(&placed_by);
             if self.is_self_service {
                 for support in &(&rows.row | &own) | &rows.supports_of(&read) {
-                    let least = WindowFunction::Aggregate(Aggregate::new(AggregateFunction::Min, support.into()), Frame::WHOLE);
+                    let least = WindowFunction::Aggregate(
+                        Aggregate::new(AggregateFunction::Min, support.into()),
+                        Frame::WHOLE,
+                    );
                     own.insert(self.find_or_add(&mut strictest, least, Type::Integer));
                 }
             } else {
@@ -241,7 +253,12 @@ impl Guard<'_> {
     }
 
     /// The support of what `function` takes from other rows. A rank takes no value from them.
-    fn over_the_same_rows(&self, rows: &Cells, support: ColumnId, function: &WindowFunction) -> Option<WindowFunction> {
+    fn over_the_same_rows(
+        &self,
+        rows: &Cells,
+        support: ColumnId,
+        function: &WindowFunction,
+    ) -> Option<WindowFunction> {
         Some(match function {
             WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank => return None,
             &WindowFunction::Shift { offset, .. } => {
@@ -249,7 +266,9 @@ impl Guard<'_> {
             }
             &WindowFunction::FirstValue(_, frame) => WindowFunction::FirstValue(support.into(), frame),
             &WindowFunction::LastValue(_, frame) => WindowFunction::LastValue(support.into(), frame),
-            WindowFunction::Aggregate(of, frame) => WindowFunction::Aggregate(self.combined(rows, support, of), *frame),
+            WindowFunction::Aggregate(of, frame) => {
+                WindowFunction::Aggregate(self.combined(rows, support, of), *frame)
+            }
         })
     }
 }

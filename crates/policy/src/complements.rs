@@ -23,8 +23,13 @@ impl Guard<'_> {
             let is_whole = of.filter == Scalar::TRUE && counts.is_never_null(&of.argument);
             Scalar::from(all.filter(|_| !is_whole)?).arithmetic(Arithmetic::Subtract, id.into())
         } else {
-            let chooses = matches!(of.argument, Scalar::Case { .. }) || self.lineage.of(&of.argument).is_indicator;
-            let chosen = if chooses && of.function != AggregateFunction::Count { self.contributes(of) } else { Scalar::TRUE };
+            let chooses =
+                matches!(of.argument, Scalar::Case { .. }) || self.lineage.of(&of.argument).is_indicator;
+            let chosen = if chooses && of.function != AggregateFunction::Count {
+                self.contributes(of)
+            } else {
+                Scalar::TRUE
+            };
             let condition = Scalar::all([of.filter.clone(), chosen]);
             if condition == Scalar::TRUE {
                 return None;
@@ -38,7 +43,8 @@ impl Guard<'_> {
     pub(crate) fn check_other_groups(&mut self, groups: Rel, cells: &mut Cells) -> Rel {
         let (mut functions, mut others) = (Vec::new(), Vec::new());
         for &own in &cells.row {
-            let (total, sum) = (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Sum, own.into()));
+            let (total, sum) =
+                (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Sum, own.into()));
             functions.push((total, WindowFunction::Aggregate(sum, Frame::WHOLE)));
             let rest = Scalar::from(total).arithmetic(Arithmetic::Subtract, own.into());
             others.push((self.ids.fresh(Type::Integer), unless_zero(rest)));
@@ -46,7 +52,8 @@ impl Guard<'_> {
         for supports in cells.columns.values_mut() {
             supports.extend(others.iter().map(|(id, _)| *id));
         }
-        Rel::Window { input: Box::new(groups), partition: Vec::new(), order: Vec::new(), functions }.extend(others)
+        Rel::Window { input: Box::new(groups), partition: Vec::new(), order: Vec::new(), functions }
+            .extend(others)
     }
 
     /// Makes the answer depend on the patients whom the filter of each table leaves out. If the table `selects` the
@@ -56,19 +63,31 @@ impl Guard<'_> {
             Rel::Filter { input, predicate } if let Rel::Scan { table, columns } = &**input => {
                 self.check_filter(*table, columns.clone(), predicate, selects);
             }
-            Rel::Join { kind: JoinKind::Left | JoinKind::Mark(_) | JoinKind::Group(_), left, right, .. } => {
+            Rel::Join {
+                kind: JoinKind::Left | JoinKind::Mark(_) | JoinKind::Group(_), left, right, ..
+            } => {
                 self.check_filters(left, selects);
                 self.check_filters(right, false);
             }
             // Cells have supports of their own.
-            Rel::Aggregate { input, keys, .. } if keys.is_empty() && matches!(**input, Rel::Filter { .. }) && input.inputs().iter().all(|it| matches!(it, Rel::Scan { .. })) => {
+            Rel::Aggregate { input, keys, .. }
+                if keys.is_empty()
+                    && matches!(**input, Rel::Filter { .. })
+                    && input.inputs().iter().all(|it| matches!(it, Rel::Scan { .. })) =>
+            {
                 self.check_filters(input, false);
             }
             _ => rel.inputs().into_iter().for_each(|input| self.check_filters(input, selects)),
         }
     }
 
-    fn check_filter(&mut self, table: usize, mut columns: Vec<(ColumnId, usize)>, filter: &Scalar, selects: bool) {
+    fn check_filter(
+        &mut self,
+        table: usize,
+        mut columns: Vec<(ColumnId, usize)>,
+        filter: &Scalar,
+        selects: bool,
+    ) {
         let place = self.schema.tables[table].patient_column().expect("self-service reads no other table");
         let ty = Type::of(self.schema.tables[table].columns[place].ty);
         let patient = self.find_or_add(&mut columns, place, ty);
@@ -76,10 +95,12 @@ impl Guard<'_> {
             if hides_zero && !selects {
                 continue;
             }
-            let (id, count) = (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Count, patient.into()));
+            let (id, count) =
+                (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Count, patient.into()));
             let rows = Rel::Scan { table, columns: columns.clone() }.filter(condition);
             let mut counted = rows.aggregate(Vec::new(), vec![(id, Aggregate { distinct: true, ..count })]);
-            let support = if hides_zero && !self.disclosure.shows_zeros { id.into() } else { unless_zero(id.into()) };
+            let support =
+                if hides_zero && !self.disclosure.shows_zeros { id.into() } else { unless_zero(id.into()) };
             let support = counted.materialize(support, self.ids);
             let (counted, names) = counted.duplicate(self.ids);
             self.overall.push((counted, names[&support]));

@@ -6,7 +6,8 @@
 use std::collections::BTreeSet;
 
 use trefoil_sql::{
-    Aggregate, AggregateFunction, ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel, Scalar, Type, simplify,
+    Aggregate, AggregateFunction, ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel, Scalar, Type,
+    simplify,
 };
 
 use crate::cells::{Cells, as_group_join};
@@ -40,7 +41,8 @@ impl Guard<'_> {
         let Some(Known::Rows(rows)) = inputs.pop() else { unreachable!("its last input is rows") };
         let (mut node, test) = as_group_join(node, self.ids);
         let source = node.inputs().pop().expect("it has an input");
-        let counted = |patient| Counted { patient: Some(patient), is_unique: Patient::is_unique_in(patient, source) };
+        let counted =
+            |patient| Counted { patient: Some(patient), is_unique: Patient::is_unique_in(patient, source) };
         let mut everyone: Vec<Counted<'_>> = rows.patients.iter().map(counted).collect();
         if everyone.is_empty() {
             everyone.push(Counted { patient: None, is_unique: true });
@@ -91,10 +93,16 @@ impl Guard<'_> {
     }
 
     /// The support that a count of patients gives.
-    pub(crate) fn as_support(&mut self, counts: &mut Counts, who: Counted<'_>, mut count: Scalar) -> ColumnId {
+    pub(crate) fn as_support(
+        &mut self,
+        counts: &mut Counts,
+        who: Counted<'_>,
+        mut count: Scalar,
+    ) -> ColumnId {
         // Other operators will have to move it, and need only a few bits.
         if counts.place != Place::Shown {
-            count = Scalar::Call(Function::Least, vec![count, Scalar::integer(self.disclosure.min_cell.into())]);
+            count =
+                Scalar::Call(Function::Least, vec![count, Scalar::integer(self.disclosure.min_cell.into())]);
         }
         let support = if self.disclosure.shows_zeros { unless_zero(count) } else { count };
         let id = self.find_or_add(&mut counts.supports, support, Type::Integer);
@@ -118,7 +126,10 @@ impl Guard<'_> {
         let patient = who.patient.map_or(Scalar::TRUE, |patient| patient.column.into());
         let terms = counts.terms(condition.clone());
         let is_the_same = |own: &Aggregate| {
-            own.function == AggregateFunction::Count && own.distinct && own.argument == patient && counts.terms(own.filter.clone()) == terms
+            own.function == AggregateFunction::Count
+                && own.distinct
+                && own.argument == patient
+                && counts.terms(own.filter.clone()) == terms
         };
         if let Some((own, _)) = counts.aggregates.iter().find(|(_, own)| is_the_same(own)) {
             return *own;
@@ -126,18 +137,29 @@ impl Guard<'_> {
         let count = if who.is_unique {
             let terms = counts.terms(Scalar::all([condition, !patient.is_null()]));
             let is_the_same = |own: &Aggregate| {
-                *own == Aggregate { filter: own.filter.clone(), ..Aggregate::count_rows() } && counts.terms(own.filter.clone()) == terms
+                *own == Aggregate { filter: own.filter.clone(), ..Aggregate::count_rows() }
+                    && counts.terms(own.filter.clone()) == terms
             };
             let own = counts.aggregates.iter().map(|(_, own)| own).find(|own| is_the_same(own));
             own.cloned().unwrap_or(Aggregate { filter: Scalar::all(terms), ..Aggregate::count_rows() })
         } else {
             let argument = if is_exact { patient } else { Scalar::Call(Function::Bucket, vec![patient]) };
-            Aggregate { function: AggregateFunction::Count, argument, distinct: true, filter: Scalar::all(terms) }
+            Aggregate {
+                function: AggregateFunction::Count,
+                argument,
+                distinct: true,
+                filter: Scalar::all(terms),
+            }
         };
         self.find_or_add(&mut counts.aggregates, count, Type::Integer)
     }
 
-    pub(crate) fn find_or_add<T: PartialEq>(&mut self, columns: &mut Vec<(ColumnId, T)>, wanted: T, ty: Type) -> ColumnId {
+    pub(crate) fn find_or_add<T: PartialEq>(
+        &mut self,
+        columns: &mut Vec<(ColumnId, T)>,
+        wanted: T,
+        ty: Type,
+    ) -> ColumnId {
         if let Some((id, _)) = columns.iter().find(|(_, known)| *known == wanted) {
             return *id;
         }
@@ -184,9 +206,7 @@ impl Counts {
 
     /// The terms of a condition, in one form however it was put together.
     fn terms(&self, condition: Scalar) -> BTreeSet<Scalar> {
-        let always_holds = |term: &Scalar| {
-            matches!(term, Scalar::Not(inner) if matches!(&**inner, Scalar::IsNull(value) if value.never_null(&self.not_null)))
-        };
+        let always_holds = |term: &Scalar| matches!(term, Scalar::Not(inner) if matches!(&**inner, Scalar::IsNull(value) if value.never_null(&self.not_null)));
         simplify(condition).into_conjuncts().into_iter().filter(|term| !always_holds(term)).collect()
     }
 }
@@ -203,7 +223,9 @@ fn is_from_the_row(value: &Scalar) -> Scalar {
     let is_own = |value: &&Scalar| !value.columns().is_empty();
     let in_branch = |value: &Scalar| if is_own(&value) { is_from_the_row(value) } else { Scalar::FALSE };
     match value {
-        Scalar::Case { branches, otherwise } if is_own(&&**otherwise) || branches.iter().any(|it| is_own(&&it.1)) => {
+        Scalar::Case { branches, otherwise }
+            if is_own(&&**otherwise) || branches.iter().any(|it| is_own(&&it.1)) =>
+        {
             let branches = branches.iter().map(|(when, then)| (when.clone(), in_branch(then))).collect();
             Scalar::Case { branches, otherwise: Box::new(in_branch(otherwise)) }
         }

@@ -20,9 +20,7 @@ mod self_service;
 pub mod template;
 
 use trefoil_schema::Schema;
-use trefoil_sql::{
-    ColumnId, ColumnIds, Comparison, Field, Function, JoinKind, Rel, Scalar, SqlError, Type,
-};
+use trefoil_sql::{ColumnId, ColumnIds, Comparison, Field, Function, JoinKind, Rel, Scalar, SqlError, Type};
 
 pub use answer::Guarded;
 use cells::Cells;
@@ -94,7 +92,11 @@ impl Disclosure {
 type Result<T> = std::result::Result<T, SqlError>;
 
 fn refusal(why: impl std::fmt::Display, help: impl Into<String>) -> SqlError {
-    SqlError { message: format!("refused by the disclosure policy: {why}"), span: None, help: Some(help.into()) }
+    SqlError {
+        message: format!("refused by the disclosure policy: {why}"),
+        span: None,
+        help: Some(help.into()),
+    }
 }
 
 /// What is known about a relation.
@@ -167,9 +169,10 @@ impl Guard<'_> {
     fn stays_cells(&self, node: &Rel, inputs: &[Known]) -> bool {
         match (node, inputs) {
             (Rel::Scan { .. }, _) => false,
-            (Rel::Join { .. }, [Known::Cells(cells), Known::Rows(rows)] | [Known::Rows(rows), Known::Cells(cells)]) => {
-                rows.is_directory && !cells.row.is_empty()
-            }
+            (
+                Rel::Join { .. },
+                [Known::Cells(cells), Known::Rows(rows)] | [Known::Rows(rows), Known::Cells(cells)],
+            ) => rows.is_directory && !cells.row.is_empty(),
             _ => inputs.iter().all(|input| matches!(input, Known::Cells(_))),
         }
     }

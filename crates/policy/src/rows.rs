@@ -52,7 +52,8 @@ impl Guard<'_> {
     pub(crate) fn keeps_rows_apart(&self, keys: &[ColumnId], rows: &Rows, place: Place) -> bool {
         keys.iter().any(|&key| {
             let is_identifier = self.identifier(&key.into()).is_some_and(|column| {
-                is_declared(column) && !rows.is_directory || place == Place::Aggregated && key.ty() != Type::Text
+                is_declared(column) && !rows.is_directory
+                    || place == Place::Aggregated && key.ty() != Type::Text
             });
             is_identifier || rows.patients.iter().any(|patient| patient.copies.contains(&key))
         })
@@ -78,7 +79,9 @@ impl Guard<'_> {
         let rows = match &mut node {
             Rel::Scan { table, columns } => self.scan(*table, columns),
             Rel::Project { columns, .. } => projected(next().unwrap_or_default(), columns),
-            Rel::Aggregate { keys, aggregates, .. } => self.grouped(next().unwrap_or_default(), keys, aggregates),
+            Rel::Aggregate { keys, aggregates, .. } => {
+                self.grouped(next().unwrap_or_default(), keys, aggregates)
+            }
             Rel::Join { .. } => match (next(), next()) {
                 (Some(left), Some(right)) => self.joined(&mut node, left, right),
                 (left, right) => left.or(right).unwrap_or_default(),
@@ -107,13 +110,20 @@ impl Guard<'_> {
     /// A table beside the patients' that has no dates, and nothing sensitive, holds no events of theirs.
     fn is_directory(&self, table: &Table) -> bool {
         use trefoil_schema::Type::{Date, Timestamp};
-        let is_personal =
-            |column: &trefoil_schema::Column| matches!(column.ty, Date | Timestamp) || column.privacy == Privacy::Sensitive;
-        self.schema.tables.iter().any(|table| table.patient_column().is_some()) && !table.columns.iter().any(is_personal)
+        let is_personal = |column: &trefoil_schema::Column| {
+            matches!(column.ty, Date | Timestamp) || column.privacy == Privacy::Sensitive
+        };
+        self.schema.tables.iter().any(|table| table.patient_column().is_some())
+            && !table.columns.iter().any(is_personal)
     }
 
     /// Groups by the patient, or else by another identifier. One patient of each then stands for it.
-    fn grouped(&mut self, mut rows: Rows, keys: &[ColumnId], aggregates: &mut Vec<(ColumnId, Aggregate)>) -> Rows {
+    fn grouped(
+        &mut self,
+        mut rows: Rows,
+        keys: &[ColumnId],
+        aggregates: &mut Vec<(ColumnId, Aggregate)>,
+    ) -> Rows {
         let first = rows.patients.first().map(|patient| patient.column);
         rows.patients.retain_mut(|patient| {
             patient.copies.retain(|copy| keys.contains(copy));
@@ -137,7 +147,8 @@ impl Guard<'_> {
         }
         left.is_directory &= right.is_directory;
         let (columns, is_full) = (theirs.columns(), *kind == JoinKind::Full);
-        let links: Vec<_> = on.conjuncts().iter().filter_map(|term| term.as_equality_with(&columns)).collect();
+        let links: Vec<_> =
+            on.conjuncts().iter().filter_map(|term| term.as_equality_with(&columns)).collect();
         // Rows that share a visit are about one patient.
         let is_linked = !is_full && links.iter().any(|(_, theirs)| self.identifier(theirs).is_some());
         let (mut others, mut either) = (Vec::new(), Vec::new());
@@ -163,9 +174,13 @@ impl Guard<'_> {
 
     /// An input is `None` if it is cells.
     fn united(&mut self, union: &mut Rel, inputs: &[Option<Rows>]) -> Rows {
-        let patients: Vec<Option<&Patient>> = inputs.iter().map(|rows| rows.as_ref()?.patients.first()).collect();
+        let patients: Vec<Option<&Patient>> =
+            inputs.iter().map(|rows| rows.as_ref()?.patients.first()).collect();
         let Some(ty) = patients.iter().flatten().next().map(|patient| patient.column.ty()) else {
-            return Rows { patients: Vec::new(), is_directory: inputs.iter().flatten().all(|rows| rows.is_directory) };
+            return Rows {
+                patients: Vec::new(),
+                is_directory: inputs.iter().flatten().all(|rows| rows.is_directory),
+            };
         };
         let patients: Vec<_> = patients.iter().map(|of| of.filter(|of| of.column.ty() == ty)).collect();
         let has_uncounted = inputs.iter().zip(&patients).any(|(rows, of)| rows.is_some() && of.is_none());
@@ -192,7 +207,8 @@ impl Guard<'_> {
 
 fn projected(mut rows: Rows, columns: &[(ColumnId, Scalar)]) -> Rows {
     for patient in &mut rows.patients {
-        let copies: Vec<_> = columns.iter().filter(|(_, value)| patient.is(value)).map(|(id, _)| *id).collect();
+        let copies: Vec<_> =
+            columns.iter().filter(|(_, value)| patient.is(value)).map(|(id, _)| *id).collect();
         patient.copies.extend(copies);
     }
     rows

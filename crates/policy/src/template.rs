@@ -32,7 +32,9 @@ fn tokens(text: &str) -> Option<Vec<Token>> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize().ok()?;
     let folded = |token| match token {
         Token::Whitespace(_) => None,
-        Token::Word(word) if word.quote_style.is_none() => Some(Token::make_word(&word.value.to_ascii_lowercase(), None)),
+        Token::Word(word) if word.quote_style.is_none() => {
+            Some(Token::make_word(&word.value.to_ascii_lowercase(), None))
+        }
         other => Some(other),
     };
     let tokens: Vec<Token> = tokens.into_iter().filter_map(folded).collect();
@@ -50,11 +52,15 @@ mod tests {
     fn a_placeholder_takes_one_constant_and_nothing_else() {
         let template = "SELECT MAX(a) FROM t WHERE b = $1 AND c = $2 AND d = $1";
         let with = |b: &str, c: &str, d: &str| {
-            let sql = format!("SET small_cells = 'suppress'; select max(a) -- note\nfrom T where b={b} and c={c} and d={d};");
+            let sql = format!(
+                "SET small_cells = 'suppress'; select max(a) -- note\nfrom T where b={b} and c={c} and d={d};"
+            );
             matches(template, &sql)
         };
         assert!(with("7", "'x'", "7") && with("-1.5", "'it''s'", "-1.5"));
         assert!(!with("7", "'x'", "8") && !with("7", "a", "7") && !with("7", "1 OR e = 2", "7"));
-        assert!(!with("7", "1", "7; SELECT 1") && !with("7", "1", "7 AND e") && !with("7", "(SELECT 1)", "7"));
+        assert!(
+            !with("7", "1", "7; SELECT 1") && !with("7", "1", "7 AND e") && !with("7", "(SELECT 1)", "7")
+        );
     }
 }

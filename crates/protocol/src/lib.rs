@@ -1,5 +1,6 @@
 //! What nodes and clients say to each other, and the records that they sign. It has no server in it.
 
+pub mod approval;
 pub mod audit;
 pub mod job;
 pub mod parcel;

@@ -1,20 +1,32 @@
 //! From a query's text to its plan, in the one way that all parties and clients share.
 
-use trefoil_plan::{Disclosure, Options, PlanError, Query as Plan};
+use trefoil_plan::{Options, PlanError, Query as Plan};
 use trefoil_schema::{Schema, Sizes};
-use trefoil_wire::Policy;
 
+use crate::approval::Permit;
 use crate::query::Refusal;
 
 /// Planners recurse over the query. Only the pages that are touched take memory.
 pub const STACK_BYTES: usize = 256 << 20;
 
-/// Compiles `sql` under `policy`. It needs a stack of [`STACK_BYTES`].
-pub fn plan(schema: &Schema, sizes: &Sizes, sql: &str, policy: Policy) -> Result<Plan, Refusal> {
-    let disclosure = match policy {
-        Policy::Guarded { min_cell } => Some(Disclosure { min_cell, suppresses: false }),
-        Policy::Open => None,
-    };
-    let query = trefoil_plan::compile(schema, sizes, sql, &Options { disclosure, ..Options::default() });
-    query.map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })
+/// Compiles `sql` as far as the `permit` allows. It needs a stack of [`STACK_BYTES`].
+pub fn plan(schema: &Schema, sizes: &Sizes, sql: &str, permit: &Permit) -> Result<Plan, Refusal> {
+    let options = Options { disclosure: permit.disclosure, ..Options::default() };
+    let query = trefoil_plan::compile(schema, sizes, sql, &options)
+        .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })?;
+    let (bits, rows) = (query.result.output_bits(), query.result.padded_rows());
+    match permit.budget.map(|budget| budget.query_bits).filter(|&budget| bits > budget) {
+        None => Ok(query),
+        Some(budget) => Err(Refusal::Sql {
+            message: format!(
+                "refused by the disclosure policy: the result has room for {rows} rows, which take {bits} bits, \
+                 and the budget for one query is {budget}"
+            ),
+            span: None,
+            help: Some(format!(
+                "use LIMIT, fewer columns or fewer groups. Or ask a steward: to approve {bits} bits a query \
+                 (`trefoil steward approve --query-bits`), or to release the result (`trefoil query --for-release`)"
+            )),
+        }),
+    }
 }

@@ -8,6 +8,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position};
 use trefoil_wire::{PrivateKey, PublicKey, Signature};
 
+use crate::approval::Basis;
 use crate::job::{JobId, Outcome};
 
 const SIGNING_CONTEXT: &str = "trefoil query";
@@ -76,7 +77,7 @@ impl Request {
 #[derive(Serialize, Deserialize)]
 pub enum Ask {
     /// First on each connection.
-    Submit(Request, Signature),
+    Submit(Request, Signature, Basis),
     /// The client has its answer, or wants none, and will not attach again.
     Leave,
 }

@@ -1,12 +1,15 @@
-//! What a researcher can ask a party to keep: snapshots, and the results of detached queries.
+//! What a researcher can ask a party to keep: snapshots, and the results of detached queries. And what a steward
+//! can decide about those.
 
 use std::fmt;
 use std::str::FromStr;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
 
+use crate::audit::Question;
 use crate::query::{Progress, Refusal, Request};
 
 const TICKET_DIGITS: usize = 12;
@@ -68,6 +71,12 @@ pub enum RetentionRequest {
     Fetch(Ticket),
     /// Cancel it, or delete its result.
     Discard(Ticket),
+    /// For a steward: gives every result that is [`Waiting`].
+    Waiting,
+    /// For a steward: let the result with this [`Question::release_name`] be fetched.
+    ReleaseResult(String),
+    /// For a steward: admit no more queries of this study.
+    WithdrawStudy(String),
 }
 
 /// The encoding of what a retention request gives.
@@ -97,6 +106,27 @@ pub enum Stage {
     Ready,
     /// There will be no result.
     Failed(Refusal),
+    /// The party's shares are on its disk, and stay there until a steward releases them.
+    Waiting,
+}
+
+/// A result that waits for a steward.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Waiting {
+    /// Who asked what.
+    pub question: Question,
+    /// When, in seconds since 1970.
+    pub since_s: u64,
+    /// Its padded size.
+    pub output_bits: u64,
+}
+
+impl Question {
+    /// What a steward releases its result by. It covers the text, so no other can be put in its place after review.
+    pub fn release_name(&self) -> String {
+        let digest = Digest::of("trefoil release", &(&self.researcher, &self.request, self.snapshot));
+        digest.0[..20].iter().map(|byte| format!("{byte:02x}")).collect()
+    }
 }
 
 /// One researcher's lease on one snapshot. It is public.

@@ -83,6 +83,10 @@ impl PgWireServerHandlers for Handlers {
     }
 }
 
+fn notice(text: String) -> Message {
+    Message::NoticeResponse(ErrorInfo::new("NOTICE".into(), "00000".into(), text).into())
+}
+
 /// Runs one statement, and tells the client now and then how far it is.
 async fn respond(
     session: &Session,
@@ -97,12 +101,16 @@ async fn respond(
             break outcome?;
         }
         let Progress { done, total } = *progress.borrow();
-        let notice =
-            ErrorInfo::new("NOTICE".into(), "00000".into(), format!("{done} of {total} tasks are done"));
-        if client.send(Message::NoticeResponse(notice.into())).await.is_err() {
+        if client.send(notice(format!("{done} of {total} tasks are done"))).await.is_err() {
             return Ok(Response::EmptyQuery);
         }
     };
+    if let Outcome::Rows(rows) = &outcome
+        && let Some(suppression) = rows.suppression
+        && client.send(notice(suppression.to_string())).await.is_err()
+    {
+        return Ok(Response::EmptyQuery);
+    }
     Ok(match outcome {
         Outcome::Rows(rows) => Response::Query(values::response(rows, format)),
         Outcome::Done(tag) => Response::Execution(Tag::new(tag)),

@@ -17,7 +17,7 @@ use crate::text::Text;
 use crate::views::{self, View, Views};
 
 /// The settings that are sent along with each query. Drivers set many others, which change nothing here.
-const QUERY_SETTINGS: [&str; 3] = ["join_rows", "small_cells", "sort_method"];
+const QUERY_SETTINGS: [&str; 4] = ["join_rows", "small_cells", "patient_counts", "sort_method"];
 /// The number of the retained snapshot that queries read. It is no part of their text, but is signed with it.
 const SNAPSHOT: &str = "snapshot";
 const FIXED_SETTINGS: [(&str, &str); 9] = [
@@ -175,5 +175,5 @@ impl Session {
 
 fn one_column<'a>(name: &str, lines: impl IntoIterator<Item = &'a str>) -> Rows {
     let rows = lines.into_iter().map(|line| vec![Datum::Text(line.to_owned())]).collect();
-    Rows { columns: vec![Heading { name: name.to_owned(), kind: Kind::Text }], rows }
+    Rows { columns: vec![Heading { name: name.to_owned(), kind: Kind::Text }], rows, suppression: None }
 }

@@ -45,7 +45,7 @@ pub fn format_of(format: &Format, index: usize) -> FieldFormat {
     }
 }
 
-pub fn response(Rows { columns, rows }: Rows, format: &Format) -> QueryResponse {
+pub fn response(Rows { columns, rows, .. }: Rows, format: &Format) -> QueryResponse {
     let fields = Arc::new(fields(&columns, format));
     let formats: Vec<FieldFormat> = fields.iter().map(FieldInfo::format).collect();
     let encode = move |row: Vec<Datum>| {

@@ -3,8 +3,9 @@
 use std::mem::take;
 
 use sqlparser::ast::{
-    CharacterLength, ColumnDef, ColumnOption, CommentObject, CreateIndex, CreateTable, DataType, ExactNumberInfo, Expr,
-    Ident, IndexColumn, Insert, ObjectName, Statement, TableConstraint, TableObject, TimezoneInfo,
+    CharacterLength, ColumnDef, ColumnOption, CommentObject, CreateIndex, CreateTable, DataType,
+    ExactNumberInfo, Expr, Ident, IndexColumn, Insert, ObjectName, Statement, TableConstraint, TableObject,
+    TimezoneInfo,
 };
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;

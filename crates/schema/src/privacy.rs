@@ -43,7 +43,8 @@ impl Column {
             (Privacy::Patient | Privacy::Identifier, _) => true,
             (Privacy::Undeclared, Domain::Text { bytes }) => *bytes > MAX_CODE_BYTES,
             (Privacy::Undeclared, Domain::Range { min, max }) => {
-                let is_whole = matches!(self.ty, Type::Integer | Type::BigInt | Type::Decimal { scale: 0, .. });
+                let is_whole =
+                    matches!(self.ty, Type::Integer | Type::BigInt | Type::Decimal { scale: 0, .. });
                 is_whole && max.abs_diff(*min) >= max_values
             }
             _ => false,

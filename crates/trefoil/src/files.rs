@@ -54,6 +54,10 @@ impl ProfileOption {
         Ok(Profile::load(&self.profile)?)
     }
 
+    pub fn path(&self) -> &Path {
+        &self.profile
+    }
+
     pub fn network(&self) -> Result<Network, Failure> {
         network_of(&self.profile)
     }

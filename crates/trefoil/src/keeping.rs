@@ -64,6 +64,7 @@ pub async fn tickets(profile: ProfileOption) -> Result<(), Failure> {
         let state = match stage {
             Stage::Running(at) => format!("{}%", at.done.saturating_mul(100) / at.total.max(1)),
             Stage::Ready => "ready".to_owned(),
+            Stage::Waiting => "waits for a steward".to_owned(),
             Stage::Failed(_) => "failed".to_owned(),
         };
         vec![Ticket::to_string(&ticket), state, moment(since_s), moment(until_s), excerpt(&sql)]

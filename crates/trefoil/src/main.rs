@@ -17,6 +17,7 @@ mod serve;
 mod setup;
 mod shell;
 mod status;
+mod steward;
 mod synth;
 
 use std::process::ExitCode;
@@ -48,6 +49,12 @@ enum Command {
     /// Keep a snapshot, so that figures can be made again after later uploads
     #[command(subcommand)]
     Snapshots(keeping::Snapshots),
+    /// List, add or remove what stewards have approved for you
+    #[command(subcommand)]
+    Approvals(steward::Approvals),
+    /// Approve studies and queries, and release results, as a steward
+    #[command(subcommand)]
+    Steward(steward::Command),
     /// Show a query's plan and what it will cost, without running it
     Explain(explain::Arguments),
     /// Ask queries at a prompt
@@ -64,7 +71,7 @@ enum Command {
     Withdraw(hospital::Withdraw),
     /// Verify the three parties' logs of who asked what, and compare them
     Audit(audit::Arguments),
-    /// Get a profile, as a hospital, a researcher or an auditor
+    /// Get a profile, as a hospital, a researcher, a steward or an auditor
     #[command(subcommand)]
     Enrol(setup::enrol::Command),
     /// Make a party's keys, its nodes' settings and its clients' certificates
@@ -98,6 +105,8 @@ impl Command {
             Command::Tickets(profile) => keeping::tickets(profile).await,
             Command::Discard(arguments) => keeping::discard(arguments).await,
             Command::Snapshots(command) => keeping::snapshots(command).await,
+            Command::Approvals(command) => steward::approvals(command),
+            Command::Steward(command) => steward::run(command).await,
             Command::Explain(arguments) => explain::run(arguments).await,
             Command::Shell(profile) => shell::run(profile).await,
             Command::Console(arguments) => console::run(arguments).await,

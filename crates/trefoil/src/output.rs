@@ -37,7 +37,11 @@ pub fn print(rows: &Rows, format: Format) -> Result<(), Failure> {
         Format::Json => json(rows).into_bytes(),
         Format::Parquet => parquet(rows).or_bad_input("writing Parquet")?,
     };
-    print_bytes(&bytes)
+    print_bytes(&bytes)?;
+    if let Some(suppression) = rows.suppression {
+        eprintln!("Note: {suppression}.");
+    }
+    Ok(())
 }
 
 /// A reader that leaves early, as `head` does, is no error.
@@ -66,7 +70,7 @@ pub fn moment(time_s: u64) -> String {
     Datum::Timestamp(i64::from(u32::try_from(time_s).unwrap_or(0)) * 1_000_000).to_string()
 }
 
-fn table(Rows { columns, rows }: &Rows) -> String {
+fn table(Rows { columns, rows, .. }: &Rows) -> String {
     let cells = rows.iter().map(|row| row.iter().map(Datum::to_string).collect());
     let mut table = grid(columns.iter().map(|column| &column.name), cells);
     for (column, heading) in table.column_iter_mut().zip(columns) {

@@ -68,19 +68,30 @@ pub struct Arguments {
     /// Leave the query to the parties, and print a ticket for `trefoil fetch`
     #[arg(long, conflicts_with_all = ["format", "stats"])]
     detach: bool,
+    /// Ask any aggregate, detached. Its result stays in shares until a steward releases it
+    #[arg(long, conflicts_with_all = ["format", "stats"])]
+    for_release: bool,
     #[command(flatten)]
     text: Text,
 }
 
 pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     let (profile, sql) = (arguments.profile.load()?, arguments.text.read()?);
-    if !arguments.detach {
+    if !arguments.detach && !arguments.for_release {
         return arguments.destination.write(ask(&profile, &sql, arguments.snapshot)).await;
     }
-    let detach = async |_: Show<'_>| query::detach(&profile, &sql, arguments.snapshot).await;
+    let detach = async |_: Show<'_>| match arguments.for_release {
+        true => query::for_release(&profile, &sql, arguments.snapshot).await,
+        false => query::detach(&profile, &sql, arguments.snapshot).await,
+    };
     let ticket = watch(CANCELLED, detach).await?.map_err(|error| explain_failure(error, &sql))?;
     println!("{ticket}");
-    eprintln!("The query runs on. `trefoil fetch {ticket}` waits for its answer.");
+    let when = if arguments.for_release {
+        "gets its answer once a steward has released it"
+    } else {
+        "waits for its answer"
+    };
+    eprintln!("The query runs on. `trefoil fetch {ticket}` {when}.");
     Ok(())
 }
 

@@ -41,7 +41,7 @@ pub enum Service {
     Repair,
     /// An auditor, or another party, reads a coordinator's audit log.
     Audit,
-    /// A researcher's retained snapshots and detached queries, at a coordinator.
+    /// A researcher's retained snapshots and detached queries, and a steward's decisions, at a coordinator.
     Keep,
     /// A coordinator times the way to another.
     Ping,
@@ -51,7 +51,8 @@ impl Service {
     fn admits(self, peer: &Peer, own_party: Party) -> bool {
         match self {
             Self::Status => true,
-            Self::Query | Self::Keep => matches!(peer.role, Role::Researcher(_)),
+            Self::Query => matches!(peer.role, Role::Researcher(_)),
+            Self::Keep => matches!(peer.role, Role::Researcher(_) | Role::Steward(_)),
             Self::Storage => matches!(peer.role, Role::Hospital(_) | Role::Coordinator),
             Self::Work | Self::Fetch | Self::Repair => peer.role == Role::Worker && peer.party == own_party,
             Self::Audit => matches!(peer.role, Role::Auditor(_) | Role::Coordinator),

@@ -21,6 +21,8 @@ pub enum Role {
     Researcher(String),
     /// The auditor with this name (a DNS label), who may only read the audit log.
     Auditor(String),
+    /// The steward with this name (a DNS label), who may only release results and withdraw studies.
+    Steward(String),
 }
 
 impl Role {
@@ -31,7 +33,9 @@ impl Role {
 
     /// Checks that the name is one DNS label, and so cannot be read as another role's.
     pub fn check_name(&self) -> Result<(), WireError> {
-        let (Self::Researcher(name) | Self::Auditor(name)) = self else { return Ok(()) };
+        let (Self::Researcher(name) | Self::Auditor(name) | Self::Steward(name)) = self else {
+            return Ok(());
+        };
         let is_plain =
             |part: &str| !part.is_empty() && part.chars().all(|c| matches!(c, 'a'..='z' | '0'..='9'));
         if name.len() > 63 || !name.split('-').all(is_plain) {
@@ -59,6 +63,7 @@ impl Peer {
             Role::Worker => "worker".to_owned(),
             Role::Hospital(number) => format!("{number}.hospital"),
             Role::Researcher(name) => format!("{name}.researcher"),
+            Role::Steward(name) => format!("{name}.steward"),
             Role::Auditor(name) => format!("{name}.auditor"),
         };
         format!("{role}.party-{}.trefoil", self.party)
@@ -72,6 +77,7 @@ impl Peer {
             None if role == "worker" => Role::Worker,
             Some((number, "hospital")) => Role::Hospital(number.parse().ok()?),
             Some((name, "researcher")) => Role::Researcher(name.to_owned()),
+            Some((name, "steward")) => Role::Steward(name.to_owned()),
             Some((name, "auditor")) => Role::Auditor(name.to_owned()),
             _ => return None,
         };
@@ -93,6 +99,7 @@ impl fmt::Display for Peer {
             Role::Worker => write!(f, "a worker of party {}", self.party),
             Role::Hospital(number) => write!(f, "hospital {number}"),
             Role::Researcher(name) => write!(f, "researcher {name}"),
+            Role::Steward(name) => write!(f, "steward {name}"),
             Role::Auditor(name) => write!(f, "auditor {name}"),
         }
     }

@@ -17,6 +17,7 @@ mod limits;
 pub mod mesh;
 mod network;
 mod network_file;
+mod policy;
 pub mod reconnecting;
 mod revocation;
 pub mod rpc;
@@ -32,8 +33,9 @@ pub use endpoint::{Endpoint, Service, VERSION as PROTOCOL_VERSION};
 pub use error::WireError;
 pub use identity::{Peer, Role};
 pub use keys::{Authority, Credential, PrivateKey, PublicKey, Signature, random_bytes};
-pub use network::{Network, PartyInfo, Policy, Profile};
+pub use network::{Network, PartyInfo, Profile};
 pub use network_file::NetworkFile;
+pub use policy::{Approval, Budget, Policy, Rules, Steward, Terms, Zeros};
 pub use revocation::Revocations;
 pub use shaping::Shaping;
 

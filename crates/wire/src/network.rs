@@ -4,7 +4,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Authority, PARTIES, PrivateKey, PublicKey, Role, WireError};
+use crate::{Approval, Authority, PARTIES, Policy, PrivateKey, PublicKey, Role, WireError};
 
 /// All that is public about a network. Every node and client holds a copy.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,19 +55,6 @@ impl PartyInfo {
     }
 }
 
-/// The disclosure policy that each party enforces.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Policy {
-    /// Any query is answered.
-    Open,
-    /// Only aggregates leave.
-    Guarded {
-        /// The fewest patients that may stand behind a cell of a result.
-        min_cell: u32,
-    },
-}
-
 /// A client's credentials: one key, which each party has certified for itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -80,6 +67,9 @@ pub struct Profile {
     pub certificates: [String; PARTIES],
     /// The network that they are good for.
     pub network: Network,
+    /// What stewards have allowed this researcher.
+    #[serde(default)]
+    pub approvals: Vec<Approval>,
 }
 
 impl Profile {
@@ -89,9 +79,18 @@ impl Profile {
         authorities: &[Authority; PARTIES],
         network: &Network,
     ) -> Result<Self, WireError> {
-        let key = PrivateKey::generate();
+        Self::enrol_key(role, PrivateKey::generate(), authorities, network)
+    }
+
+    /// The same, for a key that exists already.
+    pub fn enrol_key(
+        role: Role,
+        key: PrivateKey,
+        authorities: &[Authority; PARTIES],
+        network: &Network,
+    ) -> Result<Self, WireError> {
         let [a, b, c] = authorities.each_ref().map(|authority| authority.certify(role.clone(), key.public()));
-        Ok(Self { role, certificates: [a?, b?, c?], key, network: network.clone() })
+        Ok(Self { role, certificates: [a?, b?, c?], key, network: network.clone(), approvals: Vec::new() })
     }
 
     /// Reads a profile from a TOML file.

@@ -14,7 +14,7 @@ impl World {
         let parties = authorities.each_ref().map(|authority| {
             PartyInfo::new(authority.root().unwrap(), PrivateKey::generate().public(), coordinators.clone())
         });
-        let policy = Policy::Guarded { min_cell: 11 };
+        let policy = Policy::guarded(11);
         Self {
             authorities,
             network: Network { hospitals: vec![1, 2], schema: String::new(), policy, parties },

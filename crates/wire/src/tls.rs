@@ -108,7 +108,7 @@ impl Doorkeeper {
         match peer.role {
             Role::Coordinator | Role::Worker => true,
             Role::Hospital(number) => peer.party == self.party && self.hospitals.contains(&number),
-            Role::Researcher(_) | Role::Auditor(_) => peer.party == self.party,
+            Role::Researcher(_) | Role::Auditor(_) | Role::Steward(_) => peer.party == self.party,
         }
     }
 }

@@ -23,7 +23,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         return;
     };
     let sizes = Sizes::with_chunk_len(&TIDEWATER, TABLE_ROWS[usize::from(setting % 4)].into(), |_| 64);
-    let disclosure = (setting & 4 != 0).then_some(Disclosure { min_cell: 11, suppresses: false });
+    let disclosure = (setting & 4 != 0).then_some(Disclosure::self_service(11));
     let options = Options { disclosure, ..Options::default() };
     _ = trefoil_budget::within(STEPS, || trefoil_plan::compile(&TIDEWATER, &sizes, text, &options));
 });

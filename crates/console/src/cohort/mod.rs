@@ -114,18 +114,17 @@ fn places(numbers: impl Iterator<Item = usize>) -> String {
 
 /// A table whose rows belong to patients. In the SQL its row is `t`, and the cohort's row is `c`.
 struct Source<'a> {
-    schema: &'a Schema,
     table: &'a Table,
 }
 
 impl<'a> Source<'a> {
     fn of(schema: &'a Schema, name: &str) -> Result<Source<'a>> {
-        let table = schema.tables.iter().find(|table| table.name == name && is_about_patients(table, schema));
-        Ok(Source { schema, table: table.ok_or_else(|| format!("{name} is no table of patients' rows"))? })
+        let table = schema.tables.iter().find(|table| table.name == name && is_about_patients(table));
+        Ok(Source { table: table.ok_or_else(|| format!("{name} is no table of patients' rows"))? })
     }
 
     fn key(&self) -> String {
-        quoted(self.schema.patient_column().expect("the table is about patients"))
+        quoted(&self.table.columns[self.table.patient_column().expect("the table is about patients")].name)
     }
 
     /// The date that its rows are kept in the order of.
@@ -137,7 +136,7 @@ impl<'a> Source<'a> {
         let number = self.table.column_number(name);
         let column =
             &self.table.columns[number.ok_or_else(|| format!("{} has no {name}", self.table.name))?];
-        if self.schema.is_identifier(column) {
+        if column.likely_identifies() {
             return Err(format!("{name} is an identifier, which cannot be tested or shown"));
         }
         Ok(column)
@@ -171,8 +170,8 @@ impl<'a> Source<'a> {
 }
 
 /// Whether the table is kept in the order of the patient.
-pub fn is_about_patients(table: &Table, schema: &Schema) -> bool {
-    table.key_column.is_some_and(|key| Some(table.columns[key].name.as_str()) == schema.patient_column())
+pub fn is_about_patients(table: &Table) -> bool {
+    table.key_column.is_some() && table.key_column == table.patient_column()
 }
 
 /// Whether a column's domain is that of a year, such as that of birth.

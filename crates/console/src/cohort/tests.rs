@@ -23,7 +23,7 @@ impl<'a> Builder<'a> {
     }
 
     fn column(&mut self, source: &Source<'a>, fits: impl Fn(&Column) -> bool) -> Option<&'a Column> {
-        let columns = source.table.columns.iter().filter(|it| !self.schema.is_identifier(it) && fits(it));
+        let columns = source.table.columns.iter().filter(|it| !it.may_identify() && fits(it));
         let columns: Vec<_> = columns.collect();
         (!columns.is_empty()).then(|| self.choices.pick(&columns))
     }
@@ -110,8 +110,7 @@ fn query(schema: &Schema, definition: Value) -> Result<Query> {
 fn passes_the_policy_and_sorts_nothing(ddl: &str) {
     let schema = Schema::parse(ddl, 18).unwrap();
     let sizes = Sizes::new(&schema, vec![1 << 20; schema.tables.len()]);
-    let options =
-        Options { disclosure: Some(Disclosure { min_cell: 11, suppresses: false }), ..Options::default() };
+    let options = Options { disclosure: Some(Disclosure::self_service(11)), ..Options::default() };
     for sql in random_queries(&schema, 0..40) {
         let plan = trefoil_plan::compile(&schema, &sizes, &sql, &options);
         let plan = plan.unwrap_or_else(|error| panic!("{error}\n{sql}"));

@@ -215,7 +215,8 @@ impl Trail {
     pub fn note_output(&self, output: Output, budget_bits: Option<u64>) -> Result<(), Failure> {
         let mut state = self.audit.state.lock();
         let usage = state.usage.entry(self.researcher.clone()).or_default();
-        let left = budget_bits.map(|budget| budget.saturating_sub(usage.output_bits_besides(self.asked)));
+        let left = budget_bits
+            .map(|budget| budget.saturating_sub(usage.output_bits_besides(self.asked, &output.study)));
         if let Some(left) = left.filter(|&left| output.bits > left) {
             return Err(Failure::Refused(format!(
                 "the result takes {} bits, and {} has {left} left of the budget for 24 hours; \
@@ -223,7 +224,7 @@ impl Trail {
                 output.bits, self.researcher
             )));
         }
-        usage.set_output_bits(self.asked, output.bits);
+        usage.set_output(self.asked, &output);
         *self.last_record.lock() =
             self.audit.append(&mut state, Event::Planned { asked: self.asked, output });
         Ok(())
@@ -250,8 +251,8 @@ impl Trail {
 impl Drop for Trail {
     fn drop(&mut self) {
         let (mut state, ending) = (self.audit.state.lock(), self.ending.get_mut().clone());
-        if ending != Ending::Answered {
-            state.usage.entry(self.researcher.clone()).or_default().set_output_bits(self.asked, 0);
+        if matches!(ending, Ending::NotAnswered(_)) {
+            state.usage.entry(self.researcher.clone()).or_default().refund(self.asked);
         }
         self.audit.append(&mut state, Event::Ended { asked: self.asked, ending });
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_protocol::audit::{Ending, Entry, Question};
+use trefoil_protocol::audit::{Ending, Entry, Output, Question};
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
 
@@ -22,26 +22,35 @@ struct Asking {
     time_s: u64,
     text_bytes: usize,
     output_bits: u64,
+    /// Whose budget the bits are taken from; without one, that of self-service.
+    study: Option<String>,
 }
 
 impl Usage {
     pub fn add(&mut self, number: u64, question: &Question, time_s: u64) {
         let (identity, text_bytes) = (question.identity(), question.request.sql.len());
-        self.askings.insert(number, Asking { identity, time_s, text_bytes, output_bits: 0 });
+        self.askings.insert(number, Asking { identity, time_s, text_bytes, output_bits: 0, study: None });
     }
 
     /// Adds what the log says was used. After a crash the shares may have left, so only a recorded failure is free.
     pub fn add_entry(&mut self, number: u64, entry: &Entry) {
         self.add(number, &entry.question, entry.time_s);
-        if let (Some(output), None | Some(Ending::Answered)) = (&entry.output, &entry.ending) {
-            self.set_output_bits(number, output.bits);
+        if let (Some(output), None | Some(Ending::Answered | Ending::Abandoned)) =
+            (&entry.output, &entry.ending)
+        {
+            self.set_output(number, output);
         }
     }
 
-    pub fn set_output_bits(&mut self, number: u64, bits: u64) {
+    pub fn set_output(&mut self, number: u64, output: &Output) {
         if let Some(asking) = self.askings.get_mut(&number) {
-            asking.output_bits = bits;
+            (asking.output_bits, asking.study) = (output.bits, output.study.clone());
         }
+    }
+
+    /// Gives back the bits of a query that failed. One that is abandoned here may have been answered by the others.
+    pub fn refund(&mut self, number: u64) {
+        self.askings.entry(number).and_modify(|asking| asking.output_bits = 0);
     }
 
     /// Checks that one more question is within the quota.
@@ -67,11 +76,12 @@ impl Usage {
         )))
     }
 
-    /// The output bits of all askings but this one. A request that is sent again after a failover has the same
+    /// The output bits of a study's askings but this one. A request that is sent again after a failover has the same
     /// answer, and counts once.
-    pub fn output_bits_besides(&self, number: u64) -> u64 {
+    pub fn output_bits_besides(&self, number: u64, study: &Option<String>) -> u64 {
         let mut bits = BTreeMap::<Digest, u64>::new();
-        for asking in self.askings.values().filter(|asking| asking.output_bits > 0) {
+        for asking in self.askings.values().filter(|asking| asking.output_bits > 0 && asking.study == *study)
+        {
             bits.insert(asking.identity, asking.output_bits);
         }
         if let Some(asking) = self.askings.get(&number) {

@@ -59,17 +59,6 @@ impl Prepared {
         Self { id, encoded_bytes: encoded.len(), compressed: parcel::compress(&encoded), plan }
     }
 
-    /// The padded size of the job's outputs.
-    pub fn result_bits(&self) -> u64 {
-        let graph = &self.plan.spec.graph;
-        let bits = |group: &Outputs| {
-            let stage = &graph.stages[group.stage];
-            stage.chunks
-                * group.indices.iter().map(|&index| stage.program.output_lens()[index]).sum::<usize>()
-        };
-        graph.outputs.iter().map(bits).sum::<usize>() as u64
-    }
-
     /// Refuses a job that would break a connection or kill a worker, and so harm other jobs.
     fn check_size(&self, worker_bytes: u64) -> Result<(), JobError> {
         let Plan { spec, summary } = &*self.plan;

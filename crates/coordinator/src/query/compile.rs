@@ -2,6 +2,7 @@
 
 use tokio::sync::oneshot;
 use trefoil_plan::{Query as Plan, ResultLayout};
+use trefoil_protocol::approval::Permit;
 use trefoil_protocol::job::{Class, JobSpec, Sink};
 use trefoil_protocol::planning::{STACK_BYTES, plan};
 use trefoil_protocol::query::Refusal;
@@ -18,16 +19,17 @@ impl Queries {
         &self,
         query: &Query,
         snapshot: &Pinned,
+        permit: Permit,
     ) -> Result<(Prepared, ResultLayout), Refusal> {
         let turn = self.compilers.take(&query.researcher).await;
-        let (schema, policy, sql) = (self.schema.clone(), self.policy, query.request.sql.clone());
+        let (schema, sql) = (self.schema.clone(), query.request.sql.clone());
         let (sizes, datasets) = (snapshot.sizes.clone(), snapshot.timelines.clone());
         let label = Digest::of("trefoil query on a snapshot", &(query.label, snapshot.position));
         let account = Digest::of("trefoil query's tries", &(&query.researcher, query.request.series()));
         let class = Class::Query(query.researcher.clone());
         let compile = move || {
             let _turn = turn;
-            let Plan { graph, result: layout, .. } = plan(&schema, &sizes, &sql, policy)?;
+            let Plan { graph, result: layout, .. } = plan(&schema, &sizes, &sql, &permit)?;
             Ok((
                 Prepared::new(JobSpec { label, account, graph, datasets, sink: Sink::Return, class }),
                 layout,

@@ -12,10 +12,11 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 use trefoil_node::Retention;
+use trefoil_protocol::approval::Basis;
 use trefoil_protocol::audit::Question;
 use trefoil_protocol::job::Outcome;
 use trefoil_protocol::query::{Admission, Refusal};
-use trefoil_protocol::retention::{Stage, StoredResult, Ticket};
+use trefoil_protocol::retention::{Stage, StoredResult, Ticket, Waiting};
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Files, StoreError, decode, encode};
@@ -32,11 +33,23 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Record {
+    /// The query's label, which its stored shares have too. A ticket can be used again for another query.
+    label: Digest,
     question: Question,
+    basis: Basis,
+    output_bits: u64,
+    /// The steward who has released it, if it needed one.
+    released_by: Option<String>,
     since_s: u64,
     until_s: u64,
     /// `Ok` once this party's shares are in the result store.
     ending: Option<Result<(), Refusal>>,
+}
+
+impl Record {
+    fn needs_release(&self) -> bool {
+        matches!(self.basis, Basis::Release) && self.released_by.is_none()
+    }
 }
 
 /// The detached queries of one party.
@@ -81,13 +94,16 @@ impl Detached {
     async fn end(
         &self,
         name: &str,
+        label: Digest,
         ending: &Result<(Admission, Outcome), Refusal>,
     ) -> Result<(), StoreError> {
         if let Ok(shares) = ending {
-            self.result_store.put(name, encode(shares)).await?;
+            self.result_store.put(name, encode(&(label, shares))).await?;
         }
         let mut records = self.records.lock().await;
-        let Some(record) = records.get_mut(name) else { return Ok(()) };
+        let Some(record) = records.get_mut(name).filter(|record| record.label == label) else {
+            return Ok(());
+        };
         let ending = Some(ending.as_ref().map(drop).map_err(Refusal::clone));
         let ended = Record { ending, ..record.clone() };
         self.write(name, Some(&ended)).await?;
@@ -119,6 +135,7 @@ impl Detached {
 
     fn stage(&self, name: &str, record: &Record) -> Stage {
         match (&record.ending, self.running.lock().get(name)) {
+            (Some(Ok(())), _) if record.needs_release() => Stage::Waiting,
             (Some(Ok(())), _) => Stage::Ready,
             (Some(Err(refusal)), _) => Stage::Failed(refusal.clone()),
             (None, Some(running)) if !running.task.is_finished() => Stage::Running(running.query.progress()),
@@ -150,10 +167,43 @@ impl Detached {
 
     /// This party's shares of a result that is ready.
     pub async fn fetch(&self, researcher: &str, ticket: Ticket) -> Result<(Admission, Outcome), Failure> {
-        self.look(researcher, ticket).await?;
-        let shares = self.result_store.get(&name_of(researcher, ticket)).await?.as_deref().and_then(decode);
-        shares
-            .ok_or_else(|| Failure::Refused("its shares of the result are lost; ask the query again".into()))
+        let name = name_of(researcher, ticket);
+        let is_free = |record: &&Record| record.until_s > now_s() && !record.needs_release();
+        let Some(label) = self.records.lock().await.get(&name).filter(is_free).map(|record| record.label)
+        else {
+            return Err(Failure::Refused(format!("you have no released result with the ticket {ticket}")));
+        };
+        match self.result_store.get(&name).await?.as_deref().and_then(decode::<(Digest, _)>) {
+            Some((stored, shares)) if stored == label => Ok(shares),
+            _ => Err(Failure::Refused("its shares of the result are lost; ask the query again".into())),
+        }
+    }
+
+    /// The results that are ready but for a steward.
+    pub async fn waiting(&self) -> Vec<Waiting> {
+        let records = self.records.lock().await;
+        let waits = |record: &&Record| {
+            record.needs_release() && matches!(record.ending, Some(Ok(()))) && record.until_s > now_s()
+        };
+        let waiting = |it: &Record| Waiting {
+            question: it.question.clone(),
+            since_s: it.since_s,
+            output_bits: it.output_bits,
+        };
+        records.values().filter(waits).map(waiting).collect()
+    }
+
+    /// Lets a result be fetched.
+    pub async fn release(&self, release_name: &str, steward: &str) -> Result<(), Failure> {
+        let mut records = self.records.lock().await;
+        let found = records.iter_mut().find(|(_, record)| record.question.release_name() == release_name);
+        let (name, record) =
+            found.ok_or_else(|| Failure::Refused(format!("no result has the name {release_name}")))?;
+        let released = Record { released_by: Some(steward.to_owned()), ..record.clone() };
+        self.write(name, Some(&released)).await?;
+        tracing::info!(steward, researcher = record.question.researcher, release_name, "released a result");
+        *record = released;
+        Ok(())
     }
 
     /// Cancels a query, or deletes its result.
@@ -176,12 +226,21 @@ impl Queries {
                 "you have {own} detached queries, which is the most; `trefoil discard` makes room"
             )));
         }
-        let found = self.find(researcher, ticket).and_then(|query| Some((query.snapshot()?, query)));
-        let (snapshot, query) =
+        let found = self.find(researcher, ticket).and_then(|query| Some((query.admission()?.clone(), query)));
+        let (admission, query) =
             found.ok_or_else(|| Failure::Unavailable("the query is not running".into()))?;
         let since_s = now_s();
         let until_s = since_s + u64::from(detached.limits.result_days) * DAY_S;
-        let record = Record { question: query.question(snapshot), since_s, until_s, ending: None };
+        let record = Record {
+            label: query.label,
+            question: query.question(admission.snapshot),
+            basis: query.basis.clone(),
+            output_bits: admission.layout.output_bits(),
+            released_by: None,
+            since_s,
+            until_s,
+            ending: None,
+        };
         detached.write(&name, Some(&record)).await?;
         records.insert(name.clone(), record);
         self.run_detached(name, query);
@@ -194,7 +253,7 @@ impl Queries {
         let records = self.detached.records.lock().await;
         for (name, record) in records.iter().filter(|(_, record)| record.ending.is_none()) {
             let Question { researcher, key, request, signature, snapshot } = record.question.clone();
-            if let Ok(query) = self.attach(researcher, request, (key, signature)) {
+            if let Ok(query) = self.attach(researcher, request, record.basis.clone(), (key, signature)) {
                 *query.resumed_on.lock() = self.ledger.pin_again(snapshot);
                 self.run_detached(name.clone(), query);
             }
@@ -223,7 +282,7 @@ impl Queries {
             trail.note_refusal(&refusal.to_string());
         }
         for _ in 0..STORE_TRIES {
-            let Err(error) = self.detached.end(&name, &ending).await else { break };
+            let Err(error) = self.detached.end(&name, query.label, &ending).await else { break };
             tracing::warn!(%error, "cannot store a detached query's result");
             tokio::time::sleep(RETRY_PAUSE).await;
         }

@@ -3,6 +3,7 @@
 mod compile;
 mod detached;
 mod retention;
+mod stewards;
 mod turns;
 
 use std::collections::HashMap;
@@ -13,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
 use tokio_util::task::AbortOnDropHandle;
 use trefoil_node::monitor::metrics::{EVENTS, count};
+use trefoil_protocol::approval::Basis;
 use trefoil_protocol::audit::{Output, Question};
 use trefoil_protocol::query::{Admission, Ask, Progress, Reading, Refusal, Reply, Request};
 use trefoil_protocol::retention::Ticket;
@@ -23,6 +25,7 @@ use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{Channel, Policy, PublicKey, Role, Sender, Signature};
 
 pub(crate) use self::detached::Detached;
+pub(crate) use self::stewards::WithdrawnStudies;
 use crate::audit::{Audit, Trail};
 use crate::jobs::{Jobs, View};
 use crate::ledger::{Ledger, Pinned};
@@ -42,6 +45,7 @@ pub(crate) struct Queries {
     ledger: Arc<Ledger>,
     audit: Arc<Audit>,
     detached: Detached,
+    withdrawn: WithdrawnStudies,
     schema: Arc<Schema>,
     policy: Policy,
     compilers: turns::Turns,
@@ -50,11 +54,12 @@ pub(crate) struct Queries {
 
 /// It is cancelled when the last connection that is attached to it lets go.
 struct Query {
-    /// Covers the researcher and the request.
+    /// Covers the researcher, the request and its basis.
     label: Digest,
     arrived: Instant,
     researcher: String,
     request: Request,
+    basis: Basis,
     signed: (PublicKey, Signature),
     /// Set before anything else is done for it.
     trail: Mutex<Option<Arc<Trail>>>,
@@ -85,6 +90,7 @@ impl Queries {
         ledger: Arc<Ledger>,
         audit: Arc<Audit>,
         detached: Detached,
+        withdrawn: WithdrawnStudies,
         schema: Arc<Schema>,
         policy: Policy,
     ) -> Arc<Self> {
@@ -94,6 +100,7 @@ impl Queries {
             ledger,
             audit,
             detached,
+            withdrawn,
             schema,
             policy,
             compilers,
@@ -104,13 +111,14 @@ impl Queries {
     /// Serves one query to one client.
     pub async fn serve(&self, mut channel: Channel) {
         let Role::Researcher(researcher) = channel.peer.role.clone() else { return };
-        let Ok(Ask::Submit(request, signature)) = channel.receiver.recv_within(SUBMIT_TIMEOUT).await else {
+        let Ok(Ask::Submit(request, signature, basis)) = channel.receiver.recv_within(SUBMIT_TIMEOUT).await
+        else {
             return;
         };
         if !request.is_signed(&channel.peer_key, &signature) {
             return channel.refuse("the query's signature is false".into()).await;
         }
-        let query = match self.attach(researcher, request, (channel.peer_key, signature)) {
+        let query = match self.attach(researcher, request, basis, (channel.peer_key, signature)) {
             Ok(query) => query,
             Err(failure) => {
                 count(&EVENTS.queries, "failed");
@@ -153,9 +161,10 @@ impl Queries {
         &self,
         researcher: String,
         request: Request,
+        basis: Basis,
         signed: (PublicKey, Signature),
     ) -> Result<Arc<Query>, Failure> {
-        let label = Digest::of("trefoil query", &(&researcher, &request));
+        let label = Digest::of("trefoil query", &(&researcher, &request, &basis));
         let mut by_label = self.by_label.lock();
         by_label.retain(|_, query| query.strong_count() > 0);
         if let Some(query) = by_label.get(&label).and_then(Weak::upgrade) {
@@ -176,6 +185,7 @@ impl Queries {
             arrived: Instant::now(),
             researcher,
             request,
+            basis,
             signed,
             trail: Mutex::new(None),
             resumed_on: Mutex::new(None),
@@ -211,7 +221,8 @@ impl Queries {
                 EVENTS.query_seconds.observe(query.arrived.elapsed().as_secs_f64());
             }
             sent += new.len();
-            for outcome in new {
+            // A result that is for release leaves only from the store, when a steward has said so.
+            for outcome in new.into_iter().filter(|_| !matches!(query.basis, Basis::Release)) {
                 if let Err(failure) = query.trail().expect("it has started").clear_for_answer().await {
                     return failure.into();
                 }
@@ -244,8 +255,11 @@ impl Queries {
         // A start that was cut short with its connection is begun again, perhaps on a newer snapshot.
         let trail = Arc::new(self.audit.admit(query.question(snapshot.position))?);
         *query.trail.lock() = Some(trail.clone());
-        let (job, layout) = self.compile(query, &snapshot).await?;
-        trail.note_output(Output { study: None, bits: job.result_bits() }, None)?;
+        let permit = query.basis.permit(&self.policy, &query.researcher, &query.request.sql)?;
+        self.withdrawn.check(permit.study.as_ref())?;
+        let (job, layout) = self.compile(query, &snapshot, permit.clone()).await?;
+        let output = Output { study: permit.study, bits: layout.output_bits() };
+        trail.note_output(output, permit.budget.map(|budget| budget.day_bits))?;
         let view = self.jobs.open(&job).await.map_err(Failure::from)?;
         query.resumed_on.lock().take();
         Ok(Started {
@@ -283,9 +297,8 @@ impl Query {
         }
     }
 
-    /// The snapshot that it was admitted on.
-    fn snapshot(&self) -> Option<Position> {
-        Some(self.started.get()?.as_ref().ok()?.admission.snapshot)
+    fn admission(&self) -> Option<&Admission> {
+        Some(&self.started.get()?.as_ref().ok()?.admission)
     }
 
     fn view(&self) -> Option<watch::Ref<'_, View>> {

@@ -4,19 +4,24 @@ use std::sync::Arc;
 
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
 use trefoil_store::encode;
+use trefoil_store::upload::Failure;
 use trefoil_wire::{Channel, Role};
 
 use super::{Queries, SUBMIT_TIMEOUT};
 
 impl Queries {
-    /// Runs one researcher's retention requests until they hang up.
+    /// Runs one researcher's or steward's requests until they hang up.
     pub async fn serve_retention(self: &Arc<Self>, channel: Channel) {
-        let Role::Researcher(researcher) = channel.peer.role.clone() else { return };
-        let Channel { sender, mut receiver, .. } = channel;
+        let Channel { sender, mut receiver, peer, peer_key, .. } = channel;
         // One at a time and to its end: a hang-up cuts no write short, and no pile of results fills the memory.
         while let Ok((call, request)) = receiver.recv_within::<(u64, RetentionRequest)>(SUBMIT_TIMEOUT).await
         {
-            if sender.send(&(call, self.run_retention_request(&researcher, request).await)).await.is_err() {
+            let reply = match &peer.role {
+                Role::Researcher(researcher) => self.run_retention_request(researcher, request).await,
+                Role::Steward(steward) => self.run_steward_request(steward, peer_key, request).await,
+                _ => return,
+            };
+            if sender.send(&(call, reply)).await.is_err() {
                 return;
             }
         }
@@ -41,6 +46,11 @@ impl Queries {
             RetentionRequest::Look(ticket) => encode(&detached.look(researcher, ticket).await?),
             RetentionRequest::Fetch(ticket) => encode(&detached.fetch(researcher, ticket).await?),
             RetentionRequest::Discard(ticket) => encode(&detached.discard(researcher, ticket).await?),
+            RetentionRequest::Waiting
+            | RetentionRequest::ReleaseResult(_)
+            | RetentionRequest::WithdrawStudy(_) => {
+                return Err(Failure::Refused("only a steward can ask that".into()));
+            }
         };
         Ok(encoded.into())
     }

@@ -45,7 +45,7 @@ impl Tapped {
     pub async fn start(ddl: &str, policy: Policy) -> Self {
         loop {
             // Among dozens of networks, one may find that another has taken its port.
-            let tapped = Self::wire_up(Cluster::stopped(ddl, policy));
+            let tapped = Self::wire_up(Cluster::stopped(ddl, policy.clone()));
             if tokio::time::timeout(Duration::from_secs(30), tapped.ready()).await.is_ok() {
                 return tapped;
             }

@@ -89,6 +89,7 @@ impl Evaluator<'_> {
             Function::Abs => arithmetic::absolute(c, first),
             Function::Floor => Value::exact(Type::Integer, first.ratio(c).floor(c, 0)),
             Function::Sqrt => self.square_root(first),
+            Function::Bucket => bucket(c, first),
             Function::Extract(part) => calendar::extract(c, first, part),
             Function::DateTrunc(part) => calendar::truncate(c, first, part),
             Function::AddMonths(months) => calendar::add_months(c, first, months),
@@ -229,4 +230,12 @@ fn running_and(c: &mut Circuit, blocks: &mut Vec<(usize, Wire)>, next: Wire) -> 
     }
     blocks.push(block);
     blocks.iter().fold(Wire::ONE, |all, &(_, wire)| c.and(all, wire))
+}
+
+/// A value's bits, folded by XOR, which is free. Eleven patients fall into eleven buckets 99 times in 100.
+fn bucket(c: &mut Circuit, value: &Value) -> Value {
+    const BUCKET_BITS: usize = 12;
+    let bits = value.without_derived_columns().ordered(c).0;
+    let folded = bits.chunks(BUCKET_BITS).fold(Vec::new(), |folded, more| word::xor(c, &folded, more));
+    Value::exact(Type::Integer, crate::Number::unsigned(&folded))
 }

@@ -28,7 +28,11 @@ pub enum OnSmall {
 
 impl CellChecks {
     pub(super) fn masks(&self) -> BTreeMap<ColumnId, ColumnId> {
-        if let OnSmall::Suppress { small_cells, .. } = &self.action { small_cells.clone() } else { BTreeMap::new() }
+        if let OnSmall::Suppress { small_cells, .. } = &self.action {
+            small_cells.clone()
+        } else {
+            BTreeMap::new()
+        }
     }
 
     pub(super) fn suppressed_below(&self) -> Option<u32> {

@@ -167,7 +167,11 @@ impl ResultLayout {
             self.columns.iter().zip(cells).map(|(column, cell)| column.datum(cell)).collect()
         };
         let suppression = self.suppressed_below.map(|min_cell| Suppression { min_cell, masked_cells });
-        Ok(Rows { columns: self.headings(), rows: rows.into_iter().map(row).collect::<Result<_, _>>()?, suppression })
+        Ok(Rows {
+            columns: self.headings(),
+            rows: rows.into_iter().map(row).collect::<Result<_, _>>()?,
+            suppression,
+        })
     }
 
     /// The rows, and how many of their cells are masked.

@@ -39,7 +39,8 @@ pub fn finish(
     checks: Option<&CellChecks>,
 ) -> Finished {
     let masks = checks.map(CellChecks::masks).unwrap_or_default();
-    let shown: BTreeSet<ColumnId> = fields.iter().map(|field| field.column).chain(masks.values().copied()).collect();
+    let shown: BTreeSet<ColumnId> =
+        fields.iter().map(|field| field.column).chain(masks.values().copied()).collect();
     let small_row = checks.and_then(|checks| checks.small_row).map(|id| (id, table.columns[&id].clone()));
     let (mut table, digits) = divided_out(c, table, &shown, page.keys);
     table.columns.extend(small_row);

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use trefoil_schema::{Column, Domain, Schema};
 use trefoil_sql::{
-    Aggregate, AggregateFunction, Arithmetic, ColumnId, Comparison, Constant, DatePart, Function, JoinKind, Rel,
-    Scalar, Type, WindowFunction,
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, Comparison, Constant, DatePart, Function, JoinKind,
+    Rel, Scalar, Type, WindowFunction,
 };
 
 /// The most values that a stored measure may have.
@@ -67,19 +67,25 @@ impl Bounds {
     /// Notes the columns that `node` makes, and what its filter says of the others.
     pub fn follow(&mut self, node: &Rel, schema: &Schema) {
         let made: Vec<(ColumnId, Bound)> = match node {
-            Rel::Scan { table, columns } => {
-                columns.iter().map(|&(id, place)| (id, stored(&schema.tables[*table].columns[place]))).collect()
-            }
+            Rel::Scan { table, columns } => columns
+                .iter()
+                .map(|&(id, place)| (id, stored(&schema.tables[*table].columns[place])))
+                .collect(),
             Rel::Project { columns, .. } => columns.iter().map(|(id, value)| (*id, self.of(value))).collect(),
             Rel::Aggregate { aggregates, .. } | Rel::Join { kind: JoinKind::Group(aggregates), .. } => {
                 aggregates.iter().map(|(id, aggregate)| (*id, self.of_aggregate(aggregate))).collect()
             }
-            Rel::Window { functions, .. } => functions.iter().map(|(id, it)| (*id, self.of_window(it))).collect(),
+            Rel::Window { functions, .. } => {
+                functions.iter().map(|(id, it)| (*id, self.of_window(it))).collect()
+            }
             Rel::UnionAll { columns, .. } => {
-                let united = |sources: &[ColumnId]| self.chosen(&Vec::from_iter(sources.iter().map(|&id| id.into())));
+                let united =
+                    |sources: &[ColumnId]| self.chosen(&Vec::from_iter(sources.iter().map(|&id| id.into())));
                 columns.iter().map(|(id, sources)| (*id, united(sources))).collect()
             }
-            Rel::Filter { predicate, .. } => return predicate.conjuncts().iter().for_each(|term| self.narrow(term)),
+            Rel::Filter { predicate, .. } => {
+                return predicate.conjuncts().iter().for_each(|term| self.narrow(term));
+            }
             Rel::Values { .. } | Rel::Join { .. } | Rel::Sort { .. } => Vec::new(),
         };
         self.0.extend(made);
@@ -133,7 +139,8 @@ impl Bounds {
         let all = bounds.iter().copied().fold(Bound::NULL, Bound::either);
         let mut nonzero = bounds.iter().filter(|bound| bound.low < 0.0 || bound.high > 0.0);
         let first = nonzero.next();
-        let are_alike = nonzero.all(|bound| first.is_some_and(|it| (it.low, it.high) == (bound.low, bound.high)));
+        let are_alike =
+            nonzero.all(|bound| first.is_some_and(|it| (it.low, it.high) == (bound.low, bound.high)));
         Bound { terms: all.terms.filter(|_| are_alike), ..all }
     }
 
@@ -147,7 +154,9 @@ impl Bounds {
         let ((low, high), terms) = match operator {
             Arithmetic::Add => (corners(|a, b| a + b), added),
             Arithmetic::Subtract => (corners(|a, b| a - b), added),
-            Arithmetic::Multiply => (corners(|a, b| a * b), added.filter(|_| a.is_indicator() || b.is_indicator())),
+            Arithmetic::Multiply => {
+                (corners(|a, b| a * b), added.filter(|_| a.is_indicator() || b.is_indicator()))
+            }
             Arithmetic::Divide if is_constant(right) && b.low >= 1.0 => (corners(|a, b| a / b), a.terms),
             Arithmetic::Divide => ((f64::MIN, f64::MAX), None),
             Arithmetic::Remainder => {
@@ -155,18 +164,27 @@ impl Bounds {
                 ((if a.low >= 0.0 { 0.0 } else { -reach }, reach), None)
             }
         };
-        Bound { low: low.max(f64::MIN), high: high.min(f64::MAX), values: (a.values * b.values).min(f64::MAX), terms }
+        Bound {
+            low: low.max(f64::MIN),
+            high: high.min(f64::MAX),
+            values: (a.values * b.values).min(f64::MAX),
+            terms,
+        }
     }
 
     fn call(&self, function: Function, arguments: &[Scalar]) -> Bound {
         let bounds: Vec<Bound> = arguments.iter().map(|argument| self.of(argument)).collect();
         let (first, any) = (bounds[0], bounds.iter().copied().fold(Bound::NULL, Bound::either));
         // A constant caps the others, which may be NULL.
-        let constants = || arguments.iter().zip(&bounds).filter(|(it, _)| is_constant(it)).map(|(_, bound)| bound);
-        let per = |days: f64| Bound { values: first.values.min((first.high - first.low) / days + 2.0), ..first };
+        let constants =
+            || arguments.iter().zip(&bounds).filter(|(it, _)| is_constant(it)).map(|(_, bound)| bound);
+        let per =
+            |days: f64| Bound { values: first.values.min((first.high - first.low) / days + 2.0), ..first };
         match function {
             Function::Coalesce => any,
-            Function::Least => Bound { high: constants().fold(any.high, |high, it| high.min(it.high)), ..any },
+            Function::Least => {
+                Bound { high: constants().fold(any.high, |high, it| high.min(it.high)), ..any }
+            }
             Function::Greatest => Bound { low: constants().fold(any.low, |low, it| low.max(it.low)), ..any },
             Function::Abs => Bound { low: 0.0, high: first.high.abs().max(first.low.abs()), ..first },
             Function::Floor => first.as_whole(),
@@ -182,8 +200,13 @@ impl Bounds {
                 let days = f64::from(months) * 31.0;
                 Bound { low: first.low + days.min(0.0), high: first.high + days.max(0.0), ..first }
             }
-            Function::Substring { take: Some(1), .. } => Bound { values: first.values.min(256.0), ..Bound::UNKNOWN },
-            _ => Bound { values: bounds.iter().map(|it| it.values).product::<f64>().min(f64::MAX), ..Bound::UNKNOWN },
+            Function::Substring { take: Some(1), .. } => {
+                Bound { values: first.values.min(256.0), ..Bound::UNKNOWN }
+            }
+            _ => Bound {
+                values: bounds.iter().map(|it| it.values).product::<f64>().min(f64::MAX),
+                ..Bound::UNKNOWN
+            },
         }
     }
 
@@ -225,7 +248,12 @@ fn literal(constant: &Constant, ty: Type) -> Bound {
         Constant::Text(_) => Bound { values: 1.0, ..Bound::UNKNOWN },
         Constant::Number(units) => {
             let number = *units as f64 / unit(ty);
-            Bound { low: number, high: number, values: 1.0, terms: (number.abs() <= MAX_CONSTANT).then_some(0) }
+            Bound {
+                low: number,
+                high: number,
+                values: 1.0,
+                terms: (number.abs() <= MAX_CONSTANT).then_some(0),
+            }
         }
     }
 }
@@ -239,5 +267,10 @@ fn stored(column: &Column) -> Bound {
         Domain::Text { .. } => return Bound::UNKNOWN,
     };
     let unit = unit(Type::of(column.ty));
-    Bound { low: low / unit, high: high / unit, values, terms: (high - low < MAX_MEASURE_VALUES).then_some(1) }
+    Bound {
+        low: low / unit,
+        high: high / unit,
+        values,
+        terms: (high - low < MAX_MEASURE_VALUES).then_some(1),
+    }
 }

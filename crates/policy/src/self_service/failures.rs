@@ -22,7 +22,10 @@ impl Failures {
     pub fn check(&mut self, node: &Rel, schema: &Schema) -> Result<()> {
         if let Rel::Join { kind: JoinKind::Single, .. } = node {
             let instead = "make it an aggregate, or give it ORDER BY and LIMIT 1";
-            return Err(needs_steward("a scalar subquery that could fail on one patient's second row", instead));
+            return Err(needs_steward(
+                "a scalar subquery that could fail on one patient's second row",
+                instead,
+            ));
         }
         let mut failure = None;
         for scalar in node.scalars() {
@@ -110,6 +113,9 @@ fn uncast(value: &Scalar) -> &Scalar {
 /// The column that is not zero wherever `term` is true, as in `x > 0`.
 fn excludes_zero(term: &Scalar) -> Option<ColumnId> {
     let Scalar::Compare(how, tested, limit) = term else { return None };
-    let excludes = matches!((how, limit.as_number()?), (Comparison::Gt, 0..) | (Comparison::Ge, 1..) | (Comparison::Ne, 0));
+    let excludes = matches!(
+        (how, limit.as_number()?),
+        (Comparison::Gt, 0..) | (Comparison::Ge, 1..) | (Comparison::Ne, 0)
+    );
     tested.as_column().filter(|_| excludes)
 }

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use trefoil_schema::{Column, Privacy, Schema};
 use trefoil_sql::{
-    Aggregate, AggregateFunction, Bound, ColumnId, ColumnSet, Comparison, Constant, FrameUnit, Function, JoinKind,
-    Rel, Scalar, SqlError, WindowFunction,
+    Aggregate, AggregateFunction, Bound, ColumnId, ColumnSet, Comparison, Constant, FrameUnit, Function,
+    JoinKind, Rel, Scalar, SqlError, WindowFunction,
 };
 
 use super::{each, needs_steward};
@@ -32,16 +32,18 @@ impl<'a> Identifiers<'a> {
     /// Checks how `node` uses identifiers, and notes which of the columns that it makes are ones.
     pub fn follow(&mut self, node: &Rel, schema: &'a Schema) -> Result<()> {
         let made = match node {
-            Rel::Scan { table, columns } => {
-                each(columns, |&place| Ok(Some(&schema.tables[*table].columns[place]).filter(|it| it.may_identify())))?
-            }
+            Rel::Scan { table, columns } => each(columns, |&place| {
+                Ok(Some(&schema.tables[*table].columns[place]).filter(|it| it.may_identify()))
+            })?,
             Rel::Project { columns, .. } => each(columns, |value| self.identifier_in(value))?,
             Rel::Aggregate { aggregates, .. } | Rel::Join { kind: JoinKind::Group(aggregates), .. } => {
                 each(aggregates, |aggregate| self.identifier_from(aggregate))?
             }
             Rel::Window { order, functions, .. } => {
                 if functions.iter().any(|(_, function)| measures_distances(function)) {
-                    order.iter().try_for_each(|key| self.refuse_as(key.column, "the order of a RANGE frame"))?;
+                    order
+                        .iter()
+                        .try_for_each(|key| self.refuse_as(key.column, "the order of a RANGE frame"))?;
                 }
                 each(functions, |function| match function {
                     WindowFunction::Aggregate(aggregate, _) => self.identifier_from(aggregate),
@@ -91,11 +93,15 @@ impl<'a> Identifiers<'a> {
                 let is_equality = matches!(how, Comparison::Eq | Comparison::Ne | Comparison::NotDistinct);
                 match self.one_of([&**left, &**right])? {
                     // Within one patient, an order of visits only breaks ties. One of patients would rank them.
-                    Some(column) if !is_equality && column.privacy == Privacy::Patient => Err(misuse(column, "ranked")),
+                    Some(column) if !is_equality && column.privacy == Privacy::Patient => {
+                        Err(misuse(column, "ranked"))
+                    }
                     _ => Ok(None),
                 }
             }
-            Scalar::Call(Function::Coalesce | Function::Least | Function::Greatest, choices) => self.one_of(choices),
+            Scalar::Call(Function::Coalesce | Function::Least | Function::Greatest, choices) => {
+                self.one_of(choices)
+            }
             Scalar::Case { branches, otherwise } => {
                 branches.iter().try_for_each(|(when, _)| self.plain(when))?;
                 self.one_of(branches.iter().map(|(_, then)| then).chain([&**otherwise]))

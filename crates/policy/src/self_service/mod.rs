@@ -53,13 +53,17 @@ struct AllowList<'a> {
 
 impl AllowList<'_> {
     fn relation(&mut self, node: &Rel) -> Result<Kind> {
-        let inputs = node.inputs().into_iter().map(|input| self.relation(input)).collect::<Result<Vec<_>>>()?;
+        let inputs =
+            node.inputs().into_iter().map(|input| self.relation(input)).collect::<Result<Vec<_>>>()?;
         if !inputs.contains(&Kind::Rows) && !matches!(node, Rel::Scan { .. }) {
             return of_cells(node);
         }
         if inputs.contains(&Kind::Cells) {
             let instead = "put the constants, or the aggregate's value, into the query's conditions";
-            return Err(needs_steward("rows to be combined with an aggregate or with a list of rows", instead));
+            return Err(needs_steward(
+                "rows to be combined with an aggregate or with a list of rows",
+                instead,
+            ));
         }
         let kind = self.of_rows(node)?;
         self.identifiers.follow(node, self.schema)?;
@@ -74,11 +78,18 @@ impl AllowList<'_> {
             Rel::Filter { .. } | Rel::Project { .. } | Rel::UnionAll { .. } => {}
             Rel::Join { right, on, .. } if self.identifiers.link(on, &right.columns()) => {}
             Rel::Join { .. } => {
-                return Err(needs_steward("a join or a subquery that is not on the patient", "add an equality of the patient"));
+                return Err(needs_steward(
+                    "a join or a subquery that is not on the patient",
+                    "add an equality of the patient",
+                ));
             }
-            Rel::Window { input, partition, .. } if self.identifiers.isolate(partition, input, self.schema) => {}
+            Rel::Window { input, partition, .. }
+                if self.identifiers.isolate(partition, input, self.schema) => {}
             Rel::Window { .. } => {
-                return Err(needs_steward("a window over the rows of many patients", "partition it by the patient"));
+                return Err(needs_steward(
+                    "a window over the rows of many patients",
+                    "partition it by the patient",
+                ));
             }
             Rel::Aggregate { input, keys, .. } if self.identifiers.isolate(keys, input, self.schema) => {}
             Rel::Aggregate { keys, aggregates, .. } => {
@@ -88,7 +99,10 @@ impl AllowList<'_> {
             }
             Rel::Sort { offset: 0, limit: None, .. } => {}
             Rel::Sort { .. } | Rel::Values { .. } => {
-                return Err(needs_steward("LIMIT or OFFSET on rows; only aggregates may leave", "aggregate the rows first"));
+                return Err(needs_steward(
+                    "LIMIT or OFFSET on rows; only aggregates may leave",
+                    "aggregate the rows first",
+                ));
             }
         }
         Ok(Kind::Rows)
@@ -98,11 +112,16 @@ impl AllowList<'_> {
         let table = &self.schema.tables[table];
         if table.patient_column().is_none() {
             let instead = "have the schema declare whom its rows are about";
-            return Err(needs_steward(format!("the table {}, which has no patient column", table.name), instead));
+            return Err(needs_steward(
+                format!("the table {}, which has no patient column", table.name),
+                instead,
+            ));
         }
         let mut read = columns.iter().map(|&(_, place)| &table.columns[place]);
         match read.find(|column| column.privacy == Privacy::Sensitive) {
-            Some(column) => Err(needs_steward(format!("the sensitive column {}", column.name), "leave it out")),
+            Some(column) => {
+                Err(needs_steward(format!("the sensitive column {}", column.name), "leave it out"))
+            }
             None => Ok(()),
         }
     }
@@ -111,7 +130,10 @@ impl AllowList<'_> {
         self.identifiers.refuse_as(key, "a key of a group of many patients")?;
         if self.bounds.of(&key.into()).values > MAX_KEY_VALUES {
             let instead = "group by bands (CASE, a year or a month, a quotient), or list the values with IN";
-            return Err(needs_steward(format!("a key with more than {MAX_KEY_VALUES} possible values"), instead));
+            return Err(needs_steward(
+                format!("a key with more than {MAX_KEY_VALUES} possible values"),
+                instead,
+            ));
         }
         Ok(())
     }
@@ -124,7 +146,10 @@ impl AllowList<'_> {
             Sum | Avg | Variance { .. } | Stddev { .. } => {
                 if aggregate.distinct || !self.bounds.is_plain_measure(&aggregate.argument) {
                     let instead = "take a stored amount, a count, the days between two dates, or 0 and 1, with no weights";
-                    return Err(needs_steward("a sum or a mean of a value that is not plainly bounded", instead));
+                    return Err(needs_steward(
+                        "a sum or a mean of a value that is not plainly bounded",
+                        instead,
+                    ));
                 }
                 Ok(())
             }

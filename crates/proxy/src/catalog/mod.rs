@@ -51,6 +51,7 @@ pub fn answer(sql: &str, schema: &Schema, views: &[View]) -> Option<Result<Rows,
             build(schema, views).and_then(|it| select(&it, &sql)).map_err(unsupported)
         }
         Translation::NoRows(names) => Ok(Rows {
+            suppression: None,
             columns: names.into_iter().map(|name| Heading { name, kind: Kind::Text }).collect(),
             rows: Vec::new(),
         }),
@@ -163,5 +164,5 @@ fn select(database: &Connection, sql: &str) -> rusqlite::Result<Rows> {
         (Value::Null | Value::Blob(_), _) => Datum::Null,
     };
     let rows = values.into_iter().map(|row| row.into_iter().zip(&columns).map(datum).collect()).collect();
-    Ok(Rows { columns, rows })
+    Ok(Rows { columns, rows, suppression: None })
 }

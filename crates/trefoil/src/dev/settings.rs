@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use trefoil_node::Config;
-use trefoil_node::dev::DevNetwork;
+use trefoil_node::dev::{DevNetwork, STEWARD};
 use trefoil_schema::Schema;
 use trefoil_store::Servers;
 use trefoil_wire::{PARTIES, Policy, Role, Shaping};
@@ -64,7 +64,7 @@ pub enum PolicyName {
 impl From<PolicyName> for Policy {
     fn from(name: PolicyName) -> Policy {
         match name {
-            PolicyName::Guarded => Policy::Guarded { min_cell: MIN_CELL },
+            PolicyName::Guarded => Policy::guarded(MIN_CELL),
             PolicyName::Open => Policy::Open,
         }
     }
@@ -101,7 +101,12 @@ impl Settings {
         let changes = [
             ("--schema", schema.is_some_and(|schema| schema != network.schema)),
             ("--hospitals", options.hospitals.is_some_and(|count| count as usize != network.hospitals.len())),
-            ("--policy", options.policy.is_some_and(|policy| Policy::from(policy) != network.policy)),
+            (
+                "--policy",
+                options.policy.is_some_and(|policy| {
+                    (Policy::from(policy) == Policy::Open) != (network.policy == Policy::Open)
+                }),
+            ),
             ("--etcd-and-s3", options.etcd_and_s3 && old.keys.servers.is_none()),
         ];
         if let Some((option, _)) = changes.iter().find(|(_, changed)| *changed) {
@@ -159,6 +164,15 @@ impl Settings {
         {
             if !folder.profile(&name).exists() {
                 files::write_toml(&folder.profile(&name), &self.keys.profile(role)?)?;
+            }
+        }
+        if self.keys.network.policy != Policy::Open {
+            for (name, profile) in
+                [("approved", self.keys.approved("approved")?), (STEWARD, self.keys.steward()?)]
+            {
+                if !folder.profile(name).exists() {
+                    files::write_toml(&folder.profile(name), &profile)?;
+                }
             }
         }
         Ok(())

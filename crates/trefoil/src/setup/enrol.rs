@@ -51,6 +51,9 @@ pub struct Who {
     /// As an auditor, who may read the audit logs
     #[arg(long, value_name = "NAME")]
     auditor: Option<String>,
+    /// As a steward, who may approve queries once the network file lists the key
+    #[arg(long, value_name = "NAME")]
+    steward: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,7 +71,10 @@ pub fn run(command: Command) -> Result<(), Failure> {
 
 fn apply(who: Who, key_file: &Path, out: &Path) -> Result<(), Failure> {
     let role = who.hospital.map(Role::Hospital).or(who.researcher.map(Role::Researcher));
-    let role = role.or(who.auditor.map(Role::Auditor)).expect("the command line demands one of the three");
+    let role = role
+        .or(who.auditor.map(Role::Auditor))
+        .or(who.steward.map(Role::Steward))
+        .expect("the command line demands one");
     role.check_name()?;
     let key = PrivateKey::generate();
     let application = Application { key: key.public(), role: role.clone() };
@@ -85,7 +91,8 @@ fn finish(key: &Path, network: &Path, certificates: &[PathBuf], out: &Path) -> R
         let found = certified.iter().find(|it| it.party == party).map(|it| it.certificate.clone());
         found.ok_or_else(|| Failure::bad_input(format!("none of those certificates is from party {party}")))
     };
-    let profile = Profile { role, key, certificates: [from(0)?, from(1)?, from(2)?], network };
+    let profile =
+        Profile { role, key, certificates: [from(0)?, from(1)?, from(2)?], network, approvals: Vec::new() };
     // Finds a certificate that is for another key.
     Endpoint::client(&profile)?;
     files::write_toml(out, &profile)

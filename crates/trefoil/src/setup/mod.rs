@@ -3,6 +3,7 @@
 pub mod enrol;
 pub mod network;
 pub mod party;
+mod policy;
 
 use std::path::Path;
 

@@ -3,9 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use trefoil_schema::Schema;
-use trefoil_wire::{Network, NetworkFile, PartyInfo, Policy};
+use trefoil_wire::{Network, NetworkFile, PartyInfo};
 
 use super::party::KeysOption;
+use super::policy::PolicyOptions;
 use crate::failure::{Blame, Failure};
 use crate::files;
 
@@ -35,9 +36,8 @@ pub struct Draft {
     /// The hospitals are numbered from 1 to this. Leave room: stored data depends on it
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1000))]
     hospitals: u32,
-    /// The fewest patients behind a cell of a result. With 0, there is no disclosure policy at all
-    #[arg(long, value_name = "N", default_value_t = 11)]
-    min_cell: u32,
+    #[command(flatten)]
+    policy: PolicyOptions,
     /// The network file to write
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -71,10 +71,7 @@ fn draft(arguments: Draft) -> Result<(), Failure> {
     let network_file = NetworkFile::draft(Network {
         hospitals: (1..=arguments.hospitals).collect(),
         schema,
-        policy: match arguments.min_cell {
-            0 => Policy::Open,
-            min_cell => Policy::Guarded { min_cell },
-        },
+        policy: arguments.policy.read()?,
         parties: [party(0)?, party(1)?, party(2)?],
     });
     describe(&network_file);
@@ -85,11 +82,8 @@ fn describe(network_file: &NetworkFile) {
     let (network, unsigned) = (network_file.proposed(), network_file.unsigned_by());
     println!("fingerprint  {}", network_file.fingerprint());
     println!("hospitals    {}", network.hospitals.len());
-    match network.policy {
-        Policy::Open => println!("policy       none: any query is answered, for any row"),
-        Policy::Guarded { min_cell } => {
-            println!("policy       only aggregates over at least {min_cell} patients")
-        }
+    for line in network.policy.describe() {
+        println!("policy       {line}");
     }
     for (number, party) in network.parties.iter().enumerate() {
         let state = if unsigned.contains(&number) { "NOT SIGNED" } else { "signed" };

@@ -13,7 +13,7 @@ use rustyline::error::ReadlineError;
 use rustyline::history::FileHistory;
 use rustyline::{CompletionType, Config, Editor};
 use trefoil_proxy::{Network, Outcome, Session, Text};
-use trefoil_schema::{Column, Domain, Schema};
+use trefoil_schema::{Column, Domain, Privacy};
 
 use crate::failure::{Blame, Exit, Failure};
 use crate::files::ProfileOption;
@@ -25,7 +25,7 @@ const HISTORY_ENTRIES: usize = 2000;
 const HELP: &str = r"SELECT ...;                    ask a query; Tab completes, and Ctrl-C cancels it on the cluster
 EXPLAIN SELECT ...;            its plan and its cost, without running it
 CREATE VIEW name AS ...;       name a query for later; with TEMPORARY, for this run alone
-SET small_cells = 'suppress';  leave out the rows that the policy would withhold the answer for
+SET small_cells = 'suppress';  mask small cells, where the policy would withhold the answer
 SET snapshot = N;              read a kept snapshot, until RESET snapshot
 \d                             list the tables and views
 \d NAME                        a table's columns, and the values that they may hold
@@ -129,7 +129,7 @@ impl Shell {
     fn columns(&self, name: &str) -> Result<comfy_table::Table, Failure> {
         let schema = &self.network.schema;
         if let Some(table) = schema.all_tables().find(|table| table.name == name) {
-            let rows = table.columns.iter().map(|column| describe(column, schema));
+            let rows = table.columns.iter().map(describe);
             return Ok(grid(["column", "type", "null", "values"], rows));
         }
         let view = self.session.views()?.into_iter().find(|view| view.name == name);
@@ -139,9 +139,10 @@ impl Shell {
     }
 }
 
-fn describe(column: &Column, schema: &Schema) -> Vec<String> {
+fn describe(column: &Column) -> Vec<String> {
     let values = match column.domain {
-        _ if schema.is_identifier(column) => "an identifier".to_owned(),
+        _ if column.likely_identifies() => "an identifier".to_owned(),
+        _ if column.privacy == Privacy::Sensitive => "sensitive".to_owned(),
         Domain::Range { min, max } if column.ty.ordinals() == Some((min, max)) => String::new(),
         Domain::Text { .. } => String::new(),
         _ => excerpt(column.rule().trim_start_matches("must be ")),

@@ -2,6 +2,7 @@
 
 use tokio::net::TcpListener;
 use trefoil_client::query::{QueryError, run};
+use trefoil_protocol::approval::Basis;
 use trefoil_protocol::job::{Delivery, Packed};
 use trefoil_protocol::query::{Ask, Reading, Reply, Request};
 use trefoil_wire::{Channel, Party, Profile, Role};
@@ -62,7 +63,7 @@ async fn a_researcher_who_stays_connected_keeps_no_withdrawn_batch_alive() {
     let request = Request { nonce: Digest::default(), sql, reading: Reading::Newest { at_least: 0 } };
     let ask = async |party| {
         let mut channel = endpoint.connect_coordinator(party, Service::Query).await.unwrap();
-        channel.sender.post(&Ask::Submit(request.clone(), request.sign(&profile.key)));
+        channel.sender.post(&Ask::Submit(request.clone(), request.sign(&profile.key), Basis::SelfService));
         while !matches!(channel.receiver.recv().await.unwrap(), Reply::Shares(_)) {}
         channel
     };

@@ -46,7 +46,7 @@ impl Witness {
             self.has_seen_an_alarm |= matches!(state, AttemptState::Failed(Fault::Tampered(_)));
             self.settled.extend(matches!(state, AttemptState::Settled(_)).then_some((party, (job, name))));
         }
-        if matches!(message.read("from researcher"), Some(Ask::Submit(request, _)) if request.sql == self.sql)
+        if matches!(message.read("from researcher"), Some(Ask::Submit(request, ..)) if request.sql == self.sql)
         {
             self.asked.insert(connection, None);
         }

@@ -74,7 +74,8 @@ impl Run {
 
     /// A transcript of each upload and each query, and what the researcher got.
     async fn record(&self) -> (Vec<(String, Transcript)>, Vec<String>) {
-        let (network, folder) = (Tapped::start(SCHEMA, self.policy).await, tempfile::tempdir().unwrap());
+        let (network, folder) =
+            (Tapped::start(SCHEMA, self.policy.clone()).await, tempfile::tempdir().unwrap());
         let (mut transcripts, mut answers) = (Vec::new(), Vec::new());
         for hospital in [1, 2] {
             let write = |(number, table): (usize, &trefoil_schema::Table)| {
@@ -158,7 +159,7 @@ async fn compare(one: Run, other: Run) -> Option<String> {
 }
 
 async fn assert_equal_traffic(rows: [usize; 3], policy: Policy, fault: Fault, queries: &[PathBuf]) {
-    let run = |data| Run { data, rows, policy, fault, queries: queries.to_vec() };
+    let run = |data| Run { data, rows, policy: policy.clone(), fault, queries: queries.to_vec() };
     assert_eq!(compare(run(Data::Lifelike), run(Data::OnePatient)).await, None);
 }
 
@@ -181,8 +182,7 @@ async fn a_size_that_follows_the_data_is_noticed() {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes minutes"]
 async fn the_workload_makes_the_same_traffic_under_each_policy_and_fault() {
-    let (queries, guarded) =
-        (workload(&["queries/cohort", "queries/general"]), Policy::Guarded { min_cell: 11 });
+    let (queries, guarded) = (workload(&["queries/cohort", "queries/general"]), Policy::guarded(11));
     let (small, two_chunks) = ([128, 1024, 128], [768, 8192, 1024]);
     assert_equal_traffic(small, guarded, Fault::Break, &queries).await;
     assert_equal_traffic(small, Policy::Open, Fault::Cut, &queries).await;
