@@ -114,3 +114,38 @@ CREATE INDEX visit_occurrence_by_person ON visit_occurrence (person_id, visit_st
 CREATE INDEX condition_occurrence_by_person ON condition_occurrence (person_id, condition_start_date);
 CREATE INDEX drug_exposure_by_person ON drug_exposure (person_id, drug_exposure_start_date);
 CREATE INDEX death_by_person ON death (person_id, death_date);
+
+-- What the disclosure policy takes each column for (docs/policy.md). A restriction holds for the same name in every table.
+-- The columns that are not declared, such as the *_source_value texts, are treated as identifiers if they are wide enough.
+COMMENT ON COLUMN person.person_id IS 'trefoil: patient';
+COMMENT ON COLUMN person.person_source_value IS 'trefoil: identifier';
+COMMENT ON COLUMN person.location_id IS 'trefoil: identifier';
+COMMENT ON COLUMN person.birth_datetime IS 'trefoil: sensitive';
+COMMENT ON COLUMN observation_period.observation_period_id IS 'trefoil: identifier';
+COMMENT ON COLUMN visit_occurrence.visit_occurrence_id IS 'trefoil: identifier';
+COMMENT ON COLUMN condition_occurrence.condition_occurrence_id IS 'trefoil: identifier';
+COMMENT ON COLUMN drug_exposure.drug_exposure_id IS 'trefoil: identifier';
+COMMENT ON COLUMN person.day_of_birth IS 'trefoil: sensitive';
+COMMENT ON COLUMN person.race_concept_id IS 'trefoil: ordinary';
+COMMENT ON COLUMN person.ethnicity_concept_id IS 'trefoil: ordinary';
+COMMENT ON COLUMN person.gender_source_concept_id IS 'trefoil: ordinary';
+COMMENT ON COLUMN person.race_source_concept_id IS 'trefoil: ordinary';
+COMMENT ON COLUMN person.ethnicity_source_concept_id IS 'trefoil: ordinary';
+COMMENT ON COLUMN observation_period.period_type_concept_id IS 'trefoil: ordinary';
+COMMENT ON COLUMN visit_occurrence.visit_concept_id IS 'trefoil: ordinary';
+COMMENT ON COLUMN visit_occurrence.visit_type_concept_id IS 'trefoil: ordinary';
+COMMENT ON COLUMN visit_occurrence.visit_source_concept_id IS 'trefoil: ordinary';
+COMMENT ON COLUMN visit_occurrence.admitted_from_concept_id IS 'trefoil: ordinary';
+COMMENT ON COLUMN visit_occurrence.discharged_to_concept_id IS 'trefoil: ordinary';
+COMMENT ON COLUMN condition_occurrence.condition_concept_id IS 'trefoil: ordinary';
+COMMENT ON COLUMN condition_occurrence.condition_type_concept_id IS 'trefoil: ordinary';
+COMMENT ON COLUMN condition_occurrence.condition_status_concept_id IS 'trefoil: ordinary';
+COMMENT ON COLUMN condition_occurrence.condition_source_concept_id IS 'trefoil: ordinary';
+COMMENT ON COLUMN drug_exposure.drug_concept_id IS 'trefoil: ordinary';
+COMMENT ON COLUMN drug_exposure.drug_type_concept_id IS 'trefoil: ordinary';
+COMMENT ON COLUMN drug_exposure.refills IS 'trefoil: ordinary';
+COMMENT ON COLUMN drug_exposure.route_concept_id IS 'trefoil: ordinary';
+COMMENT ON COLUMN drug_exposure.drug_source_concept_id IS 'trefoil: ordinary';
+COMMENT ON COLUMN death.death_type_concept_id IS 'trefoil: ordinary';
+COMMENT ON COLUMN death.cause_concept_id IS 'trefoil: ordinary';
+COMMENT ON COLUMN death.cause_source_concept_id IS 'trefoil: ordinary';

@@ -112,3 +112,39 @@ fn an_endless_expression_is_refused_and_a_long_list_is_not() {
     table(format!("a > 0{}", " AND a > 0".repeat(200))).unwrap();
     table(format!("a IN (0{})", (1..5000).map(|code| format!(", {code}")).collect::<String>())).unwrap();
 }
+
+#[test]
+fn comments_declare_what_the_policy_takes_a_column_for() {
+    use trefoil_schema::Privacy::*;
+    let parse = |comments: &str| {
+        let tables = "CREATE TABLE site (id INT); CREATE INDEX ON site (id);
+            CREATE TABLE a (who INT, mrn VARCHAR(6), hiv BOOLEAN, note VARCHAR(40)); CREATE INDEX ON a (who);
+            CREATE TABLE b (who INT, mrn VARCHAR(6), note VARCHAR(40)); CREATE INDEX ON b (who);";
+        Schema::parse(&format!("{tables} {comments}"), 1)
+    };
+    let of = |schema: &Schema, table: usize| {
+        Vec::from_iter(schema.tables[table].columns.iter().map(|it| it.privacy))
+    };
+    let undeclared =
+        parse("COMMENT ON TABLE a IS 'people'; COMMENT ON COLUMN a.hiv IS 'the status';").unwrap();
+    assert_eq!(
+        (of(&undeclared, 0), of(&undeclared, 2)),
+        (vec![Undeclared], vec![Patient, Undeclared, Undeclared])
+    );
+    assert!(
+        undeclared.tables[1].columns[3].may_identify() && !undeclared.tables[1].columns[1].may_identify()
+    );
+
+    let declared = parse(
+        "COMMENT ON COLUMN a.mrn IS 'trefoil: patient'; COMMENT ON COLUMN a.who IS 'Trefoil: identifier. The doctor.';
+         COMMENT ON COLUMN public.a.hiv IS 'trefoil: sensitive'; COMMENT ON COLUMN a.note IS 'trefoil: ordinary';",
+    );
+    let declared = declared.unwrap();
+    assert_eq!(of(&declared, 1), [Identifier, Patient, Sensitive, Ordinary]);
+    assert_eq!(of(&declared, 2), [Identifier, Patient, Undeclared]);
+    for wrong in
+        ["a.hiv IS 'trefoil: secret'", "a.hlv IS 'trefoil: sensitive'", "hiv IS 'trefoil: sensitive'"]
+    {
+        assert!(parse(&format!("COMMENT ON COLUMN {wrong}")).is_err(), "{wrong}");
+    }
+}

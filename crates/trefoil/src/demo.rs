@@ -77,10 +77,9 @@ async fn journey(arguments: &Arguments, folder: &Folder, files: &Path) -> Result
         .join("\n");
     println!("\n{sql}\n");
     let started = Instant::now();
-    let answer = query::ask(&Profile::load(&folder.profile("researcher"))?, &sql, None).await?;
+    let answer = query::ask(&Profile::load(&folder.profile("approved"))?, &sql, None).await?;
     let seconds = started.elapsed().as_secs_f64();
     output::print(&answer.rows, Format::Table)?;
-    println!("Rows with fewer than {} patients are left out, as the query asks.", dev::MIN_CELL);
     let bytes_per_row = answer.stats.bytes_sent[0] as f64 / rows as f64;
     println!(
         "\nAnswered in {seconds:.2} s and {} rounds, with every gate proved. Each party sent {bytes_per_row:.1} bytes a row.",
@@ -96,7 +95,7 @@ async fn journey(arguments: &Arguments, folder: &Folder, files: &Path) -> Result
 async fn explore(folder: &Folder) -> Result<(), Failure> {
     println!();
     tokio::select! {
-        failed = console::serve(network_of(&folder.profile("researcher"))?, 0) => failed,
+        failed = console::serve(network_of(&folder.profile("approved"))?, 0) => failed,
         _ = tokio::signal::ctrl_c() => Ok(()),
     }
 }

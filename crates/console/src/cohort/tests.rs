@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use trefoil_judge::{Choices, Data, Oracle, SCHEMA, Verdict};
 use trefoil_plan::{Disclosure, Options};
-use trefoil_schema::Sizes;
+use trefoil_schema::{Privacy, Sizes};
 
 use super::*;
 
@@ -23,7 +23,11 @@ impl<'a> Builder<'a> {
     }
 
     fn column(&mut self, source: &Source<'a>, fits: impl Fn(&Column) -> bool) -> Option<&'a Column> {
-        let columns = source.table.columns.iter().filter(|it| !it.may_identify() && fits(it));
+        let columns = source
+            .table
+            .columns
+            .iter()
+            .filter(|it| !it.may_identify() && it.privacy != Privacy::Sensitive && fits(it));
         let columns: Vec<_> = columns.collect();
         (!columns.is_empty()).then(|| self.choices.pick(&columns))
     }

@@ -1,4 +1,4 @@
-//! Identifiers may be joined on, partitioned by and counted. Nothing else may depend on their values.
+//! Identifiers may be compared with each other, partitioned by and counted. Nothing else may depend on their values.
 //!
 //! Since the only other thing allowed is to copy one, no disguise can get its value into a column that is
 //! not known to be an identifier.
@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use trefoil_schema::{Column, Privacy, Schema};
 use trefoil_sql::{
-    Aggregate, AggregateFunction, Bound, ColumnId, ColumnSet, Comparison, Constant, FrameUnit, Function,
-    JoinKind, Rel, Scalar, SqlError, WindowFunction,
+    Aggregate, AggregateFunction, Bound, ColumnId, ColumnSet, Constant, FrameUnit, Function, JoinKind, Rel,
+    Scalar, SqlError, WindowFunction,
 };
 
 use super::{each, needs_steward};
@@ -67,21 +67,20 @@ impl<'a> Identifiers<'a> {
         self.0.get(&id).map_or(Ok(()), |column| Err(misuse(column, how)))
     }
 
-    /// Whether a join's condition equates the patients, or the visits, of its sides.
+    /// Whether a join's condition equates the patients of its sides.
     pub fn link(&self, on: &Scalar, right: &ColumnSet) -> bool {
         let mut equalities = on.conjuncts().iter().filter_map(|term| term.as_equality_with(right));
-        equalities.any(|(_, theirs)| theirs.as_column().is_some_and(|id| self.singles_out(id)))
+        equalities.any(|(_, theirs)| theirs.as_column().is_some_and(|id| self.is_patient(id)))
     }
 
     /// Whether the rows of `input` that agree on `keys` are of one patient. The rows of many can share a NULL.
     pub fn isolate(&self, keys: &[ColumnId], input: &Rel, schema: &Schema) -> bool {
         let not_null = input.not_null(schema);
-        keys.iter().any(|key| self.singles_out(*key) && not_null.contains(key))
+        keys.iter().any(|key| self.is_patient(*key) && not_null.contains(key))
     }
 
-    fn singles_out(&self, id: ColumnId) -> bool {
-        let is_number = id.ty().is_number();
-        self.0.get(&id).is_some_and(|column| column.likely_identifies() && (is_number || is_declared(column)))
+    fn is_patient(&self, id: ColumnId) -> bool {
+        self.0.get(&id).is_some_and(|column| column.privacy == Privacy::Patient)
     }
 
     /// The identifier that `scalar` is a copy of, if it is one.
@@ -89,16 +88,8 @@ impl<'a> Identifiers<'a> {
         match scalar {
             Scalar::Column(id) => Ok(self.0.get(id).copied()),
             Scalar::IsNull(tested) => self.identifier_in(tested).map(|_| None),
-            Scalar::Compare(how, left, right) => {
-                let is_equality = matches!(how, Comparison::Eq | Comparison::Ne | Comparison::NotDistinct);
-                match self.one_of([&**left, &**right])? {
-                    // Within one patient, an order of visits only breaks ties. One of patients would rank them.
-                    Some(column) if !is_equality && column.privacy == Privacy::Patient => {
-                        Err(misuse(column, "ranked"))
-                    }
-                    _ => Ok(None),
-                }
-            }
+            // Every row is of one patient, so this can tell only the order of that patient's own visits.
+            Scalar::Compare(_, left, right) => self.one_of([&**left, &**right]).map(|_| None),
             Scalar::Call(Function::Coalesce | Function::Least | Function::Greatest, choices) => {
                 self.one_of(choices)
             }

@@ -80,7 +80,7 @@ impl AllowList<'_> {
             Rel::Join { .. } => {
                 return Err(needs_steward(
                     "a join or a subquery that is not on the patient",
-                    "add an equality of the patient",
+                    "add an equality of the two sides' patients",
                 ));
             }
             Rel::Window { input, partition, .. }
@@ -127,7 +127,7 @@ impl AllowList<'_> {
     }
 
     fn key(&self, key: ColumnId) -> Result<()> {
-        self.identifiers.refuse_as(key, "a key of a group of many patients")?;
+        self.identifiers.refuse_as(key, "a key without the patient")?;
         if self.bounds.of(&key.into()).values > MAX_KEY_VALUES {
             let instead = "group by bands (CASE, a year or a month, a quotient), or list the values with IN";
             return Err(needs_steward(

@@ -79,6 +79,15 @@ impl Network {
         network
     }
 
+    /// The same tables under the default policy, with no rows yet.
+    pub fn guarded() -> Network {
+        let network = Network(tempfile::tempdir().unwrap());
+        let schema = network.write("schema.sql", SCHEMA);
+        Ended::of(network.dev("up").args(["--hospitals", "1", "--workers", "1", "--schema"]).arg(schema))
+            .succeeds();
+        network
+    }
+
     pub fn path(&self) -> &Path {
         self.0.path()
     }

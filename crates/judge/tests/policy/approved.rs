@@ -1,0 +1,93 @@
+//! A study may ask for any aggregate, and its small cells are still checked.
+
+use trefoil_judge::{Class, Trials};
+
+use super::*;
+
+fn network() -> Network {
+    Network::new(Disclosure::approved(11))
+}
+
+#[test]
+fn any_aggregate_is_answered() {
+    network().answers(&[
+        "SELECT enc_type, COUNT(*), AVG(length_of_stay), MAX(length_of_stay), MAX(death_date)
+         FROM encounters JOIN patients USING (patient_id) GROUP BY 1",
+        "SELECT COUNT(*) FROM patients WHERE patient_id % 2 = 0",
+        "SELECT patient_id % 2, COUNT(*) FROM patients GROUP BY 1",
+        "SELECT AVG(charge / length_of_stay) FROM encounters WHERE length_of_stay > 0",
+        "SELECT q, COUNT(*) FROM (SELECT NTILE(2) OVER (ORDER BY c) q FROM (SELECT SUM(charge) c FROM encounters GROUP BY patient_id) a) b GROUP BY 1",
+        "SELECT COUNT(*) FROM encounters WHERE charge > (SELECT AVG(charge) FROM encounters)",
+        "SELECT COUNT(*) FROM encounters WHERE provider_id IN (SELECT provider_id FROM encounters WHERE dx_group = 3)",
+        "SELECT SUM(days_supply) FROM encounters e JOIN medications m USING (encounter_id)",
+        "SELECT COUNT(*) FROM encounters e JOIN medications m ON m.start_date = e.admit_date + 4",
+        "SELECT AVG(n) FROM (SELECT COUNT(*) AS n FROM encounters GROUP BY encounter_id) AS t",
+        "SELECT EXISTS (SELECT 1 FROM patients WHERE sex = 'F')",
+        "SELECT g, COUNT(e.patient_id) FROM generate_series(2, 4) AS s(g) LEFT JOIN encounters e ON dx_group = g GROUP BY 1",
+    ]);
+}
+
+#[test]
+fn a_small_row_inside_does_not_withhold_an_answer_that_does_not_show_it() {
+    let mut network = network();
+    let years = "WITH years AS (SELECT birth_year, COUNT(*) AS n FROM patients GROUP BY 1)";
+    network.answers(&[
+        &format!("{years} SELECT SUM(n), MAX(n), COUNT(*), SUM(birth_year * n) / SUM(n) > 1900 FROM years"),
+        &format!(
+            "{years}, so_far AS (SELECT a.birth_year, SUM(b.n) AS n FROM years a JOIN years b ON b.birth_year <= a.birth_year GROUP BY 1)
+             SELECT MIN(CASE WHEN n >= 20 THEN birth_year END) FROM so_far"
+        ),
+        &format!("{years} SELECT COUNT(*) FROM patients JOIN years USING (birth_year) WHERE n < 20"),
+    ]);
+    network.shows(&[
+        ("SELECT birth_year, 100 * COUNT(*) / SUM(COUNT(*)) OVER () = 50 FROM patients GROUP BY 1 ORDER BY 1", "1950 false; 1951 true"),
+        ("SELECT birth_year, LAG(COUNT(*)) OVER (ORDER BY birth_year) FROM patients GROUP BY 1 ORDER BY 1", "1950 ?; 1951 19"),
+        (&format!("{years} SELECT MAX(n), MIN(n), SUM(n) FILTER (WHERE birth_year < 1950) FROM years"), "20 ? ?"),
+    ]);
+}
+
+#[test]
+fn one_patients_value_is_masked_however_it_is_reached() {
+    network().shows(&[
+        ("SELECT COUNT(*), MAX(CASE WHEN VICTIM THEN zip3 END) FROM patients", "40 ?"),
+        ("SELECT MAX(CASE WHEN VICTIM THEN zip3 ELSE -1 END) FROM patients", "?"),
+        ("SELECT MAX(COALESCE(CASE WHEN VICTIM THEN birth_year END, -1)) FROM patients", "?"),
+        ("SELECT COUNT(*), MIN(patient_id), MAX(encounter_id) FROM encounters", "150 ? ?"),
+        ("SELECT MAX(charge) FROM encounters WHERE patient_id = 7", "?"),
+        ("SELECT v.zip3, COUNT(DISTINCT p.patient_id) FROM patients p, patients v WHERE v.VICTIM GROUP BY 1", ""),
+        ("SELECT (SELECT MAX(zip3) FROM patients WHERE VICTIM), COUNT(*) FROM patients", "? 40"),
+        ("SELECT COUNT(*) FROM patients WHERE zip3 < (SELECT MAX(zip3) FROM patients WHERE VICTIM)", "?"),
+        ("SELECT EXISTS (SELECT 1 FROM patients WHERE VICTIM)", "?"),
+        ("SELECT SUM(n) FROM (SELECT COUNT(*) AS n FROM encounters WHERE dx_group = 99 GROUP BY admit_date) AS t", "?"),
+    ]);
+}
+
+#[test]
+fn ordinary_queries_are_neither_refused_nor_withheld() {
+    let network = network();
+    let ordinary = include_str!("ordinary.sql").lines().map(str::to_owned);
+    for sql in ordinary.chain(workload("queries/cohort")).chain(workload("analysts/queries/cohort")) {
+        let outcome = network.ask(&format!("{SUPPRESS} {sql}"));
+        assert!(
+            !outcome.as_ref().is_err_and(|error| error.contains("the disclosure policy")),
+            "{sql}: {outcome:?}"
+        );
+    }
+}
+
+#[test]
+fn the_policy_never_changes_an_answer() {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    for (class, per_core) in [(Class::Cohort, 10), (Class::General, 5)] {
+        let trials = Trials {
+            class,
+            seed: 0,
+            count: per_core * cores as u64,
+            scale: 2,
+            padding: None,
+            min_cell: Some(2),
+        };
+        let summary = trials.run(cores, 0).unwrap();
+        assert!(summary.failures.is_empty() && summary.right > 0, "{summary}");
+    }
+}

@@ -1,0 +1,231 @@
+//! The disclosure policy: attacks on one patient fail, and honest queries get their exact answers.
+
+mod approved;
+mod self_service;
+
+use std::path::Path;
+
+use trefoil_judge::{Data, DuckDb, Plain, Rows, SCHEMA};
+use trefoil_plan::{Disclosure, Options};
+use trefoil_schema::Schema;
+
+/// The one patient whom the attacks are about.
+const VICTIM: &str = "birth_year = 1900";
+const SUPPRESS: &str = "SET small_cells = 'suppress';";
+
+/// 40 patients with three encounters and a fill each. The victim also has 30 encounters of a rare kind.
+fn data(schema: &Schema) -> Data {
+    let mut tables = vec![Vec::new(); 3];
+    let mut add = |table: usize, row: String| {
+        let cells = row.split(',').zip(&schema.tables[table].columns);
+        tables[table].push(
+            cells
+                .map(|(cell, column)| column.ty.parse(cell).unwrap_or(trefoil_schema::Datum::Null))
+                .collect(),
+        );
+    };
+    for patient in 0..40 {
+        let (born, sex) =
+            (if patient == 0 { 1900 } else { 1950 + patient % 2 }, if patient < 11 { "M" } else { "F" });
+        add(0, format!("{patient},1,{born},{sex},white,{},", 230 + usize::from(patient < 10)));
+        for visit in 0..if patient == 0 { 33 } else { 3 } {
+            let (id, group) = (100 * patient + visit, if visit < 3 { 3 + visit % 2 } else { 99 });
+            add(
+                1,
+                format!(
+                    "{patient},1,{id},2020-01-0{},{},IP,{group},E041,7,{}.50",
+                    1 + visit % 3,
+                    visit % 2,
+                    10 + patient
+                ),
+            );
+        }
+        add(2, format!("{patient},1,{},2020-01-05,21,30", 100 * patient));
+    }
+    Data { tables, padding: 3, chunk_len: 64 }
+}
+
+/// The same data in the engine and in DuckDB, and one researcher.
+struct Network {
+    plain: Plain,
+    duckdb: DuckDb,
+    disclosure: Disclosure,
+}
+
+impl Network {
+    fn new(disclosure: Disclosure) -> Network {
+        Network::declaring(disclosure, "")
+    }
+
+    /// With these comments in the schema.
+    fn declaring(disclosure: Disclosure, comments: &str) -> Network {
+        let ddl = format!("{SCHEMA}{comments}");
+        let schema = Schema::parse(&ddl, 18).unwrap();
+        let (data, mut duckdb) = (data(&schema), DuckDb::start().unwrap());
+        duckdb.load(&format!("{ddl}{}", data.inserts(&schema))).unwrap();
+        Network { plain: Plain::new(&schema, &data).unwrap(), duckdb, disclosure }
+    }
+
+    fn ask(&self, sql: &str) -> Result<Rows, String> {
+        let options = Options { disclosure: Some(self.disclosure), ..Options::default() };
+        let run = self.plain.run_with(&sql.replace("VICTIM", VICTIM), &options);
+        run.map(|run| run.rows).map_err(|error| error.to_string())
+    }
+
+    /// Asserts that each query gets the answer that DuckDB gives.
+    #[track_caller]
+    fn answers(&mut self, queries: &[&str]) {
+        for sql in queries {
+            let rows = self.ask(sql).unwrap_or_else(|error| panic!("{sql}: {error}"));
+            let wanted = self.duckdb.run(&sql.replace("VICTIM", VICTIM)).unwrap().unwrap();
+            assert_eq!(wanted.difference(&rows, false), None, "{sql}");
+        }
+    }
+
+    /// Asserts what each query shows with suppression: rows between semicolons, with `?` for NULL.
+    #[track_caller]
+    fn shows(&self, queries: &[(&str, &str)]) {
+        for (sql, wanted) in queries {
+            let rows =
+                self.ask(&format!("{SUPPRESS} {sql}")).unwrap_or_else(|error| panic!("{sql}: {error}"));
+            let line = |row: &Vec<Option<String>>| {
+                Vec::from_iter(row.iter().map(|it| it.as_deref().unwrap_or("?"))).join(" ")
+            };
+            assert_eq!(Vec::from_iter(rows.iter().map(line)).join("; "), *wanted, "{sql}");
+        }
+    }
+
+    #[track_caller]
+    fn declines(&self, why: &str, queries: &[&str]) {
+        for sql in queries {
+            let outcome = self.ask(sql);
+            assert!(outcome.as_ref().is_err_and(|error| error.contains(why)), "{sql}: {outcome:?}");
+        }
+    }
+}
+
+/// The queries in a folder of `workload/`.
+fn workload(folder: &str) -> Vec<String> {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workload").join(folder);
+    folder.read_dir().unwrap().map(|file| std::fs::read_to_string(file.unwrap().path()).unwrap()).collect()
+}
+
+fn both_researchers() -> [Network; 2] {
+    [Disclosure::self_service(11), Disclosure::approved(11)].map(Network::new)
+}
+
+#[test]
+fn rows_do_not_leave() {
+    for network in both_researchers() {
+        network.declines(
+            "refused by the disclosure policy",
+            &[
+                "SELECT sex FROM patients",
+                "SELECT COUNT(*) FROM encounters GROUP BY patient_id",
+                "SELECT MAX(charge) OVER (PARTITION BY patient_id) FROM encounters",
+                "SELECT COUNT(*) FROM patients UNION ALL SELECT zip3 FROM patients",
+                "SELECT n, zip3 FROM (SELECT COUNT(*) AS n FROM patients) AS t, patients",
+                "SELECT zip3 FROM patients ORDER BY birth_year LIMIT 1",
+                "SELECT MAX(patient_id) FROM patients",
+                "SELECT SUM(patient_id) FROM patients",
+                "SELECT MAX(patient_id::text) FROM patients",
+                "SELECT PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY encounter_id) FROM encounters",
+            ],
+        );
+        network
+            .declines("the disclosure policy", &["SELECT MAX(charge) FROM encounters GROUP BY encounter_id"]);
+    }
+}
+
+#[test]
+fn a_small_cell_withholds_the_whole_answer() {
+    for network in both_researchers() {
+        network.declines("SET small_cells = 'suppress'", &[
+            // Ten patients, one short.
+            "SELECT zip3, COUNT(*) FROM patients GROUP BY 1",
+            // Thirty rows, but of one patient.
+            "SELECT COUNT(*) FROM encounters WHERE dx_group = 99",
+            "SELECT DISTINCT birth_year FROM patients",
+            "SELECT COUNT(*), COUNT(*) FILTER (WHERE VICTIM) FROM patients",
+            "SELECT COUNT(DISTINCT CASE WHEN VICTIM THEN patient_id END) FROM patients",
+            "SELECT SUM(zip3 * (VICTIM)::integer) FROM patients",
+            "SELECT SUM(COALESCE(CASE WHEN VICTIM THEN zip3 END, 1)) FROM patients",
+            "SELECT BOOL_OR(VICTIM) FROM patients",
+            "SELECT LEAST(n, 50), COUNT(*) FROM (SELECT COUNT(*) AS n FROM encounters GROUP BY patient_id) AS t GROUP BY 1",
+            "SELECT sex FROM patients GROUP BY 1 HAVING COUNT(*) FILTER (WHERE VICTIM) > 0",
+            "SELECT COUNT(*) FROM patients UNION ALL SELECT COUNT(*) FROM patients WHERE VICTIM",
+            "SELECT birth_year, COUNT(*) FROM patients GROUP BY 1 ORDER BY 1 LIMIT 1",
+        ]);
+    }
+}
+
+#[test]
+fn large_cells_are_exact() {
+    for mut network in both_researchers() {
+        network.answers(&[
+            // Eleven men.
+            "SELECT sex, COUNT(*), ROUND(100.0 * COUNT(*) / SUM(COUNT(*)) OVER (), 1) FROM patients GROUP BY 1",
+            "SELECT birth_year, COUNT(*) FROM patients GROUP BY 1 HAVING COUNT(DISTINCT patient_id) >= 11",
+            "SELECT birth_year, COUNT(*) FROM patients GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2",
+            "SELECT sex, COUNT(*) FROM patients GROUP BY ROLLUP (sex)",
+            "SELECT AVG(charge), SUM(charge) / COUNT(*) FROM encounters",
+            "SELECT SUM(days_supply) FROM encounters e JOIN medications m USING (patient_id, encounter_id)",
+            "SELECT COUNT(DISTINCT patient_id) FROM patients FULL JOIN medications USING (patient_id)",
+            "SELECT COUNT(*) FROM (SELECT drug_id FROM medications UNION ALL SELECT dx_group FROM encounters) AS t",
+            "SELECT COUNT(*) FROM (SELECT ROW_NUMBER() OVER (PARTITION BY patient_id ORDER BY admit_date, encounter_id)
+             AS n FROM encounters) AS t WHERE n = 1",
+            "SELECT 1 + 1",
+            "SELECT * FROM patients LIMIT 0",
+            "SELECT * FROM patients WHERE 0 = 1",
+            "SELECT 1 FROM patients LIMIT 1",
+        ]);
+    }
+}
+
+#[test]
+fn suppression_masks_cells_and_leaves_out_only_the_rows_whose_keys_would_tell() {
+    for network in both_researchers() {
+        network.shows(&[
+            ("SELECT birth_year, COUNT(*) FROM patients GROUP BY 1 ORDER BY 1", "1950 19; 1951 20"),
+            ("SELECT dx_group, COUNT(*) FROM encounters GROUP BY 1 ORDER BY 1", "3 80; 4 40"),
+            ("SELECT COUNT(*), COUNT(*) FILTER (WHERE VICTIM) FROM patients", "40 ?"),
+            ("SELECT COUNT(*) FROM encounters WHERE dx_group = 99", "?"),
+            // What is computed from a masked cell is masked, and never computed from a NULL.
+            (
+                "SELECT n, COALESCE(few, 0), n - few, 2 * n
+                 FROM (SELECT COUNT(*) AS n, COUNT(*) FILTER (WHERE zip3 = 231) AS few FROM patients) AS t",
+                "40 ? ? 80",
+            ),
+            // A row that is left out still takes its place on the page.
+            ("SELECT birth_year, COUNT(*) FROM patients GROUP BY 1 ORDER BY 1 LIMIT 2", "1950 19"),
+            ("SELECT sex, COUNT(*) FILTER (WHERE zip3 = 231) FROM patients WHERE sex = 'M' GROUP BY 1", "M ?"),
+            ("SELECT sex, COUNT(*) FILTER (WHERE zip3 = 231) FROM patients WHERE sex = 'M' GROUP BY 1 ORDER BY 2", ""),
+        ]);
+    }
+}
+
+#[test]
+fn none_looks_like_a_few_unless_zeros_are_shown() {
+    for disclosure in [Disclosure::self_service(11), Disclosure::approved(11)] {
+        let hidden = Network::new(Disclosure { shows_zeros: false, ..disclosure });
+        for query in [
+            "SELECT COUNT(*) FROM encounters WHERE dx_group = GROUP_ID",
+            "SELECT 1 / COUNT(DISTINCT patient_id) FROM encounters WHERE dx_group = GROUP_ID",
+            "SELECT enc_type, COUNT(*) FROM encounters WHERE dx_group = GROUP_ID GROUP BY 1",
+            "SELECT COUNT(*), RANK() OVER (ORDER BY COUNT(*)) FROM encounters WHERE dx_group = GROUP_ID GROUP BY enc_type",
+            "SELECT enc_type, COUNT(*), SUM((dx_group = GROUP_ID)::integer) FROM encounters GROUP BY 1",
+            "SELECT a.enc_type, a.n, COALESCE(b.n, 0) FROM (SELECT enc_type, COUNT(*) AS n FROM encounters GROUP BY 1) AS a
+             LEFT JOIN (SELECT enc_type, COUNT(*) AS n FROM encounters WHERE dx_group = GROUP_ID GROUP BY 1) AS b USING (enc_type)",
+        ] {
+            for setting in ["", SUPPRESS] {
+                let [none, few] = ["98", "99"].map(|id| hidden.ask(&format!("{setting} {}", query.replace("GROUP_ID", id))));
+                assert_eq!((none.is_ok(), &none), (setting == SUPPRESS, &few), "{query}");
+            }
+        }
+        Network::new(Disclosure { shows_zeros: true, ..disclosure }).answers(&[
+            "SELECT COUNT(*) FROM encounters WHERE dx_group = 98",
+            "SELECT enc_type, COUNT(*) FROM encounters WHERE dx_group = 98 GROUP BY 1",
+            "SELECT sex, COUNT(*), COUNT(*) FILTER (WHERE sex = 'F'), COUNT(death_date) FROM patients GROUP BY 1",
+        ]);
+    }
+}

@@ -1,0 +1,128 @@
+//! The allow-list, and the complements.
+
+use trefoil_schema::Sizes;
+
+use super::*;
+
+fn network() -> Network {
+    Network::new(Disclosure::self_service(11))
+}
+
+#[test]
+fn no_disguise_gets_an_identifier_out_or_in() {
+    network().declines("self-service does not allow", &[
+        "SELECT COUNT(*) FROM patients WHERE patient_id = 7",
+        "SELECT COUNT(*) FROM patients WHERE patient_id <> 7",
+        "SELECT COUNT(*) FROM patients WHERE patient_id - 7 > 0",
+        "SELECT COUNT(*) FROM patients WHERE patient_id::text LIKE '7%'",
+        "SELECT COUNT(*) FROM patients WHERE patient_id = zip3 - 224",
+        "SELECT COUNT(*) FROM patients WHERE patient_id IN (SELECT 7)",
+        "SELECT COUNT(*) FROM patients JOIN (VALUES (7), (7)) AS v (patient_id) USING (patient_id)",
+        "SELECT COUNT(*) FROM patients WHERE patient_id < (SELECT COUNT(*) FROM medications)",
+        "SELECT COUNT(*) FROM encounters e JOIN patients p ON p.patient_id = e.encounter_id",
+        "SELECT COUNT(*) FROM encounters WHERE encounter_id BETWEEN 0 AND 5000",
+        "SELECT COUNT(*) FROM encounters WHERE provider_id = 7",
+        "SELECT COUNT(*) FROM (SELECT COALESCE(encounter_id, 0) AS x FROM medications) AS t WHERE x > 5",
+        "SELECT COUNT(*) FROM (SELECT patient_id AS x FROM patients UNION SELECT 7) AS t",
+        "SELECT COUNT(*) FROM (SELECT MIN(encounter_id) AS x FROM encounters GROUP BY patient_id) AS t WHERE x > 5",
+        "SELECT SUM(x) FROM (SELECT LAG(encounter_id) OVER (PARTITION BY patient_id) AS x FROM encounters) AS t",
+        "SELECT COUNT(*) FROM (SELECT sex FROM patients ORDER BY patient_id LIMIT 20) AS t",
+        "SELECT patient_id % 2, COUNT(*) FROM patients GROUP BY 1",
+        "SELECT COUNT(*) FILTER (WHERE patient_id > 7) FROM patients",
+        "SELECT COUNT(*) FROM patients p, patients v WHERE v.VICTIM AND p.patient_id >= v.patient_id",
+        "SELECT SUM(n) FROM (SELECT COUNT(*) OVER (PARTITION BY patient_id ORDER BY encounter_id RANGE 5 PRECEDING) AS n
+         FROM encounters) AS t",
+    ]);
+}
+
+#[test]
+fn one_patients_value_is_not_spread_over_others() {
+    network().declines("self-service does not allow", &[
+        "SELECT x, COUNT(*) FROM (SELECT MIN(birth_year) OVER () AS x FROM patients) AS t GROUP BY 1",
+        "SELECT x, COUNT(*) FROM (SELECT MIN(birth_year) OVER (PARTITION BY CASE WHEN zip3 = 0 THEN patient_id END)
+         AS x FROM patients) AS t GROUP BY 1",
+        "SELECT x, COUNT(*) FROM patients JOIN (SELECT MAX(patient_id) AS patient_id, MIN(birth_year) AS x FROM patients
+         GROUP BY CASE WHEN zip3 = 0 THEN patient_id END) AS t USING (patient_id) GROUP BY 1",
+        "SELECT COUNT(*) FROM patients WHERE EXISTS (SELECT 1 FROM encounters WHERE dx_group = 99)",
+        "SELECT COUNT(*) FROM patients WHERE zip3 IN (SELECT zip3 FROM patients WHERE VICTIM)",
+        "SELECT v.zip3, COUNT(DISTINCT p.patient_id) FROM patients p, patients v WHERE v.VICTIM GROUP BY 1",
+        "SELECT COUNT(*) FROM patients WHERE zip3 < (SELECT AVG(zip3) FROM patients WHERE VICTIM)",
+        "SELECT EXISTS (SELECT 1 FROM patients WHERE VICTIM)",
+    ]);
+}
+
+#[test]
+fn only_counts_and_plain_measures_by_coarse_keys_are_allowed() {
+    network().declines("self-service does not allow", &[
+        include_str!("dump.sql"),
+        "SELECT MAX(COALESCE(CASE WHEN VICTIM THEN birth_year END, -1)) FROM patients",
+        "SELECT PERCENTILE_CONT(0.5) WITHIN GROUP (ORDER BY charge) FROM encounters",
+        "SELECT SUM(CASE WHEN dx_group = 99 THEN 1000000 * charge ELSE charge END) FROM encounters",
+        "SELECT SUM(CASE WHEN VICTIM THEN zip3 ELSE 1000 END) FROM patients",
+        "SELECT SUM(birth_year * 1000 + zip3) FROM patients",
+        "SELECT SUM(y + y) FROM (SELECT x + x AS y FROM (SELECT zip3 + zip3 AS x FROM patients) AS a) AS b",
+        "SELECT k, COUNT(*) FILTER (WHERE sex = 'F' OR VICTIM AND zip3 > k) FROM patients, generate_series(1, 999) AS s(k) GROUP BY 1",
+        "SELECT admit_date, COUNT(*) FROM encounters GROUP BY 1",
+        "SELECT dx_code, COUNT(*) FROM encounters GROUP BY 1",
+        "SELECT birth_year * 1000 + zip3, COUNT(*) FROM patients GROUP BY 1",
+        "SELECT MIN(n) FROM (SELECT COUNT(*) AS n FROM patients GROUP BY birth_year) AS t",
+        "SELECT birth_year, COUNT(*) FROM patients GROUP BY 1 ORDER BY 1 OFFSET 1",
+    ]);
+}
+
+#[test]
+fn an_error_does_not_tell_about_a_row() {
+    network().declines("could fail", &[
+        "SELECT COUNT(*) FROM patients WHERE 1 / (birth_year - 1900) > 0",
+        "SELECT COUNT(*) FROM encounters WHERE charge / length_of_stay > 1",
+        "SELECT COUNT(*) FROM encounters WHERE 1 / CAST(NULLIF(charge, 0) AS INTEGER) > 0",
+        "SELECT COUNT(CAST(RIGHT(dx_code, 3) AS INTEGER)) FROM encounters",
+        "SELECT COUNT(SQRT(birth_year - 1901)) FROM patients",
+        "SELECT COUNT(MAKE_DATE(birth_year, 2, 29)) FROM patients",
+        "SELECT COUNT((SELECT charge FROM encounters e WHERE e.patient_id = p.patient_id)) FROM patients p",
+    ]);
+}
+
+#[test]
+fn all_but_a_few_is_as_small_as_a_few() {
+    network().shows(&[
+        ("SELECT COUNT(*) FROM patients WHERE NOT VICTIM", "?"),
+        ("SELECT COUNT(*) FROM encounters WHERE dx_group <> 99", "?"),
+        ("SELECT COUNT(*), COUNT(*) FILTER (WHERE NOT VICTIM) FROM patients", "40 ?"),
+        ("SELECT COUNT(*), SUM(CASE WHEN VICTIM THEN 0 ELSE 1 END) FROM patients", "40 ?"),
+        ("SELECT COUNT(*), SUM(CASE WHEN NOT VICTIM THEN zip3 END) FROM patients", "40 ?"),
+        ("SELECT COUNT(*), COUNT(DISTINCT patient_id) FILTER (WHERE NOT VICTIM) FROM patients", "40 ?"),
+        ("SELECT VICTIM, COUNT(*) FROM patients GROUP BY 1", "false ?"),
+        ("SELECT COUNT(*) FROM medications WHERE patient_id NOT IN (SELECT patient_id FROM patients WHERE VICTIM)", "?"),
+        ("SELECT COUNT(*), SUM(COUNT(*)) OVER () FROM patients GROUP BY birth_year ORDER BY 1", "19 ?; 20 ?"),
+    ]);
+}
+
+#[test]
+fn the_schema_says_which_columns_are_for_self_service() {
+    let comments = "COMMENT ON COLUMN encounters.provider_id IS 'trefoil: ordinary';
+                    COMMENT ON COLUMN encounters.dx_code IS 'trefoil: identifier';
+                    COMMENT ON COLUMN patients.race IS 'trefoil: sensitive';";
+    let mut network = Network::declaring(Disclosure::self_service(11), comments);
+    network.answers(&["SELECT COUNT(*) FROM encounters WHERE provider_id = 7"]);
+    network.declines("the identifier dx_code", &["SELECT COUNT(*) FROM encounters WHERE dx_code = 'E041'"]);
+    network.declines("the sensitive column race", &["SELECT COUNT(*) FROM patients WHERE race = 'white'"]);
+
+    network.disclosure = Disclosure::approved(11);
+    network.answers(&["SELECT race, COUNT(*) FROM patients GROUP BY 1"]);
+    network.shows(&[("SELECT COUNT(*), MAX(dx_code) FROM encounters", "150 ?")]);
+}
+
+#[test]
+fn most_of_what_analysts_ask_is_self_service() {
+    let schema = Schema::parse(SCHEMA, 18).unwrap();
+    let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
+    let options = Options { disclosure: Some(Disclosure::self_service(11)), ..Options::default() };
+    let is_allowed = |sql: &&String| {
+        let plan = trefoil_plan::compile(&schema, &sizes, &format!("{SUPPRESS} {sql}"), &options);
+        plan.is_ok_and(|plan| plan.result.output_bits() <= 1 << 18)
+    };
+    assert_eq!(workload("queries/cohort").iter().filter(is_allowed).count(), 9);
+    let allowed = workload("analysts/queries/cohort").iter().filter(is_allowed).count();
+    assert!(allowed >= 24, "only {allowed} of 30");
+}

@@ -1,0 +1,129 @@
+//! Self-service, approvals, budgets and release, against real processes.
+
+mod support;
+
+use support::{Ended, Network, eventually};
+
+const MOST: &str = "SELECT MAX(cost) AS most FROM visits WHERE ward = 'a'";
+const NOT_SELF_SERVICE: [&str; 3] =
+    ["self-service does not allow", "trefoil steward approve", "--for-release"];
+
+/// Thirty people on one ward, of whom three cost more than 27.
+fn loaded() -> Network {
+    let network = Network::guarded();
+    let rows: String = (1..=30).map(|person| format!("{person},1,2021-03-01,a,{person}\n")).collect();
+    network.upload(1, "first", &rows).succeeds();
+    network
+}
+
+fn run(network: &Network, verb: &str, profile: &str, arguments: &[&str]) -> Ended {
+    Ended::of(network.client(verb, profile).current_dir(network.path()).args(arguments))
+}
+
+fn ask(network: &Network, profile: &str, sql: &str) -> Ended {
+    run(network, "query", profile, &["--format", "csv", sql])
+}
+
+fn approve(network: &Network, study: &str, more: &[&str]) {
+    let terms = ["--study", study, "--researcher", "researcher", "--out", "approval.toml"];
+    run(network, "steward approve", "steward", &[&terms, more].concat()).succeeds();
+    run(network, "approvals add", "researcher", &["approval.toml"]).succeeds();
+}
+
+fn restart_without_catalog(network: &Network, party: usize) {
+    network.kill(|node| node["party"] == party);
+    std::fs::remove_dir_all(network.path().join(format!("party-{party}/catalog"))).unwrap();
+    Ended::of(&mut network.dev("up")).succeeds();
+}
+
+#[test]
+fn a_template_allows_its_own_query_until_it_is_withdrawn() {
+    let network = loaded();
+    assert_eq!(ask(&network, "researcher", "SELECT COUNT(*) AS n FROM visits").succeeds(), "n\n30\n");
+    ask(&network, "researcher", MOST).fails(2, &NOT_SELF_SERVICE);
+    assert_eq!(ask(&network, "approved", MOST).succeeds(), "most\n30.00\n");
+    let few = "SET small_cells = 'suppress'; SELECT COUNT(*) AS n, COUNT(*) FILTER (WHERE cost > 27) AS few FROM visits";
+    let masked = ask(&network, "approved", few);
+    assert!(masked.stderr.contains("1 cell is masked"), "{masked:?}");
+    assert_eq!(masked.succeeds(), "n,few\n30,\n");
+
+    network.write("template.sql", &MOST.replace("'a'", "$1"));
+    approve(&network, "costs", &["--query", "template.sql"]);
+    assert_eq!(ask(&network, "researcher", MOST).succeeds(), "most\n30.00\n");
+    ask(&network, "researcher", &format!("{MOST} AND cost < 20")).fails(2, &NOT_SELF_SERVICE);
+    run(&network, "approvals add", "approved", &["approval.toml"])
+        .fails(2, &["for the researcher researcher"]);
+    run(&network, "steward withdraw", "researcher", &["costs"]).fails(2, &["not the profile of a steward"]);
+
+    // The parties go by their own network file, whatever a client has put into its copy.
+    let profile = |name: &str| network.path().join(format!("profiles/{name}.toml"));
+    let read = |name: &str| trefoil_wire::Profile::load(&profile(name)).unwrap();
+    let mut forger = read("researcher");
+    let trefoil_wire::Policy::Guarded(rules) = &mut forger.network.policy else { panic!("it is guarded") };
+    rules.stewards[0].key = forger.key.public();
+    forger.approvals =
+        vec![trefoil_wire::Terms { template: None, ..forger.approvals[0].terms.clone() }.sign(&forger.key)];
+    std::fs::write(profile("forger"), toml::to_string(&forger).unwrap()).unwrap();
+    ask(&network, "forger", MOST).fails(2, &["no steward of this network has signed it"]);
+
+    run(&network, "steward withdraw", "steward", &["costs"]).succeeds();
+    restart_without_catalog(&network, 1);
+    ask(&network, "researcher", MOST).fails(2, &["withdrawn the study costs"]);
+    assert_eq!(ask(&network, "approved", MOST).succeeds(), "most\n30.00\n");
+    assert!(run(&network, "audit", "auditor", &[]).succeeds().contains("costs"));
+}
+
+#[test]
+fn output_is_bounded_for_each_query_and_each_day() {
+    let network = loaded();
+    let wide: Vec<String> = (0..40).map(|more| format!("COUNT(*) + {more}")).collect();
+    let wide = format!("SELECT {} FROM visits GROUP BY day - DATE '2020-01-01', ward", wide.join(", "));
+    let many_rows: String = (31..2000).map(|person| format!("{person},1,2021-03-01,icu,1\n")).collect();
+    network.upload(1, "second", &many_rows).succeeds();
+    ask(&network, "researcher", &wide).fails(2, &["the budget for one query is 262144", "--query-bits"]);
+
+    approve(&network, "small", &["--query-bits", "30", "--day-bits", "50"]);
+    ask(&network, "researcher", "SELECT ward, MAX(cost) FROM visits GROUP BY 1")
+        .fails(2, &["one query is 30"]);
+    ask(&network, "researcher", MOST).succeeds();
+    ask(&network, "researcher", MOST).succeeds();
+    restart_without_catalog(&network, 0);
+    ask(&network, "researcher", MOST).fails(2, &["budget for 24 hours"]);
+    run(&network, "approvals remove", "researcher", &["small"]).succeeds();
+    assert_eq!(ask(&network, "researcher", "SELECT COUNT(*) AS n FROM visits").succeeds(), "n\n1999\n");
+}
+
+#[test]
+fn a_result_waits_in_shares_until_a_steward_releases_it() {
+    let network = loaded();
+    run(&network, "query", "researcher", &["--for-release", "SELECT cost FROM visits"])
+        .fails(2, &["only aggregates"]);
+    let ticket = run(&network, "query", "researcher", &["--for-release", MOST]).succeeds();
+    let fetch = || run(&network, "fetch", "researcher", &["--format", "csv", ticket.trim()]);
+    fetch().fails(2, &["ask a steward to release it"]);
+
+    // Nor do the parties give their shares to a client that asks all the same.
+    let profile = trefoil_wire::Profile::load(&network.path().join("profiles/researcher.toml")).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
+        let endpoint = trefoil_wire::Endpoint::client(&profile).unwrap();
+        let party = trefoil_wire::rpc::Client::<_, RetentionReply>::coordinator(
+            &endpoint,
+            1,
+            trefoil_wire::Service::Keep,
+        );
+        for request in [RetentionRequest::Fetch(ticket.trim().parse().unwrap()), RetentionRequest::Waiting] {
+            assert!(party.call(&request, std::time::Duration::from_secs(60)).await.unwrap().is_err());
+        }
+    });
+
+    let waiting = || run(&network, "steward waiting", "steward", &[]).succeeds();
+    eventually(|| waiting().contains(MOST));
+    let name = waiting().split(' ').next().unwrap().to_owned();
+    network.kill(|node| node["party"] == 2);
+    Ended::of(&mut network.dev("up")).succeeds();
+    fetch().fails(2, &["ask a steward to release it"]);
+    run(&network, "steward release", "steward", &[&name]).succeeds();
+    assert_eq!(fetch().succeeds(), "most\n30.00\n");
+    assert_eq!(waiting(), "");
+}
