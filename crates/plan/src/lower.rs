@@ -21,6 +21,8 @@ pub(crate) struct Lowering<'a> {
     pub schema: &'a Schema,
     pub sizes: &'a Sizes,
     pub options: &'a Options,
+    /// The physical plans so far, as text, if they are wanted.
+    pub printed_plans: Option<Vec<String>>,
     orders: Orders,
     /// Whether the joins are in the form that sorting wants.
     is_rewritten: bool,
@@ -39,7 +41,12 @@ impl<'a> Lowering<'a> {
         circuit.shuffles = options.sort.shuffles;
         let orders =
             if options.scans { Orders::stored(&mut circuit, schema, sizes) } else { Orders::default() };
-        Lowering { circuit, faults, ids, steps, schema, sizes, options, orders, is_rewritten }
+        Lowering { circuit, faults, ids, steps, schema, sizes, options, printed_plans: None, orders, is_rewritten }
+    }
+
+    /// An empty circuit for the same query, in which alternatives can be costed.
+    pub fn scratch(&self) -> Lowering<'a> {
+        Lowering::new(self.schema, self.sizes, self.options, self.ids.clone(), self.is_rewritten)
     }
 
     /// The rows of `rel`. Columns other than those `needed` may hold anything.
@@ -48,7 +55,7 @@ impl<'a> Lowering<'a> {
             let step = self.begin(format!("{}, by scans of the timeline", describe(rel, self.schema)));
             let table = timeline::lower(self, rel, needed);
             self.end(step, table.iter().flat_map(Table::wires));
-            if let Some(table) = table {
+            if let Ok(table) = table {
                 return Ok(table);
             }
         }

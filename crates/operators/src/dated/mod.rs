@@ -39,7 +39,7 @@ impl Seat {
 }
 
 /// The whole numbers from `low` to `high`, both included. `None` is no bound.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Interval {
     pub low: Option<i128>,
     pub high: Option<i128>,
@@ -48,6 +48,12 @@ pub struct Interval {
 impl Interval {
     /// All numbers.
     pub const ALL: Interval = Interval { low: None, high: None };
+    /// As days from a row: those before its own.
+    pub const BEFORE: Interval = Interval { low: None, high: Some(-1) };
+    /// Its own day.
+    pub const TODAY: Interval = Interval { low: Some(0), high: Some(0) };
+    /// The days after.
+    pub const AFTER: Interval = Interval { low: Some(1), high: None };
 
     /// The numbers in both.
     pub fn and(self, other: Interval) -> Interval {
@@ -67,7 +73,7 @@ impl Interval {
 
 /// Which source rows count for a target row: those of its key whose date less its own is in `days`.
 /// Unless that is [`Interval::ALL`], both must have a date.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Window {
     pub source: Seat,
     pub target: Seat,

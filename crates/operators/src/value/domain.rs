@@ -45,6 +45,15 @@ impl Value {
         Value::double(self.ratio(c).bounded(low, high)).with_null(self.null)
     }
 
+    /// The least and the greatest value of an exact number or a date, in its units, if they fit.
+    pub fn bounds(&self, c: &mut Circuit) -> Option<(i64, i64)> {
+        if matches!(self.ty, Type::Text | Type::Double) {
+            return None;
+        }
+        let (least, greatest) = self.extremes(&self.number(c));
+        least.to_i64().zip(greatest.to_i64())
+    }
+
     /// The least and the greatest of what a constraint or a filter has left of an exact number.
     pub(crate) fn extremes(&self, number: &Number) -> (BigInt, BigInt) {
         let ranges = self.ranges(number);

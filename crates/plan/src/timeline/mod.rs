@@ -1,128 +1,48 @@
 //! Queries whose joins are all on the key, answered by scans along the timeline.
 //!
-//! The work has two halves. First the relational tree is put in a normal form ([`form`]), in which a
-//! join is just several row variables of one key, and a subquery is a fold over some of them. That
-//! takes no decisions: [`translate`], [`joins`], [`groups`], [`partitions`], [`algebra`]. Then the values
-//! that the result needs are turned into gates, each at the rows where it is wanted ([`evaluate`]). There
-//! a fold is rewritten until scans can do it ([`folds`], [`ties`], [`split`]), and where there are
-//! several ways, each is built and counted, and the cheapest kept. Work on a small table may
-//! be done in its narrow copy ([`copies`], [`exports`]).
+//! A relation passes through three representations, and only the last step makes the query's gates:
 //!
-//! No rule takes a key to be unique. Where none applies the answer is [`NoRule`], and the caller sorts.
+//! 1. [`translate`] puts the relational tree in the [`logical`] form. There a join is several row variables
+//!    of one key, and a subquery is a fold over some of them.
+//! 2. The [`optimizer`] finds an operator for each value that the result needs, at the rows where it is
+//!    wanted. [`rules`] rewrite a fold until scans can do it. Where there are several ways, the cost model
+//!    chooses, and a memo keeps the choice.
+//! 3. The result is a [`physical`] plan, which is a plain value. Emitting it takes no further choice.
+//!
+//! No rule takes a key to be unique. Where none applies the answer is an [`Obstacle`], and the caller sorts.
 
-mod algebra;
-mod calendar;
-mod copies;
-mod describe;
-mod evaluate;
-mod exports;
-mod folds;
-mod form;
-mod groups;
-mod joins;
-mod layers;
-pub mod linear;
-mod offsets;
-mod output;
-mod partitions;
-mod parts;
-mod picks;
-mod scalars;
-mod sharpen;
-mod split;
-mod tie_breakers;
-mod ties;
+pub(crate) mod logical;
+mod obstacle;
+mod optimizer;
+mod physical;
+mod rules;
 mod translate;
-mod windows;
 
-use std::collections::BTreeMap;
-use std::rc::Rc;
-
-use trefoil_gates::Wire;
-use trefoil_ingest::Narrow;
-use trefoil_operators::dated::Timeline;
-use trefoil_operators::segments::Segments;
-use trefoil_operators::{Table, Value};
-use trefoil_sql::{ColumnId, ColumnSet, Rel};
+use trefoil_operators::Table;
+use trefoil_sql::{ColumnSet, Rel};
 
 use crate::lower::Lowering;
-use copies::Site;
-use form::{Form, Row};
+pub(crate) use obstacle::Obstacle;
+use translate::Translator;
 
-/// Scans that take a larger circuit than this are no better than a sort.
-const MOST_OPERATIONS: usize = 1 << 20;
-
-/// The query has a shape that scans cannot do.
-struct NoRule;
-
-type Planned<T> = Result<T, NoRule>;
-
-/// The planning of one relation on one family's timeline.
-struct Planner<'a, 'b> {
-    lowering: &'a mut Lowering<'b>,
-    family: usize,
-    copies: Vec<Rc<Narrow>>,
-    /// Where gates are being made.
-    site: Site,
-    /// The rows there.
-    timeline: Rc<Timeline>,
-    /// The rows of each site that has been used.
-    timelines: BTreeMap<Site, Rc<Timeline>>,
-    /// For some tables, a variable for all their rows.
-    table_rows: BTreeMap<usize, Row>,
-    form: Form,
-    /// The variable for the first row of each key, once it is needed.
-    head: Option<Row>,
-    /// The columns that have been worked out, and at which rows.
-    values: BTreeMap<(ColumnId, Row, Site), Value>,
-    /// For a wire that is set in the first row of each key with a flagged row: those keys, and the flag.
-    flagged_keys: BTreeMap<Wire, (Segments, Wire)>,
-    /// The columns of relations with one row.
-    globals: Vec<Value>,
-    /// The size of the circuit at which the rules give up.
-    most_operations: usize,
-}
+/// The outcome of planning something by scans.
+type Planned<T> = Result<T, Obstacle>;
 
 /// The rows of `rel`, if scans can make them. Columns other than those `needed` may be NULL.
-pub(crate) fn lower(lowering: &mut Lowering<'_>, rel: &Rel, needed: &ColumnSet) -> Option<Table> {
-    let mut leaf = rel;
-    while let Some(input) = leaf.inputs().into_iter().find(|input| reads_a_table(input)) {
-        leaf = input;
-    }
-    let Rel::Scan { table, .. } = leaf else { return None };
-    let family = lowering.schema.tables[*table].family;
-    let layout = &lowering.schema.families[family].layout;
-    let timeline = Timeline::stored(&mut lowering.circuit, family, layout, lowering.sizes.families[family])?;
-    let timeline = Rc::new(timeline);
-    let copies = Narrow::all(lowering.schema, lowering.sizes, family).into_iter().map(Rc::new).collect();
-    let [is_key_nullable, is_date_nullable] =
-        [&layout.key, &layout.order].map(|field| field.as_ref().is_some_and(|field| field.null.is_some()));
-    let form = Form::new(lowering.ids.clone(), is_key_nullable, is_date_nullable);
-
-    let most_operations = lowering.circuit.size() + MOST_OPERATIONS;
+pub(crate) fn lower(lowering: &mut Lowering<'_>, rel: &Rel, needed: &ColumnSet) -> Planned<Table> {
     let faults = lowering.faults.clone();
-    let mut planner = Planner {
-        lowering,
-        family,
-        copies,
-        site: None,
-        timelines: BTreeMap::from([(None, timeline.clone())]),
-        timeline,
-        table_rows: BTreeMap::new(),
-        form,
-        head: None,
-        values: BTreeMap::new(),
-        flagged_keys: BTreeMap::new(),
-        globals: Vec::new(),
-        most_operations,
-    };
-    let table = planner.table(rel, needed).ok();
-    if table.is_none() {
+    let table = plan_and_emit(lowering, rel, needed);
+    if table.is_err() {
         lowering.faults = faults;
     }
     table
 }
 
-fn reads_a_table(rel: &Rel) -> bool {
-    matches!(rel, Rel::Scan { .. }) || rel.inputs().into_iter().any(reads_a_table)
+fn plan_and_emit(lowering: &mut Lowering<'_>, rel: &Rel, needed: &ColumnSet) -> Planned<Table> {
+    let (plan, parameters) = Translator::new(lowering, rel)?.plan(rel, needed)?;
+    let table = plan.emit(lowering, parameters)?;
+    if let Some(printed) = &mut lowering.printed_plans {
+        printed.push(plan.display(lowering.schema));
+    }
+    Ok(table)
 }

@@ -1,0 +1,423 @@
+//! The normal form of a query whose joins are all on the key.
+//!
+//! A [`Row`] is a variable that ranges over some of the rows of *one* key. A [`Select`] takes every
+//! combination of its rows that passes a filter; with no rows, it is a statement about the key
+//! itself. All else is a column with a [`Definition`], so a subquery, a join to a grouped table and a
+//! window function are just expressions. They become gates only when someone asks for their value.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use trefoil_operators::dated::Seat;
+use trefoil_sql::{ColumnId, ColumnIds, Scalar, Type, WindowFunction};
+
+/// A variable for one row of the timeline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Row(usize);
+
+impl Row {
+    /// The first row of each key. Padding rows count as such, but no filter is true of their key.
+    pub const HEAD: Row = Row(0);
+}
+
+impl fmt::Display for Row {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+pub type Rows = BTreeSet<Row>;
+
+/// What a [`Row`] ranges over.
+#[derive(Clone, Debug)]
+pub struct Range {
+    /// True of just those rows.
+    pub member: Scalar,
+    /// Where they lie among the rows of their key.
+    pub seat: Seat,
+    /// A public bound on their number, over all keys.
+    pub max_rows: usize,
+    /// If no key can have two such rows, what is true of the keys that have one.
+    pub presence: Option<Vec<Scalar>>,
+    /// If they are picked by their dates, from what.
+    pub candidates: Option<Candidates>,
+}
+
+/// The rows `row` that pass `filter`, of which a pick is each key's first in the timeline, or its last.
+#[derive(Clone, Debug)]
+pub struct Candidates {
+    pub row: Row,
+    pub filter: Vec<Scalar>,
+    pub is_last: bool,
+}
+
+/// The combinations of `rows` that share a key, and for which all of `filter` is true.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Select {
+    pub rows: Rows,
+    pub filter: Vec<Scalar>,
+}
+
+impl Select {
+    /// The rows `row` for which `filter` is true.
+    pub fn of(row: Row, filter: Vec<Scalar>) -> Select {
+        Select { rows: Rows::from([row]), filter }
+    }
+
+    /// The row, if there is exactly one.
+    pub fn only_row(&self) -> Option<Row> {
+        self.rows.first().copied().filter(|_| self.rows.len() == 1)
+    }
+
+    /// The same, with more conditions.
+    pub fn and(&self, more: impl IntoIterator<Item = Scalar>) -> Select {
+        Select { rows: self.rows.clone(), filter: self.filter.iter().cloned().chain(more).collect() }
+    }
+
+    /// The same with `row` left free, so that it can be asked of each such row.
+    pub fn given(&self, row: Row) -> Select {
+        Select { rows: &self.rows - &Rows::from([row]), filter: self.filter.clone() }
+    }
+}
+
+/// How a [`Fold`] makes one value of many.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    /// Whether there is any combination.
+    Exists,
+    /// The sum, in which NULL counts as zero.
+    Total,
+    /// A total that may stop anywhere from this number on.
+    CountTo(u128),
+    Min,
+    Max,
+    /// The value in the first row, in the timeline's order. NULL counts as a value.
+    First,
+    Last,
+}
+
+/// An aggregate over a [`Select`]. It may read rows that the select does not bind.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Fold {
+    pub select: Select,
+    pub kind: Kind,
+    pub argument: Scalar,
+}
+
+/// One key of a window's order.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ordering {
+    pub value: Scalar,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+/// A window function over the rows `row` that pass `filter`, partitioned by the key and `partition`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Window {
+    pub row: Row,
+    pub filter: Vec<Scalar>,
+    pub partition: Vec<Scalar>,
+    pub order: Vec<Ordering>,
+    pub function: WindowFunction,
+    /// A count or a rank may stop anywhere from this number on.
+    pub cap: Option<u128>,
+}
+
+/// Where a column's values come from.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Definition {
+    /// The key, which all rows contribution.
+    Key,
+    /// The column by which the timeline orders a key's rows. We call it the date.
+    Date(Row),
+    /// Any other stored column.
+    Stored {
+        row: Row,
+        table: usize,
+        column: usize,
+        is_nullable: bool,
+    },
+    /// Whether the row belongs to a table.
+    Tag {
+        row: Row,
+        table: usize,
+    },
+    /// A plane of the timeline that says something of the row, such as that it is the first of its key.
+    Flag(Row, usize),
+    /// What `value` is when `from` is the very same row as `row`.
+    Moved {
+        row: Row,
+        from: Row,
+        value: Scalar,
+    },
+    Fold(Fold),
+    Window(Window),
+    /// The days to the row that a LAG or LEAD sees, exact below `2^bits` and no less beyond.
+    /// With no such row they are NULL, or else just as many.
+    Gap {
+        window: Window,
+        bits: usize,
+        is_nullable: bool,
+    },
+    /// Whether any row `source` lies in the `width` days that begin `offset` days after the date of `row`.
+    /// It is right where that row has a date, and the offset is not negative.
+    AnyAfter {
+        row: Row,
+        source: Row,
+        offset: Scalar,
+        width: u128,
+    },
+    /// A column of a relation of one row, by its place among the plan's parameters.
+    Global(usize),
+}
+
+/// What a form has to know of the timeline.
+pub struct Storage {
+    pub is_key_nullable: bool,
+    pub is_date_nullable: bool,
+    /// The plane that marks the first row of each key.
+    pub first_of_key: usize,
+    /// The timeline's rows, with its padding.
+    pub rows: usize,
+    /// For each of its tables, where the rows lie, and a bound on their number.
+    pub tables: BTreeMap<usize, (Seat, usize)>,
+}
+
+/// The rows and columns of one query. Equal definitions are one column.
+pub struct Form {
+    ids: ColumnIds,
+    ranges: Vec<Range>,
+    picks: BTreeMap<Select, Row>,
+    columns: BTreeMap<Definition, ColumnId>,
+    definitions: BTreeMap<ColumnId, (Definition, Rows)>,
+    /// Whether the key can be NULL.
+    pub is_key_nullable: bool,
+    /// Whether the date can be NULL.
+    pub is_date_nullable: bool,
+    date_type: Option<Type>,
+    tables: BTreeMap<usize, (Seat, usize)>,
+}
+
+impl Form {
+    /// An empty form, whose columns are numbered from `ids`.
+    pub fn new(ids: ColumnIds, storage: Storage) -> Form {
+        let Storage { is_key_nullable, is_date_nullable, first_of_key, rows, tables } = storage;
+        let (ranges, picks, columns, definitions, date_type) = Default::default();
+        let mut form =
+            Form { ids, ranges, picks, columns, definitions, is_key_nullable, is_date_nullable, date_type, tables };
+        form.new_row(Seat::HEAD, rows, |form, head| form.define(Definition::Flag(head, first_of_key), Type::Boolean));
+        form
+    }
+
+    /// A new variable for all rows of a table.
+    pub fn new_row_of(&mut self, table: usize) -> Row {
+        let (seat, max_rows) = self.tables[&table];
+        self.new_row(seat, max_rows, |form, row| form.define(Definition::Tag { row, table }, Type::Boolean))
+    }
+
+    /// Whether all the rows `row` are the table's.
+    pub fn is_of(&self, row: Row, table: usize) -> bool {
+        self.range(row).seat == self.tables[&table].0
+    }
+
+    /// A new row variable. `range` is told which, since what it says is about the row.
+    pub fn new_row(
+        &mut self,
+        seat: Seat,
+        max_rows: usize,
+        member: impl FnOnce(&mut Form, Row) -> Scalar,
+    ) -> Row {
+        let row = Row(self.ranges.len());
+        self.ranges.push(Range { member: Scalar::FALSE, seat, max_rows, presence: None, candidates: None });
+        self.ranges[row.0].member = member(self, row);
+        row
+    }
+
+    /// A new variable for the rows of `base` that pass `filter`.
+    pub fn new_subset(&mut self, base: Row, filter: Vec<Scalar>) -> Row {
+        let Range { member, seat, max_rows, .. } = self.range(base).clone();
+        let value = Scalar::all([member].into_iter().chain(filter));
+        self.new_row(seat, max_rows, |form, row| {
+            form.define(Definition::Moved { row, from: base, value }, Type::Boolean)
+        })
+    }
+
+    /// As [`Form::new_subset`], where no key has two such rows.
+    ///
+    /// `presence` is a cheaper way to tell that a key has one, if the caller knows any.
+    pub fn new_pick(&mut self, base: Row, filter: Vec<Scalar>, presence: Option<Vec<Scalar>>) -> Row {
+        let select = Select::of(base, filter);
+        if let Some(&known) = self.picks.get(&select) {
+            return known;
+        }
+        let pick = self.new_subset(base, select.filter.clone());
+        let presence = presence.unwrap_or_else(|| self.exists(Select::of(pick, Vec::new())));
+        self.ranges[pick.0].presence = Some(presence);
+        self.picks.insert(select, pick);
+        pick
+    }
+
+    /// Says that `row` ranges over no more than so many rows.
+    pub fn bound(&mut self, row: Row, max_rows: usize) {
+        self.ranges[row.0].max_rows = max_rows;
+    }
+
+    /// Says what a pick was picked from.
+    pub fn note_candidates(&mut self, pick: Row, candidates: Candidates) {
+        self.ranges[pick.0].candidates = Some(candidates);
+    }
+
+    /// The rows of which no key has two.
+    pub fn picks(&self) -> impl Iterator<Item = Row> {
+        self.picks.values().copied()
+    }
+
+    /// Whether no key has two such rows.
+    pub fn is_pick(&self, row: Row) -> bool {
+        self.range(row).presence.is_some()
+    }
+
+    /// What `row` ranges over.
+    pub fn range(&self, row: Row) -> &Range {
+        &self.ranges[row.0]
+    }
+
+    /// The column with this definition.
+    pub fn define(&mut self, definition: Definition, ty: Type) -> Scalar {
+        if let Some(&id) = self.columns.get(&definition) {
+            return id.into();
+        }
+        if let Definition::Date(_) = definition {
+            self.date_type = Some(ty);
+        }
+        let id = self.ids.fresh(ty);
+        let free = self.free_in_definition(&definition);
+        self.columns.insert(definition.clone(), id);
+        self.definitions.insert(id, (definition, free));
+        id.into()
+    }
+
+    /// A column that stands for an expression about `row`.
+    pub fn name(&mut self, row: Row, value: Scalar) -> ColumnId {
+        let ty = value.ty();
+        let column = self.define(Definition::Moved { row, from: row, value }, ty);
+        column.as_column().expect("a definition makes a column")
+    }
+
+    /// What a column stands for.
+    pub fn definition(&self, column: ColumnId) -> &Definition {
+        &self.definitions[&column].0
+    }
+
+    /// The same for an expression, if it is only a column.
+    pub fn definition_of(&self, scalar: &Scalar) -> Option<&Definition> {
+        scalar.as_column().map(|column| self.definition(column))
+    }
+
+    /// The date of `row`, if the query has read any date.
+    pub fn date(&mut self, row: Row) -> Option<Scalar> {
+        self.date_type.map(|ty| self.define(Definition::Date(row), ty))
+    }
+
+    /// The row whose date this expression is.
+    pub fn date_of(&self, scalar: &Scalar) -> Option<Row> {
+        if let Definition::Date(row) = self.definition_of(scalar)? { Some(*row) } else { None }
+    }
+
+    /// The rows that an expression depends on. With none, it has one value for each key.
+    pub fn free(&self, scalar: &Scalar) -> Rows {
+        self.free_in([scalar])
+    }
+
+    /// The rows that any of the expressions depends on.
+    pub fn free_in<'a>(&self, scalars: impl IntoIterator<Item = &'a Scalar>) -> Rows {
+        let mut free = Rows::new();
+        for scalar in scalars {
+            scalar.walk(&mut |node| {
+                free.extend(node.as_column().iter().flat_map(|id| &self.definitions[id].1))
+            });
+        }
+        free
+    }
+
+    /// Whether an expression depends on `row`.
+    pub fn reads(&self, scalar: &Scalar, row: Row) -> bool {
+        self.free(scalar).contains(&row)
+    }
+
+    /// Whether an expression depends on no row but `row`.
+    pub fn reads_only(&self, scalar: &Scalar, row: Row) -> bool {
+        self.free(scalar).iter().all(|&free| free == row)
+    }
+
+    fn free_in_definition(&self, definition: &Definition) -> Rows {
+        match definition {
+            Definition::Key | Definition::Global(_) => Rows::new(),
+            Definition::Date(row)
+            | Definition::Flag(row, _)
+            | Definition::Stored { row, .. }
+            | Definition::Tag { row, .. }
+            | Definition::Moved { row, .. }
+            | Definition::AnyAfter { row, .. }
+            | Definition::Window(Window { row, .. })
+            | Definition::Gap { window: Window { row, .. }, .. } => Rows::from([*row]),
+            Definition::Fold(Fold { select, argument, .. }) => {
+                &self.free_in(select.filter.iter().chain([argument])) - &select.rows
+            }
+        }
+    }
+
+    /// An expression about `from`, said of `row`, which is the very same row of the timeline.
+    pub fn moved(&mut self, scalar: Scalar, from: Row, row: Row) -> Scalar {
+        self.map_columns(scalar, from, &mut |form, value| {
+            let ty = value.ty();
+            let is_date = form.date_of(&value).is_some();
+            form.define(
+                if is_date { Definition::Date(row) } else { Definition::Moved { row, from, value } },
+                ty,
+            )
+        })
+    }
+
+    /// An expression about `pick`, said of its key. Its columns are NULL if the key has no such row.
+    pub fn picked(&mut self, scalar: Scalar, pick: Row) -> Scalar {
+        self.map_columns(scalar, pick, &mut |form, argument| {
+            let ty = argument.ty();
+            form.define(
+                Definition::Fold(Fold { select: Select::of(pick, Vec::new()), kind: Kind::Last, argument }),
+                ty,
+            )
+        })
+    }
+
+    /// If this column came from [`Form::picked`], the pick and what it was before.
+    pub fn as_picked(&self, scalar: &Scalar) -> Option<(Row, &Scalar)> {
+        match self.definition_of(scalar)? {
+            Definition::Fold(Fold { select, kind: Kind::Last, argument }) if select.filter.is_empty() => {
+                Some((select.only_row().filter(|&row| self.is_pick(row))?, argument))
+            }
+            _ => None,
+        }
+    }
+
+    /// The inverse of [`Form::picked`].
+    pub fn unpicked(&self, scalar: Scalar, pick: Row) -> Scalar {
+        scalar.substitute(&|column| {
+            self.as_picked(&column.into()).filter(|(row, _)| *row == pick).map(|(_, value)| value.clone())
+        })
+    }
+
+    /// Applies `change` to each column of `scalar` that depends on `row`.
+    fn map_columns(
+        &mut self,
+        scalar: Scalar,
+        row: Row,
+        change: &mut dyn FnMut(&mut Form, Scalar) -> Scalar,
+    ) -> Scalar {
+        match scalar {
+            Scalar::Column(_) if self.reads(&scalar, row) => change(self, scalar),
+            _ => scalar.map_children(&mut |child| self.map_columns(child, row, change)),
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Why scans cannot answer a relation, in words that a researcher can act on.
+
+use std::fmt::{self, Display, Formatter};
+
+/// The construct that has no rule.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Obstacle {
+    /// The relation reads no table, or this one, which has no index.
+    NoIndex(Option<String>),
+    /// It reads this table beside one whose index begins with another column.
+    OtherTimeline(String),
+    JoinOffKey,
+    GroupOffKey,
+    WindowOffKey,
+    /// A LIMIT, or a long list of constants, inside the relation.
+    Subrelation,
+    /// The result has a row for each combination of several rows.
+    ListsPairs,
+    /// A condition or a value that reads two rows, and why the rules that came nearest do not apply.
+    BetweenRows { expression: String, reasons: Vec<&'static str> },
+    /// An extreme, or a first or last value, over a window of days that is closed at both ends.
+    SlidingExtreme,
+    /// A window function whose order goes on after the date, or is not by date.
+    WindowOrder,
+    /// A window function whose frame scans cannot follow.
+    WindowFrame,
+    /// Groups or partitions within a key, by a column with many values.
+    WidePartition,
+    /// An aggregate that cannot be put together from parts, such as a median for each key.
+    Holistic,
+    /// Scans would cost more than a sort.
+    TooExpensive,
+}
+
+impl Obstacle {
+    /// The index or the rewrite that would remove it.
+    pub fn advice(&self) -> Option<String> {
+        let advice = match self {
+            Obstacle::NoIndex(table) => {
+                let table = table.as_ref()?;
+                return Some(format!("ask for `CREATE INDEX ON {table} (key, date)` in the network's schema"));
+            }
+            Obstacle::OtherTimeline(table) => {
+                return Some(format!("ask for an index on {table} that begins with the column of the join"));
+            }
+            Obstacle::JoinOffKey => "add an equality of the indexed key to the join, if the rows share it",
+            Obstacle::GroupOffKey => "group by the indexed key too, or by columns with fewer values",
+            Obstacle::WindowOffKey => "partition by the indexed key, or aggregate before the window",
+            Obstacle::Subrelation => "write the chosen values as an IN list, or use ROW_NUMBER() for each key",
+            Obstacle::ListsPairs => "use EXISTS, or aggregate one side for each key before the join",
+            Obstacle::BetweenRows { .. } => {
+                "bound the days between the two rows by constants, or reduce one side to a row for each key"
+            }
+            Obstacle::SlidingExtreme => "ask whether a row EXISTS in the window, or measure from one index date",
+            Obstacle::WindowOrder => "order by the indexed date alone, after grouping each day's rows",
+            Obstacle::WindowFrame => "use a frame that begins at UNBOUNDED PRECEDING, or a shorter one",
+            Obstacle::WidePartition => "restrict the column to a list of values, or group it into bands",
+            Obstacle::Holistic => "take the percentile over all keys, or use a mean for each key",
+            Obstacle::TooExpensive => "narrow the columns that two rows are compared on with a filter",
+        };
+        Some(advice.to_owned())
+    }
+}
+
+impl Display for Obstacle {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let words = match self {
+            Obstacle::NoIndex(None) => "no stored table is read",
+            Obstacle::NoIndex(Some(table)) => return write!(f, "{table} has no index"),
+            Obstacle::OtherTimeline(table) => {
+                return write!(f, "{table} is not indexed by the same key as the other tables");
+            }
+            Obstacle::JoinOffKey => "the join is not on the indexed key",
+            Obstacle::GroupOffKey => "the groups are not within the indexed key",
+            Obstacle::WindowOffKey => "the window is not partitioned by the indexed key",
+            Obstacle::Subrelation => "it reads the result of a LIMIT, or a long list of constants",
+            Obstacle::ListsPairs => "every pair of matching rows has to be listed",
+            Obstacle::BetweenRows { expression, reasons } => {
+                write!(f, "no scan computes `{expression}` between two rows")?;
+                return reasons.iter().try_for_each(|reason| write!(f, "; {reason}"));
+            }
+            Obstacle::SlidingExtreme => "a least or greatest value is taken in a window around each row",
+            Obstacle::WindowOrder => "the window's order is not that of the indexed date",
+            Obstacle::WindowFrame => "the window's frame or offset is one that scans cannot follow",
+            Obstacle::WidePartition => "the rows of a key are grouped by a column with many values",
+            Obstacle::Holistic => "a percentile or a variance needs the rows of each group in order",
+            Obstacle::TooExpensive => "scans would cost more than a sort",
+        };
+        f.write_str(words)
+    }
+}

@@ -1,0 +1,203 @@
+//! The best node for a fold.
+//!
+//! A scan can do a fold over one row whose only relation to the target is a window of days. Any other fold is
+//! rewritten by the rules, until only such folds are left.
+
+use trefoil_operators::dated::{self, Interval};
+use trefoil_schema::Help;
+use trefoil_sql::{Comparison, Scalar, Type};
+
+use super::layers::FEW_CASES;
+use super::{Optimizer, windows};
+use crate::timeline::logical::form::{Definition, Fold, Kind, Row, Select};
+use crate::timeline::logical::lookup::Lookup;
+use crate::timeline::logical::scalars::{is_true, not_null, replaced, rises_with};
+use crate::timeline::physical::{NodeId, Operator, Runs, Scan};
+use crate::timeline::rules::{self, NotApplicable, Rule, enumerate_values, nest_join};
+use crate::timeline::{Obstacle, Planned};
+
+/// What a rule has made of a lookup.
+struct Rewritten {
+    rule: &'static str,
+    value: Scalar,
+}
+
+/// The value of a fold at the rows `target`.
+pub fn fold(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Planned<NodeId> {
+    let Some(source) = fold.select.only_row() else {
+        let nestings = nest_join::nestings(o.form, fold);
+        let nested = o.cheapest(nestings, |o, nested| o.value_at(target, &nested));
+        return nested.or_else(|obstacle| enumerate(o, fold, target).map_err(|_| obstacle));
+    };
+    let mut lookups = vec![Lookup::new(o.form, fold, source, target)];
+    // At a pick, its date is the target's own, so a window around it is one scan and not two.
+    if o.form.is_pick(target) && source != target && fold.kind == Kind::Exists {
+        let filter = fold.select.filter.iter().map(|term| o.form.unpicked(term.clone(), target)).collect();
+        let near = Lookup::new(o.form, &Fold { select: Select::of(source, filter), ..fold.clone() }, source, target);
+        if near.residual.is_empty() && near.days != lookups[0].days {
+            lookups.push(near);
+        }
+    }
+    o.cheapest(lookups, |o, lookup| look_up(o, &lookup))
+}
+
+fn look_up(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
+    if let Some(periods) = shared_periods(o, lookup) {
+        return scan(o, lookup, Some(periods));
+    }
+    if !lookup.is_plain(o.form) {
+        return without_residual(o, lookup);
+    }
+    if let Some(stored) = from_derived_columns(o, lookup) {
+        return stored;
+    }
+    let rivals = apply(o, rules::BESIDE_A_SCAN, lookup, &mut Vec::new());
+    let mut alternatives: Vec<_> = rivals.into_iter().map(Some).collect();
+    alternatives.insert(0, apply(o, rules::INSTEAD_OF_A_SCAN, lookup, &mut Vec::new()).into_iter().next());
+    o.cheapest(alternatives, |o, alternative| match alternative {
+        Some(rewritten) => plan_rewritten(o, lookup.target, rewritten),
+        None => scan(o, lookup, None),
+    })
+}
+
+/// A lookup with residual predicates, by the cheapest rule of the first stage that gives a plan.
+fn without_residual(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
+    let mut reasons = Vec::new();
+    for stage in rules::FOR_RESIDUALS {
+        let alternatives = apply(o, stage, lookup, &mut reasons);
+        if let Ok(node) = o.cheapest(alternatives, |o, rewritten| plan_rewritten(o, lookup.target, rewritten)) {
+            return Ok(node);
+        }
+    }
+    let fold = lookup.to_fold(o.form);
+    enumerate(o, &fold, lookup.target).map_err(|reason| {
+        if let NotApplicable::Because(reason) = reason {
+            reasons.push(reason);
+        }
+        let between = enumerate_values::between_rows(o.form, &fold);
+        let between: Vec<String> = between.iter().map(|term| o.names().expression(term)).collect();
+        Obstacle::BetweenRows { expression: between.join(", "), reasons }
+    })
+}
+
+/// What the `rules` make of a lookup. Those that nearly apply add their `reasons`.
+fn apply(
+    o: &mut Optimizer<'_, '_>,
+    rules: &[&dyn Rule],
+    lookup: &Lookup,
+    reasons: &mut Vec<&'static str>,
+) -> Vec<Rewritten> {
+    let mut rewritten = Vec::new();
+    for rule in rules {
+        match o.with_context(|cx| rule.apply(cx, lookup)) {
+            Ok(value) if lookup.kind == Kind::Exists => rewritten.push(Rewritten { rule: rule.name(), value: is_true(value) }),
+            Ok(value) => rewritten.push(Rewritten { rule: rule.name(), value }),
+            Err(NotApplicable::Because(reason)) if !reasons.contains(&reason) => reasons.push(reason),
+            Err(_) => {}
+        }
+    }
+    rewritten
+}
+
+fn plan_rewritten(o: &mut Optimizer<'_, '_>, target: Row, Rewritten { rule, value }: Rewritten) -> Planned<NodeId> {
+    let input = o.value_at(target, &value)?;
+    o.add(Operator::Step { description: format!("rule: {rule}"), input })
+}
+
+/// Goes through the values of one row's part in the predicates, unless a sample of them shows a sort to be cheaper.
+fn enumerate(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Result<NodeId, NotApplicable> {
+    let cases = o.with_context(|cx| enumerate_values::split(cx, fold))?;
+    let plan = |o: &mut Optimizer<'_, '_>, cases: &[(Select, Scalar)]| {
+        let value = enumerate_values::combine(o.form, fold, cases.to_vec());
+        plan_rewritten(o, target, Rewritten { rule: "one scan for each value", value })
+    };
+    let plan_all = |o: &mut Optimizer<'_, '_>| {
+        if cases.len() > FEW_CASES {
+            // The first pays for what all of them have in common.
+            plan(o, &cases[..1])?;
+            let sample = o.begin_sample(cases.len());
+            let middle = plan(o, &cases[cases.len() / 2..][..1])?;
+            let wires = o.memo.value(middle)?.wires();
+            o.extrapolate_wires(sample, &wires)?;
+        }
+        plan(o, &cases)
+    };
+    plan_all(o).map_err(|_| NotApplicable::Because("a scan for each value would cost more than a sort"))
+}
+
+/// If the only predicate is that both rows lie in one period, such as a month, those periods.
+fn shared_periods(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Option<Runs> {
+    let [Scalar::Compare(Comparison::Eq, a, b)] = &lookup.residual[..] else { return None };
+    let (theirs, own) = lookup.dates(o.form)?;
+    let is_period = |&(a, b): &(&Scalar, &Scalar)| *rises_with(a) == theirs && replaced(a.clone(), &theirs, &own) == *b;
+    let (period, _) = [(&**a, &**b), (b, a)].into_iter().find(is_period)?;
+    if lookup.days != Interval::ALL || !o.form.reads_only(&lookup.argument, lookup.source) {
+        return None;
+    }
+    windows::periods(o, &Runs::default(), period, lookup.source).ok()?
+}
+
+/// A fold over all of a table's rows, if the merge has stored its answer or the rows that decide it.
+fn from_derived_columns(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Option<Planned<NodeId>> {
+    if !lookup.takes_all() {
+        return None;
+    }
+    match (lookup.kind, o.form.definition_of(&o.form.range(lookup.source).member)?, o.form.definition_of(&lookup.argument)) {
+        (Kind::Exists, &Definition::Tag { table, .. }, _) => {
+            let plane = derived_plane(o, Help::HasRow { table })?;
+            Some(o.add(Operator::Flag(plane)))
+        }
+        (Kind::Min | Kind::Max, _, Some(&Definition::Stored { table, column, .. })) => {
+            let record = Help::Record { table, column, is_max: lookup.kind == Kind::Max };
+            let (_, plane) = o.memo.layout().help_planes().find(|&(derived, _)| derived == record)?;
+            Some(last_record(o, lookup, plane))
+        }
+        _ => None,
+    }
+}
+
+/// The number of a derived plane, if the access path has it.
+pub fn derived_plane(o: &mut Optimizer<'_, '_>, derived: Help) -> Option<usize> {
+    o.memo.emitter().timeline(o.path).help(derived)?;
+    o.memo.layout().help_planes().find(|&(stored, _)| stored == derived).map(|(_, plane)| plane)
+}
+
+/// The extreme of a column is in the last row that set a record, which `plane` marks.
+fn last_record(o: &mut Optimizer<'_, '_>, lookup: &Lookup, plane: usize) -> Planned<NodeId> {
+    let is_record = o.form.define(Definition::Flag(lookup.source, plane), Type::Boolean);
+    let last = o.form.define_fold(Select::of(lookup.source, vec![is_record]), Kind::Last, lookup.argument.clone());
+    let value = o.value_at(lookup.target, &last)?;
+    if !o.form.is_never_null(&lookup.argument) {
+        return Ok(value);
+    }
+    // Then there is a record just if there is a row, which all the table's columns ask alike.
+    let has_row = Scalar::all(o.form.exists(Select::of(lookup.source, Vec::new())));
+    let present = o.value_at(lookup.target, &has_row)?;
+    o.add(Operator::NullUnless { value, present })
+}
+
+/// The fold over the window of days, or else over the target's own run of `periods`.
+fn scan(o: &mut Optimizer<'_, '_>, lookup: &Lookup, periods: Option<Runs>) -> Planned<NodeId> {
+    let &Lookup { source, target, days, kind, .. } = lookup;
+    let is_by_date = days != Interval::ALL || periods.is_some();
+    let [source_is_dated, target_is_dated] =
+        [source, target].map(|row| if is_by_date { o.form.date(row).map(not_null) } else { None });
+    let own: Vec<Scalar> = lookup.own.iter().cloned().chain(source_is_dated).collect();
+    let rows = o.rows(source, &own)?;
+    let argument = o.value(&rows, &lookup.argument)?;
+    let window = dated::Window { source: o.form.range(source).seat, target: o.form.range(target).seat, days };
+    let is_single = o.form.is_pick(source);
+    let takes_nearest = is_single && !is_by_date && matches!(kind, Kind::First | Kind::Last);
+    // If the target lies before all the rows that the source is the first of, the nearest of those is the source.
+    let is_before = own.is_empty() && o.memo.emitted.whole().precedes(window.target, window.source);
+    let sources = match o.form.range(source).candidates.clone() {
+        Some(all) if takes_nearest && is_before && !all.is_last => o.filter(all.row, &all.filter)?,
+        _ => rows.valid.expect("a filter has a node"),
+    };
+    let max_rows = o.max_rows_of_key(source, &own);
+    let has_date = match target_is_dated {
+        Some(is_dated) if o.form.is_date_nullable => Some(o.value_at(target, &is_dated)?),
+        _ => None,
+    };
+    o.add(Operator::Scan(Scan { kind, argument, sources, window, periods, has_date, is_single, takes_nearest, max_rows }))
+}

@@ -1,0 +1,120 @@
+//! The rows that leave the timeline: where to gather them, and whether many cases of them beat a sort.
+
+use trefoil_circuits::histogram::gates_per_row;
+use trefoil_circuits::tradeoff::price_of;
+use trefoil_gates::{Mark, Wire};
+use trefoil_operators::{Grouping, Table, Value};
+use trefoil_sql::{ColumnId, Scalar};
+
+use super::{Optimizer, projections};
+use crate::timeline::logical::form::{Definition, Row};
+use crate::timeline::logical::layers::{AccessPath, Layer};
+use crate::timeline::logical::parts::Parts;
+use crate::timeline::physical::Relation;
+use crate::timeline::{Obstacle, Planned};
+
+/// So many cases are always worth it.
+pub const FEW_CASES: usize = 4;
+/// About what it costs to sort a large table by the key and one more column, in gates a row.
+const GATES_TO_SORT: u64 = 25_000;
+/// About the gates a row that it takes to bring one bit of the valid rows to the front of a large table.
+const GATES_TO_COMPACT: usize = 12;
+
+/// The moment before one of many alike cases was planned.
+pub struct Sample {
+    cases: usize,
+    mark: Mark,
+    operations: usize,
+}
+
+impl Optimizer<'_, '_> {
+    /// The rows of a layer, with its keys as `columns`, and its terms as the parts' columns.
+    pub fn layer(&mut self, layer: &Layer, columns: &[ColumnId], parts: &Parts) -> Planned<Relation> {
+        let mut o = self.on(layer.path);
+        let rows = o.rows(layer.row, &layer.filter)?;
+        let ids = columns.iter().copied().chain(parts.parts.iter().map(|part| part.id));
+        let columns = ids.zip(layer.keys.iter().chain(&layer.terms)).map(|(id, scalar)| Ok((id, o.value(&rows, scalar)?)));
+        Ok(Relation::Rows { columns: columns.collect::<Planned<_>>()?, valid: rows.valid.expect("a filter has a node") })
+    }
+
+    /// The projections that hold all the rows of a layer. At the first row of a key, those whose table the key must
+    /// have.
+    pub fn projections_for(&self, layer: &Layer) -> Vec<AccessPath> {
+        // The key would be expensive to move, and rows that keep it are known to be in its order.
+        let is_key = |id| *self.form.definition(id) == Definition::Key;
+        if layer.keys.iter().flat_map(Scalar::columns).any(is_key) {
+            return Vec::new();
+        }
+        let holds_all = |&table: &usize| match layer.row {
+            Row::HEAD => layer.filter.iter().any(|term| projections::requires(self.form, term, table)),
+            row => self.form.is_of(row, table),
+        };
+        let tables = self.memo.emitted.projections.iter().map(|projection| projection.table);
+        tables.filter(holds_all).map(AccessPath::Projection).collect()
+    }
+
+    /// Of several layers with the same totals, the one that costs least to compute and to add up.
+    pub fn cheapest_layer(&mut self, mut layers: Vec<Layer>, columns: &[ColumnId], parts: &Parts) -> Planned<Layer> {
+        if layers.len() == 1 {
+            return Ok(layers.remove(0));
+        }
+        let mark = self.memo.circuit().mark();
+        let costs: Vec<Planned<u64>> = layers.iter().map(|layer| self.cost_of_layer(mark, layer, columns, parts)).collect();
+        let cheapest = (0..layers.len()).filter(|&at| costs[at].is_ok()).min_by_key(|&at| costs[at].clone().ok());
+        match cheapest {
+            Some(at) => Ok(layers.swap_remove(at)),
+            None => Err(costs.into_iter().find_map(Result::err).unwrap_or(Obstacle::ListsPairs)),
+        }
+    }
+
+    fn cost_of_layer(&mut self, mark: Mark, layer: &Layer, columns: &[ColumnId], parts: &Parts) -> Planned<u64> {
+        let rows = self.layer(layer, columns, parts)?;
+        let table = self.memo.table(&rows)?;
+        let wires = table.columns.values().flat_map(|value| value.without_help().wires()).chain([table.valid]);
+        let cost = price_of(self.memo.circuit().cost_since(mark, &Vec::from_iter(wires)));
+        let is_shunned = layer.path == AccessPath::Timeline && self.memo.scratch.options.prefers_copies;
+        Ok(cost + if is_shunned { u64::MAX / 2 } else { gates_to_total(&table, columns) })
+    }
+
+    /// Counts a relation's gates, so that a sample that follows is not charged for what it has in common with it.
+    pub fn estimate(&mut self, relation: &Relation) -> Planned<()> {
+        self.memo.table(relation).map(drop)
+    }
+
+    /// Call this before planning one of so many alike `cases`.
+    pub fn begin_sample(&mut self, cases: usize) -> Sample {
+        let c = self.memo.circuit();
+        Sample { cases, mark: c.mark(), operations: c.size() }
+    }
+
+    /// Fails if all the cases, each like `case`, would cost more than a sort.
+    pub fn extrapolate(&mut self, sample: Sample, case: &Relation) -> Planned<()> {
+        let wires = self.memo.table(case)?.wires();
+        self.extrapolate_wires(sample, &wires)
+    }
+
+    pub(super) fn extrapolate_wires(&mut self, sample: Sample, wires: &[Wire]) -> Planned<()> {
+        let rows = self.memo.emitter().timeline(self.path).keys.shape.rows() as u64;
+        let c = self.memo.circuit();
+        let gates = c.cost_since(sample.mark, wires).products * sample.cases as u64 / rows;
+        let operations = sample.operations + (c.size() - sample.operations) * sample.cases;
+        if gates > GATES_TO_SORT || operations > self.memo.emitted.max_operations {
+            return Err(Obstacle::TooExpensive);
+        }
+        Ok(())
+    }
+}
+
+/// About what it takes to sum a table's other columns by its `keys`. Counting that would take too long.
+fn gates_to_total(table: &Table, keys: &[ColumnId]) -> u64 {
+    let planes = |value: &Value| value.wires().into_iter().filter(|wire| wire.as_constant().is_none()).count();
+    let (keys, terms): (Vec<_>, Vec<_>) = table.columns.iter().partition(|(id, _)| keys.contains(id));
+    let keys: Vec<Value> = keys.into_iter().map(|(_, value)| value.clone()).collect();
+    let summed = terms.into_iter().map(|(_, value)| planes(value)).sum();
+    let per_row = match Grouping::size_of(&keys) {
+        Some(groups) => gates_per_row(groups, summed),
+        // The sort is as long on any access path, since the rows are first brought together.
+        None => GATES_TO_COMPACT * (summed + keys.iter().map(planes).sum::<usize>()),
+    };
+    (per_row * table.shape.rows()) as u64
+}

@@ -1,0 +1,121 @@
+//! What the optimizer has chosen so far, and how it costs an alternative.
+//!
+//! A node's cost is counted, never guessed: each node is emitted into a scratch circuit, which shares equal gates
+//! just as the query's own circuit will. So there is no formula to drift from the operators. The same circuit tells
+//! the domain of each value, and whether an operator can do what is asked of it.
+
+use std::collections::BTreeMap;
+
+use trefoil_gates::{Circuit, Cost, Mark, Shape, Wire};
+use trefoil_operators::{Table, Value};
+use trefoil_schema::Layout;
+use trefoil_sql::ColumnId;
+
+use crate::lower::Lowering;
+use crate::timeline::logical::form::{Row, Storage};
+use crate::timeline::logical::layers::AccessPath;
+use crate::timeline::physical::{Emitted, Emitter, Node, NodeId, Nodes, Plan, Relation};
+use crate::timeline::{Obstacle, Planned};
+
+/// Scans that take a larger circuit than this are no better than a sort.
+const MAX_OPERATIONS: usize = 1 << 20;
+/// In the scratch circuit, parameters are planes of this dataset.
+const PARAMETERS: usize = usize::MAX;
+
+/// The state of the search for one plan.
+pub struct Memo<'a> {
+    /// The best node for each column, at each row variable and on each access path, or why there is none.
+    pub(super) best: BTreeMap<(ColumnId, Row, AccessPath), Planned<NodeId>>,
+    /// For some tables, a variable for all their rows.
+    pub(super) table_rows: BTreeMap<usize, Row>,
+    pub(super) scratch: Lowering<'a>,
+    pub(super) emitted: Emitted,
+    nodes: Nodes,
+}
+
+impl<'a> Memo<'a> {
+    /// An empty memo for the tables of `family`, if they have a timeline.
+    pub fn new(query: &Lowering<'a>, family: usize) -> Option<Memo<'a>> {
+        let mut scratch = query.scratch();
+        let mut emitted = Emitted::new(&mut scratch, family)?;
+        emitted.max_operations = scratch.circuit.size() + MAX_OPERATIONS;
+        let (best, table_rows, nodes) = Default::default();
+        Some(Memo { best, table_rows, scratch, emitted, nodes })
+    }
+
+    /// The plan whose result is `root`.
+    pub fn into_plan(self, root: Relation) -> Plan {
+        Plan { family: self.emitted.family, nodes: self.nodes, root }
+    }
+
+    /// The tables that are planned for.
+    pub fn family(&self) -> usize {
+        self.emitted.family
+    }
+
+    pub(super) fn layout(&self) -> &'a Layout {
+        &self.scratch.schema.families[self.family()].layout
+    }
+
+    /// What the logical form has to know of the timeline.
+    pub fn storage(&self) -> Storage {
+        let (layout, timeline) = (self.layout(), self.emitted.whole());
+        let [is_key_nullable, is_date_nullable] =
+            [&layout.key, &layout.order].map(|field| field.as_ref().is_some_and(|field| field.null.is_some()));
+        let place = |table: usize| (table, (timeline.seat_of(table), self.scratch.sizes.table_rows[table]));
+        Storage {
+            is_key_nullable,
+            is_date_nullable,
+            first_of_key: layout.first_of_key.expect("a timeline has a key"),
+            rows: timeline.keys.shape.rows(),
+            tables: layout.tables.iter().map(|member| place(member.table)).collect(),
+        }
+    }
+
+    /// Adds a parameter with the domain of `value`, whose wires are of another circuit.
+    pub fn add_parameter(&mut self, value: &Value) {
+        let c = &mut self.scratch.circuit;
+        let stand_in = |wire: Wire| match wire.as_constant() {
+            Some(_) => wire,
+            None => c.stored(PARAMETERS, c.size(), Shape::single(1)),
+        };
+        self.emitted.parameters.push(value.map_wires(stand_in));
+    }
+
+    /// Adds a node, unless its operator cannot do what it asks.
+    pub(super) fn add(&mut self, node: Node) -> Planned<NodeId> {
+        let id = self.nodes.add(node);
+        self.value(id)?;
+        Ok(id)
+    }
+
+    /// Counts work that makes no operations, as over an empty timeline, and fails once there is too much of either.
+    pub(super) fn spend(&mut self, operations: usize) -> Planned<()> {
+        self.emitted.max_operations = self.emitted.max_operations.saturating_sub(operations);
+        if self.scratch.circuit.size() > self.emitted.max_operations { Err(Obstacle::TooExpensive) } else { Ok(()) }
+    }
+
+    /// A node's value in the scratch circuit.
+    pub(super) fn value(&mut self, id: NodeId) -> Planned<Value> {
+        self.emitter().value(id)
+    }
+
+    /// A relation's rows in the scratch circuit.
+    pub(super) fn table(&mut self, relation: &Relation) -> Planned<Table> {
+        self.emitter().relation(relation)
+    }
+
+    /// What a node costs beyond the gates that had been made at `mark`.
+    pub(super) fn cost_since(&mut self, mark: Mark, id: NodeId) -> Planned<Cost> {
+        let wires = self.value(id)?.wires();
+        Ok(self.circuit().cost_since(mark, &wires))
+    }
+
+    pub(super) fn circuit(&mut self) -> &mut Circuit {
+        &mut self.scratch.circuit
+    }
+
+    pub(super) fn emitter(&mut self) -> Emitter<'_, 'a> {
+        Emitter { lowering: &mut self.scratch, nodes: &self.nodes, emitted: &mut self.emitted }
+    }
+}

@@ -1,0 +1,213 @@
+//! The logical form to a physical plan: the best node for an expression at some rows.
+//!
+//! The search goes from the top down, and a [`Memo`] keeps the best node for each column. A value is planned only
+//! at the rows where it is wanted, which often takes one scan and not two.
+
+mod domains;
+mod folds;
+mod layers;
+mod memo;
+mod projections;
+mod windows;
+
+use std::collections::BTreeMap;
+
+use trefoil_circuits::tradeoff::price_of;
+use trefoil_sql::{ColumnId, Scalar, Type};
+
+use super::logical::display::Names;
+use super::logical::form::{Definition, Form, Row};
+use super::logical::layers::AccessPath;
+use super::logical::scalars::{replaced, size};
+use super::logical::strength::{reduce, reduce_filter};
+use super::physical::{Expression, Node, NodeId, Operator};
+use super::{Obstacle, Planned};
+pub use layers::FEW_CASES;
+pub use memo::Memo;
+
+/// Finds nodes on one access path.
+pub struct Optimizer<'o, 'a> {
+    form: &'o mut Form,
+    memo: &'o mut Memo<'a>,
+    path: AccessPath,
+}
+
+/// The rows of a variable that pass a filter.
+pub struct RowSet {
+    row: Row,
+    /// The node that is true of just those rows, unless they are all rows.
+    valid: Option<NodeId>,
+    /// What is known to be true there.
+    known: Vec<Scalar>,
+}
+
+impl RowSet {
+    /// All rows, read as `row`. Only for expressions that cannot fail.
+    fn all(row: Row) -> RowSet {
+        RowSet { row, valid: None, known: Vec::new() }
+    }
+}
+
+impl<'o, 'a> Optimizer<'o, 'a> {
+    /// An optimizer for the whole timeline.
+    pub fn new(form: &'o mut Form, memo: &'o mut Memo<'a>) -> Self {
+        Optimizer { form, memo, path: AccessPath::Timeline }
+    }
+
+    /// The same, on another access path.
+    fn on(&mut self, path: AccessPath) -> Optimizer<'_, 'a> {
+        Optimizer { form: self.form, memo: self.memo, path }
+    }
+
+    fn add(&mut self, operator: Operator) -> Planned<NodeId> {
+        self.memo.add(Node { path: self.path, operator })
+    }
+
+    fn names(&self) -> Names<'_> {
+        Names { form: self.form, schema: self.memo.scratch.schema, family: self.memo.family() }
+    }
+
+    /// The rows `row` for which all of `filter` is true.
+    fn rows(&mut self, row: Row, filter: &[Scalar]) -> Planned<RowSet> {
+        let member = self.form.range(row).member.clone();
+        let terms = self.form.conjuncts([member].into_iter().chain(filter.iter().cloned()));
+        let reduced = reduce_filter(self.form, terms.clone(), row);
+        let (risky, safe): (Vec<_>, Vec<_>) = reduced.into_iter().partition(Scalar::can_fail);
+        let (valid, safe) = projections::place_filter(self, row, safe)?;
+        let mut rows = RowSet { row, valid, known: Vec::new() };
+        // What can fail comes last, and only for the rows that are left.
+        for condition in [Scalar::all(safe)].into_iter().chain(risky) {
+            let expression = self.expression(&rows, condition.clone(), BTreeMap::new())?;
+            rows.valid = Some(self.add(Operator::Filter(Expression { rows: rows.valid, ..expression }))?);
+            rows.known.extend(condition.into_conjuncts());
+        }
+        rows.known.extend(terms.into_iter().chain(inherited(self.form, row)));
+        Ok(rows)
+    }
+
+    /// The node that is true of just those rows.
+    fn filter(&mut self, row: Row, filter: &[Scalar]) -> Planned<NodeId> {
+        Ok(self.rows(row, filter)?.valid.expect("a filter has a node"))
+    }
+
+    /// The value of an expression that reads no row but that of `rows`.
+    fn value(&mut self, rows: &RowSet, scalar: &Scalar) -> Planned<NodeId> {
+        let (reduced, mut inputs) = (reduce(self.form, scalar.clone(), rows.row), BTreeMap::new());
+        let reduced = projections::with_imports(self, rows, reduced, &mut inputs)?;
+        let value = self.compute(rows, reduced, inputs)?;
+        if rows.known.is_empty() || scalar.children().is_empty() {
+            return Ok(value);
+        }
+        // What is known may be of the whole expression, as of `age` in `WHERE age < 18 GROUP BY age`.
+        let named = self.form.name(rows.row, scalar.clone());
+        let known = rows.known.iter().map(|term| replaced(term.clone(), scalar, &named.into())).collect();
+        self.compute(&RowSet { known, ..*rows }, named.into(), [(named, value)].into())
+    }
+
+    /// The value of an expression in all rows `row`.
+    pub fn value_at(&mut self, row: Row, scalar: &Scalar) -> Planned<NodeId> {
+        let rows = if scalar.can_fail() { self.rows(row, &[])? } else { RowSet::all(row) };
+        self.value(&rows, scalar)
+    }
+
+    fn compute(&mut self, rows: &RowSet, scalar: Scalar, inputs: BTreeMap<ColumnId, NodeId>) -> Planned<NodeId> {
+        let expression = self.expression(rows, scalar, inputs)?;
+        match expression.scalar {
+            Scalar::Column(column) if expression.known.is_empty() => Ok(expression.inputs[&column]),
+            _ => self.add(Operator::Compute(expression)),
+        }
+    }
+
+    /// An expression with a node for each of its columns. Some of those may be given.
+    fn expression(&mut self, rows: &RowSet, scalar: Scalar, mut inputs: BTreeMap<ColumnId, NodeId>) -> Planned<Expression> {
+        self.memo.spend(size(&scalar))?;
+        if !self.form.reads_only(&scalar, rows.row) {
+            return Err(Obstacle::BetweenRows { expression: self.names().expression(&scalar), reasons: Vec::new() });
+        }
+        for column in scalar.columns() {
+            if !inputs.contains_key(&column) {
+                inputs.insert(column, self.column(column, rows.row)?);
+            }
+        }
+        let is_of_input = |term: &&Scalar| matches!(Vec::from_iter(term.columns())[..], [only] if inputs.contains_key(&only));
+        let mut known: Vec<Scalar> = rows.known.iter().filter(is_of_input).cloned().collect();
+        known.sort();
+        known.dedup();
+        Ok(Expression { rows: if scalar.can_fail() { rows.valid } else { None }, scalar, inputs, known })
+    }
+
+    /// The best node for a column at the rows `row`.
+    fn column(&mut self, column: ColumnId, row: Row) -> Planned<NodeId> {
+        if let Some(best) = self.memo.best.get(&(column, row, self.path)) {
+            return best.clone();
+        }
+        let best = match projections::is_foreign(self, column) {
+            true => projections::import(self, row, |timeline, row| timeline.column(column, row)),
+            false => self.native_column(column, row),
+        };
+        self.memo.best.insert((column, row, self.path), best.clone());
+        best
+    }
+
+    fn native_column(&mut self, column: ColumnId, row: Row) -> Planned<NodeId> {
+        let definition = self.form.definition(column).clone();
+        let input = self.implement(&definition, column.ty(), row)?;
+        let Some(mut description) = self.names().step(&definition) else { return Ok(input) };
+        if self.path != AccessPath::Timeline {
+            description += ", in the projection";
+        }
+        self.add(Operator::Step { description, input })
+    }
+
+    fn implement(&mut self, definition: &Definition, ty: Type, row: Row) -> Planned<NodeId> {
+        match *definition {
+            Definition::Key => self.add(Operator::Key(ty)),
+            Definition::Date(_) => self.add(Operator::Date(ty)),
+            Definition::Stored { table, column, .. } => self.add(Operator::Column { table, column, ty }),
+            Definition::Tag { table, .. } => self.add(Operator::Flag(self.memo.scratch.schema.table_layout(table).tag)),
+            Definition::Flag(_, plane) => self.add(Operator::Flag(plane)),
+            Definition::Global(number) => self.add(Operator::Parameter(number)),
+            // A condition is a filter, for which there are better rules.
+            Definition::Moved { from, value: Scalar::And(ref terms), .. } if terms[0] == self.form.range(from).member => {
+                self.filter(from, terms)
+            }
+            Definition::Moved { from, ref value, .. } => self.value_at(from, value),
+            Definition::Fold(ref fold) => folds::fold(self, fold, row),
+            Definition::Window(ref window) => windows::window(self, window),
+            Definition::Gap { ref window, bits, is_nullable } => windows::gap(self, window, bits, is_nullable),
+            Definition::AnyAfter { row, source, ref offset, width } => {
+                let (sources, offset) = (self.filter(source, &[])?, self.value_at(row, offset)?);
+                self.add(Operator::AnyAfter { sources, offset, width })
+            }
+        }
+    }
+
+    /// Plans each alternative, and keeps the one that adds the least cost. If none has a plan, the first says why.
+    fn cheapest<A>(
+        &mut self,
+        alternatives: Vec<A>,
+        mut plan: impl FnMut(&mut Self, A) -> Planned<NodeId>,
+    ) -> Planned<NodeId> {
+        let mark = self.memo.circuit().mark();
+        let planned: Vec<Planned<NodeId>> = alternatives.into_iter().map(|alternative| plan(self, alternative)).collect();
+        let feasible: Vec<NodeId> = planned.iter().flatten().copied().collect();
+        match feasible[..] {
+            [] => planned.into_iter().next().unwrap_or(Err(Obstacle::TooExpensive)),
+            [only] => Ok(only),
+            _ => {
+                let costed = feasible.iter().map(|&node| Ok((price_of(self.memo.cost_since(mark, node)?), node)));
+                let costed = costed.collect::<Planned<Vec<_>>>()?;
+                Ok(costed.into_iter().min_by_key(|&(cost, _)| cost).expect("there are several").1)
+            }
+        }
+    }
+}
+
+/// The conditions that made `row` a subset of another, said of `row`.
+fn inherited(form: &mut Form, row: Row) -> Vec<Scalar> {
+    let Some(Definition::Moved { from, value, .. }) = form.definition_of(&form.range(row).member).cloned() else {
+        return Vec::new();
+    };
+    let terms = value.into_conjuncts().into_iter().chain(inherited(form, from));
+    terms.map(|term| form.moved(term, from, row)).collect()
+}

@@ -1,0 +1,119 @@
+//! The node for a window function. The timeline's rows are already in the order of their dates.
+
+use trefoil_circuits::scan::Direction;
+use trefoil_schema::Help;
+use trefoil_sql::{AggregateFunction, Bound, Comparison, DatePart, Function, Scalar, Type, WindowFunction};
+
+use super::Optimizer;
+use super::folds::derived_plane;
+use crate::timeline::logical::algebra::UNORDERED;
+use crate::timeline::logical::form::{Definition, Form, Ordering, Row, Window};
+use crate::timeline::logical::linear::Linear;
+use crate::timeline::logical::scalars::rises_with;
+use crate::timeline::logical::strength::{direction_of, neighbour_direction};
+use crate::timeline::physical::{Cut, NodeId, Operator, Runs, TieBreaker, WindowScan};
+use crate::timeline::{Obstacle, Planned};
+
+/// The value of a window function, in the rows that pass its filter.
+pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
+    let rows = o.rows(window.row, &window.filter)?;
+    let (mut partitions, mut growing, mut classes) = (Runs::default(), Vec::new(), Vec::new());
+    for value in &window.partition {
+        match periods(o, &partitions, value, window.row)? {
+            Some(periods) => partitions = periods,
+            None if only_grows(o, value) => growing.push(value),
+            None => classes.push(o.value(&rows, value)?),
+        }
+    }
+    for value in growing {
+        let previous = o.form.neighbour(window.row, &window.filter, value, -1);
+        let changes = !value.clone().compare(Comparison::NotDistinct, previous);
+        partitions = partitions.cut(Cut::Flag(o.filter(window.row, &[&window.filter[..], &[changes]].concat())?));
+    }
+    let (peers, direction, followed) = peers(o, &partitions, window)?;
+    let (followed, rest) = window.order.split_at(followed);
+    let shared: Vec<&Scalar> = window.partition.iter().chain(followed.iter().map(|key| &key.value)).collect();
+    let is_argument_shared = matches!(&window.function, WindowFunction::Shift { argument, .. }
+        if o.form.follows_from(argument, window.row, &shared));
+    let tie_breaker = |&Ordering { ref value, descending, nulls_first }: &Ordering| {
+        Ok(TieBreaker { value: o.value(&rows, value)?, descending, nulls_first })
+    };
+    let tie_breakers = rest.iter().map(tie_breaker).collect::<Planned<_>>()?;
+    let arguments = window.function.scalars().into_iter().map(|scalar| o.value(&rows, scalar));
+    let arguments = arguments.collect::<Planned<_>>()?;
+    o.add(Operator::Window(Box::new(WindowScan {
+        function: window.function.clone(),
+        arguments,
+        cap: window.cap,
+        rows: rows.valid.expect("a filter has a node"),
+        partitions,
+        classes,
+        peers,
+        direction,
+        tie_breakers,
+        is_argument_shared,
+        max_rows: o.form.range(window.row).max_rows,
+    })))
+}
+
+/// If `value` only changes with the date, and never back, `runs` cut wherever it does.
+pub fn periods(o: &mut Optimizer<'_, '_>, runs: &Runs, value: &Scalar, row: Row) -> Planned<Option<Runs>> {
+    if o.form.date_of(rises_with(value)) != Some(row) || value.can_fail() {
+        return Ok(None);
+    }
+    if is_date(o.form, value) {
+        return Ok(Some(runs.cut(Cut::Day)));
+    }
+    if let Scalar::Call(Function::Extract(DatePart::Year) | Function::DateTrunc(DatePart::Year), of) = value
+        && o.form.date_of(&of[0]).is_some()
+        && let Some(first_of_year) = derived_plane(o, Help::FirstOfYear)
+    {
+        return Ok(Some(runs.cut(Cut::Stored(first_of_year))));
+    }
+    // Rows that fail the filter lie among the others, so the value has to be right in them too.
+    Ok(Some(runs.cut(Cut::Change(o.value_at(row, value)?))))
+}
+
+/// Whether `value` is a running count, such as the number of an episode. Equal ones lie together.
+fn only_grows(o: &mut Optimizer<'_, '_>, value: &Scalar) -> bool {
+    let Some(Definition::Window(window)) = o.form.definition_of(value).cloned() else { return false };
+    let WindowFunction::Aggregate(call, frame) = &window.function else { return false };
+    let is_by_date = matches!(&window.order[..], [key] if is_date(o.form, &key.value));
+    if !window.partition.is_empty() || !is_by_date || frame.start != Bound::Unbounded {
+        return false;
+    }
+    match call.function {
+        AggregateFunction::Count => true,
+        AggregateFunction::Sum if call.argument.ty() == Type::Integer => {
+            let domain = o.with_context(|cx| cx.domains.domain(cx.form, window.row, &window.filter, &call.argument));
+            domain.and_then(|domain| domain.bounds).is_some_and(|(least, _)| least >= 0)
+        }
+        _ => false,
+    }
+}
+
+/// Whether `value` is a row's date, give or take a constant.
+fn is_date(form: &Form, value: &Scalar) -> bool {
+    let shifted = Linear::of(value).and_then(|sum| sum.as_shifted().map(|(term, _)| term.clone()));
+    form.date_of(shifted.as_ref().unwrap_or(value)).is_some()
+}
+
+/// The rows that tie as far as the order goes by date, the way it runs, and the number of its keys that do.
+fn peers(o: &mut Optimizer<'_, '_>, partitions: &Runs, window: &Window) -> Planned<(Runs, Direction, usize)> {
+    let (mut peers, mut direction, mut followed) = (partitions.clone(), UNORDERED, 0);
+    while let Some(key) = window.order.get(followed)
+        && let Some(way) = direction_of(o.form, key)
+        && (followed == 0 || way == direction)
+        && let Some(periods) = periods(o, &peers, &key.value, window.row)?
+    {
+        (peers, direction, followed) = (periods, way, followed + 1);
+    }
+    Ok((peers, direction, followed))
+}
+
+/// See [`Definition::Gap`].
+pub fn gap(o: &mut Optimizer<'_, '_>, window: &Window, bits: usize, is_nullable: bool) -> Planned<NodeId> {
+    let direction = o.form.date(window.row).and_then(|date| neighbour_direction(o.form, window, &date));
+    let (direction, rows) = (direction.ok_or(Obstacle::WindowOrder)?, o.filter(window.row, &window.filter)?);
+    o.add(Operator::Gap { rows, direction, bits, is_nullable })
+}

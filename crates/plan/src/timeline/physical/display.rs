@@ -1,0 +1,147 @@
+//! A plan as text: a line for each node that the result needs, and then its tables.
+
+use std::collections::BTreeMap;
+
+use trefoil_operators::dated::Interval;
+use trefoil_schema::Schema;
+
+use super::{Cut, Expression, NodeId, Operator, Plan, Relation, Runs, Scan, WindowScan};
+use crate::timeline::logical::display::with_names;
+use crate::timeline::logical::form::Kind;
+use crate::timeline::logical::layers::AccessPath;
+
+impl Plan {
+    /// The plan, in the names of the schema.
+    pub fn display(&self, schema: &Schema) -> String {
+        let mut printer = Printer { plan: self, schema, names: BTreeMap::new(), lines: Vec::new() };
+        let root = printer.relation(&self.root);
+        printer.lines.push(root);
+        printer.lines.join("\n")
+    }
+}
+
+struct Printer<'p> {
+    plan: &'p Plan,
+    schema: &'p Schema,
+    names: BTreeMap<NodeId, String>,
+    lines: Vec<String>,
+}
+
+impl Printer<'_> {
+    /// What stands for a node. A stored column has its own name, and any other node gets a line.
+    fn name(&mut self, id: NodeId) -> String {
+        if let Some(name) = self.names.get(&id) {
+            return name.clone();
+        }
+        let node = &self.plan.nodes[id];
+        let name = match node.operator {
+            Operator::Key(_) => self.schema.families[self.plan.family].name.clone(),
+            Operator::Date(_) => "date".to_owned(),
+            Operator::Column { table, column, .. } => self.schema.tables[table].columns[column].name.clone(),
+            Operator::Flag(plane) => self.plane(plane),
+            Operator::Parameter(number) => format!("${number}"),
+            Operator::Step { input, .. } => self.name(input),
+            ref operator => {
+                let text = self.operator(operator);
+                let path = match node.path {
+                    AccessPath::Timeline => String::new(),
+                    AccessPath::Projection(table) => format!(" [in {}]", self.schema.tables[table].name),
+                };
+                let name = format!("%{}", self.lines.len());
+                self.lines.push(format!("{name} = {text}{path}"));
+                name
+            }
+        };
+        self.names.insert(id, name.clone());
+        name
+    }
+
+    fn plane(&self, plane: usize) -> String {
+        let layout = &self.schema.families[self.plan.family].layout;
+        match layout.tables.iter().find(|member| member.tag == plane) {
+            Some(member) => self.schema.tables[member.table].name.clone(),
+            None if layout.first_of_key == Some(plane) => "first_of_key".to_owned(),
+            None => format!("plane_{plane}"),
+        }
+    }
+
+    fn operator(&mut self, operator: &Operator) -> String {
+        match *operator {
+            Operator::Compute(ref expression) => self.expression(expression),
+            Operator::Filter(ref expression) => format!("filter {}", self.expression(expression)),
+            Operator::NullUnless { value, present } => format!("{} if {}", self.name(value), self.name(present)),
+            Operator::Scan(ref scan) => self.scan(scan),
+            Operator::Window(ref window) => self.window(window),
+            Operator::Gap { rows, direction, bits, .. } => {
+                format!("gap to {} {direction:?} in {bits} bits", self.name(rows))
+            }
+            Operator::AnyAfter { sources, offset, width } => {
+                format!("any {} in {width} days from {}", self.name(sources), self.name(offset))
+            }
+            Operator::ToProjection(input) => format!("move {}", self.name(input)),
+            Operator::FromProjection { flag, .. } => format!("move back {}", self.name(flag)),
+            _ => unreachable!("{operator:?} has no line of its own"),
+        }
+    }
+
+    fn expression(&mut self, expression: &Expression) -> String {
+        let rows = expression.rows.map(|rows| format!(" among {}", self.name(rows))).unwrap_or_default();
+        let names: BTreeMap<_, _> = expression.inputs.iter().map(|(&id, &node)| (id, self.name(node))).collect();
+        with_names(&expression.scalar, |id| names[&id].clone()) + &rows
+    }
+
+    fn scan(&mut self, scan: &Scan) -> String {
+        let sources = self.name(scan.sources);
+        let argument = if scan.kind == Kind::Exists { String::new() } else { self.name(scan.argument) + " of " };
+        let bound = |days: Option<i128>| days.map(|days| days.to_string()).unwrap_or_default();
+        let window = match (&scan.periods, scan.window.days) {
+            (Some(runs), _) => format!(" by {}", self.runs(runs)),
+            (None, Interval::ALL) => String::new(),
+            (None, days) => format!(" in days {}..{}", bound(days.low), bound(days.high)),
+        };
+        format!("scan {:?} {argument}{sources}{window}", scan.kind)
+    }
+
+    fn window(&mut self, window: &WindowScan) -> String {
+        let (rows, partitions) = (self.name(window.rows), self.runs(&window.partitions));
+        let function = window.function.to_string();
+        let function = function.split('(').next().unwrap_or_default();
+        let mut list = |label: &str, nodes: Vec<NodeId>| match nodes.is_empty() {
+            true => String::new(),
+            false => format!("{label}{}", nodes.into_iter().map(|node| self.name(node)).collect::<Vec<_>>().join(", ")),
+        };
+        let (arguments, classes) = (list(" ", window.arguments.clone()), list(", ", window.classes.clone()));
+        let order = list(" then ", window.tie_breakers.iter().map(|key| key.value).collect());
+        let cap = window.cap.map(|cap| format!(" up to {cap}")).unwrap_or_default();
+        format!("window {function}{arguments}{cap} of {rows} by {partitions}{classes} {:?}{order}", window.direction)
+    }
+
+    fn runs(&mut self, runs: &Runs) -> String {
+        let cut = |cut: &Cut| match *cut {
+            Cut::Day => "day".to_owned(),
+            Cut::Stored(plane) => self.plane(plane),
+            Cut::Change(node) | Cut::Flag(node) => self.name(node),
+        };
+        ["key".to_owned()].into_iter().chain(runs.0.iter().map(cut)).collect::<Vec<_>>().join(", ")
+    }
+
+    fn relation(&mut self, relation: &Relation) -> String {
+        match relation {
+            Relation::Rows { valid, columns } => {
+                let valid = self.name(*valid);
+                let columns: Vec<String> = columns.iter().map(|&(_, node)| self.name(node)).collect();
+                format!("rows {valid} ({})", columns.join(", "))
+            }
+            Relation::Empty(_) => "no rows".to_owned(),
+            Relation::Append(inputs) => {
+                let inputs: Vec<String> = inputs.iter().map(|input| self.relation(input)).collect();
+                format!("append [{}]", inputs.join("; "))
+            }
+            Relation::Aggregate { input, totals, .. } => {
+                let calls: Vec<String> = totals.calls.iter().map(|(_, call)| format!("{:?}", call.function)).collect();
+                format!("{} by {} keys of {}", calls.join(", "), totals.keys.len(), self.relation(input))
+            }
+            Relation::Finish { input, .. } | Relation::WithNulls { input, .. } => self.relation(input),
+        }
+    }
+}

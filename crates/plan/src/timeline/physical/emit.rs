@@ -1,0 +1,235 @@
+//! A plan to gates. Every choice has been taken, so this only calls operators.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use trefoil_gates::{Circuit, Shape, Wire};
+use trefoil_ingest::Narrow;
+use trefoil_operators::dated::{self, Interval, Seat, Timeline};
+use trefoil_operators::segments::Segments;
+use trefoil_operators::{Table, Value};
+use trefoil_schema::{Column, Domain, Encoding};
+use trefoil_sql::{Scalar, Type};
+
+use super::{Cut, Expression, Node, NodeId, Nodes, Operator, Plan, Runs};
+use crate::lower::Lowering;
+use crate::timeline::logical::layers::AccessPath;
+use crate::timeline::{Obstacle, Planned};
+
+impl Plan {
+    /// Adds the plan's gates to a circuit, given the values of its parameters.
+    pub fn emit(&self, lowering: &mut Lowering<'_>, parameters: Vec<Value>) -> Planned<Table> {
+        let mut emitted = Emitted::new(lowering, self.family).ok_or(Obstacle::NoIndex(None))?;
+        emitted.parameters = parameters;
+        Emitter { lowering, nodes: &self.nodes, emitted: &mut emitted }.relation(&self.root)
+    }
+}
+
+/// What one circuit has of a plan so far.
+pub struct Emitted {
+    pub family: usize,
+    pub projections: Vec<Rc<Narrow>>,
+    pub parameters: Vec<Value>,
+    /// The size of the circuit beyond which an operator gives up.
+    pub max_operations: usize,
+    timelines: BTreeMap<AccessPath, Rc<Timeline>>,
+    values: BTreeMap<NodeId, Value>,
+    /// For a wire that is set in the first row of each key with a flagged row: those keys, and the flag.
+    pub(super) flagged_keys: BTreeMap<Wire, (Segments, Wire)>,
+}
+
+impl Emitted {
+    /// Nothing but the stored planes of a timeline, if the tables have one.
+    pub fn new(lowering: &mut Lowering<'_>, family: usize) -> Option<Emitted> {
+        let Lowering { circuit, schema, sizes, .. } = lowering;
+        let layout = &schema.families[family].layout;
+        let projections: Vec<_> = Narrow::all(schema, sizes, family).into_iter().map(Rc::new).collect();
+        let whole = Timeline::stored(circuit, family, layout, sizes.families[family])?;
+        let timelines = BTreeMap::from([(AccessPath::Timeline, Rc::new(whole))]);
+        let (parameters, values, flagged_keys) = Default::default();
+        Some(Emitted { family, projections, parameters, max_operations: usize::MAX, timelines, values, flagged_keys })
+    }
+
+    /// The rows of all the tables.
+    pub fn whole(&self) -> &Timeline {
+        &self.timelines[&AccessPath::Timeline]
+    }
+
+    /// The projection of a table that has one.
+    pub fn projection(&self, table: usize) -> &Rc<Narrow> {
+        self.projections.iter().find(|projection| projection.table == table).expect("the table has a projection")
+    }
+}
+
+/// Makes the gates of nodes, each once.
+pub struct Emitter<'e, 'a> {
+    pub lowering: &'e mut Lowering<'a>,
+    pub nodes: &'e Nodes,
+    pub emitted: &'e mut Emitted,
+}
+
+impl Emitter<'_, '_> {
+    /// A node's value.
+    pub fn value(&mut self, id: NodeId) -> Planned<Value> {
+        if let Some(value) = self.emitted.values.get(&id) {
+            return Ok(value.clone());
+        }
+        let value = self.compute(&self.nodes[id])?;
+        self.emitted.values.insert(id, value.clone());
+        Ok(value)
+    }
+
+    /// Where a node's value is true.
+    pub(super) fn flag(&mut self, id: NodeId) -> Planned<Wire> {
+        Ok(self.value(id)?.is_true(&mut self.lowering.circuit))
+    }
+
+    fn compute(&mut self, &Node { path, ref operator }: &Node) -> Planned<Value> {
+        Ok(match *operator {
+            Operator::Key(ty) => self.shared_column(path, |table| table.key_column, ty),
+            Operator::Date(ty) => self.shared_column(path, |table| table.order_column, ty),
+            Operator::Column { table, column, ty } => {
+                self.stored(path, &self.lowering.schema.tables[table].columns[column], (table, column), ty)
+            }
+            Operator::Flag(plane) => Value::boolean(self.plane(path, plane)),
+            Operator::Parameter(number) => {
+                let shape = self.timeline(path).keys.shape;
+                in_every_row(&mut self.lowering.circuit, &self.emitted.parameters[number], shape)
+            }
+            Operator::Compute(ref expression) => {
+                let rows = self.inputs(path, expression)?;
+                rows.evaluate(&mut self.lowering.circuit, &mut self.lowering.faults, &expression.scalar)
+            }
+            Operator::Filter(ref expression) => {
+                let rows = self.inputs(path, expression)?;
+                let Lowering { circuit, faults, .. } = self.lowering;
+                let holds = rows.predicate(circuit, faults, &expression.scalar);
+                Value::boolean(circuit.and(rows.valid, holds))
+            }
+            Operator::NullUnless { value, present } => self.value(value)?.with_null(!self.flag(present)?),
+            Operator::Scan(ref scan) => super::scan::scan(self, path, scan)?,
+            Operator::Window(ref window) => super::window::window(self, path, window)?,
+            Operator::Gap { rows, direction, bits, is_nullable } => {
+                let gap = super::scan::gap(self, path, rows, direction, bits)?;
+                if is_nullable { gap } else { gap.with_null(Wire::ZERO) }
+            }
+            Operator::AnyAfter { sources, offset, width } => super::scan::any_after(self, path, sources, offset, width)?,
+            Operator::ToProjection(input) => self.move_to_projection(path, input)?,
+            Operator::FromProjection { table, flag, targets } => self.move_from_projection(table, flag, targets)?,
+            Operator::Step { ref description, input } => {
+                let step = self.lowering.begin(description.clone());
+                let value = self.value(input);
+                self.lowering.end(step, value.iter().flat_map(Value::wires));
+                value?
+            }
+        })
+    }
+
+    /// The rows at which an expression counts, with the columns that it reads.
+    fn inputs(&mut self, path: AccessPath, expression: &Expression) -> Planned<Table> {
+        let valid = expression.rows.map_or(Ok(Wire::ONE), |rows| self.flag(rows))?;
+        let columns = expression.inputs.iter().map(|(&column, &node)| Ok((column, self.value(node)?)));
+        let columns = columns.collect::<Planned<_>>()?;
+        let rows = Table { shape: self.timeline(path).keys.shape, valid, columns };
+        Ok(rows.assuming(&Scalar::all(expression.known.iter().cloned())))
+    }
+
+    /// The keys and dates of an access path.
+    pub fn timeline(&mut self, path: AccessPath) -> Rc<Timeline> {
+        if let (AccessPath::Projection(table), None) = (path, self.emitted.timelines.get(&path)) {
+            let layout = &self.lowering.schema.families[self.emitted.family].layout;
+            let projection = self.emitted.projection(table);
+            let plane = |c: &mut Circuit, plane| projection.plane(c, plane);
+            let timeline = Timeline::new(&mut self.lowering.circuit, layout, projection.shape, plane);
+            self.emitted.timelines.insert(path, Rc::new(timeline.expect("a timeline has a key")));
+        }
+        self.emitted.timelines[&path].clone()
+    }
+
+    /// The runs as segments of an access path.
+    pub(super) fn segments(&mut self, path: AccessPath, runs: &Runs) -> Planned<Segments> {
+        let timeline = self.timeline(path);
+        let mut segments = timeline.keys;
+        for cut in &runs.0 {
+            let begins = match *cut {
+                Cut::Day if segments == timeline.keys => {
+                    segments = timeline.days;
+                    continue;
+                }
+                Cut::Stored(plane) if segments == timeline.keys => {
+                    segments = Segments::new(segments.shape, self.plane(path, plane));
+                    continue;
+                }
+                Cut::Change(value) => {
+                    let key = self.value(value)?.equality_key(&mut self.lowering.circuit);
+                    segments = segments.split_by(&mut self.lowering.circuit, &key);
+                    continue;
+                }
+                Cut::Day => timeline.days.first,
+                Cut::Stored(plane) => self.plane(path, plane),
+                Cut::Flag(flag) => self.flag(flag)?,
+            };
+            segments = Segments::new(segments.shape, self.lowering.circuit.or(segments.first, begins));
+        }
+        Ok(segments)
+    }
+
+    /// The key or the date, with every value that it has in any table.
+    fn shared_column(&mut self, path: AccessPath, which: fn(&trefoil_schema::Table) -> Option<usize>, ty: Type) -> Value {
+        let schema = self.lowering.schema;
+        let mut members = schema.families[self.emitted.family].layout.tables.iter().map(|member| member.table);
+        let (table, number) =
+            members.find_map(|table| Some((table, which(&schema.tables[table])?))).expect("a scan read it");
+        let column = &schema.tables[table].columns[number];
+        let domain = match &column.encoding {
+            &Encoding::Offset { min, max } => Domain::Range { min, max },
+            Encoding::Dictionary(strings) => Domain::Strings(strings.clone()),
+            &Encoding::Bytes(bytes) => Domain::Text { bytes },
+        };
+        self.stored(path, &Column { domain, nullable: true, ..column.clone() }, (table, number), ty)
+    }
+
+    fn stored(&mut self, path: AccessPath, column: &Column, (table, number): (usize, usize), ty: Type) -> Value {
+        let field = &self.lowering.schema.table_layout(table).columns[number];
+        Value::stored(column, field, ty, |plane| self.plane(path, plane))
+    }
+
+    fn plane(&mut self, path: AccessPath, plane: usize) -> Wire {
+        let (c, family) = (&mut self.lowering.circuit, self.emitted.family);
+        match path {
+            _ if self.lowering.sizes.families[family].chunks == 0 => Wire::ZERO,
+            AccessPath::Timeline => c.stored(family, plane, self.emitted.whole().keys.shape),
+            AccessPath::Projection(table) => {
+                self.emitted.projection(table).plane(c, plane).expect("what a projection lacks is moved there")
+            }
+        }
+    }
+
+    fn move_to_projection(&mut self, path: AccessPath, input: NodeId) -> Planned<Value> {
+        let AccessPath::Projection(table) = path else { unreachable!("the node lies in the projection") };
+        let value = self.value(input)?;
+        let is_secret = |wire: &Wire| wire.as_constant().is_none();
+        let secret: Vec<Wire> = value.wires().into_iter().filter(is_secret).collect();
+        let mut moved = self.emitted.projection(table).narrow(&mut self.lowering.circuit, &secret).into_iter();
+        Ok(value.map_wires(|wire| if is_secret(&wire) { moved.next().expect("each was moved") } else { wire }))
+    }
+
+    fn move_from_projection(&mut self, table: usize, flag: NodeId, targets: Option<Seat>) -> Planned<Value> {
+        let flag = self.flag(flag)?;
+        let (c, timeline) = (&mut self.lowering.circuit, self.emitted.whole());
+        let mut flag = self.emitted.projection(table).widen(c, flag);
+        if let Some(target) = targets {
+            let window = dated::Window { source: timeline.seat_of(table), target, days: Interval::ALL };
+            flag = timeline.any(c, window, flag, true);
+        }
+        Ok(Value::boolean(flag))
+    }
+}
+
+/// A value of one row, in every row of `shape`.
+fn in_every_row(c: &mut Circuit, value: &Value, shape: Shape) -> Value {
+    value.map_wires(|wire| {
+        let copies = if wire.as_constant().is_some() { wire } else { c.replicate(wire, shape.with_len(1)) };
+        c.spread(copies, shape.len)
+    })
+}

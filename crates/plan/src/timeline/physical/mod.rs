@@ -1,0 +1,213 @@
+//! The physical plan: which operator computes each value, from which others, and on which access path.
+//!
+//! A plan is a plain value. It has no wires, so it can be printed, compared, and emitted any number of times into
+//! any circuit. Values form a graph in which equal nodes are one; above them is a tree of [`Relation`]s.
+
+mod display;
+mod emit;
+mod relation;
+mod scan;
+mod tie_breakers;
+mod window;
+
+use std::collections::BTreeMap;
+use std::ops::Index;
+
+use trefoil_circuits::scan::Direction;
+use trefoil_operators::dated::{self, Seat};
+use trefoil_sql::{Aggregate, ColumnId, Scalar, Type, WindowFunction};
+
+use super::logical::form::Kind;
+use super::logical::layers::AccessPath;
+pub use emit::{Emitted, Emitter};
+
+/// The plan of one relation over one timeline.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub family: usize,
+    pub nodes: Nodes,
+    pub root: Relation,
+}
+
+/// A node's place in its plan. A node's inputs come before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct NodeId(usize);
+
+/// One value for each row of an access path.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Node {
+    pub path: AccessPath,
+    pub operator: Operator,
+}
+
+/// How a node's value is computed.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Operator {
+    Key(Type),
+    Date(Type),
+    Column { table: usize, column: usize, ty: Type },
+    /// One stored plane, such as a table's tag.
+    Flag(usize),
+    /// A value that is the same in all rows, by its place among the plan's parameters.
+    Parameter(usize),
+    /// An expression's value.
+    Compute(Expression),
+    /// Whether a row is one of the expression's rows, and the expression is true there.
+    Filter(Expression),
+    /// A value that is NULL just where `present` is not true.
+    NullUnless { value: NodeId, present: NodeId },
+    Scan(Scan),
+    Window(Box<WindowScan>),
+    /// The days to the nearest of `rows` that a scan has met, exact below `2^bits`.
+    Gap { rows: NodeId, direction: Direction, bits: usize, is_nullable: bool },
+    /// Whether any of `sources` lies in the `width` days that begin `offset` days after the row's date.
+    AnyAfter { sources: NodeId, offset: NodeId, width: u128 },
+    /// A value of the timeline, moved to the projection that is this node's access path.
+    ToProjection(NodeId),
+    /// A flag of a table's projection, moved to that table's rows in the timeline. If there are `targets`, it is
+    /// set in one row of a key at most, and is spread to those rows of the key.
+    FromProjection { table: usize, flag: NodeId, targets: Option<Seat> },
+    /// The value of `input`, whose gates `explain` shows as one step.
+    Step { description: String, input: NodeId },
+}
+
+/// An expression over other nodes of the same access path.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Expression {
+    pub scalar: Scalar,
+    pub inputs: BTreeMap<ColumnId, NodeId>,
+    /// The rows that count, if not all do. Only they raise errors.
+    pub rows: Option<NodeId>,
+    /// What is true of the inputs in the rows that count. It narrows their domains.
+    pub known: Vec<Scalar>,
+}
+
+/// For each row, a fold of `argument` over those `sources` of its key that lie in a window.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Scan {
+    pub kind: Kind,
+    pub argument: NodeId,
+    pub sources: NodeId,
+    pub window: dated::Window,
+    /// If set, the sources are those of the row's own run, and the window has no bounds.
+    pub periods: Option<Runs>,
+    /// If set, the other rows have no date, and so no source.
+    pub has_date: Option<NodeId>,
+    /// Whether no key has two sources.
+    pub is_single: bool,
+    /// Whether any source will do, so that the nearest is taken.
+    pub takes_nearest: bool,
+    /// A bound on the sources of one key.
+    pub max_rows: usize,
+}
+
+/// A window function over rows that are in the order of their dates.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WindowScan {
+    pub function: WindowFunction,
+    /// The values of [`WindowFunction::scalars`].
+    pub arguments: Vec<NodeId>,
+    /// A count or a rank may stop anywhere from this number on.
+    pub cap: Option<u128>,
+    pub rows: NodeId,
+    /// The partitions, as far as their rows lie together.
+    pub partitions: Runs,
+    /// The other values that partition the rows. Each combination of them takes a scan.
+    pub classes: Vec<NodeId>,
+    /// The rows that tie as far as the order goes by date, and the way in which it runs.
+    pub peers: Runs,
+    pub direction: Direction,
+    /// The rest of the order.
+    pub tie_breakers: Vec<TieBreaker>,
+    /// Whether the function's argument is the same in all peers.
+    pub is_argument_shared: bool,
+    pub max_rows: usize,
+}
+
+/// A key of a window's order that the timeline does not follow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TieBreaker {
+    pub value: NodeId,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+/// Runs of neighbouring rows: those of a key, cut again at each of these.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Runs(pub Vec<Cut>);
+
+/// Where a run begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Cut {
+    /// At each new date.
+    Day,
+    /// Where this stored plane is set. It is set wherever a key begins.
+    Stored(usize),
+    /// Where this value differs from that of the row before.
+    Change(NodeId),
+    /// Where this value is true.
+    Flag(NodeId),
+}
+
+impl Runs {
+    /// The same runs, cut again.
+    pub fn cut(&self, cut: Cut) -> Runs {
+        Runs([&self.0[..], &[cut]].concat())
+    }
+}
+
+/// A table, made from the values of nodes.
+#[derive(Clone, Debug)]
+pub enum Relation {
+    /// The rows of an access path where `valid` is true.
+    Rows { valid: NodeId, columns: Vec<(ColumnId, NodeId)> },
+    /// No rows, of these columns.
+    Empty(Vec<ColumnId>),
+    Append(Vec<Relation>),
+    /// The groups of a table with at most `max_rows` rows.
+    Aggregate { input: Box<Relation>, max_rows: usize, totals: Totals },
+    /// The input with `results` in place of the columns `dropped`. Each of the `means` lies within the domain of
+    /// its nodes.
+    Finish {
+        input: Box<Relation>,
+        results: Vec<(ColumnId, Scalar)>,
+        dropped: Vec<ColumnId>,
+        means: Vec<(ColumnId, Vec<NodeId>)>,
+    },
+    /// The input, with NULL in more columns.
+    WithNulls { input: Box<Relation>, columns: Vec<ColumnId> },
+}
+
+/// What an aggregation computes.
+#[derive(Clone, Debug)]
+pub struct Totals {
+    pub keys: Vec<ColumnId>,
+    pub calls: Vec<(ColumnId, Aggregate)>,
+    /// The calls that are sums of the input's column of the same id, and are zero over no rows.
+    pub sums: Vec<ColumnId>,
+}
+
+/// The nodes of a plan, and of the alternatives that were costed beside it.
+#[derive(Clone, Debug, Default)]
+pub struct Nodes {
+    nodes: Vec<Node>,
+    ids: BTreeMap<Node, NodeId>,
+}
+
+impl Nodes {
+    /// The id of `node`, which is added unless it is there.
+    pub fn add(&mut self, node: Node) -> NodeId {
+        *self.ids.entry(node).or_insert_with_key(|node| {
+            self.nodes.push(node.clone());
+            NodeId(self.nodes.len() - 1)
+        })
+    }
+}
+
+impl Index<NodeId> for Nodes {
+    type Output = Node;
+
+    fn index(&self, id: NodeId) -> &Node {
+        &self.nodes[id.0]
+    }
+}

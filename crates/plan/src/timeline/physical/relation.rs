@@ -1,0 +1,81 @@
+//! The gates of the tables that leave the timeline.
+
+use trefoil_gates::{Shape, Wire};
+use trefoil_operators::{Number, Table, Value};
+use trefoil_sql::{ColumnId, Constant, Type};
+
+use super::{Emitter, NodeId, Relation, Totals};
+use crate::timeline::Planned;
+
+impl Emitter<'_, '_> {
+    /// A relation's rows.
+    pub fn relation(&mut self, relation: &Relation) -> Planned<Table> {
+        Ok(match relation {
+            Relation::Rows { valid, columns } => {
+                let shape = self.timeline(self.nodes[*valid].path).keys.shape;
+                let valid = self.flag(*valid)?;
+                let columns = columns.iter().map(|&(id, node)| Ok((id, self.value(node)?)));
+                Table { shape, valid, columns: columns.collect::<Planned<_>>()? }
+            }
+            Relation::Empty(columns) => Table::literal(&mut self.lowering.circuit, columns, &[]),
+            Relation::Append(inputs) => {
+                let tables = inputs.iter().map(|input| self.relation(input)).collect::<Planned<Vec<_>>>()?;
+                self.lowering.general().append(&tables)
+            }
+            Relation::Aggregate { input, max_rows, totals } => {
+                let table = self.relation(input)?;
+                self.count_keys(&table, totals).unwrap_or_else(|| self.aggregate(table, *max_rows, totals))
+            }
+            Relation::Finish { input, results, dropped, means } => {
+                let mut table = self.relation(input)?;
+                let results = table.project(&mut self.lowering.circuit, &mut self.lowering.faults, results);
+                table.columns.retain(|id, _| !dropped.contains(id));
+                table.columns.extend(results.columns);
+                means.iter().try_for_each(|(mean, of)| self.bound_mean(&mut table, *mean, of))?;
+                table
+            }
+            Relation::WithNulls { input, columns } => {
+                let mut table = self.relation(input)?;
+                table.columns.extend(columns.iter().map(|&id| (id, Value::constant(&Constant::Null, id.ty()))));
+                table
+            }
+        })
+    }
+
+    fn aggregate(&mut self, table: Table, max_rows: usize, totals: &Totals) -> Table {
+        let step = self.lowering.begin("total over all keys".to_owned());
+        let mut table = self.lowering.general().aggregate_table(table, max_rows, &totals.keys, &totals.calls);
+        // The sum of nothing comes out as zero, so nobody need count whether there was anything.
+        for &sum in &totals.sums {
+            table.columns.entry(sum).and_modify(|total| *total = total.with_null(Wire::ZERO));
+        }
+        self.lowering.end(step, table.wires());
+        table
+    }
+
+    /// If the totals only count the keys that have a flagged row, those need not be marked first.
+    fn count_keys(&mut self, table: &Table, totals: &Totals) -> Option<Table> {
+        let (keys, flag) = *self.emitted.flagged_keys.get(&table.valid)?;
+        let c = &mut self.lowering.circuit;
+        let is_one = |term: &Value| {
+            term.ty() == Type::Integer && term.null == Wire::ZERO && term.number(c).as_constant() == Some(&1.into())
+        };
+        let are_sums = totals.keys.is_empty() && totals.sums.len() == totals.calls.len();
+        if !are_sums || !totals.sums.iter().map(|sum| &table.columns[sum]).all(is_one) {
+            return None;
+        }
+        let step = self.lowering.begin("count the keys".to_owned());
+        let count = keys.count_with(&mut self.lowering.circuit, flag);
+        self.lowering.end(step, count.iter().copied());
+        let count = Value::exact(Type::Integer, Number::new(&count, 0, keys.shape.rows()));
+        let columns = totals.sums.iter().map(|&sum| (sum, count.clone())).collect();
+        Some(Table { shape: Shape::single(1), valid: Wire::ONE, columns })
+    }
+
+    fn bound_mean(&mut self, table: &mut Table, mean: ColumnId, of: &[NodeId]) -> Planned<()> {
+        let values = of.iter().map(|&node| self.value(node)).collect::<Planned<Vec<_>>>()?;
+        let bounded = table.columns[&mean].as_mean_of(&mut self.lowering.circuit, &values);
+        table.columns.insert(mean, bounded);
+        Ok(())
+    }
+}

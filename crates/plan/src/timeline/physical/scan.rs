@@ -1,0 +1,83 @@
+//! The gates of folds over a key's rows.
+
+use trefoil_circuits::scan::Direction;
+use trefoil_gates::{Circuit, Wire};
+use trefoil_operators::dated::{Interval, Seat};
+use trefoil_operators::segments::{self, Op};
+use trefoil_operators::{Number, Partial, Value};
+use trefoil_sql::Type;
+
+use super::{Emitter, NodeId, Scan};
+use crate::timeline::logical::algebra::function_of;
+use crate::timeline::logical::form::Kind;
+use crate::timeline::logical::layers::AccessPath;
+use crate::timeline::{Obstacle, Planned};
+
+/// See [`Scan`].
+pub fn scan(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &Scan) -> Planned<Value> {
+    let (sources, argument) = (emitter.flag(scan.sources)?, emitter.value(scan.argument)?);
+    let has_date = scan.has_date.map_or(Ok(Wire::ONE), |has_date| emitter.flag(has_date))?;
+    let periods = scan.periods.as_ref().map(|runs| emitter.segments(path, runs)).transpose()?;
+    let (timeline, window) = (emitter.timeline(path), scan.window);
+    let reach = |c: &mut Circuit, op: Op, bits: &[Wire]| {
+        let folded = match (periods, op, bits) {
+            (Some(periods), ..) => periods.whole(c, op, bits),
+            (None, Op::Max, &[flag]) => vec![timeline.any(c, window, flag, scan.is_single)],
+            _ if scan.takes_nearest => timeline.first_in_key(c, window, bits),
+            _ => timeline.fold(c, window, op, bits)?,
+        };
+        Some(op.mask(c, has_date, &folded))
+    };
+    let c = &mut emitter.lowering.circuit;
+    let value = fold(c, scan, &argument, sources, &reach).ok_or(Obstacle::SlidingExtreme)?;
+    if scan.kind == Kind::Exists && window.days == Interval::ALL && periods.is_none() && window.target == Seat::HEAD {
+        let has_any = value.is_true(c);
+        emitter.emitted.flagged_keys.insert(c.and(timeline.keys.first, has_any), (timeline.keys, sources));
+    }
+    Ok(value)
+}
+
+fn fold(c: &mut Circuit, scan: &Scan, argument: &Value, sources: Wire, reach: segments::Reach<'_>) -> Option<Value> {
+    match scan.kind {
+        Kind::Exists => return reach(c, Op::Max, &[sources]).map(|any| Value::boolean(any[0])),
+        Kind::First => return segments::one_row(c, argument, sources, Op::First, reach),
+        Kind::Last => return segments::one_row(c, argument, sources, Op::Last, reach),
+        Kind::CountTo(cap) if let Some(total) = segments::total_to(c, argument, sources, cap, reach) => {
+            return Some(total);
+        }
+        Kind::CountTo(_) | Kind::Total | Kind::Min | Kind::Max => {}
+    }
+    let partial = Partial::of_rows(c, function_of(scan.kind), argument, Wire::ONE)?;
+    let value = segments::aggregate(c, &partial, sources, scan.max_rows, reach)?.finish(c);
+    // The sum of nothing comes out as zero, so nobody need find out whether there was anything.
+    Some(if matches!(scan.kind, Kind::Min | Kind::Max) { value } else { value.with_null(Wire::ZERO) })
+}
+
+/// See [`Operator::Gap`](super::Operator::Gap). It is NULL where there is no such row.
+pub fn gap(
+    emitter: &mut Emitter<'_, '_>,
+    path: AccessPath,
+    rows: NodeId,
+    direction: Direction,
+    bits: usize,
+) -> Planned<Value> {
+    let (rows, timeline) = (emitter.flag(rows)?, emitter.timeline(path));
+    let c = &mut emitter.lowering.circuit;
+    let gap = Number::unsigned(&timeline.gap(c, direction, rows, bits));
+    let has_neighbour = timeline.keys.before(c, direction, Op::Max, &[rows])[0];
+    Ok(Value::exact(Type::Integer, gap).or_null(c, !has_neighbour))
+}
+
+/// See [`Operator::AnyAfter`](super::Operator::AnyAfter).
+pub fn any_after(
+    emitter: &mut Emitter<'_, '_>,
+    path: AccessPath,
+    sources: NodeId,
+    offset: NodeId,
+    width: u128,
+) -> Planned<Value> {
+    let (sources, offset, timeline) = (emitter.flag(sources)?, emitter.value(offset)?, emitter.timeline(path));
+    let c = &mut emitter.lowering.circuit;
+    let offset = offset.number(c);
+    timeline.any_after(c, sources, &offset, width).map(Value::boolean).ok_or(Obstacle::TooExpensive)
+}

@@ -1,0 +1,49 @@
+//! The gates of window functions.
+
+use trefoil_operators::segments::Partitions;
+use trefoil_operators::{Grouping, Value};
+use trefoil_sql::WindowFunction;
+
+use super::tie_breakers::{TieBreakers, first_or_second, is_first_or_not};
+use super::{Emitter, NodeId, WindowScan};
+use crate::timeline::logical::layers::AccessPath;
+use crate::timeline::{Obstacle, Planned};
+
+/// A partition by a column with more values than this takes more scans than a sort is worth.
+const MAX_CLASSES: usize = 4200;
+
+/// See [`WindowScan`].
+pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowScan) -> Planned<Value> {
+    let &WindowScan { direction, max_rows, .. } = window;
+    let rows = emitter.flag(window.rows)?;
+    let (whole, peers) = (emitter.segments(path, &window.partitions)?, emitter.segments(path, &window.peers)?);
+    let mut values = |nodes: &[NodeId]| nodes.iter().map(|&node| emitter.value(node)).collect::<Planned<Vec<_>>>();
+    let (classes, arguments) = (values(&window.classes)?, values(&window.arguments)?);
+    let keys = window.tie_breakers.iter().map(|&key| Ok((key, emitter.value(key.value)?)));
+    let keys = keys.collect::<Planned<_>>()?;
+
+    let c = &mut emitter.lowering.circuit;
+    let tie_breakers = TieBreakers::new(c, keys, window.is_argument_shared);
+    let classes = match Grouping::new(c, &classes) {
+        Some(classes) if classes.size() <= MAX_CLASSES => classes,
+        _ => return Err(Obstacle::WidePartition),
+    };
+    let is_first_of_kind = window.function == WindowFunction::RowNumber && is_first_or_not(window);
+    if is_first_of_kind && tie_breakers.is_none() && classes.size() > 2 {
+        return Ok(first_or_second(whole.first_of_kind(c, direction, rows, classes.code(), classes.size())));
+    }
+    let mut results = Vec::new();
+    for valid in classes.one_hot(c, rows) {
+        if c.size() > emitter.emitted.max_operations {
+            return Err(Obstacle::WidePartition);
+        }
+        let partitions = Partitions { whole, peers, direction, valid, is_dense: false, most_rows: max_rows };
+        let result = match &tie_breakers {
+            None => partitions.function(c, &window.function, &arguments, window.cap).ok_or(Obstacle::WindowFrame),
+            Some(keys) => keys.function(c, partitions, window, &arguments).ok_or(Obstacle::WindowOrder),
+        };
+        results.push((valid, result?));
+    }
+    let (_, last) = results.pop().expect("there is a class");
+    Ok(if results.is_empty() { last } else { Value::select(c, &results, &last) })
+}

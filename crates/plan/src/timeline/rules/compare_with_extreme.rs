@@ -1,0 +1,80 @@
+//! A one-sided comparison is decided by the extreme.
+
+use trefoil_sql::{Arithmetic, Comparison, Scalar};
+
+use super::{Because, Context, NotApplicable, OtherShape, Rule};
+use crate::timeline::logical::form::{Form, Kind, Row};
+use crate::timeline::logical::linear::Linear;
+use crate::timeline::logical::lookup::Lookup;
+use crate::timeline::logical::scalars::{guarded, replaced, rises_with};
+
+/// `Exists(s: f(s.x) >= t.y) = f(Max(s.x)) >= t.y`, if `f` never falls. Likewise for `Min`, and for the extreme
+/// of `s.x` itself among the rows that pass.
+pub struct CompareWithExtreme;
+
+impl Rule for CompareWithExtreme {
+    fn name(&self) -> &'static str {
+        "compare with the extreme"
+    }
+
+    fn apply(&self, cx: &mut Context<'_>, lookup: &Lookup) -> Result<Scalar, NotApplicable> {
+        let deciding = lookup.residual.iter().map(|term| deciding(cx.form, lookup.source, term));
+        let deciding = deciding.collect::<Option<Vec<_>>>().ok_or(OtherShape)?;
+        let (value, kind) = deciding.first().cloned().ok_or(OtherShape)?;
+        if deciding.iter().any(|other| *other != deciding[0]) {
+            return Err(Because("the other row is bounded on two sides, or in two columns"));
+        }
+        if lookup.kind != Kind::Exists && (lookup.kind, &lookup.argument) != (kind, &value) {
+            return Err(Because("more is asked than whether a matching row exists"));
+        }
+        let select = lookup.select(cx.form, lookup.days, &[]);
+        let best = cx.form.fold(select, kind, value.clone());
+        let is_theirs = |term: &Scalar| cx.form.reads(term, lookup.source);
+        let test = |term: &Scalar| match Linear::inequalities(term).as_deref() {
+            Some([slack]) if slack.split(is_theirs).0.terms.len() > 1 => {
+                let sum = slack.split(is_theirs).1.to_scalar().arithmetic(Arithmetic::Add, best.clone());
+                sum.compare(Comparison::Ge, Scalar::integer(0))
+            }
+            _ => replaced(term.clone(), &value, &best),
+        };
+        let tests: Vec<Scalar> = lookup.residual.iter().map(test).collect();
+        Ok(if lookup.kind == Kind::Exists { Scalar::all(tests) } else { guarded(tests, best) })
+    }
+}
+
+/// The one value of `source` that `condition` reads, and whether its greatest or least is the likeliest to pass.
+fn deciding(form: &Form, source: Row, condition: &Scalar) -> Option<(Scalar, Kind)> {
+    let is_theirs = |value: &Scalar| form.reads(value, source);
+    let (value, is_rising) = match (Linear::inequalities(condition).as_deref(), condition) {
+        (Some([slack]), _) => {
+            let (theirs, _) = slack.split(is_theirs);
+            match theirs.terms.iter().collect::<Vec<_>>()[..] {
+                [(term, &coefficient)] if coefficient != 0 => (rises_with(term).clone(), coefficient > 0),
+                [] | [_] => return None,
+                _ => (theirs.to_scalar(), true),
+            }
+        }
+        (None, Scalar::Compare(how, a, b)) if is_theirs(a) != is_theirs(b) => {
+            let is_greater = match how {
+                Comparison::Gt | Comparison::Ge => true,
+                Comparison::Lt | Comparison::Le => false,
+                _ => return None,
+            };
+            (rises_with(if is_theirs(a) { a } else { b }).clone(), is_greater == is_theirs(a))
+        }
+        _ => return None,
+    };
+    form.reads_only(&value, source).then_some((value, if is_rising { Kind::Max } else { Kind::Min }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::timeline::rules::testing::before_and_after;
+
+    #[test]
+    fn rewrites() {
+        let sql = "EXISTS (SELECT 1 FROM s WHERE s.k = t.k AND s.d <= t.d AND s.n > t.n)";
+        insta::assert_snapshot!(before_and_after(&CompareWithExtreme, sql), @"");
+    }
+}

@@ -1,0 +1,68 @@
+//! Drops the predicates that the window of days and the columns' ranges decide.
+
+use trefoil_sql::{Comparison, Scalar};
+
+use super::{Context, NotApplicable, OtherShape, Rule};
+use crate::timeline::logical::linear::Linear;
+use crate::timeline::logical::lookup::Lookup;
+use crate::timeline::logical::scalars::not_null;
+
+/// `s.date - t.date + e >= 0` is true, or false, if it is so at both ends of the window and of the range of `e`.
+/// A stay that began on an earlier day began before this one ends.
+pub struct DecideByRanges;
+
+impl Rule for DecideByRanges {
+    fn name(&self) -> &'static str {
+        "decide by ranges"
+    }
+
+    fn apply(&self, cx: &mut Context<'_>, lookup: &Lookup) -> Result<Scalar, NotApplicable> {
+        let simplest = |term: &Scalar| decided(cx, lookup, term).unwrap_or(vec![term.clone()]);
+        let residual: Vec<Scalar> = lookup.residual.iter().flat_map(simplest).collect();
+        if residual == lookup.residual {
+            return Err(OtherShape);
+        }
+        let select = lookup.select(cx.form, lookup.days, &residual);
+        cx.fold_over(lookup, vec![select])
+    }
+}
+
+/// Conditions without the two dates that say what `term` does within the lookup's window.
+pub fn decided(cx: &mut Context<'_>, lookup: &Lookup, term: &Scalar) -> Option<Vec<Scalar>> {
+    let [mut slack] = <[Linear; 1]>::try_from(Linear::inequalities(term)?).ok()?;
+    let (theirs, own) = lookup.dates(cx.form)?;
+    let days = match (slack.terms.remove(&theirs)?, slack.terms.remove(&own)?) {
+        (1, -1) => lookup.days,
+        (-1, 1) => lookup.days.negated(),
+        _ => return None,
+    };
+    if let Some(day) = days.low.filter(|&low| days.high == Some(low)) {
+        return Some(vec![slack.to_scalar().compare(Comparison::Ge, Scalar::integer(-day))]);
+    }
+    let (mut least, mut most) = (slack.constant, slack.constant);
+    for (term, &coefficient) in &slack.terms {
+        let row = [lookup.source, lookup.target].into_iter().find(|&row| cx.form.reads_only(term, row))?;
+        if term.can_fail() {
+            return None;
+        }
+        let (low, high) = cx.domain(row, &[], term).ok()?.bounds?;
+        let ends = [low * coefficient, high * coefficient];
+        (least, most) = (least + ends[0].min(ends[1]), most + ends[0].max(ends[1]));
+    }
+    if days.high.is_some_and(|high| high + most < 0) {
+        return Some(vec![Scalar::FALSE]);
+    }
+    days.low.is_some_and(|low| low + least >= 0).then(|| slack.terms.into_keys().map(not_null).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::timeline::rules::testing::before_and_after;
+
+    #[test]
+    fn rewrites() {
+        let sql = "EXISTS (SELECT 1 FROM s WHERE s.k = t.k AND s.d < t.d AND s.d < t.d + t.n)";
+        insta::assert_snapshot!(before_and_after(&DecideByRanges, sql), @"");
+    }
+}

@@ -1,0 +1,97 @@
+//! Rules that rewrite a correlated aggregate into an expression over simpler ones.
+//!
+//! A rule states an identity. It makes no gates and takes no choice: the optimizer applies every rule of a
+//! stage, costs the results, and keeps the cheapest. In the identities, `s` is a source row, `t` the target,
+//! and `Exists(s: p)` is a fold over the sources for which `p` is true. Each file ends with a snapshot of a
+//! lookup before and after.
+
+mod any_different;
+mod compare_with_extreme;
+mod count_by_maxima;
+mod decide_by_ranges;
+mod distribute_total;
+pub mod enumerate_values;
+mod expand_least;
+mod first_row_in_window;
+mod month_lengths;
+mod nearest_in_window;
+pub mod nest_join;
+mod offset_window;
+mod same_day_as_nearest;
+mod split_disjunction;
+mod split_window;
+#[cfg(test)]
+mod testing;
+mod walk;
+
+use trefoil_sql::Scalar;
+
+use super::logical::form::{Form, Kind, Row, Select};
+use super::logical::lookup::Lookup;
+use super::logical::{Domain, Domains};
+
+/// An identity between a lookup and an expression at its target.
+pub trait Rule {
+    /// What `explain` calls it.
+    fn name(&self) -> &'static str;
+
+    /// An expression with the lookup's value at its target rows. For [`Kind::Exists`], NULL counts as false.
+    fn apply(&self, cx: &mut Context<'_>, lookup: &Lookup) -> Result<Scalar, NotApplicable>;
+}
+
+/// Why a rule does not apply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NotApplicable {
+    /// The lookup has nothing of the shape that the rule is for.
+    OtherShape,
+    /// It has, but for this. `explain` shows it if the query then has to sort.
+    Because(&'static str),
+}
+
+use NotApplicable::{Because, OtherShape};
+
+/// The rules for a lookup with residual predicates. A stage is tried only if those before it give no plan.
+pub const FOR_RESIDUALS: &[&[&dyn Rule]] = &[
+    &[&offset_window::OffsetWindow],
+    &[&decide_by_ranges::DecideByRanges, &same_day_as_nearest::SameDayAsNearest, &expand_least::ExpandLeast],
+    &[
+        &compare_with_extreme::CompareWithExtreme,
+        &split_window::SplitWindow::InTwo,
+        &split_window::SplitWindow::InThree,
+        &month_lengths::MonthLengths,
+    ],
+    &[&any_different::AnyDifferent, &split_disjunction::SplitDisjunction, &distribute_total::DistributeTotal],
+];
+
+/// The rules that replace the scan of a plain lookup, wherever they apply.
+pub const INSTEAD_OF_A_SCAN: &[&dyn Rule] = &[&count_by_maxima::CountByMaxima, &nearest_in_window::NearestInWindow];
+
+/// The rules that compete with that scan.
+pub const BESIDE_A_SCAN: &[&dyn Rule] = &[&first_row_in_window::FirstRowInWindow];
+
+/// What a rule may use: the logical form, and public facts about values.
+pub struct Context<'c> {
+    pub form: &'c mut Form,
+    pub domains: &'c mut dyn Domains,
+}
+
+impl Context<'_> {
+    /// The domain of `value` at the rows `row` that pass `filter`.
+    fn domain(&mut self, row: Row, filter: &[Scalar], value: &Scalar) -> Result<Domain, NotApplicable> {
+        self.domains.domain(self.form, row, filter, value).ok_or(OtherShape)
+    }
+
+    /// The lookup's fold over all of `selects`, which have no row in common.
+    fn fold_over(&mut self, lookup: &Lookup, selects: Vec<Select>) -> Result<Scalar, NotApplicable> {
+        if matches!(lookup.kind, Kind::First | Kind::Last) {
+            return Err(Because("the first or last matching row cannot be found in parts"));
+        }
+        let parts = selects.into_iter().map(|select| (select, lookup.argument.clone())).collect();
+        Ok(self.form.fold_all(lookup.kind, lookup.argument.ty(), parts))
+    }
+
+    /// Whether `select` has a row, as one condition.
+    fn exists(&mut self, select: Select) -> Scalar {
+        Scalar::all(self.form.exists(select))
+    }
+}

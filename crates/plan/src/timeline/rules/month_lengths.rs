@@ -1,0 +1,96 @@
+//! A window of months or years.
+
+use std::ops::RangeInclusive;
+
+use trefoil_sql::{Arithmetic, Comparison, Function, Scalar};
+
+use super::{Context, NotApplicable, OtherShape, Rule};
+use crate::timeline::logical::form::{Form, Kind};
+use crate::timeline::logical::linear::Linear;
+use crate::timeline::logical::lookup::Lookup;
+use crate::timeline::logical::scalars::replaced;
+use crate::timeline::logical::strength::capped;
+
+/// The calendar repeats after so many months.
+const MONTHS_IN_CYCLE: usize = 400 * 12;
+
+/// `date + n months` is `date + d` for one of at most four numbers of days `d`. Each makes a plain window.
+pub struct MonthLengths;
+
+impl Rule for MonthLengths {
+    fn name(&self) -> &'static str {
+        "lengths of months"
+    }
+
+    fn apply(&self, cx: &mut Context<'_>, lookup: &Lookup) -> Result<Scalar, NotApplicable> {
+        let (later, date, months) = added_months(cx.form, &lookup.residual).ok_or(OtherShape)?;
+        // A row with no date is of no case, so it must have been of no use either.
+        let mut sums = lookup.residual.iter().filter_map(Linear::inequalities).flatten();
+        let needs_date = cx.form.is_never_null(&date) || sums.any(|sum| sum.terms.contains_key(&later));
+        if !needs_date || lookup.residual.iter().any(Scalar::can_fail) {
+            return Err(OtherShape);
+        }
+        let mut selects = Vec::new();
+        for days in days_in(i128::from(months)).ok_or(OtherShape)? {
+            let same = date.clone().arithmetic(Arithmetic::Add, Scalar::integer(days));
+            let residual: Vec<_> = lookup.residual.iter().map(|term| replaced(term.clone(), &later, &same)).collect();
+            let length = later.clone().arithmetic(Arithmetic::Subtract, date.clone());
+            let is_case = length.compare(Comparison::Eq, Scalar::integer(days));
+            selects.push(lookup.select(cx.form, lookup.days, &residual).and([is_case]));
+        }
+        let whole = cx.fold_over(lookup, selects)?;
+        Ok(if let Kind::CountTo(cap) = lookup.kind { capped(cx.form, whole, cap) } else { whole })
+    }
+}
+
+/// A part of the conditions that adds months to a row's date, that date, and the months.
+fn added_months(form: &Form, conditions: &[Scalar]) -> Option<(Scalar, Scalar, i32)> {
+    let mut found = None;
+    for condition in conditions {
+        condition.walk(&mut |node| {
+            if let Scalar::Call(Function::AddMonths(months), of) = node
+                && form.date_of(&of[0]).is_some()
+            {
+                found = Some((node.clone(), of[0].clone(), *months));
+            }
+        });
+    }
+    found
+}
+
+/// The days that adding `months` can move a date. Where a month is too short for the day, the move is
+/// between those from the first of its own month and from the first of the next.
+fn days_in(months: i128) -> Option<RangeInclusive<i128>> {
+    let count = usize::try_from(months.abs()).ok().filter(|count| (1..MONTHS_IN_CYCLE).contains(count))?;
+    let length = |month: usize| {
+        let year = month / 12;
+        let is_leap = year.is_multiple_of(4) && (!year.is_multiple_of(100) || year.is_multiple_of(400));
+        [31, 28 + i128::from(is_leap), 31, 30, 31, 30, 31, 31, 30, 31, 30, 31][month % 12]
+    };
+    let mut days: i128 = (0..count).map(length).sum();
+    let (mut least, mut most) = (days, days);
+    for first in 0..MONTHS_IN_CYCLE {
+        days += length(first + count) - length(first);
+        (least, most) = (least.min(days), most.max(days));
+    }
+    Some(if months > 0 { least..=most } else { -most..=-least })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::timeline::rules::testing::before_and_after;
+
+    #[test]
+    fn rewrites() {
+        let sql = "EXISTS (SELECT 1 FROM s WHERE s.k = t.k AND s.d BETWEEN t.d AND t.d + INTERVAL '1' YEAR)";
+        insta::assert_snapshot!(before_and_after(&MonthLengths, sql), @"");
+    }
+
+    #[test]
+    fn months_are_a_few_numbers_of_days() {
+        assert_eq!(days_in(1), Some(28..=31));
+        assert_eq!(days_in(-6), Some(-184..=-181));
+        assert_eq!(days_in(12), Some(365..=366));
+    }
+}

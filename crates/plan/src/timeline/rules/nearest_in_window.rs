@@ -1,0 +1,63 @@
+//! Folds over a window that only the sources nearest to one of its ends can decide.
+
+use trefoil_sql::Scalar;
+
+use super::walk::Walk;
+use super::{Context, NotApplicable, OtherShape, Rule};
+use crate::timeline::logical::form::Kind;
+use crate::timeline::logical::lookup::Lookup;
+use crate::timeline::logical::scalars::{guarded, not_null};
+
+/// Up to here, a count in a window is found by stepping from row to row, and not by a merge.
+const MAX_STEPS: u128 = 8;
+
+/// `Min(s.date: a <= s.date - t.date <= b)` is the date of the first source from day `a` on, if that is by day
+/// `b`. There are `n` sources in the window if the `n`th from day `a` on is by day `b`.
+pub struct NearestInWindow;
+
+impl Rule for NearestInWindow {
+    fn name(&self) -> &'static str {
+        "nearest in the window"
+    }
+
+    fn apply(&self, cx: &mut Context<'_>, lookup: &Lookup) -> Result<Scalar, NotApplicable> {
+        let form = &mut *cx.form;
+        let date = form.date(lookup.source).ok_or(OtherShape)?;
+        let is_closed = lookup.days.low.zip(lookup.days.high).is_some_and(|(low, high)| low < high);
+        let walk = match lookup.kind {
+            Kind::Min if lookup.argument == date => Walk::forward(lookup.days),
+            Kind::Max if lookup.argument == date => Walk::backward(lookup.days),
+            Kind::CountTo(..=MAX_STEPS) if is_closed && lookup.argument == Scalar::integer(1) => Walk::through(lookup.days),
+            _ => return Err(OtherShape),
+        };
+        let mut lookup = lookup.clone();
+        lookup.own.extend(form.conjuncts([not_null(date.clone())]));
+        let onward = lookup.select(form, walk.onward, &[]);
+        let Kind::CountTo(cap) = lookup.kind else {
+            let first = form.define_fold(onward.clone(), walk.first, date.clone());
+            return Ok(guarded(walk.reaches(form, lookup.target, onward, date), first));
+        };
+        let mut count = Scalar::integer(0);
+        for steps in 0..cap as i64 {
+            let reached = match steps {
+                0 => date.clone(),
+                _ => form.neighbour(lookup.source, &lookup.own, &date, steps * walk.step),
+            };
+            let is_inside = Scalar::all(walk.reaches(form, lookup.target, onward.clone(), reached));
+            count = is_inside.choose(Scalar::integer(i128::from(steps) + 1), count);
+        }
+        Ok(count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::timeline::rules::testing::before_and_after;
+
+    #[test]
+    fn rewrites() {
+        let sql = "(SELECT MIN(s.d) FROM s WHERE s.k = t.k AND s.d BETWEEN t.d AND t.d + 30)";
+        insta::assert_snapshot!(before_and_after(&NearestInWindow, sql), @"");
+    }
+}

@@ -1,0 +1,249 @@
+//! GROUP BY the key, alone or beside other columns.
+//!
+//! By the key alone, each aggregate is a fold. Beside other columns, each group is stood for by its
+//! first row, and the aggregates are window functions there.
+
+use std::collections::BTreeMap;
+
+use trefoil_sql::{
+    Aggregate, Bound, ColumnId, Comparison, Frame, FrameUnit, Scalar, WindowFunction,
+};
+
+use super::{Branch, Translator};
+use crate::timeline::logical::algebra::function_of;
+use crate::timeline::logical::form::{Form, Kind, Ordering, Select};
+use crate::timeline::logical::layers::{self, Contribution, Layer};
+use crate::timeline::logical::parts::{Part, Parts};
+use crate::timeline::logical::scalars::{is_null, not_null, unguarded};
+use crate::timeline::{Obstacle, Planned};
+
+/// A row and all after it.
+const ONWARD: Frame = Frame { unit: FrameUnit::Rows, start: Bound::Offset(0), end: Bound::Unbounded };
+
+impl Translator<'_, '_> {
+    /// One row for each value of `keys`, of which one must be the key.
+    pub fn group(
+        &mut self,
+        branches: Vec<Branch>,
+        keys: &[ColumnId],
+        aggregates: &[(ColumnId, Aggregate)],
+    ) -> Planned<Vec<Branch>> {
+        if !self.has_key(&branches, keys) {
+            return Err(Obstacle::GroupOffKey);
+        }
+        let parts = self.parts(aggregates)?;
+        self.group_within_key(&branches, keys, &parts)
+    }
+
+    /// The aggregates over all rows of `branches` that have one key. They may read free rows.
+    pub fn aggregates(
+        &mut self,
+        branches: Vec<Branch>,
+        aggregates: &[(ColumnId, Aggregate)],
+    ) -> Planned<Vec<(ColumnId, Scalar)>> {
+        let parts = self.parts(aggregates)?;
+        let contributions = self.contributions(&branches, &[], &parts)?;
+        let totals = self.fold_parts(&contributions, &parts);
+        Ok(results(&parts, totals))
+    }
+
+    fn parts(&mut self, aggregates: &[(ColumnId, Aggregate)]) -> Planned<Parts> {
+        let mut parts = Parts::default();
+        let all_added =
+            aggregates.iter().all(|(id, aggregate)| parts.add(&mut self.lowering.ids, *id, aggregate));
+        if all_added { Ok(parts) } else { Err(Obstacle::Holistic) }
+    }
+
+    fn group_within_key(
+        &mut self,
+        branches: &[Branch],
+        keys: &[ColumnId],
+        parts: &Parts,
+    ) -> Planned<Vec<Branch>> {
+        let contributions = self.contributions(branches, keys, parts)?;
+        let mut grouped = Vec::new();
+        for contributions in apart(contributions, |contribution| &contribution.keys) {
+            if is_one_group(&self.form, &contributions) {
+                grouped.push(self.one_group(&contributions, keys, parts));
+                continue;
+            }
+            if let ([contribution], []) = (&contributions[..], &parts.parts[..])
+                && let Some(branch) = self.distinct_dates(contribution, keys)
+            {
+                grouped.push(branch);
+                continue;
+            }
+            let mut layers = Vec::new();
+            for contribution in contributions {
+                for contribution in self.split_keys(contribution)? {
+                    let root = layers::roots(&self.form, &contribution)[0];
+                    layers.push(layers::layer(&mut self.form, &contribution, root, parts));
+                }
+            }
+            for layers in apart(layers, |layer| &layer.keys) {
+                let layer = layers::merge(&mut self.form, layers, parts).ok_or(Obstacle::ListsPairs)?;
+                grouped.push(self.many_groups(layer, keys, parts)?);
+            }
+        }
+        Ok(grouped)
+    }
+
+    /// The distinct combinations of several rows' dates, and of whatever else is a key. If the rows are related
+    /// by nothing but keys, each can be made distinct before they are joined.
+    fn distinct_dates(&mut self, contribution: &Contribution, keys: &[ColumnId]) -> Option<Branch> {
+        let Select { rows, filter } = &contribution.select;
+        let are_apart = contribution.keys.iter().all(|key| self.form.free(key).len() <= 1);
+        if rows.len() < 2 || !are_apart || filter.iter().chain(&contribution.keys).any(Scalar::can_fail) {
+            return None;
+        }
+        let mut firsts = Vec::new();
+        for &row in rows {
+            let values: Vec<&Scalar> = contribution.keys.iter().filter(|key| self.form.reads(key, row)).collect();
+            let (own, residual): (Vec<_>, Vec<_>) =
+                filter.iter().cloned().partition(|term| self.form.reads_only(term, row));
+            values.iter().find(|value| self.form.date_of(value).is_some())?;
+            residual.iter().all(|term| self.form.follows_from(term, row, &values)).then_some(())?;
+            let values = values.into_iter().cloned().collect();
+            let number = self.form.window(row, &own, values, Vec::new(), WindowFunction::RowNumber);
+            firsts.push(number.compare(Comparison::Eq, Scalar::integer(1)));
+        }
+        Some(Branch {
+            select: contribution.select.and(firsts),
+            columns: keys.iter().copied().zip(contribution.keys.clone()).collect(),
+        })
+    }
+
+    /// What the branches bring to each group: first for the plain parts, then for each DISTINCT argument.
+    pub fn contributions(
+        &mut self,
+        branches: &[Branch],
+        keys: &[ColumnId],
+        parts: &Parts,
+    ) -> Planned<Vec<Contribution>> {
+        let mut contributions: Vec<_> =
+            branches.iter().map(|branch| self.contribution(branch, keys, parts, None)).collect();
+        for (id, argument) in &parts.distinct {
+            let mut having = Vec::new();
+            for branch in branches {
+                let (guard, value) = unguarded(branch.read(argument));
+                let conditions = guard.into_iter().chain([not_null(value.clone())]);
+                having.extend(self.restrict(branch.clone().with([(*id, value)]), conditions));
+            }
+            let values = self.group_within_key(&having, &[keys, &[*id]].concat(), &Parts::default())?;
+            contributions.extend(values.iter().map(|branch| self.contribution(branch, keys, parts, Some(*id))));
+        }
+        Ok(contributions)
+    }
+
+    fn contribution(&self, branch: &Branch, keys: &[ColumnId], parts: &Parts, once_for: Option<ColumnId>) -> Contribution {
+        let key = |&column: &ColumnId| {
+            let value = branch.columns[&column].clone();
+            if self.is_key(branch, &column.into()) { unguarded(value).1 } else { value }
+        };
+        let term = |part: &Part| match part.once_for == once_for {
+            true => branch.read(&part.term),
+            false => Scalar::null(part.id.ty()),
+        };
+        Contribution {
+            select: branch.select.clone(),
+            keys: keys.iter().map(key).collect(),
+            terms: parts.parts.iter().map(term).collect(),
+            is_plain: once_for.is_none(),
+        }
+    }
+
+    /// The one row of each key that has any of the contributions.
+    fn one_group(&mut self, contributions: &[Contribution], keys: &[ColumnId], parts: &Parts) -> Branch {
+        let plain =
+            contributions.iter().filter(|contribution| contribution.is_plain).map(|contribution| (contribution.select.clone(), Scalar::TRUE));
+        let any = self.form.fold_all(Kind::Exists, Scalar::TRUE.ty(), plain.collect());
+        let totals = self.fold_parts(contributions, parts);
+        let columns =
+            keys.iter().copied().zip(contributions[0].keys.clone()).chain(results(parts, totals)).collect();
+        Branch { select: Select::default().and(self.form.conjuncts([any])), columns }
+    }
+
+    fn fold_parts(&mut self, contributions: &[Contribution], parts: &Parts) -> Vec<Scalar> {
+        let fold = |(place, part): (usize, &Part)| {
+            let terms = contributions.iter().map(|contribution| (contribution.select.clone(), contribution.terms[place].clone()));
+            self.form.fold_all(part.kind, part.id.ty(), terms.filter(|(_, term)| !is_null(term)).collect())
+        };
+        parts.parts.iter().enumerate().map(fold).collect()
+    }
+
+    /// The first row of each group in a layer.
+    fn many_groups(&mut self, layer: Layer, keys: &[ColumnId], parts: &Parts) -> Planned<Branch> {
+        let Layer { row, filter, keys: values, terms, .. } = layer;
+        // A window is worked out once, so only what keeps or drops whole groups may read a row outside it.
+        let known: Vec<&Scalar> = values.iter().collect();
+        let is_outside =
+            |term: &Scalar| !self.form.reads_only(term, row) && self.form.follows_from(term, row, &known);
+        let (outside, filter): (Vec<_>, Vec<_>) = filter.into_iter().partition(is_outside);
+        if !filter.iter().chain(&values).chain(&terms).all(|scalar| self.form.reads_only(scalar, row)) {
+            return Err(Obstacle::ListsPairs);
+        }
+        // If the earliest date is asked for, the earliest row stands for its group; otherwise the latest.
+        let is_date = |term: &Scalar| self.form.date_of(term).is_some() && self.form.is_never_null(term);
+        let dates: Vec<bool> = terms
+            .iter()
+            .zip(&parts.parts)
+            .map(|(term, part)| is_date(term) && part.kind != Kind::Total)
+            .collect();
+        let earliest = (0..terms.len()).find(|&place| dates[place] && parts.parts[place].kind == Kind::Min);
+        let order = Vec::from_iter(earliest.map(|place| Ordering {
+            value: terms[place].clone(),
+            descending: false,
+            nulls_first: false,
+        }));
+        let mut over = |function| self.form.window(row, &filter, values.clone(), order.clone(), function);
+        let is_first = over(WindowFunction::RowNumber).compare(Comparison::Eq, Scalar::integer(1));
+        let total = |((term, part), is_date): ((Scalar, &Part), bool)| match is_date {
+            true if (part.kind == Kind::Min) == earliest.is_some() => term,
+            true => over(WindowFunction::LastValue(term, ONWARD)),
+            false => over(WindowFunction::Aggregate(taking(part.kind, term), ONWARD)),
+        };
+        let totals = terms.into_iter().zip(&parts.parts).zip(dates).map(total).collect();
+        let columns = keys.iter().copied().zip(values).chain(results(parts, totals)).collect();
+        Ok(Branch { select: Select::of(row, filter).and([is_first]).and(outside), columns })
+    }
+}
+
+/// Whether the contributions all go to one group of each key.
+fn is_one_group(form: &Form, contributions: &[Contribution]) -> bool {
+    form.free_in(&contributions[0].keys).is_empty() && contributions.iter().all(|contribution| contribution.keys == contributions[0].keys)
+}
+
+/// The aggregate that takes a part's `term`. A total of ones is a count, which can be capped.
+fn taking(kind: Kind, term: Scalar) -> Aggregate {
+    match unguarded(term.clone()) {
+        (guard, one) if kind == Kind::Total && one == Scalar::integer(1) => {
+            Aggregate { filter: Scalar::all(guard), ..Aggregate::count_rows() }
+        }
+        _ => Aggregate::new(function_of(kind), term),
+    }
+}
+
+/// The aggregates, given the value of each part.
+fn results(parts: &Parts, values: Vec<Scalar>) -> Vec<(ColumnId, Scalar)> {
+    let values: BTreeMap<_, _> = parts.parts.iter().map(|part| part.id).zip(values).collect();
+    parts
+        .results
+        .iter()
+        .map(|(id, result)| (*id, result.clone().substitute(&|part| values.get(&part).cloned())))
+        .collect()
+}
+
+/// Sorts items into lots that can have no group in common, since their keys hold different constants.
+pub fn apart<T>(items: Vec<T>, keys: impl Fn(&T) -> &Vec<Scalar>) -> Vec<Vec<T>> {
+    let is_constant =
+        |&place: &usize| items.iter().all(|item| matches!(keys(item)[place], Scalar::Literal(..)));
+    let constant: Vec<usize> =
+        (0..items.first().map_or(0, |item| keys(item).len())).filter(is_constant).collect();
+    let mut lots: BTreeMap<Vec<Scalar>, Vec<T>> = BTreeMap::new();
+    for item in items {
+        lots.entry(constant.iter().map(|&place| keys(&item)[place].clone()).collect())
+            .or_default()
+            .push(item);
+    }
+    lots.into_values().collect()
+}

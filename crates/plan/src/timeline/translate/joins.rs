@@ -1,0 +1,266 @@
+//! Joins on the key, in the normal form.
+//!
+//! An inner join only puts the rows of its sides in one select. Every other kind makes a fold of its
+//! right side. Nothing here decides how a join is computed.
+
+use trefoil_sql::{Aggregate, ColumnId, ColumnSet, Comparison, JoinKind, Rel, Scalar};
+
+use super::{Branch, MAX_BRANCHES, Translator};
+use crate::timeline::logical::form::{Kind, Select};
+use crate::timeline::logical::lookup::nearest_day;
+use crate::timeline::logical::scalars::{guarded, is_true};
+use crate::timeline::{Obstacle, Planned};
+
+/// A table of constants becomes a branch for each row, if it has no more than this.
+const MAX_CONSTANT_ROWS: usize = 64;
+
+/// One side of a join.
+struct Side {
+    branches: Vec<Branch>,
+    columns: ColumnSet,
+    /// Whether each row belongs to one key. If not, every key sees all the rows.
+    is_keyed: bool,
+}
+
+impl Translator<'_, '_> {
+    /// A join, or a filter over one.
+    pub fn join(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Vec<Branch>> {
+        let Rel::Join { kind, left, right, on } = rel else { return self.inner_join(rel, needed) };
+        if *kind == JoinKind::Inner {
+            return self.inner_join(rel, needed);
+        }
+        let needed = needed | &rel.columns_read();
+        let left = Side { branches: self.translate(left, &needed)?, columns: left.columns(), is_keyed: true };
+        let right = match kind {
+            JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_) if on.reads_only(&right.columns()) => {
+                return self.join_if_any(kind, left, right.as_ref().clone().filter(on.clone()));
+            }
+            _ => self.side(right, &needed)?,
+        };
+        if right.is_keyed && !self.are_linked(&left, &right, on.conjuncts()) {
+            return Err(Obstacle::JoinOffKey);
+        }
+        self.outer_join(kind, &left, &right, on)
+    }
+
+    /// A subquery that is true for all rows or for none.
+    fn join_if_any(&mut self, kind: &JoinKind, left: Side, right: Rel) -> Planned<Vec<Branch>> {
+        let count = self.lowering.ids.fresh(trefoil_sql::Type::Integer);
+        let right = self
+            .side(&right.aggregate(Vec::new(), vec![(count, Aggregate::count_rows())]), &ColumnSet::new())?;
+        self.outer_join(kind, &left, &right, &Scalar::from(count).compare(Comparison::Gt, Scalar::integer(0)))
+    }
+
+    /// A whole tree of inner joins and filters, since the equalities that link its leaves may lie anywhere.
+    fn inner_join(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Vec<Branch>> {
+        let (mut leaves, mut conditions) = (Vec::new(), Vec::new());
+        flatten(rel, &mut leaves, &mut conditions);
+        let needed = needed.iter().copied().chain(conditions.iter().flat_map(Scalar::columns)).collect();
+        let mut sides =
+            leaves.into_iter().map(|leaf| self.side(leaf, &needed)).collect::<Planned<Vec<_>>>()?;
+        let mut joined = sides.remove(sides.iter().position(|side| side.is_keyed).ok_or(Obstacle::JoinOffKey)?);
+        while !sides.is_empty() {
+            let is_next = |side: &Side| !side.is_keyed || self.are_linked(&joined, side, &conditions);
+            let next = sides.remove(sides.iter().position(is_next).ok_or(Obstacle::JoinOffKey)?);
+            if joined.branches.len() * next.branches.len() > MAX_BRANCHES {
+                return Err(Obstacle::TooExpensive);
+            }
+            joined.branches = joined
+                .branches
+                .iter()
+                .flat_map(|left| next.branches.iter().map(|right| paired(left, right)))
+                .collect();
+            joined.columns.extend(next.columns);
+        }
+        Ok(self.filter(joined.branches, &Scalar::all(conditions)))
+    }
+
+    fn side(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Side> {
+        let (branches, is_keyed) = match self.keyless(rel)? {
+            Some(branches) => (branches, false),
+            None => (self.translate(rel, needed)?, true),
+        };
+        Ok(Side { branches, columns: rel.columns(), is_keyed })
+    }
+
+    /// The rows of a few constants, or the one row of a grand total.
+    fn keyless(&mut self, rel: &Rel) -> Planned<Option<Vec<Branch>>> {
+        Ok(match rel {
+            Rel::Values { columns, rows } if rows.len() <= MAX_CONSTANT_ROWS => {
+                let literal =
+                    |(&id, constant): (&ColumnId, &_)| (id, Scalar::Literal(Clone::clone(constant), id.ty()));
+                Some(
+                    rows.iter()
+                        .map(|row| Branch::default().with(columns.iter().zip(row).map(literal)))
+                        .collect(),
+                )
+            }
+            Rel::Project { input, columns } => {
+                self.keyless(input)?.map(|rows| rows.into_iter().map(|row| row.project(columns)).collect())
+            }
+            Rel::Filter { input, predicate } => self.keyless(input)?.map(|rows| self.filter(rows, predicate)),
+            Rel::Aggregate { keys, .. } if keys.is_empty() => Some(vec![self.global(rel)?]),
+            Rel::Sort { limit: Some(1), .. } => Some(vec![self.global(rel)?]),
+            _ => None,
+        })
+    }
+
+    /// Whether one of the conditions can only be true of rows that share their key.
+    fn are_linked(&self, left: &Side, right: &Side, conditions: &[Scalar]) -> bool {
+        let is_key = |side: &Side, comparison: Comparison, scalar: &Scalar| {
+            scalar.reads_only(&side.columns)
+                && side.branches.iter().all(|branch| match comparison {
+                    Comparison::Eq => self.is_key_or_null(branch, scalar),
+                    Comparison::NotDistinct => self.is_key(branch, scalar),
+                    _ => false,
+                })
+        };
+        conditions.iter().any(|condition| {
+            matches!(condition, Scalar::Compare(how, a, b)
+                if [(a, b), (b, a)].iter().any(|(a, b)| is_key(left, *how, a) && is_key(right, *how, b)))
+        })
+    }
+
+    fn outer_join(
+        &mut self,
+        kind: &JoinKind,
+        left: &Side,
+        right: &Side,
+        on: &Scalar,
+    ) -> Planned<Vec<Branch>> {
+        if *kind == JoinKind::Full {
+            return self.full_join(left, right, on);
+        }
+        let mut joined = Vec::new();
+        for branch in &left.branches {
+            let mut matches = self.matches(branch, right, on);
+            if let ([only], JoinKind::Left | JoinKind::Single) = (&mut matches[..], kind) {
+                self.look_up_if_single(only, &right.columns);
+            }
+            match kind {
+                JoinKind::Left => joined.extend(self.left_join(branch, &matches, &right.columns)),
+                JoinKind::Single
+                    if matches.len() <= 1 && matches.iter().all(|only| only.select.rows.is_empty()) =>
+                {
+                    joined.extend(self.left_join(branch, &matches, &right.columns));
+                }
+                JoinKind::Semi | JoinKind::Anti => {
+                    let any = self.any(&matches);
+                    joined.extend(
+                        self.restrict(branch.clone(), [if *kind == JoinKind::Semi { any } else { !any }]),
+                    );
+                }
+                JoinKind::Mark(mark) => joined.push(branch.clone().with([(*mark, self.any(&matches))])),
+                JoinKind::Group(aggregates) => {
+                    joined.push(branch.clone().with(self.aggregates(matches, aggregates)?))
+                }
+                JoinKind::Single | JoinKind::Inner | JoinKind::Full => return Err(Obstacle::ListsPairs),
+            }
+        }
+        Ok(joined)
+    }
+
+    /// The rows of `right` that match a row of `left`, which stays free. They have the columns of both.
+    fn matches(&mut self, left: &Branch, right: &Side, on: &Scalar) -> Vec<Branch> {
+        let beside = |branch: &Branch| branch.clone().with(left.columns.clone());
+        self.filter(right.branches.iter().map(beside).collect(), on)
+    }
+
+    /// If the matches are one row a day, on a day that the left row names, makes their `columns` lookups.
+    fn look_up_if_single(&mut self, matches: &mut Branch, columns: &ColumnSet) {
+        let (select, Some(row)) = (matches.select.clone(), matches.select.only_row()) else { return };
+        let is_daily = |term: &Scalar| {
+            let window = self.form.first_of_groups(term).filter(|window| window.row == row);
+            window
+                .is_some_and(|window| window.partition.iter().all(|value| self.form.date_of(value).is_some()))
+        };
+        if !select.filter.iter().any(is_daily)
+            || !select.filter.iter().any(|term| nearest_day(&self.form, term, row).is_some())
+        {
+            return;
+        }
+        for id in columns {
+            let value = matches.columns[id].clone();
+            if self.form.reads(&value, row) {
+                matches.columns.insert(*id, self.form.define_fold(select.clone(), Kind::Last, value));
+            }
+        }
+        matches.select = Select::default().and(self.form.exists(select));
+    }
+
+    /// Whether the branches have any row. It is never NULL.
+    fn any(&mut self, branches: &[Branch]) -> Scalar {
+        let mut exists = |branch: &Branch| Scalar::all(self.form.exists(branch.select.clone()));
+        is_true(Scalar::any(branches.iter().map(&mut exists).collect::<Vec<_>>()))
+    }
+
+    fn left_join(&mut self, left: &Branch, matches: &[Branch], columns: &ColumnSet) -> Vec<Branch> {
+        if let [only] = matches
+            && only.select.rows.is_empty()
+        {
+            return vec![left.clone().with(where_present(only, columns))];
+        }
+        let mut joined: Vec<_> = matches.iter().map(|right| paired(left, right)).collect();
+        joined.extend(self.unmatched(left, matches, columns));
+        joined
+    }
+
+    /// The rows of `branch` that have no match, with NULL in `columns`.
+    fn unmatched(&mut self, branch: &Branch, matches: &[Branch], columns: &ColumnSet) -> Option<Branch> {
+        let none = !self.any(matches);
+        self.restrict(branch.clone().with(columns.iter().map(|&id| (id, Scalar::null(id.ty())))), [none])
+    }
+
+    fn full_join(&mut self, left: &Side, right: &Side, on: &Scalar) -> Planned<Vec<Branch>> {
+        if !right.is_keyed {
+            return Err(Obstacle::JoinOffKey);
+        }
+        // Two tables with a row for some keys, joined on nothing else, make one such table.
+        if let ([a], [b]) = (&left.branches[..], &right.branches[..])
+            && a.select.rows.is_empty()
+            && b.select.rows.is_empty()
+            && self.form.conjuncts([paired(a, b).read(on)]).is_empty()
+        {
+            let either = Scalar::any([a, b].map(|side| Scalar::all(side.select.filter.clone())));
+            let columns = where_present(a, &left.columns).chain(where_present(b, &right.columns)).collect();
+            return Ok(vec![Branch { select: Select::default().and([either]), columns }]);
+        }
+        let mut joined = self.outer_join(&JoinKind::Left, left, right, on)?;
+        for branch in &right.branches {
+            let matches = self.matches(branch, left, on);
+            joined.extend(self.unmatched(branch, &matches, &left.columns));
+        }
+        Ok(joined)
+    }
+}
+
+fn flatten<'a>(rel: &'a Rel, leaves: &mut Vec<&'a Rel>, conditions: &mut Vec<Scalar>) {
+    match rel {
+        Rel::Join { kind: JoinKind::Inner, left, right, on } => {
+            flatten(left, leaves, conditions);
+            flatten(right, leaves, conditions);
+            conditions.extend_from_slice(on.conjuncts());
+        }
+        Rel::Filter { input, predicate } if matches!(**input, Rel::Join { .. }) => {
+            flatten(input, leaves, conditions);
+            conditions.extend_from_slice(predicate.conjuncts());
+        }
+        _ => leaves.push(rel),
+    }
+}
+
+/// Every pair of a row of each that share their key.
+fn paired(left: &Branch, right: &Branch) -> Branch {
+    let mut both = left.clone().with(right.columns.clone());
+    both.select.rows.extend(&right.select.rows);
+    both.select.filter.extend_from_slice(&right.select.filter);
+    both
+}
+
+/// The columns of a branch of no rows, NULL for the keys that fail its filter.
+fn where_present<'a>(
+    branch: &'a Branch,
+    columns: &'a ColumnSet,
+) -> impl Iterator<Item = (ColumnId, Scalar)> + 'a {
+    columns.iter().map(|id| (*id, guarded(branch.select.filter.clone(), branch.columns[id].clone())))
+}

@@ -1,0 +1,251 @@
+//! A relational tree to the logical form: a union of [`Branch`]es.
+
+mod groups;
+mod joins;
+mod output;
+mod partitions;
+mod split;
+
+use std::collections::BTreeMap;
+
+use trefoil_operators::Value;
+use trefoil_sql::{ColumnId, ColumnSet, Comparison, Rel, Scalar, WindowFunction};
+
+use super::logical::form::{Definition, Form, Row, Select, Window};
+use super::logical::scalars::{size, unguarded};
+use super::optimizer::{Memo, Optimizer};
+use super::physical::Plan;
+use super::{Obstacle, Planned};
+use crate::lower::Lowering;
+
+/// More branches than this cost more than a sort.
+pub const MAX_BRANCHES: usize = 600;
+/// Writing columns out in terms of each other can double an expression at each level of a query.
+const LARGEST_EXPRESSION: usize = 20_000;
+
+/// Some of a relation's rows: one for each combination of `select`.
+#[derive(Clone, Debug, Default)]
+pub struct Branch {
+    pub select: Select,
+    pub columns: BTreeMap<ColumnId, Scalar>,
+}
+
+impl Branch {
+    /// An expression over the relation's columns, in the normal form.
+    pub fn read(&self, scalar: &Scalar) -> Scalar {
+        scalar.clone().substitute(&|column| Some(self.columns[&column].clone()))
+    }
+
+    /// The same rows with just these columns.
+    pub fn project(self, columns: &[(ColumnId, Scalar)]) -> Branch {
+        let columns = columns.iter().map(|(id, value)| (*id, self.read(value))).collect();
+        Branch { select: self.select, columns }
+    }
+
+    /// The same rows, with more columns.
+    pub fn with(mut self, columns: impl IntoIterator<Item = (ColumnId, Scalar)>) -> Branch {
+        self.columns.extend(columns);
+        self
+    }
+}
+
+/// The translation of one relation over one timeline.
+pub struct Translator<'l, 'a> {
+    /// For the subqueries of one row, which are lowered by themselves.
+    lowering: &'l mut Lowering<'a>,
+    pub form: Form,
+    memo: Memo<'a>,
+    /// The columns of those subqueries.
+    parameters: Vec<Value>,
+}
+
+impl<'l, 'a> Translator<'l, 'a> {
+    /// A translator for the timeline of the first table that `rel` reads.
+    pub fn new(lowering: &'l mut Lowering<'a>, rel: &Rel) -> Planned<Self> {
+        let table = &lowering.schema.tables[first_table(rel).ok_or(Obstacle::NoIndex(None))?];
+        let memo = Memo::new(lowering, table.family).ok_or_else(|| Obstacle::NoIndex(Some(table.name.clone())))?;
+        let form = Form::new(lowering.ids.clone(), memo.storage());
+        Ok(Translator { lowering, form, memo, parameters: Vec::new() })
+    }
+
+    /// The physical plan for `rel`, and the values of its parameters.
+    pub fn plan(mut self, rel: &Rel, needed: &ColumnSet) -> Planned<(Plan, Vec<Value>)> {
+        let root = self.relation(rel, needed)?;
+        Ok((self.memo.into_plan(root), self.parameters))
+    }
+
+    /// The optimizer, at work on the whole timeline.
+    pub fn optimizer(&mut self) -> Optimizer<'_, 'a> {
+        Optimizer::new(&mut self.form, &mut self.memo)
+    }
+
+    /// The rows of `rel`, each of which belongs to one key. Only the columns `needed` must be right.
+    pub fn translate(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Vec<Branch>> {
+        let below = needed | &rel.columns_read();
+        let branches = match rel {
+            Rel::Scan { table, columns } => vec![self.scan(*table, columns)?],
+            Rel::Filter { input, predicate } if !matches!(**input, Rel::Join { .. }) => {
+                let input = match &**input {
+                    Rel::Window { .. } => self.windows(input, &below, predicate)?,
+                    _ => self.translate(input, &below)?,
+                };
+                self.filter(input, predicate)
+            }
+            Rel::Filter { .. } | Rel::Join { .. } => self.join(rel, needed)?,
+            Rel::Project { input, columns } => {
+                let read = columns
+                    .iter()
+                    .filter(|(id, _)| needed.contains(id))
+                    .flat_map(|(_, value)| value.columns());
+                self.translate(input, &read.collect())?
+                    .into_iter()
+                    .map(|branch| branch.project(columns))
+                    .collect()
+            }
+            Rel::Aggregate { input, keys, aggregates } => {
+                let input = self.translate(input, &rel.columns_read())?;
+                self.group(input, keys, aggregates)?
+            }
+            Rel::Window { .. } => self.windows(rel, needed, &Scalar::TRUE)?,
+            Rel::UnionAll { inputs, columns } => self.union(inputs, columns)?,
+            Rel::Sort { input, offset: 0, limit: None, .. } => self.translate(input, needed)?,
+            Rel::Sort { .. } | Rel::Values { .. } => return Err(Obstacle::Subrelation),
+        };
+        let is_small =
+            |branch: &Branch| branch.columns.values().all(|value| size(value) <= LARGEST_EXPRESSION);
+        if branches.len() > MAX_BRANCHES || !branches.iter().all(is_small) {
+            return Err(Obstacle::TooExpensive);
+        }
+        Ok(branches)
+    }
+
+    fn scan(&mut self, table: usize, columns: &[(ColumnId, usize)]) -> Planned<Branch> {
+        let described = &self.lowering.schema.tables[table];
+        if described.family != self.memo.family() {
+            return Err(Obstacle::OtherTimeline(described.name.clone()));
+        }
+        let row = self.form.new_row_of(table);
+        let mut branch = Branch { select: Select::of(row, Vec::new()), columns: BTreeMap::new() };
+        for &(id, column) in columns {
+            let definition = match Some(column) {
+                place if place == described.key_column => Definition::Key,
+                place if place == described.order_column => Definition::Date(row),
+                _ => {
+                    Definition::Stored { row, table, column, is_nullable: described.columns[column].nullable }
+                }
+            };
+            let value = self.form.define(definition, id.ty());
+            if value.ty() != id.ty() {
+                return Err(Obstacle::OtherTimeline(described.name.clone()));
+            }
+            branch.columns.insert(id, value);
+        }
+        Ok(branch)
+    }
+
+    /// The rows for which `predicate` is true.
+    pub fn filter(&mut self, branches: Vec<Branch>, predicate: &Scalar) -> Vec<Branch> {
+        let filter = |branch: Branch| {
+            let condition = branch.read(predicate);
+            self.restrict(branch, [condition])
+        };
+        branches.into_iter().filter_map(filter).collect()
+    }
+
+    /// The branch with more conditions, in the normal form, unless they leave no row.
+    pub fn restrict(
+        &mut self,
+        mut branch: Branch,
+        more: impl IntoIterator<Item = Scalar>,
+    ) -> Option<Branch> {
+        branch.select.filter = self.form.conjuncts(branch.select.and(more).filter);
+        while let Some((term, window)) = self.one_per_key(&branch.select) {
+            branch = self.single_out(branch, term, window);
+        }
+        (!branch.select.filter.contains(&Scalar::FALSE)).then_some(branch)
+    }
+
+    /// A condition such as `ROW_NUMBER() = 2`, which at most one row of a key meets, and its window.
+    fn one_per_key(&self, select: &Select) -> Option<(Scalar, Window)> {
+        select.filter.iter().find_map(|term| {
+            let Scalar::Compare(comparison, number, bound) = term else { return None };
+            let Definition::Window(window) = self.form.definition_of(number)? else { return None };
+            let bound = match (comparison, bound.as_number()?) {
+                (Comparison::Eq, bound) => bound,
+                (Comparison::Le, 1) | (Comparison::Lt, 2) => 1,
+                _ => return None,
+            };
+            let is_numbered = window.function == WindowFunction::RowNumber && window.partition.is_empty();
+            let term = (term.clone(), window.clone());
+            (bound >= 1 && is_numbered && select.rows.contains(&window.row)).then_some(term)
+        })
+    }
+
+    /// Turns the row that `term` singles out into a pick, so that its columns belong to the key.
+    fn single_out(&mut self, branch: Branch, term: Scalar, window: Window) -> Branch {
+        let row = window.row;
+        let is_own = |term: &Scalar| self.form.reads(term, row) && self.form.reads_only(term, row);
+        let (own, others): (Vec<_>, Vec<_>) = branch.select.filter.iter().cloned().partition(is_own);
+        let is_first = matches!(&term, Scalar::Compare(how, _, bound) if *how != Comparison::Eq || bound.as_number() == Some(1));
+        let (pick, dated) = if is_first && own.iter().all(|own| *own == term || window.filter.contains(own)) {
+            // Whichever of a day's rows comes first, the date is the same, and ties are expensive to break.
+            let by_date = window.order.iter().position(|key| self.form.date_of(&key.value).is_some());
+            let enough = window.order[..by_date.map_or(window.order.len(), |place| place + 1)].to_vec();
+            (
+                self.form.first_by(row, window.filter.clone(), window.order),
+                self.form.first_by(row, window.filter, enough),
+            )
+        } else {
+            let pick = self.form.new_pick(row, own, None);
+            (pick, pick)
+        };
+        let mut filter = self.form.range(pick).presence.clone().expect("a pick has a presence");
+        filter.extend(others.into_iter().map(|term| self.of_key(term, row, pick, dated)));
+        let columns = branch
+            .columns
+            .into_iter()
+            .map(|(id, value)| (id, self.of_key(value, row, pick, dated)))
+            .collect();
+        Branch { select: Select { rows: branch.select.given(row).rows, filter }, columns }
+    }
+
+    /// An expression about `row`, said of the key whose `pick` it is. `dated` has the same date.
+    fn of_key(&mut self, scalar: Scalar, row: Row, pick: Row, dated: Row) -> Scalar {
+        if scalar.as_column().is_none() {
+            return scalar.map_children(&mut |child| self.of_key(child, row, pick, dated));
+        }
+        let pick = if self.form.date_of(&scalar).is_some() { dated } else { pick };
+        let moved = self.form.moved(scalar, row, pick);
+        self.form.picked(moved, pick)
+    }
+
+    fn union(&mut self, inputs: &[Rel], columns: &[(ColumnId, Vec<ColumnId>)]) -> Planned<Vec<Branch>> {
+        let mut branches = Vec::new();
+        for (place, input) in inputs.iter().enumerate() {
+            let sources: Vec<_> = columns.iter().map(|(id, sources)| (*id, sources[place].into())).collect();
+            let needed = columns.iter().map(|(_, sources)| sources[place]).collect();
+            branches
+                .extend(self.translate(input, &needed)?.into_iter().map(|branch| branch.project(&sources)));
+        }
+        Ok(branches)
+    }
+
+    /// Whether `column` is the key in all of the branch's rows.
+    pub fn is_key(&self, branch: &Branch, column: &Scalar) -> bool {
+        let (guard, value) = unguarded(branch.read(column));
+        self.form.definition_of(&value) == Some(&Definition::Key)
+            && self.form.conjuncts(guard).iter().all(|term| branch.select.filter.contains(term))
+    }
+
+    /// Whether one of `columns` is the key in all rows.
+    pub fn has_key(&self, branches: &[Branch], columns: &[ColumnId]) -> bool {
+        columns.iter().any(|&column| branches.iter().all(|branch| self.is_key(branch, &column.into())))
+    }
+}
+
+fn first_table(rel: &Rel) -> Option<usize> {
+    match rel {
+        Rel::Scan { table, .. } => Some(*table),
+        _ => rel.inputs().into_iter().find_map(first_table),
+    }
+}

@@ -1,0 +1,227 @@
+//! Leaving the timeline: a relation's rows as a table, or their aggregates over all keys.
+
+use trefoil_gates::Wire;
+use trefoil_operators::Value;
+use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnSet, Rel, Scalar, Type};
+
+use super::groups::apart;
+use super::{Branch, Translator};
+use crate::timeline::logical::algebra::function_of;
+use crate::timeline::logical::form::{Definition, Kind, Select};
+use crate::timeline::logical::layers::{self, AccessPath, Contribution, Layer};
+use crate::timeline::logical::parts::Parts;
+use crate::timeline::logical::scalars::{guarded, is_null, unguarded};
+use crate::timeline::optimizer::FEW_CASES;
+use crate::timeline::physical::{NodeId, Relation, Totals};
+use crate::timeline::{Obstacle, Planned};
+
+/// Each layer is as long as the timeline. A join by sorting makes fewer rows than more of them would.
+const MAX_APPENDED: usize = 8;
+
+impl Translator<'_, '_> {
+    /// The rows of `rel`.
+    pub fn relation(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Relation> {
+        let branches = match rel {
+            Rel::Aggregate { input, keys, aggregates } => {
+                let branches = self.translate(input, &rel.columns_read())?;
+                if !self.has_key(&branches, keys) {
+                    return self.aggregate(&branches, keys, aggregates);
+                }
+                self.group(branches, keys, aggregates)?
+            }
+            _ => self.translate(rel, needed)?,
+        };
+        if branches.iter().any(|branch| branch.select.rows.len() > 1) {
+            return Err(Obstacle::ListsPairs);
+        }
+        let (columns, parts) = (Vec::from_iter(needed & &rel.columns()), Parts::default());
+        let contributions = self.contributions(&branches, &columns, &parts)?;
+        let layers = self.cheapest_layers(contributions, &columns, &parts)?;
+        let input = Box::new(self.appended(&layers, &columns, &parts)?);
+        Ok(Relation::WithNulls { input, columns: Vec::from_iter(&rel.columns() - needed) })
+    }
+
+    /// GROUP BY columns other than the key. Each combination of rows is first summed up at one of them.
+    fn aggregate(
+        &mut self,
+        branches: &[Branch],
+        keys: &[ColumnId],
+        aggregates: &[(ColumnId, Aggregate)],
+    ) -> Planned<Relation> {
+        let (mut parts, mut whole) = (Parts::default(), Vec::new());
+        for (id, aggregate) in aggregates {
+            let has_parts = !aggregate.distinct
+                || branches.iter().all(|branch| self.is_key_or_null(branch, &aggregate.argument));
+            if !(has_parts && parts.add(&mut self.lowering.ids, *id, aggregate)) {
+                whole.push((*id, aggregate));
+            }
+        }
+        let mut contributions = self.contributions(branches, keys, &parts)?;
+        let mut columns = keys.to_vec();
+        let mut calls: Vec<_> = parts
+            .parts
+            .iter()
+            .map(|part| (part.id, Aggregate::new(function_of(part.kind), part.id.into())))
+            .collect();
+        for &(id, aggregate) in &whole {
+            let argument = self.lowering.ids.fresh(aggregate.argument.ty());
+            bring_argument(&mut contributions, branches, aggregate)?;
+            columns.push(argument);
+            calls.push((
+                id,
+                Aggregate { argument: argument.into(), filter: Scalar::TRUE, ..aggregate.clone() },
+            ));
+        }
+        let is_covered = |(_, value): &(ColumnId, Scalar)| {
+            !self.form.is_key_nullable && branches.iter().all(|branch| self.is_key(branch, value))
+        };
+        if whole.is_empty()
+            && parts.parts.iter().all(|part| part.once_for.is_some())
+            && (keys.is_empty() || parts.distinct.iter().any(is_covered))
+        {
+            contributions.retain(|contribution| !contribution.is_plain);
+        }
+
+        if whole.is_empty() {
+            contributions = contributions.into_iter().flat_map(|contribution| self.by_size(contribution)).collect();
+        }
+        let layers = self.cheapest_layers(contributions, &columns, &parts)?;
+        let layers = self.merged(layers, &parts, whole.is_empty());
+        let sums = parts.parts.iter().filter(|part| part.kind == Kind::Total).map(|part| part.id).collect();
+        let totals = Totals { keys: keys.to_vec(), calls, sums };
+        let input = if layers.len() > 1 && whole.is_empty() {
+            if layers.len() > FEW_CASES {
+                let first = self.totals(&layers[..1], &columns, &parts, &totals)?;
+                self.optimizer().estimate(&first)?;
+                let sample = self.optimizer().begin_sample(layers.len());
+                let middle = self.totals(&layers[layers.len() / 2..][..1], &columns, &parts, &totals)?;
+                self.optimizer().extrapolate(sample, &middle)?;
+            }
+            let each = layers.chunks(1).map(|layer| self.totals(layer, &columns, &parts, &totals));
+            let each = each.collect::<Planned<Vec<_>>>()?;
+            Relation::Aggregate { input: Box::new(Relation::Append(each)), max_rows: usize::MAX, totals }
+        } else {
+            self.totals(&layers, &columns, &parts, &totals)?
+        };
+        let dropped = parts.parts.iter().map(|part| part.id).collect();
+        let means = self.means(branches, aggregates);
+        Ok(Relation::Finish { input: Box::new(input), results: parts.results, dropped, means })
+    }
+
+    /// For each mean that is of one row's values, those values in each branch. It lies within their domain.
+    fn means(&mut self, branches: &[Branch], aggregates: &[(ColumnId, Aggregate)]) -> Vec<(ColumnId, Vec<NodeId>)> {
+        let means = aggregates.iter().filter(|(_, call)| call.function == AggregateFunction::Avg);
+        means.filter_map(|(id, mean)| Some((*id, self.in_own_rows(branches, &mean.argument)?))).collect()
+    }
+
+    /// In each branch, the value of an expression that depends on one row and cannot fail.
+    fn in_own_rows(&mut self, branches: &[Branch], scalar: &Scalar) -> Option<Vec<NodeId>> {
+        let value = |branch: &Branch| {
+            let scalar = branch.read(scalar);
+            match Vec::from_iter(self.form.free(&scalar))[..] {
+                [row] if !scalar.can_fail() => self.optimizer().value_at(row, &scalar).ok(),
+                _ => None,
+            }
+        };
+        branches.iter().map(value).collect()
+    }
+
+    /// Whether `scalar` is the key wherever it is not NULL.
+    pub fn is_key_or_null(&self, branch: &Branch, scalar: &Scalar) -> bool {
+        let (_, value) = unguarded(branch.read(scalar));
+        is_null(&value) || self.form.definition_of(&value) == Some(&Definition::Key)
+    }
+
+    /// Each contribution, gathered at the row and on the access path where that costs least.
+    fn cheapest_layers(
+        &mut self,
+        contributions: Vec<Contribution>,
+        columns: &[ColumnId],
+        parts: &Parts,
+    ) -> Planned<Vec<Layer>> {
+        let mut layers: Vec<Layer> = Vec::new();
+        for contribution in contributions {
+            for contribution in self.split_keys(contribution)? {
+                let mut options = Vec::new();
+                for root in layers::roots(&self.form, &contribution) {
+                    let layer = layers::layer(&mut self.form, &contribution, root, parts);
+                    let mut paths = [vec![AccessPath::Timeline], self.optimizer().projections_for(&layer)].concat();
+                    // Many layers are cases of one, and costing each twice would take too long.
+                    let last = layers.last().filter(|last| last.row == root && layers.len() >= FEW_CASES);
+                    if let Some(last) = last.filter(|last| paths.contains(&last.path)) {
+                        paths = vec![last.path];
+                    }
+                    options.extend(paths.into_iter().map(|path| Layer { path, ..layer.clone() }));
+                }
+                layers.push(self.optimizer().cheapest_layer(options, columns, parts)?);
+            }
+        }
+        Ok(layers)
+    }
+
+    /// Fewer layers with the same aggregates, if `can_merge`.
+    fn merged(&mut self, layers: Vec<Layer>, parts: &Parts, can_merge: bool) -> Vec<Layer> {
+        let merge = |layers: Vec<Layer>| match can_merge.then(|| layers::merge(&mut self.form, layers.clone(), parts)).flatten()
+        {
+            Some(layer) => vec![layer],
+            None => layers,
+        };
+        apart(layers, |layer| &layer.keys).into_iter().flat_map(merge).collect()
+    }
+
+    /// The `totals` of the rows of all the layers.
+    fn totals(&mut self, layers: &[Layer], columns: &[ColumnId], parts: &Parts, totals: &Totals) -> Planned<Relation> {
+        let input = Box::new(self.appended(layers, columns, parts)?);
+        let max_rows = layers.iter().map(|layer| self.form.range(layer.row).max_rows).sum();
+        Ok(Relation::Aggregate { input, max_rows, totals: totals.clone() })
+    }
+
+    /// The rows of all the layers, with their keys as `columns`.
+    fn appended(&mut self, layers: &[Layer], columns: &[ColumnId], parts: &Parts) -> Planned<Relation> {
+        if layers.len() > MAX_APPENDED {
+            return Err(Obstacle::TooExpensive);
+        }
+        let each = layers.iter().map(|layer| self.optimizer().layer(layer, columns, parts));
+        let mut each = each.collect::<Planned<Vec<_>>>()?;
+        Ok(match each.len() {
+            0 => Relation::Empty(columns.iter().copied().chain(parts.parts.iter().map(|part| part.id)).collect()),
+            1 => each.remove(0),
+            _ => Relation::Append(each),
+        })
+    }
+
+    /// A relation of at most one row, as columns that every key sees.
+    pub fn global(&mut self, rel: &Rel) -> Planned<Branch> {
+        let table = self
+            .lowering
+            .lower(rel, &rel.columns())
+            .ok()
+            .filter(|table| table.shape.rows() == 1)
+            .ok_or(Obstacle::Subrelation)?;
+        let mut column = |value: Value, ty: Type| {
+            self.memo.add_parameter(&value);
+            self.parameters.push(value);
+            self.form.define(Definition::Global(self.parameters.len() - 1), ty)
+        };
+        let select = Select::default()
+            .and((table.valid != Wire::ONE).then(|| column(Value::boolean(table.valid), Type::Boolean)));
+        Ok(Branch {
+            select,
+            columns: table.columns.into_iter().map(|(id, value)| (id, column(value, id.ty()))).collect(),
+        })
+    }
+}
+
+/// Adds to the contributions' keys the argument of an aggregate that has no parts, and so needs the rows themselves.
+fn bring_argument(contributions: &mut [Contribution], branches: &[Branch], aggregate: &Aggregate) -> Planned<()> {
+    if !aggregate.distinct && branches.iter().any(|branch| branch.select.rows.len() > 1) {
+        return Err(Obstacle::ListsPairs);
+    }
+    let argument = guarded(aggregate.filter.conjuncts().to_vec(), aggregate.argument.clone());
+    for (place, contribution) in contributions.iter_mut().enumerate() {
+        contribution
+            .keys
+            .push(branches.get(place).map_or(Scalar::null(argument.ty()), |branch| branch.read(&argument)));
+    }
+    Ok(())
+}

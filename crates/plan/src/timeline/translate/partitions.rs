@@ -1,0 +1,167 @@
+//! Window functions whose partitions lie within a key, in the normal form.
+
+use trefoil_operators::dated::Interval;
+use trefoil_sql::{
+    Bound, ColumnId, ColumnSet, Comparison, Frame, FrameUnit, Rel, Scalar, SortKey, Type, WindowFunction,
+};
+
+use super::{Branch, Translator};
+use crate::timeline::logical::form::{Ordering, Row, Select};
+use crate::timeline::logical::layers::{common, overlay};
+use crate::timeline::logical::linear::difference_in;
+use crate::timeline::{Obstacle, Planned};
+
+impl Translator<'_, '_> {
+    /// The rows of a window node. Only those for which `wanted` is true, and the columns `needed`, must
+    /// be right.
+    pub fn windows(&mut self, rel: &Rel, needed: &ColumnSet, wanted: &Scalar) -> Planned<Vec<Branch>> {
+        let Rel::Window { input, partition, order, functions } = rel else { unreachable!("the caller has matched a window") };
+        let read = &(needed | &rel.columns_read()) & &input.columns();
+        let mut branches = self.translate(input, &read)?;
+        if branches.is_empty() {
+            return Ok(branches);
+        }
+        if !self.has_key(&branches, partition) {
+            return Err(Obstacle::WindowOffKey);
+        }
+        if let [(number, WindowFunction::RowNumber)] = functions[..]
+            && wanted.conjuncts().contains(&Scalar::from(number).compare(Comparison::Eq, Scalar::integer(1)))
+        {
+            branches = branches.into_iter().map(|branch| self.without_repeats(branch, &read)).collect();
+        }
+        let mut seen = needed & &read;
+        seen.extend(functions.iter().flat_map(|(_, function)| function.scalars()).flat_map(Scalar::columns));
+        self.functions_over(branches, partition, order, functions, &seen)
+    }
+
+    /// If the columns `read` come from one row, that row once however many combinations it is in.
+    fn without_repeats(&mut self, mut branch: Branch, read: &ColumnSet) -> Branch {
+        if let [row] = Vec::from_iter(self.form.free_in(read.iter().map(|id| &branch.columns[id])))[..] {
+            for (id, value) in branch.columns.iter_mut().filter(|(id, _)| !read.contains(id)) {
+                *value = Scalar::null(id.ty());
+            }
+            branch.select = Select::of(row, self.form.exists(branch.select.given(row)));
+        }
+        branch
+    }
+
+    /// `seen` are the input's columns that anything reads beside the order.
+    fn functions_over(
+        &mut self,
+        branches: Vec<Branch>,
+        partition: &[ColumnId],
+        order: &[SortKey],
+        functions: &[(ColumnId, WindowFunction)],
+        seen: &ColumnSet,
+    ) -> Planned<Vec<Branch>> {
+        let (row, branch) = self.side_by_side(branches)?;
+        let partition: Vec<_> = partition.iter().map(|column| branch.columns[column].clone()).collect();
+        let ordering = |key: &SortKey| Ordering {
+            value: branch.columns[&key.column].clone(),
+            descending: key.descending,
+            nulls_first: key.nulls_first,
+        };
+        let mut order: Vec<_> = order.iter().map(ordering).collect();
+        if functions.iter().all(|(_, function)| ignores_peers(function)) {
+            let seen: Vec<_> = seen.iter().map(|column| &branch.columns[column]).collect();
+            order.truncate(self.keys_that_matter(row, &partition, &order, &seen));
+        }
+        let mut columns = Vec::new();
+        for (id, function) in functions {
+            if let WindowFunction::Aggregate(aggregate, frame) = function
+                && let Some(near) = self.near_in_time(row, &branch, &partition, &order, *frame)
+            {
+                columns.extend(self.aggregates(vec![near], &[(*id, aggregate.clone())])?);
+                continue;
+            }
+            let mut function = function.clone();
+            function.scalars_mut().into_iter().for_each(|scalar| *scalar = branch.read(scalar));
+            columns.push((
+                *id,
+                self.form.window(row, &branch.select.filter, partition.clone(), order.clone(), function),
+            ));
+        }
+        Ok(vec![branch.with(columns)])
+    }
+
+    /// The branches as one, each of whose rows is a row of the timeline.
+    fn side_by_side(&mut self, mut branches: Vec<Branch>) -> Planned<(Row, Branch)> {
+        let rows = branches
+            .iter()
+            .map(|branch| branch.select.only_row())
+            .collect::<Option<Vec<_>>>()
+            .ok_or(Obstacle::ListsPairs)?;
+        if let [row] = rows[..] {
+            return Ok((row, branches.remove(0)));
+        }
+        let overlay = overlay(&mut self.form, rows.into_iter().zip(branches.iter().map(|branch| &branch.select.filter[..])).collect());
+        let mut joined = Branch { select: Select::of(overlay.row, Vec::new()), ..Branch::default() };
+        for &id in branches[0].columns.keys() {
+            let values = branches.iter().map(|branch| branch.columns[&id].clone()).collect();
+            joined
+                .columns
+                .insert(id, common(&mut self.form, &overlay, values).filter(|_| overlay.is_disjoint).ok_or(Obstacle::ListsPairs)?);
+        }
+        Ok((overlay.row, joined))
+    }
+
+    /// If a frame is a range of days, its rows as those of a self-join.
+    fn near_in_time(
+        &mut self,
+        row: Row,
+        branch: &Branch,
+        partition: &[Scalar],
+        order: &[Ordering],
+        frame: Frame,
+    ) -> Option<Branch> {
+        let offset = |bound| if let Bound::Offset(days) = bound { Some(i128::from(days)) } else { None };
+        let days = Interval { low: offset(frame.start), high: offset(frame.end) };
+        let [key] = order else { return None };
+        let has_offset = [days.low, days.high].iter().flatten().any(|&days| days != 0);
+        if frame.unit != FrameUnit::Range
+            || !has_offset
+            || !matches!(key.value.ty(), Type::Date | Type::Integer)
+            || self.form.date_of(&key.value).is_none()
+            || self.form.is_date_nullable
+        {
+            return None;
+        }
+        let other = self.form.new_subset(row, branch.select.filter.clone());
+        let mut moved = |value: &Scalar| self.form.moved(value.clone(), row, other);
+        let mut filter =
+            difference_in(if key.descending { days.negated() } else { days }, &moved(&key.value), &key.value);
+        filter.extend(
+            partition.iter().map(|value| moved(value).compare(Comparison::NotDistinct, value.clone())),
+        );
+        let columns = branch.columns.iter().map(|(id, value)| (*id, moved(value))).collect();
+        Some(Branch { select: Select::of(other, filter), columns })
+    }
+
+    /// How many keys of `order` it takes until rows that still tie look alike in all that is `seen`.
+    fn keys_that_matter(
+        &self,
+        row: Row,
+        partition: &[Scalar],
+        order: &[Ordering],
+        seen: &[&Scalar],
+    ) -> usize {
+        let are_alike = |&keys: &usize| {
+            let same: Vec<_> = partition.iter().chain(order[..keys].iter().map(|key| &key.value)).collect();
+            seen.iter().all(|value| self.form.follows_from(value, row, &same))
+        };
+        (1..order.len()).find(are_alike).unwrap_or(order.len())
+    }
+}
+
+/// Whether the function gives the same whichever rows of the order count as tied.
+fn ignores_peers(function: &WindowFunction) -> bool {
+    match function {
+        WindowFunction::RowNumber | WindowFunction::Shift { .. } => true,
+        WindowFunction::Rank | WindowFunction::DenseRank => false,
+        WindowFunction::FirstValue(_, frame)
+        | WindowFunction::LastValue(_, frame)
+        | WindowFunction::Aggregate(_, frame) => {
+            frame.unit == FrameUnit::Rows || [frame.start, frame.end] == [Bound::Unbounded; 2]
+        }
+    }
+}

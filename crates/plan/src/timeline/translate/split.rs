@@ -1,0 +1,103 @@
+//! Splitting a contribution whose group depends on two rows, or has too many values.
+
+use trefoil_sql::{Comparison, Function, Scalar, Type};
+
+use super::{MAX_BRANCHES, Translator};
+use crate::timeline::logical::algebra::unguarded_total;
+use crate::timeline::logical::cases::Case;
+use crate::timeline::logical::form::{Definition, Form, Kind, Row, Select};
+use crate::timeline::logical::layers::Contribution;
+use crate::timeline::logical::scalars::{guarded, is_true, not_null};
+use crate::timeline::{Obstacle, Planned};
+
+/// Keys with fewer rows than this are counted by their number without a sort.
+const MANY_ROWS: usize = 512;
+
+impl Translator<'_, '_> {
+    /// The same contribution in pieces, the keys of each of which read at most one row.
+    pub fn split_keys(&mut self, contribution: Contribution) -> Planned<Vec<Contribution>> {
+        let read = self.form.free_in(&contribution.keys);
+        if !read.is_subset(&contribution.select.rows) {
+            return Err(Obstacle::ListsPairs);
+        }
+        if read.len() <= 1 {
+            return Ok(vec![contribution]);
+        }
+        let pieces = match self.by_branches(&contribution) {
+            Some(pieces) => pieces,
+            None => self
+                .optimizer()
+                .cases(&contribution.keys, &contribution.select.filter)?
+                .iter()
+                .map(|case| in_case(&contribution, case, &self.form))
+                .collect(),
+        };
+        let mut contributions = Vec::new();
+        for piece in pieces {
+            contributions.extend(self.split_keys(piece)?);
+            if contributions.len() > MAX_BRANCHES {
+ return Err(Obstacle::TooExpensive);
+}
+        }
+        Ok(contributions)
+    }
+
+    /// If keys are grouped by their number of rows, the keys with few and those with many. The former
+    /// make few groups. Of the latter there can be only few, so they are quickly sorted.
+    pub fn by_size(&mut self, contribution: Contribution) -> Vec<Contribution> {
+        let counted_rows = |key: &Scalar| {
+            let Definition::Fold(fold) = self.form.definition_of(&unguarded_total(key.clone()).1)?.clone()
+            else {
+                return None;
+            };
+            let is_count = fold.kind == Kind::Total
+                && fold.argument == Scalar::integer(1)
+                && contribution.select.rows.is_empty();
+            let row = fold.select.only_row().filter(|_| is_count && self.form.free(key).is_empty())?;
+            (self.optimizer().max_rows_of_key(row, &fold.select.filter) >= MANY_ROWS)
+                .then(|| self.form.range(row).max_rows)
+        };
+        let ([count], Some(rows)) = (&contribution.keys[..], contribution.keys.first().and_then(counted_rows)) else {
+            return vec![contribution];
+        };
+        let is_many = count.clone().compare(Comparison::Ge, Scalar::integer(MANY_ROWS as i128));
+        let with_many = self.form.new_subset(Row::HEAD, vec![is_many.clone()]);
+        self.form.bound(with_many, rows / MANY_ROWS);
+        let bounded =
+            Scalar::Call(Function::Least, vec![count.clone(), Scalar::integer(MANY_ROWS as i128 - 1)]);
+        let few = Contribution {
+            select: contribution.select.and([!is_true(is_many)]),
+            keys: vec![guarded(vec![not_null(count.clone())], bounded)],
+            ..contribution.clone()
+        };
+        vec![few, Contribution { select: Select::of(with_many, contribution.select.filter), ..contribution }]
+    }
+
+    /// If a key is a choice that two rows make, such as a band of age at an event, a contribution for each branch.
+    fn by_branches(&self, contribution: &Contribution) -> Option<Vec<Contribution>> {
+        let place = contribution.keys.iter().position(|key| self.form.free(key).len() > 1)?;
+        let (branches, otherwise) = match contribution.keys[place].clone() {
+            Scalar::Case { branches, otherwise } => (branches, *otherwise),
+            key if key.ty() == Type::Boolean && self.form.is_never_null(&key) => {
+                (vec![(key, Scalar::TRUE)], Scalar::FALSE)
+            }
+            _ => return None,
+        };
+        let mut rest = contribution.clone();
+        let mut pieces = Vec::new();
+        for (when, then) in branches.into_iter().chain([(Scalar::TRUE, otherwise)]) {
+            (!when.can_fail()).then_some(())?;
+            rest.keys[place] = then;
+            pieces.push(Contribution { select: rest.select.and([when.clone()]), ..rest.clone() });
+            rest.select.filter.push(self.form.not_true(when));
+        }
+        Some(pieces)
+    }
+}
+
+/// What is left of a contribution in one case.
+fn in_case(whole: &Contribution, case: &Case, form: &Form) -> Contribution {
+    let [keys, terms] =
+        [&whole.keys, &whole.terms].map(|scalars| scalars.iter().map(|scalar| case.apply(scalar)).collect());
+    Contribution { select: case.narrow(&whole.select, form), keys, terms, is_plain: whole.is_plain }
+}
