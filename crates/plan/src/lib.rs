@@ -31,8 +31,10 @@ pub use trefoil_sql::SqlError as PlanError;
 pub struct Options {
     /// Whether to use the timeline's order. Without it every join sorts, which tests compare against.
     pub scans: bool,
-    /// Whether to work in a table's narrow copy even where that costs more, as it does at the sizes of tests.
-    pub prefers_copies: bool,
+    /// Whether to work in a table's projection even where that costs more, as it does at the sizes of tests.
+    pub prefers_projections: bool,
+    /// Whether to fill in [`Query::physical_plans`].
+    pub prints_plans: bool,
     pub sort: SortOptions,
     /// The disclosure policy, unless the network is open.
     pub disclosure: Option<Disclosure>,
@@ -40,32 +42,34 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Options {
-        Options { scans: true, prefers_copies: false, sort: SortOptions::default(), disclosure: None }
+        Options { scans: true, prefers_projections: false, prints_plans: false, sort: SortOptions::default(), disclosure: None }
     }
 }
 
 /// A compiled query.
 #[derive(Clone, Debug)]
 pub struct Query {
-    /// Its datasets are the families. It has one group of outputs, of one chunk.
+    /// Its datasets are the table groups. It has one group of outputs, of one chunk.
     pub graph: Graph,
     /// How to read those outputs.
     pub result: ResultLayout,
     /// The plan, as `explain` shows it.
     pub operators: Vec<Operator>,
+    /// The physical plan of each part that scans answer, as text, if [`Options::prints_plans`] is set.
+    pub physical_plans: Vec<String>,
 }
 
-/// The work of planning one query: three times what the dearest in `workload/` takes, which is 6 s and 1 GB.
-const MOST_STEPS: u64 = 1 << 28;
+/// The work of planning one query: three times what the most expensive in `workload/` takes, which is 6 s and 1 GB.
+const MAX_STEPS: u64 = 1 << 28;
 
 /// Compiles a query for a snapshot of these sizes.
 pub fn compile(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) -> Result<Query, PlanError> {
     // The rules for scans can spend all the steps on the cases of a query that is simple to sort.
     let by_sorting = |budget::Exhausted| {
         let options = Options { scans: false, ..options.clone() };
-        budget::within(MOST_STEPS / 2, || plan(schema, sizes, text, &options))
+        budget::within(MAX_STEPS / 2, || plan(schema, sizes, text, &options))
     };
-    let planned = budget::within(MOST_STEPS, || plan(schema, sizes, text, options)).or_else(by_sorting);
+    let planned = budget::within(MAX_STEPS, || plan(schema, sizes, text, options)).or_else(by_sorting);
     planned.unwrap_or_else(|budget::Exhausted| {
         Err(PlanError {
             message: "the query is too large to plan".to_owned(),
@@ -120,5 +124,5 @@ fn build(mut lowering: Lowering<'_>, query: &Guarded, fields: &[Field]) -> Resul
         finish(&mut lowering.circuit, &lowering.faults, &table, fields, page, withholding.as_ref());
     lowering.end(step, wires.iter().copied());
     let graph = lowering.circuit.finish(&[(shape, wires)]);
-    Ok(Query { operators: lowering.steps.in_graph(&graph), graph, result: layout })
+    Ok(Query { operators: lowering.steps.in_graph(&graph), graph, result: layout, physical_plans: lowering.printed_plans })
 }

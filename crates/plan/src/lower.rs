@@ -22,7 +22,7 @@ pub(crate) struct Lowering<'a> {
     pub sizes: &'a Sizes,
     pub options: &'a Options,
     /// The physical plans so far, as text, if they are wanted.
-    pub printed_plans: Option<Vec<String>>,
+    pub printed_plans: Vec<String>,
     orders: Orders,
     /// Whether the joins are in the form that sorting wants.
     is_rewritten: bool,
@@ -41,7 +41,7 @@ impl<'a> Lowering<'a> {
         circuit.shuffles = options.sort.shuffles;
         let orders =
             if options.scans { Orders::stored(&mut circuit, schema, sizes) } else { Orders::default() };
-        Lowering { circuit, faults, ids, steps, schema, sizes, options, printed_plans: None, orders, is_rewritten }
+        Lowering { circuit, faults, ids, steps, schema, sizes, options, printed_plans: Vec::new(), orders, is_rewritten }
     }
 
     /// An empty circuit for the same query, in which alternatives can be costed.

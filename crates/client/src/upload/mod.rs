@@ -1,28 +1,27 @@
 //! What a hospital does: upload a batch, list its batches, withdraw one.
 
 mod party;
+mod resume_token;
 mod sharing;
 mod sorting;
 mod spool;
 #[cfg(test)]
 mod tests;
-mod ticket;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures::future::{try_join_all, try_join3};
+use party::Conversation;
 use serde::Serialize;
+use sharing::SharedBatch;
 use tokio::sync::watch;
 use trefoil_store::BatchName;
 use trefoil_store::commit::PROPOSER;
 pub use trefoil_store::upload::{Failure, Receipt};
 use trefoil_store::upload::{SignedReceipt, check_name};
 use trefoil_wire::{Endpoint, PARTIES, Profile, Role};
-
-use party::Conversation;
-use sharing::SharedBatch;
 
 /// How far an upload has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,7 +117,7 @@ pub async fn upload(
 
     let receipts = hospital.submit(&shared, &progress).await;
     if !matches!(receipts, Err(Failure::Unavailable(_))) {
-        shared.ticket.spend();
+        shared.resume_token.spend();
     }
     let acknowledgment = agree_on(&name, receipts?)?;
     if acknowledgment.receipt.fate.withdrawn.is_some() {

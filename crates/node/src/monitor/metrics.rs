@@ -10,10 +10,11 @@ use prometheus::{
     GaugeVec, Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry, TextEncoder,
     exponential_buckets,
 };
+use trefoil_protocol::status::{Pace, Probe, Status};
 use trefoil_wire::PROTOCOL_VERSION;
 
 use super::{Condition, Monitor};
-use crate::{Pace, Probe, RELEASE, Status};
+use crate::RELEASE;
 
 const WELL_FORMED: &str = "the metrics here are well formed, and each has its own name";
 
@@ -24,7 +25,7 @@ pub struct Events {
     pub query_seconds: Histogram,
     /// `made` or `given_up`.
     pub merges: IntCounterVec,
-    /// `mended` or `lost`.
+    /// `repaired` or `lost`.
     pub damaged_objects: IntCounterVec,
     /// `settled` or `failed`.
     pub attempts: IntCounterVec,
@@ -52,7 +53,7 @@ pub static EVENTS: LazyLock<Events> = LazyLock::new(|| {
         damaged_objects: by_ending(
             "damaged_objects_total",
             "Objects found missing or damaged.",
-            &["mended", "lost"],
+            &["repaired", "lost"],
         ),
         attempts: by_ending("attempts_total", "A worker's attempts at tasks.", &["settled", "failed"]),
         sent_bytes: IntCounter::new("sent_bytes_total", "Gates and proofs sent to other parties.")

@@ -11,29 +11,29 @@ use trefoil_circuits::add::subtract;
 use trefoil_circuits::scan::{Direction, latest_elsewhere};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_schema::{Extent, Help, Layout};
+use trefoil_schema::{DerivedColumn, Extent, Layout};
 
 use crate::segments::{Op, Segments};
 
 /// The tables in whose rows something can lie, by their ranks in the timeline, counted from 1.
 /// Rank 0 is the first row of a key, whatever its table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Seat {
+pub struct TagRange {
     first: usize,
     last: usize,
 }
 
-impl Seat {
+impl TagRange {
     /// The first row of each key.
-    pub const HEAD: Seat = Seat { first: 0, last: 0 };
+    pub const HEAD: TagRange = TagRange { first: 0, last: 0 };
 
     /// The rows of either.
-    pub fn or(self, other: Seat) -> Seat {
-        Seat { first: self.first.min(other.first), last: self.last.max(other.last) }
+    pub fn or(self, other: TagRange) -> TagRange {
+        TagRange { first: self.first.min(other.first), last: self.last.max(other.last) }
     }
 
     /// Whether no row is in both.
-    pub fn is_apart_from(self, other: Seat) -> bool {
+    pub fn is_apart_from(self, other: TagRange) -> bool {
         self.first.min(other.first) > 0 && (self.last < other.first || other.last < self.first)
     }
 }
@@ -75,8 +75,8 @@ impl Interval {
 /// Unless that is [`Interval::ALL`], both must have a date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Window {
-    pub source: Seat,
-    pub target: Seat,
+    pub source: TagRange,
+    pub target: TagRange,
     pub days: Interval,
 }
 
@@ -99,7 +99,7 @@ impl Side {
     }
 }
 
-/// One family's timeline.
+/// One table group's timeline.
 #[derive(Clone, Debug)]
 pub struct Timeline {
     /// The rows of each key.
@@ -114,17 +114,17 @@ pub struct Timeline {
     tables: Vec<usize>,
     /// The tables up to this rank have no date, and so come first in a key.
     undated: usize,
-    help: Vec<(Help, Wire)>,
+    derived_columns: Vec<(DerivedColumn, Wire)>,
 }
 
 impl Timeline {
-    /// The timeline in dataset number `family`, if the family has a key. Tells the circuit of its stored
+    /// The timeline in dataset number `table_group`, if the table group has a key. Tells the circuit of its stored
     /// products.
-    pub fn stored(c: &mut Circuit, family: usize, layout: &Layout, extent: Extent) -> Option<Timeline> {
+    pub fn stored(c: &mut Circuit, table_group: usize, layout: &Layout, extent: Extent) -> Option<Timeline> {
         let is_empty = extent.chunks == 0;
         let shape = if is_empty { Shape::single(1) } else { Shape::new(extent.chunks, extent.len) };
         Timeline::new(c, layout, shape, |c, plane| {
-            Some(if is_empty { Wire::ZERO } else { c.stored(family, plane, shape) })
+            Some(if is_empty { Wire::ZERO } else { c.stored(table_group, plane, shape) })
         })
     }
 
@@ -135,18 +135,24 @@ impl Timeline {
         shape: Shape,
         mut plane: impl FnMut(&mut Circuit, usize) -> Option<Wire>,
     ) -> Option<Timeline> {
-        let help: Vec<(Help, Wire)> =
-            layout.help_planes().filter_map(|(help, number)| Some((help, plane(c, number)?))).collect();
+        let derived_columns: Vec<(DerivedColumn, Wire)> = layout
+            .derived_planes()
+            .filter_map(|(derived_columns, number)| Some((derived_columns, plane(c, number)?)))
+            .collect();
         let mut plane = |number| plane(c, number).unwrap_or(Wire::ZERO);
-        let keys = Segments { shape, first: plane(layout.first_of_key?), last: find(&help, Help::LastOfKey) };
-        let last = find(&help, Help::LastOfOrder);
-        let factors = |&(help, product): &(Help, Wire)| match help {
-            Help::Product { plane: first } if product != Wire::ZERO => {
+        let keys = Segments {
+            shape,
+            first: plane(layout.first_of_key?),
+            last: find(&derived_columns, DerivedColumn::LastOfKey),
+        };
+        let last = find(&derived_columns, DerivedColumn::LastOfOrder);
+        let factors = |&(derived_columns, product): &(DerivedColumn, Wire)| match derived_columns {
+            DerivedColumn::Product { plane: first } if product != Wire::ZERO => {
                 Some([plane(first), plane(first + 1), product])
             }
             _ => None,
         };
-        let products: Vec<[Wire; 3]> = help.iter().filter_map(factors).collect();
+        let products: Vec<[Wire; 3]> = derived_columns.iter().filter_map(factors).collect();
         let order = layout.order.as_ref();
         let is_undated = |table: &&trefoil_schema::TableLayout| {
             order.is_none_or(|order| table.columns.iter().all(|field| field != order))
@@ -158,22 +164,22 @@ impl Timeline {
             no_date: order.and_then(|order| order.null).map_or(Wire::ZERO, plane),
             tables: layout.tables.iter().map(|member| member.table).collect(),
             undated: layout.tables.iter().take_while(is_undated).count(),
-            help,
+            derived_columns,
         };
         products.into_iter().for_each(|[a, b, product]| c.know_product(a, b, product));
         Some(timeline)
     }
 
     /// A plane of help, if it is stored.
-    pub fn help(&self, help: Help) -> Option<Wire> {
-        find(&self.help, help)
+    pub fn derived_columns(&self, derived_columns: DerivedColumn) -> Option<Wire> {
+        find(&self.derived_columns, derived_columns)
     }
 
-    /// The rows of one of the family's tables.
-    pub fn seat_of(&self, table: usize) -> Seat {
+    /// The rows of one of the table group's tables.
+    pub fn tags_of(&self, table: usize) -> TagRange {
         let rank =
             1 + self.tables.iter().position(|&member| member == table).expect("a table is in its family");
-        Seat { first: rank, last: rank }
+        TagRange { first: rank, last: rank }
     }
 
     /// The fold, at each target row, of the `bits` of the source rows in its window.
@@ -208,8 +214,8 @@ impl Timeline {
     }
 
     /// Whether the rows `a` of a key come before all its rows `b`, or else are its first.
-    pub fn precedes(&self, a: Seat, b: Seat) -> bool {
-        a == Seat::HEAD || a.is_apart_from(b) && a < b && a.last <= self.undated
+    pub fn precedes(&self, a: TagRange, b: TagRange) -> bool {
+        a == TagRange::HEAD || a.is_apart_from(b) && a < b && a.last <= self.undated
     }
 
     /// [`Op::First`] over the whole key, which has one source at most, or all of them after the target.
@@ -219,7 +225,7 @@ impl Timeline {
         if self.precedes(target, source) {
             return self.fold_key(c, window, Op::First, bits);
         }
-        if source != Seat::HEAD && self.precedes(source, target) {
+        if source != TagRange::HEAD && self.precedes(source, target) {
             return self.fold_key(c, window, Op::Last, bits);
         }
         let [earlier, later] = [Direction::Forward, Direction::Backward].map(|direction| {
@@ -235,8 +241,8 @@ impl Timeline {
     fn fold_key(&self, c: &mut Circuit, window: Window, op: Op, bits: &[Wire]) -> Vec<Wire> {
         let Window { source, target, .. } = window;
         match target {
-            Seat::HEAD => self.keys.through(c, Direction::Backward, op, bits),
-            _ if source == Seat::HEAD => self.keys.whole(c, op, bits),
+            TagRange::HEAD => self.keys.through(c, Direction::Backward, op, bits),
+            _ if source == TagRange::HEAD => self.keys.whole(c, op, bits),
             _ if self.precedes(source, target) => met_by_others(c, self.keys, Direction::Forward, op, bits),
             _ if self.precedes(target, source) => met_by_others(c, self.keys, Direction::Backward, op, bits),
             _ => self.keys.whole(c, op, bits),
@@ -301,12 +307,12 @@ impl Timeline {
     }
 }
 
-fn find(stored: &[(Help, Wire)], wanted: Help) -> Option<Wire> {
-    stored.iter().find(|(help, _)| *help == wanted).map(|(_, wire)| *wire)
+fn find(stored: &[(DerivedColumn, Wire)], wanted: DerivedColumn) -> Option<Wire> {
+    stored.iter().find(|(derived_columns, _)| *derived_columns == wanted).map(|(_, wire)| *wire)
 }
 
 /// Whether a scan meets all of a day's rows `a` before any of its rows `b`.
-fn leads(direction: Direction, a: Seat, b: Seat) -> bool {
+fn leads(direction: Direction, a: TagRange, b: TagRange) -> bool {
     a.is_apart_from(b) && (a < b) == (direction == Direction::Forward)
 }
 

@@ -2,7 +2,7 @@
 
 use trefoil_sql::{ColumnSet, Comparison, Scalar};
 
-use crate::timeline::linear::Linear;
+use crate::timeline::logical::linear::Linear;
 
 /// `source <how> probe`, where each reads one side of a join.
 ///

@@ -41,8 +41,8 @@ pub(crate) fn lower(lowering: &mut Lowering<'_>, rel: &Rel, needed: &ColumnSet) 
 fn plan_and_emit(lowering: &mut Lowering<'_>, rel: &Rel, needed: &ColumnSet) -> Planned<Table> {
     let (plan, parameters) = Translator::new(lowering, rel)?.plan(rel, needed)?;
     let table = plan.emit(lowering, parameters)?;
-    if let Some(printed) = &mut lowering.printed_plans {
-        printed.push(plan.display(lowering.schema));
+    if lowering.options.prints_plans {
+        lowering.printed_plans.push(plan.display(lowering.schema));
     }
     Ok(table)
 }

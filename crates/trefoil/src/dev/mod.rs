@@ -9,16 +9,15 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use futures::future::join_all;
-use rustix::process::Signal;
-use trefoil_node::Status;
-use trefoil_store::Shares;
-use trefoil_wire::{Endpoint, PARTIES, Profile};
-
 pub use folder::Folder;
 use folder::Member;
+use futures::future::join_all;
+use rustix::process::Signal;
 use settings::Settings;
 pub use settings::{MIN_CELL, Options};
+use trefoil_protocol::status::Status;
+use trefoil_store::Shares;
+use trefoil_wire::{Endpoint, PARTIES, Profile};
 
 use crate::failure::{Blame, Exit, Failure};
 use crate::files;
@@ -27,7 +26,7 @@ const POLL: Duration = Duration::from_millis(20);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 /// A node that ends this often before the network is ready will not get better.
-const MOST_STARTS: u32 = 5;
+const MAX_STARTS: u32 = 5;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -97,7 +96,7 @@ pub async fn up(dir: &Path, options: &Options) -> Result<Folder, Failure> {
                 continue;
             }
             all_were_running = false;
-            if *starts.entry(node.clone()).and_modify(|count| *count += 1).or_insert(1) > MOST_STARTS {
+            if *starts.entry(node.clone()).and_modify(|count| *count += 1).or_insert(1) > MAX_STARTS {
                 let words = folder.process(&node).last_words();
                 return Err(Failure::new(Exit::Unavailable, format!("{node} keeps stopping:\n{words}")));
             }

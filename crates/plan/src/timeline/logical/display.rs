@@ -13,7 +13,7 @@ const MAX_DEPTH: usize = 4;
 pub struct Names<'a> {
     pub form: &'a Form,
     pub schema: &'a Schema,
-    pub family: usize,
+    pub table_group: usize,
 }
 
 impl Names<'_> {
@@ -52,7 +52,7 @@ impl Names<'_> {
     }
 
     fn key(&self) -> &str {
-        &self.schema.families[self.family].name
+        &self.schema.table_groups[self.table_group].name
     }
 
     /// The tables whose rows `row` ranges over.

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use trefoil_operators::dated::Seat;
+use trefoil_operators::dated::TagRange;
 use trefoil_sql::{ColumnId, ColumnIds, Scalar, Type, WindowFunction};
 
 /// A variable for one row of the timeline.
@@ -34,7 +34,7 @@ pub struct Range {
     /// True of just those rows.
     pub member: Scalar,
     /// Where they lie among the rows of their key.
-    pub seat: Seat,
+    pub tags: TagRange,
     /// A public bound on their number, over all keys.
     pub max_rows: usize,
     /// If no key can have two such rows, what is true of the keys that have one.
@@ -181,7 +181,7 @@ pub struct Storage {
     /// The timeline's rows, with its padding.
     pub rows: usize,
     /// For each of its tables, where the rows lie, and a bound on their number.
-    pub tables: BTreeMap<usize, (Seat, usize)>,
+    pub tables: BTreeMap<usize, (TagRange, usize)>,
 }
 
 /// The rows and columns of one query. Equal definitions are one column.
@@ -196,7 +196,7 @@ pub struct Form {
     /// Whether the date can be NULL.
     pub is_date_nullable: bool,
     date_type: Option<Type>,
-    tables: BTreeMap<usize, (Seat, usize)>,
+    tables: BTreeMap<usize, (TagRange, usize)>,
 }
 
 impl Form {
@@ -206,39 +206,39 @@ impl Form {
         let (ranges, picks, columns, definitions, date_type) = Default::default();
         let mut form =
             Form { ids, ranges, picks, columns, definitions, is_key_nullable, is_date_nullable, date_type, tables };
-        form.new_row(Seat::HEAD, rows, |form, head| form.define(Definition::Flag(head, first_of_key), Type::Boolean));
+        form.new_row(TagRange::HEAD, rows, |form, head| form.define(Definition::Flag(head, first_of_key), Type::Boolean));
         form
     }
 
     /// A new variable for all rows of a table.
     pub fn new_row_of(&mut self, table: usize) -> Row {
-        let (seat, max_rows) = self.tables[&table];
-        self.new_row(seat, max_rows, |form, row| form.define(Definition::Tag { row, table }, Type::Boolean))
+        let (tags, max_rows) = self.tables[&table];
+        self.new_row(tags, max_rows, |form, row| form.define(Definition::Tag { row, table }, Type::Boolean))
     }
 
     /// Whether all the rows `row` are the table's.
     pub fn is_of(&self, row: Row, table: usize) -> bool {
-        self.range(row).seat == self.tables[&table].0
+        self.range(row).tags == self.tables[&table].0
     }
 
     /// A new row variable. `range` is told which, since what it says is about the row.
     pub fn new_row(
         &mut self,
-        seat: Seat,
+        tags: TagRange,
         max_rows: usize,
         member: impl FnOnce(&mut Form, Row) -> Scalar,
     ) -> Row {
         let row = Row(self.ranges.len());
-        self.ranges.push(Range { member: Scalar::FALSE, seat, max_rows, presence: None, candidates: None });
+        self.ranges.push(Range { member: Scalar::FALSE, tags, max_rows, presence: None, candidates: None });
         self.ranges[row.0].member = member(self, row);
         row
     }
 
     /// A new variable for the rows of `base` that pass `filter`.
     pub fn new_subset(&mut self, base: Row, filter: Vec<Scalar>) -> Row {
-        let Range { member, seat, max_rows, .. } = self.range(base).clone();
+        let Range { member, tags, max_rows, .. } = self.range(base).clone();
         let value = Scalar::all([member].into_iter().chain(filter));
-        self.new_row(seat, max_rows, |form, row| {
+        self.new_row(tags, max_rows, |form, row| {
             form.define(Definition::Moved { row, from: base, value }, Type::Boolean)
         })
     }

@@ -1,6 +1,6 @@
 //! Bringing what a query has to say about a combination of rows to one of them.
 
-use trefoil_operators::dated::Seat;
+use trefoil_operators::dated::TagRange;
 use trefoil_sql::{Scalar, Type};
 
 use super::algebra::{combined, unguarded_total};
@@ -42,7 +42,7 @@ pub struct Layer {
 
 /// The rows at which a contribution can be gathered. Its keys must read at most one.
 pub fn roots(form: &Form, contribution: &Contribution) -> Vec<Row> {
-    let read = form.free_in(&contribution.keys) & &contribution.select.rows;
+    let read = &form.free_in(&contribution.keys) & &contribution.select.rows;
     if !contribution.select.rows.is_empty() {
         return Vec::from_iter(if read.is_empty() { contribution.select.rows.clone() } else { read });
     }
@@ -150,13 +150,13 @@ pub fn merge(form: &mut Form, mut layers: Vec<Layer>, parts: &Parts) -> Option<L
 /// A variable for the rows of all the `parts`, each a variable and a filter.
 pub fn overlay(form: &mut Form, parts: Vec<(Row, &[Scalar])>) -> Overlay {
     let ranges: Vec<_> = parts.iter().map(|(row, _)| form.range(*row).clone()).collect();
-    let seats: Vec<Seat> = ranges.iter().map(|range| range.seat).collect();
-    let is_disjoint = (0..seats.len()).all(|a| seats[..a].iter().all(|b| b.is_apart_from(seats[a])));
-    let seat = seats.into_iter().reduce(Seat::or).expect("there are parts");
+    let tag_ranges: Vec<TagRange> = ranges.iter().map(|range| range.tags).collect();
+    let is_disjoint = (0..tag_ranges.len()).all(|a| tag_ranges[..a].iter().all(|b| b.is_apart_from(tag_ranges[a])));
+    let tags = tag_ranges.into_iter().reduce(TagRange::or).expect("there are parts");
     let max_rows =
         ranges.iter().map(|range| range.max_rows).sum::<usize>().min(form.range(Row::HEAD).max_rows);
     let mut is_in = Vec::new();
-    let row = form.new_row(seat, max_rows, |form, row| {
+    let row = form.new_row(tags, max_rows, |form, row| {
         for (&(from, filter), range) in parts.iter().zip(ranges) {
             let value = Scalar::all([range.member].into_iter().chain(filter.iter().cloned()));
             is_in.push(form.define(Definition::Moved { row, from, value }, Type::Boolean));

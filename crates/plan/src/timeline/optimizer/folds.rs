@@ -4,7 +4,7 @@
 //! rewritten by the rules, until only such folds are left.
 
 use trefoil_operators::dated::{self, Interval};
-use trefoil_schema::Help;
+use trefoil_schema::DerivedColumn;
 use trefoil_sql::{Comparison, Scalar, Type};
 
 use super::layers::FEW_CASES;
@@ -144,12 +144,12 @@ fn from_derived_columns(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Option<Pl
     }
     match (lookup.kind, o.form.definition_of(&o.form.range(lookup.source).member)?, o.form.definition_of(&lookup.argument)) {
         (Kind::Exists, &Definition::Tag { table, .. }, _) => {
-            let plane = derived_plane(o, Help::HasRow { table })?;
+            let plane = derived_plane(o, DerivedColumn::HasRow { table })?;
             Some(o.add(Operator::Flag(plane)))
         }
         (Kind::Min | Kind::Max, _, Some(&Definition::Stored { table, column, .. })) => {
-            let record = Help::Record { table, column, is_max: lookup.kind == Kind::Max };
-            let (_, plane) = o.memo.layout().help_planes().find(|&(derived, _)| derived == record)?;
+            let record = DerivedColumn::Record { table, column, is_max: lookup.kind == Kind::Max };
+            let (_, plane) = o.memo.layout().derived_planes().find(|&(derived, _)| derived == record)?;
             Some(last_record(o, lookup, plane))
         }
         _ => None,
@@ -157,9 +157,9 @@ fn from_derived_columns(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Option<Pl
 }
 
 /// The number of a derived plane, if the access path has it.
-pub fn derived_plane(o: &mut Optimizer<'_, '_>, derived: Help) -> Option<usize> {
-    o.memo.emitter().timeline(o.path).help(derived)?;
-    o.memo.layout().help_planes().find(|&(stored, _)| stored == derived).map(|(_, plane)| plane)
+pub fn derived_plane(o: &mut Optimizer<'_, '_>, derived: DerivedColumn) -> Option<usize> {
+    o.memo.emitter().timeline(o.path).derived_columns(derived)?;
+    o.memo.layout().derived_planes().find(|&(stored, _)| stored == derived).map(|(_, plane)| plane)
 }
 
 /// The extreme of a column is in the last row that set a record, which `plane` marks.
@@ -185,7 +185,7 @@ fn scan(o: &mut Optimizer<'_, '_>, lookup: &Lookup, periods: Option<Runs>) -> Pl
     let own: Vec<Scalar> = lookup.own.iter().cloned().chain(source_is_dated).collect();
     let rows = o.rows(source, &own)?;
     let argument = o.value(&rows, &lookup.argument)?;
-    let window = dated::Window { source: o.form.range(source).seat, target: o.form.range(target).seat, days };
+    let window = dated::Window { source: o.form.range(source).tags, target: o.form.range(target).tags, days };
     let is_single = o.form.is_pick(source);
     let takes_nearest = is_single && !is_by_date && matches!(kind, Kind::First | Kind::Last);
     // If the target lies before all the rows that the source is the first of, the nearest of those is the source.

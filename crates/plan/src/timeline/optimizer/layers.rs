@@ -1,7 +1,7 @@
 //! The rows that leave the timeline: where to gather them, and whether many cases of them beat a sort.
 
 use trefoil_circuits::histogram::gates_per_row;
-use trefoil_circuits::tradeoff::price_of;
+use trefoil_circuits::tradeoff::weighted_cost_of;
 use trefoil_gates::{Mark, Wire};
 use trefoil_operators::{Grouping, Table, Value};
 use trefoil_sql::{ColumnId, Scalar};
@@ -70,9 +70,9 @@ impl Optimizer<'_, '_> {
     fn cost_of_layer(&mut self, mark: Mark, layer: &Layer, columns: &[ColumnId], parts: &Parts) -> Planned<u64> {
         let rows = self.layer(layer, columns, parts)?;
         let table = self.memo.table(&rows)?;
-        let wires = table.columns.values().flat_map(|value| value.without_help().wires()).chain([table.valid]);
-        let cost = price_of(self.memo.circuit().cost_since(mark, &Vec::from_iter(wires)));
-        let is_shunned = layer.path == AccessPath::Timeline && self.memo.scratch.options.prefers_copies;
+        let wires = table.columns.values().flat_map(|value| value.without_derived_columns().wires()).chain([table.valid]);
+        let cost = weighted_cost_of(self.memo.circuit().cost_since(mark, &Vec::from_iter(wires)));
+        let is_shunned = layer.path == AccessPath::Timeline && self.memo.scratch.options.prefers_projections;
         Ok(cost + if is_shunned { u64::MAX / 2 } else { gates_to_total(&table, columns) })
     }
 

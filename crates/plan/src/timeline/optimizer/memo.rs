@@ -34,10 +34,10 @@ pub struct Memo<'a> {
 }
 
 impl<'a> Memo<'a> {
-    /// An empty memo for the tables of `family`, if they have a timeline.
-    pub fn new(query: &Lowering<'a>, family: usize) -> Option<Memo<'a>> {
+    /// An empty memo for the tables of `table_group`, if they have a timeline.
+    pub fn new(query: &Lowering<'a>, table_group: usize) -> Option<Memo<'a>> {
         let mut scratch = query.scratch();
-        let mut emitted = Emitted::new(&mut scratch, family)?;
+        let mut emitted = Emitted::new(&mut scratch, table_group)?;
         emitted.max_operations = scratch.circuit.size() + MAX_OPERATIONS;
         let (best, table_rows, nodes) = Default::default();
         Some(Memo { best, table_rows, scratch, emitted, nodes })
@@ -45,16 +45,16 @@ impl<'a> Memo<'a> {
 
     /// The plan whose result is `root`.
     pub fn into_plan(self, root: Relation) -> Plan {
-        Plan { family: self.emitted.family, nodes: self.nodes, root }
+        Plan { table_group: self.emitted.table_group, nodes: self.nodes, root }
     }
 
     /// The tables that are planned for.
-    pub fn family(&self) -> usize {
-        self.emitted.family
+    pub fn table_group(&self) -> usize {
+        self.emitted.table_group
     }
 
     pub(super) fn layout(&self) -> &'a Layout {
-        &self.scratch.schema.families[self.family()].layout
+        &self.scratch.schema.table_groups[self.table_group()].layout
     }
 
     /// What the logical form has to know of the timeline.
@@ -62,7 +62,7 @@ impl<'a> Memo<'a> {
         let (layout, timeline) = (self.layout(), self.emitted.whole());
         let [is_key_nullable, is_date_nullable] =
             [&layout.key, &layout.order].map(|field| field.as_ref().is_some_and(|field| field.null.is_some()));
-        let place = |table: usize| (table, (timeline.seat_of(table), self.scratch.sizes.table_rows[table]));
+        let place = |table: usize| (table, (timeline.tags_of(table), self.scratch.sizes.table_rows[table]));
         Storage {
             is_key_nullable,
             is_date_nullable,

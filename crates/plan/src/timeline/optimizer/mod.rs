@@ -12,7 +12,7 @@ mod windows;
 
 use std::collections::BTreeMap;
 
-use trefoil_circuits::tradeoff::price_of;
+use trefoil_circuits::tradeoff::weighted_cost_of;
 use trefoil_sql::{ColumnId, Scalar, Type};
 
 use super::logical::display::Names;
@@ -64,7 +64,7 @@ impl<'o, 'a> Optimizer<'o, 'a> {
     }
 
     fn names(&self) -> Names<'_> {
-        Names { form: self.form, schema: self.memo.scratch.schema, family: self.memo.family() }
+        Names { form: self.form, schema: self.memo.scratch.schema, table_group: self.memo.table_group() }
     }
 
     /// The rows `row` for which all of `filter` is true.
@@ -195,7 +195,7 @@ impl<'o, 'a> Optimizer<'o, 'a> {
             [] => planned.into_iter().next().unwrap_or(Err(Obstacle::TooExpensive)),
             [only] => Ok(only),
             _ => {
-                let costed = feasible.iter().map(|&node| Ok((price_of(self.memo.cost_since(mark, node)?), node)));
+                let costed = feasible.iter().map(|&node| Ok((weighted_cost_of(self.memo.cost_since(mark, node)?), node)));
                 let costed = costed.collect::<Planned<Vec<_>>>()?;
                 Ok(costed.into_iter().min_by_key(|&(cost, _)| cost).expect("there are several").1)
             }

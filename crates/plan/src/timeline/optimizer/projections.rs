@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_circuits::tradeoff::price_of;
+use trefoil_circuits::tradeoff::weighted_cost_of;
 use trefoil_gates::Mark;
 use trefoil_sql::{ColumnId, Scalar, Type};
 
@@ -179,10 +179,10 @@ fn on_cheapest_path(o: &mut Optimizer<'_, '_>, row: Row, terms: Vec<Scalar>, tab
     }
     let mut best = o.value_at(row, &all)?;
     // Whole costs are compared. What a loser has built is at hand, and would look free the next time.
-    let (here, is_forced) = (o.memo.cost_since(Mark::default(), best)?, o.memo.scratch.options.prefers_copies);
+    let (here, is_forced) = (o.memo.cost_since(Mark::default(), best)?, o.memo.scratch.options.prefers_projections);
     if (is_forced || here.gates > GATES_TO_MOVE * o.form.range(Row::HEAD).max_rows as u64)
         && let Ok(exported) = export(o, row, terms, table)
-        && (is_forced || price_of(o.memo.cost_since(Mark::default(), exported)?) < price_of(here))
+        && (is_forced || weighted_cost_of(o.memo.cost_since(Mark::default(), exported)?) < weighted_cost_of(here))
     {
         best = exported;
     }
@@ -193,11 +193,11 @@ fn on_cheapest_path(o: &mut Optimizer<'_, '_>, row: Row, terms: Vec<Scalar>, tab
 /// At the rows `row` of the timeline, whether all `terms` are true in the projection. If those are its table's rows,
 /// it is false in all others, since a term may be what says that a row is one of them.
 fn export(o: &mut Optimizer<'_, '_>, row: Row, terms: Vec<Scalar>, table: usize) -> Planned<NodeId> {
-    let (is_at_own_rows, seat) = (o.form.is_of(row, table), o.form.range(row).seat);
+    let (is_at_own_rows, tags) = (o.form.is_of(row, table), o.form.range(row).tags);
     let mut projection = o.on(AccessPath::Projection(table));
     let (flag, targets) = match is_at_own_rows {
         true => (projection.value_at(row, &Scalar::all(terms))?, None),
-        false => (projection.filter(Row::HEAD, &terms)?, Some(seat)),
+        false => (projection.filter(Row::HEAD, &terms)?, Some(tags)),
     };
     let input = o.add(Operator::FromProjection { table, flag, targets })?;
     let description = format!("move from the projection of {}", o.memo.scratch.schema.tables[table].name);

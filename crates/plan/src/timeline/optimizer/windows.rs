@@ -1,7 +1,7 @@
 //! The node for a window function. The timeline's rows are already in the order of their dates.
 
 use trefoil_circuits::scan::Direction;
-use trefoil_schema::Help;
+use trefoil_schema::DerivedColumn;
 use trefoil_sql::{AggregateFunction, Bound, Comparison, DatePart, Function, Scalar, Type, WindowFunction};
 
 use super::Optimizer;
@@ -66,7 +66,7 @@ pub fn periods(o: &mut Optimizer<'_, '_>, runs: &Runs, value: &Scalar, row: Row)
     }
     if let Scalar::Call(Function::Extract(DatePart::Year) | Function::DateTrunc(DatePart::Year), of) = value
         && o.form.date_of(&of[0]).is_some()
-        && let Some(first_of_year) = derived_plane(o, Help::FirstOfYear)
+        && let Some(first_of_year) = derived_plane(o, DerivedColumn::FirstOfYear)
     {
         return Ok(Some(runs.cut(Cut::Stored(first_of_year))));
     }

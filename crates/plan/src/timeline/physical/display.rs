@@ -35,7 +35,7 @@ impl Printer<'_> {
         }
         let node = &self.plan.nodes[id];
         let name = match node.operator {
-            Operator::Key(_) => self.schema.families[self.plan.family].name.clone(),
+            Operator::Key(_) => self.schema.table_groups[self.plan.table_group].name.clone(),
             Operator::Date(_) => "date".to_owned(),
             Operator::Column { table, column, .. } => self.schema.tables[table].columns[column].name.clone(),
             Operator::Flag(plane) => self.plane(plane),
@@ -57,7 +57,7 @@ impl Printer<'_> {
     }
 
     fn plane(&self, plane: usize) -> String {
-        let layout = &self.schema.families[self.plan.family].layout;
+        let layout = &self.schema.table_groups[self.plan.table_group].layout;
         match layout.tables.iter().find(|member| member.tag == plane) {
             Some(member) => self.schema.tables[member.table].name.clone(),
             None if layout.first_of_key == Some(plane) => "first_of_key".to_owned(),

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_ingest::Narrow;
-use trefoil_operators::dated::{self, Interval, Seat, Timeline};
+use trefoil_ingest::Projection;
+use trefoil_operators::dated::{self, Interval, TagRange, Timeline};
 use trefoil_operators::segments::Segments;
 use trefoil_operators::{Table, Value};
 use trefoil_schema::{Column, Domain, Encoding};
@@ -19,7 +19,7 @@ use crate::timeline::{Obstacle, Planned};
 impl Plan {
     /// Adds the plan's gates to a circuit, given the values of its parameters.
     pub fn emit(&self, lowering: &mut Lowering<'_>, parameters: Vec<Value>) -> Planned<Table> {
-        let mut emitted = Emitted::new(lowering, self.family).ok_or(Obstacle::NoIndex(None))?;
+        let mut emitted = Emitted::new(lowering, self.table_group).ok_or(Obstacle::NoIndex(None))?;
         emitted.parameters = parameters;
         Emitter { lowering, nodes: &self.nodes, emitted: &mut emitted }.relation(&self.root)
     }
@@ -27,8 +27,8 @@ impl Plan {
 
 /// What one circuit has of a plan so far.
 pub struct Emitted {
-    pub family: usize,
-    pub projections: Vec<Rc<Narrow>>,
+    pub table_group: usize,
+    pub projections: Vec<Rc<Projection>>,
     pub parameters: Vec<Value>,
     /// The size of the circuit beyond which an operator gives up.
     pub max_operations: usize,
@@ -40,14 +40,14 @@ pub struct Emitted {
 
 impl Emitted {
     /// Nothing but the stored planes of a timeline, if the tables have one.
-    pub fn new(lowering: &mut Lowering<'_>, family: usize) -> Option<Emitted> {
+    pub fn new(lowering: &mut Lowering<'_>, table_group: usize) -> Option<Emitted> {
         let Lowering { circuit, schema, sizes, .. } = lowering;
-        let layout = &schema.families[family].layout;
-        let projections: Vec<_> = Narrow::all(schema, sizes, family).into_iter().map(Rc::new).collect();
-        let whole = Timeline::stored(circuit, family, layout, sizes.families[family])?;
+        let layout = &schema.table_groups[table_group].layout;
+        let projections: Vec<_> = Projection::all(schema, sizes, table_group).into_iter().map(Rc::new).collect();
+        let whole = Timeline::stored(circuit, table_group, layout, sizes.table_groups[table_group])?;
         let timelines = BTreeMap::from([(AccessPath::Timeline, Rc::new(whole))]);
         let (parameters, values, flagged_keys) = Default::default();
-        Some(Emitted { family, projections, parameters, max_operations: usize::MAX, timelines, values, flagged_keys })
+        Some(Emitted { table_group, projections, parameters, max_operations: usize::MAX, timelines, values, flagged_keys })
     }
 
     /// The rows of all the tables.
@@ -56,7 +56,7 @@ impl Emitted {
     }
 
     /// The projection of a table that has one.
-    pub fn projection(&self, table: usize) -> &Rc<Narrow> {
+    pub fn projection(&self, table: usize) -> &Rc<Projection> {
         self.projections.iter().find(|projection| projection.table == table).expect("the table has a projection")
     }
 }
@@ -137,7 +137,7 @@ impl Emitter<'_, '_> {
     /// The keys and dates of an access path.
     pub fn timeline(&mut self, path: AccessPath) -> Rc<Timeline> {
         if let (AccessPath::Projection(table), None) = (path, self.emitted.timelines.get(&path)) {
-            let layout = &self.lowering.schema.families[self.emitted.family].layout;
+            let layout = &self.lowering.schema.table_groups[self.emitted.table_group].layout;
             let projection = self.emitted.projection(table);
             let plane = |c: &mut Circuit, plane| projection.plane(c, plane);
             let timeline = Timeline::new(&mut self.lowering.circuit, layout, projection.shape, plane);
@@ -177,7 +177,7 @@ impl Emitter<'_, '_> {
     /// The key or the date, with every value that it has in any table.
     fn shared_column(&mut self, path: AccessPath, which: fn(&trefoil_schema::Table) -> Option<usize>, ty: Type) -> Value {
         let schema = self.lowering.schema;
-        let mut members = schema.families[self.emitted.family].layout.tables.iter().map(|member| member.table);
+        let mut members = schema.table_groups[self.emitted.table_group].layout.tables.iter().map(|member| member.table);
         let (table, number) =
             members.find_map(|table| Some((table, which(&schema.tables[table])?))).expect("a scan read it");
         let column = &schema.tables[table].columns[number];
@@ -195,10 +195,10 @@ impl Emitter<'_, '_> {
     }
 
     fn plane(&mut self, path: AccessPath, plane: usize) -> Wire {
-        let (c, family) = (&mut self.lowering.circuit, self.emitted.family);
+        let (c, table_group) = (&mut self.lowering.circuit, self.emitted.table_group);
         match path {
-            _ if self.lowering.sizes.families[family].chunks == 0 => Wire::ZERO,
-            AccessPath::Timeline => c.stored(family, plane, self.emitted.whole().keys.shape),
+            _ if self.lowering.sizes.table_groups[table_group].chunks == 0 => Wire::ZERO,
+            AccessPath::Timeline => c.stored(table_group, plane, self.emitted.whole().keys.shape),
             AccessPath::Projection(table) => {
                 self.emitted.projection(table).plane(c, plane).expect("what a projection lacks is moved there")
             }
@@ -214,12 +214,12 @@ impl Emitter<'_, '_> {
         Ok(value.map_wires(|wire| if is_secret(&wire) { moved.next().expect("each was moved") } else { wire }))
     }
 
-    fn move_from_projection(&mut self, table: usize, flag: NodeId, targets: Option<Seat>) -> Planned<Value> {
+    fn move_from_projection(&mut self, table: usize, flag: NodeId, targets: Option<TagRange>) -> Planned<Value> {
         let flag = self.flag(flag)?;
         let (c, timeline) = (&mut self.lowering.circuit, self.emitted.whole());
         let mut flag = self.emitted.projection(table).widen(c, flag);
         if let Some(target) = targets {
-            let window = dated::Window { source: timeline.seat_of(table), target, days: Interval::ALL };
+            let window = dated::Window { source: timeline.tags_of(table), target, days: Interval::ALL };
             flag = timeline.any(c, window, flag, true);
         }
         Ok(Value::boolean(flag))

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::ops::Index;
 
 use trefoil_circuits::scan::Direction;
-use trefoil_operators::dated::{self, Seat};
+use trefoil_operators::dated::{self, TagRange};
 use trefoil_sql::{Aggregate, ColumnId, Scalar, Type, WindowFunction};
 
 use super::logical::form::Kind;
@@ -24,7 +24,7 @@ pub use emit::{Emitted, Emitter};
 /// The plan of one relation over one timeline.
 #[derive(Clone, Debug)]
 pub struct Plan {
-    pub family: usize,
+    pub table_group: usize,
     pub nodes: Nodes,
     pub root: Relation,
 }
@@ -66,7 +66,7 @@ pub enum Operator {
     ToProjection(NodeId),
     /// A flag of a table's projection, moved to that table's rows in the timeline. If there are `targets`, it is
     /// set in one row of a key at most, and is spread to those rows of the key.
-    FromProjection { table: usize, flag: NodeId, targets: Option<Seat> },
+    FromProjection { table: usize, flag: NodeId, targets: Option<TagRange> },
     /// The value of `input`, whose gates `explain` shows as one step.
     Step { description: String, input: NodeId },
 }

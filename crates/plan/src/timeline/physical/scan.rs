@@ -2,7 +2,7 @@
 
 use trefoil_circuits::scan::Direction;
 use trefoil_gates::{Circuit, Wire};
-use trefoil_operators::dated::{Interval, Seat};
+use trefoil_operators::dated::{Interval, TagRange};
 use trefoil_operators::segments::{self, Op};
 use trefoil_operators::{Number, Partial, Value};
 use trefoil_sql::Type;
@@ -30,7 +30,7 @@ pub fn scan(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &Scan) -> Pla
     };
     let c = &mut emitter.lowering.circuit;
     let value = fold(c, scan, &argument, sources, &reach).ok_or(Obstacle::SlidingExtreme)?;
-    if scan.kind == Kind::Exists && window.days == Interval::ALL && periods.is_none() && window.target == Seat::HEAD {
+    if scan.kind == Kind::Exists && window.days == Interval::ALL && periods.is_none() && window.target == TagRange::HEAD {
         let has_any = value.is_true(c);
         emitter.emitted.flagged_keys.insert(c.and(timeline.keys.first, has_any), (timeline.keys, sources));
     }

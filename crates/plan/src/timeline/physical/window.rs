@@ -1,6 +1,6 @@
 //! The gates of window functions.
 
-use trefoil_operators::segments::Partitions;
+use trefoil_operators::segments::SecondaryIndexes;
 use trefoil_operators::{Grouping, Value};
 use trefoil_sql::WindowFunction;
 
@@ -37,7 +37,7 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
         if c.size() > emitter.emitted.max_operations {
             return Err(Obstacle::WidePartition);
         }
-        let partitions = Partitions { whole, peers, direction, valid, is_dense: false, most_rows: max_rows };
+        let partitions = SecondaryIndexes { whole, peers, direction, valid, is_dense: false, max_rows };
         let result = match &tie_breakers {
             None => partitions.function(c, &window.function, &arguments, window.cap).ok_or(Obstacle::WindowFrame),
             Some(keys) => keys.function(c, partitions, window, &arguments).ok_or(Obstacle::WindowOrder),

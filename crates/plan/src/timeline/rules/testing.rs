@@ -47,6 +47,6 @@ pub fn before_and_after(rule: &dyn Rule, expression: &str) -> String {
 }
 
 fn both(form: &Form, schema: &Schema, before: &Scalar, after: &Scalar) -> String {
-    let names = Names { form, schema, family: 0 };
+    let names = Names { form, schema, table_group: 0 };
     format!("{}\n= {}", names.expression(before), names.expression(after))
 }

@@ -63,7 +63,7 @@ impl<'l, 'a> Translator<'l, 'a> {
     /// A translator for the timeline of the first table that `rel` reads.
     pub fn new(lowering: &'l mut Lowering<'a>, rel: &Rel) -> Planned<Self> {
         let table = &lowering.schema.tables[first_table(rel).ok_or(Obstacle::NoIndex(None))?];
-        let memo = Memo::new(lowering, table.family).ok_or_else(|| Obstacle::NoIndex(Some(table.name.clone())))?;
+        let memo = Memo::new(lowering, table.table_group).ok_or_else(|| Obstacle::NoIndex(Some(table.name.clone())))?;
         let form = Form::new(lowering.ids.clone(), memo.storage());
         Ok(Translator { lowering, form, memo, parameters: Vec::new() })
     }
@@ -121,7 +121,7 @@ impl<'l, 'a> Translator<'l, 'a> {
 
     fn scan(&mut self, table: usize, columns: &[(ColumnId, usize)]) -> Planned<Branch> {
         let described = &self.lowering.schema.tables[table];
-        if described.family != self.memo.family() {
+        if described.table_group != self.memo.table_group() {
             return Err(Obstacle::OtherTimeline(described.name.clone()));
         }
         let row = self.form.new_row_of(table);
