@@ -25,6 +25,7 @@ use crate::word;
 /// no stated order. What does not fit in `to` is dropped; rows left over in it have a key of all
 /// ones and a payload of zeros.
 pub fn merge(c: &mut Circuit, runs: &[(&Rows, usize)], to: Shape) -> Rows {
+    c.note_sort(to.rows());
     merge_tiled(c, runs, to, &Tiling::usual)
 }
 

@@ -42,6 +42,7 @@ pub struct Rows {
 /// The network takes about `n/4 * log2(n)^2` comparators, of two gates for each key bit and one for each wire.
 /// After a shuffle it takes about `1.2 n * log2(n)` comparisons, of a gate for each bit of the key and of a row's number.
 pub fn sort(c: &mut Circuit, rows: &Rows) -> Rows {
+    c.note_sort(rows.shape.rows());
     let (packing, tables) = Packing::new(&[rows]);
     match shuffled_sizes(c, rows.shape, tables[0].key_bits, tables[0].wires.len()) {
         Some(sizes) => packing.unpack(&sample::sort(c, &tables[0], &sizes)),
@@ -57,6 +58,7 @@ pub fn sort_thinned(c: &mut Circuit, rows: &Rows, valid: Wire, most: Shape) -> O
     let (kept, all) = (sizes.shape.rows(), rows.shape.rows());
     // Each task shuffles the rows that are to be dropped too, which must not make it too large.
     (kept < all - all / 10 && all <= MAX_THINNING * kept).then(|| {
+        c.note_sort(kept);
         let to = Shape::new(kept.div_ceil(most.len), most.len);
         packing.unpack(&sample::sort_thinned(c, &tables[0], valid, &sizes, to))
     })
@@ -100,6 +102,7 @@ fn network_cost(rows: usize, key_bits: usize, width: usize) -> u64 {
 ///
 /// Takes about `n/4 * log2(2 * count)^2` comparators, or after a shuffle one comparison for each row.
 pub fn smallest(c: &mut Circuit, rows: &Rows, count: usize) -> Rows {
+    c.note_sort(rows.shape.rows());
     let to = Shape::single(count.min(rows.shape.rows()));
     let (packing, tables) = Packing::new(&[rows]);
     let Some(sifting) = sifting(c, &tables[0], count) else {
@@ -125,6 +128,7 @@ fn sifting(c: &Circuit, rows: &Lanes, count: usize) -> Option<sample::Sifting> {
 /// The same rows, dealt into blocks of `block` rows that are each in order. Chunks and blocks are a
 /// power of two long, and a chunk holds whole blocks.
 pub fn sort_blocks(c: &mut Circuit, rows: &Rows, block: usize) -> Rows {
+    c.note_sort(rows.shape.rows());
     let (packing, tables) = Packing::new(&[rows]);
     let (len, blocks) = (rows.shape.len, rows.shape.len / block);
     let sorter = Sorter { count: len, tiler: &Tiling::usual, ranking_gates: 0 };

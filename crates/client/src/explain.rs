@@ -49,6 +49,11 @@ impl Forecast {
             let (gates, indent) = (per_row(operator.gates), "  ".repeat(operator.depth));
             text += &format!("{gates:>10.1}  {:>5}  {indent}{}\n", operator.round, operator.description);
         }
+        for operator in &plan.operators {
+            let Some(sort) = operator.sort.as_ref().filter(|sort| sort.is_large) else { continue };
+            text += &format!("\n\"{}\" is slow, because {}.\n", operator.description, sort.cause);
+            text.extend(sort.advice.iter().map(|advice| format!("To avoid the sort, {advice}.\n")));
+        }
         let seconds = plan.expected_seconds(*cores, delay_ms, bandwidth_mbit);
         let limit = bandwidth_mbit.map_or(String::new(), |mbit| format!(" at {mbit} Mbit/s"));
         format!(

@@ -18,7 +18,7 @@ function planTable({ operators, stored_rows }) {
 }
 
 function costLine({ seconds, plan }, togglePlan) {
-  const sorts = plan.operators.some((operator) => operator.description.includes("by sorting"));
+  const sorts = plan.operators.some((operator) => operator.sort?.is_large);
   return [
     h("span", {}, "About ", h("b", {}, duration(seconds))),
     h("span", {}, h("b", {}, bytes(plan.bytes_sent)), " from each party"),

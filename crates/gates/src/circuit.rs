@@ -1,5 +1,6 @@
 //! Building a circuit: inputs and gates. Moves are in `moves.rs` and `route.rs`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -92,6 +93,8 @@ pub struct Circuit {
     /// Products that are stored beside their factors. The lesser factor comes first.
     products: FxHashMap<[Wire; 2], Wire>,
     label: Label,
+    /// For each label under which rows were sorted or merged, the most rows.
+    sorted_rows: BTreeMap<Label, usize>,
 }
 
 impl Default for Circuit {
@@ -109,6 +112,7 @@ impl Circuit {
             known: FxHashMap::default(),
             products: FxHashMap::default(),
             label: Label::default(),
+            sorted_rows: BTreeMap::new(),
         };
         // Node 0 stands for the constants.
         circuit.add(Op::Public(Pattern::Filled(false)), smallvec![], Shape::new(0, 0));
@@ -302,6 +306,17 @@ impl Circuit {
     /// Charges the gates made from now on to `label`, and returns the label that was in force.
     pub fn set_label(&mut self, label: Label) -> Label {
         std::mem::replace(&mut self.label, label)
+    }
+
+    /// Records that the gates being made sort or merge so many rows, so that no plan can hide a sort.
+    pub fn note_sort(&mut self, rows: usize) {
+        let most = self.sorted_rows.entry(self.label).or_default();
+        *most = rows.max(*most);
+    }
+
+    /// For each label under which there was a sort or a merge, the rows of the largest.
+    pub fn sorted_rows(&self) -> BTreeMap<Label, usize> {
+        self.sorted_rows.clone()
     }
 
     /// The present moment, for [`Circuit::cost_since`].

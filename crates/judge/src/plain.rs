@@ -2,7 +2,7 @@
 
 use anyhow::{Result, anyhow};
 use trefoil_ingest::Timeline;
-use trefoil_plan::{Disclosure, Options, Shuffles, SortOptions};
+use trefoil_plan::{Disclosure, Options, Purpose, Shuffles, SortOptions};
 use trefoil_schema::{Datum, Schema};
 
 use crate::{Data, Rows};
@@ -79,10 +79,10 @@ impl Plain {
         let answer = query.result.decode(&trefoil_gates::plain::evaluate(&query.graph, stored)[0])?;
         let cell = |datum: Datum| (datum != Datum::Null).then(|| datum.to_string());
         let rows = answer.rows.into_iter().map(|row| row.into_iter().map(cell).collect()).collect();
-        let sorts = query.operators.iter().filter(|step| step.description.ends_with("by sorting"));
-        let methods = sorts.map(|step| match step.description.starts_with("aggregate") {
-            true => Method::SortsToGroup,
-            false => Method::SortsToJoin,
+        let methods = query.sorts().map(|sort| match sort.purpose {
+            Purpose::Order | Purpose::DateWindow => Method::Scans,
+            Purpose::Group => Method::SortsToGroup,
+            Purpose::Join | Purpose::Window => Method::SortsToJoin,
         });
         Ok(Run { rows, method: methods.max().unwrap_or(Method::Scans) })
     }

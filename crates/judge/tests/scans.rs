@@ -4,7 +4,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use trefoil_ingest::Timeline;
 use trefoil_judge::{Data, Method, Oracle, SCHEMA, Verdict};
-use trefoil_plan::{Operator, Options, Query, compile};
+use trefoil_plan::{Options, Purpose, Query, compile};
 use trefoil_schema::{Datum, Schema, Sizes};
 
 fn queries(file: &str) -> impl Iterator<Item = &str> {
@@ -154,10 +154,7 @@ impl Odd {
     fn check(&self, sql: &str) -> bool {
         let (query, rows) = self.answer(sql, true);
         assert_eq!(rows, self.answer(sql, false).1, "{sql}");
-        let is_join = |step: &&Operator| {
-            ["join", "subquery", "for matches"].iter().any(|word| step.description.contains(word))
-        };
-        query.operators.iter().filter(is_join).all(|step| step.description.contains("by scans"))
+        query.sorts().all(|sort| sort.purpose != Purpose::Join)
     }
 }
 

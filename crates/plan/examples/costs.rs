@@ -57,6 +57,9 @@ fn main() -> Result<(), Box<dyn Error>> {
                 operator.description
             );
         }
+        for sort in query.sorts().filter(|sort| has("--plans") && sort.is_large) {
+            println!("sorts, because {}", sort.cause);
+        }
         query.physical_plans.iter().for_each(|plan| println!("{plan}\n"));
         counted.push(Counted { name, weight: weight(&text), gates_per_row: gates });
     }

@@ -1,9 +1,13 @@
 //! Which part of a plan costs what.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use trefoil_gates::{Circuit, Graph, Label, Wire};
 use trefoil_schema::Schema;
 use trefoil_sql::{JoinKind, Rel};
+
+use crate::timeline::Obstacle;
 
 /// One line of a plan. The lines that it reads from follow it, one deeper.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,12 +18,68 @@ pub struct Operator {
     pub gates: u64,
     /// The round in which its result can be ready, proofs aside.
     pub round: u32,
+    /// Set if its own gates sort or merge rows. The circuit reports that, so no sort goes unmarked.
+    pub sort: Option<Sort>,
+}
+
+/// A sort in a plan, and why it is there.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sort {
+    pub purpose: Purpose,
+    /// The rows that are sorted, with their padding.
+    pub rows: usize,
+    /// Whether they are at least a hundredth of the stored rows, so that the sort is most of the query's cost.
+    pub is_large: bool,
+    /// The construct that scans could not answer.
+    pub cause: String,
+    /// An index or a rewrite that would avoid the sort.
+    pub advice: Option<String>,
+}
+
+/// What a sort is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// ORDER BY or LIMIT.
+    Order,
+    /// GROUP BY, DISTINCT or a percentile.
+    Group,
+    /// A join or a subquery.
+    Join,
+    /// A window function.
+    Window,
+    /// A fold over a window of days, which merges the timeline with a shifted copy of itself.
+    DateWindow,
+}
+
+impl Purpose {
+    /// What a relational operator would sort for.
+    pub(crate) fn of(rel: &Rel) -> Purpose {
+        match rel {
+            Rel::Join { .. } => Purpose::Join,
+            Rel::Window { .. } => Purpose::Window,
+            Rel::Sort { .. } => Purpose::Order,
+            _ => Purpose::Group,
+        }
+    }
+
+    /// The cause of such a sort, where no other is known.
+    fn usual_cause(self) -> Obstacle {
+        match self {
+            Purpose::Order => Obstacle::Order,
+            Purpose::Group => Obstacle::ManyGroups,
+            Purpose::Join => Obstacle::JoinOffKey,
+            Purpose::Window => Obstacle::WindowOffKey,
+            Purpose::DateWindow => Obstacle::FarWindow,
+        }
+    }
 }
 
 /// The operators so far, in the order in which they began. An operator's label is its place.
 #[derive(Default)]
 pub(crate) struct Steps {
     operators: Vec<Operator>,
+    /// For each operator, what it would sort for, and why if that is known.
+    reasons: Vec<(Purpose, Option<Obstacle>)>,
     depth: usize,
 }
 
@@ -30,17 +90,18 @@ pub(crate) struct Step {
 }
 
 impl Steps {
-    /// Begins an operator inside the present one.
-    pub fn begin(&mut self, c: &mut Circuit, description: String) -> Step {
+    /// Begins an operator inside the present one. If it sorts, that is for `purpose`.
+    pub fn begin(&mut self, c: &mut Circuit, description: String, purpose: Purpose) -> Step {
         let place = self.operators.len();
-        self.operators.push(Operator { depth: self.depth, description, gates: 0, round: 0 });
+        self.operators.push(Operator { depth: self.depth, description, gates: 0, round: 0, sort: None });
+        self.reasons.push((purpose, None));
         self.depth += 1;
         Step { place, outer: c.set_label(Label(place as u32)) }
     }
 
-    /// Says more about an operator, once it is known how it works.
-    pub fn add_to_description(&mut self, step: &Step, more: &str) {
-        self.operators[step.place].description += more;
+    /// Says why an operator has to sort, if it does.
+    pub fn blame(&mut self, step: &Step, obstacle: Obstacle) {
+        self.reasons[step.place].1 = Some(obstacle);
     }
 
     /// Ends the operator that began last, and made `wires`.
@@ -50,10 +111,27 @@ impl Steps {
         c.set_label(step.outer);
     }
 
-    /// The operators that are part of `graph`. One that was built and lost to a cheaper one has no gates there.
-    pub fn in_graph(mut self, graph: &Graph) -> Vec<Operator> {
+    /// The operators that are part of `graph`. One whose result nobody needs has no gates there.
+    pub fn in_graph(
+        mut self,
+        graph: &Graph,
+        sorted_rows: &BTreeMap<Label, usize>,
+        stored_rows: usize,
+    ) -> Vec<Operator> {
         for (Label(place), gates) in graph.gates_by_label() {
-            self.operators[place as usize].gates = gates;
+            let operator = &mut self.operators[place as usize];
+            operator.gates = gates;
+            if let Some(&rows) = sorted_rows.get(&Label(place))
+                && gates > 0
+            {
+                let (purpose, obstacle) = self.reasons[place as usize].clone();
+                let obstacle = obstacle.unwrap_or(purpose.usual_cause());
+                let verb = if purpose == Purpose::DateWindow { "merging" } else { "sorting" };
+                operator.description += &format!(", by {verb} {rows} rows");
+                let (is_large, cause, advice) =
+                    (100 * rows >= stored_rows, obstacle.to_string(), obstacle.advice());
+                operator.sort = Some(Sort { purpose, rows, is_large, cause, advice });
+            }
         }
         let mut kept: Vec<Operator> = Vec::new();
         for operator in self.operators.into_iter().rev() {

@@ -17,7 +17,7 @@ use trefoil_operators::{Finished, Page, Withholding, finish};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{ColumnSet, Field, Rel, Statement};
 
-pub use explain::Operator;
+pub use explain::{Operator, Purpose, Sort};
 pub use general::SortOptions;
 use lower::{Lowering, NeedsRewriting};
 pub use policy::Disclosure;
@@ -42,7 +42,13 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Options {
-        Options { scans: true, prefers_projections: false, prints_plans: false, sort: SortOptions::default(), disclosure: None }
+        Options {
+            scans: true,
+            prefers_projections: false,
+            prints_plans: false,
+            sort: SortOptions::default(),
+            disclosure: None,
+        }
     }
 }
 
@@ -57,6 +63,13 @@ pub struct Query {
     pub operators: Vec<Operator>,
     /// The physical plan of each part that scans answer, as text, if [`Options::prints_plans`] is set.
     pub physical_plans: Vec<String>,
+}
+
+impl Query {
+    /// The sorts and merges in the plan.
+    pub fn sorts(&self) -> impl Iterator<Item = &Sort> {
+        self.operators.iter().filter_map(|operator| operator.sort.as_ref())
+    }
 }
 
 /// The work of planning one query: three times what the most expensive in `workload/` takes, which is 6 s and 1 GB.
@@ -110,12 +123,12 @@ fn build(mut lowering: Lowering<'_>, query: &Guarded, fields: &[Field]) -> Resul
         Rel::Sort { input, keys, offset, limit } => (&**input, Page { keys, offset: *offset, limit: *limit }),
         rows => (rows, Page::default()),
     };
-    let step = lowering.begin("result".to_owned());
+    let step = lowering.begin("result".to_owned(), Purpose::Order);
     let needed = fields.iter().map(|field| field.column).chain(page.keys.iter().map(|key| key.column));
     let table = lowering.lower(rows, &needed.chain(query.small).collect())?;
     let table = lowering.general().tightened(rows, table);
     for (alarm, Withholding { message, .. }) in query.alarms.iter().zip(withholding.iter().cycle()) {
-        let step = lowering.begin("look for small cells".to_owned());
+        let step = lowering.begin("look for small cells".to_owned(), Purpose::Group);
         let small = lowering.lower(alarm, &ColumnSet::new())?;
         lowering.faults.raise(small.shape, small.valid, message);
         lowering.end(step, [small.valid]);
@@ -123,6 +136,12 @@ fn build(mut lowering: Lowering<'_>, query: &Guarded, fields: &[Field]) -> Resul
     let Finished { shape, wires, layout } =
         finish(&mut lowering.circuit, &lowering.faults, &table, fields, page, withholding.as_ref());
     lowering.end(step, wires.iter().copied());
+    let sorted_rows = lowering.circuit.sorted_rows();
     let graph = lowering.circuit.finish(&[(shape, wires)]);
-    Ok(Query { operators: lowering.steps.in_graph(&graph), graph, result: layout, physical_plans: lowering.printed_plans })
+    Ok(Query {
+        operators: lowering.steps.in_graph(&graph, &sorted_rows, lowering.sizes.table_rows.iter().sum()),
+        graph,
+        result: layout,
+        physical_plans: lowering.printed_plans,
+    })
 }

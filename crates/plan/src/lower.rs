@@ -5,9 +5,10 @@ use trefoil_operators::{Faults, Table};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{ColumnIds, ColumnSet, Rel};
 
-use crate::explain::{Step, Steps, describe};
+use crate::Options;
+use crate::explain::{Purpose, Step, Steps, describe};
 use crate::general::{General, Orders};
-use crate::{Options, timeline};
+use crate::timeline::{self, Obstacle};
 
 /// A join has to sort, and should first be rewritten for that.
 pub(crate) struct NeedsRewriting;
@@ -23,6 +24,10 @@ pub(crate) struct Lowering<'a> {
     pub options: &'a Options,
     /// The physical plans so far, as text, if they are wanted.
     pub printed_plans: Vec<String>,
+    /// The circuit in which the last plan by scans was costed. The next finds its gates there, as it will here.
+    pub scratch: Option<Box<Lowering<'a>>>,
+    /// Why scans could not answer the operator whose inputs are being lowered.
+    obstacle: Option<Obstacle>,
     orders: Orders,
     /// Whether the joins are in the form that sorting wants.
     is_rewritten: bool,
@@ -41,22 +46,44 @@ impl<'a> Lowering<'a> {
         circuit.shuffles = options.sort.shuffles;
         let orders =
             if options.scans { Orders::stored(&mut circuit, schema, sizes) } else { Orders::default() };
-        Lowering { circuit, faults, ids, steps, schema, sizes, options, printed_plans: Vec::new(), orders, is_rewritten }
+        Lowering {
+            circuit,
+            faults,
+            ids,
+            steps,
+            schema,
+            sizes,
+            options,
+            printed_plans: Vec::new(),
+            scratch: None,
+            obstacle: None,
+            orders,
+            is_rewritten,
+        }
     }
 
-    /// An empty circuit for the same query, in which alternatives can be costed.
-    pub fn scratch(&self) -> Lowering<'a> {
-        Lowering::new(self.schema, self.sizes, self.options, self.ids.clone(), self.is_rewritten)
+    /// A circuit for the same query, in which alternatives can be costed.
+    pub fn take_scratch(&mut self) -> Box<Lowering<'a>> {
+        let empty =
+            || Lowering::new(self.schema, self.sizes, self.options, ColumnIds::default(), self.is_rewritten);
+        let mut scratch = self.scratch.take().unwrap_or_else(|| Box::new(empty()));
+        scratch.ids = self.ids.clone();
+        scratch
     }
 
     /// The rows of `rel`. Columns other than those `needed` may hold anything.
     pub fn lower(&mut self, rel: &Rel, needed: &ColumnSet) -> Result<Table, NeedsRewriting> {
+        let mut obstacle = None;
         if self.options.scans && combines_rows(rel) {
-            let step = self.begin(format!("{}, by scans of the timeline", describe(rel, self.schema)));
+            let step = self
+                .begin(format!("{}, by scans of the timeline", describe(rel, self.schema)), Purpose::of(rel));
             let table = timeline::lower(self, rel, needed);
             self.end(step, table.iter().flat_map(Table::wires));
-            if let Ok(table) = table {
-                return Ok(table);
+            match table {
+                Ok(table) => return Ok(table),
+                // The pairs would not have been needed, but for what stopped the operator that reads them.
+                Err(Obstacle::ListsPairs) => obstacle = self.obstacle.clone().or(Some(Obstacle::ListsPairs)),
+                Err(own) => obstacle = Some(own),
             }
         }
         if matches!(rel, Rel::Join { .. }) && !self.is_rewritten && !is_summary(rel) {
@@ -66,14 +93,15 @@ impl<'a> Lowering<'a> {
             Rel::Project { .. } | Rel::Aggregate { .. } | Rel::UnionAll { .. } => rel.columns_read(),
             _ => needed | &rel.columns_read(),
         };
-        let step = self.begin(describe(rel, self.schema));
+        let step = self.begin(describe(rel, self.schema), Purpose::of(rel));
+        if let Some(obstacle) = obstacle.clone().filter(|_| !matches!(rel, Rel::Aggregate { .. })) {
+            self.steps.blame(&step, obstacle);
+        }
+        let outer = std::mem::replace(&mut self.obstacle, obstacle);
         let inputs: Result<Vec<Table>, _> =
             rel.inputs().into_iter().map(|input| self.lower(input, &needed)).collect();
-        let sorts = self.orders.sorts;
+        self.obstacle = outer;
         let table = inputs.map(|inputs| self.general().lower(rel, inputs));
-        if self.orders.sorts > sorts {
-            self.steps.add_to_description(&step, ", by sorting");
-        }
         self.end(step, table.iter().flat_map(Table::wires));
         table
     }
@@ -84,9 +112,9 @@ impl<'a> Lowering<'a> {
         General { c, faults, ids, orders, schema, sizes, options: &options.sort }
     }
 
-    /// Charges the gates made from now on to a new step of the plan.
-    pub fn begin(&mut self, description: String) -> Step {
-        self.steps.begin(&mut self.circuit, description)
+    /// Charges the gates made from now on to a new step of the plan. If it sorts, that is for `purpose`.
+    pub fn begin(&mut self, description: String, purpose: Purpose) -> Step {
+        self.steps.begin(&mut self.circuit, description, purpose)
     }
 
     /// Ends the step, which made `wires`.

@@ -115,7 +115,7 @@ fn passes_the_policy_and_sorts_nothing(ddl: &str) {
     for sql in random_queries(&schema, 0..40) {
         let plan = trefoil_plan::compile(&schema, &sizes, &sql, &options);
         let plan = plan.unwrap_or_else(|error| panic!("{error}\n{sql}"));
-        assert!(plan.operators.iter().all(|it| !it.description.contains("sort")), "it sorts:\n{sql}");
+        assert!(plan.sorts().all(|sort| !sort.is_large), "it sorts:\n{sql}");
     }
 }
 

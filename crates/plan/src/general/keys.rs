@@ -26,8 +26,6 @@ pub struct Orders {
     timelines: Vec<(Vec<Wire>, Shape, Wire)>,
     /// For each stored table, its table group and the plane that marks its rows.
     tags: Vec<(usize, Wire)>,
-    /// How many orders have had to be made by a sort.
-    pub sorts: usize,
 }
 
 impl Orders {
@@ -181,7 +179,6 @@ impl General<'_> {
     pub(super) fn order_from(&mut self, depth: usize, side: &Side<'_>, keys: &[SortKey]) -> Ordered {
         let mut table = self.ready_to_move(side);
         let bits = self.sort_keys(&mut table, keys);
-        self.orders.sorts += usize::from(depth < keys.len());
         let most = self.shape_for(side.rows);
         let thinned = if depth == 0 { Ordered::sort_thinned(self.c, &table, &bits, most) } else { None };
         let ordered = thinned.unwrap_or_else(|| Ordered::sort_within(self.c, &table, &bits, depth));

@@ -46,7 +46,6 @@ impl General<'_> {
             let keys = self.sort_keys(&mut table, keys);
             (table, keys)
         });
-        self.orders.sorts += 1;
         let to = self.shape_for([&earlier, &later].map(|side| side.0.shape).map(Shape::rows).iter().sum());
         let sides = [&earlier, &later].map(|(table, keys)| (table, &keys[..]));
         Some(if is_overlaid {

@@ -17,7 +17,10 @@ pub(crate) enum Obstacle {
     /// The result has a row for each combination of several rows.
     ListsPairs,
     /// A condition or a value that reads two rows, and why the rules that came nearest do not apply.
-    BetweenRows { expression: String, reasons: Vec<&'static str> },
+    BetweenRows {
+        expression: String,
+        reasons: Vec<&'static str>,
+    },
     /// An extreme, or a first or last value, over a window of days that is closed at both ends.
     SlidingExtreme,
     /// A window function whose order goes on after the date, or is not by date.
@@ -30,6 +33,12 @@ pub(crate) enum Obstacle {
     Holistic,
     /// Scans would cost more than a sort.
     TooExpensive,
+    /// A count, a sum or a value from a window of days that does not begin at the row's own.
+    FarWindow,
+    /// Too many groups to count them side by side, or distinct values or percentiles in many groups.
+    ManyGroups,
+    /// ORDER BY.
+    Order,
 }
 
 impl Obstacle {
@@ -38,7 +47,9 @@ impl Obstacle {
         let advice = match self {
             Obstacle::NoIndex(table) => {
                 let table = table.as_ref()?;
-                return Some(format!("ask for `CREATE INDEX ON {table} (key, date)` in the network's schema"));
+                return Some(format!(
+                    "ask for `CREATE INDEX ON {table} (key, date)` in the network's schema"
+                ));
             }
             Obstacle::OtherTimeline(table) => {
                 return Some(format!("ask for an index on {table} that begins with the column of the join"));
@@ -46,17 +57,26 @@ impl Obstacle {
             Obstacle::JoinOffKey => "add an equality of the indexed key to the join, if the rows share it",
             Obstacle::GroupOffKey => "group by the indexed key too, or by columns with fewer values",
             Obstacle::WindowOffKey => "partition by the indexed key, or aggregate before the window",
-            Obstacle::Subrelation => "write the chosen values as an IN list, or use ROW_NUMBER() for each key",
+            Obstacle::Subrelation => {
+                "write the chosen values as an IN list, or use ROW_NUMBER() for each key"
+            }
             Obstacle::ListsPairs => "use EXISTS, or aggregate one side for each key before the join",
             Obstacle::BetweenRows { .. } => {
                 "bound the days between the two rows by constants, or reduce one side to a row for each key"
             }
-            Obstacle::SlidingExtreme => "ask whether a row EXISTS in the window, or measure from one index date",
+            Obstacle::SlidingExtreme => {
+                "ask whether a row EXISTS in the window, or measure from one index date"
+            }
             Obstacle::WindowOrder => "order by the indexed date alone, after grouping each day's rows",
             Obstacle::WindowFrame => "use a frame that begins at UNBOUNDED PRECEDING, or a shorter one",
             Obstacle::WidePartition => "restrict the column to a list of values, or group it into bands",
             Obstacle::Holistic => "take the percentile over all keys, or use a mean for each key",
             Obstacle::TooExpensive => "narrow the columns that two rows are compared on with a filter",
+            Obstacle::FarWindow => "compare the count with a small constant, or measure from one index date",
+            Obstacle::ManyGroups => {
+                "restrict the grouped columns to lists of values, group by bands, or declare narrower domains"
+            }
+            Obstacle::Order => "aggregate before ORDER BY, or add a LIMIT",
         };
         Some(advice.to_owned())
     }
@@ -85,6 +105,13 @@ impl Display for Obstacle {
             Obstacle::WidePartition => "the rows of a key are grouped by a column with many values",
             Obstacle::Holistic => "a percentile or a variance needs the rows of each group in order",
             Obstacle::TooExpensive => "scans would cost more than a sort",
+            Obstacle::FarWindow => {
+                "rows are counted, summed or read in a window of days around each of many rows"
+            }
+            Obstacle::ManyGroups => {
+                "the groups, or the distinct values in them, are too many to count side by side"
+            }
+            Obstacle::Order => "the rows are wanted in an order",
         };
         f.write_str(words)
     }

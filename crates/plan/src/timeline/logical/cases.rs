@@ -49,7 +49,12 @@ impl Case {
 
 /// The fewest cases in each of which `scalars` no longer read one of their rows. They cover the rows that
 /// pass `filter`.
-pub fn cases(form: &mut Form, domains: &mut dyn Domains, scalars: &[Scalar], filter: &[Scalar]) -> Option<Vec<Case>> {
+pub fn cases(
+    form: &mut Form,
+    domains: &mut dyn Domains,
+    scalars: &[Scalar],
+    filter: &[Scalar],
+) -> Option<Vec<Case>> {
     let rows = form.free_in(scalars);
     rows.into_iter().filter_map(|row| cases_of(form, domains, scalars, filter, row)).min_by_key(Vec::len)
 }

@@ -70,7 +70,9 @@ impl Names<'_> {
 
     fn columns(&self, scalar: &Scalar) -> String {
         let name = |column| match self.form.definition(column) {
-            Definition::Stored { table, column, .. } => self.schema.tables[*table].columns[*column].name.clone(),
+            Definition::Stored { table, column, .. } => {
+                self.schema.tables[*table].columns[*column].name.clone()
+            }
             Definition::Date(_) => "date".to_owned(),
             Definition::Moved { value, .. } => self.columns(value),
             _ => "a derived value".to_owned(),
@@ -107,8 +109,14 @@ impl Names<'_> {
                 format!("{kind:?}({argument}{}{colon}{})", rows.join(", "), list(&select.filter))
             }
             Definition::Window(window) | Definition::Gap { window, .. } => {
-                let arguments = window.function.scalars().into_iter().take(1).map(|value| inner(value) + " of ");
-                format!("{}({}{})", function_name(window), arguments.collect::<String>(), self.row(window.row))
+                let arguments =
+                    window.function.scalars().into_iter().take(1).map(|value| inner(value) + " of ");
+                format!(
+                    "{}({}{})",
+                    function_name(window),
+                    arguments.collect::<String>(),
+                    self.row(window.row)
+                )
             }
             Definition::AnyAfter { source, offset, width, .. } => {
                 format!("AnyAfter({}: {width} days from {})", self.row(*source), inner(offset))
@@ -136,7 +144,8 @@ fn function_name(window: &Window) -> &'static str {
 
 /// An expression as text, with `name` in place of each column's number.
 pub fn with_names(scalar: &Scalar, name: impl Fn(ColumnId) -> String) -> String {
-    let columns: Vec<(String, ColumnId)> = scalar.columns().into_iter().map(|id| (id.to_string(), id)).collect();
+    let columns: Vec<(String, ColumnId)> =
+        scalar.columns().into_iter().map(|id| (id.to_string(), id)).collect();
     let text = scalar.to_string();
     let (mut named, mut rest) = (String::new(), text.as_str());
     while let Some(start) = rest.find('#') {

@@ -204,9 +204,20 @@ impl Form {
     pub fn new(ids: ColumnIds, storage: Storage) -> Form {
         let Storage { is_key_nullable, is_date_nullable, first_of_key, rows, tables } = storage;
         let (ranges, picks, columns, definitions, date_type) = Default::default();
-        let mut form =
-            Form { ids, ranges, picks, columns, definitions, is_key_nullable, is_date_nullable, date_type, tables };
-        form.new_row(TagRange::HEAD, rows, |form, head| form.define(Definition::Flag(head, first_of_key), Type::Boolean));
+        let mut form = Form {
+            ids,
+            ranges,
+            picks,
+            columns,
+            definitions,
+            is_key_nullable,
+            is_date_nullable,
+            date_type,
+            tables,
+        };
+        form.new_row(TagRange::HEAD, rows, |form, head| {
+            form.define(Definition::Flag(head, first_of_key), Type::Boolean)
+        });
         form
     }
 

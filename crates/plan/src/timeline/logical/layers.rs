@@ -54,22 +54,17 @@ pub fn roots(form: &Form, contribution: &Contribution) -> Vec<Row> {
     };
     let picks: Vec<Row> = form.picks().filter(is_root).collect();
     // But a sum takes one scan to reach the first row, and two to reach a row in the middle.
-    let is_sum =
-        |id| matches!(form.definition(id), Definition::Fold(fold) if fold.kind == Kind::Total);
+    let is_sum = |id| matches!(form.definition(id), Definition::Fold(fold) if fold.kind == Kind::Total);
     let has_sums = scalars().flat_map(Scalar::columns).any(is_sum);
     (picks.is_empty() || has_sums).then_some(Row::HEAD).into_iter().chain(picks).collect()
 }
 
 /// Whether `scalar`, or the filter of a fold in it, reads a column of `pick`.
 fn reads_pick(form: &Form, scalar: &Scalar, pick: Row) -> bool {
-    scalar.columns().into_iter().any(|id| {
-        match (form.as_picked(&id.into()), form.definition(id)) {
-            (Some((row, _)), _) => row == pick,
-            (None, Definition::Fold(fold)) => {
-                fold.select.filter.iter().any(|term| reads_pick(form, term, pick))
-            }
-            _ => false,
-        }
+    scalar.columns().into_iter().any(|id| match (form.as_picked(&id.into()), form.definition(id)) {
+        (Some((row, _)), _) => row == pick,
+        (None, Definition::Fold(fold)) => fold.select.filter.iter().any(|term| reads_pick(form, term, pick)),
+        _ => false,
     })
 }
 
@@ -78,8 +73,7 @@ fn needs_pick(form: &Form, filter: &[Scalar], pick: Row) -> bool {
     let presence = form.range(pick).presence.iter().flatten();
     let is_picked = |term: &Scalar| form.as_picked(term).is_some_and(|(row, _)| row == pick);
     let mut compared = filter.iter().filter_map(Linear::inequalities).flatten();
-    presence.clone().all(|term| filter.contains(term))
-        || compared.any(|sum| sum.terms.keys().any(is_picked))
+    presence.clone().all(|term| filter.contains(term)) || compared.any(|sum| sum.terms.keys().any(is_picked))
 }
 
 /// A contribution, gathered at `root`: one of [`roots`].
@@ -90,13 +84,9 @@ pub fn layer(form: &mut Form, contribution: &Contribution, root: Row, parts: &Pa
     let filter = form.exists(rest.clone());
     let mut gathered = Vec::new();
     for (part, term) in parts.parts.iter().zip(terms) {
-        let term = if is_null(term) {
-            term.clone()
-        } else {
-            form.fold(rest.clone(), part.kind, term.clone())
-        };
-        let (guard, value) =
-            if part.kind == Kind::Total { unguarded_total(term) } else { unguarded(term) };
+        let term =
+            if is_null(term) { term.clone() } else { form.fold(rest.clone(), part.kind, term.clone()) };
+        let (guard, value) = if part.kind == Kind::Total { unguarded_total(term) } else { unguarded(term) };
         let guard = form.conjuncts(guard).into_iter().filter(|term| !filter.contains(term));
         gathered.push(guarded(guard.collect(), value));
     }
@@ -122,9 +112,8 @@ pub fn merge(form: &mut Form, mut layers: Vec<Layer>, parts: &Parts) -> Option<L
         return Some(merge_on_one_row(layers, parts));
     }
     let overlay = overlay(form, layers.iter().map(|layer| (layer.row, &layer.filter[..])).collect());
-    let key = |place: usize| {
-        common(form, &overlay, layers.iter().map(|layer| layer.keys[place].clone()).collect())
-    };
+    let key =
+        |place: usize| common(form, &overlay, layers.iter().map(|layer| layer.keys[place].clone()).collect());
     let keys = (0..layers[0].keys.len()).map(key).collect::<Option<_>>()?;
     let mut terms = Vec::new();
     for (place, part) in parts.parts.iter().enumerate() {
@@ -151,7 +140,8 @@ pub fn merge(form: &mut Form, mut layers: Vec<Layer>, parts: &Parts) -> Option<L
 pub fn overlay(form: &mut Form, parts: Vec<(Row, &[Scalar])>) -> Overlay {
     let ranges: Vec<_> = parts.iter().map(|(row, _)| form.range(*row).clone()).collect();
     let tag_ranges: Vec<TagRange> = ranges.iter().map(|range| range.tags).collect();
-    let is_disjoint = (0..tag_ranges.len()).all(|a| tag_ranges[..a].iter().all(|b| b.is_apart_from(tag_ranges[a])));
+    let is_disjoint =
+        (0..tag_ranges.len()).all(|a| tag_ranges[..a].iter().all(|b| b.is_apart_from(tag_ranges[a])));
     let tags = tag_ranges.into_iter().reduce(TagRange::or).expect("there are parts");
     let max_rows =
         ranges.iter().map(|range| range.max_rows).sum::<usize>().min(form.range(Row::HEAD).max_rows);
@@ -168,10 +158,8 @@ pub fn overlay(form: &mut Form, parts: Vec<(Row, &[Scalar])>) -> Overlay {
 
 /// One expression for what is `values` in the overlay's parts.
 pub fn common(form: &mut Form, overlay: &Overlay, values: Vec<Scalar>) -> Option<Scalar> {
-    let moved = values
-        .into_iter()
-        .zip(&overlay.from)
-        .map(|(value, &from)| form.moved(value, from, overlay.row));
+    let moved =
+        values.into_iter().zip(&overlay.from).map(|(value, &from)| form.moved(value, from, overlay.row));
     let mut moved: Vec<Scalar> = moved.collect();
     let last = moved.pop()?;
     if moved.iter().all(|value| *value == last) {
@@ -184,11 +172,7 @@ pub fn common(form: &mut Form, overlay: &Overlay, values: Vec<Scalar>) -> Option
 /// As `Form::moved`, but worked out in one piece at `from`, which may sit where that is cheaper.
 fn moved_whole(form: &mut Form, value: Scalar, from: Row, row: Row) -> Scalar {
     let ty = value.ty();
-    if value.columns().is_empty() {
-        value
-    } else {
-        form.define(Definition::Moved { row, from, value }, ty)
-    }
+    if value.columns().is_empty() { value } else { form.define(Definition::Moved { row, from, value }, ty) }
 }
 
 /// Layers of the same row and keys. What all of them ask of it stays in sight, since it narrows domains.

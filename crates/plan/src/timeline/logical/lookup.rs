@@ -74,10 +74,12 @@ impl Lookup {
 /// its fold.
 pub fn nearest_day(form: &Form, condition: &Scalar, row: Row) -> Option<(Scalar, Fold)> {
     let Scalar::Compare(Comparison::Eq, a, b) = condition else { return None };
-    let (_, day) =
-        [(a, b), (b, a)].into_iter().find(|(own, day)| form.date_of(own) == Some(row) && !form.reads(day, row))?;
+    let (_, day) = [(a, b), (b, a)]
+        .into_iter()
+        .find(|(own, day)| form.date_of(own) == Some(row) && !form.reads(day, row))?;
     let Definition::Fold(fold) = form.definition_of(day)? else { return None };
-    let is_of_others =
-        form.date_of(&fold.argument).is_some_and(|other| other != row && fold.select.only_row() == Some(other));
+    let is_of_others = form
+        .date_of(&fold.argument)
+        .is_some_and(|other| other != row && fold.select.only_row() == Some(other));
     (is_of_others && matches!(fold.kind, Kind::Min | Kind::Max)).then(|| ((**day).clone(), fold.clone()))
 }

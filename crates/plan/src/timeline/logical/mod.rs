@@ -34,5 +34,11 @@ pub trait Domains {
     fn domain(&mut self, form: &mut Form, row: Row, filter: &[Scalar], value: &Scalar) -> Option<Domain>;
 
     /// The values of that domain in ascending order, with NULL last, if they can be listed.
-    fn values(&mut self, form: &mut Form, row: Row, filter: &[Scalar], value: &Scalar) -> Option<Vec<Constant>>;
+    fn values(
+        &mut self,
+        form: &mut Form,
+        row: Row,
+        filter: &[Scalar],
+        value: &Scalar,
+    ) -> Option<Vec<Constant>>;
 }

@@ -32,8 +32,7 @@ pub fn reduce_filter(form: &mut Form, terms: Vec<Scalar>, row: Row) -> Vec<Scala
 fn reduce_terms(form: &mut Form, terms: Vec<Scalar>, row: Row, gap_bits: usize) -> Vec<Scalar> {
     // Where a gap must be short, having no neighbour need not be told from having a far one.
     let tests = terms.iter().filter_map(|term| as_gap_test(form, term));
-    let short: Vec<Window> =
-        tests.filter(|test| test.days.high.is_some()).map(|test| test.window).collect();
+    let short: Vec<Window> = tests.filter(|test| test.days.high.is_some()).map(|test| test.window).collect();
     let terms = near_picks(form, terms, row);
     let reduce = |term: Scalar| {
         by_gap(form, &term, gap_bits, &short).unwrap_or_else(|| reduce_with(form, term, row, gap_bits))
@@ -46,9 +45,7 @@ fn reduce_with(form: &mut Form, scalar: Scalar, row: Row, gap_bits: usize) -> Sc
         return by_gap;
     }
     match scalar {
-        Scalar::Compare(how, value, bound)
-            if value.ty().scale().is_some() && bound.as_number().is_some() =>
-        {
+        Scalar::Compare(how, value, bound) if value.ty().scale().is_some() && bound.as_number().is_some() => {
             let is_included = matches!(how, Comparison::Ge | Comparison::Lt);
             let cap = bound
                 .as_number()
@@ -93,8 +90,7 @@ pub fn capped(form: &mut Form, scalar: Scalar, cap: u128) -> Scalar {
     let definition = match scalar {
         Scalar::Column(id) => form.definition(id).clone(),
         Scalar::Case { branches, otherwise } => {
-            let branches =
-                branches.into_iter().map(|(when, then)| (when, capped(form, then, cap))).collect();
+            let branches = branches.into_iter().map(|(when, then)| (when, capped(form, then, cap))).collect();
             return Scalar::Case { branches, otherwise: Box::new(capped(form, *otherwise, cap)) };
         }
         Scalar::Call(Function::Coalesce, _) => {
@@ -106,9 +102,7 @@ pub fn capped(form: &mut Form, scalar: Scalar, cap: u128) -> Scalar {
         _ => return scalar,
     };
     let definition = match definition {
-        Definition::Fold(Fold { select, kind: Kind::Total, argument })
-            if argument == Scalar::integer(1) =>
-        {
+        Definition::Fold(Fold { select, kind: Kind::Total, argument }) if argument == Scalar::integer(1) => {
             if cap == 1 {
                 return Scalar::all(form.exists(select)).choose(argument, zero(Type::Integer));
             }
@@ -186,9 +180,8 @@ fn is_count(form: &Form, scalar: &Scalar) -> bool {
 fn gap_bits(form: &Form, scalars: &[Scalar]) -> usize {
     let mut longest = 0;
     for scalar in scalars {
-        scalar.walk(&mut |node| {
-            longest = as_gap_test(form, node).map_or(0, |test| test.reach()).max(longest)
-        });
+        scalar
+            .walk(&mut |node| longest = as_gap_test(form, node).map_or(0, |test| test.reach()).max(longest));
     }
     bits_for(longest)
 }
@@ -208,10 +201,8 @@ fn as_gap_test(form: &Form, scalar: &Scalar) -> Option<GapTest> {
     let (a, b) = sums[0].as_difference()?;
     [(a, b), (b, a)].into_iter().find_map(|(own, other)| {
         let Definition::Window(window) = form.definition_of(other)? else { return None };
-        let is_earlier =
-            neighbour_direction(form, window, own)? == Direction::Forward;
-        let days =
-            if is_earlier { difference(scalar, own, other) } else { difference(scalar, other, own) }?;
+        let is_earlier = neighbour_direction(form, window, own)? == Direction::Forward;
+        let days = if is_earlier { difference(scalar, own, other) } else { difference(scalar, other, own) }?;
         Some(GapTest { window: window.clone(), days }).filter(|test| test.reach() < LONGEST_GAP)
     })
 }
@@ -228,8 +219,7 @@ fn near_picks(form: &mut Form, terms: Vec<Scalar>, row: Row) -> Vec<Scalar> {
         });
         match picked {
             Some((pick, days)) => {
-                *windows.entry(pick).or_default() =
-                    days.and(windows.get(&pick).copied().unwrap_or_default())
+                *windows.entry(pick).or_default() = days.and(windows.get(&pick).copied().unwrap_or_default())
             }
             None => kept.push(term),
         }

@@ -30,10 +30,20 @@ impl Domains for Probe<'_, '_> {
     fn domain(&mut self, form: &mut Form, row: Row, filter: &[Scalar], value: &Scalar) -> Option<Domain> {
         let value = self.value(form, row, filter, value).ok()?;
         let bounds = value.bounds(self.memo.circuit()).map(|(low, high)| (low.into(), high.into()));
-        Some(Domain { bounds, size: value.domain_size(), is_nullable: value.null.as_constant() != Some(false) })
+        Some(Domain {
+            bounds,
+            size: value.domain_size(),
+            is_nullable: value.null.as_constant() != Some(false),
+        })
     }
 
-    fn values(&mut self, form: &mut Form, row: Row, filter: &[Scalar], value: &Scalar) -> Option<Vec<Constant>> {
+    fn values(
+        &mut self,
+        form: &mut Form,
+        row: Row,
+        filter: &[Scalar],
+        value: &Scalar,
+    ) -> Option<Vec<Constant>> {
         let value = self.value(form, row, filter, value).ok()?;
         Some(value.listing(self.memo.circuit())?.entries)
     }
@@ -58,7 +68,10 @@ impl Optimizer<'_, '_> {
             return all_rows;
         };
         let groups = self.with_context(|cx| {
-            let mut sizes = window.partition.iter().map(|value| cx.domains.domain(cx.form, row, &rows.filter, value)?.size);
+            let mut sizes = window
+                .partition
+                .iter()
+                .map(|value| cx.domains.domain(cx.form, row, &rows.filter, value)?.size);
             sizes.try_fold(1, |groups: usize, size| groups.checked_mul(size?))
         });
         groups.map_or(all_rows, |groups| groups.clamp(1, all_rows.max(1)))

@@ -33,7 +33,8 @@ pub fn fold(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Planned<Node
     // At a pick, its date is the target's own, so a window around it is one scan and not two.
     if o.form.is_pick(target) && source != target && fold.kind == Kind::Exists {
         let filter = fold.select.filter.iter().map(|term| o.form.unpicked(term.clone(), target)).collect();
-        let near = Lookup::new(o.form, &Fold { select: Select::of(source, filter), ..fold.clone() }, source, target);
+        let near =
+            Lookup::new(o.form, &Fold { select: Select::of(source, filter), ..fold.clone() }, source, target);
         if near.residual.is_empty() && near.days != lookups[0].days {
             lookups.push(near);
         }
@@ -65,7 +66,8 @@ fn without_residual(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeI
     let mut reasons = Vec::new();
     for stage in rules::FOR_RESIDUALS {
         let alternatives = apply(o, stage, lookup, &mut reasons);
-        if let Ok(node) = o.cheapest(alternatives, |o, rewritten| plan_rewritten(o, lookup.target, rewritten)) {
+        if let Ok(node) = o.cheapest(alternatives, |o, rewritten| plan_rewritten(o, lookup.target, rewritten))
+        {
             return Ok(node);
         }
     }
@@ -90,7 +92,9 @@ fn apply(
     let mut rewritten = Vec::new();
     for rule in rules {
         match o.with_context(|cx| rule.apply(cx, lookup)) {
-            Ok(value) if lookup.kind == Kind::Exists => rewritten.push(Rewritten { rule: rule.name(), value: is_true(value) }),
+            Ok(value) if lookup.kind == Kind::Exists => {
+                rewritten.push(Rewritten { rule: rule.name(), value: is_true(value) })
+            }
             Ok(value) => rewritten.push(Rewritten { rule: rule.name(), value }),
             Err(NotApplicable::Because(reason)) if !reasons.contains(&reason) => reasons.push(reason),
             Err(_) => {}
@@ -99,7 +103,11 @@ fn apply(
     rewritten
 }
 
-fn plan_rewritten(o: &mut Optimizer<'_, '_>, target: Row, Rewritten { rule, value }: Rewritten) -> Planned<NodeId> {
+fn plan_rewritten(
+    o: &mut Optimizer<'_, '_>,
+    target: Row,
+    Rewritten { rule, value }: Rewritten,
+) -> Planned<NodeId> {
     let input = o.value_at(target, &value)?;
     o.add(Operator::Step { description: format!("rule: {rule}"), input })
 }
@@ -129,7 +137,8 @@ fn enumerate(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Result<Node
 fn shared_periods(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Option<Runs> {
     let [Scalar::Compare(Comparison::Eq, a, b)] = &lookup.residual[..] else { return None };
     let (theirs, own) = lookup.dates(o.form)?;
-    let is_period = |&(a, b): &(&Scalar, &Scalar)| *rises_with(a) == theirs && replaced(a.clone(), &theirs, &own) == *b;
+    let is_period =
+        |&(a, b): &(&Scalar, &Scalar)| *rises_with(a) == theirs && replaced(a.clone(), &theirs, &own) == *b;
     let (period, _) = [(&**a, &**b), (b, a)].into_iter().find(is_period)?;
     if lookup.days != Interval::ALL || !o.form.reads_only(&lookup.argument, lookup.source) {
         return None;
@@ -142,7 +151,11 @@ fn from_derived_columns(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Option<Pl
     if !lookup.takes_all() {
         return None;
     }
-    match (lookup.kind, o.form.definition_of(&o.form.range(lookup.source).member)?, o.form.definition_of(&lookup.argument)) {
+    match (
+        lookup.kind,
+        o.form.definition_of(&o.form.range(lookup.source).member)?,
+        o.form.definition_of(&lookup.argument),
+    ) {
         (Kind::Exists, &Definition::Tag { table, .. }, _) => {
             let plane = derived_plane(o, DerivedColumn::HasRow { table })?;
             Some(o.add(Operator::Flag(plane)))
@@ -165,7 +178,8 @@ pub fn derived_plane(o: &mut Optimizer<'_, '_>, derived: DerivedColumn) -> Optio
 /// The extreme of a column is in the last row that set a record, which `plane` marks.
 fn last_record(o: &mut Optimizer<'_, '_>, lookup: &Lookup, plane: usize) -> Planned<NodeId> {
     let is_record = o.form.define(Definition::Flag(lookup.source, plane), Type::Boolean);
-    let last = o.form.define_fold(Select::of(lookup.source, vec![is_record]), Kind::Last, lookup.argument.clone());
+    let last =
+        o.form.define_fold(Select::of(lookup.source, vec![is_record]), Kind::Last, lookup.argument.clone());
     let value = o.value_at(lookup.target, &last)?;
     if !o.form.is_never_null(&lookup.argument) {
         return Ok(value);
@@ -199,5 +213,15 @@ fn scan(o: &mut Optimizer<'_, '_>, lookup: &Lookup, periods: Option<Runs>) -> Pl
         Some(is_dated) if o.form.is_date_nullable => Some(o.value_at(target, &is_dated)?),
         _ => None,
     };
-    o.add(Operator::Scan(Scan { kind, argument, sources, window, periods, has_date, is_single, takes_nearest, max_rows }))
+    o.add(Operator::Scan(Scan {
+        kind,
+        argument,
+        sources,
+        window,
+        periods,
+        has_date,
+        is_single,
+        takes_nearest,
+        max_rows,
+    }))
 }

@@ -33,8 +33,13 @@ impl Optimizer<'_, '_> {
         let mut o = self.on(layer.path);
         let rows = o.rows(layer.row, &layer.filter)?;
         let ids = columns.iter().copied().chain(parts.parts.iter().map(|part| part.id));
-        let columns = ids.zip(layer.keys.iter().chain(&layer.terms)).map(|(id, scalar)| Ok((id, o.value(&rows, scalar)?)));
-        Ok(Relation::Rows { columns: columns.collect::<Planned<_>>()?, valid: rows.valid.expect("a filter has a node") })
+        let columns = ids
+            .zip(layer.keys.iter().chain(&layer.terms))
+            .map(|(id, scalar)| Ok((id, o.value(&rows, scalar)?)));
+        Ok(Relation::Rows {
+            columns: columns.collect::<Planned<_>>()?,
+            valid: rows.valid.expect("a filter has a node"),
+        })
     }
 
     /// The projections that hold all the rows of a layer. At the first row of a key, those whose table the key must
@@ -54,23 +59,40 @@ impl Optimizer<'_, '_> {
     }
 
     /// Of several layers with the same totals, the one that costs least to compute and to add up.
-    pub fn cheapest_layer(&mut self, mut layers: Vec<Layer>, columns: &[ColumnId], parts: &Parts) -> Planned<Layer> {
+    pub fn cheapest_layer(
+        &mut self,
+        mut layers: Vec<Layer>,
+        columns: &[ColumnId],
+        parts: &Parts,
+    ) -> Planned<Layer> {
         if layers.len() == 1 {
             return Ok(layers.remove(0));
         }
         let mark = self.memo.circuit().mark();
-        let costs: Vec<Planned<u64>> = layers.iter().map(|layer| self.cost_of_layer(mark, layer, columns, parts)).collect();
-        let cheapest = (0..layers.len()).filter(|&at| costs[at].is_ok()).min_by_key(|&at| costs[at].clone().ok());
+        let costs: Vec<Planned<u64>> =
+            layers.iter().map(|layer| self.cost_of_layer(mark, layer, columns, parts)).collect();
+        let cheapest =
+            (0..layers.len()).filter(|&at| costs[at].is_ok()).min_by_key(|&at| costs[at].clone().ok());
         match cheapest {
             Some(at) => Ok(layers.swap_remove(at)),
             None => Err(costs.into_iter().find_map(Result::err).unwrap_or(Obstacle::ListsPairs)),
         }
     }
 
-    fn cost_of_layer(&mut self, mark: Mark, layer: &Layer, columns: &[ColumnId], parts: &Parts) -> Planned<u64> {
+    fn cost_of_layer(
+        &mut self,
+        mark: Mark,
+        layer: &Layer,
+        columns: &[ColumnId],
+        parts: &Parts,
+    ) -> Planned<u64> {
         let rows = self.layer(layer, columns, parts)?;
         let table = self.memo.table(&rows)?;
-        let wires = table.columns.values().flat_map(|value| value.without_derived_columns().wires()).chain([table.valid]);
+        let wires = table
+            .columns
+            .values()
+            .flat_map(|value| value.without_derived_columns().wires())
+            .chain([table.valid]);
         let cost = weighted_cost_of(self.memo.circuit().cost_since(mark, &Vec::from_iter(wires)));
         let is_shunned = layer.path == AccessPath::Timeline && self.memo.scratch.options.prefers_projections;
         Ok(cost + if is_shunned { u64::MAX / 2 } else { gates_to_total(&table, columns) })
@@ -107,7 +129,8 @@ impl Optimizer<'_, '_> {
 
 /// About what it takes to sum a table's other columns by its `keys`. Counting that would take too long.
 fn gates_to_total(table: &Table, keys: &[ColumnId]) -> u64 {
-    let planes = |value: &Value| value.wires().into_iter().filter(|wire| wire.as_constant().is_none()).count();
+    let planes =
+        |value: &Value| value.wires().into_iter().filter(|wire| wire.as_constant().is_none()).count();
     let (keys, terms): (Vec<_>, Vec<_>) = table.columns.iter().partition(|(id, _)| keys.contains(id));
     let keys: Vec<Value> = keys.into_iter().map(|(_, value)| value.clone()).collect();
     let summed = terms.into_iter().map(|(_, value)| planes(value)).sum();

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use trefoil_gates::{Circuit, Cost, Mark, Shape, Wire};
 use trefoil_operators::{Table, Value};
 use trefoil_schema::Layout;
-use trefoil_sql::ColumnId;
+use trefoil_sql::{ColumnId, ColumnIds};
 
 use crate::lower::Lowering;
 use crate::timeline::logical::form::{Row, Storage};
@@ -28,23 +28,24 @@ pub struct Memo<'a> {
     pub(super) best: BTreeMap<(ColumnId, Row, AccessPath), Planned<NodeId>>,
     /// For some tables, a variable for all their rows.
     pub(super) table_rows: BTreeMap<usize, Row>,
-    pub(super) scratch: Lowering<'a>,
+    pub(super) scratch: Box<Lowering<'a>>,
     pub(super) emitted: Emitted,
     nodes: Nodes,
 }
 
 impl<'a> Memo<'a> {
     /// An empty memo for the tables of `table_group`, if they have a timeline.
-    pub fn new(query: &Lowering<'a>, table_group: usize) -> Option<Memo<'a>> {
-        let mut scratch = query.scratch();
+    pub fn new(query: &mut Lowering<'a>, table_group: usize) -> Option<Memo<'a>> {
+        let mut scratch = query.take_scratch();
         let mut emitted = Emitted::new(&mut scratch, table_group)?;
         emitted.max_operations = scratch.circuit.size() + MAX_OPERATIONS;
         let (best, table_rows, nodes) = Default::default();
         Some(Memo { best, table_rows, scratch, emitted, nodes })
     }
 
-    /// The plan whose result is `root`.
-    pub fn into_plan(self, root: Relation) -> Plan {
+    /// The plan whose result is `root`. The scratch circuit goes back to the query.
+    pub fn into_plan(self, root: Relation, query: &mut Lowering<'a>) -> Plan {
+        query.scratch = Some(self.scratch);
         Plan { table_group: self.emitted.table_group, nodes: self.nodes, root }
     }
 
@@ -60,8 +61,8 @@ impl<'a> Memo<'a> {
     /// What the logical form has to know of the timeline.
     pub fn storage(&self) -> Storage {
         let (layout, timeline) = (self.layout(), self.emitted.whole());
-        let [is_key_nullable, is_date_nullable] =
-            [&layout.key, &layout.order].map(|field| field.as_ref().is_some_and(|field| field.null.is_some()));
+        let [is_key_nullable, is_date_nullable] = [&layout.key, &layout.order]
+            .map(|field| field.as_ref().is_some_and(|field| field.null.is_some()));
         let place = |table: usize| (table, (timeline.tags_of(table), self.scratch.sizes.table_rows[table]));
         Storage {
             is_key_nullable,
@@ -82,6 +83,11 @@ impl<'a> Memo<'a> {
         self.emitted.parameters.push(value.map_wires(stand_in));
     }
 
+    /// Keeps the columns that the scratch circuit's operators make apart from those that `ids` has given out.
+    pub fn reserve(&mut self, ids: &ColumnIds) {
+        self.scratch.ids = ids.clone();
+    }
+
     /// Adds a node, unless its operator cannot do what it asks.
     pub(super) fn add(&mut self, node: Node) -> Planned<NodeId> {
         let id = self.nodes.add(node);
@@ -92,7 +98,11 @@ impl<'a> Memo<'a> {
     /// Counts work that makes no operations, as over an empty timeline, and fails once there is too much of either.
     pub(super) fn spend(&mut self, operations: usize) -> Planned<()> {
         self.emitted.max_operations = self.emitted.max_operations.saturating_sub(operations);
-        if self.scratch.circuit.size() > self.emitted.max_operations { Err(Obstacle::TooExpensive) } else { Ok(()) }
+        if self.scratch.circuit.size() > self.emitted.max_operations {
+            Err(Obstacle::TooExpensive)
+        } else {
+            Ok(())
+        }
     }
 
     /// A node's value in the scratch circuit.

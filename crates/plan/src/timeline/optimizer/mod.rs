@@ -110,7 +110,12 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         self.value(&rows, scalar)
     }
 
-    fn compute(&mut self, rows: &RowSet, scalar: Scalar, inputs: BTreeMap<ColumnId, NodeId>) -> Planned<NodeId> {
+    fn compute(
+        &mut self,
+        rows: &RowSet,
+        scalar: Scalar,
+        inputs: BTreeMap<ColumnId, NodeId>,
+    ) -> Planned<NodeId> {
         let expression = self.expression(rows, scalar, inputs)?;
         match expression.scalar {
             Scalar::Column(column) if expression.known.is_empty() => Ok(expression.inputs[&column]),
@@ -119,10 +124,18 @@ impl<'o, 'a> Optimizer<'o, 'a> {
     }
 
     /// An expression with a node for each of its columns. Some of those may be given.
-    fn expression(&mut self, rows: &RowSet, scalar: Scalar, mut inputs: BTreeMap<ColumnId, NodeId>) -> Planned<Expression> {
+    fn expression(
+        &mut self,
+        rows: &RowSet,
+        scalar: Scalar,
+        mut inputs: BTreeMap<ColumnId, NodeId>,
+    ) -> Planned<Expression> {
         self.memo.spend(size(&scalar))?;
         if !self.form.reads_only(&scalar, rows.row) {
-            return Err(Obstacle::BetweenRows { expression: self.names().expression(&scalar), reasons: Vec::new() });
+            return Err(Obstacle::BetweenRows {
+                expression: self.names().expression(&scalar),
+                reasons: Vec::new(),
+            });
         }
         for column in scalar.columns() {
             if !inputs.contains_key(&column) {
@@ -164,17 +177,23 @@ impl<'o, 'a> Optimizer<'o, 'a> {
             Definition::Key => self.add(Operator::Key(ty)),
             Definition::Date(_) => self.add(Operator::Date(ty)),
             Definition::Stored { table, column, .. } => self.add(Operator::Column { table, column, ty }),
-            Definition::Tag { table, .. } => self.add(Operator::Flag(self.memo.scratch.schema.table_layout(table).tag)),
+            Definition::Tag { table, .. } => {
+                self.add(Operator::Flag(self.memo.scratch.schema.table_layout(table).tag))
+            }
             Definition::Flag(_, plane) => self.add(Operator::Flag(plane)),
             Definition::Global(number) => self.add(Operator::Parameter(number)),
             // A condition is a filter, for which there are better rules.
-            Definition::Moved { from, value: Scalar::And(ref terms), .. } if terms[0] == self.form.range(from).member => {
+            Definition::Moved { from, value: Scalar::And(ref terms), .. }
+                if terms[0] == self.form.range(from).member =>
+            {
                 self.filter(from, terms)
             }
             Definition::Moved { from, ref value, .. } => self.value_at(from, value),
             Definition::Fold(ref fold) => folds::fold(self, fold, row),
             Definition::Window(ref window) => windows::window(self, window),
-            Definition::Gap { ref window, bits, is_nullable } => windows::gap(self, window, bits, is_nullable),
+            Definition::Gap { ref window, bits, is_nullable } => {
+                windows::gap(self, window, bits, is_nullable)
+            }
             Definition::AnyAfter { row, source, ref offset, width } => {
                 let (sources, offset) = (self.filter(source, &[])?, self.value_at(row, offset)?);
                 self.add(Operator::AnyAfter { sources, offset, width })
@@ -189,13 +208,16 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         mut plan: impl FnMut(&mut Self, A) -> Planned<NodeId>,
     ) -> Planned<NodeId> {
         let mark = self.memo.circuit().mark();
-        let planned: Vec<Planned<NodeId>> = alternatives.into_iter().map(|alternative| plan(self, alternative)).collect();
+        let planned: Vec<Planned<NodeId>> =
+            alternatives.into_iter().map(|alternative| plan(self, alternative)).collect();
         let feasible: Vec<NodeId> = planned.iter().flatten().copied().collect();
         match feasible[..] {
             [] => planned.into_iter().next().unwrap_or(Err(Obstacle::TooExpensive)),
             [only] => Ok(only),
             _ => {
-                let costed = feasible.iter().map(|&node| Ok((weighted_cost_of(self.memo.cost_since(mark, node)?), node)));
+                let costed = feasible
+                    .iter()
+                    .map(|&node| Ok((weighted_cost_of(self.memo.cost_since(mark, node)?), node)));
                 let costed = costed.collect::<Planned<Vec<_>>>()?;
                 Ok(costed.into_iter().min_by_key(|&(cost, _)| cost).expect("there are several").1)
             }
@@ -205,7 +227,8 @@ impl<'o, 'a> Optimizer<'o, 'a> {
 
 /// The conditions that made `row` a subset of another, said of `row`.
 fn inherited(form: &mut Form, row: Row) -> Vec<Scalar> {
-    let Some(Definition::Moved { from, value, .. }) = form.definition_of(&form.range(row).member).cloned() else {
+    let Some(Definition::Moved { from, value, .. }) = form.definition_of(&form.range(row).member).cloned()
+    else {
         return Vec::new();
     };
     let terms = value.into_conjuncts().into_iter().chain(inherited(form, from));

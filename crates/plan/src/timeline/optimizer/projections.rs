@@ -23,7 +23,11 @@ const GATES_TO_MOVE: u64 = 16;
 
 /// For conditions that cannot fail: a node for those that are imported, and the others, in which those that are
 /// exported are one column.
-pub fn place_filter(o: &mut Optimizer<'_, '_>, row: Row, terms: Vec<Scalar>) -> Planned<(Option<NodeId>, Vec<Scalar>)> {
+pub fn place_filter(
+    o: &mut Optimizer<'_, '_>,
+    row: Row,
+    terms: Vec<Scalar>,
+) -> Planned<(Option<NodeId>, Vec<Scalar>)> {
     if o.path == AccessPath::Timeline {
         return Ok((None, with_exports(o, row, terms)?));
     }
@@ -55,7 +59,8 @@ fn is_native(o: &Optimizer<'_, '_>, column: ColumnId, table: usize) -> bool {
         Definition::Global(_) => true,
         Definition::Date(row) => form.is_of(row, table) && schema.tables[table].order_column.is_some(),
         Definition::Stored { table: of, column, .. } => {
-            of == table && schema.table_layout(of).columns[column].planes().all(|plane| projection.has_plane(plane))
+            of == table
+                && schema.table_layout(of).columns[column].planes().all(|plane| projection.has_plane(plane))
         }
         Definition::Tag { table: of, .. } => of == table,
         Definition::Flag(row, plane) => is_here(row) && projection.has_plane(plane),
@@ -71,7 +76,9 @@ fn is_expensive(form: &Form, column: ColumnId) -> bool {
     match form.definition(column) {
         Definition::Fold(fold) => {
             let filter = &fold.select.filter;
-            fold.kind != Kind::Exists || form.free_in(filter).len() > 1 || filter.iter().any(|term| reads_expensive(form, term))
+            fold.kind != Kind::Exists
+                || form.free_in(filter).len() > 1
+                || filter.iter().any(|term| reads_expensive(form, term))
         }
         Definition::Window(_) | Definition::Gap { .. } | Definition::AnyAfter { .. } => true,
         Definition::Moved { value, .. } => reads_expensive(form, value),
@@ -88,10 +95,12 @@ fn is_imported(o: &Optimizer<'_, '_>, scalar: &Scalar) -> bool {
     if scalar.can_fail() {
         return false;
     }
-    let (foreign, native): (Vec<_>, Vec<_>) = scalar.columns().into_iter().partition(|&column| is_foreign(o, column));
+    let (foreign, native): (Vec<_>, Vec<_>) =
+        scalar.columns().into_iter().partition(|&column| is_foreign(o, column));
     // What the projection has found by its own scans should not be found again on the timeline.
-    let is_divisible = matches!(scalar, Scalar::And(_) | Scalar::Or(_) | Scalar::Not(_) | Scalar::Case { .. })
-        && native.iter().any(|&column| is_expensive(o.form, column));
+    let is_divisible =
+        matches!(scalar, Scalar::And(_) | Scalar::Or(_) | Scalar::Not(_) | Scalar::Case { .. })
+            && native.iter().any(|&column| is_expensive(o.form, column));
     !foreign.is_empty() && (native.is_empty() || scalar.ty() == Type::Boolean && !is_divisible)
 }
 
@@ -107,7 +116,9 @@ pub fn with_imports(
     }
     if is_imported(o, &scalar) {
         let known = rows.known.clone();
-        let value = import(o, rows.row, |timeline, row| timeline.value(&RowSet { row, valid: None, known }, &scalar))?;
+        let value = import(o, rows.row, |timeline, row| {
+            timeline.value(&RowSet { row, valid: None, known }, &scalar)
+        })?;
         let named = o.form.name(rows.row, scalar);
         inputs.insert(named, value);
         return Ok(named.into());
@@ -157,7 +168,8 @@ fn with_exports(o: &mut Optimizer<'_, '_>, row: Row, mut terms: Vec<Scalar>) -> 
     for table in Vec::from_iter(o.memo.emitted.projections.iter().map(|projection| projection.table)) {
         let is_at_own_rows = o.form.is_of(row, table);
         let is_own = |term: &Scalar| {
-            let is_wanted = if is_at_own_rows { reads_expensive(o.form, term) } else { o.form.free(term).is_empty() };
+            let is_wanted =
+                if is_at_own_rows { reads_expensive(o.form, term) } else { o.form.free(term).is_empty() };
             is_wanted && term.columns().into_iter().all(|column| is_native(o, column, table))
         };
         let (own, others): (Vec<_>, Vec<_>) = terms.iter().cloned().partition(is_own);
@@ -171,7 +183,12 @@ fn with_exports(o: &mut Optimizer<'_, '_>, row: Row, mut terms: Vec<Scalar>) -> 
 }
 
 /// A column that says at the rows `row` whether all `terms` are true, made on the timeline or in the projection.
-fn on_cheapest_path(o: &mut Optimizer<'_, '_>, row: Row, terms: Vec<Scalar>, table: usize) -> Planned<Scalar> {
+fn on_cheapest_path(
+    o: &mut Optimizer<'_, '_>,
+    row: Row,
+    terms: Vec<Scalar>,
+    table: usize,
+) -> Planned<Scalar> {
     let all = is_true(Scalar::all(terms.clone()));
     let named = o.form.name(row, all.clone());
     if o.memo.best.contains_key(&(named, row, AccessPath::Timeline)) {
@@ -179,10 +196,12 @@ fn on_cheapest_path(o: &mut Optimizer<'_, '_>, row: Row, terms: Vec<Scalar>, tab
     }
     let mut best = o.value_at(row, &all)?;
     // Whole costs are compared. What a loser has built is at hand, and would look free the next time.
-    let (here, is_forced) = (o.memo.cost_since(Mark::default(), best)?, o.memo.scratch.options.prefers_projections);
+    let (here, is_forced) =
+        (o.memo.cost_since(Mark::default(), best)?, o.memo.scratch.options.prefers_projections);
     if (is_forced || here.gates > GATES_TO_MOVE * o.form.range(Row::HEAD).max_rows as u64)
         && let Ok(exported) = export(o, row, terms, table)
-        && (is_forced || weighted_cost_of(o.memo.cost_since(Mark::default(), exported)?) < weighted_cost_of(here))
+        && (is_forced
+            || weighted_cost_of(o.memo.cost_since(Mark::default(), exported)?) < weighted_cost_of(here))
     {
         best = exported;
     }

@@ -28,7 +28,8 @@ pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
     for value in growing {
         let previous = o.form.neighbour(window.row, &window.filter, value, -1);
         let changes = !value.clone().compare(Comparison::NotDistinct, previous);
-        partitions = partitions.cut(Cut::Flag(o.filter(window.row, &[&window.filter[..], &[changes]].concat())?));
+        partitions =
+            partitions.cut(Cut::Flag(o.filter(window.row, &[&window.filter[..], &[changes]].concat())?));
     }
     let (peers, direction, followed) = peers(o, &partitions, window)?;
     let (followed, rest) = window.order.split_at(followed);
@@ -85,7 +86,8 @@ fn only_grows(o: &mut Optimizer<'_, '_>, value: &Scalar) -> bool {
     match call.function {
         AggregateFunction::Count => true,
         AggregateFunction::Sum if call.argument.ty() == Type::Integer => {
-            let domain = o.with_context(|cx| cx.domains.domain(cx.form, window.row, &window.filter, &call.argument));
+            let domain =
+                o.with_context(|cx| cx.domains.domain(cx.form, window.row, &window.filter, &call.argument));
             domain.and_then(|domain| domain.bounds).is_some_and(|(least, _)| least >= 0)
         }
         _ => false,

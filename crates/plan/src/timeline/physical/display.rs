@@ -69,7 +69,9 @@ impl Printer<'_> {
         match *operator {
             Operator::Compute(ref expression) => self.expression(expression),
             Operator::Filter(ref expression) => format!("filter {}", self.expression(expression)),
-            Operator::NullUnless { value, present } => format!("{} if {}", self.name(value), self.name(present)),
+            Operator::NullUnless { value, present } => {
+                format!("{} if {}", self.name(value), self.name(present))
+            }
             Operator::Scan(ref scan) => self.scan(scan),
             Operator::Window(ref window) => self.window(window),
             Operator::Gap { rows, direction, bits, .. } => {
@@ -86,13 +88,15 @@ impl Printer<'_> {
 
     fn expression(&mut self, expression: &Expression) -> String {
         let rows = expression.rows.map(|rows| format!(" among {}", self.name(rows))).unwrap_or_default();
-        let names: BTreeMap<_, _> = expression.inputs.iter().map(|(&id, &node)| (id, self.name(node))).collect();
+        let names: BTreeMap<_, _> =
+            expression.inputs.iter().map(|(&id, &node)| (id, self.name(node))).collect();
         with_names(&expression.scalar, |id| names[&id].clone()) + &rows
     }
 
     fn scan(&mut self, scan: &Scan) -> String {
         let sources = self.name(scan.sources);
-        let argument = if scan.kind == Kind::Exists { String::new() } else { self.name(scan.argument) + " of " };
+        let argument =
+            if scan.kind == Kind::Exists { String::new() } else { self.name(scan.argument) + " of " };
         let bound = |days: Option<i128>| days.map(|days| days.to_string()).unwrap_or_default();
         let window = match (&scan.periods, scan.window.days) {
             (Some(runs), _) => format!(" by {}", self.runs(runs)),
@@ -108,12 +112,18 @@ impl Printer<'_> {
         let function = function.split('(').next().unwrap_or_default();
         let mut list = |label: &str, nodes: Vec<NodeId>| match nodes.is_empty() {
             true => String::new(),
-            false => format!("{label}{}", nodes.into_iter().map(|node| self.name(node)).collect::<Vec<_>>().join(", ")),
+            false => format!(
+                "{label}{}",
+                nodes.into_iter().map(|node| self.name(node)).collect::<Vec<_>>().join(", ")
+            ),
         };
         let (arguments, classes) = (list(" ", window.arguments.clone()), list(", ", window.classes.clone()));
         let order = list(" then ", window.tie_breakers.iter().map(|key| key.value).collect());
         let cap = window.cap.map(|cap| format!(" up to {cap}")).unwrap_or_default();
-        format!("window {function}{arguments}{cap} of {rows} by {partitions}{classes} {:?}{order}", window.direction)
+        format!(
+            "window {function}{arguments}{cap} of {rows} by {partitions}{classes} {:?}{order}",
+            window.direction
+        )
     }
 
     fn runs(&mut self, runs: &Runs) -> String {
@@ -138,7 +148,8 @@ impl Printer<'_> {
                 format!("append [{}]", inputs.join("; "))
             }
             Relation::Aggregate { input, totals, .. } => {
-                let calls: Vec<String> = totals.calls.iter().map(|(_, call)| format!("{:?}", call.function)).collect();
+                let calls: Vec<String> =
+                    totals.calls.iter().map(|(_, call)| format!("{:?}", call.function)).collect();
                 format!("{} by {} keys of {}", calls.join(", "), totals.keys.len(), self.relation(input))
             }
             Relation::Finish { input, .. } | Relation::WithNulls { input, .. } => self.relation(input),

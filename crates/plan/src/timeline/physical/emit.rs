@@ -12,6 +12,7 @@ use trefoil_schema::{Column, Domain, Encoding};
 use trefoil_sql::{Scalar, Type};
 
 use super::{Cut, Expression, Node, NodeId, Nodes, Operator, Plan, Runs};
+use crate::explain::Purpose;
 use crate::lower::Lowering;
 use crate::timeline::logical::layers::AccessPath;
 use crate::timeline::{Obstacle, Planned};
@@ -43,11 +44,20 @@ impl Emitted {
     pub fn new(lowering: &mut Lowering<'_>, table_group: usize) -> Option<Emitted> {
         let Lowering { circuit, schema, sizes, .. } = lowering;
         let layout = &schema.table_groups[table_group].layout;
-        let projections: Vec<_> = Projection::all(schema, sizes, table_group).into_iter().map(Rc::new).collect();
+        let projections: Vec<_> =
+            Projection::all(schema, sizes, table_group).into_iter().map(Rc::new).collect();
         let whole = Timeline::stored(circuit, table_group, layout, sizes.table_groups[table_group])?;
         let timelines = BTreeMap::from([(AccessPath::Timeline, Rc::new(whole))]);
         let (parameters, values, flagged_keys) = Default::default();
-        Some(Emitted { table_group, projections, parameters, max_operations: usize::MAX, timelines, values, flagged_keys })
+        Some(Emitted {
+            table_group,
+            projections,
+            parameters,
+            max_operations: usize::MAX,
+            timelines,
+            values,
+            flagged_keys,
+        })
     }
 
     /// The rows of all the tables.
@@ -57,7 +67,10 @@ impl Emitted {
 
     /// The projection of a table that has one.
     pub fn projection(&self, table: usize) -> &Rc<Projection> {
-        self.projections.iter().find(|projection| projection.table == table).expect("the table has a projection")
+        self.projections
+            .iter()
+            .find(|projection| projection.table == table)
+            .expect("the table has a projection")
     }
 }
 
@@ -113,11 +126,15 @@ impl Emitter<'_, '_> {
                 let gap = super::scan::gap(self, path, rows, direction, bits)?;
                 if is_nullable { gap } else { gap.with_null(Wire::ZERO) }
             }
-            Operator::AnyAfter { sources, offset, width } => super::scan::any_after(self, path, sources, offset, width)?,
+            Operator::AnyAfter { sources, offset, width } => {
+                super::scan::any_after(self, path, sources, offset, width)?
+            }
             Operator::ToProjection(input) => self.move_to_projection(path, input)?,
-            Operator::FromProjection { table, flag, targets } => self.move_from_projection(table, flag, targets)?,
+            Operator::FromProjection { table, flag, targets } => {
+                self.move_from_projection(table, flag, targets)?
+            }
             Operator::Step { ref description, input } => {
-                let step = self.lowering.begin(description.clone());
+                let step = self.lowering.begin(description.clone(), Purpose::DateWindow);
                 let value = self.value(input);
                 self.lowering.end(step, value.iter().flat_map(Value::wires));
                 value?
@@ -175,9 +192,15 @@ impl Emitter<'_, '_> {
     }
 
     /// The key or the date, with every value that it has in any table.
-    fn shared_column(&mut self, path: AccessPath, which: fn(&trefoil_schema::Table) -> Option<usize>, ty: Type) -> Value {
+    fn shared_column(
+        &mut self,
+        path: AccessPath,
+        which: fn(&trefoil_schema::Table) -> Option<usize>,
+        ty: Type,
+    ) -> Value {
         let schema = self.lowering.schema;
-        let mut members = schema.table_groups[self.emitted.table_group].layout.tables.iter().map(|member| member.table);
+        let mut members =
+            schema.table_groups[self.emitted.table_group].layout.tables.iter().map(|member| member.table);
         let (table, number) =
             members.find_map(|table| Some((table, which(&schema.tables[table])?))).expect("a scan read it");
         let column = &schema.tables[table].columns[number];
@@ -189,7 +212,13 @@ impl Emitter<'_, '_> {
         self.stored(path, &Column { domain, nullable: true, ..column.clone() }, (table, number), ty)
     }
 
-    fn stored(&mut self, path: AccessPath, column: &Column, (table, number): (usize, usize), ty: Type) -> Value {
+    fn stored(
+        &mut self,
+        path: AccessPath,
+        column: &Column,
+        (table, number): (usize, usize),
+        ty: Type,
+    ) -> Value {
         let field = &self.lowering.schema.table_layout(table).columns[number];
         Value::stored(column, field, ty, |plane| self.plane(path, plane))
     }
@@ -199,9 +228,11 @@ impl Emitter<'_, '_> {
         match path {
             _ if self.lowering.sizes.table_groups[table_group].chunks == 0 => Wire::ZERO,
             AccessPath::Timeline => c.stored(table_group, plane, self.emitted.whole().keys.shape),
-            AccessPath::Projection(table) => {
-                self.emitted.projection(table).plane(c, plane).expect("what a projection lacks is moved there")
-            }
+            AccessPath::Projection(table) => self
+                .emitted
+                .projection(table)
+                .plane(c, plane)
+                .expect("what a projection lacks is moved there"),
         }
     }
 
@@ -210,11 +241,18 @@ impl Emitter<'_, '_> {
         let value = self.value(input)?;
         let is_secret = |wire: &Wire| wire.as_constant().is_none();
         let secret: Vec<Wire> = value.wires().into_iter().filter(is_secret).collect();
-        let mut moved = self.emitted.projection(table).narrow(&mut self.lowering.circuit, &secret).into_iter();
-        Ok(value.map_wires(|wire| if is_secret(&wire) { moved.next().expect("each was moved") } else { wire }))
+        let mut moved =
+            self.emitted.projection(table).narrow(&mut self.lowering.circuit, &secret).into_iter();
+        Ok(value
+            .map_wires(|wire| if is_secret(&wire) { moved.next().expect("each was moved") } else { wire }))
     }
 
-    fn move_from_projection(&mut self, table: usize, flag: NodeId, targets: Option<TagRange>) -> Planned<Value> {
+    fn move_from_projection(
+        &mut self,
+        table: usize,
+        flag: NodeId,
+        targets: Option<TagRange>,
+    ) -> Planned<Value> {
         let flag = self.flag(flag)?;
         let (c, timeline) = (&mut self.lowering.circuit, self.emitted.whole());
         let mut flag = self.emitted.projection(table).widen(c, flag);

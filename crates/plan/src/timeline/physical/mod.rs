@@ -45,7 +45,11 @@ pub struct Node {
 pub enum Operator {
     Key(Type),
     Date(Type),
-    Column { table: usize, column: usize, ty: Type },
+    Column {
+        table: usize,
+        column: usize,
+        ty: Type,
+    },
     /// One stored plane, such as a table's tag.
     Flag(usize),
     /// A value that is the same in all rows, by its place among the plan's parameters.
@@ -55,20 +59,39 @@ pub enum Operator {
     /// Whether a row is one of the expression's rows, and the expression is true there.
     Filter(Expression),
     /// A value that is NULL just where `present` is not true.
-    NullUnless { value: NodeId, present: NodeId },
+    NullUnless {
+        value: NodeId,
+        present: NodeId,
+    },
     Scan(Scan),
     Window(Box<WindowScan>),
     /// The days to the nearest of `rows` that a scan has met, exact below `2^bits`.
-    Gap { rows: NodeId, direction: Direction, bits: usize, is_nullable: bool },
+    Gap {
+        rows: NodeId,
+        direction: Direction,
+        bits: usize,
+        is_nullable: bool,
+    },
     /// Whether any of `sources` lies in the `width` days that begin `offset` days after the row's date.
-    AnyAfter { sources: NodeId, offset: NodeId, width: u128 },
+    AnyAfter {
+        sources: NodeId,
+        offset: NodeId,
+        width: u128,
+    },
     /// A value of the timeline, moved to the projection that is this node's access path.
     ToProjection(NodeId),
     /// A flag of a table's projection, moved to that table's rows in the timeline. If there are `targets`, it is
     /// set in one row of a key at most, and is spread to those rows of the key.
-    FromProjection { table: usize, flag: NodeId, targets: Option<TagRange> },
+    FromProjection {
+        table: usize,
+        flag: NodeId,
+        targets: Option<TagRange>,
+    },
     /// The value of `input`, whose gates `explain` shows as one step.
-    Step { description: String, input: NodeId },
+    Step {
+        description: String,
+        input: NodeId,
+    },
 }
 
 /// An expression over other nodes of the same access path.
@@ -160,12 +183,19 @@ impl Runs {
 #[derive(Clone, Debug)]
 pub enum Relation {
     /// The rows of an access path where `valid` is true.
-    Rows { valid: NodeId, columns: Vec<(ColumnId, NodeId)> },
+    Rows {
+        valid: NodeId,
+        columns: Vec<(ColumnId, NodeId)>,
+    },
     /// No rows, of these columns.
     Empty(Vec<ColumnId>),
     Append(Vec<Relation>),
     /// The groups of a table with at most `max_rows` rows.
-    Aggregate { input: Box<Relation>, max_rows: usize, totals: Totals },
+    Aggregate {
+        input: Box<Relation>,
+        max_rows: usize,
+        totals: Totals,
+    },
     /// The input with `results` in place of the columns `dropped`. Each of the `means` lies within the domain of
     /// its nodes.
     Finish {
@@ -175,7 +205,10 @@ pub enum Relation {
         means: Vec<(ColumnId, Vec<NodeId>)>,
     },
     /// The input, with NULL in more columns.
-    WithNulls { input: Box<Relation>, columns: Vec<ColumnId> },
+    WithNulls {
+        input: Box<Relation>,
+        columns: Vec<ColumnId>,
+    },
 }
 
 /// What an aggregation computes.

@@ -5,6 +5,7 @@ use trefoil_operators::{Number, Table, Value};
 use trefoil_sql::{ColumnId, Constant, Type};
 
 use super::{Emitter, NodeId, Relation, Totals};
+use crate::explain::Purpose;
 use crate::timeline::Planned;
 
 impl Emitter<'_, '_> {
@@ -36,14 +37,16 @@ impl Emitter<'_, '_> {
             }
             Relation::WithNulls { input, columns } => {
                 let mut table = self.relation(input)?;
-                table.columns.extend(columns.iter().map(|&id| (id, Value::constant(&Constant::Null, id.ty()))));
+                table
+                    .columns
+                    .extend(columns.iter().map(|&id| (id, Value::constant(&Constant::Null, id.ty()))));
                 table
             }
         })
     }
 
     fn aggregate(&mut self, table: Table, max_rows: usize, totals: &Totals) -> Table {
-        let step = self.lowering.begin("total over all keys".to_owned());
+        let step = self.lowering.begin("total over all keys".to_owned(), Purpose::Group);
         let mut table = self.lowering.general().aggregate_table(table, max_rows, &totals.keys, &totals.calls);
         // The sum of nothing comes out as zero, so nobody need count whether there was anything.
         for &sum in &totals.sums {
@@ -58,13 +61,15 @@ impl Emitter<'_, '_> {
         let (keys, flag) = *self.emitted.flagged_keys.get(&table.valid)?;
         let c = &mut self.lowering.circuit;
         let is_one = |term: &Value| {
-            term.ty() == Type::Integer && term.null == Wire::ZERO && term.number(c).as_constant() == Some(&1.into())
+            term.ty() == Type::Integer
+                && term.null == Wire::ZERO
+                && term.number(c).as_constant() == Some(&1.into())
         };
         let are_sums = totals.keys.is_empty() && totals.sums.len() == totals.calls.len();
         if !are_sums || !totals.sums.iter().map(|sum| &table.columns[sum]).all(is_one) {
             return None;
         }
-        let step = self.lowering.begin("count the keys".to_owned());
+        let step = self.lowering.begin("count the keys".to_owned(), Purpose::Group);
         let count = keys.count_with(&mut self.lowering.circuit, flag);
         self.lowering.end(step, count.iter().copied());
         let count = Value::exact(Type::Integer, Number::new(&count, 0, keys.shape.rows()));

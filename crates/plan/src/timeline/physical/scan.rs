@@ -30,14 +30,24 @@ pub fn scan(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &Scan) -> Pla
     };
     let c = &mut emitter.lowering.circuit;
     let value = fold(c, scan, &argument, sources, &reach).ok_or(Obstacle::SlidingExtreme)?;
-    if scan.kind == Kind::Exists && window.days == Interval::ALL && periods.is_none() && window.target == TagRange::HEAD {
+    if scan.kind == Kind::Exists
+        && window.days == Interval::ALL
+        && periods.is_none()
+        && window.target == TagRange::HEAD
+    {
         let has_any = value.is_true(c);
         emitter.emitted.flagged_keys.insert(c.and(timeline.keys.first, has_any), (timeline.keys, sources));
     }
     Ok(value)
 }
 
-fn fold(c: &mut Circuit, scan: &Scan, argument: &Value, sources: Wire, reach: segments::Reach<'_>) -> Option<Value> {
+fn fold(
+    c: &mut Circuit,
+    scan: &Scan,
+    argument: &Value,
+    sources: Wire,
+    reach: segments::Reach<'_>,
+) -> Option<Value> {
     match scan.kind {
         Kind::Exists => return reach(c, Op::Max, &[sources]).map(|any| Value::boolean(any[0])),
         Kind::First => return segments::one_row(c, argument, sources, Op::First, reach),
@@ -76,7 +86,8 @@ pub fn any_after(
     offset: NodeId,
     width: u128,
 ) -> Planned<Value> {
-    let (sources, offset, timeline) = (emitter.flag(sources)?, emitter.value(offset)?, emitter.timeline(path));
+    let (sources, offset, timeline) =
+        (emitter.flag(sources)?, emitter.value(offset)?, emitter.timeline(path));
     let c = &mut emitter.lowering.circuit;
     let offset = offset.number(c);
     timeline.any_after(c, sources, &offset, width).map(Value::boolean).ok_or(Obstacle::TooExpensive)

@@ -16,8 +16,10 @@ const MAX_CLASSES: usize = 4200;
 pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowScan) -> Planned<Value> {
     let &WindowScan { direction, max_rows, .. } = window;
     let rows = emitter.flag(window.rows)?;
-    let (whole, peers) = (emitter.segments(path, &window.partitions)?, emitter.segments(path, &window.peers)?);
-    let mut values = |nodes: &[NodeId]| nodes.iter().map(|&node| emitter.value(node)).collect::<Planned<Vec<_>>>();
+    let (whole, peers) =
+        (emitter.segments(path, &window.partitions)?, emitter.segments(path, &window.peers)?);
+    let mut values =
+        |nodes: &[NodeId]| nodes.iter().map(|&node| emitter.value(node)).collect::<Planned<Vec<_>>>();
     let (classes, arguments) = (values(&window.classes)?, values(&window.arguments)?);
     let keys = window.tie_breakers.iter().map(|&key| Ok((key, emitter.value(key.value)?)));
     let keys = keys.collect::<Planned<_>>()?;
@@ -39,7 +41,9 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
         }
         let partitions = SecondaryIndexes { whole, peers, direction, valid, is_dense: false, max_rows };
         let result = match &tie_breakers {
-            None => partitions.function(c, &window.function, &arguments, window.cap).ok_or(Obstacle::WindowFrame),
+            None => {
+                partitions.function(c, &window.function, &arguments, window.cap).ok_or(Obstacle::WindowFrame)
+            }
             Some(keys) => keys.function(c, partitions, window, &arguments).ok_or(Obstacle::WindowOrder),
         };
         results.push((valid, result?));

@@ -21,7 +21,8 @@ impl Rule for AnyDifferent {
     fn apply(&self, cx: &mut Context<'_>, lookup: &Lookup) -> Result<Scalar, NotApplicable> {
         let [Scalar::Compare(Comparison::Ne, a, b)] = &lookup.residual[..] else { return Err(OtherShape) };
         let (form, source) = (&mut *cx.form, lookup.source);
-        let is_apart = |(theirs, own): &(&Scalar, &Scalar)| form.reads_only(theirs, source) && !form.reads(own, source);
+        let is_apart =
+            |(theirs, own): &(&Scalar, &Scalar)| form.reads_only(theirs, source) && !form.reads(own, source);
         let (theirs, own) = [(&**a, &**b), (b, a)].into_iter().find(is_apart).ok_or(OtherShape)?;
         if lookup.kind != Kind::Exists {
             return Err(Because("`<>` between two rows has a rule only under EXISTS"));
@@ -55,6 +56,9 @@ mod tests {
     #[test]
     fn rewrites() {
         let sql = "EXISTS (SELECT 1 FROM s WHERE s.k = t.k AND s.n <> t.n)";
-        insta::assert_snapshot!(before_and_after(&AnyDifferent, sql), @"");
+        insta::assert_snapshot!(before_and_after(&AnyDifferent, sql), @r"
+        Exists(s2: s2.n <> t1.n)
+        = (Exists(s2) AND (First(s2.n of s2: NOT s2.n IS NULL) <> t1.n OR Exists(s2: neighbouring row(s2.n of s2) <> s2.n)))
+        ");
     }
 }

@@ -75,6 +75,9 @@ mod tests {
     #[test]
     fn rewrites() {
         let sql = "EXISTS (SELECT 1 FROM s WHERE s.k = t.k AND s.d <= t.d AND s.n > t.n)";
-        insta::assert_snapshot!(before_and_after(&CompareWithExtreme, sql), @"");
+        insta::assert_snapshot!(before_and_after(&CompareWithExtreme, sql), @r"
+        Exists(s2: s2.date <= t1.date AND s2.n > t1.n)
+        = Max(s2.n of s2: (s2.date - t1.date) <= 0) > t1.n
+        ");
     }
 }

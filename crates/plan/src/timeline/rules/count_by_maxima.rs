@@ -52,6 +52,9 @@ mod tests {
     #[test]
     fn rewrites() {
         let sql = "(SELECT COUNT(DISTINCT s.wide) FROM s WHERE s.k = t.k) >= 3";
-        insta::assert_snapshot!(before_and_after(&CountByMaxima, sql), @"");
+        insta::assert_snapshot!(before_and_after(&CountByMaxima, sql), @r"
+        CountTo(3)(1 of s2: row number(s2) = 1)
+        = CASE WHEN Exists(s2: s2.wide < Max(s2.wide of s2: s2.wide < Max(s2.wide of s2))) THEN 3 ELSE CASE WHEN Exists(s2: s2.wide < Max(s2.wide of s2)) THEN 2 ELSE CASE WHEN Exists(s2) THEN 1 ELSE 0 END END END
+        ");
     }
 }

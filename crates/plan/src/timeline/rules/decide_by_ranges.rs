@@ -63,6 +63,9 @@ mod tests {
     #[test]
     fn rewrites() {
         let sql = "EXISTS (SELECT 1 FROM s WHERE s.k = t.k AND s.d < t.d AND s.d < t.d + t.n)";
-        insta::assert_snapshot!(before_and_after(&DecideByRanges, sql), @"");
+        insta::assert_snapshot!(before_and_after(&DecideByRanges, sql), @r"
+        Exists(s2: s2.date < t1.date AND s2.date < (t1.date + t1.n))
+        = Exists(s2: (s2.date - t1.date) <= -1)
+        ");
     }
 }

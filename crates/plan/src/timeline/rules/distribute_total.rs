@@ -29,7 +29,8 @@ impl Rule for DistributeTotal {
             return Err(OtherShape);
         }
         let select = lookup.select(form, lookup.days, &lookup.residual).and([not_null(theirs.clone())]);
-        let [count, total] = [Scalar::integer(1), theirs].map(|term| form.fold(select.clone(), Kind::Total, term));
+        let [count, total] =
+            [Scalar::integer(1), theirs].map(|term| form.fold(select.clone(), Kind::Total, term));
         Ok(or_zero(total).arithmetic(Arithmetic::Add, times(or_zero(count), own)))
     }
 }
@@ -42,6 +43,9 @@ mod tests {
     #[test]
     fn rewrites() {
         let sql = "(SELECT SUM(s.d - t.d) FROM s WHERE s.k = t.k AND s.d > t.d)";
-        insta::assert_snapshot!(before_and_after(&DistributeTotal, sql), @"");
+        insta::assert_snapshot!(before_and_after(&DistributeTotal, sql), @r"
+        Total((s2.date - t1.date) of s2: s2.date > t1.date)
+        = (Coalesce(Total((0 + (s2.date - 1970-01-01)) of s2: (s2.date - t1.date) >= 1), 0) + (Coalesce(Total(1 of s2: (s2.date - t1.date) >= 1), 0) * (0 - (t1.date - 1970-01-01))))
+        ");
     }
 }

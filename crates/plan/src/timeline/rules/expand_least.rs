@@ -37,7 +37,8 @@ fn ways_to_hold(form: &Form, bound: &Scalar) -> Option<Vec<Vec<Scalar>>> {
         }
         _ => None,
     });
-    let are_dates = |both: &[Scalar; 2]| !form.is_date_nullable && both.iter().all(|value| form.date_of(value).is_some());
+    let are_dates =
+        |both: &[Scalar; 2]| !form.is_date_nullable && both.iter().all(|value| form.date_of(value).is_some());
     let (term, sign, both @ [a, b]) =
         choices.filter(|(term, ..)| form.free(term).len() > 1).min_by_key(|(.., both)| !are_dates(both))?;
     let holds = |choice: &Scalar| slack.with_term_as(term, choice).at_least_zero();
@@ -59,6 +60,9 @@ mod tests {
     #[test]
     fn rewrites() {
         let sql = "EXISTS (SELECT 1 FROM s WHERE s.k = t.k AND LEAST(s.n, t.n) >= 5)";
-        insta::assert_snapshot!(before_and_after(&ExpandLeast, sql), @"");
+        insta::assert_snapshot!(before_and_after(&ExpandLeast, sql), @r"
+        Exists(s2: Least(s2.n, t1.n) >= 5)
+        = ((-5 + t1.n) >= 0 AND Exists(s2: (-5 + s2.n) >= 0))
+        ");
     }
 }

@@ -18,7 +18,8 @@ impl Rule for FirstRowInWindow {
     }
 
     fn apply(&self, cx: &mut Context<'_>, lookup: &Lookup) -> Result<Scalar, NotApplicable> {
-        let Candidates { row, filter, is_last } = cx.form.range(lookup.source).candidates.clone().ok_or(OtherShape)?;
+        let Candidates { row, filter, is_last } =
+            cx.form.range(lookup.source).candidates.clone().ok_or(OtherShape)?;
         let turned = |days: Interval| if is_last { days.negated() } else { days };
         let low = turned(lookup.days).low;
         let is_plain = lookup.kind == Kind::Exists && lookup.own.is_empty() && lookup.days != Interval::ALL;
@@ -43,6 +44,9 @@ mod tests {
     #[test]
     fn rewrites() {
         let sql = "t.d - (SELECT MIN(s.d) FROM s WHERE s.k = t.k) BETWEEN -30 AND 0";
-        insta::assert_snapshot!(before_and_after(&FirstRowInWindow, sql), @"");
+        insta::assert_snapshot!(before_and_after(&FirstRowInWindow, sql), @r"
+        Exists(s3: (s3.date - t1.date) >= 0 AND (s3.date - t1.date) <= 30)
+        = (CASE WHEN Exists(s2: (s2.date - t1.date) >= 0 AND (s2.date - t1.date) <= 30) THEN true ELSE false END AND NOT CASE WHEN Exists(s2: (s2.date - t1.date) <= -1) THEN true ELSE false END)
+        ");
     }
 }

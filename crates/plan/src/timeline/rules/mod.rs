@@ -64,7 +64,8 @@ pub const FOR_RESIDUALS: &[&[&dyn Rule]] = &[
 ];
 
 /// The rules that replace the scan of a plain lookup, wherever they apply.
-pub const INSTEAD_OF_A_SCAN: &[&dyn Rule] = &[&count_by_maxima::CountByMaxima, &nearest_in_window::NearestInWindow];
+pub const INSTEAD_OF_A_SCAN: &[&dyn Rule] =
+    &[&count_by_maxima::CountByMaxima, &nearest_in_window::NearestInWindow];
 
 /// The rules that compete with that scan.
 pub const BESIDE_A_SCAN: &[&dyn Rule] = &[&first_row_in_window::FirstRowInWindow];

@@ -33,7 +33,8 @@ impl Rule for MonthLengths {
         let mut selects = Vec::new();
         for days in days_in(i128::from(months)).ok_or(OtherShape)? {
             let same = date.clone().arithmetic(Arithmetic::Add, Scalar::integer(days));
-            let residual: Vec<_> = lookup.residual.iter().map(|term| replaced(term.clone(), &later, &same)).collect();
+            let residual: Vec<_> =
+                lookup.residual.iter().map(|term| replaced(term.clone(), &later, &same)).collect();
             let length = later.clone().arithmetic(Arithmetic::Subtract, date.clone());
             let is_case = length.compare(Comparison::Eq, Scalar::integer(days));
             selects.push(lookup.select(cx.form, lookup.days, &residual).and([is_case]));
@@ -84,7 +85,10 @@ mod tests {
     #[test]
     fn rewrites() {
         let sql = "EXISTS (SELECT 1 FROM s WHERE s.k = t.k AND s.d BETWEEN t.d AND t.d + INTERVAL '1' YEAR)";
-        insta::assert_snapshot!(before_and_after(&MonthLengths, sql), @"");
+        insta::assert_snapshot!(before_and_after(&MonthLengths, sql), @r"
+        Exists(s2: s2.date >= t1.date AND s2.date <= AddMonths(12)(t1.date))
+        = (((AddMonths(12)(t1.date) - t1.date) = 365 AND Exists(s2: (s2.date - t1.date) >= 0 AND s2.date <= (t1.date + 365))) OR ((AddMonths(12)(t1.date) - t1.date) = 366 AND Exists(s2: (s2.date - t1.date) >= 0 AND s2.date <= (t1.date + 366))))
+        ");
     }
 
     #[test]

@@ -27,7 +27,9 @@ impl Rule for NearestInWindow {
         let walk = match lookup.kind {
             Kind::Min if lookup.argument == date => Walk::forward(lookup.days),
             Kind::Max if lookup.argument == date => Walk::backward(lookup.days),
-            Kind::CountTo(..=MAX_STEPS) if is_closed && lookup.argument == Scalar::integer(1) => Walk::through(lookup.days),
+            Kind::CountTo(..=MAX_STEPS) if is_closed && lookup.argument == Scalar::integer(1) => {
+                Walk::through(lookup.days)
+            }
             _ => return Err(OtherShape),
         };
         let mut lookup = lookup.clone();
@@ -58,6 +60,9 @@ mod tests {
     #[test]
     fn rewrites() {
         let sql = "(SELECT MIN(s.d) FROM s WHERE s.k = t.k AND s.d BETWEEN t.d AND t.d + 30)";
-        insta::assert_snapshot!(before_and_after(&NearestInWindow, sql), @"");
+        insta::assert_snapshot!(before_and_after(&NearestInWindow, sql), @r"
+        Min(s2.date of s2: s2.date >= t1.date AND s2.date <= (t1.date + 30))
+        = CASE WHEN (First(s2.date of s2: (s2.date - t1.date) >= 0) - t1.date) <= 30 THEN First(s2.date of s2: (s2.date - t1.date) >= 0) ELSE NULL END
+        ");
     }
 }

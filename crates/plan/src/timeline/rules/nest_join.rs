@@ -9,7 +9,8 @@ use crate::timeline::logical::form::{Fold, Form, Kind, Row, Rows, Select};
 /// The ways that are worth costing: the outer row is one that the target reads, or else one that the argument does.
 pub fn nestings(form: &mut Form, fold: &Fold) -> Vec<Scalar> {
     let Fold { select, argument, .. } = fold;
-    let with_target = select.filter.iter().map(|term| form.free(term)).filter(|read| !read.is_subset(&select.rows));
+    let with_target =
+        select.filter.iter().map(|term| form.free(term)).filter(|read| !read.is_subset(&select.rows));
     let with_target: Rows = with_target.flatten().filter(|row| select.rows.contains(row)).collect();
     let read = &form.free(argument) & &select.rows;
     let outer = [with_target, read, select.rows.clone()].into_iter().find(|rows| !rows.is_empty());

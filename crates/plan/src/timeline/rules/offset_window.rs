@@ -34,8 +34,12 @@ impl Rule for OffsetWindow {
         }
         let (theirs, own) = lookup.dates(cx.form).ok_or(OtherShape)?;
         let source = cx.form.new_subset(lookup.source, [&lookup.own[..], &[not_null(theirs)]].concat());
-        let any_after =
-            Definition::AnyAfter { row: lookup.target, source, offset: offset.clone(), width: width.unsigned_abs() };
+        let any_after = Definition::AnyAfter {
+            row: lookup.target,
+            source,
+            offset: offset.clone(),
+            width: width.unsigned_abs(),
+        };
         let any_after = cx.form.define(any_after, Type::Boolean);
         let is_plain = offset.clone().compare(Comparison::Ge, Scalar::integer(first_plain));
         let early = |day: i128| {
@@ -58,7 +62,8 @@ fn offset_and_width(form: &mut Form, lookup: &Lookup) -> Option<(Scalar, i128)> 
     }
     // They are `theirs - own - offset >= 0` and `own + offset + width - 1 - theirs >= 0`.
     let width = from.constant + to.constant + 1;
-    let are_opposite = from.terms.iter().map(|(term, &by)| (term, -by)).eq(to.terms.iter().map(|(term, &by)| (term, by)));
+    let are_opposite =
+        from.terms.iter().map(|(term, &by)| (term, -by)).eq(to.terms.iter().map(|(term, &by)| (term, by)));
     let has_dates = (to.terms.remove(&theirs), to.terms.remove(&own)) == (Some(-1), Some(1));
     let offset = Linear { terms: to.terms, constant: -from.constant }.to_scalar();
     let is_own = form.reads_only(&offset, lookup.target) && !offset.can_fail();
@@ -73,6 +78,9 @@ mod tests {
     #[test]
     fn rewrites() {
         let sql = "EXISTS (SELECT 1 FROM s WHERE s.k = t.k AND s.d BETWEEN t.d + t.n AND t.d + t.n + 30)";
-        insta::assert_snapshot!(before_and_after(&OffsetWindow, sql), @"");
+        insta::assert_snapshot!(before_and_after(&OffsetWindow, sql), @r"
+        Exists(s2: s2.date >= (t1.date + t1.n) AND s2.date <= ((t1.date + t1.n) + 30))
+        = CASE WHEN (NOT t1.date IS NULL AND (0 + t1.n) >= 0) THEN AnyAfter(s3: 31 days from (0 + t1.n)) ELSE CASE WHEN false THEN true ELSE false END END
+        ");
     }
 }

@@ -19,16 +19,23 @@ impl Rule for SameDayAsNearest {
     }
 
     fn apply(&self, cx: &mut Context<'_>, lookup: &Lookup) -> Result<Scalar, NotApplicable> {
-        let ([condition], Interval::ALL) = (&lookup.residual[..], lookup.days) else { return Err(OtherShape) };
+        let ([condition], Interval::ALL) = (&lookup.residual[..], lookup.days) else {
+            return Err(OtherShape);
+        };
         let form = &mut *cx.form;
         let (day, nearest) = nearest_day(form, condition, lookup.source).ok_or(OtherShape)?;
-        let nearest = Lookup::new(form, &nearest, nearest.select.only_row().ok_or(OtherShape)?, lookup.target);
+        let nearest =
+            Lookup::new(form, &nearest, nearest.select.only_row().ok_or(OtherShape)?, lookup.target);
         if !nearest.residual.is_empty() || !form.reads_only(&lookup.argument, lookup.source) {
             return Err(Because("the nearest row is chosen by more than its date"));
         }
         let same_day = Lookup { target: nearest.source, ..lookup.clone() }.select(form, Interval::TODAY, &[]);
         let seen = form.define_fold(same_day, lookup.kind, lookup.argument.clone());
-        let walk = if nearest.kind == Kind::Max { Walk::backward(nearest.days) } else { Walk::forward(nearest.days) };
+        let walk = if nearest.kind == Kind::Max {
+            Walk::backward(nearest.days)
+        } else {
+            Walk::forward(nearest.days)
+        };
         let onward = nearest.select(form, walk.onward, &[not_null(nearest.argument.clone())]);
         Ok(guarded(vec![not_null(day)], form.define_fold(onward, walk.first, seen)))
     }
@@ -41,7 +48,7 @@ mod tests {
 
     #[test]
     fn rewrites() {
-        let sql = "(SELECT SUM(s.n) FROM s WHERE s.k = t.k AND s.d = (SELECT MAX(r.d) FROM s r WHERE r.k = t.k AND r.d < t.d))";
+        let sql = "(SELECT s.n FROM s WHERE s.k = t.k AND s.d < t.d ORDER BY s.d DESC, s.n LIMIT 1)";
         insta::assert_snapshot!(before_and_after(&SameDayAsNearest, sql), @"");
     }
 }

@@ -16,7 +16,8 @@ impl Rule for SplitDisjunction {
     }
 
     fn apply(&self, cx: &mut Context<'_>, lookup: &Lookup) -> Result<Scalar, NotApplicable> {
-        let place = lookup.residual.iter().position(|term| matches!(term, Scalar::Or(_))).ok_or(OtherShape)?;
+        let place =
+            lookup.residual.iter().position(|term| matches!(term, Scalar::Or(_))).ok_or(OtherShape)?;
         if !matches!(lookup.kind, Kind::Exists | Kind::Min | Kind::Max) {
             return Err(Because("an OR between two rows, under SUM or COUNT"));
         }
@@ -35,6 +36,9 @@ mod tests {
     #[test]
     fn rewrites() {
         let sql = "EXISTS (SELECT 1 FROM s WHERE s.k = t.k AND (s.d = t.d OR s.n > t.n))";
-        insta::assert_snapshot!(before_and_after(&SplitDisjunction, sql), @"");
+        insta::assert_snapshot!(before_and_after(&SplitDisjunction, sql), @r"
+        Exists(s2: (s2.date = t1.date OR s2.n > t1.n))
+        = (Exists(s2: s2.date = t1.date) OR Exists(s2: s2.n > t1.n))
+        ");
     }
 }

@@ -27,8 +27,10 @@ impl Rule for SplitWindow {
             return split(cx, lookup, &[Interval { low: None, high: Some(0) }, Interval::AFTER]);
         }
         let (theirs, own) = lookup.dates(cx.form).ok_or(OtherShape)?;
-        let differ = [theirs.clone().compare(Comparison::Ne, own.clone()), own.compare(Comparison::Ne, theirs)];
-        let residual: Vec<_> = lookup.residual.iter().filter(|term| !differ.contains(term)).cloned().collect();
+        let differ =
+            [theirs.clone().compare(Comparison::Ne, own.clone()), own.compare(Comparison::Ne, theirs)];
+        let residual: Vec<_> =
+            lookup.residual.iter().filter(|term| !differ.contains(term)).cloned().collect();
         if residual.len() == lookup.residual.len() {
             return split(cx, lookup, &[Interval::BEFORE, Interval::TODAY, Interval::AFTER]);
         }
@@ -45,7 +47,8 @@ fn split(cx: &mut Context<'_>, lookup: &Lookup, periods: &[Interval]) -> Result<
     if periods.len() < 2 || !periods.iter().any(decides) {
         return Err(OtherShape);
     }
-    let selects = periods.iter().map(|period| lookup.select(cx.form, period.days, &lookup.residual)).collect();
+    let selects =
+        periods.iter().map(|period| lookup.select(cx.form, period.days, &lookup.residual)).collect();
     cx.fold_over(lookup, selects)
 }
 
@@ -57,6 +60,9 @@ mod tests {
     #[test]
     fn rewrites() {
         let sql = "EXISTS (SELECT 1 FROM s WHERE s.k = t.k AND s.d <= t.d + t.n AND t.d <= s.d + s.n)";
-        insta::assert_snapshot!(before_and_after(&SplitWindow::InTwo, sql), @"");
+        insta::assert_snapshot!(before_and_after(&SplitWindow::InTwo, sql), @r"
+        Exists(s2: s2.date <= (t1.date + t1.n) AND t1.date <= (s2.date + s2.n))
+        = (Exists(s2: (s2.date - t1.date) <= 0 AND s2.date <= (t1.date + t1.n) AND t1.date <= (s2.date + s2.n)) OR Exists(s2: (s2.date - t1.date) >= 1 AND s2.date <= (t1.date + t1.n) AND t1.date <= (s2.date + s2.n)))
+        ");
     }
 }

@@ -27,13 +27,18 @@ const SCHEMA: &str = "
 pub fn before_and_after(rule: &dyn Rule, expression: &str) -> String {
     let (schema, options) = (Schema::parse(SCHEMA, 1).unwrap(), Options::default());
     let sizes = Sizes::new(&schema, vec![1000; 3]);
-    let Statement { rel, fields, ids } = trefoil_sql::parse(&schema, &format!("SELECT {expression}, t.d FROM t")).unwrap();
+    let Statement { rel, fields, ids } =
+        trefoil_sql::parse(&schema, &format!("SELECT {expression}, t.d FROM t")).unwrap();
     let mut lowering = Lowering::new(&schema, &sizes, &options, ids, false);
     let mut translator = Translator::new(&mut lowering, &rel).unwrap();
     let branch = translator.translate(&rel, &rel.columns()).unwrap().remove(0);
     let target = branch.select.only_row().unwrap();
     let terms = translator.form.conjuncts([branch.columns[&fields[0].column].clone()]);
-    let terms = [branch.columns[&fields[0].column].clone()].into_iter().chain(reduce_filter(&mut translator.form, terms, target));
+    let terms = [branch.columns[&fields[0].column].clone()].into_iter().chain(reduce_filter(
+        &mut translator.form,
+        terms,
+        target,
+    ));
     let mut reasons = Vec::new();
     for column in terms.flat_map(|term| term.columns()) {
         let Definition::Fold(fold) = translator.form.definition(column).clone() else { continue };

@@ -5,9 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_sql::{
-    Aggregate, Bound, ColumnId, Comparison, Frame, FrameUnit, Scalar, WindowFunction,
-};
+use trefoil_sql::{Aggregate, Bound, ColumnId, Comparison, Frame, FrameUnit, Scalar, WindowFunction};
 
 use super::{Branch, Translator};
 use crate::timeline::logical::algebra::function_of;
@@ -98,7 +96,8 @@ impl Translator<'_, '_> {
         }
         let mut firsts = Vec::new();
         for &row in rows {
-            let values: Vec<&Scalar> = contribution.keys.iter().filter(|key| self.form.reads(key, row)).collect();
+            let values: Vec<&Scalar> =
+                contribution.keys.iter().filter(|key| self.form.reads(key, row)).collect();
             let (own, residual): (Vec<_>, Vec<_>) =
                 filter.iter().cloned().partition(|term| self.form.reads_only(term, row));
             values.iter().find(|value| self.form.date_of(value).is_some())?;
@@ -130,12 +129,19 @@ impl Translator<'_, '_> {
                 having.extend(self.restrict(branch.clone().with([(*id, value)]), conditions));
             }
             let values = self.group_within_key(&having, &[keys, &[*id]].concat(), &Parts::default())?;
-            contributions.extend(values.iter().map(|branch| self.contribution(branch, keys, parts, Some(*id))));
+            contributions
+                .extend(values.iter().map(|branch| self.contribution(branch, keys, parts, Some(*id))));
         }
         Ok(contributions)
     }
 
-    fn contribution(&self, branch: &Branch, keys: &[ColumnId], parts: &Parts, once_for: Option<ColumnId>) -> Contribution {
+    fn contribution(
+        &self,
+        branch: &Branch,
+        keys: &[ColumnId],
+        parts: &Parts,
+        once_for: Option<ColumnId>,
+    ) -> Contribution {
         let key = |&column: &ColumnId| {
             let value = branch.columns[&column].clone();
             if self.is_key(branch, &column.into()) { unguarded(value).1 } else { value }
@@ -154,8 +160,10 @@ impl Translator<'_, '_> {
 
     /// The one row of each key that has any of the contributions.
     fn one_group(&mut self, contributions: &[Contribution], keys: &[ColumnId], parts: &Parts) -> Branch {
-        let plain =
-            contributions.iter().filter(|contribution| contribution.is_plain).map(|contribution| (contribution.select.clone(), Scalar::TRUE));
+        let plain = contributions
+            .iter()
+            .filter(|contribution| contribution.is_plain)
+            .map(|contribution| (contribution.select.clone(), Scalar::TRUE));
         let any = self.form.fold_all(Kind::Exists, Scalar::TRUE.ty(), plain.collect());
         let totals = self.fold_parts(contributions, parts);
         let columns =
@@ -165,7 +173,9 @@ impl Translator<'_, '_> {
 
     fn fold_parts(&mut self, contributions: &[Contribution], parts: &Parts) -> Vec<Scalar> {
         let fold = |(place, part): (usize, &Part)| {
-            let terms = contributions.iter().map(|contribution| (contribution.select.clone(), contribution.terms[place].clone()));
+            let terms = contributions
+                .iter()
+                .map(|contribution| (contribution.select.clone(), contribution.terms[place].clone()));
             self.form.fold_all(part.kind, part.id.ty(), terms.filter(|(_, term)| !is_null(term)).collect())
         };
         parts.parts.iter().enumerate().map(fold).collect()
@@ -210,7 +220,8 @@ impl Translator<'_, '_> {
 
 /// Whether the contributions all go to one group of each key.
 fn is_one_group(form: &Form, contributions: &[Contribution]) -> bool {
-    form.free_in(&contributions[0].keys).is_empty() && contributions.iter().all(|contribution| contribution.keys == contributions[0].keys)
+    form.free_in(&contributions[0].keys).is_empty()
+        && contributions.iter().all(|contribution| contribution.keys == contributions[0].keys)
 }
 
 /// The aggregate that takes a part's `term`. A total of ones is a count, which can be capped.

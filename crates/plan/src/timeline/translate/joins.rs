@@ -58,7 +58,8 @@ impl Translator<'_, '_> {
         let needed = needed.iter().copied().chain(conditions.iter().flat_map(Scalar::columns)).collect();
         let mut sides =
             leaves.into_iter().map(|leaf| self.side(leaf, &needed)).collect::<Planned<Vec<_>>>()?;
-        let mut joined = sides.remove(sides.iter().position(|side| side.is_keyed).ok_or(Obstacle::JoinOffKey)?);
+        let mut joined =
+            sides.remove(sides.iter().position(|side| side.is_keyed).ok_or(Obstacle::JoinOffKey)?);
         while !sides.is_empty() {
             let is_next = |side: &Side| !side.is_keyed || self.are_linked(&joined, side, &conditions);
             let next = sides.remove(sides.iter().position(is_next).ok_or(Obstacle::JoinOffKey)?);

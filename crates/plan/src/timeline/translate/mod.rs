@@ -63,7 +63,8 @@ impl<'l, 'a> Translator<'l, 'a> {
     /// A translator for the timeline of the first table that `rel` reads.
     pub fn new(lowering: &'l mut Lowering<'a>, rel: &Rel) -> Planned<Self> {
         let table = &lowering.schema.tables[first_table(rel).ok_or(Obstacle::NoIndex(None))?];
-        let memo = Memo::new(lowering, table.table_group).ok_or_else(|| Obstacle::NoIndex(Some(table.name.clone())))?;
+        let memo = Memo::new(lowering, table.table_group)
+            .ok_or_else(|| Obstacle::NoIndex(Some(table.name.clone())))?;
         let form = Form::new(lowering.ids.clone(), memo.storage());
         Ok(Translator { lowering, form, memo, parameters: Vec::new() })
     }
@@ -71,11 +72,12 @@ impl<'l, 'a> Translator<'l, 'a> {
     /// The physical plan for `rel`, and the values of its parameters.
     pub fn plan(mut self, rel: &Rel, needed: &ColumnSet) -> Planned<(Plan, Vec<Value>)> {
         let root = self.relation(rel, needed)?;
-        Ok((self.memo.into_plan(root), self.parameters))
+        Ok((self.memo.into_plan(root, self.lowering), self.parameters))
     }
 
     /// The optimizer, at work on the whole timeline.
     pub fn optimizer(&mut self) -> Optimizer<'_, 'a> {
+        self.memo.reserve(&self.lowering.ids);
         Optimizer::new(&mut self.form, &mut self.memo)
     }
 
@@ -153,11 +155,7 @@ impl<'l, 'a> Translator<'l, 'a> {
     }
 
     /// The branch with more conditions, in the normal form, unless they leave no row.
-    pub fn restrict(
-        &mut self,
-        mut branch: Branch,
-        more: impl IntoIterator<Item = Scalar>,
-    ) -> Option<Branch> {
+    pub fn restrict(&mut self, mut branch: Branch, more: impl IntoIterator<Item = Scalar>) -> Option<Branch> {
         branch.select.filter = self.form.conjuncts(branch.select.and(more).filter);
         while let Some((term, window)) = self.one_per_key(&branch.select) {
             branch = self.single_out(branch, term, window);

@@ -83,7 +83,8 @@ impl Translator<'_, '_> {
         }
 
         if whole.is_empty() {
-            contributions = contributions.into_iter().flat_map(|contribution| self.by_size(contribution)).collect();
+            contributions =
+                contributions.into_iter().flat_map(|contribution| self.by_size(contribution)).collect();
         }
         let layers = self.cheapest_layers(contributions, &columns, &parts)?;
         let layers = self.merged(layers, &parts, whole.is_empty());
@@ -109,7 +110,11 @@ impl Translator<'_, '_> {
     }
 
     /// For each mean that is of one row's values, those values in each branch. It lies within their domain.
-    fn means(&mut self, branches: &[Branch], aggregates: &[(ColumnId, Aggregate)]) -> Vec<(ColumnId, Vec<NodeId>)> {
+    fn means(
+        &mut self,
+        branches: &[Branch],
+        aggregates: &[(ColumnId, Aggregate)],
+    ) -> Vec<(ColumnId, Vec<NodeId>)> {
         let means = aggregates.iter().filter(|(_, call)| call.function == AggregateFunction::Avg);
         means.filter_map(|(id, mean)| Some((*id, self.in_own_rows(branches, &mean.argument)?))).collect()
     }
@@ -145,7 +150,8 @@ impl Translator<'_, '_> {
                 let mut options = Vec::new();
                 for root in layers::roots(&self.form, &contribution) {
                     let layer = layers::layer(&mut self.form, &contribution, root, parts);
-                    let mut paths = [vec![AccessPath::Timeline], self.optimizer().projections_for(&layer)].concat();
+                    let mut paths =
+                        [vec![AccessPath::Timeline], self.optimizer().projections_for(&layer)].concat();
                     // Many layers are cases of one, and costing each twice would take too long.
                     let last = layers.last().filter(|last| last.row == root && layers.len() >= FEW_CASES);
                     if let Some(last) = last.filter(|last| paths.contains(&last.path)) {
@@ -161,7 +167,9 @@ impl Translator<'_, '_> {
 
     /// Fewer layers with the same aggregates, if `can_merge`.
     fn merged(&mut self, layers: Vec<Layer>, parts: &Parts, can_merge: bool) -> Vec<Layer> {
-        let merge = |layers: Vec<Layer>| match can_merge.then(|| layers::merge(&mut self.form, layers.clone(), parts)).flatten()
+        let merge = |layers: Vec<Layer>| match can_merge
+            .then(|| layers::merge(&mut self.form, layers.clone(), parts))
+            .flatten()
         {
             Some(layer) => vec![layer],
             None => layers,
@@ -170,7 +178,13 @@ impl Translator<'_, '_> {
     }
 
     /// The `totals` of the rows of all the layers.
-    fn totals(&mut self, layers: &[Layer], columns: &[ColumnId], parts: &Parts, totals: &Totals) -> Planned<Relation> {
+    fn totals(
+        &mut self,
+        layers: &[Layer],
+        columns: &[ColumnId],
+        parts: &Parts,
+        totals: &Totals,
+    ) -> Planned<Relation> {
         let input = Box::new(self.appended(layers, columns, parts)?);
         let max_rows = layers.iter().map(|layer| self.form.range(layer.row).max_rows).sum();
         Ok(Relation::Aggregate { input, max_rows, totals: totals.clone() })
@@ -184,7 +198,9 @@ impl Translator<'_, '_> {
         let each = layers.iter().map(|layer| self.optimizer().layer(layer, columns, parts));
         let mut each = each.collect::<Planned<Vec<_>>>()?;
         Ok(match each.len() {
-            0 => Relation::Empty(columns.iter().copied().chain(parts.parts.iter().map(|part| part.id)).collect()),
+            0 => Relation::Empty(
+                columns.iter().copied().chain(parts.parts.iter().map(|part| part.id)).collect(),
+            ),
             1 => each.remove(0),
             _ => Relation::Append(each),
         })
@@ -213,7 +229,11 @@ impl Translator<'_, '_> {
 }
 
 /// Adds to the contributions' keys the argument of an aggregate that has no parts, and so needs the rows themselves.
-fn bring_argument(contributions: &mut [Contribution], branches: &[Branch], aggregate: &Aggregate) -> Planned<()> {
+fn bring_argument(
+    contributions: &mut [Contribution],
+    branches: &[Branch],
+    aggregate: &Aggregate,
+) -> Planned<()> {
     if !aggregate.distinct && branches.iter().any(|branch| branch.select.rows.len() > 1) {
         return Err(Obstacle::ListsPairs);
     }

@@ -15,7 +15,9 @@ impl Translator<'_, '_> {
     /// The rows of a window node. Only those for which `wanted` is true, and the columns `needed`, must
     /// be right.
     pub fn windows(&mut self, rel: &Rel, needed: &ColumnSet, wanted: &Scalar) -> Planned<Vec<Branch>> {
-        let Rel::Window { input, partition, order, functions } = rel else { unreachable!("the caller has matched a window") };
+        let Rel::Window { input, partition, order, functions } = rel else {
+            unreachable!("the caller has matched a window")
+        };
         let read = &(needed | &rel.columns_read()) & &input.columns();
         let mut branches = self.translate(input, &read)?;
         if branches.is_empty() {
@@ -94,13 +96,19 @@ impl Translator<'_, '_> {
         if let [row] = rows[..] {
             return Ok((row, branches.remove(0)));
         }
-        let overlay = overlay(&mut self.form, rows.into_iter().zip(branches.iter().map(|branch| &branch.select.filter[..])).collect());
+        let overlay = overlay(
+            &mut self.form,
+            rows.into_iter().zip(branches.iter().map(|branch| &branch.select.filter[..])).collect(),
+        );
         let mut joined = Branch { select: Select::of(overlay.row, Vec::new()), ..Branch::default() };
         for &id in branches[0].columns.keys() {
             let values = branches.iter().map(|branch| branch.columns[&id].clone()).collect();
-            joined
-                .columns
-                .insert(id, common(&mut self.form, &overlay, values).filter(|_| overlay.is_disjoint).ok_or(Obstacle::ListsPairs)?);
+            joined.columns.insert(
+                id,
+                common(&mut self.form, &overlay, values)
+                    .filter(|_| overlay.is_disjoint)
+                    .ok_or(Obstacle::ListsPairs)?,
+            );
         }
         Ok((overlay.row, joined))
     }

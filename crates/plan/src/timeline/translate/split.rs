@@ -36,8 +36,8 @@ impl Translator<'_, '_> {
         for piece in pieces {
             contributions.extend(self.split_keys(piece)?);
             if contributions.len() > MAX_BRANCHES {
- return Err(Obstacle::TooExpensive);
-}
+                return Err(Obstacle::TooExpensive);
+            }
         }
         Ok(contributions)
     }
@@ -57,7 +57,9 @@ impl Translator<'_, '_> {
             (self.optimizer().max_rows_of_key(row, &fold.select.filter) >= MANY_ROWS)
                 .then(|| self.form.range(row).max_rows)
         };
-        let ([count], Some(rows)) = (&contribution.keys[..], contribution.keys.first().and_then(counted_rows)) else {
+        let ([count], Some(rows)) =
+            (&contribution.keys[..], contribution.keys.first().and_then(counted_rows))
+        else {
             return vec![contribution];
         };
         let is_many = count.clone().compare(Comparison::Ge, Scalar::integer(MANY_ROWS as i128));

@@ -1,0 +1,56 @@
+//! What `explain` says of sorts, and whole physical plans.
+
+use trefoil_plan::{Options, Purpose, Query, Sort, compile};
+use trefoil_schema::{Schema, Sizes};
+
+fn plan(sql: &str) -> Query {
+    let schema = Schema::parse(include_str!("../../../workload/schema.sql"), 18).unwrap();
+    let sizes = Sizes::new(&schema, vec![60_000, 600_000, 90_000]);
+    compile(&schema, &sizes, sql, &Options { prints_plans: true, ..Options::default() }).unwrap()
+}
+
+fn first_large_sort(sql: &str) -> Sort {
+    plan(sql).sorts().find(|sort| sort.is_large).unwrap_or_else(|| panic!("no sort in {sql}")).clone()
+}
+
+#[test]
+fn a_sort_within_a_plan_by_scans_is_marked() {
+    let query = plan("SELECT encounter_id, COUNT(*) FROM encounters GROUP BY 1");
+    assert!(query.sorts().any(|sort| sort.purpose == Purpose::Group && sort.is_large));
+}
+
+#[test]
+fn a_sort_names_its_cause_and_a_way_out() {
+    let sort = first_large_sort("SELECT COUNT(*) FROM encounters e JOIN medications m USING (encounter_id)");
+    assert_eq!((sort.purpose, sort.cause.as_str()), (Purpose::Join, "the join is not on the indexed key"));
+    assert!(sort.advice.unwrap().contains("indexed key"));
+}
+
+#[test]
+fn a_condition_with_no_rule_is_quoted() {
+    let sql = "SELECT COUNT(*) FROM encounters a JOIN encounters b
+               ON a.patient_id = b.patient_id AND a.charge * b.charge > 1000";
+    let sorts: Vec<Sort> = plan(sql).sorts().cloned().collect();
+    assert!(
+        sorts.iter().any(|sort| sort.purpose == Purpose::Join && sort.cause.contains(".charge * ")),
+        "{sorts:?}"
+    );
+}
+
+#[test]
+fn a_cohort_query_has_a_physical_plan_and_no_sort() {
+    let query = plan(
+        "SELECT COUNT(DISTINCT e.patient_id) FROM encounters e JOIN medications m USING (patient_id)
+         WHERE e.dx_group = 98 AND m.drug_id = 861 AND m.start_date - e.admit_date BETWEEN 0 AND 90",
+    );
+    assert_eq!(query.sorts().count(), 0);
+    insta::assert_snapshot!(query.physical_plans.join("\n"), @r"
+    %0 = filter (medications AND drug_id = 861)
+    %1 = scan Exists %0 in days 0..90
+    %2 = filter (encounters AND dx_group = 98 AND %1)
+    %3 = scan Exists %2
+    %4 = filter (first_of_key AND %3)
+    %5 = 1
+    Sum by 0 keys of rows %4 (%5)
+    ");
+}
