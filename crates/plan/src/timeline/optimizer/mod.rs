@@ -11,6 +11,7 @@ mod projections;
 mod windows;
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use trefoil_circuits::tradeoff::weighted_cost_of;
 use trefoil_sql::{ColumnId, Scalar, Type};
@@ -138,8 +139,8 @@ impl<'o, 'a> Optimizer<'o, 'a> {
             });
         }
         for column in scalar.columns() {
-            if !inputs.contains_key(&column) {
-                inputs.insert(column, self.column(column, rows.row)?);
+            if let Entry::Vacant(input) = inputs.entry(column) {
+                input.insert(self.column(column, rows.row)?);
             }
         }
         let is_of_input = |term: &&Scalar| matches!(Vec::from_iter(term.columns())[..], [only] if inputs.contains_key(&only));

@@ -49,6 +49,9 @@ mod tests {
     #[test]
     fn rewrites() {
         let sql = "(SELECT s.n FROM s WHERE s.k = t.k AND s.d < t.d ORDER BY s.d DESC, s.n LIMIT 1)";
-        insta::assert_snapshot!(before_and_after(&SameDayAsNearest, sql), @"");
+        insta::assert_snapshot!(before_and_after(&SameDayAsNearest, sql), @r"
+        Last(s3.n of s3: row number(s3) = 1 AND s3.date = Max(s2.date of s2: s2.date < t1.date))
+        = CASE WHEN NOT Max(s2.date of s2: s2.date < t1.date) IS NULL THEN Last(Last(s3.n of s3: row number(s3) = 1 AND (s3.date - s2.date) >= 0 AND (s3.date - s2.date) <= 0) of s2: (s2.date - t1.date) <= -1 AND NOT s2.date IS NULL) ELSE NULL END
+        ");
     }
 }
