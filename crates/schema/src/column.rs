@@ -12,6 +12,8 @@ pub struct Column {
     pub name: String,
     pub ty: Type,
     pub nullable: bool,
+    /// Whether it came with a later version of the schema than its table. A hospital's file may then lack it.
+    pub is_added: bool,
     /// The values other than NULL that an accepted batch can hold here.
     pub domain: Domain,
     /// How they are stored. The key columns of a family share one encoding, and so do its order
@@ -20,7 +22,7 @@ pub struct Column {
 }
 
 /// The values that a column's type and its `CHECK`s allow. Never empty.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Domain {
     /// The ordinals from `min` to `max`, both included.
     Range { min: i128, max: i128 },
@@ -112,13 +114,17 @@ impl Domain {
 impl Column {
     /// The column's domain as a rule, to be shown to whoever broke it.
     pub fn rule(&self) -> String {
-        let show = |ordinal: &i128| self.ty.datum(*ordinal).unwrap_or(Datum::Null).to_string();
+        let show = |ordinal: &i128| self.show(*ordinal);
         match &self.domain {
             Domain::Range { min, max } => format!("must be between {} and {}", show(min), show(max)),
             Domain::Ordinals(list) => one_of(list.iter().map(show)),
             Domain::Strings(strings) => one_of(strings.iter().map(|string| format!("'{string}'"))),
             Domain::Text { bytes } => format!("must be at most {bytes} bytes long, with no zero byte"),
         }
+    }
+
+    pub(crate) fn show(&self, ordinal: i128) -> String {
+        self.ty.datum(ordinal).unwrap_or(Datum::Null).to_string()
     }
 }
 

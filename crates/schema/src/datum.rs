@@ -73,6 +73,17 @@ impl Type {
         }
     }
 
+    /// What an ordinal of this type is multiplied by to become one of `other`, if no value is rounded on the way.
+    /// It is 1 between texts.
+    pub fn factor_to(self, other: Type) -> Option<i128> {
+        match (self, other) {
+            _ if self == other => Some(1),
+            (Type::Text { .. }, Type::Text { .. }) => Some(1),
+            (Type::Date, Type::Timestamp) => Some(MICROS_PER_DAY.into()),
+            _ => 10_i128.checked_pow(other.scale()?.checked_sub(self.scale()?)?.into()),
+        }
+    }
+
     /// The value with this ordinal; `None` for text, or if a [`Datum`] cannot hold it.
     pub fn datum(self, ordinal: i128) -> Option<Datum> {
         Some(match self {

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Column, Encoding, Field, Table, TableLayout};
 
 /// Windows up to `2^this` days long have stored spans. Longer ones work theirs out.
@@ -15,7 +17,7 @@ const COMPARED_BYTES: usize = 4;
 const MOST_RECORD_COLUMNS: usize = 8;
 
 /// What a derived plane is set on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Help {
     /// The rows after which [`Layout::first_of_key`](crate::Layout::first_of_key) is set, and the last of
     /// all.

@@ -7,6 +7,7 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
 use trefoil_bits::bits_for;
 
 use crate::{Column, Encoding, Help, PartitionLayout, SchemaError, Table, Type, calendar, help, partition};
@@ -15,7 +16,7 @@ use crate::{Column, Encoding, Help, PartitionLayout, SchemaError, Table, Type, c
 const MOST_STORED_YEARS: i32 = 256;
 
 /// Tables whose indexes begin with a column of one name, or a single table with no index.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Family {
     /// The name of the key column, or of the table if there is no key.
     pub name: String,
@@ -23,7 +24,7 @@ pub struct Family {
 }
 
 /// The planes of a family's dataset.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     /// The key. With none, the family is one unsorted table, and padding may lie anywhere in it.
     pub key: Option<Field>,
@@ -50,7 +51,7 @@ pub struct Layout {
 }
 
 /// Where one table lies in its family's planes.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableLayout {
     /// The table's number in the schema.
     pub table: usize,
@@ -61,7 +62,7 @@ pub struct TableLayout {
 }
 
 /// The planes of one column.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Field {
     /// The value in the column's [`Encoding`].
     pub value: Range<usize>,
@@ -72,7 +73,7 @@ pub struct Field {
 }
 
 /// The year of a date, stored beside it as its distance from `first`; zero where the date is NULL.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Year {
     pub planes: Range<usize>,
     /// The year of the encoding's earliest date.

@@ -4,8 +4,12 @@
 //! a [`Domain`], the values that it may hold, and an [`Encoding`], which turns a value into the
 //! fewest bits that keep its order. Tables are stored in [`Family`] groups, whose [`Layout`] says
 //! which plane holds which bit. [`Sizes`] are the padded row counts of one snapshot.
+//!
+//! A network's schema changes. Each [`SchemaVersion`] is recorded with its layouts, and stored data is read by
+//! that record alone.
 
 pub mod calendar;
+mod change;
 mod check;
 mod column;
 mod datum;
@@ -17,7 +21,9 @@ mod partition;
 mod reference;
 mod rule;
 mod sizes;
+mod version;
 
+pub use change::Change;
 pub use column::{Column, Domain, Encoding};
 pub use datum::{Datum, Type};
 pub use ddl::SchemaError;
@@ -27,6 +33,7 @@ pub use partition::PartitionLayout;
 pub use reference::Reference;
 pub use rule::Rule;
 pub use sizes::{Extent, Sizes};
+pub use version::{Definition, SchemaRecord, SchemaVersion};
 
 /// The column, in any table, in which a hospital's rows must hold its own number.
 pub const HOSPITAL_COLUMN: &str = "hospital_id";
@@ -73,6 +80,11 @@ impl Schema {
         self.tables.iter().position(|table| table.name == name)
     }
 
+    /// The secret table with exactly this name.
+    pub fn table(&self, name: &str) -> Option<&Table> {
+        self.tables.iter().find(|table| table.name == name)
+    }
+
     /// The public table with exactly this name.
     pub fn reference(&self, name: &str) -> Option<&Reference> {
         self.references.iter().find(|reference| reference.table.name == name)
@@ -104,5 +116,16 @@ impl Table {
     /// The number of the column with exactly this name.
     pub fn column_number(&self, name: &str) -> Option<usize> {
         self.columns.iter().position(|column| column.name == name)
+    }
+
+    /// The column with exactly this name.
+    pub fn column(&self, name: &str) -> Option<&Column> {
+        self.columns.iter().find(|column| column.name == name)
+    }
+
+    /// The names of the columns that its rows are sorted by: none, the key, or the key and the order.
+    pub fn index(&self) -> Vec<&str> {
+        let columns = [self.key_column, self.order_column].into_iter().flatten();
+        columns.map(|column| self.columns[column].name.as_str()).collect()
     }
 }

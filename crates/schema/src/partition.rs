@@ -6,6 +6,8 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Column, Encoding, Field, Table, TableLayout, Type};
 
 /// The bits that rows are ordered by.
@@ -19,7 +21,7 @@ const MOST_COPIED: usize = 48;
 const CHUNK_LENS: RangeInclusive<usize> = 1 << 19..=1 << 20;
 
 /// An order of each chunk's rows by some planes.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartitionLayout {
     pub key: Range<usize>,
     /// The planes that are also kept in this order.

@@ -52,6 +52,11 @@ impl Rule {
     pub fn allows(&self, row: &[Datum]) -> bool {
         self.condition.truth(row) != Some(false)
     }
+
+    /// Whether every row passes in which the columns that `is_null` picks are NULL, whatever the others hold.
+    pub(crate) fn holds_where_null(&self, is_null: &dyn Fn(usize) -> bool) -> bool {
+        !self.condition.may_be(false, is_null)
+    }
 }
 
 impl Condition {
@@ -121,6 +126,18 @@ impl Condition {
             Condition::Compare { column, .. } | Condition::IsNull(column) => *column,
             Condition::Not(inner) => inner.first_column(),
             Condition::All(parts) => parts[0].first_column(),
+        }
+    }
+
+    /// Whether it might have this truth value, if the columns that `is_null` picks are NULL.
+    fn may_be(&self, truth: bool, is_null: &dyn Fn(usize) -> bool) -> bool {
+        match self {
+            Condition::Compare { other: Operand::Column(other), .. } if is_null(*other) => false,
+            Condition::Compare { column, .. } => !is_null(*column),
+            Condition::IsNull(column) => truth || !is_null(*column),
+            Condition::Not(inner) => inner.may_be(!truth, is_null),
+            Condition::All(parts) if truth => parts.iter().all(|part| part.may_be(true, is_null)),
+            Condition::All(parts) => parts.iter().any(|part| part.may_be(false, is_null)),
         }
     }
 

@@ -1,0 +1,173 @@
+//! What a new schema changes, and whether stored rows can follow it.
+//!
+//! Nobody may look at the rows, so a change is allowed only if *every* row that the old schema admits has a
+//! place in the new one. That is transitive, so a batch of any age can be brought straight to the newest schema.
+//! Tables and columns are matched by name.
+
+use std::fmt;
+
+use crate::{Column, Domain, HOSPITAL_COLUMN, Schema, SchemaError, Table};
+
+/// One difference between two schemas, for the operators who are to sign it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Change {
+    /// The table, or `table.column`.
+    pub subject: String,
+    /// What happens to it.
+    pub description: String,
+}
+
+impl fmt::Display for Change {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {}", self.subject, self.description)
+    }
+}
+
+/// The changes from `old` to `new`, if rows that were stored under `old` can follow all of them.
+pub(crate) fn between(old: &Schema, new: &Schema) -> Result<Vec<Change>, SchemaError> {
+    let mut comparison = Comparison::default();
+    for table in old.tables.iter().filter(|table| new.table(&table.name).is_none()) {
+        comparison.refuse(&table.name, "is dropped, renamed or made public, but hospitals' batches hold it");
+    }
+    for table in &new.tables {
+        match old.table(&table.name) {
+            Some(earlier) => comparison.tables(earlier, table),
+            None => comparison.allow(&table.name, format!("is a new table, with {}", column_names(table))),
+        }
+    }
+    comparison.public_tables(old, new);
+    if comparison.refused.is_empty() {
+        return Ok(comparison.allowed);
+    }
+    let reasons: Vec<String> = comparison.refused.iter().map(Change::to_string).collect();
+    Err(SchemaError::new(format!("the stored data cannot follow it: {}", reasons.join("; "))))
+}
+
+#[derive(Default)]
+struct Comparison {
+    allowed: Vec<Change>,
+    refused: Vec<Change>,
+}
+
+impl Comparison {
+    fn allow(&mut self, subject: &str, description: impl Into<String>) {
+        self.allowed.push(Change { subject: subject.to_owned(), description: description.into() });
+    }
+
+    fn refuse(&mut self, subject: &str, description: impl Into<String>) {
+        self.refused.push(Change { subject: subject.to_owned(), description: description.into() });
+    }
+
+    fn tables(&mut self, old: &Table, new: &Table) {
+        let subject = |column: &Column| format!("{}.{}", new.name, column.name);
+        for column in old.columns.iter().filter(|column| new.column(&column.name).is_none()) {
+            self.refuse(&subject(column), "is dropped or renamed, but hospitals' batches hold it");
+        }
+        for column in &new.columns {
+            match old.column(&column.name) {
+                Some(earlier) => self.columns(&subject(column), earlier, column),
+                None => self.new_column(&subject(column), column),
+            }
+        }
+        self.rules(old, new);
+        match (old.index(), new.index()) {
+            (before, now) if before == now => {}
+            (_, now) if now.is_empty() => self.allow(&new.name, "loses its index"),
+            (_, now) => self.allow(&new.name, format!("is sorted anew, by ({})", now.join(", "))),
+        }
+    }
+
+    fn new_column(&mut self, subject: &str, column: &Column) {
+        if column.name == HOSPITAL_COLUMN {
+            self.refuse(subject, "is new, but the stored rows do not say which hospital sent them");
+        } else if column.nullable {
+            self.allow(subject, format!("is a new column of type {}, and NULL in stored rows", column.ty));
+        } else {
+            self.refuse(subject, "is new and NOT NULL, but the stored rows have no value for it");
+        }
+    }
+
+    fn columns(&mut self, subject: &str, old: &Column, new: &Column) {
+        match (old.nullable, new.nullable) {
+            (true, false) => self.refuse(subject, "becomes NOT NULL, but stored rows may be NULL there"),
+            (false, true) => self.allow(subject, "may now be NULL"),
+            _ => {}
+        }
+        let Some(factor) = old.ty.factor_to(new.ty) else {
+            return self.refuse(subject, format!("cannot go from {} to {} without loss", old.ty, new.ty));
+        };
+        if old.ty != new.ty {
+            self.allow(subject, format!("goes from {} to {}", old.ty, new.ty));
+        }
+        if let Some(value) = lost_value(old, new, factor) {
+            self.refuse(subject, format!("{}, but stored rows may hold {value}", new.rule()));
+        } else if old.domain != new.domain {
+            self.allow(subject, describe_widening(old, new));
+        }
+    }
+
+    fn rules(&mut self, old: &Table, new: &Table) {
+        let has = |table: &Table, text: &str| table.rules.iter().any(|rule| rule.text == text);
+        for rule in old.rules.iter().filter(|rule| !has(new, &rule.text)) {
+            self.allow(&new.name, format!("loses CHECK ({})", rule.text));
+        }
+        for rule in new.rules.iter().filter(|rule| !has(old, &rule.text)) {
+            if rule.holds_where_null(&|column| old.column(&new.columns[column].name).is_none()) {
+                self.allow(&new.name, format!("gains CHECK ({})", rule.text));
+            } else {
+                self.refuse(&new.name, format!("gains CHECK ({}), which stored rows may break", rule.text));
+            }
+        }
+    }
+
+    /// Their rows are part of the schema, so they can change in any way.
+    fn public_tables(&mut self, old: &Schema, new: &Schema) {
+        for gone in old.references.iter().filter(|it| new.reference(&it.table.name).is_none()) {
+            self.allow(&gone.table.name, "is no longer a public table");
+        }
+        for reference in &new.references {
+            let (name, rows) = (&reference.table.name, reference.rows.len());
+            match old.reference(name) {
+                None => self.allow(name, format!("is a new public table of {rows} rows")),
+                Some(earlier) if earlier == reference => {}
+                Some(earlier) => {
+                    self.allow(name, format!("is replaced: it had {} rows, and has {rows}", earlier.rows.len()))
+                }
+            }
+        }
+    }
+}
+
+/// A value that `old` allows and `new` does not, as a message would quote it.
+fn lost_value(old: &Column, new: &Column, factor: i128) -> Option<String> {
+    let is_lost = |ordinal: &i128| !ordinal.checked_mul(factor).is_some_and(|it| new.domain.has_ordinal(it));
+    let ordinal = match (&old.domain, &new.domain) {
+        (&Domain::Range { min, max }, Domain::Range { .. }) => [min, max].into_iter().find(is_lost),
+        // The search ends within the length of the list.
+        (&Domain::Range { min, max }, _) => (min..=max).find(is_lost),
+        (Domain::Ordinals(list), _) => list.iter().copied().find(is_lost),
+        (Domain::Strings(strings), _) => {
+            return strings.iter().find(|text| !new.domain.has_text(text)).map(|text| format!("'{text}'"));
+        }
+        (Domain::Text { bytes }, Domain::Text { bytes: room }) if bytes <= room => None,
+        (Domain::Text { bytes }, _) => return Some(format!("any text of up to {bytes} bytes")),
+    };
+    ordinal.map(|ordinal| old.show(ordinal))
+}
+
+fn describe_widening(old: &Column, new: &Column) -> String {
+    let gained: Vec<String> = match &new.domain {
+        Domain::Strings(strings) => {
+            strings.iter().filter(|text| !old.domain.has_text(text)).map(|text| format!("'{text}'")).collect()
+        }
+        Domain::Ordinals(list) if old.ty == new.ty => {
+            list.iter().filter(|&&it| !old.domain.has_ordinal(it)).map(|&it| new.show(it)).collect()
+        }
+        _ => Vec::new(),
+    };
+    if gained.is_empty() { format!("now {}", new.rule()) } else { format!("gains {}", gained.join(", ")) }
+}
+
+fn column_names(table: &Table) -> String {
+    table.columns.iter().map(|column| column.name.as_str()).collect::<Vec<_>>().join(", ")
+}

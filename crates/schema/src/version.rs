@@ -1,0 +1,179 @@
+//! The versions of a network's schema, and the record of each that its stored data is read by.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Change, Domain, Encoding, Family, Schema, SchemaError, Table, Type, change, layout};
+
+/// A schema as the network file states it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Definition {
+    /// The tables, as SQL.
+    pub ddl: String,
+    /// The hospitals are numbered from 1 to this.
+    pub hospitals: u32,
+}
+
+impl Definition {
+    /// Its tables, laid out as this release would store them.
+    pub fn parse(&self) -> Result<Schema, SchemaError> {
+        Schema::parse(&self.ddl, self.hospitals)
+    }
+
+    /// What `next` changes, or every reason why data that was stored under this definition could not follow.
+    pub fn changes_to(&self, next: &Definition) -> Result<Vec<Change>, SchemaError> {
+        change::between(&self.parse()?, &next.after(self).parse()?)
+    }
+
+    /// This definition as it applies after `earlier`. A hospital that has left keeps its number, since its
+    /// rows may stay.
+    pub fn after(&self, earlier: &Definition) -> Definition {
+        Definition { ddl: self.ddl.clone(), hospitals: self.hospitals.max(earlier.hospitals) }
+    }
+}
+
+/// One version of a network's schema, with the encodings and layouts in which data was stored under it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SchemaVersion {
+    /// It is 1 at first, and grows with each change of the definition.
+    pub number: u32,
+    /// What the three parties signed.
+    pub definition: Definition,
+    /// The tables.
+    pub schema: Arc<Schema>,
+}
+
+/// A [`SchemaVersion`] as it is stored and sent. It spells out all that gives a stored bit its meaning, so that
+/// nothing depends on how a later release would lay out the same definition.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SchemaRecord {
+    number: u32,
+    definition: Definition,
+    tables: Vec<TableRecord>,
+    families: Vec<Family>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct TableRecord {
+    name: String,
+    family: usize,
+    key_column: Option<usize>,
+    order_column: Option<usize>,
+    columns: Vec<ColumnRecord>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct ColumnRecord {
+    name: String,
+    ty: Type,
+    nullable: bool,
+    is_added: bool,
+    domain: Domain,
+    encoding: Encoding,
+}
+
+impl SchemaVersion {
+    /// The version with which a network begins.
+    pub fn first(definition: Definition) -> Result<SchemaVersion, SchemaError> {
+        Ok(SchemaVersion { number: 1, schema: definition.parse()?.into(), definition })
+    }
+
+    /// Whether a network file with this definition asks for no change.
+    pub fn has_definition(&self, definition: &Definition) -> bool {
+        definition.ddl == self.definition.ddl && definition.hospitals <= self.definition.hospitals
+    }
+
+    /// The version that follows this one, unless the stored data could not follow it.
+    pub fn next(&self, definition: &Definition) -> Result<SchemaVersion, SchemaError> {
+        let definition = definition.after(&self.definition);
+        let mut schema = definition.parse()?;
+        change::between(&self.schema, &schema)?;
+        for table in &mut schema.tables {
+            let Some(earlier) = self.schema.table(&table.name) else { continue };
+            for column in &mut table.columns {
+                column.is_added = earlier.column(&column.name).is_none_or(|earlier| earlier.is_added);
+            }
+        }
+        Ok(SchemaVersion { number: self.number + 1, definition, schema: schema.into() })
+    }
+
+    /// The same version with the layout that this release would choose. It is what the next merge writes.
+    pub fn laid_out_anew(&self) -> Result<SchemaVersion, SchemaError> {
+        let mut schema = Schema::clone(&self.schema);
+        for column in schema.tables.iter_mut().flat_map(|table| &mut table.columns) {
+            column.encoding = column.domain.encoding();
+        }
+        schema.families = layout::families(&mut schema.tables)?;
+        Ok(SchemaVersion { number: self.number, definition: self.definition.clone(), schema: schema.into() })
+    }
+
+    /// What is stored of this version.
+    pub fn record(&self) -> SchemaRecord {
+        SchemaRecord {
+            number: self.number,
+            definition: self.definition.clone(),
+            tables: self.schema.tables.iter().map(TableRecord::of).collect(),
+            families: self.schema.families.clone(),
+        }
+    }
+}
+
+impl SchemaRecord {
+    /// The version that was recorded. Only what no stored bit depends on, such as the rows of public tables, is
+    /// read from the definition again.
+    pub fn into_version(self) -> Result<SchemaVersion, SchemaError> {
+        let mut schema = self.definition.parse()?;
+        let has_same_names = schema.tables.len() == self.tables.len()
+            && self.tables.iter().zip(&schema.tables).all(|(record, table)| record.describes(table));
+        if !has_same_names {
+            return Err(SchemaError::new(format!(
+                "this release finds other tables or columns in version {} than the release that stored it",
+                self.number
+            )));
+        }
+        for (record, table) in self.tables.into_iter().zip(&mut schema.tables) {
+            record.restore(table);
+        }
+        schema.families = self.families;
+        Ok(SchemaVersion { number: self.number, definition: self.definition, schema: schema.into() })
+    }
+}
+
+impl TableRecord {
+    fn of(table: &Table) -> TableRecord {
+        let columns = table.columns.iter().map(|column| ColumnRecord {
+            name: column.name.clone(),
+            ty: column.ty,
+            nullable: column.nullable,
+            is_added: column.is_added,
+            domain: column.domain.clone(),
+            encoding: column.encoding.clone(),
+        });
+        TableRecord {
+            name: table.name.clone(),
+            family: table.family,
+            key_column: table.key_column,
+            order_column: table.order_column,
+            columns: columns.collect(),
+        }
+    }
+
+    fn describes(&self, table: &Table) -> bool {
+        let names = self.columns.iter().map(|column| &column.name);
+        self.name == table.name && names.eq(table.columns.iter().map(|column| &column.name))
+    }
+
+    fn restore(self, table: &mut Table) {
+        table.family = self.family;
+        table.key_column = self.key_column;
+        table.order_column = self.order_column;
+        for (record, column) in self.columns.into_iter().zip(&mut table.columns) {
+            column.ty = record.ty;
+            column.nullable = record.nullable;
+            column.is_added = record.is_added;
+            column.domain = record.domain;
+            column.encoding = record.encoding;
+        }
+    }
+}
