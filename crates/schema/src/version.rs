@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Domain, Encoding, Family, Schema, SchemaError, Table, Type, change, layout};
+use crate::{Change, Domain, Encoding, TableGroup, Schema, SchemaError, Table, Type, change, layout};
 
 /// A schema as the network file states it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,13 +51,13 @@ pub struct SchemaRecord {
     number: u32,
     definition: Definition,
     tables: Vec<TableRecord>,
-    families: Vec<Family>,
+    table_groups: Vec<TableGroup>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct TableRecord {
     name: String,
-    family: usize,
+    table_group: usize,
     key_column: Option<usize>,
     order_column: Option<usize>,
     columns: Vec<ColumnRecord>,
@@ -104,7 +104,7 @@ impl SchemaVersion {
         for column in schema.tables.iter_mut().flat_map(|table| &mut table.columns) {
             column.encoding = column.domain.encoding();
         }
-        schema.families = layout::families(&mut schema.tables)?;
+        schema.table_groups = layout::table_groups(&mut schema.tables)?;
         Ok(SchemaVersion { number: self.number, definition: self.definition.clone(), schema: schema.into() })
     }
 
@@ -114,7 +114,7 @@ impl SchemaVersion {
             number: self.number,
             definition: self.definition.clone(),
             tables: self.schema.tables.iter().map(TableRecord::of).collect(),
-            families: self.schema.families.clone(),
+            table_groups: self.schema.table_groups.clone(),
         }
     }
 }
@@ -135,7 +135,7 @@ impl SchemaRecord {
         for (record, table) in self.tables.into_iter().zip(&mut schema.tables) {
             record.restore(table);
         }
-        schema.families = self.families;
+        schema.table_groups = self.table_groups;
         Ok(SchemaVersion { number: self.number, definition: self.definition, schema: schema.into() })
     }
 }
@@ -152,7 +152,7 @@ impl TableRecord {
         });
         TableRecord {
             name: table.name.clone(),
-            family: table.family,
+            table_group: table.table_group,
             key_column: table.key_column,
             order_column: table.order_column,
             columns: columns.collect(),
@@ -165,7 +165,7 @@ impl TableRecord {
     }
 
     fn restore(self, table: &mut Table) {
-        table.family = self.family;
+        table.table_group = self.table_group;
         table.key_column = self.key_column;
         table.order_column = self.order_column;
         for (record, column) in self.columns.into_iter().zip(&mut table.columns) {
