@@ -1,4 +1,4 @@
-//! Prints what a first load and a night cost, stage by stage, without running them. Sizes are of a party's
+//! Prints what a first load, a night and a change of schema cost, stage by stage, without running them. Sizes are of a party's
 //! two shares; the tasks and pieces that are read are those of a stage's middle task.
 //!
 //!     cargo run --release -p trefoil-ingest --example merge_costs -- 60000000 18
@@ -6,23 +6,37 @@
 use std::time::Instant;
 
 use trefoil_gates::{Graph, Task};
-use trefoil_ingest::{check_graph, merge_graph, padded};
+use trefoil_ingest::{Source, check_graph, merge_graph, padded};
 use trefoil_schema::{Schema, Sizes};
 
+const TIDEWATER: &str = include_str!("../../../workload/schema.sql");
 const NIGHTLY_SHARE: f64 = 0.004 / 7.0;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let encounters: f64 = std::env::args().nth(1).ok_or("give the number of encounters")?.parse()?;
     let hospitals: u32 = std::env::args().nth(2).map_or(Ok(18), |count| count.parse())?;
-    let schema = Schema::parse(include_str!("../../../workload/schema.sql"), hospitals)?;
+    let schema = Schema::parse(TIDEWATER, hospitals)?;
     let [history, night] = [1.0, NIGHTLY_SHARE].map(|share| batches(&schema, hospitals, encounters * share));
 
     report("check of the largest batch", || check_graph(&schema, 1, &history[0]));
-    let loaded = merge_graph(&schema, &Sizes::empty(&schema), &history).sizes;
+    let merge = |to: &Schema, old: &Sizes, batches: &[Sizes]| {
+        let batches: Vec<Source> = batches.iter().map(|sizes| Source { schema: &schema, sizes }).collect();
+        merge_graph(to, Source { schema: &schema, sizes: old }, &batches)
+    };
+    let empty = Sizes::empty(&schema);
+    let loaded = merge(&schema, &empty, &history).sizes;
     println!("timeline: {:?}", loaded.table_groups[0]);
-    report("first load", || merge_graph(&schema, &Sizes::empty(&schema), &history).graph);
-    report("night", || merge_graph(&schema, &loaded, &night).graph);
-    report("one nightly batch", || merge_graph(&schema, &loaded, &night[night.len() - 1..]).graph);
+    report("first load", || merge(&schema, &empty, &history).graph);
+    report("night", || merge(&schema, &loaded, &night).graph);
+    report("one nightly batch", || merge(&schema, &loaded, &night[night.len() - 1..]).graph);
+
+    let wider = Schema::parse(&TIDEWATER.replace("'AV',", "'AV', 'DC',").replace("1990-", "1980-"), 100)?;
+    report("a code, earlier dates and 100 hospitals", || merge(&wider, &loaded, &[]).graph);
+    report("a withdrawal after that", || merge(&wider, &empty, &history).graph);
+    let sorted =
+        Schema::parse(&TIDEWATER.replace("(patient_id, admit_date)", "(dx_group, admit_date)"), hospitals)?;
+    report("another index on the largest table", || merge(&sorted, &loaded, &[]).graph);
+    report("a withdrawal after that", || merge(&sorted, &empty, &history).graph);
     Ok(())
 }
 

@@ -7,8 +7,6 @@ use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{DerivedColumn, Field, Layout};
 
-use crate::secondary_indexes;
-
 /// Fills in the derived planes of merged rows, and returns them with those that `packed_planes` adds.
 pub(crate) fn derive(
     c: &mut Circuit,
@@ -40,7 +38,6 @@ pub(crate) fn derive(
         let made = rows.planes.iter().chain(&packed).copied();
         latest = made.max_by_key(|&wire| rows.c.depth(wire)).unwrap_or(latest);
     }
-    secondary_indexes::derive(c, layout, shape, &mut planes);
     [planes, packed].concat()
 }
 

@@ -4,12 +4,14 @@
 //!    planes of a [`Batch`], which the uploader then shares.
 //! 2. The parties do not trust that. They run [`check_graph`] on the shares, and open one bit.
 //! 3. They run [`merge_graph`] on the batches that passed and the old timeline, and store the result.
+//!    Whatever was encoded under an earlier version of the schema is converted on the way.
 //!
-//! Both graphs depend only on the schema and on padded row counts. [`Timeline`] is what they should
+//! Both graphs depend only on schemas and on padded row counts. [`Timeline`] is what they should
 //! arrive at, made in the clear, for tests.
 
 mod batch;
 mod check;
+mod convert;
 mod derived;
 mod merge;
 mod packed;
@@ -21,8 +23,9 @@ mod stored;
 
 pub use batch::{Batch, BatchBuilder, Violation};
 pub use check::check_graph;
-pub use merge::{Merge, merge_graph};
+pub use convert::Source;
+pub use merge::{Merge, Origin, merge_graph};
 pub use packed::{PackedRows, RowFormat};
 pub use padding::{BadSizes, batch_sizes, padded};
-pub use projection::{Projection, dataset_planes};
+pub use projection::Projection;
 pub use reference::{Timeline, derived_plane, with_derived};

@@ -1,98 +1,124 @@
 //! The job that makes a new timeline from the old one and some checked batches.
 
 use trefoil_circuits::merge::merge;
-use trefoil_circuits::sort::Rows;
+use trefoil_circuits::sort::{Rows, sort};
 use trefoil_circuits::word;
+use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Graph, Route, Shape, Wire};
-use trefoil_schema::{Layout, Schema, Sizes};
+use trefoil_schema::{Layout, Schema, Sizes, Table, TableGroup};
 
+use crate::convert::{Run, Source};
 use crate::derived::derive;
-use crate::projection;
-use crate::stored::{Stored, rank_bits, sort_planes};
+use crate::stored::{rank_bits, sort_planes};
+use crate::{projection, secondary_indexes};
 
 /// A compiled merge.
 pub struct Merge {
-    /// It reads the dataset `source * schema.families.len() + family`, where source 0 is the old
-    /// timeline and the batches follow in order.
+    /// It reads the datasets of the old snapshot and then those of each batch, numbered through.
     pub graph: Graph,
     /// The sizes of the new snapshot.
     pub sizes: Sizes,
-    /// For each group of the graph's outputs, the table group whose new dataset it is. A table group to which
-    /// no batch adds a row is not here, and keeps its dataset.
-    pub table_groups: Vec<usize>,
+    /// Where the dataset of each of its table groups comes from.
+    pub origins: Vec<Origin>,
 }
 
-/// Merges batches that have passed [`check_graph`](crate::check_graph) into a timeline.
+/// Where a dataset of a new snapshot comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// It has no rows, and nothing is stored.
+    Empty,
+    /// It is the old snapshot's dataset with this number, which gains no row and needs no change.
+    Unchanged(usize),
+    /// It is the group of the graph's outputs with this number.
+    Output(usize),
+}
+
+/// Merges batches that have passed [`check_graph`](crate::check_graph) into the timelines of a snapshot, and writes
+/// them as `schema` has them. With no batches, it only brings the timelines to that schema.
 ///
 /// To withdraw a batch, merge all the others into [`Sizes::empty`].
-pub fn merge_graph(schema: &Schema, old: &Sizes, batches: &[Sizes]) -> Merge {
-    let sources = || [old].into_iter().chain(batches);
-    let table_rows =
-        (0..schema.tables.len()).map(|table| sources().map(|sizes| sizes.table_rows[table]).sum());
-    let mut sizes = Sizes::new(schema, table_rows.collect());
-    let (mut c, mut outputs, mut table_groups) = (Circuit::new(), Vec::new(), Vec::new());
-    for table_group in 0..schema.table_groups.len() {
-        let extent = sizes.table_groups[table_group];
-        if extent.rows == old.table_groups[table_group].rows {
-            sizes.table_groups[table_group] = old.table_groups[table_group];
-            continue;
-        }
-        let layout = &schema.table_groups[table_group].layout;
-        let inputs: Vec<(Stored<'_>, usize)> = sources()
-            .map(|sizes| sizes.table_groups[table_group])
-            .enumerate()
-            .filter(|(_, from)| from.rows > 0)
-            .map(|(source, from)| {
-                (
-                    Stored::new(&mut c, source * schema.table_groups.len() + table_group, layout, from),
-                    from.rows,
-                )
-            })
-            .collect();
-        let shape = Shape::new(extent.chunks, extent.len);
-        let planes = match layout.key {
-            Some(_) => {
-                let (planes, is_padding) = merged(&mut c, layout, &inputs, shape);
-                let packed_planes = |c: &mut Circuit, planes: &mut [Wire]| {
-                    projection::packed_planes(c, schema, &sizes, table_group, planes)
-                };
-                derive(&mut c, layout, shape, is_padding, planes, packed_planes)
-            }
-            None => appended(&mut c, layout, &inputs, shape),
+pub fn merge_graph(schema: &Schema, old: Source<'_>, batches: &[Source<'_>]) -> Merge {
+    let sources = || [old].into_iter().chain(batches.iter().copied());
+    let rows_of = |table: &Table| sources().map(|source| source.rows_of(&table.name)).sum();
+    let mut sizes = Sizes::new(schema, schema.tables.iter().map(rows_of).collect());
+    let (mut c, mut outputs, mut origins) = (Circuit::new(), Vec::new(), Vec::new());
+    // A shuffle's seeds come from the salts of what the job reads, and a hospital chose those of its batch.
+    c.shuffles = if batches.is_empty() { Shuffles::WhereCheaper } else { Shuffles::Never };
+    for (number, TableGroup { layout, .. }) in schema.table_groups.iter().enumerate() {
+        let extent = sizes.table_groups[number];
+        let is_unchanged = |&earlier: &usize| {
+            old.sizes.table_groups[earlier].rows == extent.rows
+                && old.schema.table_groups[earlier].layout == *layout
         };
-        assert_eq!(planes.len(), projection::dataset_planes(schema, &sizes, table_group));
-        outputs.push((shape, planes));
-        table_groups.push(table_group);
+        if extent.rows == 0 {
+            origins.push(Origin::Empty);
+        } else if let Some(earlier) = old.group_encoded_like(schema, layout).filter(is_unchanged) {
+            sizes.take_over(layout, number, old.sizes, earlier);
+            origins.push(Origin::Unchanged(earlier));
+        } else {
+            let (mut runs, mut first_dataset) = (Vec::new(), 0);
+            for source in sources() {
+                runs.extend(source.runs(&mut c, first_dataset, schema, layout));
+                first_dataset += source.schema.table_groups.len();
+            }
+            origins.push(Origin::Output(outputs.len()));
+            outputs.push(dataset(&mut c, schema, &sizes, number, &runs));
+        }
     }
-    Merge { graph: c.finish(&outputs), sizes, table_groups }
+    Merge { graph: c.finish(&outputs), sizes, origins }
 }
 
-/// The first so many rows of each input, end to end.
-fn appended(c: &mut Circuit, layout: &Layout, inputs: &[(Stored<'_>, usize)], to: Shape) -> Vec<Wire> {
+/// All planes of a table group's new dataset.
+fn dataset(
+    c: &mut Circuit,
+    schema: &Schema,
+    sizes: &Sizes,
+    table_group: usize,
+    runs: &[Run<'_>],
+) -> (Shape, Vec<Wire>) {
+    let (layout, extent) = (&schema.table_groups[table_group].layout, sizes.table_groups[table_group]);
+    let shape = Shape::new(extent.chunks, extent.len);
+    if layout.key.is_none() {
+        return (shape, appended(c, layout, runs, shape));
+    }
+    let (planes, is_padding) = merged(c, layout, runs, shape);
+    let packed_planes = |c: &mut Circuit, planes: &mut [Wire]| {
+        projection::packed_planes(c, schema, sizes, table_group, planes)
+    };
+    let mut planes = derive(c, layout, shape, is_padding, planes, packed_planes);
+    if sizes.indexed.contains(&table_group) {
+        secondary_indexes::derive(c, layout, shape, &mut planes);
+    }
+    (shape, planes)
+}
+
+/// The runs, end to end.
+fn appended(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], to: Shape) -> Vec<Wire> {
     let pieces =
-        inputs.iter().enumerate().flat_map(|(i, (input, rows))| Route::rows_of(i, input.shape, 0..*rows));
-    let route = Route::packed(inputs.iter().map(|(input, _)| input.shape).collect(), pieces, to);
-    let sources = |plane: usize| inputs.iter().map(|(input, _)| input.planes[plane]).collect::<Vec<_>>();
+        runs.iter().enumerate().flat_map(|(i, run)| Route::rows_of(i, run.stored.shape, 0..run.rows));
+    let route = Route::packed(runs.iter().map(|run| run.stored.shape).collect(), pieces, to);
+    let sources = |plane: usize| runs.iter().map(|run| run.stored.planes[plane]).collect::<Vec<_>>();
     (0..layout.planes).map(|plane| c.route(&route, &sources(plane))).collect()
 }
 
 /// Every plane costs a gate in every comparator. So the tags travel as a rank in the key, and what
 /// can be derived does not travel at all. Also returns which rows are padding.
-fn merged(c: &mut Circuit, layout: &Layout, inputs: &[(Stored<'_>, usize)], to: Shape) -> (Vec<Wire>, Wire) {
+fn merged(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], to: Shape) -> (Vec<Wire>, Wire) {
     let years = [&layout.key, &layout.order].into_iter().flatten().filter_map(|field| field.year.clone());
     let payload: Vec<usize> = years.flat_map(|year| year.planes).chain(layout.payload.clone()).collect();
-    let rows = |(input, _): &(Stored<'_>, usize)| Rows {
-        shape: input.shape,
-        key: input.sort_key(c),
-        payload: input.wires(payload.iter().copied()),
+    let in_order = |Run { stored, is_sorted, .. }: &Run<'_>| {
+        let rows = Rows {
+            shape: stored.shape,
+            key: stored.sort_key(c),
+            payload: stored.wires(payload.iter().copied()),
+        };
+        if *is_sorted { rows } else { sort(c, &rows) }
     };
-    let tables: Vec<Rows> = inputs.iter().map(rows).collect();
-    let runs: Vec<(&Rows, usize)> =
-        tables.iter().zip(inputs).map(|(table, input)| (table, input.1)).collect();
-    let result = merge(c, &runs, to);
+    let tables: Vec<Rows> = runs.iter().map(in_order).collect();
+    let result = merge(c, &tables.iter().zip(runs.iter().map(|run| run.rows)).collect::<Vec<_>>(), to);
 
     let (&is_padding, key) = result.key.split_last().expect("the key ends in the padding flag");
-    let is_from_input = c.rows_below(to, inputs.iter().map(|input| input.1).sum());
+    let is_from_input = c.rows_below(to, runs.iter().map(|run| run.rows).sum());
     let key = word::mask(c, is_from_input, key);
     let (rank, sorted) = key.split_at(rank_bits(layout));
     let tags = word::one_hot(c, !is_padding, rank, layout.tables.len());

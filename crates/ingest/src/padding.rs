@@ -36,7 +36,7 @@ pub fn batch_sizes(schema: &Schema, table_rows: &[usize]) -> Result<Sizes, BadSi
     }
     match table_rows.iter().find(|&&rows| padded(rows) != rows) {
         Some(&rows) => Err(BadSizes::NotPadded(rows)),
-        None => Ok(Sizes::new(schema, table_rows.to_vec())),
+        None => Ok(Sizes::new(schema, table_rows.to_vec()).without_derived_structures()),
     }
 }
 

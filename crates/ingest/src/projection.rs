@@ -8,7 +8,7 @@ use trefoil_circuits::packed_planes::{PackedPlanes, PackedRange};
 use trefoil_circuits::scan::{Direction, any_so_far};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_schema::{DerivedColumn, Schema, Sizes};
+use trefoil_schema::{DerivedColumn, ProjectionLayout, Schema, Sizes};
 
 use crate::derived::Rows;
 
@@ -20,6 +20,7 @@ pub struct Projection {
     pub shape: Shape,
     /// The plane that marks those rows in the timeline.
     tag: usize,
+    layout: ProjectionLayout,
     compaction_network: CompactionNetwork,
     switches: Vec<PackedRange>,
     planes: Vec<(usize, PackedRange)>,
@@ -86,7 +87,7 @@ impl Projection {
         let tag = timeline[self.tag];
         let switches = self.compaction_network.switches(c, tag);
         let has_earlier = any_so_far(c, wide, Direction::Forward, timeline[first_of_key], tag).before[0];
-        let copied = schema.copied_planes(self.table);
+        let copied = &self.layout.planes;
         // A masked plane that was made any sooner would wait between stages.
         let wires = copied.iter().map(|&plane| c.after(timeline[plane], has_earlier));
         let wires: Vec<Wire> = wires.chain([has_earlier]).collect();
@@ -100,7 +101,7 @@ impl Projection {
 
         let mut rows = Rows { c, layout, shape: self.shape, planes: &mut planes };
         rows.cut_keys_into_days();
-        for (derived_columns, plane) in schema.copied_derived_columns(self.table) {
+        for &(derived_columns, plane) in &self.layout.derived_columns {
             rows.derive(derived_columns, plane);
             if let DerivedColumn::Record { .. } = derived_columns {
                 let record = self.compaction_network.widen(rows.c, &switches, rows.planes[plane]);
@@ -129,25 +130,22 @@ pub(crate) fn packed_planes(
     packed_planes.pack(c, &wires)
 }
 
-/// The planes in a table group's dataset: its timeline's, and then those that hold its copies.
-pub fn dataset_planes(schema: &Schema, sizes: &Sizes, table_group: usize) -> usize {
-    schema.table_groups[table_group].layout.planes + lay_out(schema, sizes, table_group).0.planes()
-}
-
 fn lay_out(schema: &Schema, sizes: &Sizes, table_group: usize) -> (PackedPlanes, Vec<Projection>) {
     let (layout, extent) = (&schema.table_groups[table_group].layout, sizes.table_groups[table_group]);
     let wide = Shape::new(extent.chunks, extent.len);
     let mut packed_planes = PackedPlanes::new(wide);
-    let copy = |&table: &usize| {
+    let copy = |stored: &ProjectionLayout| {
+        let table = stored.table;
         let rows = sizes.table_rows[table];
         let len = rows.next_power_of_two().min(wide.len.div_ceil(2));
         let shape = Shape::new(rows.div_ceil(len), len);
         let compaction_network = CompactionNetwork::new(wide, shape);
         let switches = compaction_network.switch_shapes().map(|shape| packed_planes.reserve(shape)).collect();
-        let derived_columns = schema.copied_derived_columns(table).into_iter().map(|(_, plane)| plane);
-        let planes = schema
-            .copied_planes(table)
-            .into_iter()
+        let derived_columns = stored.derived_columns.iter().map(|&(_, plane)| plane);
+        let planes = stored
+            .planes
+            .iter()
+            .copied()
             .chain(layout.first_of_key)
             .chain(layout.first_of_order)
             .chain(derived_columns);
@@ -157,17 +155,14 @@ fn lay_out(schema: &Schema, sizes: &Sizes, table_group: usize) -> (PackedPlanes,
             table,
             shape,
             tag: layout.member(table).tag,
+            layout: stored.clone(),
             compaction_network,
             switches,
             planes,
             dataset,
         }
     };
-    let copies = sizes
-        .copied
-        .iter()
-        .filter(|&&table| schema.tables[table].table_group == table_group)
-        .map(copy)
-        .collect();
+    let is_own = |stored: &&ProjectionLayout| schema.tables[stored.table].table_group == table_group;
+    let copies = sizes.projections.iter().filter(is_own).map(copy).collect();
     (packed_planes, copies)
 }

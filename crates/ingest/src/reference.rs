@@ -5,7 +5,7 @@ use std::ops::Range;
 use trefoil_bits::Plane;
 use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape};
-use trefoil_schema::{Datum, DerivedColumn, Field, Layout, Schema, Sizes};
+use trefoil_schema::{Datum, DerivedColumn, Field, Layout, ProjectionLayout, Schema, Sizes};
 
 use crate::{BatchBuilder, Violation, projection, secondary_indexes};
 
@@ -47,8 +47,8 @@ impl Timeline {
             .table_groups
             .iter()
             .flat_map(|table_group| table_group.layout.copyable(&batch.sizes.table_rows));
-        let mut timeline =
-            Timeline { table_groups, sizes: Sizes { copied: copyable.collect(), ..batch.sizes.clone() } };
+        let projections = copyable.map(|table| ProjectionLayout::new(schema, table)).collect();
+        let mut timeline = Timeline { table_groups, sizes: Sizes { projections, ..batch.sizes.clone() } };
         (0..schema.table_groups.len()).for_each(|table_group| timeline.add_copies(schema, table_group));
         Ok(timeline)
     }

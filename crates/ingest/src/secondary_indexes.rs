@@ -6,9 +6,9 @@ use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Layout, SecondaryIndexLayout};
 
-/// Fills in the planes of the layout's partitions, if chunks of this shape have them.
+/// Fills in the planes of the layout's secondary indexes.
 pub(crate) fn derive(c: &mut Circuit, layout: &Layout, shape: Shape, planes: &mut [Wire]) {
-    for stored in layout.partitions.iter().filter(|_| SecondaryIndexLayout::is_kept(shape.len)) {
+    for stored in &layout.partitions {
         let copied: Vec<Wire> = stored.copied.iter().map(|&plane| planes[plane]).collect();
         let partition = SecondaryIndex::new(c, shape, &planes[stored.key.clone()], &copied);
         planes[stored.planes.clone()].copy_from_slice(&partition.store(c, stored.planes.len()));

@@ -130,9 +130,8 @@ impl Comparison {
             match old.reference(name) {
                 None => self.allow(name, format!("is a new public table of {rows} rows")),
                 Some(earlier) if earlier == reference => {}
-                Some(earlier) => {
-                    self.allow(name, format!("is replaced: it had {} rows, and has {rows}", earlier.rows.len()))
-                }
+                Some(earlier) => self
+                    .allow(name, format!("is replaced: it had {} rows, and has {rows}", earlier.rows.len())),
             }
         }
     }

@@ -183,7 +183,14 @@ fn column(definition: &ColumnDef) -> Result<Column, String> {
             ordinals.map(|(min, max)| Domain::Range { min, max }).expect("only text has no ordinals")
         }
     };
-    Ok(Column { name: name(&definition.name), ty, nullable, is_added: false, encoding: domain.encoding(), domain })
+    Ok(Column {
+        name: name(&definition.name),
+        ty,
+        nullable,
+        is_added: false,
+        encoding: domain.encoding(),
+        domain,
+    })
 }
 
 fn column_type(declared: &DataType) -> Result<Type, String> {

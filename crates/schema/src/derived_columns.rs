@@ -17,7 +17,7 @@ const COMPARED_BYTES: usize = 4;
 const MAX_RECORD_COLUMNS: usize = 8;
 
 /// What a derived plane is set on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DerivedColumn {
     /// The rows after which [`Layout::first_of_key`](crate::Layout::first_of_key) is set, and the last of
     /// all.

@@ -29,6 +29,7 @@ pub use datum::{Datum, Type};
 pub use ddl::SchemaError;
 pub use derived_columns::DerivedColumn;
 pub use layout::{Field, Layout, TableGroup, TableLayout, Year};
+pub use projection::ProjectionLayout;
 pub use reference::Reference;
 pub use rule::Rule;
 pub use secondary_index::SecondaryIndexLayout;

@@ -3,6 +3,8 @@
 //! Work on a table that is a twelfth of its timeline costs a twelfth there. What is copied follows from
 //! the schema and the public sizes.
 
+use serde::{Deserialize, Serialize};
+
 use crate::{DerivedColumn, Extent, Layout, Schema};
 
 /// A table gets a copy if its timeline is at least so many times as long...
@@ -14,13 +16,37 @@ const MAX_COPIES: usize = 2;
 /// A copy has the narrowest columns that fit in so many planes.
 const MAX_COLUMN_PLANES: usize = 64;
 
-/// The tables that are worth a copy.
-pub(crate) fn worthwhile(schema: &Schema, table_groups: &[Extent], table_rows: &[usize]) -> Vec<usize> {
+/// What the projection of one table holds. Planes go by the numbers that they have in the timeline.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ProjectionLayout {
+    /// The table's number in the schema.
+    pub table: usize,
+    /// The planes from hospitals.
+    pub planes: Vec<usize>,
+    /// The derived columns, each with its plane.
+    pub derived_columns: Vec<(DerivedColumn, usize)>,
+}
+
+impl ProjectionLayout {
+    /// The projection that a merge would store of a table.
+    pub fn new(schema: &Schema, table: usize) -> ProjectionLayout {
+        let (planes, derived_columns) = (schema.copied_planes(table), schema.copied_derived_columns(table));
+        ProjectionLayout { table, planes, derived_columns }
+    }
+}
+
+/// The projections that are worth storing.
+pub(crate) fn worthwhile(
+    schema: &Schema,
+    table_groups: &[Extent],
+    table_rows: &[usize],
+) -> Vec<ProjectionLayout> {
     let of_table_group = |(table_group, extent): (&crate::TableGroup, &Extent)| {
         let is_small = |&table: &usize| extent.rows >= LEAST_ROWS.max(LEAST_RATIO * table_rows[table]);
         table_group.layout.copyable(table_rows).filter(is_small).take(MAX_COPIES).collect::<Vec<_>>()
     };
-    schema.table_groups.iter().zip(table_groups).flat_map(of_table_group).collect()
+    let tables = schema.table_groups.iter().zip(table_groups).flat_map(of_table_group);
+    tables.map(|table| ProjectionLayout::new(schema, table)).collect()
 }
 
 impl Layout {
@@ -37,7 +63,7 @@ impl Layout {
 
 impl Schema {
     /// The planes from hospitals that a table's copy has: the tag, the date, and the narrower columns.
-    pub fn copied_planes(&self, table: usize) -> Vec<usize> {
+    fn copied_planes(&self, table: usize) -> Vec<usize> {
         let (described, member) = (&self.tables[table], self.table_layout(table));
         let mut columns: Vec<usize> =
             (0..member.columns.len()).filter(|&column| Some(column) != described.key_column).collect();
@@ -57,7 +83,7 @@ impl Schema {
     }
 
     /// The help that a table's copy has, with its planes. The rest is quickly worked out on so few rows.
-    pub fn copied_derived_columns(&self, table: usize) -> Vec<(DerivedColumn, usize)> {
+    fn copied_derived_columns(&self, table: usize) -> Vec<(DerivedColumn, usize)> {
         let (member, planes) = (self.table_layout(table), self.copied_planes(table));
         let is_copied = |&(derived_columns, _): &(DerivedColumn, usize)| match derived_columns {
             DerivedColumn::LastOfKey | DerivedColumn::LastOfOrder => true,

@@ -26,12 +26,12 @@ pub struct SecondaryIndexLayout {
     pub key: Range<usize>,
     /// The planes that are also kept in this order.
     pub copied: Vec<usize>,
-    /// Where the switches and the copies are. All zero unless [`SecondaryIndexLayout::is_kept`].
+    /// Where the switches and the copies are. All zero unless [`Sizes::indexed`](crate::Sizes::indexed) says otherwise.
     pub planes: Range<usize>,
 }
 
 impl SecondaryIndexLayout {
-    /// Whether a timeline in such chunks has its partitions.
+    /// Whether a merge that writes such chunks fills in the secondary indexes. Readers go by the manifest.
     pub fn is_kept(chunk_len: usize) -> bool {
         CHUNK_LENS.contains(&chunk_len)
     }

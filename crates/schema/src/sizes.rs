@@ -2,17 +2,20 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Schema, projection};
+use crate::{Layout, ProjectionLayout, Schema, SecondaryIndexLayout, projection};
 
-/// How much is stored. It is a function of the batches' padded row counts alone.
+/// How much is stored, and which derived structures. A merge chooses all of it from the batches' padded row counts,
+/// and records it in the manifest, where readers find it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Sizes {
     /// The dataset of each table group.
     pub table_groups: Vec<Extent>,
     /// For each table, a bound on its real rows: the sum of the batches' padded counts.
     pub table_rows: Vec<usize>,
-    /// The tables that a snapshot of these sizes also keeps in projections.
-    pub copied: Vec<usize>,
+    /// The projections that are stored, in the order of their planes.
+    pub projections: Vec<ProjectionLayout>,
+    /// The table groups whose secondary indexes are filled in.
+    pub indexed: Vec<usize>,
 }
 
 /// The size of one table group's dataset. With no rows it has no chunks, and nothing is stored.
@@ -50,7 +53,30 @@ impl Sizes {
             Extent { rows, chunks: rows.div_ceil(len), len }
         };
         let table_groups: Vec<Extent> = schema.table_groups.iter().map(extent).collect();
-        Sizes { copied: projection::worthwhile(schema, &table_groups, &table_rows), table_groups, table_rows }
+        let is_indexed = |&number: &usize| {
+            SecondaryIndexLayout::is_kept(table_groups[number].len)
+                && !schema.table_groups[number].layout.partitions.is_empty()
+        };
+        let indexed = (0..table_groups.len()).filter(is_indexed).collect();
+        let projections = projection::worthwhile(schema, &table_groups, &table_rows);
+        Sizes { table_groups, table_rows, projections, indexed }
+    }
+
+    /// The same for a batch, which holds only rows.
+    pub fn without_derived_structures(self) -> Sizes {
+        Sizes { projections: Vec::new(), indexed: Vec::new(), ..self }
+    }
+
+    /// Says of table group `number` what `old` says of its group `earlier`, whose dataset it keeps. Both have `layout`.
+    pub fn take_over(&mut self, layout: &Layout, number: usize, old: &Sizes, earlier: usize) {
+        let is_own = |it: &ProjectionLayout| layout.tables.iter().any(|member| member.table == it.table);
+        self.table_groups[number] = old.table_groups[earlier];
+        self.projections.retain(|projection| !is_own(projection));
+        self.projections.extend(old.projections.iter().filter(|projection| is_own(projection)).cloned());
+        self.indexed.retain(|&other| other != number);
+        if old.indexed.contains(&earlier) {
+            self.indexed.push(number);
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Domain, Encoding, TableGroup, Schema, SchemaError, Table, Type, change, layout};
+use crate::{Change, Domain, Encoding, Schema, SchemaError, Table, TableGroup, Type, change, layout};
 
 /// A schema as the network file states it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,7 +1,9 @@
 //! Batches are encoded, checked and merged on plain bits, over schemas that use every kind of plane.
 
+mod changing;
 mod cheating;
 mod decode;
+mod evolution;
 mod merging;
 
 use rand::rngs::StdRng;

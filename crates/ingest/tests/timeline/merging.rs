@@ -3,35 +3,54 @@
 use trefoil_bits::Plane;
 use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape};
-use trefoil_ingest::{Batch, BatchBuilder, Projection, Timeline, derived_plane, merge_graph, with_derived};
-use trefoil_schema::{Schema, Sizes};
+use trefoil_ingest::{
+    Batch, BatchBuilder, Origin, Projection, Source, Timeline, derived_plane, merge_graph, with_derived,
+};
+use trefoil_schema::{ProjectionLayout, Schema, Sizes};
 
 use crate::decode::{self, Row};
 use crate::{HOSPITALS, Tables, random_batch, schemas};
 
 /// A snapshot, with the chunks of each plane joined.
-struct Snapshot {
+pub struct Snapshot {
+    pub schema: Schema,
     sizes: Sizes,
     table_groups: Vec<Vec<Plane>>,
 }
 
 impl Snapshot {
-    fn merge(&mut self, schema: &Schema, batches: &[Batch]) {
-        let merge =
-            merge_graph(schema, &self.sizes, &batches.iter().map(|b| b.sizes.clone()).collect::<Vec<_>>());
-        let read = |dataset: usize, plane: usize, chunk: usize| {
-            let (source, table_group) =
-                (dataset / self.table_groups.len(), dataset % self.table_groups.len());
-            let len = self.sizes.table_groups[table_group].len;
-            match source {
-                0 => self.table_groups[table_group][plane].slice(chunk * len, len),
-                _ => batches[source - 1].planes[table_group][chunk][plane].clone(),
-            }
+    pub fn empty(schema: &Schema) -> Snapshot {
+        let table_groups = vec![Vec::new(); schema.table_groups.len()];
+        Snapshot { schema: schema.clone(), sizes: Sizes::empty(schema), table_groups }
+    }
+
+    pub fn merge(&mut self, batches: &[Batch]) {
+        let schema = self.schema.clone();
+        self.merge_under(&schema, &batches.iter().map(|batch| (&schema, batch)).collect::<Vec<_>>());
+    }
+
+    /// Moves on to `schema`, and adds batches that each have a schema of their own.
+    pub fn merge_under(&mut self, schema: &Schema, batches: &[(&Schema, &Batch)]) {
+        let sources: Vec<Source> =
+            batches.iter().map(|&(schema, batch)| Source { schema, sizes: &batch.sizes }).collect();
+        let merge = merge_graph(schema, Source { schema: &self.schema, sizes: &self.sizes }, &sources);
+        let raw: Vec<_> = batches.iter().flat_map(|(_, batch)| &batch.planes).collect();
+        let read =
+            |dataset: usize, plane: usize, chunk: usize| match dataset.checked_sub(self.table_groups.len()) {
+                Some(number) => raw[number][chunk][plane].clone(),
+                None => {
+                    let len = self.sizes.table_groups[dataset].len;
+                    self.table_groups[dataset][plane].slice(chunk * len, len)
+                }
+            };
+        let outputs = evaluate(&merge.graph, read);
+        let planes = |origin: &Origin| match *origin {
+            Origin::Empty => Vec::new(),
+            Origin::Unchanged(earlier) => self.table_groups[earlier].clone(),
+            Origin::Output(number) => outputs[number].clone(),
         };
-        for (planes, &table_group) in evaluate(&merge.graph, read).into_iter().zip(&merge.table_groups) {
-            self.table_groups[table_group] = planes;
-        }
-        self.sizes = merge.sizes;
+        let table_groups = merge.origins.iter().map(planes).collect();
+        *self = Snapshot { schema: schema.clone(), sizes: merge.sizes, table_groups };
     }
 
     fn reference(schema: &Schema, tables: &Tables) -> Snapshot {
@@ -45,12 +64,14 @@ impl Snapshot {
             )
         };
         Snapshot {
+            schema: schema.clone(),
             table_groups: (0..schema.table_groups.len()).map(table_group).collect(),
             sizes: timeline.sizes.clone(),
         }
     }
 
-    fn assert_holds(&self, schema: &Schema, tables: &Tables) {
+    pub fn assert_holds(&self, tables: &Tables) {
+        let schema = &self.schema;
         let mut found = vec![Vec::new(); tables.len()];
         for ((table_group, planes), extent) in
             schema.table_groups.iter().zip(&self.table_groups).zip(&self.sizes.table_groups)
@@ -106,7 +127,7 @@ impl Snapshot {
         let mut c = Circuit::new();
         let stored = (0..layout.planes).filter_map(|plane| Some((plane, copy.plane(&mut c, plane)?)));
         let (mut planes, mut wires): (Vec<_>, Vec<_>) = stored.unzip();
-        let column = *schema.copied_planes(copy.table).last().unwrap();
+        let column = *ProjectionLayout::new(schema, copy.table).planes.last().unwrap();
         let whole = c.stored(table_group, column, Shape::new(extent.chunks, extent.len));
         planes.push(column);
         wires.extend(copy.narrow(&mut c, &[whole]));
@@ -127,10 +148,7 @@ fn loads_and_nights_add_up() {
         &[&[2], &[3]],
     ];
     for (schema, mut rng) in schemas() {
-        let mut snapshot = Snapshot {
-            sizes: Sizes::empty(&schema),
-            table_groups: vec![Vec::new(); schema.table_groups.len()],
-        };
+        let mut snapshot = Snapshot::empty(&schema);
         let mut all: Tables = vec![Vec::new(); schema.tables.len()];
         for night in nights {
             let mut batches = Vec::new();
@@ -139,9 +157,9 @@ fn loads_and_nights_add_up() {
                 all.iter_mut().zip(tables).for_each(|(all, rows)| all.extend(rows));
                 batches.push(batch);
             }
-            snapshot.merge(&schema, &batches);
-            snapshot.assert_holds(&schema, &all);
-            Snapshot::reference(&schema, &all).assert_holds(&schema, &all);
+            snapshot.merge(&batches);
+            snapshot.assert_holds(&all);
+            Snapshot::reference(&schema, &all).assert_holds(&all);
         }
     }
 }
@@ -149,15 +167,15 @@ fn loads_and_nights_add_up() {
 #[test]
 fn a_night_merges_into_a_timeline_of_many_tasks() {
     let [(schema, mut rng), _] = schemas();
-    let mut snapshot = Snapshot { sizes: Sizes::empty(&schema), table_groups: vec![Vec::new()] };
+    let mut snapshot = Snapshot::empty(&schema);
     let mut all: Tables = vec![Vec::new(); 3];
     for counts in [[1000, 2000, 262_000], [10, 100, 100]] {
         let (tables, batch) = random_batch(&mut rng, &schema, 1, &counts);
         all.iter_mut().zip(tables).for_each(|(all, rows)| all.extend(rows));
-        snapshot.merge(&schema, &[batch]);
+        snapshot.merge(&[batch]);
     }
-    assert_eq!(snapshot.sizes.copied, [0, 1]);
-    snapshot.assert_holds(&schema, &all);
+    assert!(snapshot.sizes.projections.iter().map(|projection| projection.table).eq([0, 1]));
+    snapshot.assert_holds(&all);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use trefoil_circuits::histogram::{Total, gates_per_row, sums_by_part_and_class};
 use trefoil_circuits::secondary_index::SecondaryIndex;
 use trefoil_gates::{Circuit, Piece, Route, Shape, Wire};
-use trefoil_schema::{Schema, SecondaryIndexLayout, Sizes};
+use trefoil_schema::{Schema, Sizes};
 
 use crate::number::{Number, Sum};
 
@@ -33,8 +33,7 @@ impl Digit {
 pub fn stored_indexes(c: &mut Circuit, schema: &Schema, sizes: &Sizes, shape: Shape) -> Vec<SecondaryIndex> {
     let mut partitions = Vec::new();
     for (table_group, extent) in sizes.table_groups.iter().enumerate() {
-        let is_kept =
-            Shape::new(extent.chunks, extent.len) == shape && SecondaryIndexLayout::is_kept(shape.len);
+        let is_kept = Shape::new(extent.chunks, extent.len) == shape && sizes.indexed.contains(&table_group);
         for layout in schema.table_groups[table_group].layout.partitions.iter().filter(|_| is_kept) {
             let [key, copied, planes] =
                 [layout.key.clone().collect(), layout.copied.clone(), layout.planes.clone().collect()].map(

@@ -1,0 +1,147 @@
+//! One column's values, from one encoding to another that can hold them all.
+
+use trefoil_circuits::add::{add, add_all};
+use trefoil_circuits::compare::{equal, less_than_constant};
+use trefoil_circuits::word::{self, bits_for, constant, one_hot};
+use trefoil_gates::{Circuit, Wire};
+use trefoil_schema::{Column, Encoding, Field, Year, calendar};
+
+use crate::stored::Stored;
+
+/// Whether each value of `old` has the same code in `new`.
+pub(super) fn keeps_codes(old: &Column, new: &Column) -> bool {
+    match (&old.encoding, &new.encoding) {
+        (Encoding::Offset { min, .. }, Encoding::Offset { min: new_min, .. }) => {
+            min == new_min && factor(old, new) == 1
+        }
+        (Encoding::Dictionary(strings), Encoding::Dictionary(more)) => more.starts_with(strings),
+        (old, new) => old == new,
+    }
+}
+
+/// The planes of the new field's value and year, each with its wire. They mean nothing in a row that is NULL, or is
+/// of another table.
+pub(super) fn reencode(
+    c: &mut Circuit,
+    stored: &Stored<'_>,
+    (old, old_field): (&Column, &Field),
+    (new, field): (&Column, &Field),
+) -> Vec<(usize, Wire)> {
+    let code = recode(c, &stored.wires(old_field.value.clone()), old, new);
+    let mut planes: Vec<_> = field.value.clone().zip(code.iter().copied()).collect();
+    if let (Some(year), &Encoding::Offset { min, .. }) = (&field.year, &new.encoding) {
+        let wires = match &old_field.year {
+            Some(earlier) => {
+                let shift = i128::from(earlier.first - year.first);
+                add_constant(c, &stored.wires(earlier.planes.clone()), shift, year.planes.len())
+            }
+            None => year_of(c, &code, min, year),
+        };
+        planes.extend(year.planes.clone().zip(wires));
+    }
+    planes
+}
+
+/// An indexed column's encoding also covers the other tables of its group. So the new one can be the narrower, and
+/// lack values that the old one had; this column never held them.
+fn recode(c: &mut Circuit, code: &[Wire], old: &Column, new: &Column) -> Vec<Wire> {
+    let width = new.encoding.bits();
+    match (&old.encoding, &new.encoding) {
+        (&Encoding::Offset { min, .. }, &Encoding::Offset { min: new_min, .. }) => {
+            let factor = factor(old, new);
+            let scaled = multiply(c, code, factor.unsigned_abs(), width);
+            add_constant(c, &scaled, min.wrapping_mul(factor).wrapping_sub(new_min), width)
+        }
+        (Encoding::Dictionary(strings), Encoding::Dictionary(known)) => {
+            let places = strings.iter().map(|string| known.partition_point(|other| other < string));
+            renumber(c, code, &places.collect::<Vec<_>>(), width)
+        }
+        (Encoding::Dictionary(strings), &Encoding::Bytes(bytes)) => {
+            let flags = one_hot(c, Wire::ONE, code, strings.len());
+            choose(c, &flags, strings.iter().map(|string| spelled(string, bytes)), width)
+        }
+        (&Encoding::Bytes(bytes), Encoding::Dictionary(strings)) => {
+            let is_string = |string: &String| match string.len() <= bytes {
+                true => equal(c, code, &spelled(string, bytes)),
+                false => Wire::ZERO,
+            };
+            let flags: Vec<Wire> = strings.iter().map(is_string).collect();
+            choose(c, &flags, (0..).map(|place| constant(place, width)), width)
+        }
+        // The first byte is the most significant, so a text grows and shrinks at the low end.
+        (Encoding::Bytes(_), Encoding::Bytes(_)) => {
+            let padded = [vec![Wire::ZERO; width], code.to_vec()].concat();
+            padded[code.len()..].to_vec()
+        }
+        _ => unreachable!("no change of schema goes between texts and numbers"),
+    }
+}
+
+fn factor(old: &Column, new: &Column) -> i128 {
+    old.ty.factor_to(new.ty).expect("a change of schema rounds no value")
+}
+
+/// Modulo `2^width`, so `addend` may be negative.
+fn add_constant(c: &mut Circuit, number: &[Wire], addend: i128, width: usize) -> Vec<Wire> {
+    add(c, number, &constant(addend.cast_unsigned(), width), width)
+}
+
+fn multiply(c: &mut Circuit, number: &[Wire], factor: u128, width: usize) -> Vec<Wire> {
+    let shifts = (0..u128::BITS as usize).filter(|shift| factor >> shift & 1 == 1);
+    let terms: Vec<_> = shifts.map(|shift| [&vec![Wire::ZERO; shift], number].concat()).collect();
+    add_all(c, &terms, width)
+}
+
+/// `places[code]`. A few new codes in a long list move the others in a few runs, and a comparison for each run is then
+/// cheaper than a gate for each code.
+fn renumber(c: &mut Circuit, code: &[Wire], places: &[usize], width: usize) -> Vec<Wire> {
+    let mut shifts: Vec<(u128, u128)> =
+        places.iter().zip(0..).map(|(&place, old)| (old, (place as u128).wrapping_sub(old))).collect();
+    shifts.dedup_by_key(|(_, shift)| *shift);
+    if shifts.len() * bits_for(places.len() as u128) <= places.len() || shifts.len() == 1 {
+        let shift = step_function(c, code, &shifts, width);
+        return add(c, code, &shift, width);
+    }
+    let flags = one_hot(c, Wire::ONE, code, places.len());
+    choose(c, &flags, places.iter().map(|&place| constant(place as u128, width)), width)
+}
+
+/// The year of a date, whose code counts days from `first_day`.
+fn year_of(c: &mut Circuit, date: &[Wire], first_day: i128, year: &Year) -> Vec<Wire> {
+    let start = |year: i32| {
+        let new_year = calendar::day_of(year, 1, 1).expect("every year has a first day");
+        (i128::from(new_year) - first_day).max(0).unsigned_abs()
+    };
+    let steps: Vec<(u128, u128)> = (year.first..=year.last).map(start).zip(0..).collect();
+    step_function(c, date, &steps, year.planes.len())
+}
+
+/// The value of the last step whose start `number` has reached. The starts ascend from zero.
+fn step_function(c: &mut Circuit, number: &[Wire], steps: &[(u128, u128)], width: usize) -> Vec<Wire> {
+    let reached: Vec<Wire> = steps.iter().map(|&(start, _)| !less_than_constant(c, number, start)).collect();
+    let values = || steps.iter().map(|&(_, value)| value);
+    let rises =
+        values().zip([0].into_iter().chain(values())).map(|(now, before)| constant(now ^ before, width));
+    choose(c, &reached, rises, width)
+}
+
+/// The XOR of the public words whose flags are set. It is free.
+fn choose(
+    c: &mut Circuit,
+    flags: &[Wire],
+    words: impl Iterator<Item = Vec<Wire>>,
+    width: usize,
+) -> Vec<Wire> {
+    let mut chosen = vec![Wire::ZERO; width];
+    for (&flag, public) in flags.iter().zip(words) {
+        let masked = word::mask(c, flag, &public);
+        chosen = word::xor(c, &chosen, &masked);
+    }
+    chosen
+}
+
+/// A text as [`Encoding::Bytes`] has it, cut short if need be.
+fn spelled(text: &str, bytes: usize) -> Vec<Wire> {
+    let byte = |place: usize| text.as_bytes().get(place).copied().unwrap_or(0);
+    (0..bytes).rev().flat_map(|place| constant(byte(place).into(), 8)).collect()
+}
