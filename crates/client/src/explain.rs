@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use trefoil_protocol::status::Status;
-use trefoil_schema::Sizes;
 use trefoil_store::upload::Failure;
 use trefoil_wire::{Endpoint, PARTIES, Profile};
 
 pub use crate::explanation::Explanation;
 use crate::query::QueryError;
+use crate::schema::{Description, SchemaClient};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(8);
 
@@ -61,27 +61,20 @@ impl Forecast {
     }
 }
 
-/// Asks the parties for the public sizes, and plans `sql` for them.
+/// Asks the parties for the newest manifest, and plans `sql` for them.
 pub async fn run(profile: &Profile, sql: &str) -> Result<Forecast, QueryError> {
     let endpoint = &Endpoint::client(profile).map_err(Failure::from)?;
     let ask = |party| async move {
         let status = Status::ask(endpoint, party, STATUS_TIMEOUT).await;
         status.map_err(|error| Failure::from(error).at(party))
     };
-    let mut statuses = try_join_all((0..PARTIES).map(ask)).await?;
+    let statuses = try_join_all((0..PARTIES).map(ask)).await?;
     let cores_of =
         |status: &Status| status.workers.iter().map(|worker| worker.cores).fold(0, usize::saturating_add);
     let cores = statuses.iter().map(cores_of).min().unwrap_or(0);
-    // The middle one is an honest party's, or lies between two that are.
-    statuses.sort_by_key(|status| status.table_rows.iter().fold(0, |sum, &rows| rows.saturating_add(sum)));
-    let Status { snapshot, table_rows, .. } = statuses.swap_remove(1);
-
-    let schema = crate::schema_of(profile)?;
-    if table_rows.len() != schema.tables.len() {
-        return Err(Failure::Refused("the parties have another schema than this profile".into()).into());
-    }
+    let (Description { snapshot, sizes, .. }, schema) = SchemaClient::new(endpoint).newest().await?;
     let (sql, policy) = (sql.to_owned(), profile.network.policy);
-    let explain = move || Explanation::of(&schema, &Sizes::new(&schema, table_rows), &sql, policy);
+    let explain = move || Explanation::of(&schema.version.schema, &sizes, &sql, policy);
     let explained = tokio::task::spawn_blocking(explain).await;
     let explanation = explained.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))?;
     Ok(Forecast { explanation, snapshot, cores })

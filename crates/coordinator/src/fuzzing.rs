@@ -112,7 +112,7 @@ fn from_hospital((_, request): (u64, upload::Request)) {
     static SCHEMA: LazyLock<Schema> =
         LazyLock::new(|| Schema::parse("CREATE TABLE t (a INT); CREATE TABLE u (b DATE)", 1).expect("DDL"));
     if let upload::Request::Submit(batch) = request {
-        _ = (upload::check_name(&batch.name.name), hospital::sizes_of(&SCHEMA, &batch));
+        _ = (upload::check_name(&batch.name.name), hospital::check_manifest(&SCHEMA, &batch));
     }
 }
 

@@ -20,11 +20,13 @@ use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use trefoil_node::monitor::{Condition, Monitor};
 use trefoil_node::{Config, CoordinatorConfig, NodeError, RELEASE, monitor};
+use trefoil_protocol::schema::definition_of;
 use trefoil_protocol::status::{Probes, Status};
 use trefoil_scheduler::SCHEDULING_PARTY;
+use trefoil_schema::SchemaVersion;
 use trefoil_store::catalog::{self, Term};
 use trefoil_store::upload::Failure;
-use trefoil_store::{ObjectId, Scratch, Shares};
+use trefoil_store::{ObjectId, RecordedSchema, Scratch, Shares};
 use trefoil_wire::{Channel, Endpoint, Service, rpc};
 
 use crate::audit::Audit;
@@ -51,7 +53,7 @@ struct Coordinator {
 /// Waits to be elected, and then runs a coordinator until it is drained or another has taken its place.
 pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) -> Result<(), NodeError> {
     let endpoint = config.endpoint()?;
-    let schema = Arc::new(trefoil_protocol::schema_of(&config.network)?);
+    let schema = Arc::new(RecordedSchema::new(SchemaVersion::first(definition_of(&config.network))?));
     let (shares, scratch) = (Shares::open(&config.store)?, Scratch::open(&config.store)?);
     let stand = async {
         let catalog = catalog::open(&own.catalog).await?;
@@ -64,6 +66,7 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) ->
     };
 
     let serve = async {
+        term.check_format().await?;
         let audit = Audit::open(term.clone(), own.quota.clone()).await?;
         let detached = Detached::open(term.clone(), &config.store, own.retention.clone()).await?;
         let jobs = Jobs::new(&endpoint, &config.store)?;
@@ -72,7 +75,7 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) ->
             endpoint: endpoint.clone(),
             term: term.clone(),
             shares,
-            schema: schema.clone(),
+            schema,
             signing_key,
             jobs: jobs.clone(),
         };
@@ -84,7 +87,7 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) ->
         let (inbox, schedule) = scheduling::start(jobs.clone());
         let scheduler = (endpoint.party() == SCHEDULING_PARTY).then_some(inbox);
         let policy = config.network.policy;
-        let queries = Queries::new(jobs.clone(), ledger.clone(), audit.clone(), detached, schema, policy);
+        let queries = Queries::new(jobs.clone(), ledger.clone(), audit.clone(), detached, policy);
         queries.resume_detached().await;
         let coordinator = Arc::new(Coordinator {
             name: own.name.clone(),
@@ -139,6 +142,9 @@ impl Coordinator {
         match (service, &self.scheduler) {
             (Service::Status, _) => channel.sender.post(&self.status()),
             (Service::Ping, _) => rpc::serve(channel, async |(): ()| ()).await,
+            (Service::Schema, _) => {
+                rpc::serve(channel, |request| self.ledger.clone().describe(request)).await
+            }
             (Service::Query, _) => self.queries.serve(channel).await,
             (Service::Keep, _) => self.queries.serve_retention(channel).await,
             (Service::Storage, _) => self.ledger.clone().serve(channel).await,
@@ -180,7 +186,7 @@ impl Coordinator {
 
     fn status(&self) -> Status {
         let status = self.jobs.status();
-        let Pinned { position, sizes, .. } = self.ledger.newest_known();
+        let Pinned { position, manifest, .. } = self.ledger.newest_known();
         let ready = status.ready && self.ledger.is_caught_up();
         let (uploads, upload_wait) = self.ledger.backlog();
         Status {
@@ -189,7 +195,9 @@ impl Coordinator {
             ready,
             snapshot: position.number,
             snapshot_time_s: self.ledger.time_of(position.number),
-            table_rows: sizes.table_rows,
+            table_rows: manifest.sizes.table_rows,
+            schema_version: manifest.schema.version,
+            schema_change: self.ledger.schema_change(manifest.schema),
             uploads,
             upload_wait_s: upload_wait.as_secs(),
             probes: self.probes.lock().clone(),

@@ -5,6 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError};
 
+use crate::schema::SchemaChange;
+
 /// One party's view. All of it is public.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
@@ -20,6 +22,10 @@ pub struct Status {
     pub snapshot_time_s: Option<u64>,
     /// Each table's padded rows in it.
     pub table_rows: Vec<usize>,
+    /// The version of the schema that it is stored under.
+    pub schema_version: u32,
+    /// Whether the party's network file asks for another.
+    pub schema_change: SchemaChange,
     /// The party's workers.
     pub workers: Vec<WorkerStatus>,
     /// Queries that run or wait.

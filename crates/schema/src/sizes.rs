@@ -6,7 +6,7 @@ use crate::{Layout, ProjectionLayout, Schema, SecondaryIndexLayout, projection};
 
 /// How much is stored, and which derived structures. A merge chooses all of it from the batches' padded row counts,
 /// and records it in the manifest, where readers find it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Sizes {
     /// The dataset of each table group.
     pub table_groups: Vec<Extent>,

@@ -144,6 +144,12 @@ pub struct Dataset {
 }
 
 impl Dataset {
+    /// The timeline of a table group that has no rows.
+    pub fn empty() -> Self {
+        let folder = Folder::Timelines { snapshot: 0, nonce: 0 };
+        Self { folder, size: ChunkSize { planes: 0, rows: 0 }, chunks: Vec::new() }
+    }
+
     /// The object that holds one share of one chunk.
     pub fn object(&self, chunk: usize, share: usize) -> ObjectId {
         ObjectId { folder: self.folder, commitment: self.chunks[chunk][share], size: self.size }

@@ -104,9 +104,10 @@ impl History {
 
     /// All that a party must hold to serve the snapshots from number `oldest` on, and to merge anew.
     pub fn datasets_since(&self, oldest: u64) -> impl Iterator<Item = &Dataset> {
-        let timelines = self.after(oldest.saturating_sub(1)).flat_map(|entry| &entry.snapshot.timelines);
+        let timelines =
+            self.after(oldest.saturating_sub(1)).flat_map(|entry| &entry.snapshot.manifest.datasets);
         let kept = move |(_, fate): &(_, Fate)| fate.withdrawn.is_none_or(|gone| gone.number > oldest);
-        timelines.chain(self.batches().filter(kept).flat_map(|(batch, _)| &batch.datasets))
+        timelines.chain(self.batches().filter(kept).flat_map(|(batch, _)| &batch.manifest.datasets))
     }
 
     fn look_up(&self, &(fate, index): &(Fate, usize)) -> (&Batch, Fate) {

@@ -7,6 +7,7 @@ mod dataset;
 mod error;
 mod history;
 mod log;
+mod manifest;
 mod object;
 mod result_store;
 mod scratch;
@@ -23,6 +24,7 @@ pub use dataset::{ChunkSize, Commitment, Dataset, Digest, Folder, ObjectId, hold
 pub use error::StoreError;
 pub use history::{Entry, Fate, History};
 pub use log::{Excerpt, Log, LogError};
+pub use manifest::{Manifest, RecordError, RecordedSchema, SchemaId};
 pub use object::{Object, Salt, Seed};
 pub use result_store::ResultStore;
 pub use scratch::Scratch;

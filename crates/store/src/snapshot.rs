@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Dataset, Digest, Folder};
+use crate::{Digest, Folder, Manifest};
 
 /// A place in the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,10 +46,8 @@ pub struct Batch {
     pub content: Digest,
     /// Drawn afresh for each try.
     pub nonce: Digest,
-    /// The padded number of rows of each table.
-    pub table_rows: Vec<usize>,
-    /// The raw shares, for each table group.
-    pub datasets: Vec<Dataset>,
+    /// Its raw shares, and how they are encoded.
+    pub manifest: Manifest,
 }
 
 impl Batch {
@@ -77,10 +75,8 @@ pub struct Snapshot {
     pub time_s: u64,
     /// The batches that came and went.
     pub change: Change,
-    /// For each table, the sum of the padded row counts of all batches in the snapshot.
-    pub table_rows: Vec<usize>,
-    /// For each table group, its timeline.
-    pub timelines: Vec<Dataset>,
+    /// The timelines, which hold the rows of all batches in the snapshot, and how they are encoded.
+    pub manifest: Manifest,
 }
 
 impl Snapshot {

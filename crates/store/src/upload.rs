@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trefoil_wire::{PrivateKey, PublicKey, Signature, WireError};
 
-use crate::{Batch, BatchName, Digest, Fate, LogError, ObjectId, StoreError, encode};
+use crate::{Batch, BatchName, Digest, Fate, LogError, ObjectId, SchemaId, StoreError, encode};
 
 /// The most bytes of an object in one message.
 pub const PART_BYTES: usize = 4 << 20;
@@ -120,7 +120,9 @@ pub struct Receipt {
     pub name: BatchName,
     /// The MAC of its rows.
     pub content: Digest,
-    /// The padded number of rows of each table.
+    /// The schema that it was encoded under.
+    pub schema: SchemaId,
+    /// The padded number of rows of each table in that schema.
     pub table_rows: Vec<usize>,
     /// When it was added, in seconds since 1970.
     pub time_s: u64,

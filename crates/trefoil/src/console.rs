@@ -17,7 +17,7 @@ pub struct Arguments {
 }
 
 pub async fn run(Arguments { profile, port }: Arguments) -> Result<(), Failure> {
-    serve(profile.network()?, port).await
+    serve(profile.network().await?, port).await
 }
 
 /// Prints the link, and serves the page until the future is dropped.

@@ -96,7 +96,7 @@ async fn journey(arguments: &Arguments, folder: &Folder, files: &Path) -> Result
 async fn explore(folder: &Folder) -> Result<(), Failure> {
     println!();
     tokio::select! {
-        failed = console::serve(network_of(&folder.profile("researcher"))?, 0) => failed,
+        failed = console::serve(network_of(&folder.profile("researcher")).await?, 0) => failed,
         _ = tokio::signal::ctrl_c() => Ok(()),
     }
 }

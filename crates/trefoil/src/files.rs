@@ -8,6 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use trefoil_client::notes::Notes;
 use trefoil_proxy::Network;
+use trefoil_schema::Schema;
 use trefoil_wire::Profile;
 
 use crate::failure::{Blame, Failure};
@@ -35,10 +36,21 @@ pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), Failure> {
     write().or_bad_input(path.display())
 }
 
-/// A researcher's profile, with its tables and the researcher's notes.
-pub fn network_of(path: &Path) -> Result<Network, Failure> {
+/// A researcher's profile, with the network's tables and the researcher's notes.
+pub async fn network_of(path: &Path) -> Result<Network, Failure> {
     let profile = Profile::load(path)?;
-    Ok(Network { schema: trefoil_client::schema_of(&profile)?, profile, notes: Notes::beside(path) })
+    Ok(Network { schema: schema_of(&profile).await?, profile, notes: Notes::beside(path) })
+}
+
+/// The tables in force, or those of the profile if the parties cannot be asked.
+pub async fn schema_of(profile: &Profile) -> Result<Schema, Failure> {
+    let (schema, why_not) = trefoil_client::schema::in_force_or_of_profile(profile).await?;
+    if let Some(why) = why_not {
+        eprintln!(
+            "Going by the schema in the profile, since the parties cannot be asked for theirs ({why})."
+        );
+    }
+    Ok(schema)
 }
 
 /// The option by which a client says who it is.
@@ -54,7 +66,7 @@ impl ProfileOption {
         Ok(Profile::load(&self.profile)?)
     }
 
-    pub fn network(&self) -> Result<Network, Failure> {
-        network_of(&self.profile)
+    pub async fn network(&self) -> Result<Network, Failure> {
+        network_of(&self.profile).await
     }
 }

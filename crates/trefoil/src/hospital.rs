@@ -8,7 +8,7 @@ use trefoil_schema::Datum;
 use trefoil_wire::{Profile, Role};
 
 use crate::failure::{Blame, Failure};
-use crate::files::ProfileOption;
+use crate::files::{ProfileOption, schema_of};
 use crate::output::grid;
 use crate::progress::Line;
 
@@ -63,7 +63,7 @@ fn table_and_file(text: &str) -> Result<(String, PathBuf), &'static str> {
 pub async fn upload(arguments: Upload) -> Result<(), Failure> {
     let profile = arguments.profile.load()?;
     let Some(name) = arguments.batch.filter(|_| !arguments.check) else {
-        return check(&profile, &arguments.files);
+        return check(&profile, &arguments.files).await;
     };
     let line = Line::new("Starting");
     let show = |progress| match progress {
@@ -88,11 +88,11 @@ pub async fn upload(arguments: Upload) -> Result<(), Failure> {
     Ok(())
 }
 
-fn check(profile: &Profile, files: &[(String, PathBuf)]) -> Result<(), Failure> {
+async fn check(profile: &Profile, files: &[(String, PathBuf)]) -> Result<(), Failure> {
     let Role::Hospital(hospital) = profile.role else {
         return Err(Failure::bad_input("this is not a hospital's profile"));
     };
-    let schema = trefoil_client::schema_of(profile)?;
+    let schema = schema_of(profile).await?;
     let mut problems = 0u64;
     let good_rows = check_files(&schema, hospital, files, |problem| {
         problems += 1;

@@ -25,7 +25,7 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     let password = password.ok_or_else(|| {
         Failure::bad_input(format!("set {PASSWORD} to the password that clients must give"))
     })?;
-    let network = arguments.profile.network()?;
+    let network = arguments.profile.network().await?;
     let about = format!("port {}", arguments.port);
     let proxy = Proxy::bind(network, &password, arguments.port).await.or_bad_input(&about)?;
     eprintln!("Serving PostgreSQL clients on {}", proxy.address().or_unavailable(&about)?);

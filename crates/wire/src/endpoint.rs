@@ -45,12 +45,14 @@ pub enum Service {
     Keep,
     /// A coordinator times the way to another.
     Ping,
+    /// Anyone asks a coordinator for the schema in force.
+    Schema,
 }
 
 impl Service {
     fn admits(self, peer: &Peer, own_party: Party) -> bool {
         match self {
-            Self::Status => true,
+            Self::Status | Self::Schema => true,
             Self::Query | Self::Keep => matches!(peer.role, Role::Researcher(_)),
             Self::Storage => matches!(peer.role, Role::Hospital(_) | Role::Coordinator),
             Self::Work | Self::Fetch | Self::Repair => peer.role == Role::Worker && peer.party == own_party,

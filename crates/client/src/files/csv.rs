@@ -30,13 +30,14 @@ pub(super) fn read(input: impl BufRead, sink: &mut Sink<'_, '_>) -> Result<(), P
     let columns =
         sink.match_header(&names.map_err(|_| sink.unreadable("it is neither Parquet nor UTF-8 text"))?)?;
 
-    let mut values = vec![Datum::Null; columns.len()];
+    let nulls = vec![Datum::Null; sink.table.columns.len()];
+    let mut values = nulls.clone();
     loop {
         let record = records.next().map_err(|error| sink.unreadable(error))?;
         // With one column, a blank line is how a NULL is written. Otherwise it means nothing.
         if columns.len() == 1 {
             let mut blank_lines = record.line - record.blank_lines..record.line;
-            blank_lines.try_for_each(|line| sink.row(Some(line), &[Datum::Null]))?;
+            blank_lines.try_for_each(|line| sink.row(Some(line), &nulls))?;
         }
         if record.ends.is_empty() {
             return Ok(());

@@ -1,7 +1,7 @@
 //! Reads a hospital's CSV and Parquet files into a batch.
 //!
-//! A file must have exactly the columns of its table, in any order. Nothing is rounded, trimmed or
-//! skipped: one bad row refuses the whole batch.
+//! A file must have exactly the columns of its table, in any order. Only those that a later version of the schema
+//! has added may be left out, and are then NULL. Nothing is rounded, trimmed or skipped: one bad row refuses the whole batch.
 
 mod csv;
 mod parquet;
@@ -145,7 +145,8 @@ impl Sink<'_, '_> {
             }
             numbers.push(number);
         }
-        match (0..names.len()).find(|number| !numbers.contains(number)) {
+        let is_missing = |number: &usize| !numbers.contains(number) && !self.table.columns[*number].is_added;
+        match (0..names.len()).find(is_missing) {
             Some(missing) => Err(refuse(format!("it lacks the column {}", names[missing]))),
             None => Ok(numbers),
         }

@@ -24,7 +24,7 @@ pub(super) fn read(file: File, sink: &mut Sink<'_, '_>) -> Result<(), Problem> {
     let names: Vec<&str> = builder.schema().fields().iter().map(|field| field.name().as_str()).collect();
     let columns = sink.match_header(&names)?;
 
-    let mut row = vec![Datum::Null; columns.len()];
+    let mut row = vec![Datum::Null; sink.table.columns.len()];
     for batch in builder.with_batch_size(8192).build().map_err(|error| sink.unreadable(error))? {
         let batch = batch.map_err(|error| sink.unreadable(error))?;
         let mut readers = Vec::new();

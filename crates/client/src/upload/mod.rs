@@ -15,12 +15,14 @@ use std::sync::Arc;
 use futures::future::{try_join_all, try_join3};
 use party::Conversation;
 use serde::Serialize;
-use sharing::SharedBatch;
+use sharing::{Input, SharedBatch};
+
+use crate::schema::SchemaClient;
 use tokio::sync::watch;
-use trefoil_store::BatchName;
 use trefoil_store::commit::PROPOSER;
 pub use trefoil_store::upload::{Failure, Receipt};
 use trefoil_store::upload::{SignedReceipt, check_name};
+use trefoil_store::{Batch, BatchName};
 use trefoil_wire::{Endpoint, PARTIES, Profile, Role};
 
 /// How far an upload has come.
@@ -97,11 +99,23 @@ pub async fn upload(
 ) -> Result<Acknowledgment, Failure> {
     let hospital = Hospital::new(profile)?;
     let name = hospital.batch_name(name)?;
+    let schema = hospital.schemas.newest().await?.1;
+    if hospital.number > schema.version.definition.hospitals {
+        let why = format!("the change that admits hospital {} has not taken effect yet", hospital.number);
+        return Err(Failure::Unavailable(why));
+    }
+    let input = Input {
+        profile: profile.clone(),
+        name: name.clone(),
+        files: files.to_vec(),
+        workspace: workspace.clone(),
+        schema_id: schema.id,
+        schema: schema.version.schema,
+    };
     let (report, mut reported) = watch::channel(Progress::Reading { rows: 0 });
     let preparing = tokio::task::spawn_blocking({
-        let (profile, name, files, workspace) =
-            (profile.clone(), name.clone(), files.to_vec(), workspace.clone());
-        move || SharedBatch::prepare(&profile, name, &files, &workspace, &|now| _ = report.send(now))
+        let input = input.clone();
+        move || SharedBatch::prepare(&input, &|now| _ = report.send(now))
     });
     let prepared = async {
         while reported.changed().await.is_ok() {
@@ -125,7 +139,7 @@ pub async fn upload(
             "{name} was withdrawn, and a name is used once; choose another"
         )));
     }
-    if acknowledgment.receipt.content != shared.batch.content {
+    if !hospital.is_repeat(&acknowledgment.receipt, &shared.batch, input).await? {
         return Err(Failure::Refused(format!(
             "{name} was uploaded before with other rows; choose another name"
         )));
@@ -168,6 +182,7 @@ pub async fn list_batches(profile: &Profile) -> Result<Vec<Acknowledgment>, Fail
 struct Hospital {
     number: u32,
     parties: [Conversation; PARTIES],
+    schemas: SchemaClient,
 }
 
 impl Hospital {
@@ -176,7 +191,21 @@ impl Hospital {
             return Err(Failure::Refused("this is not a hospital's profile".into()));
         };
         let endpoint = Endpoint::client(profile)?;
-        Ok(Self { number, parties: std::array::from_fn(|party| Conversation::new(&endpoint, party)) })
+        let parties = std::array::from_fn(|party| Conversation::new(&endpoint, party));
+        Ok(Self { number, parties, schemas: SchemaClient::new(&endpoint) })
+    }
+
+    /// Whether the receipt is for the rows that were just sent. If the schema has changed since the batch was first
+    /// uploaded, the files are read once more, under the schema of that time.
+    async fn is_repeat(&self, receipt: &Receipt, sent: &Batch, input: Input) -> Result<bool, Failure> {
+        if receipt.schema == sent.manifest.schema {
+            return Ok(receipt.content == sent.content);
+        }
+        let earlier = self.schemas.record(receipt.schema).await?;
+        let input = Input { schema_id: earlier.id, schema: earlier.version.schema, ..input };
+        let content = tokio::task::spawn_blocking(move || input.content()).await;
+        let content = content.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+        Ok(content.is_ok_and(|content| content == receipt.content))
     }
 
     async fn submit(

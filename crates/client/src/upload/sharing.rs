@@ -6,15 +6,17 @@
 use std::collections::HashMap;
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use trefoil_bits::Plane;
 use trefoil_ingest::{BatchBuilder, PackedRows, RowFormat};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_store::{
-    Batch, BatchName, ChunkSize, Commitment, Dataset, Digest, Object, Seed, encode, shares_of,
+    Batch, BatchName, ChunkSize, Commitment, Dataset, Digest, Manifest, Object, SchemaId, Seed, encode,
+    shares_of,
 };
-use trefoil_wire::{PrivateKey, Profile};
+use trefoil_wire::Profile;
 
 use super::resume_token::ResumeToken;
 use super::sorting::Runs;
@@ -35,39 +37,49 @@ pub(super) struct SharedBatch {
 struct Chunks {
     spool: Spool,
     table_groups: Vec<(ChunkSize, Vec<Slot>)>,
-    table_rows: Vec<usize>,
+    sizes: Sizes,
     content: Digest,
 }
 
+/// A batch's files, and the schema to encode them under.
+#[derive(Clone)]
+pub(super) struct Input {
+    pub(super) profile: Profile,
+    pub(super) name: BatchName,
+    pub(super) files: Vec<(String, PathBuf)>,
+    pub(super) workspace: Workspace,
+    pub(super) schema_id: SchemaId,
+    pub(super) schema: Arc<Schema>,
+}
+
+impl Input {
+    /// The MAC that the batch would have.
+    pub(super) fn content(&self) -> Result<Digest, Failure> {
+        let (runs, sizes) = read_runs(self, &|_| ())?;
+        Ok(Chunks::merge(self, runs, sizes, &mut || ()).map_err(refused)?.content)
+    }
+}
+
 impl SharedBatch {
-    pub(super) fn prepare(
-        profile: &Profile,
-        name: BatchName,
-        files: &[(String, PathBuf)],
-        workspace: &Workspace,
-        progress: &dyn Fn(Progress),
-    ) -> Result<Self, Failure> {
-        let schema = crate::schema_of(profile)?;
-        let (runs, sizes) = read_runs(&schema, name.hospital, files, workspace, progress)?;
+    pub(super) fn prepare(input: &Input, progress: &dyn Fn(Progress)) -> Result<Self, Failure> {
+        let (runs, sizes) = read_runs(input, progress)?;
         let (mut done, total) = (0, sizes.table_groups.iter().map(|extent| 2 * extent.chunks as u64).sum());
         let mut step = || {
             done += 1;
             progress(Progress::Sharing { done, total });
         };
-        let mac = content_mac(&profile.key, &name, &sizes);
-        let chunks =
-            Chunks::merge(&schema, runs, sizes, mac, workspace.spool(), &mut step).map_err(refused)?;
-        let resume_token = ResumeToken::claim(&workspace.folder, profile, chunks.content);
-        Self::share(name, chunks, resume_token, workspace.spool(), &mut step).map_err(refused)
+        let chunks = Chunks::merge(input, runs, sizes, &mut step).map_err(refused)?;
+        let resume_token = ResumeToken::claim(&input.workspace.folder, &input.profile, chunks.content);
+        Self::share(input, chunks, resume_token, &mut step).map_err(refused)
     }
 
     fn share(
-        name: BatchName,
+        input: &Input,
         plain: Chunks,
         resume_token: ResumeToken,
-        mut spool: Spool,
         step: &mut dyn FnMut(),
     ) -> io::Result<Self> {
+        let (name, mut spool) = (input.name.clone(), input.workspace.spool());
         let nonce = Digest(resume_token.derive(&"nonce"));
         let (mut objects, mut datasets) = (HashMap::new(), Vec::new());
         for (table_group, (size, slots)) in plain.table_groups.into_iter().enumerate() {
@@ -86,7 +98,8 @@ impl SharedBatch {
             }
             datasets.push(Dataset { folder: name.folder(&nonce), size, chunks });
         }
-        let batch = Batch { name, content: plain.content, nonce, table_rows: plain.table_rows, datasets };
+        let manifest = Manifest::new(input.schema_id, plain.sizes, datasets);
+        let batch = Batch { name, content: plain.content, nonce, manifest };
         Ok(Self { batch, resume_token, spool, objects })
     }
 
@@ -103,7 +116,7 @@ impl SharedBatch {
 
     /// All that `party` is to receive.
     pub(super) fn bytes_for(&self, party: usize) -> u64 {
-        let objects = self.batch.datasets.iter().flat_map(|dataset| dataset.objects_of_party(party));
+        let objects = self.batch.manifest.datasets.iter().flat_map(|dataset| dataset.objects_of_party(party));
         objects.map(|(_, id)| self.bytes_of(&id.commitment)).sum()
     }
 }
@@ -115,15 +128,10 @@ impl Workspace {
     }
 }
 
-fn read_runs(
-    schema: &Schema,
-    hospital: u32,
-    files: &[(String, PathBuf)],
-    workspace: &Workspace,
-    progress: &dyn Fn(Progress),
-) -> Result<(Runs, Sizes), Failure> {
+fn read_runs(input: &Input, progress: &dyn Fn(Progress)) -> Result<(Runs, Sizes), Failure> {
+    let Input { schema, name, files, workspace, .. } = input;
     let mut runs = Runs::new(workspace.spool(), schema.table_groups.len());
-    let (mut builder, mut rows) = (BatchBuilder::new(schema, hospital), 0);
+    let (mut builder, mut rows) = (BatchBuilder::new(schema, name.hospital), 0);
     let mut relief = |builder: &mut BatchBuilder| {
         rows += STRIDE_ROWS;
         progress(Progress::Reading { rows });
@@ -137,14 +145,9 @@ fn read_runs(
 }
 
 impl Chunks {
-    fn merge(
-        schema: &Schema,
-        runs: Runs,
-        sizes: Sizes,
-        mut mac: blake3::Hasher,
-        mut spool: Spool,
-        step: &mut dyn FnMut(),
-    ) -> io::Result<Self> {
+    fn merge(input: &Input, runs: Runs, sizes: Sizes, step: &mut dyn FnMut()) -> io::Result<Self> {
+        let (schema, mut mac, mut spool) =
+            (&input.schema, content_mac(input, &sizes), input.workspace.spool());
         let mut table_groups = Vec::new();
         for (number, (table_group, extent)) in schema.table_groups.iter().zip(&sizes.table_groups).enumerate()
         {
@@ -160,7 +163,7 @@ impl Chunks {
             table_groups
                 .push((ChunkSize { planes: table_group.layout.batch_planes, rows: extent.len }, slots));
         }
-        Ok(Self { spool, table_groups, table_rows: sizes.table_rows, content: Digest(mac.finalize().into()) })
+        Ok(Self { spool, table_groups, sizes, content: Digest(mac.finalize().into()) })
     }
 }
 
@@ -182,9 +185,10 @@ fn share_chunk(planes: &[u8], size: ChunkSize, random: impl Fn(&str, usize) -> [
 
 /// The start of the MAC that the planes then go into. They do not depend on the order of the rows or the format
 /// of the files, so neither does it. The name is included, so that equal rows under two names cannot be recognised.
-fn content_mac(key: &PrivateKey, name: &BatchName, sizes: &Sizes) -> blake3::Hasher {
-    let mut mac = blake3::Hasher::new_keyed(&key.secret("trefoil batch content"));
-    mac.update(&encode(&(name, &sizes.table_rows)));
+/// So is the schema, since under another the same planes are other rows.
+fn content_mac(input: &Input, sizes: &Sizes) -> blake3::Hasher {
+    let mut mac = blake3::Hasher::new_keyed(&input.profile.key.secret("trefoil batch content"));
+    mac.update(&encode(&(&input.name, input.schema_id, &sizes.table_rows)));
     mac
 }
 

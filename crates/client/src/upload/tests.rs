@@ -9,7 +9,7 @@ use trefoil_store::{BatchName, Object, Shares};
 use trefoil_wire::{Policy, Profile, Role};
 
 use super::Workspace;
-use super::sharing::SharedBatch;
+use super::sharing::{Input, SharedBatch};
 use crate::files::read_files;
 use crate::synth::{Format, Population, SCHEMA};
 
@@ -34,14 +34,18 @@ impl Hospital {
     fn prepare(&self, memory_bytes: usize) -> SharedBatch {
         let workspace = Workspace { folder: self.folder.path().join("work"), memory_bytes };
         let name = BatchName { hospital: 1, name: "night".into() };
-        SharedBatch::prepare(&self.profile, name, &self.files, &workspace, &drop).unwrap()
+        let (profile, files) = (self.profile.clone(), self.files.clone());
+        let schema = crate::schema::of_profile(&profile).unwrap().into();
+        let input = Input { profile, name, files, workspace, schema_id: Default::default(), schema };
+        SharedBatch::prepare(&input, &drop).unwrap()
     }
 }
 
 /// The secrets in the headers of all objects: salts, seeds, and hashes of masked planes.
 fn randomness(shared: &SharedBatch) -> BTreeSet<Vec<u8>> {
-    let objects =
-        (0..3).flat_map(|party| shared.batch.datasets[0].objects_of_share(party).map(move |id| (party, id)));
+    let objects = (0..3).flat_map(|party| {
+        shared.batch.manifest.datasets[0].objects_of_share(party).map(move |id| (party, id))
+    });
     let bytes = objects.map(|(party, id)| shared.object_for(party, &id.commitment).unwrap().unwrap());
     bytes.flat_map(|bytes| [bytes[25..57].to_vec(), bytes[57..73].to_vec()]).collect()
 }
@@ -49,13 +53,13 @@ fn randomness(shared: &SharedBatch) -> BTreeSet<Vec<u8>> {
 #[tokio::test]
 async fn shares_made_through_the_disk_add_up_to_the_rows_sorted_in_memory() {
     let hospital = Hospital::new();
-    let schema = crate::schema_of(&hospital.profile).unwrap();
+    let schema = crate::schema::of_profile(&hospital.profile).unwrap();
     let mut builder = BatchBuilder::new(&schema, 1);
     read_files(&schema, &hospital.files, &mut builder, &mut |_| Ok(())).unwrap();
     let (plain, shared) = (builder.finish().unwrap(), hospital.prepare(0));
 
     let store = Shares::open(hospital.folder.path().join("store").to_str().unwrap()).unwrap();
-    let dataset = &shared.batch.datasets[0];
+    let dataset = &shared.batch.manifest.datasets[0];
     assert!(dataset.chunks.len() > 2 && dataset.chunks.len() == plain.planes[0].len());
     for (chunk, expected) in plain.planes[0].iter().enumerate() {
         let mut sum = expected.clone();
@@ -75,7 +79,7 @@ async fn shares_made_through_the_disk_add_up_to_the_rows_sorted_in_memory() {
 fn masks_are_used_again_only_for_the_same_rows_in_the_same_try() {
     let hospital = Hospital::new();
     let first = hospital.prepare(0);
-    assert_eq!(randomness(&first).len(), 2 * 3 * first.batch.datasets[0].chunks.len());
+    assert_eq!(randomness(&first).len(), 2 * 3 * first.batch.manifest.datasets[0].chunks.len());
     assert_eq!(hospital.prepare(1 << 30).batch, first.batch);
 
     // One row less, and even the first try's ticket in place of the new one.

@@ -10,7 +10,6 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Batch, Digest};
 use trefoil_wire::PARTIES;
 
-use super::hospital::sizes_of;
 use super::intake::{PendingChange, Stage};
 use super::parties::Request;
 use super::{Ledger, blocking};
@@ -89,10 +88,10 @@ impl Ledger {
     }
 
     async fn check(self: Arc<Self>, order: CheckCommand, batch: Arc<Batch>) -> Result<BitShares, Failure> {
-        let (schema, hospital) = (self.parts.schema.clone(), batch.name.hospital);
-        let sizes = sizes_of(&schema, &batch)?;
+        let schema = self.schema_of_batch(&batch).await?.version.schema.clone();
+        let (hospital, sizes) = (batch.name.hospital, batch.manifest.sizes.clone());
         let graph = blocking(move || trefoil_ingest::check_graph(&schema, hospital, &sizes)).await?;
-        let datasets = batch.datasets.clone();
+        let datasets = batch.manifest.datasets.clone();
         let job = JobSpec {
             label: order.label(),
             account: order.pending,
@@ -111,6 +110,8 @@ impl Ledger {
         round: u64,
         batch: Arc<Batch>,
     ) -> Result<(), Failure> {
+        // A batch can have passed before a restart, under a first schema that has since been replaced.
+        self.schema_of_batch(&batch).await?;
         if self.intake.look_up(&order.pending).is_some_and(|(_, stage)| stage == Stage::Passed) {
             return Ok(());
         }

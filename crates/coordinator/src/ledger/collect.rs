@@ -57,7 +57,7 @@ impl Collector {
             |folder| matches!(folder, Folder::Timelines { snapshot, .. } if snapshot <= agreed.stored);
         ledger.parts.jobs.end_merges(is_decided);
         let newest = ledger.pin_newest().await?;
-        if !ledger.missing(&newest.timelines).await?.is_empty() {
+        if !ledger.missing(&newest.manifest.datasets).await?.is_empty() {
             ledger.damage_found.notify_one();
             return Err(Failure::Unavailable(
                 "nothing is deleted while the newest timeline is incomplete".into(),
@@ -125,7 +125,7 @@ impl Ledger {
     /// Only a withdrawal reads raw batches, so their loss would otherwise wait for the next scrub.
     fn lacks_a_raw_batch(&self, folders: &[Folder]) -> bool {
         let (history, folders) = (self.log.history(), BTreeSet::from_iter(folders));
-        let mut raw = history.live_batches().flat_map(|batch| &batch.datasets);
+        let mut raw = history.live_batches().flat_map(|batch| &batch.manifest.datasets);
         raw.any(|dataset| !dataset.chunks.is_empty() && !folders.contains(&dataset.folder))
     }
 

@@ -6,11 +6,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use trefoil_schema::{Schema, Sizes};
+use trefoil_schema::Schema;
 use trefoil_store::upload::{
     Failure, OBJECTS_IN_FLIGHT, Part, Receipt, Reply, Request, SignedReceipt, check_name,
 };
-use trefoil_store::{Batch, BatchName, ChunkSize, Digest, Fate, History, Object, ObjectId, StoreError};
+use trefoil_store::{
+    Batch, BatchName, ChunkSize, Digest, Fate, History, Object, ObjectId, RecordedSchema, StoreError,
+};
 
 use super::intake::{PendingChange, Stage};
 use super::{Ledger, POLL, blocking};
@@ -68,8 +70,8 @@ impl UploadSession {
             return Err(Failure::Refused(format!("hospital {} can upload only as itself", self.hospital)));
         }
         check_name(&batch.name.name)?;
-        sizes_of(&ledger.parts.schema, &batch)?;
         ledger.await_caught_up().await?;
+        ledger.schema_of_batch(&batch).await?;
         let pending = PendingChange::Add(batch.clone());
         let is_settled = pending.is_settled_in(&ledger.log.history());
         let is_arriving =
@@ -92,7 +94,7 @@ impl UploadSession {
     async fn lacking(&self, batch: &Batch) -> Result<Vec<ObjectId>, StoreError> {
         let mut lacking = Vec::new();
         let objects: Vec<_> =
-            batch.datasets.iter().flat_map(|set| set.objects_of_party(self.ledger.party)).collect();
+            batch.manifest.datasets.iter().flat_map(|set| set.objects_of_party(self.ledger.party)).collect();
         for (_, id) in objects {
             // The planes were checked before the object was written; the header says that it is this one.
             match self.ledger.parts.shares.read(&id, &[]).await {
@@ -177,10 +179,10 @@ impl UploadSession {
         let (receipt, mut datasets) = {
             let history = ledger.log.history();
             let (batch, fate) = history.batch(name).expect("a settled wish's batch is in the log");
-            let raw = if fate.withdrawn.is_none() { batch.datasets.clone() } else { Vec::new() };
+            let raw = if fate.withdrawn.is_none() { batch.manifest.datasets.clone() } else { Vec::new() };
             (self.signed(&history, batch, fate), raw)
         };
-        datasets.extend_from_slice(&newest.timelines);
+        datasets.extend_from_slice(&newest.manifest.datasets);
         if !ledger.restore(&datasets).await? {
             return Err(Failure::Unavailable("some of its shares are lost".into()));
         }
@@ -199,7 +201,8 @@ impl UploadSession {
         let receipt = Receipt {
             name: batch.name.clone(),
             content: batch.content,
-            table_rows: batch.table_rows.clone(),
+            schema: batch.manifest.schema,
+            table_rows: batch.manifest.sizes.table_rows.clone(),
             time_s: history.snapshot(fate.added.number).map_or(0, |snapshot| snapshot.time_s),
             fate,
         };
@@ -207,9 +210,27 @@ impl UploadSession {
     }
 }
 
-/// A batch's sizes, if its datasets are just what the schema makes of its padded row counts.
-pub(crate) fn sizes_of(schema: &Schema, batch: &Batch) -> Result<Sizes, Failure> {
-    let sizes = trefoil_ingest::batch_sizes(schema, &batch.table_rows);
+impl Ledger {
+    /// The schema that a batch is encoded under, if its manifest is what this party would have made of it.
+    pub(super) async fn schema_of_batch(
+        self: &Arc<Self>,
+        batch: &Batch,
+    ) -> Result<Arc<RecordedSchema>, Failure> {
+        let Batch { name, manifest, .. } = batch;
+        if !self.has_been_in_force(manifest.schema) {
+            // This party may yet hear of the snapshot that brought it.
+            let why = format!("{name} is encoded under {}, which is not in force here", manifest.schema);
+            return Err(Failure::Unavailable(why));
+        }
+        let schema = self.schema_of(manifest).await?;
+        check_manifest(&schema.version.schema, batch)?;
+        Ok(schema)
+    }
+}
+
+/// Checks that a batch's sizes and datasets are just what the schema makes of its padded row counts.
+pub(crate) fn check_manifest(schema: &Schema, batch: &Batch) -> Result<(), Failure> {
+    let sizes = trefoil_ingest::batch_sizes(schema, &batch.manifest.sizes.table_rows);
     let sizes = sizes.map_err(|error| Failure::Refused(error.to_string()))?;
     let expected = schema.table_groups.iter().zip(&sizes.table_groups).map(|(table_group, extent)| {
         (
@@ -218,12 +239,13 @@ pub(crate) fn sizes_of(schema: &Schema, batch: &Batch) -> Result<Sizes, Failure>
             extent.chunks,
         )
     });
-    if !batch.datasets.iter().map(|dataset| (dataset.folder, dataset.size, dataset.chunks.len())).eq(expected)
-    {
+    let datasets =
+        batch.manifest.datasets.iter().map(|dataset| (dataset.folder, dataset.size, dataset.chunks.len()));
+    if batch.manifest.sizes != sizes || !datasets.eq(expected) {
         return Err(Failure::Refused(format!(
             "the shares of {} do not fit the network's schema",
             batch.name
         )));
     }
-    Ok(sizes)
+    Ok(())
 }

@@ -43,7 +43,7 @@ impl PendingChange {
 
     /// The padded rows that it adds.
     pub(super) fn rows(&self) -> usize {
-        if let Self::Add(batch) = self { batch.table_rows.iter().sum() } else { 0 }
+        if let Self::Add(batch) = self { batch.manifest.rows() } else { 0 }
     }
 
     /// Whether there is nothing left to do: it has been done, or the name has gone to another batch.
@@ -261,7 +261,7 @@ impl Intake {
         let datasets =
             pending_changes.waiting.values().filter_map(|waiting| match (&waiting.pending, &waiting.stage) {
                 (PendingChange::Withdraw(_), _) | (_, Stage::Failed(Failure::Refused(_))) => None,
-                (PendingChange::Add(batch), _) => Some(batch.datasets.clone()),
+                (PendingChange::Add(batch), _) => Some(batch.manifest.datasets.clone()),
             });
         datasets.flatten().collect()
     }

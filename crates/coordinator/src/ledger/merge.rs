@@ -1,26 +1,29 @@
 //! Making the next snapshot: what each party checks, computes and signs for itself.
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use trefoil_ingest::{Merge, Origin, Source};
 use trefoil_protocol::job::{Class, Delivery, JobSpec, Outcome, Sink};
-use trefoil_schema::{Schema, Sizes};
+use trefoil_schema::Extent;
 use trefoil_store::upload::Failure;
 use trefoil_store::{
-    Batch, Change, ChunkSize, Commitment, Dataset, Digest, Folder, Position, Snapshot, shares_of,
+    Batch, Change, ChunkSize, Commitment, Dataset, Digest, Folder, Manifest, Position, RecordedSchema,
+    SchemaId, Snapshot, shares_of,
 };
 use trefoil_wire::{Party, Signature};
 
 use super::intake::{PendingChange, Stage};
-use super::pins::no_rows;
 use super::{Ledger, Pinned, blocking};
 
-/// The proposer's word to make a snapshot. It names the pending changes, but cannot make any up.
+/// The proposer's word to make a snapshot. It names the pending changes and the schema, but cannot make any up.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct MergeCommand {
     pub(crate) parent: Position,
     pub(crate) pending_changes: Vec<Digest>,
+    pub(crate) schema: SchemaId,
     pub(super) time_s: u64,
     pub(super) nonce: u64,
 }
@@ -47,6 +50,7 @@ pub(crate) type AllCommitments = Vec<Vec<[Commitment; 3]>>;
 pub(super) struct Draft {
     /// The new timelines have no chunks yet.
     snapshot: Snapshot,
+    schema: Arc<RecordedSchema>,
     /// The table groups that have a new timeline.
     table_groups: Vec<usize>,
     own: OwnCommitments,
@@ -64,18 +68,41 @@ impl Draft {
         }
         let mut snapshot = self.snapshot.clone();
         for (&table_group, chunks) in self.table_groups.iter().zip(commitments) {
-            snapshot.timelines[table_group].chunks = chunks;
+            snapshot.manifest.datasets[table_group].chunks = chunks;
         }
         Some(snapshot)
     }
 }
 
-/// What a merge reads.
-struct Sources {
-    old: Sizes,
-    batches: Vec<Sizes>,
-    /// The old timelines, then each batch's datasets.
-    datasets: Vec<Dataset>,
+/// What a merge reads: the old timelines and then the batches, each with the schema that it is encoded under.
+struct Sources(Vec<(Manifest, Arc<RecordedSchema>)>);
+
+impl Sources {
+    fn merge_into(&self, target: &RecordedSchema) -> Merge {
+        let sources = self.0.iter();
+        let sources: Vec<Source> = sources
+            .map(|(manifest, it)| Source { schema: &it.version.schema, sizes: &manifest.sizes })
+            .collect();
+        trefoil_ingest::merge_graph(&target.version.schema, sources[0], &sources[1..])
+    }
+
+    /// In the order in which the merge numbers them.
+    fn datasets(&self) -> Vec<Dataset> {
+        self.0.iter().flat_map(|(manifest, _)| manifest.datasets.iter().cloned()).collect()
+    }
+}
+
+/// The datasets of the snapshot that a merge makes of `sources`. Those that it writes to `folder` have no chunks yet.
+fn timelines_after(merge: &Merge, sources: &[Dataset], folder: Folder) -> Vec<Dataset> {
+    let timeline = |(origin, extent): (&Origin, &Extent)| match *origin {
+        Origin::Empty => Dataset::empty(),
+        Origin::Unchanged(earlier) => sources[earlier].clone(),
+        Origin::Output(number) => {
+            let size = ChunkSize { planes: merge.graph.outputs[number].indices.len(), rows: extent.len };
+            Dataset { folder, size, chunks: Vec::new() }
+        }
+    };
+    merge.origins.iter().zip(&merge.sizes.table_groups).map(timeline).collect()
 }
 
 impl Ledger {
@@ -94,36 +121,46 @@ impl Ledger {
         while self.await_restored().await.is_err() {}
         let parent = self.pin(order.parent.number).await?;
         let change = self.change_for(&order, &parent)?;
-        let raw: Vec<_> = change.added.iter().flat_map(|batch| batch.datasets.iter().cloned()).collect();
+        let schema = self.schema_for(&order, &parent).await?;
+        let raw: Vec<_> =
+            change.added.iter().flat_map(|batch| batch.manifest.datasets.iter().cloned()).collect();
         if !self.restore(&raw).await? {
             return Err(Failure::Unavailable("some shares of a new batch are lost".into()));
         }
-        let Sources { old, batches, datasets } = self.sources(&parent, &change)?;
-        let schema = self.parts.schema.clone();
-        let mut timelines = datasets[..schema.table_groups.len()].to_vec();
-        let merge = blocking(move || trefoil_ingest::merge_graph(&schema, &old, &batches)).await?;
-        for (&table_group, planes) in merge.table_groups.iter().zip(&merge.graph.outputs) {
-            let size =
-                ChunkSize { planes: planes.indices.len(), rows: merge.sizes.table_groups[table_group].len };
-            timelines[table_group] = Dataset { folder: order.folder(), size, chunks: Vec::new() };
-        }
-        let (graph, sink) = (merge.graph, Sink::Store(order.folder()));
+        let (sources, target) = (self.sources(&parent, &change, &schema).await?, schema.clone());
+        let datasets = sources.datasets();
+        let merge = blocking(move || sources.merge_into(&target)).await?;
+        let timelines = timelines_after(&merge, &datasets, order.folder());
+        let is_written = |&number: &usize| matches!(merge.origins[number], Origin::Output(_));
+        let table_groups: Vec<usize> = (0..timelines.len()).filter(is_written).collect();
         let job = JobSpec {
             label: order.label(),
             account: order.parent.digest,
-            graph,
+            graph: merge.graph,
             datasets,
-            sink,
+            sink: Sink::Store(order.folder()),
             class: Class::Background,
         };
-        let own = if merge.table_groups.is_empty() {
+        let own = if table_groups.is_empty() {
             Vec::new()
         } else {
             commitments_in(self.parts.jobs.run(job).await?)
         };
-        let table_rows = merge.sizes.table_rows;
-        let snapshot = Snapshot { parent: order.parent, time_s: order.time_s, change, table_rows, timelines };
-        Ok(Arc::new(Draft { snapshot, table_groups: merge.table_groups, own }))
+        let manifest = Manifest::new(schema.id, merge.sizes, timelines);
+        let snapshot = Snapshot { parent: order.parent, time_s: order.time_s, change, manifest };
+        Ok(Arc::new(Draft { snapshot, schema, table_groups, own }))
+    }
+
+    /// The schema that an order names, if this party has arrived at the same from its own log and network file.
+    async fn schema_for(
+        self: &Arc<Self>,
+        order: &MergeCommand,
+        parent: &Pinned,
+    ) -> Result<Arc<RecordedSchema>, Failure> {
+        let targets = self.targets_after(&parent.manifest).await?;
+        let why =
+            || format!("a merge was proposed into {}, which this party has not agreed to", order.schema);
+        targets.find(order.schema).cloned().ok_or_else(|| Failure::Unavailable(why()))
     }
 
     /// What an order asks for, if hospitals have asked this party for the same and it is still to do.
@@ -148,26 +185,39 @@ impl Ledger {
                 PendingChange::Withdraw(name) => change.withdrawn.push(name),
             }
         }
-        if names.is_empty() && !self.is_outdated(parent) { stale("that changes nothing") } else { Ok(change) }
+        let changes_nothing = names.is_empty() && order.schema == parent.manifest.schema;
+        if changes_nothing { stale("that changes nothing") } else { Ok(change) }
     }
 
     /// The rows of one batch cannot be picked out of a timeline, so a withdrawal merges the others anew.
-    /// Outdated timelines are replaced in the same way.
-    fn sources(&self, parent: &Pinned, change: &Change) -> Result<Sources, Failure> {
-        let (schema, history) = (&self.parts.schema, self.log.history());
-        let (old, mut datasets, mut batches) = if change.withdrawn.is_empty() && !self.is_outdated(parent) {
-            (parent.sizes.clone(), parent.timelines.clone(), Vec::new())
-        } else {
+    async fn sources(
+        self: &Arc<Self>,
+        parent: &Pinned,
+        change: &Change,
+        target: &Arc<RecordedSchema>,
+    ) -> Result<Sources, Failure> {
+        let mut manifests = vec![parent.manifest.clone()];
+        if !change.withdrawn.is_empty() {
+            let history = self.log.history();
             let kept = history.live_batches().filter(|batch| !change.withdrawn.contains(&batch.name));
-            (Sizes::empty(schema), vec![no_rows(); schema.table_groups.len()], kept.collect())
-        };
-        batches.extend(&change.added);
-        if let Some(Batch { name, .. }) = batches.iter().find(|batch| !is_encoded_for(schema, batch)) {
-            return Err(Failure::Refused(format!("{name} was uploaded under another schema")));
+            manifests =
+                [Manifest::empty(target)].into_iter().chain(kept.map(|it| it.manifest.clone())).collect();
         }
-        datasets.extend(batches.iter().flat_map(|batch| batch.datasets.iter().cloned()));
-        let batches = batches.iter().map(|batch| Sizes::new(schema, batch.table_rows.clone())).collect();
-        Ok(Sources { old, batches, datasets })
+        for batch in &change.added {
+            self.schema_of_batch(batch).await?;
+            manifests.push(batch.manifest.clone());
+        }
+        // Years of batches take turns among their versions, and each version is parsed once.
+        let mut schemas = BTreeMap::from([((Manifest::FORMAT, target.id), target.clone())]);
+        let mut sources = Vec::new();
+        for manifest in manifests {
+            let schema = match schemas.entry((manifest.format, manifest.schema)) {
+                Entry::Occupied(known) => known.get().clone(),
+                Entry::Vacant(new) => new.insert(self.schema_of(&manifest).await?).clone(),
+            };
+            sources.push((manifest, schema));
+        }
+        Ok(Sources(sources))
     }
 
     /// The snapshot of a merge that has ended here, once this party holds all of it durably.
@@ -184,8 +234,10 @@ impl Ledger {
             snapshot.ok_or_else(|| unavailable("the proposal lists other shares than were merged here"))?;
         self.signed_folders.lock().await.insert(order.folder());
         self.await_restored().await?;
-        let raw = snapshot.change.added.iter().flat_map(|batch| &batch.datasets);
-        if !self.restore(&raw.chain(&snapshot.timelines).cloned().collect::<Vec<_>>()).await? {
+        self.restore_schemas().await?;
+        self.store_schema(&draft.schema).await?;
+        let raw = snapshot.change.added.iter().flat_map(|batch| &batch.manifest.datasets);
+        if !self.restore(&raw.chain(&snapshot.manifest.datasets).cloned().collect::<Vec<_>>()).await? {
             return Err(unavailable("some shares of the proposed snapshot are lost"));
         }
         Ok(snapshot)
@@ -220,13 +272,6 @@ impl Ledger {
     }
 }
 
-fn is_encoded_for(schema: &Schema, batch: &Batch) -> bool {
-    let mut datasets = batch.datasets.iter().zip(&schema.table_groups);
-    datasets.all(|(dataset, table_group)| {
-        dataset.chunks.is_empty() || dataset.size.planes == table_group.layout.batch_planes
-    })
-}
-
 fn commitments_in(outcome: Outcome) -> OwnCommitments {
     let stored = |delivery| match delivery {
         Delivery::Stored(commitments) => commitments,
@@ -237,16 +282,23 @@ fn commitments_in(outcome: Outcome) -> OwnCommitments {
 
 #[cfg(test)]
 mod tests {
+    use trefoil_schema::{Definition, SchemaVersion};
+
     use super::*;
 
     #[test]
     fn a_party_signs_only_for_the_shares_that_it_computed() {
         let chunk = [0, 1, 2].map(|share| Digest([share; 32]));
+        let definition = Definition { ddl: "CREATE TABLE t (a INT)".into(), hospitals: 1 };
+        let schema = Arc::new(RecordedSchema::new(SchemaVersion::first(definition).unwrap()));
         for party in 0..3 {
-            let snapshot = Snapshot { timelines: vec![no_rows()], ..Snapshot::default() };
+            let snapshot = Snapshot { manifest: Manifest::empty(&schema), ..Snapshot::default() };
             let own = vec![vec![shares_of(party).map(|share| chunk[share])]];
-            let draft = Draft { snapshot, table_groups: vec![0], own };
-            assert_eq!(draft.complete(party, vec![vec![chunk]]).unwrap().timelines[0].chunks, [chunk]);
+            let draft = Draft { snapshot, schema: schema.clone(), table_groups: vec![0], own };
+            assert_eq!(
+                draft.complete(party, vec![vec![chunk]]).unwrap().manifest.datasets[0].chunks,
+                [chunk]
+            );
             for share in shares_of(party) {
                 let mut other = chunk;
                 other[share] = Digest([9; 32]);

@@ -9,7 +9,8 @@
 //!
 //! One party, in `proposer`, says when each step is taken. It is trusted with nothing else: every
 //! party works each step out from what the hospital itself sent it. Meanwhile `repair` makes good what
-//! the disks lose, and `collect` deletes what has been replaced, unless it is `retained`.
+//! the disks lose, and `collect` deletes what has been replaced, unless it is `retained`. `schemas` knows how
+//! each batch and snapshot is encoded, and which schema the next snapshot may have.
 
 pub(crate) mod check;
 mod collect;
@@ -22,6 +23,7 @@ pub(crate) mod proposer;
 mod repair;
 mod retained;
 mod running;
+mod schemas;
 pub(crate) mod sync;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -37,12 +39,12 @@ pub use pins::Pinned;
 use pins::Pins;
 use retained::Retained;
 use running::Running;
+use schemas::Schemas;
 use tokio::sync::{Mutex, Notify, Semaphore, watch};
-use trefoil_schema::Schema;
 use trefoil_store::catalog::Term;
 use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Folder, Log, Shares, StoreError};
+use trefoil_store::{Folder, Log, RecordedSchema, Shares, StoreError};
 use trefoil_wire::{Channel, Endpoint, Party, PrivateKey, Role, rpc};
 
 use crate::jobs::Jobs;
@@ -61,8 +63,8 @@ pub struct Parts {
     pub term: Arc<Term>,
     /// The party's share objects.
     pub shares: Shares,
-    /// The network's tables.
-    pub schema: Arc<Schema>,
+    /// The schema in this party's network file, as version 1.
+    pub schema: Arc<RecordedSchema>,
     /// Signs snapshots and receipts.
     pub signing_key: PrivateKey,
     /// Runs the checks and the merges.
@@ -75,6 +77,7 @@ pub struct Ledger {
     party: Party,
     parties: Parties,
     log: Log,
+    schemas: Schemas,
     pins: Pins,
     retained: Retained,
     intake: Intake,
@@ -102,6 +105,7 @@ impl Ledger {
             party,
             parties: Parties::new(&parts.endpoint),
             log: Log::open(parts.term.clone(), party, parts.signing_key.clone(), keys).await?,
+            schemas: Schemas::open(&parts.term, parts.schema.clone()).await?,
             pins: Pins::default(),
             retained: Retained::open(&parts.term).await?,
             intake: Intake::open(parts.term.clone()).await?,
@@ -124,6 +128,7 @@ impl Ledger {
         tokio::select! {
             never = self.keep_level_and_collect() => never,
             never = self.restore_and_scrub() => never,
+            never = self.keep_schemas() => never,
             never = self.admit_pending_changes(), if self.party == PROPOSER => never,
             never = self.propose_snapshots(), if self.party == PROPOSER => never,
         }

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Commitment, Digest, ObjectId, decode, encode};
+use trefoil_store::{Commitment, Digest, ObjectId, SchemaId, decode, encode};
 use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError, rpc};
 
 use super::check::CheckCommand;
@@ -47,6 +47,10 @@ pub(crate) enum Request {
     Abandon(MergeCommand),
     /// From the proposer: there is a new entry to fetch.
     Learn,
+    /// The record of a schema that the log names.
+    SchemaRecord(SchemaId),
+    /// From the proposer: which version of the schema does this party's network file ask for next?
+    WantedSchema,
 }
 
 /// The encoding of whatever the request's handler returns.
@@ -80,6 +84,7 @@ impl Ledger {
                 Request::Log(number) => reply(self.standing(number).await),
                 Request::Fetch { object, offset } => reply(self.lend(asker, object, offset).await),
                 Request::Check { order, round } => reply(self.poll_check(order, round).await),
+                Request::SchemaRecord(id) => reply(self.own_record(id)),
                 _ if asker != PROPOSER => Err(Failure::Refused("only the proposer may ask for that".into())),
                 Request::Leases(pending) => reply(Ok(self.intake.await_arrival(&pending).await)),
                 Request::Judge { order, round } => reply(self.poll_verdict(order, round).await),
@@ -88,6 +93,7 @@ impl Ledger {
                 Request::NotPassed(pending_changes) => reply(Ok(self.intake.not_passed(pending_changes))),
                 Request::HasLost(order) => reply(self.has_lost_draft(&order).await),
                 Request::Abandon(order) => reply(self.abandon(&order).await),
+                Request::WantedSchema => reply(self.wanted_schema().await),
                 Request::Learn => reply(self.fetch_log(PROPOSER).await.map(drop)),
             }
         };
@@ -104,7 +110,9 @@ impl Ledger {
             _ if party == self.party => {
                 return Ok(decoded(self.clone().answer(party, request.clone()).await));
             }
-            Request::Fetch { .. } => self.parties.bulk_clients[party].call(request, FETCH_TIMEOUT).await?,
+            Request::Fetch { .. } | Request::SchemaRecord(_) => {
+                self.parties.bulk_clients[party].call(request, FETCH_TIMEOUT).await?
+            }
             _ => self.parties.clients[party].call(request, CALL_TIMEOUT).await?,
         };
         Ok(decoded(reply).map_err(|failure| failure.at(party)))

@@ -4,10 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use trefoil_ingest::dataset_planes;
-use trefoil_schema::Sizes;
 use trefoil_store::upload::Failure;
-use trefoil_store::{ChunkSize, Dataset, Folder, History, Position};
+use trefoil_store::{History, Manifest, Position};
 
 use super::Ledger;
 
@@ -16,10 +14,8 @@ use super::Ledger;
 pub struct Pinned {
     /// Its number and digest.
     pub position: Position,
-    /// Its public sizes.
-    pub sizes: Sizes,
-    /// The timeline of each table group.
-    pub timelines: Vec<Dataset>,
+    /// Its timelines, and how to read them.
+    pub manifest: Manifest,
     _pin: Arc<()>,
 }
 
@@ -76,28 +72,11 @@ impl Ledger {
         pins.keys().next().copied().unwrap_or(history.head().number)
     }
 
-    /// Whether a release that stored other planes made some timeline of the snapshot. No query may read it.
-    ///
-    /// The log records only how many planes there are. So a release that moves a plane must change their number.
-    pub(crate) fn is_outdated(&self, snapshot: &Pinned) -> bool {
-        snapshot.timelines.iter().enumerate().any(|(table_group, timeline)| {
-            !timeline.chunks.is_empty()
-                && timeline.size.planes != dataset_planes(&self.parts.schema, &snapshot.sizes, table_group)
-        })
-    }
-
     fn pin_in(&self, history: &History, position: Position) -> Pinned {
-        let schema = &self.parts.schema;
-        let (sizes, timelines) = match history.snapshot(position.number) {
-            Some(snapshot) => (Sizes::new(schema, snapshot.table_rows.clone()), snapshot.timelines.clone()),
-            None => (Sizes::empty(schema), vec![no_rows(); schema.table_groups.len()]),
+        let manifest = match history.snapshot(position.number) {
+            Some(snapshot) => snapshot.manifest.clone(),
+            None => self.schemas.empty_manifest(),
         };
-        Pinned { position, sizes, timelines, _pin: self.pins.pin(position.number) }
+        Pinned { position, manifest, _pin: self.pins.pin(position.number) }
     }
-}
-
-/// The timeline of a table group that has no rows.
-pub(super) fn no_rows() -> Dataset {
-    let folder = Folder::Timelines { snapshot: 0, nonce: 0 };
-    Dataset { folder, size: ChunkSize { planes: 0, rows: 0 }, chunks: Vec::new() }
 }

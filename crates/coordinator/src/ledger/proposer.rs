@@ -11,14 +11,14 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use trefoil_node::monitor::metrics::{EVENTS, count};
 use trefoil_store::upload::Failure;
-use trefoil_store::{Digest, decode, encode};
+use trefoil_store::{Digest, SchemaId, decode, encode};
 use trefoil_wire::{PARTIES, random_bytes};
 
 use super::check::CheckCommand;
 use super::intake::{PendingChange, PendingChanges, Stage};
 use super::merge::{AllCommitments, MergeCommand, OwnCommitments};
 use super::parties::Request;
-use super::{Ledger, POLL};
+use super::{Ledger, POLL, Pinned};
 
 /// The merge under way, kept so that a successor can carry it on.
 const ORDER_KEY: &str = "merge/order";
@@ -37,6 +37,8 @@ const SILENCE: Duration = Duration::from_secs(5);
 const PENDING_CHANGES_PER_MERGE: usize = 128;
 /// How often a check or a merge is tried before its hospitals are told to come back later.
 const TRIES: u32 = 4;
+/// After a change of the schema has been given up, the next try waits this long, and lets uploads go first.
+const SCHEMA_RETRY_PAUSE: Duration = Duration::from_secs(10);
 
 impl Ledger {
     /// Has each wish that arrives checked at all three parties, many at once.
@@ -77,13 +79,13 @@ impl Ledger {
         }
     }
 
-    /// Makes one snapshot after another, for as long as hospitals ask for any.
+    /// Makes one snapshot after another, for as long as hospitals or the network file ask for any.
     pub(super) async fn propose_snapshots(self: &Arc<Self>) -> Infallible {
-        let mut interrupted = self.interrupted_order().await;
+        let (mut interrupted, mut schema_failed_at) = (self.interrupted_order().await, None);
         loop {
             let order = match interrupted.take() {
                 Some(order) => order,
-                None => self.gather().await,
+                None => self.next_order(schema_failed_at).await,
             };
             let began = Instant::now();
             let attempt = || async {
@@ -115,7 +117,13 @@ impl Ledger {
                         .await
                     });
                 }
-                Err(failure) => self.give_up(order, failure).await,
+                Err(failure) => {
+                    if order.pending_changes.is_empty() {
+                        schema_failed_at = Some(Instant::now());
+                        self.schemas.note_failure(Some(failure.clone()));
+                    }
+                    self.give_up(order, failure).await;
+                }
             }
         }
     }
@@ -126,19 +134,61 @@ impl Ledger {
         (is_known && order.parent == self.log.history().head()).then_some(order)
     }
 
-    /// Waits until there is something to merge, and nothing more is about to come. Outdated timelines are
-    /// reason enough for a merge, with whatever is ready.
-    async fn gather(&self) -> MergeCommand {
-        let is_outdated = self.is_outdated(&self.newest_known());
-        if is_outdated {
-            tracing::warn!("another release stored the timelines, so all batches are merged anew");
-            // If that fails, it comes straight back here.
+    /// Waits for the next merge to be due. A change of the schema gets a merge of its own, so that no upload fails
+    /// with it.
+    async fn next_order(self: &Arc<Self>, schema_failed_at: Option<Instant>) -> MergeCommand {
+        let (parent, targets) = loop {
+            let Pinned { position, manifest, .. } = self.newest_known();
+            match self.targets_after(&manifest).await {
+                Ok(targets) => break (position, targets),
+                Err(failure) => tracing::error!(%failure, "nothing can be merged"),
+            }
             sleep(POLL).await;
+        };
+        let next_version = targets.next_version().map(|schema| schema.id);
+        let gathered = async {
+            if next_version.is_some() {
+                // Time for the parties to say that they agree, or a stream of uploads could put the change off for ever.
+                sleep(POLL).await;
+            }
+            self.gather().await
+        };
+        let (pending_changes, schema) = tokio::select! {
+            schema = self.await_agreement_on(next_version, schema_failed_at) => (Vec::new(), schema),
+            pending_changes = gathered => (pending_changes, targets.unchanged.id),
+        };
+        let time_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
+        MergeCommand { parent, pending_changes, schema, time_s, nonce: random_number() }
+    }
+
+    /// Waits until both other parties' network files ask for the `next` version too, which may be never.
+    async fn await_agreement_on(
+        self: &Arc<Self>,
+        next: Option<SchemaId>,
+        failed_at: Option<Instant>,
+    ) -> SchemaId {
+        let Some(next) = next else { return std::future::pending().await };
+        loop {
+            let is_due =
+                failed_at.is_none_or(|at| at.elapsed() > SCHEMA_RETRY_PAUSE && self.backlog().0 == 0);
+            if is_due {
+                let asking = self.peers().map(|peer| self.ask(peer, &Request::WantedSchema));
+                if join_all(asking).await.iter().all(|wanted| *wanted == Ok(Some(next))) {
+                    tracing::info!("all three parties ask for {next}, so the data is brought to it");
+                    self.schemas.note_failure(None);
+                    return next;
+                }
+            }
+            sleep(POLL / 2).await;
         }
-        let stored_rows: usize = self.newest_known().sizes.table_rows.iter().sum();
+    }
+
+    /// Waits until there is something to merge, and nothing more is about to come.
+    async fn gather(&self) -> Vec<Digest> {
+        let stored_rows = self.newest_known().manifest.rows();
         let lull = LULL_PER_ROW.mul_f64(stored_rows as f64).min(LONGEST_LULL);
         let mut pending_changes = self.intake.subscribe();
-        let pending_changes = loop {
+        loop {
             let (admitted, more_to_come) = {
                 let pending_changes = pending_changes.borrow_and_update();
                 (admitted(&pending_changes), is_more_to_come(&pending_changes))
@@ -154,13 +204,11 @@ impl Ledger {
             let waits = by_name.values().map(|(since, _)| since.elapsed());
             let lull_left = waits.clone().min().and_then(|newest| lull.checked_sub(newest));
             let is_complete = !more_to_come && lull_left.is_none();
-            if is_outdated || waits.max().is_some_and(|waited| is_complete || waited > longest_wait) {
+            if waits.max().is_some_and(|waited| is_complete || waited > longest_wait) {
                 break by_name.into_values().map(|(_, digest)| digest).collect();
             }
             let _ = timeout(lull_left.unwrap_or(POLL).min(POLL), pending_changes.changed()).await;
-        };
-        let time_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
-        MergeCommand { parent: self.log.history().head(), pending_changes, time_s, nonce: random_number() }
+        }
     }
 
     /// One try at the merge and at both phases of the commit.

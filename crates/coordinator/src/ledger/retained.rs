@@ -206,7 +206,7 @@ impl Ledger {
         let whole =
             |&number: &u64| history.snapshot(number).is_some() && history.withdrawn_from(number).is_none();
         let snapshots = numbers.into_iter().filter(whole).filter_map(|number| history.snapshot(number));
-        snapshots.flat_map(|snapshot| snapshot.timelines.clone()).collect()
+        snapshots.flat_map(|snapshot| snapshot.manifest.datasets.clone()).collect()
     }
 
     async fn change_leases(

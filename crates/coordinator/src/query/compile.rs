@@ -5,8 +5,8 @@ use trefoil_plan::{Query as Plan, ResultLayout};
 use trefoil_protocol::job::{Class, JobSpec, Sink};
 use trefoil_protocol::planning::{STACK_BYTES, plan};
 use trefoil_protocol::query::Refusal;
-use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
+use trefoil_store::{Digest, Manifest};
 
 use super::{Queries, Query};
 use crate::jobs::Prepared;
@@ -19,10 +19,12 @@ impl Queries {
         query: &Query,
         snapshot: &Pinned,
     ) -> Result<(Prepared, ResultLayout), Refusal> {
+        let schema = self.ledger.schema_of(&snapshot.manifest).await?.version.schema.clone();
         let turn = self.compilers.take(&query.researcher).await;
-        let (schema, policy, sql) = (self.schema.clone(), self.policy, query.request.sql.clone());
-        let (sizes, datasets) = (snapshot.sizes.clone(), snapshot.timelines.clone());
-        let label = Digest::of("trefoil query on a snapshot", &(query.label, snapshot.position));
+        let (policy, sql) = (self.policy, query.request.sql.clone());
+        let Manifest { schema: schema_id, sizes, datasets, .. } = snapshot.manifest.clone();
+        // The position covers the schema, except for snapshot 0, whose schema is the network file's.
+        let label = Digest::of("trefoil query on a snapshot", &(query.label, snapshot.position, schema_id));
         let account = Digest::of("trefoil query's tries", &(&query.researcher, query.request.series()));
         let class = Class::Query(query.researcher.clone());
         let compile = move || {

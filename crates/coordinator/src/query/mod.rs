@@ -16,7 +16,6 @@ use trefoil_node::monitor::metrics::{EVENTS, count};
 use trefoil_protocol::audit::Question;
 use trefoil_protocol::query::{Admission, Ask, Progress, Reading, Refusal, Reply, Request};
 use trefoil_protocol::retention::Ticket;
-use trefoil_schema::Schema;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position};
 use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
@@ -42,7 +41,6 @@ pub(crate) struct Queries {
     ledger: Arc<Ledger>,
     audit: Arc<Audit>,
     detached: Detached,
-    schema: Arc<Schema>,
     policy: Policy,
     compilers: turns::Turns,
     by_label: Mutex<HashMap<Digest, Weak<Query>>>,
@@ -85,20 +83,10 @@ impl Queries {
         ledger: Arc<Ledger>,
         audit: Arc<Audit>,
         detached: Detached,
-        schema: Arc<Schema>,
         policy: Policy,
     ) -> Arc<Self> {
         let compilers = turns::Turns::new(std::thread::available_parallelism().map_or(1, usize::from));
-        Arc::new(Self {
-            jobs,
-            ledger,
-            audit,
-            detached,
-            schema,
-            policy,
-            compilers,
-            by_label: Mutex::default(),
-        })
+        Arc::new(Self { jobs, ledger, audit, detached, policy, compilers, by_label: Mutex::default() })
     }
 
     /// Serves one query to one client.
@@ -238,9 +226,6 @@ impl Queries {
 
     async fn start(&self, query: &Query) -> Result<Started, Refusal> {
         let snapshot = self.snapshot_for(query).await?;
-        if self.ledger.is_outdated(&snapshot) {
-            return Err(outdated(snapshot.position.number, query.request.reading).into());
-        }
         // A start that was cut short with its connection is begun again, perhaps on a newer snapshot.
         *query.trail.lock() = Some(self.audit.admit(query.question(snapshot.position))?.into());
         let (job, layout) = self.compile(query, &snapshot).await?;
@@ -251,17 +236,6 @@ impl Queries {
             _pin: pin_until_ended(snapshot, view.clone()),
             view,
         })
-    }
-}
-
-fn outdated(number: u64, reading: Reading) -> Failure {
-    let why =
-        format!("snapshot {number} was stored by another release of trefoil, and this one cannot read it");
-    match reading {
-        Reading::Newest { .. } => {
-            Failure::Unavailable(format!("{why}; ask again when it has been merged anew"))
-        }
-        Reading::Retained(_) => Failure::Refused(why),
     }
 }
 

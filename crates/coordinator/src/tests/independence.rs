@@ -107,9 +107,9 @@ async fn views(person: u64) -> [View; PARTIES] {
     let (cluster, mut datasets) = (&network.cluster, Vec::<Dataset>::new());
     for hospital in [1, 2] {
         cluster.upload_tables(hospital, "first", [&[person; ROWS], &[]]).await.unwrap();
-        datasets.extend(cluster.newest(0).await.change.added[0].datasets.clone());
+        datasets.extend(cluster.newest(0).await.change.added[0].manifest.datasets.clone());
     }
-    datasets.extend(cluster.newest(0).await.timelines);
+    datasets.extend(cluster.newest(0).await.manifest.datasets);
     let sql = "SELECT COUNT(DISTINCT person), SUM(person) FROM visits WHERE person > 500";
     trefoil_client::query::run(&network.researcher, sql, None, drop).await.unwrap();
 

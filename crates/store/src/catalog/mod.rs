@@ -5,6 +5,7 @@
 
 mod election;
 mod etcd;
+mod format;
 mod sqlite;
 
 use std::sync::Arc;

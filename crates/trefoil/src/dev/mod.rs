@@ -1,5 +1,6 @@
 //! `trefoil dev`: a whole network on one machine, every node a process of its own.
 
+mod alter;
 mod folder;
 mod process;
 mod settings;
@@ -38,6 +39,8 @@ pub enum Command {
         #[command(flatten)]
         options: Options,
     },
+    /// Sign a new schema as all three parties, and wait until the data has followed it
+    Alter(alter::Arguments),
     /// List the running nodes
     Ps {
         /// The network's folder
@@ -62,6 +65,7 @@ pub async fn run(command: Command) -> Result<(), Failure> {
             eprintln!("The network is up. Its credentials are in {}.", folder.0.join("profiles").display());
             Ok(())
         }
+        Command::Alter(arguments) => alter::run(arguments).await,
         Command::Ps { dir, json } => ps(&existing(&dir)?, json),
         Command::Down { dir } => down(&existing(&dir)?).await,
     }

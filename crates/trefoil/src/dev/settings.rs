@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use trefoil_node::Config;
 use trefoil_node::dev::DevNetwork;
-use trefoil_schema::Schema;
+use trefoil_protocol::schema::definition_of;
+use trefoil_schema::{Definition, Schema};
 use trefoil_store::Servers;
 use trefoil_wire::{PARTIES, Policy, Role, Shaping};
 
@@ -14,7 +15,7 @@ use super::folder::{Folder, Member};
 use crate::failure::{Blame, Failure};
 use crate::files;
 
-/// Ports are set aside for a standby whether or not it runs, since the network file cannot change.
+/// Ports are set aside for a standby whether or not it runs, so that the network file need not change.
 const COORDINATORS: usize = 2;
 const MAX_MEMORY_MIB: u64 = 11 << 10;
 /// The fewest patients behind a cell of an answer, unless the policy is open.
@@ -93,7 +94,7 @@ impl Settings {
     pub fn establish(folder: &Folder, options: &Options) -> Result<Settings, Failure> {
         let schema = options.schema.as_deref().map(files::read_text).transpose()?;
         let old = if folder.state().exists() {
-            files::read_toml(&folder.state())?
+            Settings::read(folder)?
         } else {
             Settings::generate(schema.as_deref().unwrap_or(trefoil_client::synth::SCHEMA), options)?
         };
@@ -106,7 +107,10 @@ impl Settings {
         ];
         if let Some((option, _)) = changes.iter().find(|(_, changed)| *changed) {
             let dir = folder.0.display();
-            let advice = "leave the option out, or choose a new --dir";
+            let advice = match *option {
+                "--schema" | "--hospitals" => "change it with `trefoil dev alter`, or choose a new --dir",
+                _ => "leave the option out, or choose a new --dir",
+            };
             return Err(Failure::bad_input(format!(
                 "the network in {dir} was made with another {option}; {advice}"
             )));
@@ -131,6 +135,24 @@ impl Settings {
         files::write_toml(&folder.state(), &settings)?;
         settings.write_profiles(folder)?;
         Ok(settings)
+    }
+
+    /// The settings of the network in `folder`.
+    pub fn read(folder: &Folder) -> Result<Settings, Failure> {
+        files::read_toml(&folder.state())
+    }
+
+    /// The schema in the network file.
+    pub fn definition(&self) -> Definition {
+        definition_of(&self.keys.network)
+    }
+
+    /// Puts another schema in the network file, which nodes read when they next start.
+    pub fn redefine(mut self, folder: &Folder, definition: &Definition) -> Result<Settings, Failure> {
+        self.keys.network.schema = definition.ddl.clone();
+        self.keys.network.hospitals = (1..=definition.hospitals).collect();
+        files::write_toml(&folder.state(), &self)?;
+        Ok(self)
     }
 
     fn generate(schema: &str, options: &Options) -> Result<Settings, Failure> {

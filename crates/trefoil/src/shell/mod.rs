@@ -39,7 +39,7 @@ struct Shell {
 }
 
 pub async fn run(profile: ProfileOption) -> Result<(), Failure> {
-    let network = Arc::new(profile.network()?);
+    let network = Arc::new(profile.network().await?);
     let mut shell = Shell { session: Session::new(network.clone()), network, format: Format::Table };
     let config = Config::builder().completion_type(CompletionType::List).max_history_size(HISTORY_ENTRIES);
     let editor = config.and_then(|config| Editor::<Input, FileHistory>::with_config(config.build()));

@@ -1,6 +1,7 @@
 //! Which party, worker or link is at fault, by comparing what the three say. Each speaks for itself, and a
 //! corrupt one can lie: this is a guide to where to look, and never evidence.
 
+use trefoil_protocol::schema::SchemaChange;
 use trefoil_protocol::status::Status;
 use trefoil_wire::PARTIES;
 
@@ -42,6 +43,7 @@ fn within(party: usize, status: &Status) -> Vec<String> {
             "Party {party}'s worker {address} is slow: it takes {times:.1} times as long as the others."
         ));
     }
+    found.extend(schema_change(party, &status.schema_change));
     for (peer, probe) in status.probes.links.iter().enumerate() {
         if let Some(Err(why)) = probe {
             found.push(format!("Party {party} cannot reach party {peer}: {why}"));
@@ -57,6 +59,16 @@ fn within(party: usize, status: &Status) -> Vec<String> {
         }
     }
     found
+}
+
+fn schema_change(party: usize, change: &SchemaChange) -> Option<String> {
+    let state = match change {
+        SchemaChange::None => return None,
+        SchemaChange::Pending => "The data follows once all three parties have it.".to_owned(),
+        SchemaChange::Failed(why) => format!("The data has not followed yet, and that is tried again: {why}"),
+        SchemaChange::Refused(why) => format!("It is not applied: {why}"),
+    };
+    Some(format!("Party {party}'s network file has another schema than its newest snapshot. {state}"))
 }
 
 /// Those that are notably greater than the median, and by what factor. Of two, the median is the lesser.

@@ -60,7 +60,7 @@ type Cell<'a> = &'a dyn Fn(&Status) -> String;
 fn parties(statuses: &[Option<&Status>]) -> String {
     let newest = statuses.iter().flatten().map(|status| status.snapshot).max().unwrap_or(0);
     let link = |party: usize| move |status: &Status| time(&status.probes.links[party]);
-    let lines: [(&str, Cell); 15] = [
+    let lines: [(&str, Cell); 16] = [
         ("state", &|status| if status.ready { "ready" } else { "not ready" }.into()),
         ("coordinator", &|status| format!("{} ({})", status.coordinator, status.release)),
         ("workers", &crew),
@@ -73,6 +73,7 @@ fn parties(statuses: &[Option<&Status>]) -> String {
         }),
         ("snapshot", &snapshot),
         ("snapshots behind", &|status| (newest - status.snapshot).to_string()),
+        ("schema version", &|status| status.schema_version.to_string()),
         ("link to party 0", &link(0)),
         ("link to party 1", &link(1)),
         ("link to party 2", &link(2)),

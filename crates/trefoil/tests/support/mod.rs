@@ -70,12 +70,18 @@ pub struct Network(TempDir);
 impl Network {
     /// Two hospitals have each uploaded one batch, and share the person 1. `more` goes to `dev up`.
     pub fn loaded(more: &[&str]) -> Network {
-        let network = Network(tempfile::tempdir().unwrap());
-        let schema = network.write("schema.sql", SCHEMA);
-        let options = ["--hospitals", "2", "--workers", "1", "--policy", "open", "--schema"];
-        Ended::of(network.dev("up").args(options).arg(schema).args(more)).succeeds();
+        let network = Network::with_schema(SCHEMA, &[&["--hospitals", "2"], more].concat());
         network.upload(1, "first", "1,1,2021-03-01,a,10.50\n2,1,2021-03-02,\"b,c\",\n").succeeds();
         network.upload(2, "first", "1,2,2021-03-09,icu,99.00\n3,2,2024-02-29,,0.25\n").succeeds();
+        network
+    }
+
+    /// It holds nothing yet. `more` goes to `dev up`.
+    pub fn with_schema(ddl: &str, more: &[&str]) -> Network {
+        let network = Network(tempfile::tempdir().unwrap());
+        let schema = network.write("schema.sql", ddl);
+        let options = ["--workers", "1", "--policy", "open", "--schema"];
+        Ended::of(network.dev("up").args(options).arg(schema).args(more)).succeeds();
         network
     }
 
@@ -119,9 +125,16 @@ impl Network {
     }
 
     pub fn upload(&self, hospital: u32, batch: &str, rows: &str) -> Ended {
-        let file = self.write("visits.csv", &format!("{HEADER}{rows}"));
+        self.upload_files(hospital, batch, &[("visits", &format!("{HEADER}{rows}"))])
+    }
+
+    /// Uploads a CSV text for each of some tables.
+    pub fn upload_files(&self, hospital: u32, batch: &str, tables: &[(&str, &str)]) -> Ended {
         let mut upload = self.client("upload", &format!("hospital-{hospital}"));
-        Ended::of(upload.args(["--batch", batch, &format!("visits={}", file.display())]))
+        for (table, text) in tables {
+            upload.arg(format!("{table}={}", self.write(&format!("{table}.csv"), text).display()));
+        }
+        Ended::of(upload.args(["--batch", batch]))
     }
 }
 

@@ -9,8 +9,9 @@ use trefoil_bits::Plane;
 use trefoil_client::upload::{Acknowledgment, Failure, Workspace, upload};
 use trefoil_node::Config;
 use trefoil_node::dev::DevNetwork;
-use trefoil_schema::Schema;
-use trefoil_store::{Dataset, Entry, Folder, Shares, Snapshot, catalog, decode};
+use trefoil_protocol::schema::definition_of;
+use trefoil_schema::{Schema, SchemaVersion};
+use trefoil_store::{Dataset, Entry, Folder, RecordedSchema, SchemaId, Shares, Snapshot, catalog, decode};
 use trefoil_wire::{Network, PARTIES, Party, Policy, Profile, Role};
 
 use crate::testing::{Node, eventually};
@@ -27,6 +28,8 @@ pub struct Cluster {
     /// The network as the nodes are told it.
     pub network: Network,
     pub schema: Schema,
+    /// What manifests call the schema with which the network began.
+    pub first_schema: SchemaId,
     pub hospitals: BTreeMap<u32, Profile>,
     folder: TempDir,
 }
@@ -42,7 +45,17 @@ impl Cluster {
         let keys = DevNetwork::generate(ddl.into(), HOSPITALS, policy, 2).unwrap();
         let hospitals = (1..=HOSPITALS).map(|k| (k, keys.profile(Role::Hospital(k)).unwrap())).collect();
         let (schema, folder) = (Schema::parse(ddl, HOSPITALS).unwrap(), TempDir::new().unwrap());
-        Self { nodes: Default::default(), network: keys.network.clone(), keys, schema, hospitals, folder }
+        let first_schema =
+            RecordedSchema::new(SchemaVersion::first(definition_of(&keys.network)).unwrap()).id;
+        Self {
+            nodes: Default::default(),
+            network: keys.network.clone(),
+            keys,
+            schema,
+            first_schema,
+            hospitals,
+            folder,
+        }
     }
 
     pub fn start_party(&self, party: Party) {
@@ -120,8 +133,8 @@ impl Cluster {
     pub async fn assert_holds(&self, people: &[u64]) {
         let snapshot = self.newest(0).await;
         assert_eq!([&self.newest(1).await, &self.newest(2).await], [&snapshot; 2]);
-        assert_eq!(self.first_column(0, &snapshot.timelines[0]).await, people, "visits are in order");
-        let mut notes = self.first_column(1, &snapshot.timelines[1]).await;
+        assert_eq!(self.first_column(0, &snapshot.manifest.datasets[0]).await, people, "visits are in order");
+        let mut notes = self.first_column(1, &snapshot.manifest.datasets[1]).await;
         notes.sort();
         assert_eq!(notes, people);
     }

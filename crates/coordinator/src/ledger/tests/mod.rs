@@ -2,7 +2,7 @@
 
 pub mod cluster;
 mod results;
-mod upgrade;
+mod schemas;
 
 use std::fs;
 use std::path::Path;
@@ -14,7 +14,9 @@ use futures::future::try_join_all;
 use trefoil_bits::Plane;
 use trefoil_client::upload::{list_batches, withdraw};
 use trefoil_store::upload::{self, Failure, Part, Reply};
-use trefoil_store::{Batch, BatchName, ChunkSize, Dataset, Digest, Folder, Object, decode, shares_of};
+use trefoil_store::{
+    Batch, BatchName, ChunkSize, Dataset, Digest, Folder, Manifest, Object, decode, shares_of,
+};
 use trefoil_wire::{Endpoint, PARTIES, Service, rpc};
 
 use super::intake::PendingChange;
@@ -58,7 +60,7 @@ async fn a_withdrawn_batch_is_gone_from_the_snapshot_and_the_disks() {
         withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
     }
     cluster.assert_holds(&[1, 3]).await;
-    cluster.await_folders(vec![kept, cluster.newest(0).await.timelines[0].folder]).await;
+    cluster.await_folders(vec![kept, cluster.newest(0).await.manifest.datasets[0].folder]).await;
     assert!(matches!(cluster.upload(2, "taken", &[2, 4]).await, Err(Failure::Refused(_))));
 
     withdraw(&cluster.hospitals[&1], "kept").await.unwrap();
@@ -95,12 +97,12 @@ async fn a_late_reader_of_a_replaced_timeline_raises_no_alarm() {
     cluster.upload(1, "second", &[2]).await.unwrap();
     let new = cluster.newest(0).await;
     let batches = [&old, &new].map(|snapshot| snapshot.change.added[0].folder());
-    cluster.await_folders([&batches[..], &[new.timelines[0].folder]].concat()).await;
+    cluster.await_folders([&batches[..], &[new.manifest.datasets[0].folder]].concat()).await;
 
     let worker = cluster.keys.worker(0, 1, 64, &cluster.path(0, "")).unwrap();
     let endpoint = Endpoint::node(&worker.network, &worker.credential, worker.shaping).unwrap();
     let repairer = rpc::Client::<_, Result<(), Failure>>::coordinator(&endpoint, 0, Service::Repair);
-    let answer = repairer.call(&old.timelines[0].object(0, 0), LONG).await.unwrap();
+    let answer = repairer.call(&old.manifest.datasets[0].object(0, 0), LONG).await.unwrap();
     assert!(matches!(answer, Err(Failure::Unavailable(why)) if why.contains("has been replaced")));
 }
 
@@ -117,7 +119,9 @@ async fn a_cheating_hospital_is_refused_alone() {
     honest.unwrap();
     cluster.assert_holds(&[9]).await;
     let snapshot = cluster.newest(0).await;
-    cluster.await_folders(vec![snapshot.change.added[0].folder(), snapshot.timelines[0].folder]).await;
+    cluster
+        .await_folders(vec![snapshot.change.added[0].folder(), snapshot.manifest.datasets[0].folder])
+        .await;
 }
 
 /// Uploads well-formed shares of a batch in which every bit is set, and returns how that ends.
@@ -133,13 +137,8 @@ pub async fn send_ones(cluster: &Cluster, sender: u32, hospital: u32, name: u64)
         datasets.push(Dataset { folder: name.folder(&nonce), size, chunks });
         objects.extend(shares);
     }
-    let submit = upload::Request::Submit(Batch {
-        name,
-        content: nonce,
-        nonce,
-        table_rows: sizes.table_rows,
-        datasets,
-    });
+    let manifest = Manifest::new(cluster.first_schema, sizes, datasets);
+    let submit = upload::Request::Submit(Batch { name, content: nonce, nonce, manifest });
     let endpoint = Endpoint::client(&cluster.hospitals[&sender]).unwrap();
     let converse = async |party| -> Result<(), Failure> {
         let client =
@@ -167,7 +166,7 @@ async fn no_party_is_lent_the_third_share() {
     for (asker, holder) in (0..PARTIES).flat_map(|asker| [1, 2].map(|step| (asker, (asker + step) % PARTIES)))
     {
         let client = posing_as(&cluster, asker, holder);
-        for dataset in snapshot.timelines.iter().chain(&snapshot.change.added[0].datasets) {
+        for dataset in snapshot.manifest.datasets.iter().chain(&snapshot.change.added[0].manifest.datasets) {
             for (share, object) in dataset.objects_of_party(holder) {
                 let reply = client.call(&Request::Fetch { object, offset: 0 }, LONG).await.unwrap();
                 let lent = reply.ok().and_then(|bytes| decode::<Option<Bytes>>(&bytes).unwrap());
@@ -191,7 +190,13 @@ async fn a_cheating_proposer_gets_no_merge_and_no_signature() {
         PendingChange::Add(renamed.into()),
     ] {
         for (parent, follower) in [snapshot.position(), snapshot.parent].into_iter().zip([1, 2]) {
-            let order = MergeCommand { parent, pending_changes: vec![pending.digest()], time_s: 0, nonce: 0 };
+            let order = MergeCommand {
+                parent,
+                pending_changes: vec![pending.digest()],
+                schema: cluster.first_schema,
+                time_s: 0,
+                nonce: 0,
+            };
             let client = posing_as(&cluster, 0, follower);
             let merge = Request::Merge { order: order.clone(), round: 0 };
             while let Ok(reply) = client.call(&merge, LONG).await.unwrap() {
@@ -227,6 +232,7 @@ async fn a_cheating_proposer_cannot_have_signed_shares_deleted() {
     let order = MergeCommand {
         parent,
         pending_changes: vec![PendingChange::Withdraw(name).digest()],
+        schema: cluster.first_schema,
         time_s: 0,
         nonce: 0,
     };
@@ -320,7 +326,7 @@ async fn damage_is_repaired_when_read_and_the_rest_by_the_scrub() {
     cluster.start_party(1);
     cluster.upload(1, "second", &[3]).await.unwrap();
     cluster.assert_holds(&[1, 2, 3]).await;
-    for (_, id) in raw.datasets.iter().flat_map(|dataset| dataset.objects_of_party(1)) {
+    for (_, id) in raw.manifest.datasets.iter().flat_map(|dataset| dataset.objects_of_party(1)) {
         eventually(async || cluster.shares(1).get(&id).await.is_ok()).await;
     }
 }
@@ -332,7 +338,7 @@ async fn a_raw_batch_that_vanishes_from_a_running_party_is_fetched_again() {
     let raw = cluster.newest(0).await.change.added[0].clone();
     fs::remove_dir_all(cluster.path(1, "store/uploads")).unwrap();
     cluster.upload(2, "second", &[2]).await.unwrap();
-    for (_, id) in raw.datasets.iter().flat_map(|dataset| dataset.objects_of_party(1)) {
+    for (_, id) in raw.manifest.datasets.iter().flat_map(|dataset| dataset.objects_of_party(1)) {
         eventually(async || cluster.shares(1).get(&id).await.is_ok()).await;
     }
 }
@@ -384,7 +390,7 @@ async fn a_new_timeline_that_is_lost_before_it_is_signed_is_merged_again() {
                 lose_timeline_object(&cluster, party, people.len() as u64)
             );
             uploaded.unwrap();
-            if cluster.newest(0).await.timelines[0].folder != lost {
+            if cluster.newest(0).await.manifest.datasets[0].folder != lost {
                 break;
             }
             assert!(people.len() < 20, "no merge was made again");

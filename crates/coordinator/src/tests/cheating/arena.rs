@@ -54,8 +54,9 @@ impl Arena {
         arena.upload("large", [(0..visits).map(|row| row * row % 997).collect(), vec![]]).await.unwrap();
         arena.upload(SMALL, [vec![], vec![7]]).await.unwrap();
         arena.newest = arena.network.cluster.newest(0).await;
-        arena.raw =
-            (0..PARTIES).map(|share| arena.newest.change.added[0].datasets[1].object(0, share)).collect();
+        arena.raw = (0..PARTIES)
+            .map(|share| arena.newest.change.added[0].manifest.datasets[1].object(0, share))
+            .collect();
         arena
     }
 
@@ -156,7 +157,7 @@ impl Arena {
         self.newest = logs[0].last().unwrap().clone();
         for table in 0..2 {
             let mut right: Vec<u64> = live.iter().flat_map(|name| self.sent[name][table].clone()).collect();
-            let mut stored = cluster.first_column(table, &self.newest.timelines[table]).await;
+            let mut stored = cluster.first_column(table, &self.newest.manifest.datasets[table]).await;
             assert!(table == 1 || stored.is_sorted(), "the visits are out of order");
             [&mut right, &mut stored].into_iter().for_each(|rows| rows.sort());
             assert!(stored == right, "a timeline holds other rows than its batches");

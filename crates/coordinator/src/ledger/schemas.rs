@@ -1,0 +1,277 @@
+//! The versions of the schema that this party's data is stored under, and the one that comes next.
+//!
+//! The schema in force is that of the newest snapshot, and never simply the network file's. The file says what the
+//! operators want. When all three parties' files want the same, a merge brings the data there, and its snapshot
+//! puts the new version in force. Each party works that version out from its own file, so none can relabel data.
+//!
+//! Manifests name a schema's record by its digest. Every party keeps the records in its catalog for ever, since raw
+//! batches are read by them, and fetches from the others any that it has lost.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+use trefoil_protocol::schema::{self, Description, SchemaChange};
+use trefoil_schema::{Definition, SchemaError};
+use trefoil_store::catalog::Term;
+use trefoil_store::upload::Failure;
+use trefoil_store::{Digest, Manifest, RecordedSchema, SchemaId, StoreError};
+
+use super::parties::Request;
+use super::{Ledger, POLL, blocking};
+
+const PREFIX: &str = "schema/";
+/// A record is written in parts, since etcd takes no value much over a megabyte.
+const PART_BYTES: usize = 512 << 10;
+/// A parsed schema with large code lists takes much memory, so only the last few that were used are kept.
+const MAX_PARSED: usize = 6;
+
+pub(super) struct Schemas {
+    /// The network file's schema, as version 1. It is in force until there is a snapshot.
+    first: Arc<RecordedSchema>,
+    /// The records that are in the catalog.
+    records: Mutex<BTreeMap<Digest, Bytes>>,
+    /// The most recently used is last.
+    parsed: Mutex<VecDeque<Arc<RecordedSchema>>>,
+    /// Held while a schema is parsed, so that many queries do not do so at once.
+    parsing: tokio::sync::Mutex<()>,
+    targets: Mutex<Option<Targets>>,
+    /// At the proposer: why the last merge for a new version was given up, until the next begins.
+    last_failure: Mutex<Option<Failure>>,
+}
+
+/// The schemas under which this party would sign the snapshot after one with the schema `current`.
+#[derive(Clone)]
+pub(super) struct Targets {
+    current: SchemaId,
+    /// The same version, in this release's layout.
+    pub(super) unchanged: Arc<RecordedSchema>,
+    /// The next version, if the network file asks for one.
+    changed: Option<Result<Arc<RecordedSchema>, SchemaError>>,
+}
+
+impl Targets {
+    fn new(current: Arc<RecordedSchema>, wanted: &Definition) -> Result<Self, SchemaError> {
+        let version = &current.version;
+        let changed = (!version.has_definition(wanted))
+            .then(|| version.next(wanted).map(|next| Arc::new(RecordedSchema::new(next))));
+        let anew = version.laid_out_anew()?;
+        let unchanged = if anew == *version { current.clone() } else { Arc::new(RecordedSchema::new(anew)) };
+        Ok(Self { current: current.id, unchanged, changed })
+    }
+
+    /// The next version, if the network file asks for one that the data can follow.
+    pub(super) fn next_version(&self) -> Option<&Arc<RecordedSchema>> {
+        self.changed.as_ref()?.as_ref().ok()
+    }
+
+    /// The one with this name. The proposer can choose between them, and can name no other.
+    pub(super) fn find(&self, id: SchemaId) -> Option<&Arc<RecordedSchema>> {
+        [&self.unchanged].into_iter().chain(self.next_version()).find(|schema| schema.id == id)
+    }
+}
+
+impl Schemas {
+    /// Reads the catalog's records. Damaged ones are found when they are needed, by their digests.
+    pub(super) async fn open(term: &Term, first: Arc<RecordedSchema>) -> Result<Self, StoreError> {
+        let mut records = BTreeMap::<String, Vec<u8>>::new();
+        for (key, part) in term.catalog().list(PREFIX).await? {
+            let name = key.rsplit_once('/').map_or("", |(name, _)| name);
+            records.entry(name.to_owned()).or_default().extend(part);
+        }
+        let records = records.into_values().map(|record| (SchemaId::digest_of(&record), record.into()));
+        Ok(Self {
+            first,
+            records: Mutex::new(records.collect()),
+            parsed: Mutex::default(),
+            parsing: Default::default(),
+            targets: Mutex::default(),
+            last_failure: Mutex::default(),
+        })
+    }
+
+    /// The manifest of snapshot 0.
+    pub(super) fn empty_manifest(&self) -> Manifest {
+        Manifest::empty(&self.first)
+    }
+
+    pub(super) fn note_failure(&self, failure: Option<Failure>) {
+        *self.last_failure.lock() = failure;
+    }
+
+    fn record(&self, id: SchemaId) -> Option<Bytes> {
+        let first = (id == self.first.id).then(|| self.first.record.clone());
+        first.or_else(|| self.records.lock().get(&id.digest).cloned())
+    }
+
+    fn already_parsed(&self, id: SchemaId) -> Option<Arc<RecordedSchema>> {
+        if id == self.first.id {
+            return Some(self.first.clone());
+        }
+        let found = self.parsed.lock().iter().find(|schema| schema.id == id).cloned()?;
+        self.remember(found.clone());
+        Some(found)
+    }
+
+    fn remember(&self, schema: Arc<RecordedSchema>) {
+        let mut parsed = self.parsed.lock();
+        parsed.retain(|other| other.id != schema.id);
+        if parsed.len() == MAX_PARSED {
+            parsed.pop_front();
+        }
+        parsed.push_back(schema);
+    }
+}
+
+impl Ledger {
+    /// The schema by which the datasets of a signed or checked manifest are to be read.
+    pub async fn schema_of(self: &Arc<Self>, manifest: &Manifest) -> Result<Arc<RecordedSchema>, Failure> {
+        let id = manifest.schema;
+        if manifest.format != Manifest::FORMAT {
+            return Err(Failure::Refused(format!(
+                "the data is in format {}, and this release of trefoil reads format {}",
+                manifest.format,
+                Manifest::FORMAT
+            )));
+        }
+        if let Some(schema) = self.schemas.already_parsed(id) {
+            return Ok(schema);
+        }
+        let record = self.record_from_anywhere(id).await?;
+        let _turn = self.schemas.parsing.lock().await;
+        if let Some(schema) = self.schemas.already_parsed(id) {
+            return Ok(schema);
+        }
+        let schema = blocking(move || RecordedSchema::read(id, record)).await?;
+        let schema = Arc::new(schema.map_err(|error| Failure::Refused(error.to_string()))?);
+        self.schemas.remember(schema.clone());
+        Ok(schema)
+    }
+
+    /// Whether a batch may be encoded under this schema: it is in force, or has been. Every version admits all the
+    /// rows of those before it, so a merge can convert the batch.
+    pub(super) fn has_been_in_force(&self, id: SchemaId) -> bool {
+        let history = self.log.history();
+        match history.head().number {
+            0 => id == self.schemas.first.id,
+            _ => history.after(0).any(|entry| entry.snapshot.manifest.schema == id),
+        }
+    }
+
+    /// What may follow a snapshot with this manifest, by this party's own network file.
+    pub(super) async fn targets_after(self: &Arc<Self>, manifest: &Manifest) -> Result<Targets, Failure> {
+        let known = self.schemas.targets.lock().clone();
+        if let Some(targets) = known.filter(|targets| targets.current == manifest.schema) {
+            return Ok(targets);
+        }
+        let (current, first) = (self.schema_of(manifest).await?, self.schemas.first.clone());
+        let _turn = self.schemas.parsing.lock().await;
+        let targets = blocking(move || Targets::new(current, &first.version.definition)).await?;
+        let targets = targets.map_err(|error| Failure::Refused(error.to_string()))?;
+        if let Some(Err(error)) = &targets.changed {
+            tracing::error!(%error, "the network file's schema is not applied, and {} stays", targets.current);
+        }
+        *self.schemas.targets.lock() = Some(targets.clone());
+        Ok(targets)
+    }
+
+    /// The next version that this party's network file asks for. The proposer waits until all three name the same.
+    pub(super) async fn wanted_schema(self: &Arc<Self>) -> Result<Option<SchemaId>, Failure> {
+        let manifest = self.pin_newest().await?.manifest;
+        Ok(self.targets_after(&manifest).await?.next_version().map(|schema| schema.id))
+    }
+
+    /// How the network file's schema stands to the one named `current`.
+    pub(crate) fn schema_change(&self, current: SchemaId) -> SchemaChange {
+        let targets = self.schemas.targets.lock().clone().filter(|targets| targets.current == current);
+        match (targets.map(|targets| targets.changed), &*self.schemas.last_failure.lock()) {
+            _ if current == self.schemas.first.id => SchemaChange::None,
+            (Some(None), _) => SchemaChange::None,
+            (Some(Some(Err(error))), _) => SchemaChange::Refused(error.to_string()),
+            (Some(Some(Ok(_))), Some(failure)) => SchemaChange::Failed(failure.to_string()),
+            (Some(Some(Ok(_))), None) | (None, _) => SchemaChange::Pending,
+        }
+    }
+
+    /// Stores the record of a schema that this party is about to sign for.
+    pub(super) async fn store_schema(&self, schema: &Arc<RecordedSchema>) -> Result<(), StoreError> {
+        self.schemas.remember(schema.clone());
+        self.store_record(schema.id, schema.record.clone()).await
+    }
+
+    /// Stores the record of every schema in the log, if need be from the other parties.
+    pub(super) async fn restore_schemas(self: &Arc<Self>) -> Result<(), Failure> {
+        let ids: BTreeSet<SchemaId> =
+            self.log.history().after(0).map(|entry| entry.snapshot.manifest.schema).collect();
+        for id in ids {
+            self.store_record(id, self.record_from_anywhere(id).await?).await?;
+        }
+        Ok(())
+    }
+
+    /// After each new snapshot, looks for records that this party lacks, and compares the network file with it.
+    pub(super) async fn keep_schemas(self: &Arc<Self>) -> Infallible {
+        let mut grown = self.log.subscribe();
+        loop {
+            let pass = async { self.restore_schemas().await.and(self.wanted_schema().await) };
+            match pass.await {
+                Ok(_) => _ = timeout(60 * POLL, grown.changed()).await,
+                Err(failure) => {
+                    tracing::warn!(%failure, "cannot read or store the schemas of the snapshots");
+                    sleep(POLL).await;
+                }
+            }
+        }
+    }
+
+    /// Answers a client.
+    pub(crate) async fn describe(
+        self: Arc<Self>,
+        request: schema::Request,
+    ) -> Result<schema::Reply, Failure> {
+        let newest = self.pin_newest().await?;
+        match request {
+            schema::Request::Newest => Ok(schema::Reply::Newest(Description {
+                snapshot: newest.position.number,
+                schema: newest.manifest.schema,
+                sizes: newest.manifest.sizes,
+            })),
+            schema::Request::Record(id) => self.own_record(id).map(schema::Reply::Record),
+        }
+    }
+
+    pub(super) fn own_record(&self, id: SchemaId) -> Result<Bytes, Failure> {
+        self.schemas.record(id).ok_or_else(|| Failure::Unavailable(format!("it has no record of {id}")))
+    }
+
+    async fn record_from_anywhere(self: &Arc<Self>, id: SchemaId) -> Result<Bytes, Failure> {
+        if let Some(record) = self.schemas.record(id) {
+            return Ok(record);
+        }
+        for peer in self.peers() {
+            match self.ask::<Bytes>(peer, &Request::SchemaRecord(id)).await {
+                Ok(record) if id.matches(&record) => return Ok(record),
+                Ok(_) => tracing::error!(peer, "a party has sent a false record of {id}"),
+                Err(failure) => tracing::debug!(%failure, "cannot fetch the record of {id}"),
+            }
+        }
+        Err(Failure::Unavailable(format!(
+            "the record of {id} is missing here, and no other party has sent it"
+        )))
+    }
+
+    /// A record that was written in part fails its digest after a restart, and is written again.
+    async fn store_record(&self, id: SchemaId, record: Bytes) -> Result<(), StoreError> {
+        if self.schemas.records.lock().contains_key(&id.digest) {
+            return Ok(());
+        }
+        for (number, part) in record.chunks(PART_BYTES).enumerate() {
+            self.parts.term.write(&[(&format!("{PREFIX}{}/{number:06}", id.digest), Some(part))]).await?;
+        }
+        self.schemas.records.lock().insert(id.digest, record);
+        Ok(())
+    }
+}

@@ -1,0 +1,155 @@
+//! Changes of the schema on which the parties do not agree, and manifests that are not what they should be.
+
+use trefoil_client::query::run;
+use trefoil_protocol::schema::{SchemaChange, definition_of};
+use trefoil_protocol::status::Status;
+use trefoil_schema::{Datum, SchemaVersion};
+use trefoil_store::{RecordedSchema, SchemaId, catalog};
+use trefoil_wire::{Party, Role};
+
+use super::cluster::SCHEMA;
+use super::*;
+
+/// Under it every stored code stands for a value that is less by 7.
+fn wider() -> String {
+    SCHEMA.replace("BETWEEN 0", "BETWEEN -7")
+}
+
+fn restart_with(cluster: &mut Cluster, parties: &[Party], ddl: &str) {
+    cluster.network.schema = ddl.into();
+    for &party in parties {
+        cluster.kill_node(party, "coordinator");
+        cluster.start_node(party, "coordinator");
+    }
+}
+
+async fn status(cluster: &Cluster, party: Party) -> Status {
+    let endpoint = Endpoint::client(&cluster.hospitals[&1]).unwrap();
+    eventually(async || Status::ask(&endpoint, party, LONG).await.is_ok_and(|status| status.ready)).await;
+    Status::ask(&endpoint, party, LONG).await.unwrap()
+}
+
+async fn assert_sum(cluster: &Cluster, sum: i64) {
+    let researcher = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+    let answer = run(&researcher, "SELECT SUM(note) FROM notes", None, drop).await.unwrap();
+    assert_eq!(answer.rows.rows, [[Datum::Integer(sum)]]);
+}
+
+/// What the network file's schema would be called as version 2.
+fn second_version(cluster: &Cluster) -> SchemaId {
+    let first = SchemaVersion::first(definition_of(&cluster.keys.network)).unwrap();
+    RecordedSchema::new(first.next(&definition_of(&cluster.network)).unwrap()).id
+}
+
+#[tokio::test]
+async fn the_schema_changes_only_when_all_three_files_ask_for_the_same() {
+    let mut cluster = Cluster::start();
+    cluster.upload(1, "first", &[10, 30]).await.unwrap();
+    restart_with(&mut cluster, &[2], &wider().replace("-7", "-8"));
+    restart_with(&mut cluster, &[0, 1], &wider());
+    cluster.upload(2, "second", &[20]).await.unwrap();
+    assert_sum(&cluster, 60).await;
+    assert_eq!(cluster.newest(0).await.manifest.schema, cluster.first_schema);
+    assert_eq!(status(&cluster, 0).await.schema_change, SchemaChange::Pending);
+
+    restart_with(&mut cluster, &[2], &wider());
+    for party in 0..PARTIES {
+        eventually(async || status(&cluster, party).await.schema_change == SchemaChange::None).await;
+    }
+    assert_eq!(cluster.newest(0).await.manifest.schema, second_version(&cluster));
+    assert_sum(&cluster, 60).await;
+
+    // A standby may well start with last week's file.
+    restart_with(&mut cluster, &[1], SCHEMA);
+    cluster.upload(3, "third", &[5]).await.unwrap();
+    assert_sum(&cluster, 65).await;
+}
+
+#[tokio::test]
+async fn a_follower_neither_merges_into_nor_signs_a_schema_that_its_own_file_does_not_ask_for() {
+    let mut cluster = Cluster::start();
+    cluster.upload(1, "first", &[10]).await.unwrap();
+    // This change moves no bit, so its merge would need nothing from the other parties.
+    cluster.network.schema = format!("{SCHEMA} CREATE TABLE more (a INT);");
+    let (parent, schema) = (cluster.newest(0).await.position(), second_version(&cluster));
+    let order = MergeCommand { parent, pending_changes: Vec::new(), schema, time_s: 0, nonce: 0 };
+    let follower = posing_as(&cluster, 0, 1);
+    let refusal = loop {
+        match follower.call(&Request::Merge { order: order.clone(), round: 0 }, LONG).await.unwrap() {
+            Ok(reply) => assert_eq!(decode::<Option<OwnCommitments>>(&reply), Some(None)),
+            Err(failure) => break failure,
+        }
+    };
+    assert!(refusal.to_string().contains("has not agreed to"), "{refusal}");
+    assert!(follower.call(&Request::Sign { order, commitments: Vec::new() }, LONG).await.unwrap().is_err());
+}
+
+#[tokio::test]
+async fn a_schema_that_the_data_cannot_follow_is_not_applied_even_if_all_three_have_it() {
+    let mut cluster = Cluster::start();
+    cluster.upload(1, "first", &[10, 900]).await.unwrap();
+    restart_with(&mut cluster, &[0, 1, 2], &SCHEMA.replace("BETWEEN 0 AND 1000", "BETWEEN 5 AND 500"));
+    let is_refused = async || match status(&cluster, 0).await.schema_change {
+        SchemaChange::Refused(why) => why.contains("notes.note must be between 5 and 500"),
+        _ => false,
+    };
+    eventually(is_refused).await;
+    cluster.upload(2, "second", &[1000]).await.unwrap();
+    assert_sum(&cluster, 1910).await;
+}
+
+#[tokio::test]
+async fn a_batch_is_taken_only_with_the_manifest_that_the_party_would_give_it() {
+    let mut cluster = Cluster::start();
+    cluster.upload(1, "first", &[10]).await.unwrap();
+    cluster.network.schema = wider();
+    let (batch, unknown) = (cluster.newest(0).await.change.added[0].clone(), second_version(&cluster));
+    let forgeries: [(&dyn Fn(&mut Manifest), &str); 4] = [
+        (&|manifest| manifest.schema = unknown, "not in force"),
+        (&|manifest| manifest.format += 1, "format 2"),
+        (&|manifest| manifest.sizes.table_groups[0].rows = 1, "do not fit"),
+        (&|manifest| manifest.sizes.indexed = vec![0], "do not fit"),
+    ];
+    let endpoint = Endpoint::client(&cluster.hospitals[&1]).unwrap();
+    let party = rpc::Client::<_, Result<Reply, Failure>>::coordinator(&endpoint, 1, Service::Storage);
+    for (forge, words) in forgeries {
+        let mut batch = batch.clone();
+        forge(&mut batch.manifest);
+        let refusal = party.call(&upload::Request::Submit(batch), LONG).await.unwrap().unwrap_err();
+        assert!(refusal.to_string().contains(words), "{refusal}");
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_record_of_an_old_schema_is_fetched_again_from_the_other_parties() {
+    let mut cluster = Cluster::start();
+    cluster.upload(1, "first", &[10]).await.unwrap();
+    cluster.upload(2, "second", &[20]).await.unwrap();
+    restart_with(&mut cluster, &[0, 1, 2], &wider());
+    eventually(async || cluster.newest(2).await.manifest.schema.version == 2).await;
+    for party in 0..PARTIES {
+        cluster.kill_node(party, "coordinator");
+        let catalog = catalog::open(cluster.path(party, "catalog").to_str().unwrap()).await.unwrap();
+        let records = catalog.list("schema/").await.unwrap();
+        assert_eq!(records.len(), 2);
+        for (key, _) in &records {
+            assert!(catalog.swap(&[], &[(key, Some(b"damaged"))]).await.unwrap());
+        }
+        cluster.start_node(party, "coordinator");
+        eventually(async || catalog.list("schema/").await.unwrap() == records).await;
+    }
+    withdraw(&cluster.hospitals[&2], "second").await.unwrap();
+    assert_sum(&cluster, 10).await;
+}
+
+#[tokio::test]
+async fn a_catalog_from_before_manifests_is_refused_and_left_alone() {
+    let cluster = Cluster::stopped(SCHEMA, trefoil_wire::Policy::Open);
+    let catalog = catalog::open(cluster.path(0, "catalog").to_str().unwrap()).await.unwrap();
+    assert!(catalog.swap(&[], &[("log/00000000000000000001", Some(b"an old entry"))]).await.unwrap());
+    let config = cluster.keys.coordinator(0, 0, &cluster.path(0, "")).unwrap();
+    let trefoil_node::Duty::Coordinator(own) = &config.duty else { unreachable!() };
+    let refusal = crate::run(&config, own, &trefoil_node::Monitor::new(&config)).await.unwrap_err();
+    assert!(refusal.to_string().contains("earlier release"), "{refusal}");
+    assert_eq!(catalog.list("log/").await.unwrap().len(), 1);
+}

@@ -1,0 +1,58 @@
+//! How clients learn which schema is in force. A profile holds only the one with which it was made.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trefoil_schema::{Definition, Sizes};
+use trefoil_store::SchemaId;
+use trefoil_wire::Network;
+
+/// The schema that a network file states.
+pub fn definition_of(network: &Network) -> Definition {
+    Definition {
+        ddl: network.schema.clone(),
+        hospitals: network.hospitals.iter().copied().max().unwrap_or(0),
+    }
+}
+
+/// From anyone who is enrolled. All that it asks for is public.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Asks for [`Reply::Newest`].
+    Newest,
+    /// Asks for the record of a schema that some snapshot has had.
+    Record(SchemaId),
+}
+
+/// From a coordinator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// The party's newest snapshot.
+    Newest(Description),
+    /// The record that was asked for. The client checks it against its digest.
+    Record(Bytes),
+}
+
+/// What a snapshot's manifest says, apart from where its shares lie.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Description {
+    /// The snapshot's number.
+    pub snapshot: u64,
+    /// Its schema.
+    pub schema: SchemaId,
+    /// Its sizes and derived structures.
+    pub sizes: Sizes,
+}
+
+/// How the schema in a party's network file stands to that of its newest snapshot.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SchemaChange {
+    /// They are the same.
+    #[default]
+    None,
+    /// The data follows once all three parties have the file.
+    Pending,
+    /// The last try at bringing the data to it failed, for this reason. It will be tried again.
+    Failed(String),
+    /// The data cannot follow, for this reason. The snapshot's schema stays in force.
+    Refused(String),
+}

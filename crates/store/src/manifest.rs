@@ -1,0 +1,120 @@
+//! What stored data says about itself. Every snapshot and every batch has a manifest, and is read by nothing else.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trefoil_schema::{SchemaError, SchemaRecord, SchemaVersion, Sizes};
+
+use crate::{Dataset, Digest, decode, encode};
+
+/// Describes some datasets. It is small, and names its schema by a digest, since a schema with code lists can take
+/// megabytes and seldom changes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// [`Manifest::FORMAT`] when it was written.
+    pub format: u32,
+    /// The record of the tables, of each column's encoding, and of the planes that hold the columns and what is
+    /// derived from them.
+    pub schema: SchemaId,
+    /// The padded rows, the chunks, and the derived structures that are stored at these sizes.
+    pub sizes: Sizes,
+    /// The shares of each table group.
+    pub datasets: Vec<Dataset>,
+}
+
+impl Manifest {
+    /// Stands for all that a manifest does not spell out: what each kind of encoding and of derived structure
+    /// means, and how the switches of a projection or a secondary index lie in their planes.
+    pub const FORMAT: u32 = 1;
+
+    /// The manifest of data that this release writes.
+    pub fn new(schema: SchemaId, sizes: Sizes, datasets: Vec<Dataset>) -> Self {
+        Self { format: Self::FORMAT, schema, sizes, datasets }
+    }
+
+    /// The manifest of a network that holds nothing.
+    pub fn empty(schema: &RecordedSchema) -> Self {
+        let tables = &schema.version.schema;
+        Self::new(schema.id, Sizes::empty(tables), vec![Dataset::empty(); tables.table_groups.len()])
+    }
+
+    /// The padded rows of all tables.
+    pub fn rows(&self) -> usize {
+        self.sizes.table_rows.iter().sum()
+    }
+}
+
+/// Names a [`RecordedSchema`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SchemaId {
+    /// The version's number.
+    pub version: u32,
+    /// The hash of its record. One version has several records if releases have laid it out in several ways.
+    pub digest: Digest,
+}
+
+impl SchemaId {
+    /// Whether these are the bytes of the record that it names.
+    pub fn matches(&self, record: &[u8]) -> bool {
+        self.digest == Self::digest_of(record)
+    }
+
+    /// The digest that names a record with these bytes.
+    pub fn digest_of(record: &[u8]) -> Digest {
+        Digest(blake3::derive_key("trefoil schema record", record))
+    }
+}
+
+impl fmt::Display for SchemaId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "version {} of the schema ({:?})", self.version, self.digest)
+    }
+}
+
+/// A version of the schema, together with its record as that is stored and sent.
+#[derive(Debug)]
+pub struct RecordedSchema {
+    /// What manifests call it.
+    pub id: SchemaId,
+    /// What the record says.
+    pub version: SchemaVersion,
+    /// The encoding of its [`SchemaRecord`].
+    pub record: Bytes,
+}
+
+/// Why a schema's record cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum RecordError {
+    /// The bytes are not the ones that were asked for.
+    #[error("the record of {0} does not match its digest")]
+    WrongDigest(SchemaId),
+    /// They are, but another release wrote them.
+    #[error("the record of {0} is in a format that this release of trefoil cannot read")]
+    UnknownFormat(SchemaId),
+    /// This release reads the definition in another way.
+    #[error(transparent)]
+    Schema(#[from] SchemaError),
+}
+
+impl RecordedSchema {
+    /// Records a version.
+    pub fn new(version: SchemaVersion) -> Self {
+        let record = Bytes::from(encode(&version.record()));
+        Self {
+            id: SchemaId { version: version.number, digest: SchemaId::digest_of(&record) },
+            version,
+            record,
+        }
+    }
+
+    /// Reads the record that `id` names, wherever the bytes came from.
+    pub fn read(id: SchemaId, record: Bytes) -> Result<Self, RecordError> {
+        if !id.matches(&record) {
+            return Err(RecordError::WrongDigest(id));
+        }
+        let version =
+            decode::<SchemaRecord>(&record).ok_or(RecordError::UnknownFormat(id))?.into_version()?;
+        Ok(Self { id, version, record })
+    }
+}
