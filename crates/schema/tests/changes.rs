@@ -36,7 +36,11 @@ fn whatever_keeps_every_possible_row_is_allowed_and_described() {
         ("floor BETWEEN 1 AND 3", "floor IN (1, 2, 3, 9)", "visits.floor gains 9"),
         ("person INT NOT NULL", "person INT", "visits.person may now be NULL"),
         ("born SMALLINT", "born BIGINT", "visits.born goes from SMALLINT to BIGINT"),
-        ("note VARCHAR(5),", "note VARCHAR(5), smoker BOOLEAN,", "visits.smoker is a new column of type BOOLEAN, and NULL in stored rows"),
+        (
+            "note VARCHAR(5),",
+            "note VARCHAR(5), smoker BOOLEAN,",
+            "visits.smoker is a new column of type BOOLEAN, and NULL in stored rows",
+        ),
         ("CREATE INDEX", "CREATE TABLE labs (a INT NOT NULL); CREATE INDEX", "labs is a new table, with a"),
         ("visits (person)", "visits (person, day)", "visits is sorted anew, by (person, day)"),
         ("CREATE INDEX ON visits (person);", "", "visits loses its index"),
@@ -73,7 +77,11 @@ fn whatever_some_stored_row_might_not_fit_is_refused_with_the_reason() {
         ("note VARCHAR(5),", "note VARCHAR(5), age INT NOT NULL,", "visits.age is new and NOT NULL"),
         ("visits", "stays", "visits is dropped, renamed or made public"),
         ("left_on >= day", "left_on > day", "gains CHECK (left_on > day), which stored rows may break"),
-        ("day DATE,", "day DATE, x INT, CHECK (x IS NOT NULL OR day IS NULL),", "which stored rows may break"),
+        (
+            "day DATE,",
+            "day DATE, x INT, CHECK (x IS NOT NULL OR day IS NULL),",
+            "which stored rows may break",
+        ),
     ] {
         let refusal = verdict(from, to).unwrap_err();
         assert!(refusal.contains(reason), "{refusal}");

@@ -80,12 +80,17 @@ fn old_files_profiles_snapshots_and_batches_outlast_a_change() {
     network.upload_files(1, "second", &[("p", OLD_FILE)]).succeeds();
     network.upload_files(1, "third", &[("p", "patient_id,hospital_id,enc_type\n")]).fails(2, &["lacks"]);
     let new_file = "patient_id,hospital_id,birth_year,enc_type,smoker\n3,100,1890,DC,t\n";
-    network.upload_files(100, "first", &[("p", new_file), ("labs", "patient_id,day\n3,2024-01-01\n")]).succeeds();
+    network
+        .upload_files(100, "first", &[("p", new_file), ("labs", "patient_id,day\n3,2024-01-01\n")])
+        .succeeds();
 
     let tested = "SELECT hospital_id, birth_year, enc_type, smoker FROM p \
                   WHERE patient_id IN (SELECT patient_id FROM labs) ORDER BY 1";
     let header = "hospital_id,birth_year,enc_type,smoker\n";
-    assert_eq!(ask(&network, &[tested]).succeeds(), format!("{header}1,1980,IP,\n1,1980,IP,\n100,1890,DC,t\n"));
+    assert_eq!(
+        ask(&network, &[tested]).succeeds(),
+        format!("{header}1,1980,IP,\n1,1980,IP,\n100,1890,DC,t\n")
+    );
     Ended::of(network.client("explain", "researcher").arg(tested)).succeeds();
     assert_eq!(ask(&network, &["--snapshot", kept.trim(), BY_TYPE]).succeeds(), AS_UPLOADED);
     ask(&network, &["--snapshot", kept.trim(), "SELECT smoker FROM p"]).fails(2, &["smoker"]);
@@ -108,7 +113,9 @@ fn a_change_that_the_data_cannot_follow_is_refused_unless_nothing_is_stored() {
 
     let network = Network::with_schema(SCHEMA, &["--hospitals", "2"]);
     alter(&network, &narrower, &[]).succeeds();
-    network.upload_files(1, "first", &[("p", &OLD_FILE.replace("IP", "AV"))]).fails(2, &["must be one of 'ED'"]);
+    network
+        .upload_files(1, "first", &[("p", &OLD_FILE.replace("IP", "AV"))])
+        .fails(2, &["must be one of 'ED'"]);
     network.upload_files(1, "first", &[("p", OLD_FILE)]).succeeds();
     assert_eq!(ask(&network, &[BY_TYPE]).succeeds(), AS_UPLOADED);
 }

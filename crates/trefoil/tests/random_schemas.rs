@@ -123,7 +123,8 @@ impl Question {
     }
 
     fn expected(self, schema: &Schema, table: &str, rows: Vec<Vec<Datum>>) -> Vec<String> {
-        let [person, day] = ["person", "day"].map(|name| schema.table(table).unwrap().column_number(name).unwrap());
+        let [person, day] =
+            ["person", "day"].map(|name| schema.table(table).unwrap().column_number(name).unwrap());
         let mut groups = BTreeMap::<Datum, Vec<Datum>>::new();
         for row in &rows {
             let key = if let Question::ByYear = self { year_of(&row[day]) } else { row[person].clone() };
@@ -221,9 +222,9 @@ fn alter_under_load(
             scope.spawn(|| crash(network, &mut crashing));
         }
         let added = scope.spawn(|| {
- std::thread::sleep(upload_delay);
- batch.upload(network)
-});
+            std::thread::sleep(upload_delay);
+            batch.upload(network)
+        });
         let altered = scope.spawn(|| {
             let hospitals = format!("--hospitals={}", new.hospitals);
             persist(|| Ended::of(network.dev("alter").arg("--schema").arg(&file).arg(&hospitals)))
