@@ -42,6 +42,7 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 - [large-uploads](large-uploads.md): sorting on the hospital's disk, and resuming without using a mask twice.
 - [merging](merging.md): Batcher's odd-even network, in two passes over the data.
 - [share-objects](share-objects.md): objects that are checked plane by plane, of which two in three are seeds.
+- [manifests](manifests.md): stored data that says what it is, and how it follows a change of the schema.
 - [upgrades](upgrades.md): timelines and audit records that an older release wrote.
 - [catalog](catalog.md): three calls on SQLite or etcd, and an election built on them.
 - [snapshot-commit](snapshot-commit.md): a commit that survives old disks, and the model that checks it.

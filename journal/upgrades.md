@@ -1,5 +1,7 @@
 # Data that an older release wrote
 
+The count of planes has since been replaced by [manifests](manifests.md).
+
 ## The problem
 
 [Stored orders](stored-orders.md), [narrow copies](narrow-copies.md) and one more kind of help added planes to a timeline, some of them

@@ -15,7 +15,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use support::{Ended, Network};
-use trefoil_schema::{Datum, Definition, Schema, calendar};
+use trefoil_schema::{Column, Datum, Definition, Schema, Table, Type, calendar};
 
 const CHANGES: usize = 50;
 /// A command that ends as unavailable is repeated, as its user would, but not for ever.
@@ -49,7 +49,8 @@ enum Question {
 }
 
 struct Answer {
-    table: String,
+    /// As the researcher knew it. The snapshot that answered may have more columns.
+    table: Table,
     question: Question,
     snapshot: u64,
     lines: Vec<String>,
@@ -68,7 +69,7 @@ impl Batch {
 
     /// Returns the snapshot that added it.
     fn upload(&self, network: &Network) -> u64 {
-        let file = |table: &trefoil_schema::Table| {
+        let file = |table: &Table| {
             let header: Vec<&str> = table.columns.iter().map(|column| column.name.as_str()).collect();
             let rows = self.rows.iter().filter(|(name, _)| *name == table.name);
             let lines = rows.map(|(name, row)| line(&values_under(&self.schema, name, row)) + "\n");
@@ -105,11 +106,21 @@ fn persist(command: impl Fn() -> Ended) -> String {
 impl Question {
     const ALL: [Question; 3] = [Question::Everything, Question::ByPerson, Question::ByYear];
 
-    fn ask(self, network: &Network, table: &str, snapshot: Option<u64>) -> Answer {
+    fn ask(self, network: &Network, table: &Table, snapshot: Option<u64>) -> Answer {
+        // An answer cannot show a time of day, so a column that may have come to have one is split in two.
+        let shown = |Column { name, ty, .. }: &Column| match ty {
+            Type::Date | Type::Timestamp => {
+                format!("CAST({name} AS DATE) AS {name}, {name} > CAST({name} AS DATE) AS {name}_late")
+            }
+            _ => name.clone(),
+        };
+        let (name, columns) = (&table.name, table.columns.iter().map(shown).collect::<Vec<_>>().join(", "));
         let sql = match self {
-            Question::Everything => format!("SELECT * FROM {table}"),
-            Question::ByPerson => format!("SELECT person, COUNT(*), MAX(day) FROM {table} GROUP BY 1"),
-            Question::ByYear => format!("SELECT EXTRACT(YEAR FROM day), COUNT(*) FROM {table} GROUP BY 1"),
+            Question::Everything => format!("SELECT {columns} FROM {name}"),
+            Question::ByPerson => {
+                format!("SELECT person, COUNT(*), CAST(MAX(day) AS DATE) FROM {name} GROUP BY 1")
+            }
+            Question::ByYear => format!("SELECT EXTRACT(YEAR FROM day), COUNT(*) FROM {name} GROUP BY 1"),
         };
         let stats = tempfile::NamedTempFile::new_in(network.path()).unwrap();
         let csv = persist(|| {
@@ -119,35 +130,50 @@ impl Question {
         });
         let stats: serde_json::Value = serde_json::from_slice(&std::fs::read(stats.path()).unwrap()).unwrap();
         let lines = csv.lines().skip(1).map(str::to_owned).collect();
-        Answer { table: table.into(), question: self, snapshot: stats["snapshot"].as_u64().unwrap(), lines }
+        Answer { table: table.clone(), question: self, snapshot: stats["snapshot"].as_u64().unwrap(), lines }
     }
 
-    fn expected(self, schema: &Schema, table: &str, rows: Vec<Vec<Datum>>) -> Vec<String> {
-        let [person, day] =
-            ["person", "day"].map(|name| schema.table(table).unwrap().column_number(name).unwrap());
+    /// The lines of the answer about these rows, which have the columns of `table`.
+    fn expected(self, table: &Table, rows: Vec<Vec<Datum>>) -> Vec<String> {
+        let [person, day] = ["person", "day"].map(|name| table.column_number(name).unwrap());
         let mut groups = BTreeMap::<Datum, Vec<Datum>>::new();
         for row in &rows {
             let key = if let Question::ByYear = self { year_of(&row[day]) } else { row[person].clone() };
-            groups.entry(key).or_default().push(row[day].clone());
+            groups.entry(key).or_default().push(date_of(&row[day]));
         }
         let group = |(key, days): (Datum, Vec<Datum>)| {
             let count = Datum::Integer(days.len() as i64);
             let last = days.into_iter().filter(|day| *day != Datum::Null).max().unwrap_or(Datum::Null);
             if let Question::ByYear = self { line(&[key, count]) } else { line(&[key, count, last]) }
         };
+        let whole =
+            |row: &Vec<Datum>| line(&table.columns.iter().zip(row).flat_map(shown).collect::<Vec<_>>());
         match self {
-            Question::Everything => rows.iter().map(|row| line(row)).collect(),
+            Question::Everything => rows.iter().map(whole).collect(),
             Question::ByPerson | Question::ByYear => groups.into_iter().map(group).collect(),
         }
     }
 }
 
-fn year_of(date: &Datum) -> Datum {
-    let day = match *date {
-        Datum::Date(day) => day,
-        Datum::Timestamp(micros) => micros.div_euclid(calendar::MICROS_PER_DAY) as i32,
-        _ => return Datum::Null,
-    };
+fn shown((column, value): (&Column, &Datum)) -> Vec<Datum> {
+    match (column.ty, value) {
+        (Type::Date | Type::Timestamp, Datum::Null) => vec![Datum::Null; 2],
+        (Type::Date | Type::Timestamp, _) => {
+            vec![date_of(value), Datum::Boolean(Type::Date.ordinal(value).is_none())]
+        }
+        _ => vec![value.clone()],
+    }
+}
+
+fn date_of(value: &Datum) -> Datum {
+    match *value {
+        Datum::Timestamp(micros) => Datum::Date(micros.div_euclid(calendar::MICROS_PER_DAY) as i32),
+        _ => value.clone(),
+    }
+}
+
+fn year_of(value: &Datum) -> Datum {
+    let Datum::Date(day) = date_of(value) else { return Datum::Null };
     Datum::Integer(calendar::civil(day).unwrap().0.into())
 }
 
@@ -160,12 +186,20 @@ impl Model {
     fn check(&self, Answer { table, question, snapshot, mut lines }: Answer) {
         let schema = self.schema_in(snapshot);
         let batches = self.batches.iter().filter(|(_, held)| held.contains(&snapshot));
-        let rows = batches.flat_map(|(batch, _)| &batch.rows).filter(|(name, _)| *name == table);
-        let rows = rows.map(|(_, row)| values_under(schema, &table, row)).collect();
-        let mut expected = question.expected(schema, &table, rows);
+        let rows = batches.flat_map(|(batch, _)| &batch.rows).filter(|(name, _)| *name == table.name);
+        let stored = schema.table(&table.name).unwrap();
+        let asked_for = |(name, row): &(String, Row)| {
+            let values = values_under(schema, name, row);
+            table
+                .columns
+                .iter()
+                .map(|column| values[stored.column_number(&column.name).unwrap()].clone())
+                .collect()
+        };
+        let mut expected = question.expected(&table, rows.map(asked_for).collect());
         expected.sort();
         lines.sort();
-        assert_eq!(lines, expected, "{question:?} of {table} in snapshot {snapshot}");
+        assert_eq!(lines, expected, "{question:?} of {} in snapshot {snapshot}", table.name);
     }
 
     /// Asks for all of a snapshot. The newest must have all that has been acknowledged.
@@ -174,7 +208,7 @@ impl Model {
         std::thread::scope(|scope| {
             for table in &self.schema_in(snapshot).tables {
                 scope.spawn(move || {
-                    let answer = Question::Everything.ask(network, &table.name, kept);
+                    let answer = Question::Everything.ask(network, table, kept);
                     assert_eq!(answer.snapshot, snapshot);
                     self.check(answer);
                 });
@@ -213,7 +247,7 @@ fn alter_under_load(
         let answers = scope.spawn(|| {
             let mut answers = Vec::new();
             while !is_over.load(Ordering::Relaxed) {
-                let table = &old.tables.choose(&mut asking).unwrap().name;
+                let table = old.tables.choose(&mut asking).unwrap();
                 answers.push(Question::ALL.choose(&mut asking).unwrap().ask(network, table, None));
             }
             answers

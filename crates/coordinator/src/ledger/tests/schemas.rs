@@ -104,7 +104,8 @@ async fn a_batch_is_taken_only_with_the_manifest_that_the_party_would_give_it() 
     cluster.upload(1, "first", &[10]).await.unwrap();
     cluster.network.schema = wider();
     let (batch, unknown) = (cluster.newest(0).await.change.added[0].clone(), second_version(&cluster));
-    let forgeries: [(&dyn Fn(&mut Manifest), &str); 4] = [
+    type Forgery<'a> = &'a dyn Fn(&mut Manifest);
+    let forgeries: [(Forgery, &str); 4] = [
         (&|manifest| manifest.schema = unknown, "not in force"),
         (&|manifest| manifest.format += 1, "format 2"),
         (&|manifest| manifest.sizes.table_groups[0].rows = 1, "do not fit"),
