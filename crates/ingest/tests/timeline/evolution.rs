@@ -224,12 +224,13 @@ fn code(rng: &mut StdRng) -> String {
     (0..rng.random_range(1..=CODE_BYTES)).map(|_| rng.random_range('a'..='e')).collect()
 }
 
-/// A row that the hospital could send. Most values are at the ends of their domains, so that rows tie.
+/// A row that the hospital could send.
 pub fn random_row(rng: &mut StdRng, table: &Table, hospital: u32) -> Row {
     table.columns.iter().map(|column| (column.name.clone(), random_value(rng, column, hospital))).collect()
 }
 
-fn random_value(rng: &mut StdRng, column: &Column, hospital: u32) -> Datum {
+/// Mostly the ends of the domain, so that rows tie and flipped bits leave it.
+pub fn random_value(rng: &mut StdRng, column: &Column, hospital: u32) -> Datum {
     let ordinal = match &column.domain {
         _ if column.name == HOSPITAL_COLUMN => hospital.into(),
         _ if column.nullable && rng.random_bool(0.2) => return Datum::Null,
@@ -237,7 +238,7 @@ fn random_value(rng: &mut StdRng, column: &Column, hospital: u32) -> Datum {
         Domain::Ordinals(ordinals) => *ordinals.choose(rng).unwrap(),
         Domain::Strings(strings) => return Datum::Text(strings.choose(rng).unwrap().clone()),
         &Domain::Text { bytes } => {
-            let text = ["a", "b", "éa", "abcdefghi"].choose(rng).unwrap();
+            let text = ["", "a", "é", "a€😀", "same up to 12", "same up to 13"].choose(rng).unwrap();
             return Datum::Text(text[..text.floor_char_boundary(bytes)].to_owned());
         }
     };

@@ -6,11 +6,12 @@ mod decode;
 mod evolution;
 mod merging;
 
+use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
-use rand::{RngExt, SeedableRng};
 use trefoil_ingest::{Batch, BatchBuilder};
-use trefoil_schema::{Column, Datum, Domain, HOSPITAL_COLUMN, Schema};
+use trefoil_schema::{Datum, Schema};
+
+use crate::evolution::random_value;
 
 const HOSPITALS: u32 = 3;
 
@@ -32,22 +33,6 @@ type Tables = Vec<Vec<Vec<Datum>>>;
 
 fn schemas() -> [(Schema, StdRng); 2] {
     [TIDEWATER, AWKWARD].map(|ddl| (Schema::parse(ddl, HOSPITALS).unwrap(), StdRng::seed_from_u64(7)))
-}
-
-/// Mostly the ends of the domain, so that rows tie and flipped bits leave it.
-fn random_value(rng: &mut StdRng, column: &Column, hospital: u32) -> Datum {
-    let ordinal = match &column.domain {
-        _ if column.name == HOSPITAL_COLUMN => hospital.into(),
-        _ if column.nullable && rng.random_bool(0.2) => return Datum::Null,
-        &Domain::Range { min, max } => *[min, max, rng.random_range(min..=max)].choose(rng).unwrap(),
-        Domain::Ordinals(ordinals) => *ordinals.choose(rng).unwrap(),
-        Domain::Strings(strings) => return Datum::Text(strings.choose(rng).unwrap().clone()),
-        &Domain::Text { bytes } => {
-            let text = ["", "a", "é", "a€😀", "same up to 12", "same up to 13"].choose(rng).unwrap();
-            return Datum::Text(text[..text.floor_char_boundary(bytes)].to_owned());
-        }
-    };
-    column.ty.datum(ordinal).unwrap()
 }
 
 fn random_batch(rng: &mut StdRng, schema: &Schema, hospital: u32, counts: &[usize]) -> (Tables, Batch) {
