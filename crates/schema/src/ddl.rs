@@ -190,8 +190,15 @@ fn column(definition: &ColumnDef) -> Result<Column, String> {
             ordinals.map(|(min, max)| Domain::Range { min, max }).expect("only text has no ordinals")
         }
     };
-    let (encoding, privacy) = (domain.encoding(), Privacy::Undeclared);
-    Ok(Column { name: name(&definition.name), ty, nullable, encoding, domain, privacy })
+    Ok(Column {
+        name: name(&definition.name),
+        ty,
+        nullable,
+        is_added: false,
+        encoding: domain.encoding(),
+        domain,
+        privacy: Privacy::Undeclared,
+    })
 }
 
 fn column_type(declared: &DataType) -> Result<Type, String> {

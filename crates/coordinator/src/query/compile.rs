@@ -6,8 +6,8 @@ use trefoil_protocol::approval::Permit;
 use trefoil_protocol::job::{Class, JobSpec, Sink};
 use trefoil_protocol::planning::{STACK_BYTES, plan};
 use trefoil_protocol::query::Refusal;
-use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
+use trefoil_store::{Digest, Manifest};
 
 use super::{Queries, Query};
 use crate::jobs::Prepared;
@@ -21,10 +21,12 @@ impl Queries {
         snapshot: &Pinned,
         permit: Permit,
     ) -> Result<(Prepared, ResultLayout), Refusal> {
+        let schema = self.ledger.schema_of(&snapshot.manifest).await?.version.schema.clone();
         let turn = self.compilers.take(&query.researcher).await;
-        let (schema, sql) = (self.schema.clone(), query.request.sql.clone());
-        let (sizes, datasets) = (snapshot.sizes.clone(), snapshot.timelines.clone());
-        let label = Digest::of("trefoil query on a snapshot", &(query.label, snapshot.position));
+        let sql = query.request.sql.clone();
+        let Manifest { schema: schema_id, sizes, datasets, .. } = snapshot.manifest.clone();
+        // The position covers the schema, except for snapshot 0, whose schema is the network file's.
+        let label = Digest::of("trefoil query on a snapshot", &(query.label, snapshot.position, schema_id));
         let account = Digest::of("trefoil query's tries", &(&query.researcher, query.request.series()));
         let class = Class::Query(query.researcher.clone());
         let compile = move || {

@@ -18,28 +18,28 @@ use crate::segments::{Op, Segments};
 /// The tables in whose rows something can lie, by their ranks in the timeline, counted from 1.
 /// Rank 0 is the first row of a key, whatever its table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Seat {
+pub struct TagRange {
     first: usize,
     last: usize,
 }
 
-impl Seat {
+impl TagRange {
     /// The first row of each key.
-    pub const HEAD: Seat = Seat { first: 0, last: 0 };
+    pub const HEAD: TagRange = TagRange { first: 0, last: 0 };
 
     /// The rows of either.
-    pub fn or(self, other: Seat) -> Seat {
-        Seat { first: self.first.min(other.first), last: self.last.max(other.last) }
+    pub fn or(self, other: TagRange) -> TagRange {
+        TagRange { first: self.first.min(other.first), last: self.last.max(other.last) }
     }
 
     /// Whether no row is in both.
-    pub fn is_apart_from(self, other: Seat) -> bool {
+    pub fn is_apart_from(self, other: TagRange) -> bool {
         self.first.min(other.first) > 0 && (self.last < other.first || other.last < self.first)
     }
 }
 
 /// The whole numbers from `low` to `high`, both included. `None` is no bound.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Interval {
     pub low: Option<i128>,
     pub high: Option<i128>,
@@ -48,6 +48,12 @@ pub struct Interval {
 impl Interval {
     /// All numbers.
     pub const ALL: Interval = Interval { low: None, high: None };
+    /// As days from a row: those before its own.
+    pub const BEFORE: Interval = Interval { low: None, high: Some(-1) };
+    /// Its own day.
+    pub const TODAY: Interval = Interval { low: Some(0), high: Some(0) };
+    /// The days after.
+    pub const AFTER: Interval = Interval { low: Some(1), high: None };
 
     /// The numbers in both.
     pub fn and(self, other: Interval) -> Interval {
@@ -67,10 +73,10 @@ impl Interval {
 
 /// Which source rows count for a target row: those of its key whose date less its own is in `days`.
 /// Unless that is [`Interval::ALL`], both must have a date.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Window {
-    pub source: Seat,
-    pub target: Seat,
+    pub source: TagRange,
+    pub target: TagRange,
     pub days: Interval,
 }
 
@@ -170,10 +176,10 @@ impl Timeline {
     }
 
     /// The rows of one of the table group's tables.
-    pub fn seat_of(&self, table: usize) -> Seat {
+    pub fn tags_of(&self, table: usize) -> TagRange {
         let rank =
             1 + self.tables.iter().position(|&member| member == table).expect("a table is in its family");
-        Seat { first: rank, last: rank }
+        TagRange { first: rank, last: rank }
     }
 
     /// The fold, at each target row, of the `bits` of the source rows in its window.
@@ -208,8 +214,8 @@ impl Timeline {
     }
 
     /// Whether the rows `a` of a key come before all its rows `b`, or else are its first.
-    pub fn precedes(&self, a: Seat, b: Seat) -> bool {
-        a == Seat::HEAD || a.is_apart_from(b) && a < b && a.last <= self.undated
+    pub fn precedes(&self, a: TagRange, b: TagRange) -> bool {
+        a == TagRange::HEAD || a.is_apart_from(b) && a < b && a.last <= self.undated
     }
 
     /// [`Op::First`] over the whole key, which has one source at most, or all of them after the target.
@@ -219,7 +225,7 @@ impl Timeline {
         if self.precedes(target, source) {
             return self.fold_key(c, window, Op::First, bits);
         }
-        if source != Seat::HEAD && self.precedes(source, target) {
+        if source != TagRange::HEAD && self.precedes(source, target) {
             return self.fold_key(c, window, Op::Last, bits);
         }
         let [earlier, later] = [Direction::Forward, Direction::Backward].map(|direction| {
@@ -235,8 +241,8 @@ impl Timeline {
     fn fold_key(&self, c: &mut Circuit, window: Window, op: Op, bits: &[Wire]) -> Vec<Wire> {
         let Window { source, target, .. } = window;
         match target {
-            Seat::HEAD => self.keys.through(c, Direction::Backward, op, bits),
-            _ if source == Seat::HEAD => self.keys.whole(c, op, bits),
+            TagRange::HEAD => self.keys.through(c, Direction::Backward, op, bits),
+            _ if source == TagRange::HEAD => self.keys.whole(c, op, bits),
             _ if self.precedes(source, target) => met_by_others(c, self.keys, Direction::Forward, op, bits),
             _ if self.precedes(target, source) => met_by_others(c, self.keys, Direction::Backward, op, bits),
             _ => self.keys.whole(c, op, bits),
@@ -306,7 +312,7 @@ fn find(stored: &[(DerivedColumn, Wire)], wanted: DerivedColumn) -> Option<Wire>
 }
 
 /// Whether a scan meets all of a day's rows `a` before any of its rows `b`.
-fn leads(direction: Direction, a: Seat, b: Seat) -> bool {
+fn leads(direction: Direction, a: TagRange, b: TagRange) -> bool {
     a.is_apart_from(b) && (a < b) == (direction == Direction::Forward)
 }
 
