@@ -183,7 +183,7 @@ impl SecondaryIndex {
     }
 
     /// The rows dealt out to the blocks. Each block ends in its share of `dummies`.
-    fn spaced(&self, c: &mut Circuit, wire: Wire, dummies: Wire) -> Wire {
+    pub(crate) fn spaced(&self, c: &mut Circuit, wire: Wire, dummies: Wire) -> Wire {
         let spare = DUMMY_RUNS * self.run();
         let real = self.block() - spare;
         let block = |number: usize| {

@@ -3,7 +3,7 @@
 use trefoil_gates::{Circuit, Wire};
 use trefoil_operators::{Faults, Table};
 use trefoil_schema::{Schema, Sizes};
-use trefoil_sql::{ColumnIds, ColumnSet, Function, Rel, Scalar};
+use trefoil_sql::{ColumnIds, ColumnSet, Rel};
 
 use crate::Options;
 use crate::explain::{Purpose, Step, Steps, describe};
@@ -77,7 +77,7 @@ impl<'a> Lowering<'a> {
         if self.options.scans && combines_rows(rel) {
             let step = self
                 .begin(format!("{}, by scans of the timeline", describe(rel, self.schema)), Purpose::of(rel));
-            let table = timeline::lower(self, &with_exact_counts(rel), needed);
+            let table = timeline::lower(self, rel, needed);
             self.end(step, table.iter().flat_map(Table::wires));
             match table {
                 Ok(table) => return Ok(table),
@@ -139,14 +139,4 @@ fn is_summary(rel: &Rel) -> bool {
         Rel::Scan { .. } => false,
         _ => rel.inputs().into_iter().all(is_summary),
     }
-}
-
-/// On the timeline, a patient's own key is a cheaper bucket than any hash of it.
-fn with_exact_counts(rel: &Rel) -> Rel {
-    rel.clone().rewrite(&mut |node| {
-        node.map_scalars(&mut |scalar| match scalar {
-            Scalar::Call(Function::Bucket, mut key) => key.remove(0),
-            other => other,
-        })
-    })
 }

@@ -126,9 +126,8 @@ impl Guard<'_> {
         let patient = who.patient.map_or(Scalar::TRUE, |patient| patient.column.into());
         let terms = counts.terms(condition.clone());
         let is_the_same = |own: &Aggregate| {
-            own.function == AggregateFunction::Count
-                && own.distinct
-                && own.argument == patient
+            who.is_counted_by(own)
+                && (own.argument == patient || counts.is_never_null(&own.argument))
                 && counts.terms(own.filter.clone()) == terms
         };
         if let Some((own, _)) = counts.aggregates.iter().find(|(_, own)| is_the_same(own)) {

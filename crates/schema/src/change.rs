@@ -6,7 +6,7 @@
 
 use std::fmt;
 
-use crate::{Column, Domain, HOSPITAL_COLUMN, Schema, SchemaError, Table};
+use crate::{Column, Domain, HOSPITAL_COLUMN, Privacy, Schema, SchemaError, Table};
 
 /// One difference between two schemas, for the operators who are to sign it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,7 +32,10 @@ pub(crate) fn between(old: &Schema, new: &Schema) -> Result<Vec<Change>, SchemaE
     for table in &new.tables {
         match old.table(&table.name) {
             Some(earlier) => comparison.tables(earlier, table),
-            None => comparison.allow(&table.name, format!("is a new table, with {}", column_names(table))),
+            None => {
+                comparison.allow(&table.name, format!("is a new table, with {}", column_names(table)));
+                comparison.declarations(None, table);
+            }
         }
     }
     comparison.public_tables(old, new);
@@ -69,11 +72,25 @@ impl Comparison {
                 None => self.new_column(&subject(column), column),
             }
         }
+        self.declarations(Some(old), new);
         self.rules(old, new);
         match (old.index(), new.index()) {
             (before, now) if before == now => {}
             (_, now) if now.is_empty() => self.allow(&new.name, "loses its index"),
             (_, now) => self.allow(&new.name, format!("is sorted anew, by ({})", now.join(", "))),
+        }
+    }
+
+    /// Whoever signs must see what the disclosure policy will let through.
+    fn declarations(&mut self, old: Option<&Table>, new: &Table) {
+        for column in &new.columns {
+            let earlier = old.and_then(|old| old.column(&column.name)).map(|it| it.privacy);
+            let is_news = earlier.map_or(column.privacy == Privacy::Ordinary, |it| it != column.privacy);
+            if is_news {
+                let (before, now) = (earlier.unwrap_or(Privacy::Undeclared).name(), column.privacy.name());
+                let subject = format!("{}.{}", new.name, column.name);
+                self.allow(&subject, format!("goes from {before} to {now} for the disclosure policy"));
+            }
         }
     }
 

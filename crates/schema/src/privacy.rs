@@ -27,6 +27,19 @@ pub enum Privacy {
     Undeclared,
 }
 
+impl Privacy {
+    /// The word that declares it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Privacy::Patient => "patient",
+            Privacy::Identifier => "identifier",
+            Privacy::Sensitive => "sensitive",
+            Privacy::Ordinary => "ordinary",
+            Privacy::Undeclared => "undeclared",
+        }
+    }
+}
+
 impl Column {
     /// Whether it is an identifier, or is undeclared and wide enough to be one.
     pub fn may_identify(&self) -> bool {
@@ -63,13 +76,11 @@ impl Table {
 pub(crate) fn declare(name: &ObjectName, comment: &str, tables: &mut [Table]) -> Result<(), String> {
     let comment = comment.trim().to_lowercase();
     let Some(declaration) = comment.strip_prefix(PREFIX) else { return Ok(()) };
-    let privacy = match declaration.split(|c: char| !c.is_alphanumeric()).find(|word| !word.is_empty()) {
-        Some("patient") => Privacy::Patient,
-        Some("identifier") => Privacy::Identifier,
-        Some("sensitive") => Privacy::Sensitive,
-        Some("ordinary") => Privacy::Ordinary,
-        _ => return Err(format!("after `{PREFIX}` write patient, identifier, sensitive or ordinary")),
-    };
+    let word = declaration.split(|c: char| !c.is_alphanumeric()).find(|word| !word.is_empty());
+    let choices = [Privacy::Patient, Privacy::Identifier, Privacy::Sensitive, Privacy::Ordinary];
+    let privacy = choices.into_iter().find(|privacy| Some(privacy.name()) == word);
+    let privacy =
+        privacy.ok_or(format!("after `{PREFIX}` write patient, identifier, sensitive or ordinary"))?;
     let names: Vec<String> = name.0.iter().filter_map(|part| part.as_ident()).map(ddl::name).collect();
     let [.., table, column] = &names[..] else { return Err("name the column as table.column".to_owned()) };
     let table = tables.iter_mut().find(|it| it.name == *table).ok_or(format!("there is no table {table}"))?;

@@ -1,6 +1,6 @@
 //! Groups whose keys have few possibilities. Every possible group gets a row, so nothing is sorted.
 
-use trefoil_circuits::histogram::{Total, sums_by_class};
+use trefoil_circuits::histogram::{KeyFlags, Total, sums_and_keys_by_class, sums_by_class};
 use trefoil_circuits::maximum::maxima_by_class;
 use trefoil_circuits::secondary_index::SecondaryIndex;
 use trefoil_circuits::word;
@@ -75,7 +75,8 @@ impl Grouping {
         word::one_hot(c, valid, &self.code, self.size)
     }
 
-    /// Folds the valid rows of `shape` into a row for each group. Also says which groups have a row.
+    /// Folds the valid rows of `shape` into a row for each group. Also says which groups have a row, and gives
+    /// a lower bound for each flag of the `keys`.
     pub fn fold(
         &self,
         c: &mut Circuit,
@@ -83,15 +84,21 @@ impl Grouping {
         valid: Wire,
         partials: &[Partial],
         partitions: &[SecondaryIndex],
-    ) -> (Wire, Vec<Partial>) {
+        keys: Option<KeyFlags<'_>>,
+    ) -> (Wire, Vec<Partial>, Vec<Total>) {
         let is_counted = |part: &Part| part.fold == Fold::Sum || part.bits.len() == 1;
         let counted = partials.iter().flat_map(|partial| &partial.parts).filter(|part| is_counted(part));
         let mut numbers: Vec<Vec<Wire>> = counted.map(|part| part.masked(c, Wire::ONE)).collect();
         numbers.push(vec![Wire::ONE]);
         let mut totals = partitions
             .iter()
-            .find_map(|partition| partitioned::sums(c, partition, valid, &self.digits, &numbers))
-            .unwrap_or_else(|| sums_by_class(c, shape, valid, &self.code, self.size, &numbers))
+            .find_map(|partition| partitioned::sums(c, partition, valid, &self.digits, &numbers, keys))
+            .unwrap_or_else(|| match keys {
+                Some(keys) => {
+                    sums_and_keys_by_class(c, shape, valid, (&self.code, self.size), &numbers, keys)
+                }
+                None => sums_by_class(c, shape, valid, &self.code, self.size, &numbers),
+            })
             .into_iter();
         let mut next = || totals.next().expect("each number has a total");
         let mut total = |part: &Part| match part.fold {
@@ -107,7 +114,7 @@ impl Grouping {
             .map(|partial| partial.with_totals(partial.parts.iter().map(&mut total).collect()));
         let folded = folded.collect();
         let Total { is_nonzero, .. } = next();
-        (is_nonzero, folded)
+        (is_nonzero, folded, totals.collect())
     }
 
     /// In each row of `shape`, its own group's row of `number`.

@@ -109,6 +109,8 @@ pub enum DataError {
     Malformed,
 }
 
+type Row = Vec<Option<Clear>>;
+
 impl Heading {
     /// The heading of a query's column.
     pub fn of(field: &Field) -> Heading {
@@ -175,7 +177,7 @@ impl ResultLayout {
     }
 
     /// The rows, and how many of their cells are masked.
-    fn cells(&self, planes: &[Plane]) -> Result<(Vec<Vec<Option<Clear>>>, usize), DataError> {
+    fn cells(&self, planes: &[Plane]) -> Result<(Vec<Row>, usize), DataError> {
         let real: Vec<usize> = (0..self.rows).filter(|&row| planes[0].get(row)).collect();
         let (mut rows, mut start, mut masked) = (vec![Vec::new(); real.len()], 1, 0);
         for column in &self.columns {

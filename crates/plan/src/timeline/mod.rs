@@ -23,7 +23,7 @@ use trefoil_sql::{ColumnSet, Rel};
 
 use crate::lower::Lowering;
 pub(crate) use obstacle::Obstacle;
-use translate::Translator;
+use translate::{Buckets, Translator};
 
 /// The outcome of planning something by scans.
 type Planned<T> = Result<T, Obstacle>;
@@ -31,15 +31,24 @@ type Planned<T> = Result<T, Obstacle>;
 /// The rows of `rel`, if scans can make them. Columns other than those `needed` may be NULL.
 pub(crate) fn lower(lowering: &mut Lowering<'_>, rel: &Rel, needed: &ColumnSet) -> Planned<Table> {
     let faults = lowering.faults.clone();
-    let table = plan_and_emit(lowering, rel, needed);
+    let mut table = plan_and_emit(lowering, rel, needed, Buckets::Blocks);
+    if table.as_ref().is_err_and(|obstacle| *obstacle == Obstacle::ManyGroups) {
+        lowering.faults = faults.clone();
+        table = plan_and_emit(lowering, rel, needed, Buckets::Keys);
+    }
     if table.is_err() {
         lowering.faults = faults;
     }
     table
 }
 
-fn plan_and_emit(lowering: &mut Lowering<'_>, rel: &Rel, needed: &ColumnSet) -> Planned<Table> {
-    let (plan, parameters) = Translator::new(lowering, rel)?.plan(rel, needed)?;
+fn plan_and_emit(
+    lowering: &mut Lowering<'_>,
+    rel: &Rel,
+    needed: &ColumnSet,
+    buckets: Buckets,
+) -> Planned<Table> {
+    let (plan, parameters) = Translator::new(lowering, rel)?.plan(&buckets.chosen_in(rel), needed)?;
     let table = plan.emit(lowering, parameters)?;
     if lowering.options.prints_plans {
         lowering.printed_plans.push(plan.display(lowering.schema));

@@ -1,11 +1,13 @@
 //! A relational tree to the logical form: a union of [`Branch`]es.
 
+mod buckets;
 mod groups;
 mod joins;
 mod output;
 mod partitions;
 mod split;
 
+pub use buckets::Buckets;
 use std::collections::BTreeMap;
 
 use trefoil_operators::Value;

@@ -4,6 +4,7 @@ use trefoil_gates::Wire;
 use trefoil_operators::Value;
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnSet, Rel, Scalar, Type};
 
+use super::buckets::Bucketed;
 use super::groups::apart;
 use super::{Branch, Translator};
 use crate::timeline::logical::algebra::function_of;
@@ -49,6 +50,7 @@ impl Translator<'_, '_> {
         aggregates: &[(ColumnId, Aggregate)],
     ) -> Planned<Relation> {
         let (mut parts, mut whole) = (Parts::default(), Vec::new());
+        let Bucketed { aggregates, key_counts } = &self.take_buckets(branches, keys, aggregates, &mut parts);
         for (id, aggregate) in aggregates {
             let has_parts = !aggregate.distinct
                 || branches.iter().all(|branch| self.is_key_or_null(branch, &aggregate.argument));
@@ -89,7 +91,7 @@ impl Translator<'_, '_> {
         let layers = self.cheapest_layers(contributions, &columns, &parts)?;
         let layers = self.merged(layers, &parts, whole.is_empty());
         let sums = parts.parts.iter().filter(|part| part.kind == Kind::Total).map(|part| part.id).collect();
-        let totals = Totals { keys: keys.to_vec(), calls, sums };
+        let totals = Totals { keys: keys.to_vec(), calls, sums, key_counts: key_counts.clone() };
         let input = if layers.len() > 1 && whole.is_empty() {
             if layers.len() > FEW_CASES {
                 let first = self.totals(&layers[..1], &columns, &parts, &totals)?;
@@ -100,6 +102,11 @@ impl Translator<'_, '_> {
             }
             let each = layers.chunks(1).map(|layer| self.totals(layer, &columns, &parts, &totals));
             let each = each.collect::<Planned<Vec<_>>>()?;
+            // The same key may be in several layers.
+            let mut totals = Totals { key_counts: Vec::new(), ..totals };
+            totals.calls.extend(
+                key_counts.iter().map(|&(id, _)| (id, Aggregate::new(AggregateFunction::Max, id.into()))),
+            );
             Relation::Aggregate { input: Box::new(Relation::Append(each)), max_rows: usize::MAX, totals }
         } else {
             self.totals(&layers, &columns, &parts, &totals)?
