@@ -22,3 +22,6 @@ text. It does need trust in the name: a certificate is good at one party only, s
 - Full pages move to the object store, so the catalog holds at most 64 records. The move runs apart from the writing, since every answer
   waits for the latter.
 - Texts are logged before they are compiled, which let one researcher write 500 MB a day. There is now a daily quota of 32 MiB of text.
+
+**A wrong guess.** Queries that had not ended were left for the next pass, in case they were still on their way to this party. A test that
+rebuilt all three parties within two seconds lost 4 of 30 queries that way. After a loss they are now copied at once; a duplicate does no harm.

@@ -238,8 +238,11 @@ fn the_audit_log_outlasts_the_loss_of_each_party_in_turn(site: &mut Site) {
         }
         site.start(party, "coordinator");
         let deadline = Instant::now() + Duration::from_secs(120);
-        let is_whole = |(code, report): (i32, String)| code == 0 && !report.contains("cannot be read");
-        while !is_whole(site.run("audit --profile eve")) {
+        let is_whole = |name| {
+            let (code, report) = site.run(&format!("audit --profile eve --researcher {name}"));
+            code == 0 && !report.contains("cannot be read") && !report.contains("no record")
+        };
+        while !["bo", "cy", "di"].into_iter().all(is_whole) {
             assert!(Instant::now() < deadline, "party {party}'s log was not restored");
             std::thread::sleep(Duration::from_millis(200));
         }

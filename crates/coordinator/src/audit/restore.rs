@@ -55,7 +55,7 @@ pub(crate) async fn keep_restoring(audit: &Audit, endpoint: &Endpoint) -> Infall
 
 async fn restore(audit: &Audit, endpoint: &Endpoint) -> Result<(), Failure> {
     let (began_s, compared_s) = (now_s(), audit.pages.compared_s().await?);
-    let since_s = compared_s.saturating_sub(SLACK_S);
+    let (since_s, is_after_loss) = (compared_s.saturating_sub(SLACK_S), compared_s == 0);
     let mut missing = Missing::default();
     audit.flush().await;
     let note_own = |_, entry: Entry| _ = missing.own.insert(entry.question.identity());
@@ -66,7 +66,8 @@ async fn restore(audit: &Audit, endpoint: &Endpoint) -> Result<(), Failure> {
         let (log, mut bytes) = (RemoteLog::new(endpoint, peer), 0);
         let note = |_, entry: Entry| {
             let has_arrived = entry.ending.is_some() || entry.time_s.saturating_add(ARRIVAL_S) < began_s;
-            if has_arrived && entry.time_s >= since_s && bytes < MAX_PASS_BYTES {
+            // After a loss nothing is put off, since the witness may be the next to lose its log.
+            if (has_arrived || is_after_loss) && entry.time_s >= since_s && bytes < MAX_PASS_BYTES {
                 bytes += missing.note(Entry { restored_from: vec![peer], ..entry });
             }
         };
@@ -76,7 +77,7 @@ async fn restore(audit: &Audit, endpoint: &Endpoint) -> Result<(), Failure> {
         }
     }
 
-    let min_witnesses = if compared_s == 0 { 1 } else { 2 };
+    let min_witnesses = if is_after_loss { 1 } else { 2 };
     let mut entries: Vec<_> =
         missing.entries.into_values().filter(|it| it.restored_from.len() >= min_witnesses).collect();
     entries.sort_by_key(|entry| entry.time_s);
