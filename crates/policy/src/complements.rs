@@ -19,9 +19,13 @@ impl Guard<'_> {
         of: &Aggregate,
     ) -> Option<ColumnId> {
         let count = if who.is_counted_by(of) {
-            let all = Some(self.count_with(counts, who, Scalar::TRUE, true)).filter(|&all| all != id);
-            let is_whole = of.filter == Scalar::TRUE && counts.is_never_null(&of.argument);
-            Scalar::from(all.filter(|_| !is_whole)?).arithmetic(Arithmetic::Subtract, id.into())
+            if of.filter == Scalar::TRUE && counts.is_never_null(&of.argument) {
+                return None;
+            }
+            let all = self.count_with(counts, who, Scalar::TRUE, true);
+            let others = Scalar::from(all).arithmetic(Arithmetic::Subtract, id.into());
+            // An outer join may well match everybody.
+            if of.filter == Scalar::TRUE { unless_zero(others) } else { others }
         } else {
             let chooses =
                 matches!(of.argument, Scalar::Case { .. }) || self.lineage.of(&of.argument).is_indicator;

@@ -40,7 +40,7 @@ fn a_small_row_inside_does_not_withhold_an_answer_that_does_not_show_it() {
         &format!("{years} SELECT COUNT(*) FROM patients JOIN years USING (birth_year) WHERE n < 20"),
     ]);
     network.shows(&[
-        ("SELECT birth_year, 100 * COUNT(*) / SUM(COUNT(*)) OVER () = 50 FROM patients GROUP BY 1 ORDER BY 1", "1950 false; 1951 true"),
+        ("SELECT birth_year, 100 * COUNT(*) / SUM(COUNT(*)) OVER () = 50 FROM patients GROUP BY 1 ORDER BY 1", "1950 f; 1951 t"),
         ("SELECT birth_year, LAG(COUNT(*)) OVER (ORDER BY birth_year) FROM patients GROUP BY 1 ORDER BY 1", "1950 ?; 1951 19"),
         (&format!("{years} SELECT MAX(n), MIN(n), SUM(n) FILTER (WHERE birth_year < 1950) FROM years"), "20 ? ?"),
     ]);

@@ -92,7 +92,7 @@ fn all_but_a_few_is_as_small_as_a_few() {
         ("SELECT COUNT(*), SUM(CASE WHEN VICTIM THEN 0 ELSE 1 END) FROM patients", "40 ?"),
         ("SELECT COUNT(*), SUM(CASE WHEN NOT VICTIM THEN zip3 END) FROM patients", "40 ?"),
         ("SELECT COUNT(*), COUNT(DISTINCT patient_id) FILTER (WHERE NOT VICTIM) FROM patients", "40 ?"),
-        ("SELECT VICTIM, COUNT(*) FROM patients GROUP BY 1", "false ?"),
+        ("SELECT VICTIM, COUNT(*) FROM patients GROUP BY 1", "f ?"),
         ("SELECT COUNT(*) FROM medications WHERE patient_id NOT IN (SELECT patient_id FROM patients WHERE VICTIM)", "?"),
         ("SELECT COUNT(*), SUM(COUNT(*)) OVER () FROM patients GROUP BY birth_year ORDER BY 1", "19 ?; 20 ?"),
     ]);
