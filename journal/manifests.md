@@ -14,10 +14,13 @@ stopped all coordinators. `a_new_network_file_relabels_nothing` makes those edit
 | the DDL in each snapshot | mends changes of the schema, but not of the program: the layout would still follow from today's constants |
 | the whole layout in each snapshot and batch | a schema with a vocabulary takes megabytes, and etcd takes 1.5 MB in a request |
 | the whole layout in the log entry that changes it | the same limit, once |
-| **a record for each version, named in manifests by its digest** | chosen. It is stored in parts, and any party or client can check a copy |
+| **a record for each version, named in manifests by its digest** | chosen. Any party or client can check a copy |
 
 The record has the domains, the encodings and every plane's place. Public tables and other declarations are read from its DDL again,
 since no stored bit depends on them. What depends on the sizes, such as projections, is in the manifest itself.
+
+The records were first kept in the catalog, in parts (c499164). But the log can be had again from the store after all three catalogs have
+gone back, and would then have named records that nobody had. They now lie beside the shares, which also needs no parts.
 
 ## Who decides
 

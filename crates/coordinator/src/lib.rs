@@ -30,7 +30,7 @@ use trefoil_wire::{Channel, Endpoint, Service, rpc};
 
 use crate::audit::Audit;
 use crate::jobs::Jobs;
-use crate::ledger::{Ledger, Parts, Pinned};
+use crate::ledger::{Ledger, Parts, Pinned, Schemas};
 use crate::probes::keep_probing;
 use crate::query::{Detached, Queries};
 use crate::scheduling::SchedulerInbox;
@@ -52,7 +52,8 @@ struct Coordinator {
 /// Waits to be elected, and then runs a coordinator until it is drained or another has taken its place.
 pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) -> Result<(), NodeError> {
     let endpoint = config.endpoint()?;
-    let schema = Arc::new(RecordedSchema::new(SchemaVersion::first(definition_of(&config.network))?));
+    let schema = RecordedSchema::new(SchemaVersion::first(definition_of(&config.network))?);
+    let schemas = Schemas::open(&config.store, schema)?;
     let (shares, scratch) = (Shares::open(&config.store)?, Scratch::open(&config.store)?);
     let stand = async {
         let catalog = catalog::open(&own.catalog).await?;
@@ -74,7 +75,7 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) ->
             endpoint: endpoint.clone(),
             term: term.clone(),
             shares,
-            schema,
+            schemas,
             signing_key,
             jobs: jobs.clone(),
         };

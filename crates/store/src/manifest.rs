@@ -60,8 +60,7 @@ impl SchemaId {
         self.digest == Self::digest_of(record)
     }
 
-    /// The digest that names a record with these bytes.
-    pub fn digest_of(record: &[u8]) -> Digest {
+    fn digest_of(record: &[u8]) -> Digest {
         Digest(blake3::derive_key("trefoil schema record", record))
     }
 }

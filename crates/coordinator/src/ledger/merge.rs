@@ -235,7 +235,7 @@ impl Ledger {
         self.signed_folders.lock().await.insert(order.folder());
         self.await_restored().await?;
         self.restore_schemas().await?;
-        self.store_schema(&draft.schema).await?;
+        self.parts.schemas.store(&draft.schema).await?;
         let raw = snapshot.change.added.iter().flat_map(|batch| &batch.manifest.datasets);
         if !self.restore(&raw.chain(&snapshot.manifest.datasets).cloned().collect::<Vec<_>>()).await? {
             return Err(unavailable("some shares of the proposed snapshot are lost"));

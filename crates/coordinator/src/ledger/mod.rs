@@ -39,12 +39,12 @@ pub use pins::Pinned;
 use pins::Pins;
 use retained::Retained;
 use running::Running;
-use schemas::Schemas;
+pub use schemas::Schemas;
 use tokio::sync::{Mutex, Notify, Semaphore, watch};
 use trefoil_store::catalog::Term;
 use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Folder, Log, RecordedSchema, Shares, StoreError};
+use trefoil_store::{Folder, Log, Shares, StoreError};
 use trefoil_wire::{Channel, Endpoint, Party, PrivateKey, Role, rpc};
 
 use crate::jobs::Jobs;
@@ -63,8 +63,8 @@ pub struct Parts {
     pub term: Arc<Term>,
     /// The party's share objects.
     pub shares: Shares,
-    /// The schema in this party's network file, as version 1.
-    pub schema: Arc<RecordedSchema>,
+    /// The records that say how those are encoded.
+    pub schemas: Schemas,
     /// Signs snapshots and receipts.
     pub signing_key: PrivateKey,
     /// Runs the checks and the merges.
@@ -77,7 +77,6 @@ pub struct Ledger {
     party: Party,
     parties: Parties,
     log: Log,
-    schemas: Schemas,
     pins: Pins,
     retained: Retained,
     intake: Intake,
@@ -105,7 +104,6 @@ impl Ledger {
             party,
             parties: Parties::new(&parts.endpoint),
             log: Log::open(parts.term.clone(), party, parts.signing_key.clone(), keys).await?,
-            schemas: Schemas::open(&parts.term, parts.schema.clone()).await?,
             pins: Pins::default(),
             retained: Retained::open(&parts.term).await?,
             intake: Intake::open(parts.term.clone()).await?,

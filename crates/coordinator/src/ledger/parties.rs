@@ -84,7 +84,7 @@ impl Ledger {
                 Request::Log(number) => reply(self.standing(number).await),
                 Request::Fetch { object, offset } => reply(self.lend(asker, object, offset).await),
                 Request::Check { order, round } => reply(self.poll_check(order, round).await),
-                Request::SchemaRecord(id) => reply(self.own_record(id)),
+                Request::SchemaRecord(id) => reply(self.parts.schemas.record(id).await),
                 _ if asker != PROPOSER => Err(Failure::Refused("only the proposer may ask for that".into())),
                 Request::Leases(pending) => reply(Ok(self.intake.await_arrival(&pending).await)),
                 Request::Judge { order, round } => reply(self.poll_verdict(order, round).await),

@@ -75,7 +75,7 @@ impl Ledger {
     fn pin_in(&self, history: &History, position: Position) -> Pinned {
         let manifest = match history.snapshot(position.number) {
             Some(snapshot) => snapshot.manifest.clone(),
-            None => self.schemas.empty_manifest(),
+            None => self.parts.schemas.empty_manifest(),
         };
         Pinned { position, manifest, _pin: self.pins.pin(position.number) }
     }

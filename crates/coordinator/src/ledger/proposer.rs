@@ -120,7 +120,7 @@ impl Ledger {
                 Err(failure) => {
                     if order.pending_changes.is_empty() {
                         schema_failed_at = Some(Instant::now());
-                        self.schemas.note_failure(Some(failure.clone()));
+                        self.parts.schemas.note_failure(Some(failure.clone()));
                     }
                     self.give_up(order, failure).await;
                 }
@@ -175,7 +175,7 @@ impl Ledger {
                 let asking = self.peers().map(|peer| self.ask(peer, &Request::WantedSchema));
                 if join_all(asking).await.iter().all(|wanted| *wanted == Ok(Some(next))) {
                     tracing::info!("all three parties ask for {next}, so the data is brought to it");
-                    self.schemas.note_failure(None);
+                    self.parts.schemas.note_failure(None);
                     return next;
                 }
             }

@@ -4,36 +4,38 @@
 //! operators want. When all three parties' files want the same, a merge brings the data there, and its snapshot
 //! puts the new version in force. Each party works that version out from its own file, so none can relabel data.
 //!
-//! Manifests name a schema's record by its digest. Every party keeps the records in its catalog for ever, since raw
-//! batches are read by them, and fetches from the others any that it has lost.
+//! Manifests name a schema's record by its digest. Every party keeps the records for ever, in its store beside the
+//! shares that they describe, and fetches from the others any that it has lost.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use trefoil_protocol::schema::{self, Description, SchemaChange};
 use trefoil_schema::{Definition, SchemaError};
-use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Digest, Manifest, RecordedSchema, SchemaId, StoreError};
+use trefoil_store::{Files, Manifest, RecordedSchema, SchemaId, StoreError};
 
 use super::parties::Request;
 use super::{Ledger, POLL, blocking};
 
-const PREFIX: &str = "schema/";
-/// A record is written in parts, since etcd takes no value much over a megabyte.
-const PART_BYTES: usize = 512 << 10;
+/// How often the stored records are read again, to find damage.
+const SCRUB_PERIOD: Duration = Duration::from_secs(3600);
 /// A parsed schema with large code lists takes much memory, so only the last few that were used are kept.
 const MAX_PARSED: usize = 6;
 
-pub(super) struct Schemas {
+/// The schemas that one party knows.
+pub struct Schemas {
     /// The network file's schema, as version 1. It is in force until there is a snapshot.
     first: Arc<RecordedSchema>,
-    /// The records that are in the catalog.
-    records: Mutex<BTreeMap<Digest, Bytes>>,
+    /// The records, named by their digests.
+    files: Files,
+    /// Those that have been written, or found sound, since the last scrub.
+    verified: Mutex<BTreeSet<SchemaId>>,
     /// The most recently used is last.
     parsed: Mutex<VecDeque<Arc<RecordedSchema>>>,
     /// Held while a schema is parsed, so that many queries do not do so at once.
@@ -75,17 +77,12 @@ impl Targets {
 }
 
 impl Schemas {
-    /// Reads the catalog's records. Damaged ones are found when they are needed, by their digests.
-    pub(super) async fn open(term: &Term, first: Arc<RecordedSchema>) -> Result<Self, StoreError> {
-        let mut records = BTreeMap::<String, Vec<u8>>::new();
-        for (key, part) in term.catalog().list(PREFIX).await? {
-            let name = key.rsplit_once('/').map_or("", |(name, _)| name);
-            records.entry(name.to_owned()).or_default().extend(part);
-        }
-        let records = records.into_values().map(|record| (SchemaId::digest_of(&record), record.into()));
+    /// For a party whose store is at `location`, and whose network file has the schema `first`.
+    pub fn open(location: &str, first: RecordedSchema) -> Result<Self, StoreError> {
         Ok(Self {
-            first,
-            records: Mutex::new(records.collect()),
+            first: first.into(),
+            files: Files::schemas(location)?,
+            verified: Mutex::default(),
             parsed: Mutex::default(),
             parsing: Default::default(),
             targets: Mutex::default(),
@@ -102,9 +99,49 @@ impl Schemas {
         *self.last_failure.lock() = failure;
     }
 
-    fn record(&self, id: SchemaId) -> Option<Bytes> {
-        let first = (id == self.first.id).then(|| self.first.record.clone());
-        first.or_else(|| self.records.lock().get(&id.digest).cloned())
+    /// A record from this party's memory or store.
+    pub(super) async fn record(&self, id: SchemaId) -> Result<Bytes, Failure> {
+        if let Some(schema) = self.already_parsed(id) {
+            return Ok(schema.record.clone());
+        }
+        self.stored_record(id).await?.ok_or_else(|| Failure::Unavailable(format!("it has no record of {id}")))
+    }
+
+    /// Stores the record of a schema that this party is about to sign for.
+    pub(super) async fn store(&self, schema: &Arc<RecordedSchema>) -> Result<(), StoreError> {
+        self.remember(schema.clone());
+        if !self.lacking([schema.id].into()).await?.is_empty() {
+            self.store_record(schema.id, &schema.record).await?;
+        }
+        Ok(())
+    }
+
+    /// Those of `ids` whose records are missing from the store, or damaged.
+    async fn lacking(&self, ids: BTreeSet<SchemaId>) -> Result<Vec<SchemaId>, StoreError> {
+        let (names, mut lacking) = (self.files.list().await?, Vec::new());
+        for id in ids {
+            let is_known_sound = names.contains(&id.digest.to_string()) && self.verified.lock().contains(&id);
+            if !is_known_sound && self.stored_record(id).await?.is_none() {
+                lacking.push(id);
+            }
+        }
+        Ok(lacking)
+    }
+
+    async fn stored_record(&self, id: SchemaId) -> Result<Option<Bytes>, StoreError> {
+        let record = self.files.get(&id.digest.to_string()).await?.filter(|record| id.matches(record));
+        if record.is_some() {
+            self.verified.lock().insert(id);
+        } else {
+            self.verified.lock().remove(&id);
+        }
+        Ok(record.map(Bytes::from))
+    }
+
+    async fn store_record(&self, id: SchemaId, record: &[u8]) -> Result<(), StoreError> {
+        self.files.put(&id.digest.to_string(), record.to_vec()).await?;
+        self.verified.lock().insert(id);
+        Ok(())
     }
 
     fn already_parsed(&self, id: SchemaId) -> Option<Arc<RecordedSchema>> {
@@ -137,17 +174,17 @@ impl Ledger {
                 Manifest::FORMAT
             )));
         }
-        if let Some(schema) = self.schemas.already_parsed(id) {
+        if let Some(schema) = self.parts.schemas.already_parsed(id) {
             return Ok(schema);
         }
         let record = self.record_from_anywhere(id).await?;
-        let _turn = self.schemas.parsing.lock().await;
-        if let Some(schema) = self.schemas.already_parsed(id) {
+        let _turn = self.parts.schemas.parsing.lock().await;
+        if let Some(schema) = self.parts.schemas.already_parsed(id) {
             return Ok(schema);
         }
         let schema = blocking(move || RecordedSchema::read(id, record)).await?;
         let schema = Arc::new(schema.map_err(|error| Failure::Refused(error.to_string()))?);
-        self.schemas.remember(schema.clone());
+        self.parts.schemas.remember(schema.clone());
         Ok(schema)
     }
 
@@ -156,25 +193,25 @@ impl Ledger {
     pub(super) fn has_been_in_force(&self, id: SchemaId) -> bool {
         let history = self.log.history();
         match history.head().number {
-            0 => id == self.schemas.first.id,
+            0 => id == self.parts.schemas.first.id,
             _ => history.after(0).any(|entry| entry.snapshot.manifest.schema == id),
         }
     }
 
     /// What may follow a snapshot with this manifest, by this party's own network file.
     pub(super) async fn targets_after(self: &Arc<Self>, manifest: &Manifest) -> Result<Targets, Failure> {
-        let known = self.schemas.targets.lock().clone();
+        let known = self.parts.schemas.targets.lock().clone();
         if let Some(targets) = known.filter(|targets| targets.current == manifest.schema) {
             return Ok(targets);
         }
-        let (current, first) = (self.schema_of(manifest).await?, self.schemas.first.clone());
-        let _turn = self.schemas.parsing.lock().await;
+        let (current, first) = (self.schema_of(manifest).await?, self.parts.schemas.first.clone());
+        let _turn = self.parts.schemas.parsing.lock().await;
         let targets = blocking(move || Targets::new(current, &first.version.definition)).await?;
         let targets = targets.map_err(|error| Failure::Refused(error.to_string()))?;
         if let Some(Err(error)) = &targets.changed {
             tracing::error!(%error, "the network file's schema is not applied, and {} stays", targets.current);
         }
-        *self.schemas.targets.lock() = Some(targets.clone());
+        *self.parts.schemas.targets.lock() = Some(targets.clone());
         Ok(targets)
     }
 
@@ -186,9 +223,9 @@ impl Ledger {
 
     /// How the network file's schema stands to the one named `current`.
     pub(crate) fn schema_change(&self, current: SchemaId) -> SchemaChange {
-        let targets = self.schemas.targets.lock().clone().filter(|targets| targets.current == current);
-        match (targets.map(|targets| targets.changed), &*self.schemas.last_failure.lock()) {
-            _ if current == self.schemas.first.id => SchemaChange::None,
+        let targets = self.parts.schemas.targets.lock().clone().filter(|targets| targets.current == current);
+        match (targets.map(|targets| targets.changed), &*self.parts.schemas.last_failure.lock()) {
+            _ if current == self.parts.schemas.first.id => SchemaChange::None,
             (Some(None), _) => SchemaChange::None,
             (Some(Some(Err(error))), _) => SchemaChange::Refused(error.to_string()),
             (Some(Some(Ok(_))), Some(failure)) => SchemaChange::Failed(failure.to_string()),
@@ -196,26 +233,24 @@ impl Ledger {
         }
     }
 
-    /// Stores the record of a schema that this party is about to sign for.
-    pub(super) async fn store_schema(&self, schema: &Arc<RecordedSchema>) -> Result<(), StoreError> {
-        self.schemas.remember(schema.clone());
-        self.store_record(schema.id, schema.record.clone()).await
-    }
-
     /// Stores the record of every schema in the log, if need be from the other parties.
     pub(super) async fn restore_schemas(self: &Arc<Self>) -> Result<(), Failure> {
         let ids: BTreeSet<SchemaId> =
             self.log.history().after(0).map(|entry| entry.snapshot.manifest.schema).collect();
-        for id in ids {
-            self.store_record(id, self.record_from_anywhere(id).await?).await?;
+        for id in self.parts.schemas.lacking(ids).await? {
+            self.parts.schemas.store_record(id, &self.record_from_anywhere(id).await?).await?;
         }
         Ok(())
     }
 
     /// After each new snapshot, looks for records that this party lacks, and compares the network file with it.
     pub(super) async fn keep_schemas(self: &Arc<Self>) -> Infallible {
-        let mut grown = self.log.subscribe();
+        let (mut grown, mut last_scrub) = (self.log.subscribe(), Instant::now());
         loop {
+            if last_scrub.elapsed() > SCRUB_PERIOD {
+                self.parts.schemas.verified.lock().clear();
+                last_scrub = Instant::now();
+            }
             let pass = async { self.restore_schemas().await.and(self.wanted_schema().await) };
             match pass.await {
                 Ok(_) => _ = timeout(60 * POLL, grown.changed()).await,
@@ -239,16 +274,12 @@ impl Ledger {
                 schema: newest.manifest.schema,
                 sizes: newest.manifest.sizes,
             })),
-            schema::Request::Record(id) => self.own_record(id).map(schema::Reply::Record),
+            schema::Request::Record(id) => self.parts.schemas.record(id).await.map(schema::Reply::Record),
         }
     }
 
-    pub(super) fn own_record(&self, id: SchemaId) -> Result<Bytes, Failure> {
-        self.schemas.record(id).ok_or_else(|| Failure::Unavailable(format!("it has no record of {id}")))
-    }
-
     async fn record_from_anywhere(self: &Arc<Self>, id: SchemaId) -> Result<Bytes, Failure> {
-        if let Some(record) = self.schemas.record(id) {
+        if let Ok(record) = self.parts.schemas.record(id).await {
             return Ok(record);
         }
         for peer in self.peers() {
@@ -261,17 +292,5 @@ impl Ledger {
         Err(Failure::Unavailable(format!(
             "the record of {id} is missing here, and no other party has sent it"
         )))
-    }
-
-    /// A record that was written in part fails its digest after a restart, and is written again.
-    async fn store_record(&self, id: SchemaId, record: Bytes) -> Result<(), StoreError> {
-        if self.schemas.records.lock().contains_key(&id.digest) {
-            return Ok(());
-        }
-        for (number, part) in record.chunks(PART_BYTES).enumerate() {
-            self.parts.term.write(&[(&format!("{PREFIX}{}/{number:06}", id.digest), Some(part))]).await?;
-        }
-        self.schemas.records.lock().insert(id.digest, record);
-        Ok(())
     }
 }

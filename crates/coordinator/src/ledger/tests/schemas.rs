@@ -4,7 +4,7 @@ use trefoil_client::query::run;
 use trefoil_protocol::schema::{SchemaChange, definition_of};
 use trefoil_protocol::status::Status;
 use trefoil_schema::{Datum, SchemaVersion};
-use trefoil_store::{RecordedSchema, SchemaId, catalog};
+use trefoil_store::{Files, RecordedSchema, SchemaId, catalog};
 use trefoil_wire::{Party, Role};
 
 use super::cluster::SCHEMA;
@@ -128,16 +128,18 @@ async fn a_damaged_record_of_an_old_schema_is_fetched_again_from_the_other_parti
     cluster.upload(2, "second", &[20]).await.unwrap();
     restart_with(&mut cluster, &[0, 1, 2], &wider());
     eventually(async || cluster.newest(2).await.manifest.schema.version == 2).await;
+    let ids = [cluster.first_schema, second_version(&cluster)];
     for party in 0..PARTIES {
         cluster.kill_node(party, "coordinator");
-        let catalog = catalog::open(cluster.path(party, "catalog").to_str().unwrap()).await.unwrap();
-        let records = catalog.list("schema/").await.unwrap();
-        assert_eq!(records.len(), 2);
-        for (key, _) in &records {
-            assert!(catalog.swap(&[], &[(key, Some(b"damaged"))]).await.unwrap());
+        let files = Files::schemas(cluster.path(party, "store").to_str().unwrap()).unwrap();
+        for id in ids {
+            files.put(&id.digest.to_string(), b"another record".to_vec()).await.unwrap();
         }
         cluster.start_node(party, "coordinator");
-        eventually(async || catalog.list("schema/").await.unwrap() == records).await;
+        for id in ids {
+            let record = async || files.get(&id.digest.to_string()).await.unwrap();
+            eventually(async || record().await.is_some_and(|record| id.matches(&record))).await;
+        }
     }
     withdraw(&cluster.hospitals[&2], "second").await.unwrap();
     assert_sum(&cluster, 10).await;
