@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trefoil_schema::{Definition, Sizes};
+use trefoil_schema::{Change, Definition, SchemaError, Sizes};
 use trefoil_store::SchemaId;
 use trefoil_wire::Network;
 
@@ -11,6 +11,14 @@ pub fn definition_of(network: &Network) -> Definition {
     Definition {
         ddl: network.schema.clone(),
         hospitals: network.hospitals.iter().copied().max().unwrap_or(0),
+    }
+}
+
+/// What a party is shown before it signs the `new` network file in place of the `old`, or why it must not sign.
+pub fn schema_changes(old: Option<&Network>, new: &Network) -> Result<Vec<Change>, SchemaError> {
+    match old {
+        Some(old) => definition_of(old).changes_to(&definition_of(new)),
+        None => definition_of(new).parse().map(|_| Vec::new()),
     }
 }
 

@@ -80,6 +80,9 @@ impl Site {
         let signed = fs::read_to_string(self.folder.path().join("network")).unwrap();
         self.write("edited", &signed.replace("visits", "visitors"));
         self.expect("network verify edited", 2, "has not signed");
+        self.expect("network sign --keys keys-0 --replaces network edited", 2, "visits is dropped");
+        self.write("wider", &signed.replace("CREATE TABLE", "CREATE TABLE labs (a INT); CREATE TABLE"));
+        self.expect("network sign --keys keys-0 --replaces network wider", 0, "labs is a new table");
     }
 
     /// Starts a node with a fresh key, in place of the one that was running. Returns the key.

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use trefoil_protocol::schema::schema_changes;
 use trefoil_schema::Schema;
 use trefoil_wire::{Network, NetworkFile, PartyInfo, Policy};
 
@@ -17,6 +18,9 @@ pub enum Command {
     Sign {
         #[command(flatten)]
         keys: KeysOption,
+        /// The network file in force. The changes to its schema are listed, and refused if the data cannot follow
+        #[arg(long, value_name = "FILE")]
+        replaces: Option<PathBuf>,
         /// The network file, which is changed in place
         file: PathBuf,
     },
@@ -32,7 +36,7 @@ pub struct Draft {
     /// The tables, as CREATE TABLE and CREATE INDEX statements
     #[arg(long, value_name = "FILE")]
     schema: PathBuf,
-    /// The hospitals are numbered from 1 to this. Leave room: stored data depends on it
+    /// The hospitals are numbered from 1 to this. It can be raised later
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1000))]
     hospitals: u32,
     /// The fewest patients behind a cell of a result. With 0, there is no disclosure policy at all
@@ -49,9 +53,13 @@ pub struct Draft {
 pub fn run(command: Command) -> Result<(), Failure> {
     match command {
         Command::Draft(arguments) => draft(arguments),
-        Command::Sign { keys, file } => {
+        Command::Sign { keys, replaces, file } => {
             let (keys, mut network_file) = (keys.load()?, files::read_toml::<NetworkFile>(&file)?);
             keys.find_self_in(network_file.proposed())?;
+            let earlier = replaces.as_deref().map(files::read_toml::<NetworkFile>).transpose()?;
+            let changes =
+                schema_changes(earlier.as_ref().map(NetworkFile::proposed), network_file.proposed());
+            changes.or_bad_input(file.display())?.iter().for_each(|change| println!("change       {change}"));
             network_file.sign(&keys.signing_key);
             describe(&network_file);
             files::write_toml(&file, &network_file)
