@@ -5,7 +5,7 @@
 A snapshot listed its shares and its row counts. What the bits meant was worked out again from the network file and from the
 program's constants, and checked by a count of planes ([upgrades](upgrades.md)). So a signed change of the schema relabelled stored
 data, with exit 0: one more code turned `ED` into `DC`, a lower bound shifted every year, a new column read -32768, a new table
-stopped all coordinators. `a_new_network_file_relabels_nothing` makes those edits, and fails at 63f624c on the first.
+stopped all coordinators. At 63f624c the first two gave `DC, 1940` for `ED, 1950`. `a_new_network_file_relabels_nothing` makes such edits.
 
 ## Where the encodings are written down
 
@@ -78,3 +78,6 @@ batches five minutes later. This was found by reading. A catalog now has a mark,
 On plain bits, 400 random histories of 12 changes each, with batches of every version, were decoded and compared after each merge
 (`TREFOIL_SEEDS=400`; the suite runs 16). On a real network, `random_schemas.rs` makes 50 changes, each during an upload and a stream
 of queries, and half of them with a node killed. Between them it loses disks, repeats and withdraws old batches, and reads retained snapshots.
+
+By hand, on 1.25 million rows and a loaded machine: a first load took 13 s, the code, dates and hospitals 2.6 s, sorting `encounters` by
+another index 9 s, and sorting it back 25 s. Four queries gave the same answers before and after. A schema of 2.5 MB went through on etcd and S3.
