@@ -1,11 +1,12 @@
 //! Differential tests of everything from SQL text to the decoded answer.
 //!
 //! A query is compiled to its circuit and run on plain bits, which takes milliseconds and needs no parties.
-//! DuckDB, given the same rows, says what is right. See docs/sql.md for the `judge` command.
+//! PostgreSQL, given the same rows, says what is right. See docs/sql.md for the `judge` command.
 
+mod answer;
 mod choices;
 mod data;
-mod duckdb;
+mod postgres;
 mod generate;
 mod mangle;
 mod network;
@@ -15,7 +16,8 @@ mod trial;
 
 pub use choices::Choices;
 pub use data::{Data, SCHEMA};
-pub use duckdb::{Answer, DuckDb, show};
+pub use answer::{Answer, show};
+pub use postgres::Postgres;
 pub use generate::{Class, query};
 pub use mangle::{crashes, mangled};
 pub use network::Network;

@@ -8,7 +8,7 @@ use clap::Parser;
 use trefoil_judge::*;
 use trefoil_schema::Schema;
 
-/// Judges Trefoil's answers by DuckDB's.
+/// Judges Trefoil's answers by PostgreSQL's.
 #[derive(Parser)]
 enum Judge {
     /// Tries random queries on plain bits. To see one again: --seed SEED --count 1.
@@ -95,7 +95,7 @@ fn report(mut summary: Summary, show: usize, show_sorted: usize) -> Result<bool>
     summary.sorted.sort_by_key(|(method, sql)| (std::cmp::Reverse(*method), sql.len()));
     summary.sorted.iter().take(show_sorted).for_each(|(method, sql)| println!("-- {method:?}\n{sql};\n"));
     for (seed, error) in summary.unjudged.iter().take(show) {
-        println!("-- seed {seed}: DuckDB says {}", error.lines().next().unwrap_or_default());
+        println!("-- seed {seed}: PostgreSQL says {}", error.lines().next().unwrap_or_default());
     }
     summary.failures.sort_by_key(|failure| (failure.data.tables.concat().len(), failure.sql.len()));
     for (place, failure) in summary.failures.iter().enumerate() {

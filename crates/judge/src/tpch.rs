@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use tpchgen::generators::*;
 use trefoil_schema::Schema;
 
-use crate::{DuckDb, Network};
+use crate::{Postgres, Network};
 
 /// The tables, with no key and no index.
 pub const SCHEMA: &str = include_str!("../../../bench/tpch/schema.sql");
@@ -41,9 +41,11 @@ pub fn tables(scale: f64) -> [Box<dyn Iterator<Item = Vec<String>>>; 8] {
     ]
 }
 
-/// Writes a CSV file for each table into `folder`, and loads them into DuckDB. Returns each as `table=file`.
-pub fn write_and_load(folder: &Path, scale: f64, duckdb: &mut DuckDb) -> Result<Vec<String>> {
-    let (mut files, mut script) = (Vec::new(), SCHEMA.to_owned());
+/// Writes a CSV file for each table into `folder`, and loads them into PostgreSQL. Returns each as `table=file`.
+pub fn write_and_load(folder: &Path, scale: f64, postgres: &mut Postgres) -> Result<Vec<String>> {
+    let mut files = Vec::new();
+    // Without the indexes, the correlated subqueries would take minutes.
+    postgres.load(&format!("{SCHEMA} CREATE INDEX ON lineitem (l_partkey); CREATE INDEX ON lineitem (l_orderkey)"))?;
     for (table, rows) in Schema::parse(SCHEMA, 1)?.tables.iter().zip(tables(scale)) {
         let path = folder.join(format!("{}.csv", table.name));
         let mut file = BufWriter::new(File::create(&path)?);
@@ -56,10 +58,9 @@ pub fn write_and_load(folder: &Path, scale: f64, duckdb: &mut DuckDb) -> Result<
             writeln!(file, "\"{}\"", row.join("\",\""))?;
         }
         file.flush()?;
-        script += &format!("COPY {} FROM '{}' (HEADER);\n", table.name, path.display());
+        postgres.copy(&table.name, &path)?;
         files.push(format!("{}={}", table.name, path.display()));
     }
-    duckdb.load(&script)?;
     Ok(files)
 }
 
@@ -81,11 +82,11 @@ pub struct Benchmark {
 }
 
 impl Benchmark {
-    /// Prints a line for each query. Returns whether every answer was DuckDB's.
+    /// Prints a line for each query. Returns whether every answer was PostgreSQL's.
     pub fn run(&self) -> Result<bool> {
         let flags = format!("--hospitals 1 --workers {} --delay-ms {}", self.workers, self.delay_ms);
-        let (network, mut duckdb) = (Network::empty(&self.trefoil, SCHEMA, &flags)?, DuckDb::start()?);
-        let files = write_and_load(network.folder(), self.scale, &mut duckdb)?;
+        let (network, mut postgres) = (Network::empty(&self.trefoil, SCHEMA, &flags)?, Postgres::start()?);
+        let files = write_and_load(network.folder(), self.scale, &mut postgres)?;
         let upload =
             "upload --profile net/profiles/hospital-1.toml --batch all".split(' ').map(str::to_owned);
         network.call(&upload.chain(files).collect::<Vec<_>>())?;
@@ -93,30 +94,31 @@ impl Benchmark {
         println!("query  seconds  GB from each party  rounds  answer");
         let mut all_right = true;
         for number in (1..=22).filter(|number| self.queries.is_empty() || self.queries.contains(number)) {
-            all_right &= ask(&network, &mut duckdb, number)?;
+            all_right &= ask(&network, &mut postgres, number)?;
         }
         Ok(all_right)
     }
 }
 
-/// Prints the line of one query, and returns whether its answer was DuckDB's.
-fn ask(network: &Network, duckdb: &mut DuckDb, number: usize) -> Result<bool> {
-    let (sql, answer_file) = (query(number)?, network.folder().join("answer.csv"));
+/// Prints the line of one query, and returns whether its answer was PostgreSQL's.
+fn ask(network: &Network, postgres: &mut Postgres, number: usize) -> Result<bool> {
+    let sql = query(number)?;
     let command =
         "query --profile net/profiles/researcher.toml --format csv --stats stats.json --".split(' ');
     let start = Instant::now();
     let answer = network.call(&command.chain([&sql[..]]).collect::<Vec<_>>())?;
     let seconds = start.elapsed().as_secs_f64();
 
-    std::fs::write(&answer_file, answer)?;
-    let read = format!("FROM read_csv('{}', header = true, all_varchar = true)", answer_file.display());
-    let rows = duckdb.run(&read)?.map_err(anyhow::Error::msg)?.rows;
+    let mut rows = Vec::new();
+    for record in csv::Reader::from_reader(answer.as_bytes()).records() {
+        rows.push(record?.iter().map(|cell| (!cell.is_empty()).then(|| cell.to_owned())).collect());
+    }
     // Rows that tie in a query's order may come either way.
-    let difference = duckdb.run(&sql)?.map_err(anyhow::Error::msg)?.difference(&rows, false);
+    let difference = postgres.run(&sql)?.map_err(anyhow::Error::msg)?.difference(&rows, false);
 
     let stats: Stats = serde_json::from_reader(File::open(network.folder().join("stats.json"))?)?;
     let gigabytes = stats.bytes_sent.into_iter().max().unwrap_or(0) as f64 / 1e9;
-    let verdict = difference.as_deref().unwrap_or("equals DuckDB's");
+    let verdict = difference.as_deref().unwrap_or("equals PostgreSQL's");
     println!("{number:5}  {seconds:7.1}  {gigabytes:18.2}  {:6}  {verdict}", stats.rounds);
     Ok(difference.is_none())
 }

@@ -9,18 +9,18 @@ use std::sync::Mutex;
 use anyhow::Result;
 use trefoil_schema::Schema;
 
-use crate::{Choices, Class, Data, DuckDb, Method, Network, Plain, Run, SCHEMA, query};
+use crate::{Choices, Class, Data, Postgres, Method, Network, Plain, Run, SCHEMA, query};
 
 /// So many neighbouring seeds share their data, since loading it takes longer than a query.
 const SEEDS_PER_DATA: u64 = 10;
 /// How many simpler cases are tried for one failure.
 const SHRINK_TRIES: usize = 400;
 
-/// The engine and DuckDB, holding the same data.
+/// The engine and PostgreSQL, holding the same data.
 pub struct Court {
     pub schema: Schema,
     pub plain: Plain,
-    duckdb: DuckDb,
+    postgres: Postgres,
     /// If there is one, it answers in place of `plain`.
     network: Option<Network>,
     /// The disclosure policy's least cell, if there is a policy.
@@ -39,7 +39,7 @@ pub enum Verdict {
     Refused(String),
     /// The disclosure policy refused it, or withheld its answer.
     Declined(String),
-    /// DuckDB gave an error.
+    /// PostgreSQL gave an error.
     Unjudged(String),
 }
 
@@ -70,14 +70,14 @@ impl Court {
     pub fn open() -> Result<Court> {
         let schema = Schema::parse(SCHEMA, 18)?;
         let plain = Plain::new(&schema, &Data { tables: vec![Vec::new(); 3], padding: 0, chunk_len: 8 })?;
-        Ok(Court { schema, plain, duckdb: DuckDb::start()?, network: None, min_cell: None })
+        Ok(Court { schema, plain, postgres: Postgres::start()?, network: None, min_cell: None })
     }
 
     /// Gives both sides `data`.
     pub fn load(&mut self, data: &Data) -> Result<()> {
         self.plain = Plain::new(&self.schema, data)?.guarded(self.min_cell);
         let tables = SCHEMA.split("CREATE INDEX").next().unwrap_or_default();
-        self.duckdb.load(&format!("{tables}{}", data.inserts(&self.schema)))
+        self.postgres.load(&format!("{tables}{}", data.inserts(&self.schema)))
     }
 
     fn run(&self, sql: &str) -> Result<Run> {
@@ -87,7 +87,7 @@ impl Court {
 
     /// Runs `sql` on both sides.
     pub fn judge(&mut self, sql: &str) -> Result<Verdict> {
-        let answer = match self.duckdb.run(sql)? {
+        let answer = match self.postgres.run(sql)? {
             Ok(answer) => answer,
             Err(error) => return Ok(Verdict::Unjudged(error)),
         };
@@ -104,12 +104,7 @@ impl Court {
             }
         };
         let right = Verdict::Right { method: run.method, rows: run.rows.len() };
-        let Some(difference) = answer.difference(&run.rows, is_ordered(sql)) else { return Ok(right) };
-        // DuckDB's optimiser has bugs too, so its plainest plan has the last word.
-        let appeal = self.duckdb.run(&format!("PRAGMA disable_optimizer; {sql}"))?;
-        self.duckdb.run("PRAGMA enable_optimizer")?.map_err(anyhow::Error::msg)?;
-        let upheld = appeal.is_ok_and(|answer| answer.difference(&run.rows, is_ordered(sql)).is_none());
-        Ok(if upheld { right } else { Verdict::Wrong(difference) })
+        Ok(answer.difference(&run.rows, is_ordered(sql)).map_or(right, Verdict::Wrong))
     }
 
     /// Makes the query simpler, and then the data, for as long as it fails in the same way.
@@ -283,7 +278,7 @@ impl std::fmt::Display for Summary {
         let (to_join, to_group) = (count(Method::SortsToJoin), count(Method::SortsToGroup));
         write!(f, "{} right ({to_join} sort to join, {to_group} more to group, ", self.right)?;
         write!(f, "{} have no rows), {} failed, ", self.empty, self.failures.len())?;
-        write!(f, "{} that DuckDB could not answer", self.unjudged.len())
+        write!(f, "{} that PostgreSQL could not answer", self.unjudged.len())
     }
 }
 

@@ -19,7 +19,7 @@ fn judge_all(seed: u64) {
 }
 
 #[test]
-fn every_answer_is_duckdbs() {
+fn every_answer_is_postgresqls() {
     std::thread::scope(|scope| {
         for seed in 0..3 {
             scope.spawn(move || judge_all(seed));

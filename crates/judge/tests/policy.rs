@@ -1,6 +1,6 @@
 //! The disclosure policy: attacks on one patient fail, and honest queries get their exact answers.
 
-use trefoil_judge::{Class, Data, DuckDb, Plain, Rows, SCHEMA, Trials};
+use trefoil_judge::{Class, Data, Postgres, Plain, Rows, SCHEMA, Trials};
 use trefoil_plan::{Disclosure, Options};
 use trefoil_schema::Schema;
 
@@ -42,15 +42,15 @@ fn data(schema: &Schema) -> Data {
 
 struct Network {
     plain: Plain,
-    duckdb: DuckDb,
+    postgres: Postgres,
 }
 
 impl Network {
     fn new() -> Network {
         let schema = Schema::parse(SCHEMA, 18).unwrap();
-        let (data, mut duckdb) = (data(&schema), DuckDb::start().unwrap());
-        duckdb.load(&format!("{SCHEMA}{}", data.inserts(&schema))).unwrap();
-        Network { plain: Plain::new(&schema, &data).unwrap(), duckdb }
+        let (data, mut postgres) = (data(&schema), Postgres::start().unwrap());
+        postgres.load(&format!("{SCHEMA}{}", data.inserts(&schema))).unwrap();
+        Network { plain: Plain::new(&schema, &data).unwrap(), postgres }
     }
 
     fn ask(&self, sql: &str) -> Result<Rows, String> {
@@ -64,11 +64,11 @@ impl Network {
             .map_err(|error| error.to_string())
     }
 
-    /// Asserts that `sql` gets the answer that DuckDB gives to `plain`.
+    /// Asserts that `sql` gets the answer that PostgreSQL gives to `plain`.
     #[track_caller]
     fn answers(&mut self, sql: &str, plain: &str) {
         let rows = self.ask(sql).unwrap_or_else(|error| panic!("{sql}: {error}"));
-        assert_eq!(self.duckdb.run(plain).unwrap().unwrap().difference(&rows, false), None, "{sql}");
+        assert_eq!(self.postgres.run(plain).unwrap().unwrap().difference(&rows, false), None, "{sql}");
     }
 
     #[track_caller]

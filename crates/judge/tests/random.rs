@@ -1,4 +1,4 @@
-//! Generated queries, and the workload's, against DuckDB. `judge random` replays and shrinks a failure.
+//! Generated queries, and the workload's, against PostgreSQL. `judge random` replays and shrinks a failure.
 
 use std::path::Path;
 
@@ -18,18 +18,18 @@ fn check(class: Class, per_core: u64, scale: usize) {
 }
 
 #[test]
-fn random_cohort_queries_are_answered_as_duckdb_answers_them() {
+fn random_cohort_queries_are_answered_as_postgresql_answers_them() {
     check(Class::Cohort, 60, 1);
     check(Class::Cohort, 5, 30);
 }
 
 #[test]
-fn random_general_queries_are_answered_as_duckdb_answers_them() {
+fn random_general_queries_are_answered_as_postgresql_answers_them() {
     check(Class::General, 15, 1);
 }
 
 #[test]
-fn the_workload_is_answered_as_duckdb_answers_it() {
+fn the_workload_is_answered_as_postgresql_answers_it() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workload/queries");
     let mut court = Court::open().unwrap();
     for seed in 0..6 {

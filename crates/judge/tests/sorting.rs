@@ -1,4 +1,4 @@
-//! The operators that sort, with the timeline's scans off, give DuckDB's answers.
+//! The operators that sort, with the timeline's scans off, give PostgreSQL's answers.
 
 use trefoil_judge::{Choices, Class, Court, Data, Verdict, query};
 use trefoil_plan::{Options, Shuffles, SortOptions};

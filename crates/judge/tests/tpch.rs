@@ -1,8 +1,8 @@
-//! All 22 TPC-H queries, on plain bits, give DuckDB's answers.
+//! All 22 TPC-H queries, on plain bits, give PostgreSQL's answers.
 
 use std::sync::LazyLock;
 
-use trefoil_judge::{Data, DuckDb, Plain, tpch};
+use trefoil_judge::{Data, Postgres, Plain, tpch};
 use trefoil_plan::{Options, Shuffles, SortOptions};
 use trefoil_schema::{Column, Schema, Table};
 
@@ -20,11 +20,11 @@ static ENGINE: LazyLock<Plain> = LazyLock::new(|| {
     Plain::new(&schema, &Data { tables, padding: 3, chunk_len: 1 << 13 }).unwrap()
 });
 
-fn equals_duckdb(number: usize) {
-    let (folder, mut duckdb) = (tempfile::tempdir().unwrap(), DuckDb::start().unwrap());
-    tpch::write_and_load(folder.path(), SCALE, &mut duckdb).unwrap();
+fn equals_postgresql(number: usize) {
+    let (folder, mut postgres) = (tempfile::tempdir().unwrap(), Postgres::start().unwrap());
+    tpch::write_and_load(folder.path(), SCALE, &mut postgres).unwrap();
     let sql = tpch::query(number).unwrap();
-    let wanted = duckdb.run(&sql).unwrap().unwrap();
+    let wanted = postgres.run(&sql).unwrap().unwrap();
     assert!(!wanted.rows.is_empty());
 
     // No join here has more pairs than there are line items. The default would allow 16 times as many.
@@ -37,7 +37,7 @@ fn equals_duckdb(number: usize) {
 
 macro_rules! queries {
     ($($name:ident = $number:literal),*) => {
-        $(#[test] fn $name() { equals_duckdb($number) })*
+        $(#[test] fn $name() { equals_postgresql($number) })*
     };
 }
 

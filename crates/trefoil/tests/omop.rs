@@ -1,10 +1,10 @@
-//! The OMOP preset and its sample, on a real network of three hospitals, against DuckDB.
+//! The OMOP preset and its sample, on a real network of three hospitals, against PostgreSQL.
 
 use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use trefoil_judge::{DuckDb, Network};
+use trefoil_judge::{Postgres, Network};
 
 const HOSPITALS: usize = 3;
 const TABLES: [&str; 6] =
@@ -25,7 +25,7 @@ fn upload_part(network: &Network, sample: &Path, hospital: usize) {
 }
 
 #[test]
-fn the_sample_loads_as_it_is_and_gives_duckdbs_answers() {
+fn the_sample_loads_as_it_is_and_gives_postgresqls_answers() {
     let preset = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../presets/omop");
     let sample = preset.join("sample");
     let made = Command::new(preset.join("schema")).arg(sample.join("CONCEPT.csv")).output().unwrap();
@@ -35,14 +35,15 @@ fn the_sample_loads_as_it_is_and_gives_duckdbs_answers() {
     let flags = format!("--hospitals {HOSPITALS} --workers 1");
     let network = Network::empty(Path::new(env!("CARGO_BIN_EXE_trefoil")), &schema, &flags).unwrap();
     (0..HOSPITALS).for_each(|hospital| upload_part(&network, &sample, hospital));
-    let copies =
-        TABLES.map(|table| format!("COPY {table} FROM '{}/{table}.csv' (HEADER);", sample.display()));
-    let mut duckdb = DuckDb::start().unwrap();
-    duckdb.load(&(schema + &copies.concat())).unwrap();
+    let mut postgres = Postgres::start().unwrap();
+    postgres.load(&schema).unwrap();
+    for table in TABLES {
+        postgres.copy(table, &sample.join(format!("{table}.csv"))).unwrap();
+    }
 
     for file in fs::read_dir(preset.join("queries")).unwrap() {
         let sql = fs::read_to_string(file.unwrap().path()).unwrap();
-        let wanted = duckdb.run(&sql).unwrap().unwrap();
+        let wanted = postgres.run(&sql).unwrap().unwrap();
         assert!(!wanted.rows.is_empty(), "{sql}");
         // A line break keeps the opening comment from looking like an option.
         assert_eq!(wanted.difference(&network.run(&format!("\n{sql}")).unwrap(), true), None, "{sql}");

@@ -130,7 +130,7 @@ fn omop_cohorts_are_cheap_and_allowed() {
 }
 
 #[test]
-fn the_answers_equal_duckdb_s() {
+fn the_answers_equal_postgresqls() {
     let mut court = Court::open().unwrap();
     let schema = court.schema.clone();
     court.load(&Data::hostile(&schema, 1, 2)).unwrap();

@@ -1,0 +1,66 @@
+//! Comparing rows with PostgreSQL's.
+
+use postgres::types::Type;
+
+use crate::Rows;
+
+/// How far apart two numbers that have been rounded may be: so much of their size, or of 1.
+const TOLERANCE: f64 = 1e-12;
+
+/// PostgreSQL gives a quotient or a root at least 16 digits. A number with fewer than this is taken as exact.
+const DIGITS_OF_A_ROUNDED_NUMBER: usize = 15;
+
+/// The right answer to a query.
+pub struct Answer {
+    pub rows: Rows,
+    pub(crate) types: Vec<Type>,
+}
+
+impl Answer {
+    /// How `rows` differ from this answer, if they do.
+    pub fn difference(&self, rows: &Rows, ordered: bool) -> Option<String> {
+        let mut unmatched: Vec<_> = rows.iter().collect();
+        for wanted in &self.rows {
+            let fits = |row: &&Vec<Option<String>>| {
+                let mut cells = row.iter().zip(wanted).zip(&self.types);
+                row.len() == wanted.len() && cells.all(|((got, wanted), ty)| same(got, wanted, ty))
+            };
+            match unmatched.iter().position(fits) {
+                None => return Some(format!("lacks the row {}", show(wanted))),
+                Some(1..) if ordered => return Some(format!("has the row {} out of order", show(wanted))),
+                Some(place) => unmatched.remove(place),
+            };
+        }
+        unmatched.first().map(|extra| format!("has the extra row {}", show(extra)))
+    }
+}
+
+/// A row on one line.
+pub fn show(row: &[Option<String>]) -> String {
+    row.iter().map(|cell| cell.as_deref().unwrap_or("NULL")).collect::<Vec<_>>().join(" | ")
+}
+
+fn same(got: &Option<String>, wanted: &Option<String>, ty: &Type) -> bool {
+    let (Some(got), Some(wanted)) = (got, wanted) else { return got == wanted };
+    match *ty {
+        Type::FLOAT8 => is_close(got, wanted),
+        Type::NUMERIC if is_rounded(got) || is_rounded(wanted) => is_close(got, wanted),
+        Type::NUMERIC => without_trailing_zeros(got) == without_trailing_zeros(wanted),
+        // DATE_TRUNC of a date has a time zone, which here is UTC.
+        Type::TIMESTAMPTZ => format!("{got}+00") == *wanted,
+        _ => got == wanted,
+    }
+}
+
+fn is_rounded(number: &str) -> bool {
+    number.contains('.') && number.bytes().filter(u8::is_ascii_digit).count() >= DIGITS_OF_A_ROUNDED_NUMBER
+}
+
+fn is_close(got: &str, wanted: &str) -> bool {
+    let (Ok(got), Ok(wanted)) = (got.parse::<f64>(), wanted.parse::<f64>()) else { return false };
+    (got - wanted).abs() <= TOLERANCE * wanted.abs().max(1.0)
+}
+
+fn without_trailing_zeros(number: &str) -> &str {
+    if number.contains('.') { number.trim_end_matches('0').trim_end_matches('.') } else { number }
+}

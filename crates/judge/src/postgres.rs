@@ -1,0 +1,100 @@
+//! PostgreSQL, which says what the right answer is.
+
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use postgres::types::Type;
+use postgres::{Client, NoTls, SimpleQueryMessage};
+
+use crate::Answer;
+
+/// The user `nobody`. PostgreSQL does not run as root.
+const UNPRIVILEGED_USER: u32 = 65534;
+
+/// A connection to this process's server, with tables of its own.
+pub struct Postgres {
+    client: Client,
+    namespace: String,
+}
+
+impl Postgres {
+    /// Connects to this process's server, which the first call starts.
+    pub fn start() -> Result<Postgres> {
+        static SERVER: OnceLock<Result<Server>> = OnceLock::new();
+        static CONNECTIONS: AtomicUsize = AtomicUsize::new(0);
+        let server = SERVER.get_or_init(Server::start).as_ref().map_err(|error| anyhow!("{error:#}"))?;
+        let mut client =
+            postgres::Config::new().host_path(&server.folder).user("judge").dbname("postgres").connect(NoTls)?;
+        let namespace = format!("judge_{}", CONNECTIONS.fetch_add(1, Ordering::Relaxed));
+        client.batch_execute(&format!("CREATE SCHEMA {namespace}; SET search_path = {namespace}"))?;
+        Ok(Postgres { client, namespace })
+    }
+
+    /// Replaces all tables with those that `sql` makes.
+    pub fn load(&mut self, sql: &str) -> Result<()> {
+        self.execute(&format!("DROP SCHEMA {0} CASCADE; CREATE SCHEMA {0}; {sql}", self.namespace))
+    }
+
+    /// Runs statements that give no rows.
+    pub fn execute(&mut self, sql: &str) -> Result<()> {
+        Ok(self.client.batch_execute(sql)?)
+    }
+
+    /// Adds the rows of a CSV file, which has a header, to a table.
+    pub fn copy(&mut self, table: &str, file: &Path) -> Result<()> {
+        let mut rows = self.client.copy_in(&format!("COPY {table} FROM STDIN (FORMAT csv, HEADER)"))?;
+        rows.write_all(&std::fs::read(file)?)?;
+        rows.finish()?;
+        self.execute(&format!("ANALYZE {table}"))
+    }
+
+    /// The answer to `sql`, or PostgreSQL's reason for giving none.
+    pub fn run(&mut self, sql: &str) -> Result<Result<Answer, String>> {
+        match self.answer(sql) {
+            Ok(answer) => Ok(Ok(answer)),
+            Err(error) => match error.as_db_error() {
+                Some(reason) => Ok(Err(reason.message().to_owned())),
+                None => Err(error).context("PostgreSQL has stopped"),
+            },
+        }
+    }
+
+    fn answer(&mut self, sql: &str) -> Result<Answer, postgres::Error> {
+        let statement = self.client.prepare(sql)?;
+        let types: Vec<Type> = statement.columns().iter().map(|column| column.type_().clone()).collect();
+        let mut rows = Vec::new();
+        for message in self.client.simple_query(sql)? {
+            if let SimpleQueryMessage::Row(row) = message {
+                rows.push((0..row.len()).map(|place| row.get(place).map(str::to_owned)).collect());
+            }
+        }
+        Ok(Answer { rows, types })
+    }
+}
+
+/// A server in a temporary folder. It stops, and the folder goes, when this process ends in any way.
+struct Server {
+    folder: PathBuf,
+    _script: Child,
+}
+
+impl Server {
+    fn start() -> Result<Server> {
+        let mut command = Command::new("sh");
+        command.args(["-c", include_str!("postgres.sh")]).current_dir("/").process_group(0);
+        if tempfile::tempfile()?.metadata()?.uid() == 0 {
+            command.uid(UNPRIVILEGED_USER).gid(UNPRIVILEGED_USER);
+        }
+        let mut script = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        let mut folder = String::new();
+        BufReader::new(script.stdout.take().expect("it is piped")).read_line(&mut folder)?;
+        ensure!(!folder.is_empty(), "cannot start PostgreSQL; scripts/test installs it");
+        Ok(Server { folder: folder.trim_end().into(), _script: script })
+    }
+}
