@@ -1,12 +1,13 @@
 //! What hospitals and researchers run: upload and query.
 
 pub mod audit;
-pub mod errands;
 pub mod explain;
+mod explanation;
 pub mod export;
 pub mod files;
 pub mod notes;
 pub mod query;
+pub mod retention;
 pub mod synth;
 pub mod upload;
 
@@ -15,5 +16,5 @@ use trefoil_wire::Profile;
 
 /// The tables of the profile's network.
 pub fn schema_of(profile: &Profile) -> Result<Schema, upload::Failure> {
-    trefoil_node::schema_of(&profile.network).map_err(|error| upload::Failure::Refused(error.to_string()))
+    trefoil_protocol::schema_of(&profile.network).map_err(|error| upload::Failure::Refused(error.to_string()))
 }

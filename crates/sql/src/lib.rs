@@ -2,7 +2,7 @@
 //!
 //! [`parse`] takes a query through four steps:
 //!
-//! 1. `respell` checks the syntax tree against what is supported, and spells it out in a form that
+//! 1. `bind` checks the syntax tree against what is supported, and spells it out in a form that
 //!    DataFusion plans with PostgreSQL's meaning.
 //! 2. DataFusion, told about the tables by `catalog`, makes a logical plan.
 //! 3. `convert` types that plan, making a [`Rel`]; `decorrelate` turns its subqueries into joins.
@@ -10,13 +10,13 @@
 //!
 //! Every party does this for itself, so the result depends on the schema and the text alone.
 
+mod bind;
 mod catalog;
 mod convert;
 mod decorrelate;
 mod error;
 mod normalize;
 mod properties;
-mod respell;
 mod tree;
 
 use datafusion_sql::sqlparser::{ast, dialect::PostgreSqlDialect, parser::Parser, tokenizer};
@@ -52,8 +52,19 @@ pub struct Field {
     pub name: String,
     /// Where its values are; two fields may share a column.
     pub column: ColumnId,
-    /// Whether this date is to SQL a timestamp (a date plus an interval is), and so prints with `00:00:00`.
-    pub timestamp: bool,
+    /// Its type in SQL, where the column's own type does not say it.
+    pub declared: Option<DeclaredType>,
+}
+
+/// A type of SQL whose values the tree may hold as those of a cheaper type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DeclaredType {
+    /// Held as a date if it is always at midnight, and otherwise as an integer of microseconds.
+    Timestamp,
+    /// Held as an integer, as what `EXTRACT` or `FLOOR` gives is.
+    Numeric,
+    /// Held as any number.
+    Float,
 }
 
 /// Reads one query, and brings it to normal form (see [`normalize()`]), within the caller's budget.
@@ -75,7 +86,7 @@ pub fn parse(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
 
 fn parse_here(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
     let mut query = syntax_tree(text)?;
-    let names = respell::respell(&mut query, schema, text)?;
+    let names = bind::bind(&mut query, schema, text)?;
     let plan = catalog::plan(query, schema).map_err(|error| SqlError::from_planner(&error, text))?;
     let Statement { rel, fields, mut ids } = convert::convert(&plan, names, schema, text)?;
     let rel = normalize(rel, &fields.iter().map(|field| field.column).collect(), schema, &mut ids);

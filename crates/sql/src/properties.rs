@@ -65,9 +65,12 @@ impl Scalar {
             Scalar::Arithmetic(Arithmetic::Divide | Arithmetic::Remainder, _, divisor) => {
                 divisor.as_number().is_none_or(|divisor| divisor == 0)
             }
-            Scalar::Call(function, _) => {
-                matches!(function, Function::Sqrt | Function::MakeDate | Function::ReadInteger)
+            Scalar::Call(Function::Quotient | Function::QuotientText, operands) => {
+                operands[1].as_number().is_none_or(|divisor| divisor == 0)
             }
+            Scalar::Call(Function::Ln, of) => of[0].as_number().is_none_or(|number| number <= 0),
+            Scalar::Call(Function::Sqrt | Function::Exp | Function::Power, _) => true,
+            Scalar::Call(Function::MakeDate | Function::ReadInteger, _) => true,
             _ => false,
         }
     }

@@ -8,9 +8,15 @@ use super::*;
 /// Each grouping set reads the input once more.
 const MAX_GROUPING_SETS: usize = 64;
 
+/// A call of an aggregate function, as an expression of the tree's aggregates.
+pub(super) struct Formula {
+    pub(super) aggregates: Vec<(ColumnId, Aggregate)>,
+    pub(super) value: Typed,
+}
+
 /// What a call among the aggregates comes to.
 enum Call {
-    Aggregate(Aggregate, Kind),
+    Formula(Formula),
     /// `COUNT(DISTINCT (...))` of these columns, the last of which holds the FILTER.
     DistinctRows(Vec<ColumnId>),
     /// `GROUPING(...)` of the keys in these places.
@@ -90,16 +96,15 @@ impl Converter<'_> {
                     let filter =
                         Scalar::all([is_first].into_iter().chain(columns.last().map(|&id| id.into())));
                     aggregates.push((id, Aggregate { filter, ..Aggregate::count_rows() }));
-                    Scalar::from(id).into()
+                    Number { scalar: id.into(), ty: NumberType::BigInt }.into()
                 }
-                Call::Aggregate(aggregate, kind) => {
-                    let id = self.ids.fresh(aggregate.ty());
-                    aggregates.push((id, aggregate.clone()));
-                    Typed { scalar: id.into(), kind: *kind }
+                Call::Formula(formula) => {
+                    aggregates.extend(formula.aggregates.iter().cloned());
+                    formula.value.clone()
                 }
             });
         }
-        (unordered(input).aggregate(keys, aggregates), values)
+        (input.aggregate(keys, aggregates), values)
     }
 
     fn call(&mut self, expr: &Expr, keys: &[&Expr], input: &mut Input) -> Result<Call> {
@@ -123,15 +128,16 @@ impl Converter<'_> {
                 values.iter().filter_map(|value| value.scalar.as_column()).collect(),
             ));
         }
-        let (aggregate, kind) =
+        let formula =
             self.aggregate_call(name, &call.args, call.distinct, call.filter.as_deref(), input)?;
-        let read: ColumnSet = aggregate.scalars().into_iter().flat_map(Scalar::columns).collect();
+        let scalars = formula.aggregates.iter().flat_map(|(_, aggregate)| aggregate.scalars());
+        let read: ColumnSet = scalars.flat_map(Scalar::columns).collect();
         if !read.is_empty() && read.is_disjoint(&input.rel.columns()) {
             return Err(SqlError::unsupported(
                 "an aggregate, inside a subquery, of the enclosing query's columns",
             ));
         }
-        Ok(Call::Aggregate(aggregate, kind))
+        Ok(Call::Formula(formula))
     }
 
     pub(super) fn aggregate_call(
@@ -141,12 +147,21 @@ impl Converter<'_> {
         distinct: bool,
         filter: Option<&Expr>,
         input: &mut Input,
-    ) -> Result<(Aggregate, Kind)> {
+    ) -> Result<Formula> {
         let filter = filter.map_or(Ok(Scalar::TRUE), |filter| self.condition(filter, input))?;
-        let (function, Typed { scalar: argument, kind }) = function(name, self.exprs(arguments, input)?)?;
+        let arguments = self.exprs(arguments, input)?;
+        if statistics::handles(name) {
+            if distinct {
+                return Err(SqlError::unsupported(format!("DISTINCT in {name}")));
+            }
+            return statistics::call(name, exactly(arguments)?, filter, &mut self.ids);
+        }
+        let (function, Typed { scalar: argument, kind }) = function(name, arguments)?;
         let distinct = distinct && !matches!(function, AggregateFunction::Min | AggregateFunction::Max);
         let kind = if matches!(kind, Kind::Null | Kind::Literal) { Kind::Plain } else { kind };
-        Ok((Aggregate { function, argument, distinct, filter }, kind))
+        let aggregate = Aggregate { function, argument, distinct, filter };
+        let id = self.ids.fresh(aggregate.ty());
+        Ok(Formula { aggregates: vec![(id, aggregate)], value: Typed { scalar: id.into(), kind } })
     }
 }
 
@@ -157,15 +172,17 @@ fn function(name: &str, arguments: Vec<Typed>) -> Result<(AggregateFunction, Typ
         let [fraction, value, descending] = exactly(arguments)?;
         let (fraction, descending) = (self::fraction(fraction)?, descending.scalar == Scalar::TRUE);
         if name == "percentile_disc" {
+            refuse_if_rounded_up(fraction)?;
             return Ok((PercentileDisc { fraction, descending }, value));
         }
         let numerator =
             if descending { fraction.denominator - fraction.numerator } else { fraction.numerator };
-        return Ok((PercentileCont { fraction: Fraction { numerator, ..fraction } }, value.number()?.into()));
+        let value = Number { ty: NumberType::Float, ..value.number()? };
+        return Ok((PercentileCont { fraction: Fraction { numerator, ..fraction } }, value.into()));
     }
     let [value] = exactly(arguments)?;
     let function = match name {
-        "count" => return Ok((Count, value.scalar.into())),
+        "count" => return Ok((Count, Number { scalar: value.scalar, ty: NumberType::BigInt }.into())),
         "min" => return Ok((Min, value)),
         "max" => return Ok((Max, value)),
         "bool_and" | "every" => return Ok((Min, value.expect(Type::Boolean)?.into())),
@@ -177,11 +194,33 @@ fn function(name: &str, arguments: Vec<Typed>) -> Result<(AggregateFunction, Typ
         "stddev_pop" | "stddev_samp" | "stddev" => Stddev { sample: name != "stddev_pop" },
         _ => return Err(SqlError::unsupported(format!("{name} here"))),
     };
-    Ok((function, value.number()?.into()))
+    if let (Sum | Avg, Kind::Interval { months: 0, .. }) = (function, value.kind) {
+        return Ok((function, dates::days(value.scalar, false)));
+    }
+    let Number { scalar, ty } = value.number()?;
+    let ty = match function {
+        Sum if ty == NumberType::Integer => NumberType::BigInt,
+        Sum => ty.max(NumberType::Numeric),
+        PercentileCont { .. } => NumberType::Float,
+        _ => ty.of_quotient(),
+    };
+    Ok((function, Number { scalar, ty }.into()))
+}
+
+/// PostgreSQL multiplies the number of rows by the nearest float. That of 0.55 is so far above it that, of 100
+/// values, it takes the 56th. This cannot happen if the float's relative excess is at most 2^-54.
+fn refuse_if_rounded_up(Fraction { numerator, denominator }: Fraction) -> Result<()> {
+    let (numerator, denominator) = (numerator as f64, denominator as f64);
+    let nearest = numerator / denominator;
+    if nearest.mul_add(denominator, -numerator) > numerator * f64::EPSILON / 4.0 && denominator <= 1e6 {
+        let help = format!("PostgreSQL's answer turns on a rounding error; write {:.9}", nearest - 1e-9);
+        return Err(SqlError::unsupported(format!("PERCENTILE_DISC({nearest})")).help(help));
+    }
+    Ok(())
 }
 
 fn fraction(value: Typed) -> Result<Fraction> {
-    let value = simplify(value.number()?);
+    let value = simplify(value.number()?.scalar);
     let exact = || {
         let denominator = 10_u64.checked_pow(value.ty().scale()?.into())?;
         let numerator = value.as_number()?.try_into().ok().filter(|&numerator| numerator <= denominator)?;

@@ -16,8 +16,9 @@ pub(super) struct Typed {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kind {
-    /// Just what the scalar's type says.
+    /// A Boolean, a date or a text.
     Plain,
+    Number(NumberType),
     /// A bare NULL, which takes any type.
     Null,
     /// A quoted literal, which takes the type that its context asks for.
@@ -26,15 +27,19 @@ pub(super) enum Kind {
     Timestamp,
     /// Any other timestamp. The scalar counts microseconds.
     Instant,
-    /// So many months, and as many days as the scalar says.
-    Interval { months: i32 },
+    /// So many months, and as many days as the scalar says: an integer, or a double if there may be part of a day.
+    Interval {
+        months: i32,
+        /// Whether the whole days are known to be counted as days. `'36 hours'` has none.
+        is_justified: bool,
+    },
     /// What `AGE` gives. The scalar counts its whole months.
     Age,
 }
 
 impl From<Scalar> for Typed {
     fn from(scalar: Scalar) -> Typed {
-        Typed { scalar, kind: Kind::Plain }
+        Typed { kind: NumberType::of(scalar.ty()).map_or(Kind::Plain, Kind::Number), scalar }
     }
 }
 
@@ -44,6 +49,10 @@ impl Typed {
         match self.kind {
             Kind::Timestamp | Kind::Instant => "timestamp".to_owned(),
             Kind::Interval { .. } | Kind::Age => "interval".to_owned(),
+            Kind::Number(NumberType::Integer) => "integer".to_owned(),
+            Kind::Number(NumberType::BigInt) => "bigint".to_owned(),
+            Kind::Number(NumberType::Numeric | NumberType::VaryingNumeric) => "numeric".to_owned(),
+            Kind::Number(NumberType::Float) => "double precision".to_owned(),
             _ => self.scalar.ty().to_string(),
         }
     }
@@ -57,34 +66,36 @@ impl Typed {
         if let Scalar::Literal(Constant::Text(text), _) = &self.scalar { Some(text) } else { None }
     }
 
-    /// The value as a column of an answer.
-    pub(super) fn printable(self) -> Result<Scalar> {
-        match self.kind {
-            Kind::Interval { .. } | Kind::Age => Err(SqlError::unsupported("an interval in the answer")
-                .help("subtract dates, or EXTRACT a part of it")),
-            Kind::Instant => {
-                Err(SqlError::unsupported("a time of day in the answer").help("cast it to DATE"))
+    /// What a column of an answer has to say of its type.
+    pub(super) fn declared_type(&self) -> Result<Option<DeclaredType>> {
+        Ok(match self.kind {
+            Kind::Interval { .. } | Kind::Age => {
+                let help = "subtract dates, or EXTRACT a part of it";
+                return Err(SqlError::unsupported("an interval in the answer").help(help));
             }
-            _ => Ok(self.scalar),
-        }
+            Kind::Timestamp | Kind::Instant => Some(DeclaredType::Timestamp),
+            Kind::Number(NumberType::Float) => Some(DeclaredType::Float),
+            Kind::Number(ty) if !ty.is_integer() && self.scalar.ty() == Type::Integer => Some(DeclaredType::Numeric),
+            _ => None,
+        })
     }
 
     /// The value, where only a `ty` will do.
     pub(super) fn expect(self, ty: Type) -> Result<Scalar> {
         let value = self.like(&Scalar::null(ty).into())?;
-        if value.kind != Kind::Plain || value.scalar.ty() != ty {
+        if !matches!(value.kind, Kind::Plain | Kind::Number(_)) || value.scalar.ty() != ty {
             return Err(SqlError::new(format!("expected {ty}, but found {}", value.type_name())));
         }
         Ok(value.scalar)
     }
 
     /// The value, where any number will do.
-    pub(super) fn number(self) -> Result<Scalar> {
+    pub(super) fn number(self) -> Result<Number> {
         let value = self.like(&Scalar::integer(0).into())?;
-        if value.kind == Kind::Plain && value.scalar.ty().is_number() {
-            return Ok(value.scalar);
+        match value.kind {
+            Kind::Number(ty) => Ok(Number { scalar: value.scalar, ty }),
+            _ => Err(SqlError::new(format!("expected a number, but found {}", value.type_name()))),
         }
-        Err(SqlError::new(format!("expected a number, but found {}", value.type_name())))
     }
 
     /// The value, where a constant whole number must stand.
@@ -112,11 +123,15 @@ impl Typed {
             _ => schema::Type::BigInt,
         };
         let literal = |value: i128, ty| Scalar::Literal(Constant::Number(value), ty);
+        let number = |scalar, own: NumberType| match model.kind {
+            Kind::Number(ty) => Number { scalar, ty: ty.max(own) }.into(),
+            _ => Typed::from(scalar),
+        };
         Ok(match reader.parse(text) {
             Some(Datum::Boolean(value)) => Scalar::boolean(value).into(),
-            Some(Datum::Integer(value)) => Scalar::integer(value.into()).into(),
+            Some(Datum::Integer(value)) => number(Scalar::integer(value.into()), NumberType::Integer),
             Some(Datum::Decimal { units, scale }) if scale <= MAX_SCALE => {
-                literal(units, Type::Decimal { scale }).into()
+                number(literal(units, Type::Decimal { scale }), NumberType::Numeric)
             }
             Some(Datum::Date(day)) => literal(day.into(), Type::Date).into(),
             Some(Datum::Timestamp(micros)) => {
@@ -155,11 +170,11 @@ pub(super) fn unify(values: Vec<Typed>) -> Result<(Vec<Scalar>, Kind)> {
                 (Type::Integer, Kind::Instant)
             }
             _ if model.is_time() && value.is_time() => (Type::Date, Kind::Timestamp),
-            (Kind::Plain, Kind::Plain) if ty.is_number() && other.is_number() => {
-                match (ty.scale(), other.scale()) {
-                    (Some(ours), Some(theirs)) => (Type::Decimal { scale: ours.max(theirs) }, kind),
-                    _ => (Type::Double, kind),
-                }
+            (Kind::Number(ours), Kind::Number(theirs)) => (wider(ty, other), Kind::Number(ours.max(theirs))),
+            (Kind::Interval { months, is_justified }, Kind::Interval { months: theirs, is_justified: too })
+                if months == theirs =>
+            {
+                (wider(ty, other), Kind::Interval { months, is_justified: is_justified && too })
             }
             _ => {
                 return Err(SqlError::new(format!(
@@ -170,18 +185,34 @@ pub(super) fn unify(values: Vec<Typed>) -> Result<(Vec<Scalar>, Kind)> {
             }
         };
     }
+    // PostgreSQL leaves each value the digits that it came with.
+    let has_other_digits = |value: &Typed| {
+        value.scalar.ty().scale() != ty.scale() && !matches!(value.scalar, Scalar::Literal(Constant::Null, _))
+    };
+    if kind == Kind::Number(NumberType::Numeric) && values.iter().any(has_other_digits) {
+        kind = Kind::Number(NumberType::VaryingNumeric);
+    }
     let convert =
         |value: Typed| if kind == Kind::Instant { dates::micros(value) } else { value.scalar.cast(ty) };
     Ok((values.into_iter().map(convert).collect(), kind))
+}
+
+/// The type that holds the numbers of both.
+fn wider(a: Type, b: Type) -> Type {
+    match (a.scale(), b.scale()) {
+        _ if a == b => a,
+        (Some(a), Some(b)) => Type::Decimal { scale: a.max(b) },
+        _ => Type::Double,
+    }
 }
 
 /// `left <how> right`.
 pub(super) fn compare(how: Comparison, left: Typed, right: Typed) -> Result<Scalar> {
     // PostgreSQL compares intervals as if a month had 30 days.
     let in_days = |value: Typed| match value.kind {
-        Kind::Interval { months } if months != 0 => {
-            let days = value.scalar.arithmetic(Arithmetic::Add, Scalar::integer(i128::from(months) * 30));
-            Typed { scalar: days, kind: Kind::Interval { months: 0 } }
+        Kind::Interval { months, .. } if months != 0 => {
+            let more = Scalar::integer(i128::from(months) * 30).cast(value.scalar.ty());
+            dates::days(value.scalar.arithmetic(Arithmetic::Add, more), false)
         }
         _ => value,
     };

@@ -1,0 +1,171 @@
+//! Retained snapshots and detached queries. Each thing is asked of all three parties, and holds only if all agree.
+
+use std::time::{Duration, SystemTime};
+
+use futures::future::join3;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep};
+use trefoil_protocol::job::Outcome;
+use trefoil_protocol::query::{Admission, Progress};
+pub use trefoil_protocol::retention::{Lease, Stage, StoredResult, Ticket};
+use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
+use trefoil_protocol::status::Status;
+use trefoil_store::upload::Failure;
+use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Service, rpc};
+
+use crate::query::{Answer, QueryError, alike};
+
+/// How long a party may be silent: enough for its coordinator to restart, or a standby to take over.
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
+/// Enough for the largest result on a slow link.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(600);
+const POLL: Duration = Duration::from_millis(200);
+
+/// A researcher's connections to the three parties.
+pub struct RetentionClient {
+    endpoint: Endpoint,
+    clients: [rpc::Client<RetentionRequest, RetentionReply>; PARTIES],
+}
+
+impl RetentionClient {
+    /// Connects when first used.
+    pub fn new(profile: &Profile) -> Result<RetentionClient, Failure> {
+        let endpoint = Endpoint::client(profile)?;
+        let clients = std::array::from_fn(|party| rpc::Client::coordinator(&endpoint, party, Service::Keep));
+        Ok(RetentionClient { endpoint, clients })
+    }
+
+    /// The number of the newest snapshot. It is the middle one of the three parties', so no one party sets it.
+    pub async fn newest(&self) -> Result<u64, Failure> {
+        let ask = async |party| {
+            let status = Status::ask(&self.endpoint, party, TIMEOUT).await;
+            status.map(|status| status.snapshot).map_err(|error| Failure::from(error).at(party))
+        };
+        let mut numbers = each_party(ask).await?;
+        numbers.sort_unstable();
+        Ok(numbers[1])
+    }
+
+    /// Has all three parties keep a snapshot for `days` from now.
+    pub async fn keep(&self, snapshot: u64, days: u32, researcher: &str) -> Result<(), Failure> {
+        let is_renewal = |lease: &Lease| lease.snapshot == snapshot && lease.researcher == researcher;
+        let had_hold =
+            self.all::<Vec<Lease>>(&RetentionRequest::Leases).await?.iter().flatten().any(is_renewal);
+        let kept = self.all::<()>(&RetentionRequest::Keep { snapshot, days, stamp: stamp() }).await;
+        if kept.is_err() && !had_hold {
+            // A party that agreed should not spend its room on it. Failing that, the hold expires.
+            _ = self.release(snapshot).await;
+        }
+        kept.map(drop)
+    }
+
+    /// Ends this researcher's lease on a snapshot.
+    pub async fn release(&self, snapshot: u64) -> Result<(), Failure> {
+        self.all::<()>(&RetentionRequest::Release { snapshot, stamp: stamp() }).await.map(drop)
+    }
+
+    /// The holds that at least two parties have, which is what it takes for a snapshot to be read.
+    pub async fn leases(&self) -> Result<Vec<Lease>, Failure> {
+        let lists = self.all::<Vec<Lease>>(&RetentionRequest::Leases).await?;
+        let name = |lease: &Lease| (lease.snapshot, lease.researcher.clone());
+        let mut leases = lists.concat();
+        leases.sort_by_key(|lease| (name(lease), std::cmp::Reverse(lease.until_s)));
+        let copies = leases.chunk_by(|one, other| name(one) == name(other));
+        Ok(copies.filter_map(|copies| copies.get(1).cloned()).collect())
+    }
+
+    /// This researcher's detached queries, oldest first, each as far as the party that is furthest behind.
+    pub async fn parked(&self) -> Result<Vec<StoredResult>, Failure> {
+        let mut parked: Vec<StoredResult> = Vec::new();
+        for other in
+            self.all::<Vec<StoredResult>>(&RetentionRequest::StoredResult).await?.into_iter().flatten()
+        {
+            match parked.iter_mut().find(|known| known.ticket == other.ticket) {
+                Some(known) if readiness(&other.stage) < readiness(&known.stage) => *known = other,
+                Some(_) => {}
+                None => parked.push(other),
+            }
+        }
+        parked.sort_by_key(|parked| parked.since_s);
+        Ok(parked)
+    }
+
+    /// Waits for a detached query, and puts its result together. The parties keep their shares until they expire.
+    pub async fn fetch(&self, ticket: Ticket, progress: impl Fn(Progress)) -> Result<Answer, QueryError> {
+        loop {
+            let stages = self.all::<Stage>(&RetentionRequest::Look(ticket)).await?;
+            match stages.into_iter().enumerate().min_by_key(|(_, stage)| readiness(stage)) {
+                Some((party, Stage::Failed(refusal))) => {
+                    return Err(ended_badly(QueryError::at(refusal, party)));
+                }
+                Some((_, Stage::Running(now))) => progress(now),
+                _ => break,
+            }
+            sleep(POLL).await;
+        }
+        let shares = self.all::<(Admission, Outcome)>(&RetentionRequest::Fetch(ticket)).await?;
+        let outcomes = shares.each_ref().map(|(_, outcome)| outcome);
+        if outcomes.iter().any(|outcome| outcome.lineage != outcomes[0].lineage) {
+            let why = Failure::Unavailable("the parties kept the results of different attempts".into());
+            return Err(ended_badly(why.into()));
+        }
+        Answer::of(alike(shares.each_ref().map(|(admission, _)| admission))?, outcomes)
+    }
+
+    /// Cancels a detached query, or deletes its result.
+    pub async fn discard(&self, ticket: Ticket) -> Result<(), Failure> {
+        self.all::<()>(&RetentionRequest::Discard(ticket)).await.map(drop)
+    }
+
+    pub(crate) async fn all<T: DeserializeOwned>(
+        &self,
+        request: &RetentionRequest,
+    ) -> Result<[T; PARTIES], Failure> {
+        each_party(async |party| self.one(party, request).await.map_err(|failure| failure.at(party))).await
+    }
+
+    async fn one<T: DeserializeOwned>(&self, party: Party, request: &RetentionRequest) -> Result<T, Failure> {
+        let timeout = if matches!(request, RetentionRequest::Fetch(_)) { FETCH_TIMEOUT } else { 2 * TIMEOUT };
+        let deadline = Instant::now() + TIMEOUT;
+        let reply = loop {
+            match self.clients[party].call(request, timeout).await {
+                Err(error) if error.is_transient() && Instant::now() < deadline => sleep(POLL).await,
+                reply => break reply??,
+            }
+        };
+        trefoil_store::decode(&reply).ok_or_else(|| Failure::Unavailable("it sent a malformed reply".into()))
+    }
+}
+
+/// The time will do. If the clock goes back, each party counts on from the last.
+fn stamp() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as u64)
+}
+
+/// Waits for all three even if one fails, so that nothing is still under way when the caller undoes it.
+async fn each_party<T, F>(ask: impl Fn(Party) -> F) -> Result<[T; PARTIES], Failure>
+where
+    F: Future<Output = Result<T, Failure>>,
+{
+    let (a, b, c) = join3(ask(0), ask(1), ask(2)).await;
+    Ok([a?, b?, c?])
+}
+
+fn readiness(stage: &Stage) -> (u8, usize) {
+    match stage {
+        Stage::Failed(trefoil_protocol::query::Refusal::Failed(Failure::Tampered(_))) => (0, 0),
+        Stage::Failed(_) => (1, 0),
+        Stage::Running(progress) => (2, progress.done),
+        Stage::Ready => (3, 0),
+    }
+}
+
+/// Fetching again cannot help, so a script must not be told to try the same call again.
+fn ended_badly(error: QueryError) -> QueryError {
+    match error {
+        QueryError::Failed(Failure::Unavailable(why)) => {
+            Failure::Refused(format!("the detached query failed, and must be asked again: {why}")).into()
+        }
+        other => other,
+    }
+}
