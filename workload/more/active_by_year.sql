@@ -1,1 +1,2 @@
 SELECT y, COUNT(*) FROM generate_series(2015, 2024) AS g(y) JOIN (SELECT patient_id, MIN(admit_date) a, MAX(admit_date) b FROM encounters GROUP BY 1) s ON y BETWEEN year(a) AND year(b) GROUP BY 1 ORDER BY 1
+-- In PostgreSQL: SELECT y, COUNT(*) FROM generate_series(2015, 2024) AS g(y) JOIN (SELECT patient_id, MIN(admit_date) a, MAX(admit_date) b FROM encounters GROUP BY 1) s ON y BETWEEN extract(year FROM a) AND extract(year FROM b) GROUP BY 1 ORDER BY 1

@@ -1,1 +1,2 @@
 SELECT COUNT(DISTINCT e.patient_id) FROM encounters e JOIN medications m USING (patient_id) WHERE e.dx_group = 2 AND m.drug_id = 14 AND m.start_date > e.admit_date AND m.start_date <= e.admit_date + INTERVAL 6 MONTH
+-- In PostgreSQL: SELECT COUNT(DISTINCT e.patient_id) FROM encounters e JOIN medications m USING (patient_id) WHERE e.dx_group = 2 AND m.drug_id = 14 AND m.start_date > e.admit_date AND m.start_date <= e.admit_date + INTERVAL '6' MONTH

@@ -6,23 +6,23 @@
 mod answer;
 mod choices;
 mod data;
-mod postgres;
 mod generate;
 mod mangle;
 mod network;
 mod plain;
+mod postgres;
 pub mod tpch;
 mod trial;
 
+pub use answer::{Answer, show};
 pub use choices::Choices;
 pub use data::{Data, SCHEMA};
-pub use answer::{Answer, show};
-pub use postgres::Postgres;
 pub use generate::{Class, query};
 pub use mangle::{crashes, mangled};
 pub use network::Network;
 pub use plain::{Method, Plain, Run};
-pub use trial::{Case, Oracle, Summary, Trials, Verdict};
+pub use postgres::Postgres;
+pub use trial::{Case, Oracle, Summary, Trials, Verdict, is_ordered};
 
 /// An answer as text, with `None` for NULL.
 pub type Rows = Vec<Vec<Option<String>>>;

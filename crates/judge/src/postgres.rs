@@ -17,10 +17,9 @@ use crate::Answer;
 /// The user `nobody`. PostgreSQL does not run as root.
 const UNPRIVILEGED_USER: u32 = 65534;
 
-/// A connection to this process's server, with tables of its own.
+/// A connection to this process's server, with a database of its own.
 pub struct Postgres {
     client: Client,
-    namespace: String,
 }
 
 impl Postgres {
@@ -29,16 +28,14 @@ impl Postgres {
         static SERVER: OnceLock<Result<Server>> = OnceLock::new();
         static CONNECTIONS: AtomicUsize = AtomicUsize::new(0);
         let server = SERVER.get_or_init(Server::start).as_ref().map_err(|error| anyhow!("{error:#}"))?;
-        let mut client =
-            postgres::Config::new().host_path(&server.folder).user("judge").dbname("postgres").connect(NoTls)?;
-        let namespace = format!("judge_{}", CONNECTIONS.fetch_add(1, Ordering::Relaxed));
-        client.batch_execute(&format!("CREATE SCHEMA {namespace}; SET search_path = {namespace}"))?;
-        Ok(Postgres { client, namespace })
+        let database = format!("judge_{}", CONNECTIONS.fetch_add(1, Ordering::Relaxed));
+        server.connect("postgres")?.batch_execute(&format!("CREATE DATABASE {database}"))?;
+        Ok(Postgres { client: server.connect(&database)? })
     }
 
     /// Replaces all tables with those that `sql` makes.
     pub fn load(&mut self, sql: &str) -> Result<()> {
-        self.execute(&format!("DROP SCHEMA {0} CASCADE; CREATE SCHEMA {0}; {sql}", self.namespace))
+        self.execute(&format!("DROP SCHEMA public CASCADE; CREATE SCHEMA public; {sql}"))
     }
 
     /// Runs statements that give no rows.
@@ -54,8 +51,10 @@ impl Postgres {
         self.execute(&format!("ANALYZE {table}"))
     }
 
-    /// The answer to `sql`, or PostgreSQL's reason for giving none.
+    /// The answer to `sql`, or PostgreSQL's reason for giving none. A query in another dialect says what it means
+    /// on a line that begins `-- In PostgreSQL:`.
     pub fn run(&mut self, sql: &str) -> Result<Result<Answer, String>> {
+        let sql = sql.lines().find_map(|line| line.trim().strip_prefix("-- In PostgreSQL:")).unwrap_or(sql);
         match self.answer(sql) {
             Ok(answer) => Ok(Ok(answer)),
             Err(error) => match error.as_db_error() {
@@ -96,5 +95,9 @@ impl Server {
         BufReader::new(script.stdout.take().expect("it is piped")).read_line(&mut folder)?;
         ensure!(!folder.is_empty(), "cannot start PostgreSQL; scripts/test installs it");
         Ok(Server { folder: folder.trim_end().into(), _script: script })
+    }
+
+    fn connect(&self, database: &str) -> Result<Client> {
+        Ok(postgres::Config::new().host_path(&self.folder).user("judge").dbname(database).connect(NoTls)?)
     }
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use tpchgen::generators::*;
 use trefoil_schema::Schema;
 
-use crate::{Postgres, Network};
+use crate::{Network, Postgres};
 
 /// The tables, with no key and no index.
 pub const SCHEMA: &str = include_str!("../../../bench/tpch/schema.sql");
@@ -45,7 +45,9 @@ pub fn tables(scale: f64) -> [Box<dyn Iterator<Item = Vec<String>>>; 8] {
 pub fn write_and_load(folder: &Path, scale: f64, postgres: &mut Postgres) -> Result<Vec<String>> {
     let mut files = Vec::new();
     // Without the indexes, the correlated subqueries would take minutes.
-    postgres.load(&format!("{SCHEMA} CREATE INDEX ON lineitem (l_partkey); CREATE INDEX ON lineitem (l_orderkey)"))?;
+    postgres.load(&format!(
+        "{SCHEMA} CREATE INDEX ON lineitem (l_partkey); CREATE INDEX ON lineitem (l_orderkey)"
+    ))?;
     for (table, rows) in Schema::parse(SCHEMA, 1)?.tables.iter().zip(tables(scale)) {
         let path = folder.join(format!("{}.csv", table.name));
         let mut file = BufWriter::new(File::create(&path)?);

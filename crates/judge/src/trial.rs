@@ -9,7 +9,7 @@ use std::sync::Mutex;
 use anyhow::Result;
 use trefoil_schema::Schema;
 
-use crate::{Choices, Class, Data, Postgres, Method, Network, Plain, Run, SCHEMA, query};
+use crate::{Choices, Class, Data, Method, Network, Plain, Postgres, Run, SCHEMA, query};
 
 /// So many neighbouring seeds share their data, since loading it takes longer than a query.
 const SEEDS_PER_DATA: u64 = 10;
@@ -158,7 +158,7 @@ fn alike(a: &Verdict, b: &Verdict) -> bool {
 }
 
 /// Whether the outermost query has an ORDER BY.
-fn is_ordered(sql: &str) -> bool {
+pub fn is_ordered(sql: &str) -> bool {
     let mut depth = 0;
     let outermost = sql.chars().filter(|&symbol| {
         depth += i32::from(symbol == '(') - i32::from(symbol == ')');

@@ -1,20 +1,42 @@
 //! What SQL means here, kept in the sqllogictest files in behaviour/ and run on plain bits.
+//!
+//! PostgreSQL runs each query too. It must give the same rows, and an error must be its own as well, or a refusal.
 
 use std::io::Error;
 use std::path::Path;
 
 use sqllogictest::{DB, DBOutput, DefaultColumnType, Runner};
-use trefoil_judge::{Data, Plain, Rows};
+use trefoil_judge::{Data, Plain, Postgres, Rows, is_ordered};
 use trefoil_schema::{Datum, Schema};
 
 /// Takes CREATE and INSERT statements as well as queries.
-#[derive(Default)]
 struct Database {
     ddl: String,
     inserts: Vec<(String, Rows)>,
+    postgres: Postgres,
 }
 
 impl Database {
+    fn new() -> Result<Database, Error> {
+        Ok(Database {
+            ddl: String::new(),
+            inserts: Vec::new(),
+            postgres: Postgres::start().map_err(Error::other)?,
+        })
+    }
+
+    /// Trefoil's outcome, which has been compared with PostgreSQL's.
+    fn judged(&mut self, sql: &str) -> anyhow::Result<Rows> {
+        let outcome = self.query(sql);
+        match (&outcome, self.postgres.run(sql).unwrap()) {
+            (Ok(rows), Ok(answer)) => assert_eq!(answer.difference(rows, is_ordered(sql)), None, "{sql}"),
+            (Ok(_), Err(error)) => panic!("PostgreSQL says {error}: {sql}"),
+            (Err(error), Ok(_)) => assert!(error.to_string().contains("not supported"), "{error}: {sql}"),
+            (Err(_), Err(_)) => {}
+        }
+        outcome
+    }
+
     fn query(&self, sql: &str) -> anyhow::Result<Rows> {
         let schema = Schema::parse(&self.ddl, 18)?;
         let mut tables = vec![Vec::new(); schema.tables.len()];
@@ -36,6 +58,9 @@ impl DB for Database {
     type ColumnType = DefaultColumnType;
 
     fn run(&mut self, sql: &str) -> Result<DBOutput<DefaultColumnType>, Error> {
+        if sql.starts_with("CREATE") || sql.starts_with("INSERT") {
+            self.postgres.execute(sql).map_err(Error::other)?;
+        }
         // Rows that come in one statement with their table are part of the schema, and so public.
         if sql.starts_with("CREATE") {
             self.ddl += &format!("{sql};");
@@ -44,7 +69,7 @@ impl DB for Database {
         {
             self.inserts.push((table.to_owned(), self.query(values).map_err(Error::other)?));
         } else {
-            let rows = self.query(sql).map_err(Error::other)?;
+            let rows = self.judged(sql).map_err(Error::other)?;
             let rows: Vec<Vec<String>> =
                 rows.into_iter().map(|row| row.into_iter().map(show).collect()).collect();
             return Ok(DBOutput::Rows {
@@ -69,11 +94,14 @@ macro_rules! files {
         #[test]
         fn $name() {
             let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(concat!("tests/behaviour/", stringify!($name), ".slt"));
-            if let Err(error) = Runner::new(|| async { Ok::<_, Error>(Database::default()) }).run_file(file) {
+            if let Err(error) = Runner::new(|| async { Database::new() }).run_file(file) {
                 panic!("{}", error.display(false));
             }
         }
     )*};
 }
 
-files!(aggregates, dates, errors, joins, names, numbers, public, sets, subqueries, text, windows);
+files!(
+    functions, order, types, aggregates, dates, errors, joins, names, numbers, public, sets, subqueries,
+    text, windows
+);

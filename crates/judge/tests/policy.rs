@@ -1,6 +1,6 @@
 //! The disclosure policy: attacks on one patient fail, and honest queries get their exact answers.
 
-use trefoil_judge::{Class, Data, Postgres, Plain, Rows, SCHEMA, Trials};
+use trefoil_judge::{Class, Data, Plain, Postgres, Rows, SCHEMA, Trials};
 use trefoil_plan::{Disclosure, Options};
 use trefoil_schema::Schema;
 

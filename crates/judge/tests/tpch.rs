@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use trefoil_judge::{Data, Postgres, Plain, tpch};
+use trefoil_judge::{Data, Plain, Postgres, tpch};
 use trefoil_plan::{Options, Shuffles, SortOptions};
 use trefoil_schema::{Column, Schema, Table};
 

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use trefoil_judge::{Postgres, Network};
+use trefoil_judge::{Network, Postgres};
 
 const HOSPITALS: usize = 3;
 const TABLES: [&str; 6] =

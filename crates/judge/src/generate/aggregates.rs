@@ -5,6 +5,9 @@ use super::*;
 impl Generator<'_> {
     /// An aggregate with an exact value.
     pub(super) fn aggregate(&mut self, columns: &[Value]) -> Value {
+        if self.choices.chance(8) {
+            return self.whole_of_aggregate(columns);
+        }
         let count = |sql| Value::new(sql, Kind::Integer);
         let value = match self.choices.weighted(&[6, 1, 2, 3, 5, 1, self.if_general(1)]) {
             0 => count("COUNT(*)".to_owned()),
@@ -17,7 +20,7 @@ impl Generator<'_> {
             }
             4 => {
                 let value = self.value(columns);
-                value.with(format!("{}({})", self.choices.pick(&["MIN", "MAX"]), value.sql))
+                value.with(format!("{}({})", extreme(self.choices.pick(&["MIN", "MAX"]), &value), value.sql))
             }
             5 => {
                 let function = self.choices.pick(&["BOOL_OR", "BOOL_AND"]);
@@ -37,10 +40,7 @@ impl Generator<'_> {
 
     fn percentile(&mut self, kind: &str, columns: &[Value]) -> Value {
         let (value, fraction) = (self.number(columns), self.choices.pick(&["0.5", "0.25", "0.75", "0", "1"]));
-        // DuckDB cuts a continuous percentile of decimals to their own digits.
-        let argument =
-            if kind == "CONT" { format!("CAST({} AS BIGINT)", value.sql) } else { value.sql.clone() };
-        value.with(format!("PERCENTILE_{kind}({fraction}) WITHIN GROUP (ORDER BY {argument})"))
+        value.with(format!("PERCENTILE_{kind}({fraction}) WITHIN GROUP (ORDER BY {})", value.sql))
     }
 
     /// An aggregate for the answer, where it need not be exact.
@@ -48,7 +48,7 @@ impl Generator<'_> {
         let (columns, table) = (block.columns(), self.choices.pick(&block.tables));
         let (patient, spread) = (&table[0].sql, self.if_general(2));
         let (count, inexact) = (|sql| Value::new(sql, Kind::Integer), |sql| Value::new(sql, Kind::Inexact));
-        match self.choices.weighted(&[10, 8, 2, 2, 3, 1, 1, spread, spread]) {
+        match self.choices.weighted(&[10, 8, 2, 2, 3, 1, 1, spread, spread, 6]) {
             0 => self.aggregate(&columns),
             1 => count(format!("COUNT(DISTINCT {patient})")),
             2 => count(format!("COUNT(DISTINCT CASE WHEN {} THEN {patient} END)", self.condition(&table))),
@@ -58,14 +58,14 @@ impl Generator<'_> {
                 self.filtered(average, &columns)
             }
             5 => inexact(format!("100.0 * COUNT({}) / NULLIF(COUNT(*), 0)", self.attribute(&columns).sql)),
-            // Off the halves, which DuckDB rounds as floats: it takes 39/20 to 1.9, and PostgreSQL to 2.0.
-            6 => inexact(format!("ROUND(AVG({} % 4) + 0.000000001, 1)", self.number(&columns).sql)),
+            6 => inexact(format!("ROUND(AVG({} % 4), 1)", self.number(&columns).sql)),
             7 => {
-                // Small numbers, of which DuckDB's variance has enough good digits.
+                // PostgreSQL gives the deviation of large numbers only a few digits after the point.
                 let function = self.choices.pick(&["VAR_SAMP", "VAR_POP", "STDDEV", "STDDEV_POP"]);
                 inexact(format!("{function}({} % 100)", self.number(&columns).sql))
             }
-            _ => inexact(self.percentile("CONT", &columns).sql),
+            8 => inexact(self.percentile("CONT", &columns).sql),
+            _ => self.shown_formula(&columns),
         }
     }
 
@@ -76,6 +76,9 @@ impl Generator<'_> {
 
     /// A window function of `columns`. Unless `by_row`, it gives all peers one value.
     pub(super) fn window_function(&mut self, columns: &[Value], over: &str, by_row: bool) -> Value {
+        if self.choices.chance(8) {
+            return self.whole_of_window(columns, over, by_row);
+        }
         let (value, row) = (self.attribute(columns), usize::from(by_row));
         let (x, count) = (&value.sql, |sql| Value::new(sql, Kind::Integer));
         let rows = [
@@ -99,7 +102,7 @@ impl Generator<'_> {
                 let result = match function {
                     "COUNT" => count("COUNT(*)".to_owned()),
                     "SUM" => number.with(format!("SUM({})", number.sql)),
-                    _ => value.with(format!("{function}({x})")),
+                    _ => value.with(format!("{}({x})", extreme(function, &value))),
                 };
                 result.with(format!("{} OVER ({over}{frame})", result.sql))
             }
@@ -116,5 +119,14 @@ impl Generator<'_> {
             )),
             _ => count(format!("NTILE(3) OVER ({over})")),
         }
+    }
+}
+
+/// `MIN` or `MAX`, or what PostgreSQL has in its place for Booleans.
+fn extreme(function: &'static str, of: &Value) -> &'static str {
+    match (of.kind, function) {
+        (Kind::Boolean, "MIN") => "BOOL_AND",
+        (Kind::Boolean, _) => "BOOL_OR",
+        _ => function,
     }
 }

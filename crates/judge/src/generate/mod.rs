@@ -5,6 +5,7 @@
 
 mod aggregates;
 mod conditions;
+mod functions;
 mod sources;
 mod values;
 
@@ -70,7 +71,7 @@ enum Kind {
     Date,
     Text,
     Boolean,
-    /// Only ever shown, since DuckDB's rounding errors would change what a comparison says.
+    /// Only ever shown, since PostgreSQL's rounding errors would change what a comparison says.
     Inexact,
 }
 

@@ -157,7 +157,17 @@ impl Generator<'_> {
         let columns = block.columns();
         let date = self.column(&block.tables[0], &[Date]);
         let mut values = vec![columns[0].clone()];
-        match self.choices.weighted(&[3, 8, 5, 2, 1, self.if_general(2), self.if_general(1)]) {
+        match self.choices.weighted(&[
+            3,
+            8,
+            5,
+            2,
+            1,
+            self.if_general(2),
+            self.if_general(1),
+            self.if_general(2),
+        ]) {
+            7 => self.reading_sorted(&block),
             0 => {
                 values.extend(date);
                 values.push(if self.spend(50) {
@@ -192,6 +202,28 @@ impl Generator<'_> {
                     self.choices.pick(&[5, 1, 20])
                 );
                 self.select("", &values, &rest)
+            }
+        }
+    }
+
+    /// A query that has no order but that of its subquery.
+    fn reading_sorted(&mut self, block: &Block) -> Table {
+        let columns = block.columns();
+        let values = [columns[0].clone(), self.attribute(&columns)];
+        let form = self.choices.below(3);
+        let keys = if form == 0 { ["1", "2"] } else { ["2", "1"] };
+        let rest = format!("{} ORDER BY {}{}, {}", block.sql, keys[0], self.direction(), keys[1]);
+        let Table { sql, mut columns } = self.select("", &values, &rest);
+        let from = format!("FROM ({sql}) {}", self.name("t"));
+        match form {
+            0 => self.select("DISTINCT ON (patient_id) ", &columns, &from),
+            1 => {
+                let rest = format!("{from} WHERE {} LIMIT 4", self.simple_condition(&columns));
+                self.select("", &columns, &rest)
+            }
+            _ => {
+                columns.push(self.window_function(&columns, "", true));
+                self.select("", &columns, &from)
             }
         }
     }

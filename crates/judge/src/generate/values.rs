@@ -71,7 +71,7 @@ impl Generator<'_> {
 
     fn vary(&mut self, value: Value, columns: &[Value]) -> Value {
         let (x, other) = (&value.sql, self.column(columns, &[value.kind]).unwrap_or(value.clone()).sql);
-        match self.choices.weighted(&[14, 6, 1, 1, 1, 1]) {
+        match self.choices.weighted(&[14, 6, 1, 1, 1, 1, 2]) {
             1 => match value.kind {
                 Kind::Integer => self.of_integer(x, &other),
                 Kind::Decimal => self.of_decimal(&value),
@@ -85,11 +85,12 @@ impl Generator<'_> {
                 value.with(format!("{}({x}, {other})", self.choices.pick(&["LEAST", "GREATEST", "COALESCE"])))
             }
             5 => value.with(format!("CASE WHEN {} THEN {x} END", self.simple_condition(columns))),
+            6 => self.whole_formula(columns),
             _ => value,
         }
     }
 
-    /// Widened where DuckDB's narrow integers could overflow.
+    /// Widened where PostgreSQL's narrow integers could overflow.
     fn of_integer(&mut self, x: &str, other: &str) -> Value {
         let options = [
             format!("({x} / 10)"),

@@ -16,7 +16,8 @@ const MAX_LISTED_BITS: u64 = 160;
 impl Evaluator<'_> {
     pub(super) fn logarithm(&mut self, value: &Value) -> Value {
         let ratio = value.ratio(self.c);
-        let [is_negative, is_not_positive] = [0, 1].map(|bound| ratio.numerator.is_below(self.c, &bound.into()));
+        let [is_negative, is_not_positive] =
+            [0, 1].map(|bound| ratio.numerator.is_below(self.c, &bound.into()));
         let is_zero = self.c.xor(is_negative, is_not_positive);
         self.raise("cannot take logarithm of zero", is_zero);
         self.raise("cannot take logarithm of a negative number", is_negative);
@@ -43,7 +44,8 @@ impl Evaluator<'_> {
         }
         let (is_negative, size) = base.numerator.sign_and_size(self.c);
         let is_zero = size.is_below(self.c, &BigInt::one());
-        let [inverts, is_not_positive] = [0, 1].map(|bound| exponent.numerator.is_below(self.c, &bound.into()));
+        let [inverts, is_not_positive] =
+            [0, 1].map(|bound| exponent.numerator.is_below(self.c, &bound.into()));
         let floor = exponent.floor(self.c, 0);
         let is_whole = exponent.equals(self.c, &Ratio::decimal(floor.clone(), 0));
         let (is_undefined, is_complex) = (self.c.and(is_zero, inverts), self.c.and(is_negative, !is_whole));
@@ -58,7 +60,8 @@ impl Evaluator<'_> {
             logarithm.denominator.times(self.c, &exponent.denominator),
         );
         let power = self.checked_exp(&product);
-        let (vanishes, flips) = (self.c.and(is_zero, !is_not_positive), self.c.and(is_negative, floor.is_odd()));
+        let (vanishes, flips) =
+            (self.c.and(is_zero, !is_not_positive), self.c.and(is_negative, floor.is_odd()));
         let numerator = zero_if(self.c, vanishes, &power.numerator).negated_if(self.c, flips);
         Value::double(Ratio::new(numerator, power.denominator))
     }
@@ -69,7 +72,8 @@ fn whole(number: i32) -> Ratio {
 }
 
 fn zero_if(c: &mut Circuit, rows: Wire, number: &Number) -> Number {
-    let [zero, number] = [Number::constant(0), number.clone()].map(|number| Value::exact(Type::Integer, number));
+    let [zero, number] =
+        [Number::constant(0), number.clone()].map(|number| Value::exact(Type::Integer, number));
     Value::choose(c, rows, &zero, &number).number(c)
 }
 

@@ -39,13 +39,17 @@ impl Evaluator<'_> {
         self.check_divisor(&under.numerator);
         let c = &mut *self.c;
         let inverse = under.inverse(c);
-        let exact = Ratio::new(over.numerator.times(c, &inverse.numerator), over.denominator.times(c, &inverse.denominator));
+        let exact = Ratio::new(
+            over.numerator.times(c, &inverse.numerator),
+            over.denominator.times(c, &inverse.denominator),
+        );
         let scales = scales(c, dividend, divisor);
         let unit = by_scale(c, &scales, power_of_ten);
         let units = Ratio::new(exact.numerator.times(c, &unit), exact.denominator.clone());
         // The guess of the first digit's place is at most one group too low.
         let fewest = *scales.keys().next().expect("every row has a scale");
-        let most = power_of_ten((SIGNIFICANT_DIGITS + 2 * GROUP) as u8).max(exact.numerator.magnitude() * power_of_ten(fewest));
+        let most = power_of_ten((SIGNIFICANT_DIGITS + 2 * GROUP) as u8)
+            .max(exact.numerator.magnitude() * power_of_ten(fewest));
         Quotient { units: units.bounded(-&most, most).round(c, 0), scales, exact }
     }
 }
@@ -54,9 +58,13 @@ impl Quotient {
     /// The number, over the one denominator that serves all rows.
     pub fn value(&self, c: &mut Circuit) -> Value {
         let most = *self.scales.keys().next_back().expect("every row has a scale");
-        let (factor, unit) = (by_scale(c, &self.scales, |scale| power_of_ten(most - scale)), power_of_ten(most));
+        let (factor, unit) =
+            (by_scale(c, &self.scales, |scale| power_of_ten(most - scale)), power_of_ten(most));
         let units = Sum::default().plus_product(c, &self.units, &factor, 1);
-        Value::double(Ratio::decimal(units.finish_within(c, &self.exact.low * &unit, &self.exact.high * unit), most))
+        Value::double(Ratio::decimal(
+            units.finish_within(c, &self.exact.low * &unit, &self.exact.high * unit),
+            most,
+        ))
     }
 
     pub fn text(&self, c: &mut Circuit) -> Value {
@@ -77,7 +85,8 @@ fn scales(c: &mut Circuit, dividend: &Value, divisor: &Value) -> BTreeMap<u8, Wi
     let mut scales = BTreeMap::new();
     for possible in first..=last {
         let scale = (SIGNIFICANT_DIGITS - GROUP * possible).clamp(fewest.into(), MAX_SCALE) as u8;
-        let (rows, earlier) = (place.equals(c, &Number::constant(possible)), scales.entry(scale).or_insert(Wire::ZERO));
+        let (rows, earlier) =
+            (place.equals(c, &Number::constant(possible)), scales.entry(scale).or_insert(Wire::ZERO));
         *earlier = c.xor(*earlier, rows);
     }
     scales
@@ -99,7 +108,8 @@ fn first_digit(c: &mut Circuit, value: &Value) -> (Number, Number) {
         let digit = if exponent < 0 { size.scaled(c, unit) } else { size.over(c, unit) };
         let rows = c.xor(reaches, passes);
         places.push((rows, integer(Number::constant(place))));
-        digits.push((rows, integer(digit.within(c, 0, digit.high.clone().min(BigInt::from(9999))).narrowed())));
+        digits
+            .push((rows, integer(digit.within(c, 0, digit.high.clone().min(BigInt::from(9999))).narrowed())));
         reaches = passes;
     }
     let zero = integer(Number::constant(0));

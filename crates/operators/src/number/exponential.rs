@@ -117,7 +117,8 @@ fn reduced(c: &mut Circuit, excess: &[Wire], zeros: usize) -> (Number, Vec<Wire>
     let excess = Number::unsigned(excess);
     let product = Sum::default().plus(&excess, one).plus(&step, -(BigInt::one() << POINT));
     let width = POINT + places - zeros - DIGIT_BITS;
-    let product = product.plus_product(c, &step, &excess, -1).finish_within(c, BigInt::zero(), all_ones(width));
+    let product =
+        product.plus_product(c, &step, &excess, -1).finish_within(c, BigInt::zero(), all_ones(width));
     (logarithm, product.bits[places..].to_vec())
 }
 
@@ -131,7 +132,8 @@ fn power_of_two(c: &mut Circuit, fraction: &[Wire]) -> Vec<Wire> {
     let series = half_square(c, rest).plus(c, &Number::unsigned(rest));
     let mut factors = vec![series.offset(BigInt::one() << POINT)];
     for (digit, places) in digits.rchunks(DIGIT_BITS).zip((DIGIT_BITS..).step_by(DIGIT_BITS)) {
-        let powers = (0..1 << DIGIT_BITS).map(|digit: usize| unguarded(public_exp((&ln_2 * digit) >> places)));
+        let powers =
+            (0..1 << DIGIT_BITS).map(|digit: usize| unguarded(public_exp((&ln_2 * digit) >> places)));
         factors.push(tabled(c, digit, powers.collect()));
     }
     while factors.len() > 1 {
@@ -177,7 +179,8 @@ fn tabled(c: &mut Circuit, bits: &[Wire], entries: Vec<BigInt>) -> Number {
 fn ln_of_integer(number: BigInt) -> BigInt {
     let number = number.max(BigInt::one());
     let exponent = number.bits() - 1;
-    unguarded(public_ln(2.into(), 1.into())) * exponent + unguarded(public_ln(number, BigInt::one() << exponent))
+    unguarded(public_ln(2.into(), 1.into())) * exponent
+        + unguarded(public_ln(number, BigInt::one() << exponent))
 }
 
 /// `ln(a / b)` for a quotient from 1 to 2, with the guard bits: twice the series of `artanh((a - b) / (a + b))`.

@@ -34,10 +34,13 @@ impl Guard<'_> {
             Scalar::Call(Function::Quotient | Function::QuotientText, operands) => {
                 (self.is_never_zero(&operands[1]), ("a division", "divide by NULLIF(x, 0)"))
             }
-            Scalar::Call(Function::Ln, of) => {
-                (self.is_always_positive(&of[0]), ("a logarithm", "write LN(GREATEST(x, 0.01)) or LN(NULLIF(ABS(x), 0))"))
+            Scalar::Call(Function::Ln, of) => (
+                self.is_always_positive(&of[0]),
+                ("a logarithm", "write LN(GREATEST(x, 0.01)) or LN(NULLIF(ABS(x), 0))"),
+            ),
+            Scalar::Call(Function::Exp, of) => {
+                (is_small_exponent(&of[0]), ("EXP", "write EXP(LEAST(x, 80))"))
             }
-            Scalar::Call(Function::Exp, of) => (is_small_exponent(&of[0]), ("EXP", "write EXP(LEAST(x, 80))")),
             Scalar::Call(Function::Power, _) => (false, ("a power", "write it with EXP and LN")),
             Scalar::Call(Function::Sqrt, of) => (
                 matches!(uncast(&of[0]), Scalar::Call(Function::Abs, _)),

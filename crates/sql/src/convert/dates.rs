@@ -145,12 +145,17 @@ pub(super) fn parse_interval(text: &str) -> Result<Typed> {
         let unit = word.trim_start_matches(|symbol: char| !symbol.is_alphabetic());
         ["y", "dec", "c"].iter().any(|start| unit.starts_with(start))
     });
-    if has_years && text.contains('.') && (interval.days, interval.nanoseconds) != (0, 0) {
+    let is_in_quarters = |digits: &str| {
+        let mut runs = digits.split(|symbol: char| !symbol.is_ascii_digit());
+        ["", "25", "5", "75"].contains(&runs.next().unwrap_or_default().trim_end_matches('0'))
+    };
+    if has_years && !text.split('.').skip(1).all(is_in_quarters) {
         return Err(SqlError::unsupported(format!("the interval '{text}'")).help("write it in months"));
     }
     let (day, time) = (i128::from(MICROS_PER_DAY), i128::from(interval.nanoseconds / 1000));
     let micros = i128::from(interval.days) * day + time;
-    let scalar = if micros % day == 0 { Scalar::integer(micros / day) } else { in_days(Scalar::integer(micros)) };
+    let scalar =
+        if micros % day == 0 { Scalar::integer(micros / day) } else { in_days(Scalar::integer(micros)) };
     let is_justified = micros / day == interval.days.into();
     Ok(Typed { scalar, kind: Kind::Interval { months: interval.months, is_justified } })
 }
@@ -162,7 +167,8 @@ fn interval(arguments: Vec<Typed>) -> Result<Typed> {
         [Some(text)] => parse_interval(text),
         // PostgreSQL would drop the fraction.
         [Some(count), Some(unit)] if count.contains('.') && !unit.starts_with(' ') => {
-            Err(SqlError::unsupported(format!("INTERVAL '{count}' {unit}")).help("put the unit inside the quotes"))
+            Err(SqlError::unsupported(format!("INTERVAL '{count}' {unit}"))
+                .help("put the unit inside the quotes"))
         }
         [Some(count), Some(unit)] => parse_interval(&format!("{count} {}", unit.trim())),
         [None, Some(unit)] => {
@@ -179,11 +185,14 @@ fn operator(symbol: &str, left: Typed, right: Typed) -> Result<Typed> {
         ("+", ..) if right.is_time() && !left.is_time() => operator(symbol, right, left)?,
         ("*", ..) if is_interval(&right) && !is_interval(&left) => operator(symbol, right, left)?,
         ("*", Kind::Interval { .. }, _) => scaled(left, right.number()?.scalar)?,
-        ("/", Kind::Interval { .. }, _) => scaled(left, fraction(Scalar::integer(1), right.number()?.scalar))?,
+        ("/", Kind::Interval { .. }, _) => {
+            scaled(left, fraction(Scalar::integer(1), right.number()?.scalar))?
+        }
         ("-", _, Kind::Interval { .. }) => operator("+", left, negated(right)?)?,
         ("+", Kind::Interval { months, .. }, Kind::Interval { months: more, .. }) => {
             let is_justified = is_whole_days(&left) && is_whole_days(&right);
-            let kind = Kind::Interval { months: months.checked_add(more).ok_or_else(too_long)?, is_justified };
+            let kind =
+                Kind::Interval { months: months.checked_add(more).ok_or_else(too_long)?, is_justified };
             Typed { scalar: numbers::arithmetic(Add, left.scalar, right.scalar)?, kind }
         }
         ("+", _, Kind::Interval { months, .. }) => later(left, months, right.scalar)?,
@@ -202,7 +211,8 @@ fn too_long() -> SqlError {
 
 /// Whether an interval has no hours, minutes or seconds.
 fn is_whole_days(interval: &Typed) -> bool {
-    matches!(interval.kind, Kind::Interval { is_justified: true, .. }) && interval.scalar.ty() == Type::Integer
+    matches!(interval.kind, Kind::Interval { is_justified: true, .. })
+        && interval.scalar.ty() == Type::Integer
 }
 
 fn negated(interval: Typed) -> Result<Typed> {
@@ -218,7 +228,8 @@ fn scaled(interval: Typed, factor: Scalar) -> Result<Typed> {
     let months = match interval.kind {
         Kind::Interval { months, .. } if months != 0 => {
             let factor = simplify(factor.clone()).as_number().filter(|_| factor.ty() == Type::Integer);
-            let factor = factor.ok_or_else(|| SqlError::unsupported("months times anything but a whole constant"))?;
+            let factor =
+                factor.ok_or_else(|| SqlError::unsupported("months times anything but a whole constant"))?;
             i32::try_from(factor).ok().and_then(|factor| months.checked_mul(factor)).ok_or_else(too_long)?
         }
         _ => 0,
@@ -232,7 +243,8 @@ fn scaled(interval: Typed, factor: Scalar) -> Result<Typed> {
 fn later(start: Typed, months: i32, days: Scalar) -> Result<Typed> {
     let instant = |micros| Typed { scalar: micros, kind: Kind::Instant };
     let day = date(start.clone())?;
-    let moved = if months == 0 { day.clone() } else { Scalar::Call(Function::AddMonths(months), vec![day.clone()]) };
+    let moved =
+        if months == 0 { day.clone() } else { Scalar::Call(Function::AddMonths(months), vec![day.clone()]) };
     Ok(match start.kind {
         Kind::Instant if months == 0 => instant(start.scalar.arithmetic(Add, in_micros(days))),
         Kind::Instant => {

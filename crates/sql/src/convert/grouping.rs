@@ -128,8 +128,7 @@ impl Converter<'_> {
                 values.iter().filter_map(|value| value.scalar.as_column()).collect(),
             ));
         }
-        let formula =
-            self.aggregate_call(name, &call.args, call.distinct, call.filter.as_deref(), input)?;
+        let formula = self.aggregate_call(name, &call.args, call.distinct, call.filter.as_deref(), input)?;
         let scalars = formula.aggregates.iter().flat_map(|(_, aggregate)| aggregate.scalars());
         let read: ColumnSet = scalars.flat_map(Scalar::columns).collect();
         if !read.is_empty() && read.is_disjoint(&input.rel.columns()) {

@@ -261,7 +261,10 @@ impl Converter<'_> {
             _ => {
                 let rel = apply(left.rel, JoinKind::Inner, right.rel, Scalar::TRUE, &mut self.ids)?;
                 let order = if left.order.is_empty() { right.order } else { left.order };
-                return join.filter.iter().try_fold(Input { rel, row, order }, |pairs, on| self.filter(pairs, on));
+                return join
+                    .filter
+                    .iter()
+                    .try_fold(Input { rel, row, order }, |pairs, on| self.filter(pairs, on));
             }
         };
         // A subquery in ON joins the right side, to which the left's columns are outer ones.

@@ -132,6 +132,13 @@ impl Number {
     /// `self <operator> other`.
     pub(super) fn arithmetic(self, operator: Arithmetic, other: Number) -> Result<Number> {
         let ty = self.ty.max(other.ty);
+        // `x / 10 * 10` is then as cheap to group by as `x`.
+        if let (Multiply, Scalar::Call(Function::Quotient, operands)) = (operator, &self.scalar)
+            && operands[1] == other.scalar
+            && quotients::divides_a_power_of_ten(&other.scalar)
+        {
+            return Ok(Number { scalar: operands[0].clone(), ty });
+        }
         if operator != Divide || ty.is_integer() {
             return Ok(Number { scalar: arithmetic(operator, self.scalar, other.scalar)?, ty });
         }
@@ -188,7 +195,9 @@ pub(super) fn square_root(value: Scalar) -> Scalar {
 
 fn sign(value: Scalar) -> Result<Scalar> {
     let flag = |how| compare(how, value.clone().into(), Scalar::integer(0).into());
-    Ok(flag(Comparison::Gt)?.cast(Type::Integer).arithmetic(Subtract, flag(Comparison::Lt)?.cast(Type::Integer)))
+    Ok(flag(Comparison::Gt)?
+        .cast(Type::Integer)
+        .arithmetic(Subtract, flag(Comparison::Lt)?.cast(Type::Integer)))
 }
 
 fn floor(value: Scalar) -> Scalar {
@@ -237,7 +246,8 @@ fn logarithm(base: Scalar, value: Scalar) -> Scalar {
 fn power(base: Number, exponent: Number) -> Result<Number> {
     let ty = base.ty.max(exponent.ty).of_result(NumberType::VaryingNumeric);
     let (base, exponent) = (base.scalar, simplify(exponent.scalar));
-    let product = |count: i128| (1..count).try_fold(base.clone(), |x, _| arithmetic(Multiply, x, base.clone()));
+    let product =
+        |count: i128| (1..count).try_fold(base.clone(), |x, _| arithmetic(Multiply, x, base.clone()));
     let scalar = match halves(&exponent) {
         Some(1) => square_root(base),
         Some(halves) if halves % 2 == 0 && (1..=MAX_MULTIPLIED_POWER).contains(&(halves / 2).abs()) => {

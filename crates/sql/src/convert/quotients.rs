@@ -125,6 +125,6 @@ fn can_end(operator: Arithmetic, left: &Scalar, right: &Scalar) -> bool {
 }
 
 /// Whether this is a constant such as 4, 100 or 2.5. A quotient by it always ends.
-fn divides_a_power_of_ten(value: &Scalar) -> bool {
+pub(super) fn divides_a_power_of_ten(value: &Scalar) -> bool {
     value.as_number().is_some_and(|units| units != 0 && 10_i128.pow(12) % units == 0)
 }

@@ -76,7 +76,8 @@ impl Pairs<'_> {
         let roots = times(root(self.spread(x, x)?), root(self.spread(y, y)?))?;
         let value = quotient(self.spread(x, y)?, roots)?;
         let end = |number| Scalar::integer(number).cast(Type::Double);
-        let branches = vec![(is(Comparison::Gt, &value, 1)?, end(1)), (is(Comparison::Lt, &value, -1)?, end(-1))];
+        let branches =
+            vec![(is(Comparison::Gt, &value, 1)?, end(1)), (is(Comparison::Lt, &value, -1)?, end(-1))];
         Ok(Scalar::Case { branches, otherwise: Box::new(value) })
     }
 

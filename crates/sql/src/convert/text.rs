@@ -46,7 +46,8 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
             Type::Boolean if name == "concat" => Ok(stretch(to_text(value)?, 0, Some(1))),
             _ => to_text(value),
         };
-        let texts: Vec<_> = arguments.into_iter().map(|value| text(value).map(or_empty)).collect::<Result<_>>()?;
+        let texts: Vec<_> =
+            arguments.into_iter().map(|value| text(value).map(or_empty)).collect::<Result<_>>()?;
         return Ok(texts
             .into_iter()
             .reduce(|a, b| Scalar::Call(Function::Concat, vec![a, b]))
@@ -148,7 +149,8 @@ fn zero_padded(number: Number, format: &str) -> Result<Scalar> {
         return Err(SqlError::unsupported("TO_CHAR of a double precision").help("cast it to NUMERIC"));
     }
     let (value, width) = (number.nearest_integer(), zeros.len() as u32);
-    let (size, limit) = (Scalar::Call(Function::Abs, vec![value.clone()]), Scalar::integer(10_i128.pow(width)));
+    let (size, limit) =
+        (Scalar::Call(Function::Abs, vec![value.clone()]), Scalar::integer(10_i128.pow(width)));
     let padded = size.clone().arithmetic(Arithmetic::Add, limit.clone()).cast(Type::Text);
     let digits = Scalar::Call(Function::Right(width), vec![padded]);
     let digits = size.compare(Comparison::Ge, limit).choose(text_literal("#".repeat(zeros.len())), digits);
@@ -170,11 +172,14 @@ fn to_date(text: Scalar, format: &str) -> Result<Scalar> {
     }
     let text = Scalar::Call(Function::Trim { leading: true, trailing: false }, vec![text]);
     let part = |name: &str| {
-        let Some(place) = names.iter().position(|present| *present == name) else { return Scalar::integer(1) };
+        let Some(place) = names.iter().position(|present| *present == name) else {
+            return Scalar::integer(1);
+        };
         let digits = match separator {
-            Some(separator) => {
-                Scalar::Call(Function::Field { skip: place as u32 }, vec![text.clone(), text_literal(separator)])
-            }
+            Some(separator) => Scalar::Call(
+                Function::Field { skip: place as u32 },
+                vec![text.clone(), text_literal(separator)],
+            ),
             None => {
                 let take = if place + 1 == names.len() { None } else { Some(name.len() as u32) };
                 stretch(text.clone(), names[..place].concat().len() as u32, take)
@@ -193,12 +198,16 @@ fn to_text(value: Typed) -> Result<Scalar> {
         (Kind::Number(NumberType::VaryingNumeric), Scalar::Call(Function::Quotient, operands)) => {
             Ok(Scalar::Call(Function::QuotientText, operands))
         }
-        (Kind::Number(NumberType::Float), scalar) if scalar.ty().scale() == Some(0) => Ok(scalar.cast(Type::Text)),
+        (Kind::Number(NumberType::Float), scalar) if scalar.ty().scale() == Some(0) => {
+            Ok(scalar.cast(Type::Text))
+        }
         (Kind::Number(ty), scalar) if ty <= NumberType::Numeric && scalar.ty() != Type::Double => {
             Ok(scalar.cast(Type::Text))
         }
-        (Kind::Number(_), _) => Err(SqlError::unsupported(format!("making text of a {name} whose digits vary"))
-            .help("say how many it has: ROUND(CAST(x AS NUMERIC), 2)")),
+        (Kind::Number(_), _) => {
+            Err(SqlError::unsupported(format!("making text of a {name} whose digits vary"))
+                .help("say how many it has: ROUND(CAST(x AS NUMERIC), 2)"))
+        }
         _ => Err(SqlError::unsupported(format!("making text of a {name}"))),
     }
 }

@@ -75,7 +75,9 @@ impl Typed {
             }
             Kind::Timestamp | Kind::Instant => Some(DeclaredType::Timestamp),
             Kind::Number(NumberType::Float) => Some(DeclaredType::Float),
-            Kind::Number(ty) if !ty.is_integer() && self.scalar.ty() == Type::Integer => Some(DeclaredType::Numeric),
+            Kind::Number(ty) if !ty.is_integer() && self.scalar.ty() == Type::Integer => {
+                Some(DeclaredType::Numeric)
+            }
             _ => None,
         })
     }
@@ -171,9 +173,10 @@ pub(super) fn unify(values: Vec<Typed>) -> Result<(Vec<Scalar>, Kind)> {
             }
             _ if model.is_time() && value.is_time() => (Type::Date, Kind::Timestamp),
             (Kind::Number(ours), Kind::Number(theirs)) => (wider(ty, other), Kind::Number(ours.max(theirs))),
-            (Kind::Interval { months, is_justified }, Kind::Interval { months: theirs, is_justified: too })
-                if months == theirs =>
-            {
+            (
+                Kind::Interval { months, is_justified },
+                Kind::Interval { months: theirs, is_justified: too },
+            ) if months == theirs => {
                 (wider(ty, other), Kind::Interval { months, is_justified: is_justified && too })
             }
             _ => {

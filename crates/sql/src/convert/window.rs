@@ -57,7 +57,8 @@ impl Converter<'_> {
     ) -> Result<Typed> {
         let (name, frame) = (function.name(), frame(&call.window_frame, &over.order)?);
         if let WindowFunctionDefinition::AggregateUDF(_) = function {
-            let formula = self.aggregate_call(name, &call.args, call.distinct, call.filter.as_deref(), input)?;
+            let formula =
+                self.aggregate_call(name, &call.args, call.distinct, call.filter.as_deref(), input)?;
             let framed = |(id, aggregate)| (id, WindowFunction::Aggregate(aggregate, frame));
             over.functions.extend(formula.aggregates.into_iter().map(framed));
             return Ok(formula.value);
@@ -65,8 +66,12 @@ impl Converter<'_> {
         let arguments = self.exprs(&call.args, input)?;
         let (function, kind) = match name {
             "lag" | "lead" => shift(if name == "lag" { -1 } else { 1 }, arguments)?,
-            "first_value" => exactly(arguments).map(|[x]| (WindowFunction::FirstValue(x.scalar, frame), x.kind))?,
-            "last_value" => exactly(arguments).map(|[x]| (WindowFunction::LastValue(x.scalar, frame), x.kind))?,
+            "first_value" => {
+                exactly(arguments).map(|[x]| (WindowFunction::FirstValue(x.scalar, frame), x.kind))?
+            }
+            "last_value" => {
+                exactly(arguments).map(|[x]| (WindowFunction::LastValue(x.scalar, frame), x.kind))?
+            }
             _ => {
                 let scalar = ranking(name, arguments, &mut |function| over.add(function, &mut self.ids))?;
                 let ty = match name {
@@ -112,7 +117,9 @@ fn tells_peers_apart(function: &WindowFunction) -> bool {
     match function {
         WindowFunction::RowNumber | WindowFunction::Shift { .. } => true,
         WindowFunction::Rank | WindowFunction::DenseRank => false,
-        WindowFunction::FirstValue(_, frame) => frame.unit == FrameUnit::Rows || frame.start == Bound::Unbounded && frame.end == Bound::Offset(0),
+        WindowFunction::FirstValue(_, frame) => {
+            frame.unit == FrameUnit::Rows || frame.start == Bound::Unbounded && frame.end == Bound::Offset(0)
+        }
         WindowFunction::LastValue(_, frame) => frame.unit == FrameUnit::Rows,
         WindowFunction::Aggregate(_, frame) => frame.unit == FrameUnit::Rows && *frame != Frame::WHOLE,
     }

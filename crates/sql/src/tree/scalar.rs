@@ -278,7 +278,9 @@ impl Scalar {
             Scalar::Call(Function::Floor | Function::Extract(_) | Function::Length, _) => Type::Integer,
             Scalar::Call(Function::Position | Function::ReadInteger, _) => Type::Integer,
             Scalar::Call(Function::RoundHalfToEven, _) => Type::Integer,
-            Scalar::Call(Function::Quotient | Function::Ln | Function::Exp | Function::Power, _) => Type::Double,
+            Scalar::Call(Function::Quotient | Function::Ln | Function::Exp | Function::Power, _) => {
+                Type::Double
+            }
             Scalar::Call(Function::QuotientText, _) => Type::Text,
             Scalar::Call(Function::MakeDate, _) => Type::Date,
             Scalar::Call(_, arguments) => arguments[0].ty(),
