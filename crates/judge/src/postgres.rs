@@ -17,6 +17,12 @@ use crate::Answer;
 /// The user `nobody`. PostgreSQL does not run as root.
 const UNPRIVILEGED_USER: u32 = 65534;
 
+/// PostgreSQL has no `MEDIAN` of its own.
+const MEDIAN: &str = "CREATE SCHEMA extra; SET search_path = public, extra;
+    CREATE FUNCTION extra.middle(float8[]) RETURNS float8 LANGUAGE sql
+        AS 'SELECT PERCENTILE_CONT(0.5) WITHIN GROUP (ORDER BY x) FROM UNNEST($1) x';
+    CREATE AGGREGATE extra.median(float8) (sfunc = array_append, stype = float8[], finalfunc = extra.middle)";
+
 /// A connection to this process's server, with a database of its own.
 pub struct Postgres {
     client: Client,
@@ -30,7 +36,9 @@ impl Postgres {
         let server = SERVER.get_or_init(Server::start).as_ref().map_err(|error| anyhow!("{error:#}"))?;
         let database = format!("judge_{}", CONNECTIONS.fetch_add(1, Ordering::Relaxed));
         server.connect("postgres")?.batch_execute(&format!("CREATE DATABASE {database}"))?;
-        Ok(Postgres { client: server.connect(&database)? })
+        let mut client = server.connect(&database)?;
+        client.batch_execute(MEDIAN)?;
+        Ok(Postgres { client })
     }
 
     /// Replaces all tables with those that `sql` makes.

@@ -211,7 +211,8 @@ impl Generator<'_> {
         let columns = block.columns();
         let values = [columns[0].clone(), self.attribute(&columns)];
         let form = self.choices.below(3);
-        let keys = if form == 0 { ["1", "2"] } else { ["2", "1"] };
+        // DISTINCT ON would sort again, and lose the order, unless the patients ascend.
+        let keys = if form == 0 { ["1, 2", "1"] } else { ["2", "1"] };
         let rest = format!("{} ORDER BY {}{}, {}", block.sql, keys[0], self.direction(), keys[1]);
         let Table { sql, mut columns } = self.select("", &values, &rest);
         let from = format!("FROM ({sql}) {}", self.name("t"));
