@@ -21,6 +21,7 @@ FROM encounters WINDOW w AS (PARTITION BY provider_id ORDER BY length_of_stay DE
 SELECT patient_id, admit_date, COUNT(*) OVER (PARTITION BY patient_id ORDER BY admit_date RANGE BETWEEN INTERVAL '30' DAY PRECEDING AND CURRENT ROW)
 FROM encounters;
 SELECT charge, COUNT(*) OVER (ORDER BY charge RANGE BETWEEN 0.49 PRECEDING AND 50 FOLLOWING) FROM encounters;
+-- In PostgreSQL: SELECT hospital_id, dx_group, (SELECT COUNT(DISTINCT dx_code) FROM encounters WHERE hospital_id = e.hospital_id), MEDIAN(length_of_stay) OVER (PARTITION BY hospital_id ORDER BY dx_group) FROM encounters e
 SELECT hospital_id, dx_group, COUNT(DISTINCT dx_code) OVER (PARTITION BY hospital_id),
        MEDIAN(length_of_stay) OVER (PARTITION BY hospital_id ORDER BY dx_group) FROM encounters;
 SELECT race, zip3, AVG(zip3) OVER (PARTITION BY race), COUNT(*) OVER (PARTITION BY race) FROM patients;
