@@ -5,6 +5,7 @@
 //! meaningless result in that row alone.
 
 mod divide;
+mod exponential;
 mod ratio;
 mod sum;
 
@@ -14,6 +15,7 @@ use trefoil_circuits::{compare, word};
 use trefoil_gates::{Circuit, Wire};
 
 pub(crate) use divide::Digits;
+pub(crate) use exponential::MAX_EXPONENT;
 pub(crate) use ratio::Ratio;
 pub use sum::Sum;
 
@@ -69,6 +71,11 @@ impl Number {
     /// The greatest absolute value in the range.
     pub fn magnitude(&self) -> BigInt {
         self.low.abs().max(self.high.abs())
+    }
+
+    /// Whether the number is odd. Free.
+    pub fn is_odd(&self) -> Wire {
+        word::bit(&self.bits, 0).inverted_if(self.low.bit(0))
     }
 
     /// `self + offset`. Free.

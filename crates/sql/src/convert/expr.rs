@@ -142,8 +142,13 @@ fn literal(value: &ScalarValue) -> Result<Typed> {
     Ok(match *value {
         ScalarValue::Null => Typed { scalar: Scalar::null(Type::Text), kind: Kind::Null },
         ScalarValue::Boolean(Some(value)) => Scalar::boolean(value).into(),
-        ScalarValue::Int64(Some(value)) => Scalar::integer(value.into()).into(),
-        ScalarValue::UInt64(Some(value)) => Scalar::integer(value.into()).into(),
+        ScalarValue::Int64(Some(value)) => {
+            let ty = if i32::try_from(value).is_ok() { NumberType::Integer } else { NumberType::BigInt };
+            Number { scalar: Scalar::integer(value.into()), ty }.into()
+        }
+        ScalarValue::UInt64(Some(value)) => {
+            Number { scalar: Scalar::integer(value.into()), ty: NumberType::Numeric }.into()
+        }
         ScalarValue::Decimal128(Some(units), _, scale) if scale <= MAX_SCALE as i8 => {
             let zeros = u32::from(scale.min(0).unsigned_abs());
             let units = 10_i128.checked_pow(zeros).and_then(|factor| units.checked_mul(factor));

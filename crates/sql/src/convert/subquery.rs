@@ -15,7 +15,6 @@ impl Converter<'_> {
     ) -> Result<Typed> {
         let operands = self.exprs(operands, input)?;
         let (rel, mut values) = self.within(&input.row, |this| this.plan(plan))?.into_parts();
-        let rel = unordered(rel);
         match name {
             "exists" => Ok(self.mark(input, rel, Scalar::TRUE)?.into()),
             "scalar" => {

@@ -16,7 +16,7 @@ struct Over {
 }
 
 impl Converter<'_> {
-    pub(super) fn window(&mut self, node: &df::Window) -> Result<(Rel, Vec<Typed>)> {
+    pub(super) fn window(&mut self, node: &df::Window) -> Result<Output> {
         let mut input = self.plan(&node.input)?;
         let mut values = input.row.values.clone();
         let mut windows: Vec<(&WindowFunctionParams, Over)> = Vec::new();
@@ -36,12 +36,16 @@ impl Converter<'_> {
             let value = self.window_call(&call.fun, ours, &mut windows[place].1, &mut input);
             values.push(value.map_err(|error| self.locate(error, expr))?);
         }
-        let mut rel = unordered(input.rel);
-        for (_, Over { partition, order, functions }) in windows {
-            rel = Rel::Window { input: Box::new(rel), partition, order, functions };
+        let (mut rel, mut order) = (input.rel, input.order.clone());
+        for (_, over) in windows {
+            // PostgreSQL leaves the rows as it has sorted them for the window.
+            if over.partition.is_empty() && !over.order.is_empty() {
+                order = refined(over.order.clone(), &[], &input.order);
+            }
+            rel = over.apply(rel, &input.order);
         }
         self.materialize(&mut rel, &mut values);
-        Ok((rel, values))
+        Ok(Output { rel, values, order })
     }
 
     fn window_call(
@@ -52,24 +56,30 @@ impl Converter<'_> {
         input: &mut Input,
     ) -> Result<Typed> {
         let (name, frame) = (function.name(), frame(&call.window_frame, &over.order)?);
-        let (function, kind) = if let WindowFunctionDefinition::AggregateUDF(_) = function {
-            let (aggregate, kind) =
+        if let WindowFunctionDefinition::AggregateUDF(_) = function {
+            let formula =
                 self.aggregate_call(name, &call.args, call.distinct, call.filter.as_deref(), input)?;
-            (WindowFunction::Aggregate(aggregate, frame), kind)
-        } else {
-            let arguments = self.exprs(&call.args, input)?;
-            match name {
-                "lag" | "lead" => shift(if name == "lag" { -1 } else { 1 }, arguments)?,
-                "first_value" => {
-                    exactly(arguments).map(|[x]| (WindowFunction::FirstValue(x.scalar, frame), x.kind))?
-                }
-                "last_value" => {
-                    exactly(arguments).map(|[x]| (WindowFunction::LastValue(x.scalar, frame), x.kind))?
-                }
-                _ => {
-                    return ranking(name, arguments, &mut |function| over.add(function, &mut self.ids))
-                        .map(Typed::from);
-                }
+            let framed = |(id, aggregate)| (id, WindowFunction::Aggregate(aggregate, frame));
+            over.functions.extend(formula.aggregates.into_iter().map(framed));
+            return Ok(formula.value);
+        }
+        let arguments = self.exprs(&call.args, input)?;
+        let (function, kind) = match name {
+            "lag" | "lead" => shift(if name == "lag" { -1 } else { 1 }, arguments)?,
+            "first_value" => {
+                exactly(arguments).map(|[x]| (WindowFunction::FirstValue(x.scalar, frame), x.kind))?
+            }
+            "last_value" => {
+                exactly(arguments).map(|[x]| (WindowFunction::LastValue(x.scalar, frame), x.kind))?
+            }
+            _ => {
+                let scalar = ranking(name, arguments, &mut |function| over.add(function, &mut self.ids))?;
+                let ty = match name {
+                    "ntile" => NumberType::Integer,
+                    "percent_rank" | "cume_dist" => NumberType::Float,
+                    _ => NumberType::BigInt,
+                };
+                return Ok(Number { scalar, ty }.into());
             }
         };
         let kind = if matches!(kind, Kind::Null | Kind::Literal) { Kind::Plain } else { kind };
@@ -85,6 +95,33 @@ impl Over {
         let id = ids.fresh(function.ty());
         self.functions.push((id, function));
         id.into()
+    }
+
+    /// `rel` with the functions' columns. Peers stay in the order `given`, in which the rows come.
+    fn apply(self, mut rel: Rel, given: &[SortKey]) -> Rel {
+        let Over { partition, order, functions } = self;
+        let finer = refined(order.clone(), &partition, given);
+        let (by_row, by_peers): (Vec<_>, Vec<_>) =
+            functions.into_iter().partition(|(_, function)| finer != order && tells_peers_apart(function));
+        for (order, functions) in [(order, by_peers), (finer, by_row)] {
+            if !functions.is_empty() {
+                rel = Rel::Window { input: Box::new(rel), partition: partition.clone(), order, functions };
+            }
+        }
+        rel
+    }
+}
+
+/// Whether the function's value depends on the order among peers, and its frame does not.
+fn tells_peers_apart(function: &WindowFunction) -> bool {
+    match function {
+        WindowFunction::RowNumber | WindowFunction::Shift { .. } => true,
+        WindowFunction::Rank | WindowFunction::DenseRank => false,
+        WindowFunction::FirstValue(_, frame) => {
+            frame.unit == FrameUnit::Rows || frame.start == Bound::Unbounded && frame.end == Bound::Offset(0)
+        }
+        WindowFunction::LastValue(_, frame) => frame.unit == FrameUnit::Rows,
+        WindowFunction::Aggregate(_, frame) => frame.unit == FrameUnit::Rows && *frame != Frame::WHOLE,
     }
 }
 
@@ -160,7 +197,7 @@ fn offset(distance: &ScalarValue, order: &[SortKey]) -> Result<i64> {
         (ScalarValue::UInt64(rows), _) => rows.map(i128::from),
         (ScalarValue::Utf8(Some(text)), [key]) if key.column.ty() == Type::Date => {
             let interval = dates::parse_interval(text)?;
-            interval.scalar.as_number().filter(|_| interval.kind == Kind::Interval { months: 0 })
+            interval.scalar.as_number().filter(|_| matches!(interval.kind, Kind::Interval { months: 0, .. }))
         }
         (ScalarValue::Utf8(Some(text)), [key]) => key.column.ty().scale().and_then(|scale| {
             let ty = schema::Type::Decimal { precision: 38, scale };
