@@ -82,15 +82,27 @@ pub fn compile(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) ->
         budget::within(MAX_STEPS / 2, || plan(schema, sizes, text, &options))
     };
     let planned = budget::within(MAX_STEPS, || plan(schema, sizes, text, options)).or_else(by_sorting);
-    planned.unwrap_or_else(|budget::Exhausted| {
-        Err(PlanError {
-            message: "the query is too large to plan".to_owned(),
-            span: None,
-            help: Some(
-                "split it into several queries, or make it compute on fewer or narrower values".to_owned(),
-            ),
-        })
-    })
+    planned.unwrap_or_else(|budget::Exhausted| Err(too_large()))
+}
+
+fn too_large() -> PlanError {
+    PlanError {
+        message: "the query is too large to plan".to_owned(),
+        span: None,
+        help: Some(
+            "split it into several queries, or make it compute on fewer or narrower values".to_owned(),
+        ),
+    }
+}
+
+/// Refuses a query that the policy would refuse on `schema`, or in whose answer it would mask an identifier.
+pub fn check_policy(schema: &Schema, text: &str, disclosure: Disclosure) -> Result<(), PlanError> {
+    let check = || {
+        let (text, _) = settings::take(text, &Options::default())?;
+        let Statement { rel, fields, mut ids } = trefoil_sql::parse(schema, &text)?;
+        Disclosure { suppresses: false, ..disclosure }.guard(rel, &fields, schema, &mut ids).map(drop)
+    };
+    budget::within(MAX_STEPS, check).unwrap_or_else(|budget::Exhausted| Err(too_large()))
 }
 
 fn plan(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) -> Result<Query, PlanError> {

@@ -33,11 +33,15 @@ pub(crate) const SCALARS: &[&str] = &[
     "datediff",
     "day",
     "ends_with",
+    "exp",
     "floor",
     "greatest",
     "least",
     "left",
     "length",
+    "ln",
+    "log",
+    "log10",
     "lower",
     "ltrim",
     "make_date",
@@ -59,6 +63,7 @@ pub(crate) const SCALARS: &[&str] = &[
     "substr",
     "substring",
     "to_char",
+    "to_date",
     "trunc",
     "upper",
     "year",
@@ -69,7 +74,10 @@ pub(crate) const AGGREGATES: &[&str] = &[
     "avg",
     "bool_and",
     "bool_or",
+    "corr",
     "count",
+    "covar_pop",
+    "covar_samp",
     "every",
     "grouping",
     "max",
@@ -77,6 +85,15 @@ pub(crate) const AGGREGATES: &[&str] = &[
     "min",
     "percentile_cont",
     "percentile_disc",
+    "regr_avgx",
+    "regr_avgy",
+    "regr_count",
+    "regr_intercept",
+    "regr_r2",
+    "regr_slope",
+    "regr_sxx",
+    "regr_sxy",
+    "regr_syy",
     "stddev",
     "stddev_pop",
     "stddev_samp",
@@ -140,7 +157,12 @@ impl ContextProvider for Catalog<'_> {
     }
 
     fn options(&self) -> &ConfigOptions {
-        static OPTIONS: LazyLock<ConfigOptions> = LazyLock::new(ConfigOptions::default);
+        static OPTIONS: LazyLock<ConfigOptions> = LazyLock::new(|| {
+            let mut options = ConfigOptions::default();
+            // In PostgreSQL the order of a subquery is that of the query that reads it.
+            options.sql_parser.enable_subquery_sort_elimination = false;
+            options
+        });
         &OPTIONS
     }
 

@@ -2,7 +2,7 @@
 
 mod support;
 
-use support::{Ended, Network, eventually};
+use support::{Ended, Network, SCHEMA, eventually};
 
 const MOST: &str = "SELECT MAX(cost) AS most FROM visits WHERE ward = 'a'";
 const NOT_SELF_SERVICE: [&str; 3] =
@@ -126,4 +126,19 @@ fn a_result_waits_in_shares_until_a_steward_releases_it() {
     run(&network, "steward release", "steward", &[&name]).succeeds();
     assert_eq!(fetch().succeeds(), "most\n30.00\n");
     assert_eq!(waiting(), "");
+}
+
+#[test]
+fn a_column_that_becomes_sensitive_is_so_in_retained_snapshots_too() {
+    let network = loaded();
+    let retained = run(&network, "snapshots keep", "researcher", &[]).succeeds();
+    let total = || {
+        run(&network, "query", "researcher", &["--snapshot", retained.trim(), "SELECT SUM(cost) FROM visits"])
+    };
+    total().succeeds();
+    let schema =
+        network.write("new.sql", &format!("{SCHEMA} COMMENT ON COLUMN visits.cost IS 'trefoil: sensitive';"));
+    let altered = Ended::of(network.dev("alter").arg("--schema").arg(schema));
+    assert!(format!("{altered:?}").contains("visits.cost goes from undeclared to sensitive"), "{altered:?}");
+    total().fails(2, &["the sensitive column cost"]);
 }

@@ -4,7 +4,7 @@ use tokio::sync::oneshot;
 use trefoil_plan::{Query as Plan, ResultLayout};
 use trefoil_protocol::approval::Permit;
 use trefoil_protocol::job::{Class, JobSpec, Sink};
-use trefoil_protocol::planning::{STACK_BYTES, plan};
+use trefoil_protocol::planning::{STACK_BYTES, check_newest, plan};
 use trefoil_protocol::query::Refusal;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Manifest};
@@ -22,6 +22,11 @@ impl Queries {
         permit: Permit,
     ) -> Result<(Prepared, ResultLayout), Refusal> {
         let schema = self.ledger.schema_of(&snapshot.manifest).await?.version.schema.clone();
+        let newest = self.ledger.pin_newest().await?.manifest.clone();
+        let newer_schema = match newest.schema == snapshot.manifest.schema {
+            true => None,
+            false => Some(self.ledger.schema_of(&newest).await?.version.schema.clone()),
+        };
         let turn = self.compilers.take(&query.researcher).await;
         let sql = query.request.sql.clone();
         let Manifest { schema: schema_id, sizes, datasets, .. } = snapshot.manifest.clone();
@@ -31,6 +36,7 @@ impl Queries {
         let class = Class::Query(query.researcher.clone());
         let compile = move || {
             let _turn = turn;
+            newer_schema.map_or(Ok(()), |newer| check_newest(&newer, &sql, &permit))?;
             let Plan { graph, result: layout, .. } = plan(&schema, &sizes, &sql, &permit)?;
             Ok((
                 Prepared::new(JobSpec { label, account, graph, datasets, sink: Sink::Return, class }),

@@ -5,7 +5,7 @@ mod self_service;
 
 use std::path::Path;
 
-use trefoil_judge::{Data, DuckDb, Plain, Rows, SCHEMA};
+use trefoil_judge::{Data, Plain, Postgres, Rows, SCHEMA};
 use trefoil_plan::{Disclosure, Options};
 use trefoil_schema::Schema;
 
@@ -45,10 +45,10 @@ fn data(schema: &Schema) -> Data {
     Data { tables, padding: 3, chunk_len: 64 }
 }
 
-/// The same data in the engine and in DuckDB, and one researcher.
+/// The same data in the engine and in PostgreSQL, and one researcher.
 struct Network {
     plain: Plain,
-    duckdb: DuckDb,
+    postgres: Postgres,
     disclosure: Disclosure,
 }
 
@@ -61,9 +61,9 @@ impl Network {
     fn declaring(disclosure: Disclosure, comments: &str) -> Network {
         let ddl = format!("{SCHEMA}{comments}");
         let schema = Schema::parse(&ddl, 18).unwrap();
-        let (data, mut duckdb) = (data(&schema), DuckDb::start().unwrap());
-        duckdb.load(&format!("{ddl}{}", data.inserts(&schema))).unwrap();
-        Network { plain: Plain::new(&schema, &data).unwrap(), duckdb, disclosure }
+        let (data, mut postgres) = (data(&schema), Postgres::start().unwrap());
+        postgres.load(&format!("{ddl}{}", data.inserts(&schema))).unwrap();
+        Network { plain: Plain::new(&schema, &data).unwrap(), postgres, disclosure }
     }
 
     fn ask(&self, sql: &str) -> Result<Rows, String> {
@@ -72,12 +72,12 @@ impl Network {
         run.map(|run| run.rows).map_err(|error| error.to_string())
     }
 
-    /// Asserts that each query gets the answer that DuckDB gives.
+    /// Asserts that each query gets the answer that PostgreSQL gives.
     #[track_caller]
     fn answers(&mut self, queries: &[&str]) {
         for sql in queries {
             let rows = self.ask(sql).unwrap_or_else(|error| panic!("{sql}: {error}"));
-            let wanted = self.duckdb.run(&sql.replace("VICTIM", VICTIM)).unwrap().unwrap();
+            let wanted = self.postgres.run(&sql.replace("VICTIM", VICTIM)).unwrap().unwrap();
             assert_eq!(wanted.difference(&rows, false), None, "{sql}");
         }
     }

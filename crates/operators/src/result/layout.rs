@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_bits::Plane;
 use trefoil_schema::Datum;
 use trefoil_schema::calendar::MICROS_PER_DAY;
-use trefoil_sql::{Field, Type};
+use trefoil_sql::{DeclaredType, Field, Type};
 
 use crate::value::{Clear, Encoding, numbers_of};
 
@@ -36,6 +36,8 @@ pub(super) struct ColumnLayout {
     /// The digits after a double's point.
     pub digits: u8,
     pub has_mask: bool,
+    /// Whether a timestamp is counted in days, and not in microseconds.
+    pub counts_days: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,11 +117,13 @@ impl Heading {
     /// The heading of a query's column.
     pub fn of(field: &Field) -> Heading {
         let kind = match field.column.ty() {
+            _ if field.declared == Some(DeclaredType::Timestamp) => Kind::Timestamp,
+            _ if field.declared == Some(DeclaredType::Float) => Kind::Double,
+            Type::Integer if field.declared == Some(DeclaredType::Numeric) => Kind::Decimal { scale: 0 },
             Type::Boolean => Kind::Boolean,
             Type::Integer => Kind::Integer,
             Type::Decimal { scale } => Kind::Decimal { scale },
             Type::Double => Kind::Double,
-            Type::Date if field.timestamp => Kind::Timestamp,
             Type::Date => Kind::Date,
             Type::Text => Kind::Text,
         };
@@ -236,7 +240,8 @@ impl ColumnLayout {
                 Datum::Decimal { units: units.to_i128()?, scale }
             }
             Kind::Date => Datum::Date(units.to_i32()?),
-            Kind::Timestamp => Datum::Timestamp((units * MICROS_PER_DAY).to_i64()?),
+            Kind::Timestamp if self.counts_days => Datum::Timestamp((units * MICROS_PER_DAY).to_i64()?),
+            Kind::Timestamp => Datum::Timestamp(units.to_i64()?),
             Kind::Text => return None,
         })
     }

@@ -84,9 +84,14 @@ pub fn finish(
             let mask = c.gather(table.shape, mask);
             wires.push(c.and(valid, mask));
         }
-        let (heading, digits) = (Heading::of(field), digits.get(&field.column).copied().unwrap_or(0));
-        let (width, encoding) = (bits.len(), Encoding::of(&value));
-        columns.push(ColumnLayout { heading, width, encoding, digits, has_mask: mask.is_some() });
+        columns.push(ColumnLayout {
+            heading: Heading::of(field),
+            width: bits.len(),
+            encoding: Encoding::of(&value),
+            digits: digits.get(&field.column).copied().or(value.ty().scale()).unwrap_or(0),
+            has_mask: mask.is_some(),
+            counts_days: value.ty() == Type::Date,
+        });
     }
     let suppressed_below = checks.and_then(CellChecks::suppressed_below);
     let layout = ResultLayout { rows: shape.len, faults: messages, columns, order, suppressed_below };

@@ -124,6 +124,7 @@ impl Bounds {
             Scalar::Column(id) => self.0.get(id).copied().unwrap_or(Bound::UNKNOWN),
             Scalar::Cast(from, _) => self.of(from),
             Scalar::Arithmetic(operator, a, b) => self.arithmetic(*operator, a, b),
+            Scalar::Call(Function::Quotient, of) => self.arithmetic(Arithmetic::Divide, &of[0], &of[1]),
             Scalar::Case { branches, otherwise } => {
                 self.chosen(branches.iter().map(|(_, then)| then).chain([&**otherwise]))
             }
@@ -187,7 +188,7 @@ impl Bounds {
             }
             Function::Greatest => Bound { low: constants().fold(any.low, |low, it| low.max(it.low)), ..any },
             Function::Abs => Bound { low: 0.0, high: first.high.abs().max(first.low.abs()), ..first },
-            Function::Floor => first.as_whole(),
+            Function::Floor | Function::RoundHalfToEven => first.as_whole(),
             Function::Extract(DatePart::Year) => {
                 Bound::whole(1969.0 + first.low / DAYS_IN_YEAR, 1971.0 + first.high / DAYS_IN_YEAR)
             }

@@ -111,7 +111,7 @@ impl Binder<'_> {
                 self.call("interval", [*value].into_iter().chain(leading_field.map(text)))
             }
             Expr::Extract { field, expr, .. } => {
-                self.call("date_part", [text(field.to_string().trim_matches('\'')), *expr])
+                self.call("extract", [text(field.to_string().trim_matches('\'')), *expr])
             }
             Expr::Floor { expr, field: CeilFloorKind::DateTimeField(DateTimeField::NoDateTime) } => {
                 self.call("floor", [*expr])
@@ -188,6 +188,7 @@ impl Binder<'_> {
             Eq | NotEq if matches!(left, Expr::Tuple(_)) => {
                 Ok(not_if(op == NotEq, self.in_list(left, vec![right])?))
             }
+            PGExp => self.call("power", [left, right]),
             Plus | Minus | Multiply | Divide | Modulo | StringConcat | Eq | NotEq | Lt | LtEq | Gt | GtEq => {
                 self.call(&op.to_string(), [left, right])
             }
@@ -258,9 +259,8 @@ impl Binder<'_> {
             return self.call("interval", [(**left).clone(), (**right).clone()]);
         }
         let (name, parameter) = match &to {
-            SmallInt(_) | Int(_) | Integer(_) | BigInt(_) | Int2(_) | Int4(_) | Int8(_) => {
-                ("as integer", None)
-            }
+            SmallInt(_) | Int(_) | Integer(_) | Int2(_) | Int4(_) => ("as integer", None),
+            BigInt(_) | Int8(_) => ("as bigint", None),
             Numeric(digits) | Decimal(digits) | Dec(digits) => match digits {
                 ExactNumberInfo::None => ("as numeric", None),
                 ExactNumberInfo::Precision(_) => ("as numeric", Some(number(0))),

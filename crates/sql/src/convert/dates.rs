@@ -3,7 +3,7 @@
 use datafusion_common::arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use trefoil_schema::calendar::MICROS_PER_DAY;
 
-use super::numbers::negate;
+use super::numbers::{self, fraction, negate};
 use super::typed::exactly;
 use super::*;
 use Arithmetic::{Add, Divide, Multiply, Remainder, Subtract};
@@ -17,6 +17,7 @@ const NAMES: &[&str] = &[
     "date_trunc",
     "datediff",
     "day",
+    "extract",
     "interval",
     "make_date",
     "month",
@@ -27,15 +28,13 @@ const NAMES: &[&str] = &[
 /// Whether the call is one of this file's.
 pub(super) fn handles(name: &str, arguments: &[Typed]) -> bool {
     let of_time = |value: &Typed| value.is_time() || matches!(value.kind, Kind::Interval { .. });
-    NAMES.contains(&name) || ["+", "-", "*", "negate"].contains(&name) && arguments.iter().any(of_time)
+    NAMES.contains(&name) || ["+", "-", "*", "/", "negate"].contains(&name) && arguments.iter().any(of_time)
 }
 
 pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
     Ok(match name {
-        "+" | "-" | "*" => exactly(arguments).and_then(|[left, right]| operator(name, left, right))?,
-        "negate" => {
-            exactly(arguments).and_then(|[value]| operator("*", value, Scalar::integer(-1).into()))?
-        }
+        "+" | "-" | "*" | "/" => exactly(arguments).and_then(|[left, right]| operator(name, left, right))?,
+        "negate" => exactly(arguments).and_then(|[value]| negated(value))?,
         "interval" => interval(arguments)?,
         "date" => exactly(arguments).and_then(|[value]| date(value))?.into(),
         "as timestamp" => {
@@ -59,7 +58,14 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
                 unit.ok_or_else(|| SqlError::new(format!("{name} first takes a unit, such as 'year'")))?;
             let (unit, rest) = (unit.strip_suffix('s').unwrap_or(&unit), arguments.split_off(1));
             match name {
-                "date_part" => exactly(rest).and_then(|[value]| extract(unit, value))?.into(),
+                "date_part" | "extract" => {
+                    let ty = match (name, unit) {
+                        ("date_part", _) => NumberType::Float,
+                        (_, "epoch" | "second") => NumberType::VaryingNumeric,
+                        _ => NumberType::Numeric,
+                    };
+                    Number { scalar: exactly(rest).and_then(|[value]| extract(unit, value))?, ty }.into()
+                }
                 "date_trunc" => timestamp(exactly(rest).and_then(|[value]| truncate(unit, date(value)?))?),
                 _ => {
                     exactly(rest).and_then(|[start, end]| boundaries(unit, date(start)?, date(end)?))?.into()
@@ -80,6 +86,21 @@ fn part(part: DatePart, date: Scalar) -> Scalar {
 
 fn timestamp(date: Scalar) -> Typed {
     Typed { scalar: date, kind: Kind::Timestamp }
+}
+
+/// An interval of so many days.
+pub(super) fn days(count: Scalar, is_justified: bool) -> Typed {
+    Typed { scalar: count, kind: Kind::Interval { months: 0, is_justified } }
+}
+
+/// So many microseconds, in days.
+fn in_days(micros: Scalar) -> Scalar {
+    fraction(micros, Scalar::integer(MICROS_PER_DAY.into()))
+}
+
+/// So many days, to the nearest microsecond.
+fn in_micros(days: Scalar) -> Scalar {
+    with(days, Multiply, MICROS_PER_DAY).cast(Type::Integer)
 }
 
 const EPOCH: Scalar = Scalar::Literal(Constant::Number(0), Type::Date);
@@ -119,11 +140,24 @@ pub(super) fn micros(value: Typed) -> Scalar {
 pub(super) fn parse_interval(text: &str) -> Result<Typed> {
     let interval = parse_interval_month_day_nano(text).ok().filter(|_| text.contains(char::is_alphabetic));
     let interval = interval.ok_or_else(|| SqlError::new(format!("'{text}' is not a valid interval")))?;
-    if interval.nanoseconds % (MICROS_PER_DAY * 1000) != 0 {
-        return Err(SqlError::unsupported(format!("an interval of part of a day, such as '{text}',")));
+    // PostgreSQL rounds a part of a year to whole months.
+    let has_years = text.to_lowercase().split_whitespace().any(|word| {
+        let unit = word.trim_start_matches(|symbol: char| !symbol.is_alphabetic());
+        ["y", "dec", "c"].iter().any(|start| unit.starts_with(start))
+    });
+    let is_in_quarters = |digits: &str| {
+        let mut runs = digits.split(|symbol: char| !symbol.is_ascii_digit());
+        ["", "25", "5", "75"].contains(&runs.next().unwrap_or_default().trim_end_matches('0'))
+    };
+    if has_years && !text.split('.').skip(1).all(is_in_quarters) {
+        return Err(SqlError::unsupported(format!("the interval '{text}'")).help("write it in months"));
     }
-    let days = i64::from(interval.days) + interval.nanoseconds / (MICROS_PER_DAY * 1000);
-    Ok(Typed { scalar: Scalar::integer(days.into()), kind: Kind::Interval { months: interval.months } })
+    let (day, time) = (i128::from(MICROS_PER_DAY), i128::from(interval.nanoseconds / 1000));
+    let micros = i128::from(interval.days) * day + time;
+    let scalar =
+        if micros % day == 0 { Scalar::integer(micros / day) } else { in_days(Scalar::integer(micros)) };
+    let is_justified = micros / day == interval.days.into();
+    Ok(Typed { scalar, kind: Kind::Interval { months: interval.months, is_justified } })
 }
 
 /// `INTERVAL '3 days'`, `INTERVAL '3' DAY` or `INTERVAL (n) DAY`.
@@ -131,6 +165,11 @@ fn interval(arguments: Vec<Typed>) -> Result<Typed> {
     let texts: Vec<_> = arguments.iter().map(Typed::as_text).collect();
     match texts[..] {
         [Some(text)] => parse_interval(text),
+        // PostgreSQL would drop the fraction.
+        [Some(count), Some(unit)] if count.contains('.') && !unit.starts_with(' ') => {
+            Err(SqlError::unsupported(format!("INTERVAL '{count}' {unit}"))
+                .help("put the unit inside the quotes"))
+        }
         [Some(count), Some(unit)] => parse_interval(&format!("{count} {}", unit.trim())),
         [None, Some(unit)] => {
             operator("*", parse_interval(&format!("1 {}", unit.trim()))?, arguments[0].clone())
@@ -141,38 +180,23 @@ fn interval(arguments: Vec<Typed>) -> Result<Typed> {
 
 fn operator(symbol: &str, left: Typed, right: Typed) -> Result<Typed> {
     let mismatch = SqlError::new(format!("there is no {} {symbol} {}", left.type_name(), right.type_name()));
-    let too_long = || SqlError::new("the interval is too long");
     let is_interval = |value: &Typed| matches!(value.kind, Kind::Interval { .. });
     Ok(match (symbol, left.kind, right.kind) {
         ("+", ..) if right.is_time() && !left.is_time() => operator(symbol, right, left)?,
         ("*", ..) if is_interval(&right) && !is_interval(&left) => operator(symbol, right, left)?,
-        ("*", Kind::Interval { months }, _) => {
-            let months = if months == 0 { Some(0) } else { months.checked_mul(right.clone().constant()?) };
-            let days = left.scalar.arithmetic(Multiply, right.expect(Type::Integer)?);
-            Typed { scalar: days, kind: Kind::Interval { months: months.ok_or_else(too_long)? } }
+        ("*", Kind::Interval { .. }, _) => scaled(left, right.number()?.scalar)?,
+        ("/", Kind::Interval { .. }, _) => {
+            scaled(left, fraction(Scalar::integer(1), right.number()?.scalar))?
         }
-        ("-", _, Kind::Interval { months }) => {
-            let kind = Kind::Interval { months: months.checked_neg().ok_or_else(too_long)? };
-            operator("+", left, Typed { scalar: negate(right.scalar), kind })?
+        ("-", _, Kind::Interval { .. }) => operator("+", left, negated(right)?)?,
+        ("+", Kind::Interval { months, .. }, Kind::Interval { months: more, .. }) => {
+            let is_justified = is_whole_days(&left) && is_whole_days(&right);
+            let kind =
+                Kind::Interval { months: months.checked_add(more).ok_or_else(too_long)?, is_justified };
+            Typed { scalar: numbers::arithmetic(Add, left.scalar, right.scalar)?, kind }
         }
-        ("+", Kind::Interval { months }, Kind::Interval { months: more }) => {
-            let kind = Kind::Interval { months: months.checked_add(more).ok_or_else(too_long)? };
-            Typed { scalar: left.scalar.arithmetic(Add, right.scalar), kind }
-        }
-        ("+", Kind::Instant, Kind::Interval { months: 0 }) => Typed {
-            scalar: left.scalar.arithmetic(Add, with(right.scalar, Multiply, MICROS_PER_DAY)),
-            ..left
-        },
-        ("+", _, Kind::Interval { months }) => {
-            let date = midnight(left)?;
-            let date = if months == 0 { date } else { Scalar::Call(Function::AddMonths(months), vec![date]) };
-            timestamp(date.arithmetic(Add, right.scalar))
-        }
-        ("-", ..) if right.is_time() || right.kind == Kind::Literal => {
-            let of_dates = left.kind != Kind::Timestamp && right.kind != Kind::Timestamp;
-            let days = midnight(left)?.arithmetic(Subtract, midnight(right)?);
-            Typed { scalar: days, kind: if of_dates { Kind::Plain } else { Kind::Interval { months: 0 } } }
-        }
+        ("+", _, Kind::Interval { months, .. }) => later(left, months, right.scalar)?,
+        ("-", ..) if right.is_time() || right.kind == Kind::Literal => difference(left, right)?,
         ("+" | "-", Kind::Plain, _) if left.is_time() => {
             let days = right.expect(Type::Integer).map_err(|_| mismatch)?;
             left.scalar.arithmetic(if symbol == "+" { Add } else { Subtract }, days).into()
@@ -181,25 +205,99 @@ fn operator(symbol: &str, left: Typed, right: Typed) -> Result<Typed> {
     })
 }
 
+fn too_long() -> SqlError {
+    SqlError::new("the interval is too long")
+}
+
+/// Whether an interval has no hours, minutes or seconds.
+fn is_whole_days(interval: &Typed) -> bool {
+    matches!(interval.kind, Kind::Interval { is_justified: true, .. })
+        && interval.scalar.ty() == Type::Integer
+}
+
+fn negated(interval: Typed) -> Result<Typed> {
+    let Kind::Interval { months, is_justified } = interval.kind else {
+        return Err(SqlError::new(format!("there is no - {}", interval.type_name())));
+    };
+    let kind = Kind::Interval { months: months.checked_neg().ok_or_else(too_long)?, is_justified };
+    Ok(Typed { scalar: negate(interval.scalar), kind })
+}
+
+/// `interval * factor`.
+fn scaled(interval: Typed, factor: Scalar) -> Result<Typed> {
+    let months = match interval.kind {
+        Kind::Interval { months, .. } if months != 0 => {
+            let factor = simplify(factor.clone()).as_number().filter(|_| factor.ty() == Type::Integer);
+            let factor =
+                factor.ok_or_else(|| SqlError::unsupported("months times anything but a whole constant"))?;
+            i32::try_from(factor).ok().and_then(|factor| months.checked_mul(factor)).ok_or_else(too_long)?
+        }
+        _ => 0,
+    };
+    let kind = Kind::Interval { months, is_justified: is_whole_days(&interval) };
+    let days = numbers::arithmetic(Multiply, interval.scalar, factor)?;
+    Ok(Typed { scalar: if days.ty() == Type::Integer { days } else { in_days(in_micros(days)) }, kind })
+}
+
+/// The timestamp that is so many months, and then days, after `start`.
+fn later(start: Typed, months: i32, days: Scalar) -> Result<Typed> {
+    let instant = |micros| Typed { scalar: micros, kind: Kind::Instant };
+    let day = date(start.clone())?;
+    let moved =
+        if months == 0 { day.clone() } else { Scalar::Call(Function::AddMonths(months), vec![day.clone()]) };
+    Ok(match start.kind {
+        Kind::Instant if months == 0 => instant(start.scalar.arithmetic(Add, in_micros(days))),
+        Kind::Instant => {
+            let start = start.scalar.arithmetic(Add, in_micros(moved.arithmetic(Subtract, day)));
+            instant(start.arithmetic(Add, in_micros(days)))
+        }
+        _ if days.ty() == Type::Integer => timestamp(moved.arithmetic(Add, days)),
+        _ => instant(micros(moved.into()).arithmetic(Add, in_micros(days))),
+    })
+}
+
+/// Two dates are an integer apart, and two timestamps an interval.
+fn difference(end: Typed, start: Typed) -> Result<Typed> {
+    let start = start.like(&end)?;
+    let end = end.like(&start)?;
+    if end.is_time() && (end.kind == Kind::Instant || start.kind == Kind::Instant) {
+        return Ok(days(in_days(micros(end).arithmetic(Subtract, micros(start))), true));
+    }
+    let of_dates = end.kind != Kind::Timestamp && start.kind != Kind::Timestamp;
+    let count = date(end)?.arithmetic(Subtract, date(start)?);
+    Ok(if of_dates { count.into() } else { days(count, true) })
+}
+
 fn extract(unit: &str, value: Typed) -> Result<Scalar> {
     let found = match (value.kind, unit) {
         (Kind::Age, "year") => Some(with(value.scalar, Divide, 12)),
         (Kind::Age, "month") => Some(with(value.scalar, Remainder, 12)),
-        (Kind::Interval { .. }, "day") => Some(value.scalar),
-        (Kind::Interval { months: 0 }, "epoch") => {
-            Some(with(value.scalar, Multiply, 86_400).cast(Type::Decimal { scale: 0 }))
+        (Kind::Interval { months: 0, .. }, "epoch") => Some(with(value.scalar, Multiply, 86_400)),
+        (Kind::Interval { is_justified: true, .. }, "day") => Some(numbers::truncate(value.scalar)?),
+        (Kind::Interval { is_justified: true, .. }, _) => {
+            of_time(unit, with(in_micros(value.scalar), Remainder, MICROS_PER_DAY))
         }
         (Kind::Age | Kind::Interval { .. }, _) => None,
-        (_, "hour") => Some(with(minute_of_day(value)?, Divide, 60)),
-        (_, "minute") => Some(with(minute_of_day(value)?, Remainder, 60)),
+        (Kind::Instant, "epoch") => Some(fraction(value.scalar, Scalar::integer(1_000_000))),
+        (_, "epoch") => Some(with(date(value)?.arithmetic(Subtract, EPOCH), Multiply, 86_400)),
+        (_, "hour" | "minute" | "second") => {
+            let midnight = micros(date(value.clone())?.into());
+            of_time(unit, micros(value).arithmetic(Subtract, midnight))
+        }
         _ => of_date(unit, date(value)?),
     };
     found.ok_or_else(|| SqlError::unsupported(format!("extracting '{unit}' here")))
 }
 
-fn minute_of_day(value: Typed) -> Result<Scalar> {
-    let midnight = micros(date(value.clone())?.into());
-    Ok(with(micros(value).arithmetic(Subtract, midnight), Divide, 60_000_000))
+/// A part of a time of day, which is given in microseconds.
+fn of_time(unit: &str, micros: Scalar) -> Option<Scalar> {
+    const MICROS_PER_MINUTE: i64 = 60_000_000;
+    Some(match unit {
+        "hour" => with(micros, Divide, 60 * MICROS_PER_MINUTE),
+        "minute" => with(with(micros, Divide, MICROS_PER_MINUTE), Remainder, 60),
+        "second" => fraction(with(micros, Remainder, MICROS_PER_MINUTE), Scalar::integer(1_000_000)),
+        _ => return None,
+    })
 }
 
 fn of_date(unit: &str, date: Scalar) -> Option<Scalar> {

@@ -11,7 +11,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 /// Nothing in the engine knows the Tidewater tables, so these tests use others.
-const SCHEMA: &str = "
+pub const SCHEMA: &str = "
     CREATE TABLE visits (
         person INTEGER NOT NULL,
         hospital_id SMALLINT NOT NULL,
