@@ -25,6 +25,8 @@ fn head(chain: &[u8]) -> Position {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Party {
     disk: Chain,
+    /// How many entries a restart would find: fewer than `disk` has, after a restore under a running coordinator.
+    durable: usize,
     replica: Replica,
     /// What had been acknowledged when this run of the coordinator began.
     owed: Chain,
@@ -34,7 +36,13 @@ struct Party {
 
 impl Party {
     fn start(party: usize, disk: Chain, owed: Chain) -> Self {
-        Self { replica: Replica::recover(party, head(&disk)), disk, owed, answers: BTreeMap::new() }
+        Self {
+            replica: Replica::recover(party, head(&disk)),
+            durable: disk.len(),
+            disk,
+            owed,
+            answers: BTreeMap::new(),
+        }
     }
 
     fn assume_caught_up(&mut self) {
@@ -46,6 +54,7 @@ impl Party {
     }
 
     fn store(&mut self, entry: u8) {
+        self.durable += usize::from(self.durable == self.disk.len());
         self.disk.push(entry);
         self.replica.stored(head(&self.disk));
     }
@@ -59,6 +68,8 @@ struct World {
     /// Requests for a signature, which may outlive the proposer that sent them.
     requests: BTreeSet<(usize, Chain)>,
     proposals_made: u8,
+    /// The proposals that both followers have signed.
+    signed: BTreeSet<Chain>,
     crashes: u8,
     /// For each party, the logs that it has given its word on.
     receipts: [BTreeSet<Chain>; 3],
@@ -74,6 +85,8 @@ enum Step {
     Ask { party: usize, peer: usize },
     Absorb { party: usize, peer: usize },
     Restart { party: usize, keep: usize },
+    Restore { party: usize, keep: usize },
+    Equivocate { party: usize, chain: Chain },
 }
 
 /// A rule left out, to show that the model notices.
@@ -82,6 +95,10 @@ enum Bug {
     NoFetchToken,
     FollowersTradeEntries,
     NoCatchingUp,
+    /// Not a rule left out, but a fault that the rules do not allow for.
+    RestoredCatalogs,
+    /// Likewise.
+    CorruptProposer,
 }
 
 struct Commit {
@@ -104,6 +121,7 @@ impl Commit {
                 world.parties[party].sign(&chain)?;
                 if let Some((_, signers)) = world.proposal.as_mut().filter(|(open, _)| *open == chain) {
                     signers.insert(party);
+                    world.signed.extend((signers.len() == 2).then_some(chain));
                 }
             }
             Step::Complete => {
@@ -116,6 +134,11 @@ impl Commit {
                 world.parties[party].answers.insert(peer, answer);
             }
             Step::Absorb { party, peer } => self.absorb(&mut world.parties[party], peer)?,
+            Step::Restore { party, keep } => world.parties[party].durable = keep,
+            Step::Equivocate { party, chain } => {
+                let answer = (world.parties[party].replica.fetch_token(), chain);
+                world.parties[party].answers.insert(PROPOSER, answer);
+            }
             Step::Restart { party, keep } => {
                 world.restart(party, keep);
                 if self.bug == Some(Bug::NoCatchingUp) {
@@ -206,6 +229,7 @@ impl Model for Commit {
             proposal: None,
             requests: BTreeSet::new(),
             proposals_made: 0,
+            signed: BTreeSet::new(),
             crashes: 0,
             receipts: Default::default(),
             forgetful: BTreeSet::new(),
@@ -225,6 +249,14 @@ impl Model for Commit {
                 let useful = !asker.replica.is_caught_up() || asked.disk.len() > asker.disk.len();
                 steps.extend(useful.then_some(Step::Ask { party, peer }));
                 steps.push(Step::Absorb { party, peer });
+            }
+            // Only while all three report that they are level, so one fault at a time.
+            let is_level = |it: &Party| it.replica.is_caught_up() && it.disk == world.parties[0].disk;
+            if self.bug == Some(Bug::RestoredCatalogs) && world.parties.iter().all(is_level) {
+                steps.extend((0..world.parties[party].durable).map(|keep| Step::Restore { party, keep }));
+            }
+            if self.bug == Some(Bug::CorruptProposer) && party != PROPOSER {
+                steps.extend(world.signed.iter().cloned().map(|chain| Step::Equivocate { party, chain }));
             }
             if world.crashes < self.crashes {
                 steps.extend((0..=world.parties[party].disk.len()).map(|keep| Step::Restart { party, keep }));
@@ -247,6 +279,15 @@ impl Model for Commit {
             Property::always("never forks", |_, world: &World| world.never_forks()),
             Property::always("keeps its word", |_, world: &World| world.keeps_its_word()),
             Property::always("never wedges", Self::can_commit),
+            Property::always("an acknowledged entry is durable", |_, world: &World| {
+                world.acknowledged().all(|chain| world.parties.iter().any(|it| it.durable >= chain.len()))
+            }),
+            Property::always("no follower has a rival of an acknowledged entry", |_, world: &World| {
+                let fits = |a: &Chain, b: &Chain| a.starts_with(b) || b.starts_with(a);
+                world
+                    .acknowledged()
+                    .all(|chain| FOLLOWERS.iter().all(|&it| fits(&world.parties[it].disk, chain)))
+            }),
             Property::sometimes("acknowledges", |_, world: &World| world.acknowledged().next().is_some()),
         ]
     }
@@ -273,5 +314,17 @@ fn each_rule_is_needed() {
     ] {
         let checker = check(Commit { proposals: 2, crashes: 2, bug: Some(bug) });
         checker.assert_any_discovery(broken);
+    }
+}
+
+#[test]
+fn the_rules_do_not_yet_allow_for_restored_catalogs_or_a_corrupt_proposer() {
+    for (bug, crashes, broken) in [
+        (Bug::RestoredCatalogs, 0, "an acknowledged entry is durable"),
+        (Bug::CorruptProposer, 1, "no follower has a rival of an acknowledged entry"),
+    ] {
+        let model = Commit { proposals: 2, crashes, bug: Some(bug) };
+        let checker = model.checker().finish_when(HasDiscoveries::AnyOf([broken].into())).spawn_bfs().join();
+        println!("{broken}: {:?}", checker.assert_any_discovery(broken).into_actions());
     }
 }
