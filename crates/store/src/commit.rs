@@ -1,95 +1,208 @@
-//! The rules of the snapshot commit, apart from all input and output. `tests/commit_model.rs` checks
-//! this very code under crashes, failover, old disks and late messages.
+//! The rules of the snapshot commit, apart from all input and output. `tests/commit_model.rs` checks this very code
+//! under crashes, failover, restored catalogs, late messages and a corrupt party.
 //!
-//! 1. The proposer asks the other two parties to sign an entry. It signs last, and stores the entry
-//!    before anybody sees its signature.
-//! 2. The others fetch the complete entry from the proposer, and store it.
+//! 1. The proposer, party 0, asks the other two to sign an entry. It signs last, and stores the entry before anybody
+//!    sees its signature.
+//! 2. The entry goes down a chain: a party stores it once all parties before it say that they have.
 //! 3. Each party that has stored it gives the hospital a receipt. Three receipts acknowledge.
 //!
-//! A signature binds nobody: a party signs any proposal that extends its log, so a proposer's crash
-//! cannot wedge it. A stored entry is never replaced. What keeps two entries of one number from both
-//! being stored is the [`FetchToken`], and that followers take entries from the proposer alone.
+//! A signature binds nobody: a party signs any proposal that extends its log, so a proposer's crash cannot wedge
+//! it. Rival entries of one number can therefore exist, but two honest parties never store different ones:
+//!
+//! - The later of the two in the chain stores only what the earlier has stored.
+//! - A party whose disk may be old is *recovering*. It takes entries from anybody, but only after hearing from both
+//!   others, and none if their logs conflict.
+//! - Nobody else stores anything meanwhile. Its question voids what they were about to store, and its answers tell
+//!   them to wait.
 
-use crate::Position;
+use serde::{Deserialize, Serialize};
 
 /// The party that proposes snapshots. It can stall the log, as any party can, and do no more.
 pub const PROPOSER: usize = 0;
 
-/// Taken before asking a peer for entries, and void once this party signs anything.
-///
-/// The reply may come from a proposer that has since lost its disk. If this party has signed its
-/// successor's rival entry in the meantime, storing the old one would fork the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct FetchToken(u64);
+/// Keeps an answer well inside one frame even when an entry lists thousands of chunks.
+pub const ENTRIES_PER_ANSWER: usize = 16;
 
 /// Why a party does not sign.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
     /// Its disk may be old.
     #[error("it has not yet compared its log with both other parties")]
-    NotCaughtUp,
+    Recovering,
     /// The proposal does not extend its log.
     #[error("the proposal does not follow its newest snapshot")]
     WrongParent,
+    /// The signatures on its proposal may be from before that.
+    #[error("another party has begun to recover its log")]
+    Interrupted,
 }
 
-/// What one run of a coordinator knows about its party's log. Only the head outlives the run.
+/// Two logs have different entries of one number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("parties {} and {} have different snapshots with the number {number}", parties[0], parties[1])]
+pub struct Fork {
+    /// Whose logs they are.
+    pub parties: [usize; 2],
+    /// A number at which they differ. They may differ earlier too.
+    pub number: u64,
+}
+
+/// "What do you have after this number?"
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Question {
+    /// The length of the asker's log.
+    pub after: u64,
+    /// Whether the asker is recovering.
+    pub is_recovering: bool,
+}
+
+/// A part of one party's log. An `Id` stands for an entry and all those before it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Replica {
-    party: usize,
-    head: Position,
-    signatures_given: u64,
-    /// The parties that are known, since this run began, to have had nothing that this one lacked.
-    level_with: [bool; 3],
+pub struct Answer<Id> {
+    /// Whose log it is.
+    pub party: usize,
+    /// Whether that party is recovering.
+    pub is_recovering: bool,
+    /// The length of the whole log.
+    pub length: u64,
+    /// Its last entry among those that the asker should have too.
+    pub base: Option<Id>,
+    /// The next few.
+    pub entries: Vec<Id>,
 }
 
-impl Replica {
-    /// Starts from what the disk holds, which may be anything that it ever held, or nothing.
-    pub fn recover(party: usize, head: Position) -> Self {
-        Self { party, head, signatures_given: 0, level_with: [0, 1, 2].map(|other| other == party) }
+impl<Id: Copy> Answer<Id> {
+    /// What a party that is not recovering, and has `log`, answers.
+    pub fn from_log(party: usize, log: &[Id], question: Question) -> Self {
+        let (known, rest) = log.split_at(question.after.min(log.len() as u64) as usize);
+        let entries = rest.iter().take(ENTRIES_PER_ANSWER).copied().collect();
+        Self { party, is_recovering: false, length: log.len() as u64, base: known.last().copied(), entries }
     }
 
-    /// The newest stored entry.
-    pub fn head(&self) -> Position {
-        self.head
+    /// The entries that it shows, each with its number.
+    fn shown(&self, question: Question) -> impl Iterator<Item = (u64, Id)> {
+        let base = self.base.map(|id| (question.after.min(self.length), id));
+        base.into_iter().chain((question.after + 1..).zip(self.entries.iter().copied()))
+    }
+}
+
+/// What one run of a coordinator knows about its party's log. Only the log outlives the run.
+///
+/// A *round* asks both other parties one question. There is one round at a time.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Replica<Id> {
+    party: usize,
+    log: Vec<Id>,
+    is_recovering: bool,
+    /// No recovering party has asked anything since the round began.
+    is_round_valid: bool,
+    /// Likewise, since this party began to collect signatures.
+    is_proposal_valid: bool,
+}
+
+impl<Id: Copy + Eq> Replica<Id> {
+    /// Starts from what the disk holds, which may be any beginning of what it held before.
+    pub fn recover(party: usize, log: Vec<Id>) -> Self {
+        Self { party, log, is_recovering: true, is_round_valid: false, is_proposal_valid: false }
     }
 
-    /// Whether the log has every acknowledged entry. Until then the party neither signs nor answers.
-    pub fn is_caught_up(&self) -> bool {
-        self.level_with == [true; 3]
+    /// The stored entries.
+    pub fn log(&self) -> &[Id] {
+        &self.log
     }
 
-    /// Notes the newest number in a peer's reply to this run's own question.
-    pub fn compare(&mut self, peer: usize, peer_number: u64) {
-        self.level_with[peer] |= self.head.number >= peer_number;
+    /// Whether the log may lack an acknowledged entry.
+    pub fn is_recovering(&self) -> bool {
+        self.is_recovering
     }
 
-    /// The ticket for a fetch that begins now.
-    pub fn fetch_token(&self) -> FetchToken {
-        FetchToken(self.signatures_given)
+    /// Begins a round, and drops the one before.
+    pub fn begin_round(&mut self) -> Question {
+        self.is_round_valid = true;
+        Question { after: self.log.len() as u64, is_recovering: self.is_recovering }
     }
 
-    /// Decides on signing an entry that follows `parent`. The proposer must then store it at once.
-    pub fn sign(&mut self, parent: Position) -> Result<(), Refusal> {
-        if !self.is_caught_up() {
-            return Err(Refusal::NotCaughtUp);
+    /// Answers another party.
+    pub fn answer(&mut self, question: Question) -> Answer<Id> {
+        if question.is_recovering {
+            (self.is_round_valid, self.is_proposal_valid) = (false, false);
         }
-        if parent != self.head {
-            return Err(Refusal::WrongParent);
+        Answer { is_recovering: self.is_recovering, ..Answer::from_log(self.party, &self.log, question) }
+    }
+
+    /// The entries to store now, given both other parties' answers. A recovering party may add an answer from a
+    /// second copy of its own log.
+    pub fn entries_to_store(&self, question: Question, answers: &[Answer<Id>]) -> Result<Vec<Id>, Fork> {
+        self.check_for_forks(question, answers)?;
+        if !self.is_round_valid || question.after != self.log.len() as u64 {
+            return Ok(Vec::new());
         }
-        self.signatures_given += 1;
+        let offers = answers.iter().map(|answer| (answer.party, &answer.entries));
+        let chosen = if self.is_recovering {
+            offers.max_by_key(|(_, entries)| entries.len())
+        } else if answers.iter().any(|answer| answer.is_recovering) {
+            None
+        } else {
+            offers.filter(|(party, _)| *party < self.party).min_by_key(|(_, entries)| entries.len())
+        };
+        // An honest party shows no more than this, so nothing further can be compared with its log.
+        Ok(chosen.iter().flat_map(|(_, entries)| entries.iter().take(ENTRIES_PER_ANSWER)).copied().collect())
+    }
+
+    fn check_for_forks(&self, question: Question, answers: &[Answer<Id>]) -> Result<(), Fork> {
+        for (index, answer) in answers.iter().enumerate() {
+            for (number, id) in answer.shown(question) {
+                let stored = number.checked_sub(1).and_then(|index| self.log.get(index as usize));
+                if stored.is_some_and(|stored| *stored != id) {
+                    return Err(Fork { parties: [self.party, answer.party], number });
+                }
+                let differs = |other: &&Answer<Id>| other.shown(question).any(|it| it.0 == number && it.1 != id);
+                if let Some(other) = answers[..index].iter().find(differs) {
+                    return Err(Fork { parties: [other.party, answer.party], number });
+                }
+            }
+        }
         Ok(())
     }
 
-    /// Whether to store a complete entry that follows `parent` and was fetched from `peer`.
-    pub fn may_store(&self, peer: usize, fetch_token: FetchToken, parent: Position) -> bool {
-        (peer == PROPOSER || self.party == PROPOSER)
-            && fetch_token == self.fetch_token()
-            && parent == self.head
+    /// Notes that the next entry is on the disk.
+    pub fn stored(&mut self, id: Id) {
+        self.log.push(id);
     }
 
-    /// Notes that the next entry is on the disk.
-    pub fn stored(&mut self, position: Position) {
-        self.head = position;
+    /// Ends a round whose entries have been stored. Returns whether this party has all that the answers had.
+    pub fn end_round(&mut self, answers: &[Answer<Id>]) -> bool {
+        self.is_round_valid = false;
+        let mut ahead = answers.iter().filter(|answer| answer.length > self.log.len() as u64);
+        let is_level = ahead.clone().next().is_none();
+        if is_level {
+            self.is_recovering = false;
+        } else if ahead.any(|answer| answer.party > self.party) {
+            // That entry has not come down the chain, and only a recovering party may take it.
+            (self.is_recovering, self.is_proposal_valid) = (true, false);
+        }
+        is_level
+    }
+
+    /// Decides on signing an entry that follows `parent`.
+    pub fn may_sign(&self, parent: Option<Id>) -> Result<(), Refusal> {
+        if self.is_recovering {
+            return Err(Refusal::Recovering);
+        }
+        if parent != self.log.last().copied() {
+            return Err(Refusal::WrongParent);
+        }
+        Ok(())
+    }
+
+    /// The proposer is about to ask for signatures, and drops those that it has.
+    pub fn begin_proposal(&mut self) {
+        self.is_proposal_valid = true;
+    }
+
+    /// Decides on the proposer's own signature. It must then store the entry at once.
+    pub fn may_complete(&self, parent: Option<Id>) -> Result<(), Refusal> {
+        self.may_sign(parent)?;
+        if self.is_proposal_valid { Ok(()) } else { Err(Refusal::Interrupted) }
     }
 }

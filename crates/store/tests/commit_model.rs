@@ -1,219 +1,281 @@
 //! Checks the rules of the snapshot commit in every interleaving of a small world.
 //!
-//! The parties run the real [`Replica`]. Around it, the model has messages that arrive late, in any
-//! order or never, and coordinators that crash and come back with their own disk, an older one or an
-//! empty one. A failover is the same as a crash: the fenced coordinator can neither store, sign nor
-//! answer any more, and all that is left of it is its messages in flight.
+//! The honest parties run the real [`Replica`]. Around it, the model has:
+//!
+//! - messages that arrive late, in any order or never;
+//! - coordinators that crash and come back with their own catalog, an older one or an empty one. A failover is the
+//!   same: the fenced coordinator can neither store, sign nor answer, and only its messages in flight are left;
+//! - catalogs that are restored under a running coordinator. The fence makes that a crash too;
+//! - a second copy of each log, which may outlive the catalog;
+//! - perhaps one corrupt party. It keeps every complete entry that it could have seen, and shows any of them to
+//!   anybody. As the proposer it has rivals signed. It signs everything, and gives a receipt for everything.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
-use trefoil_store::commit::{FetchToken, PROPOSER, Replica};
-use trefoil_store::{Digest, Position};
+use trefoil_store::commit::{Answer, PROPOSER, Question, Replica};
 
 const FOLLOWERS: [usize; 2] = [1, 2];
+
+const NEVER_FORKS: &str = "honest parties never fork";
+const KEEPS_WHAT_IS_ACKNOWLEDGED: &str = "an acknowledged entry is on an honest disk";
+const CATCHES_UP: &str = "a party that answers has what was acknowledged when it started";
 
 /// A log, as the numbers of the proposals that became its entries.
 type Chain = Vec<u8>;
 
-fn head(chain: &[u8]) -> Position {
-    let mut digest = Digest::default();
-    digest.0[..chain.len()].copy_from_slice(chain);
-    Position { number: chain.len() as u64, digest }
+fn parent_of(chain: &[u8]) -> Option<u8> {
+    chain.iter().rev().nth(1).copied()
+}
+
+fn peers_of(party: usize) -> impl Iterator<Item = usize> {
+    (0..3).filter(move |&peer| peer != party)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Party {
-    disk: Chain,
-    /// How many entries a restart would find: fewer than `disk` has, after a restore under a running coordinator.
+    replica: Replica<u8>,
+    /// How many entries a restart would find. Without the fence, that can be fewer than the coordinator believes.
     durable: usize,
-    replica: Replica,
-    /// What had been acknowledged when this run of the coordinator began.
+    /// What the second copy had when this run began.
+    copy: Chain,
+    /// What had been acknowledged then.
     owed: Chain,
-    /// Answers on their way to this run of the coordinator. Those for an earlier run go nowhere.
-    answers: BTreeMap<usize, (FetchToken, Chain)>,
+    /// Whether it has lost entries, and has not yet recovered.
+    is_depleted: bool,
+    /// The question of the round under way, and the honest answers that are on their way back.
+    round: Option<(Question, BTreeMap<usize, Answer<u8>>)>,
 }
 
 impl Party {
-    fn start(party: usize, disk: Chain, owed: Chain) -> Self {
-        Self {
-            replica: Replica::recover(party, head(&disk)),
-            durable: disk.len(),
-            disk,
-            owed,
-            answers: BTreeMap::new(),
-        }
+    fn start(party: usize, log: Chain) -> Self {
+        let (durable, replica) = (log.len(), Replica::recover(party, log));
+        Self { replica, durable, copy: Chain::new(), owed: Chain::new(), is_depleted: false, round: None }
     }
 
-    fn assume_caught_up(&mut self) {
-        (0..3).for_each(|peer| self.replica.compare(peer, 0));
-    }
-
-    fn sign(&mut self, chain: &[u8]) -> Option<()> {
-        self.replica.sign(head(&chain[..chain.len() - 1])).ok()
+    fn log(&self) -> &[u8] {
+        self.replica.log()
     }
 
     fn store(&mut self, entry: u8) {
-        self.durable += usize::from(self.durable == self.disk.len());
-        self.disk.push(entry);
-        self.replica.stored(head(&self.disk));
+        self.durable += usize::from(self.durable == self.log().len());
+        self.replica.stored(entry);
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct World {
     parties: [Party; 3],
-    /// The log as the proposer's open proposal would make it, and who has signed that.
-    proposal: Option<(Chain, BTreeSet<usize>)>,
-    /// Requests for a signature, which may outlive the proposer that sent them.
-    requests: BTreeSet<(usize, Chain)>,
+    /// The open proposals, as the logs that they would make, and the honest followers that have signed each.
+    proposals: BTreeMap<Chain, BTreeSet<usize>>,
+    /// What a corrupt party can show.
+    complete: BTreeSet<Chain>,
     proposals_made: u8,
-    /// The proposals that both followers have signed.
-    signed: BTreeSet<Chain>,
-    crashes: u8,
+    faults: u8,
     /// For each party, the logs that it has given its word on.
     receipts: [BTreeSet<Chain>; 3],
-    /// The parties that have ever come back with less than they had stored.
-    forgetful: BTreeSet<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Step {
-    Propose,
+    Propose { parent: Chain },
     Sign { party: usize, chain: Chain },
     Complete,
+    /// The question reaches an honest peer. It begins a round if there is none.
     Ask { party: usize, peer: usize },
-    Absorb { party: usize, peer: usize },
-    Restart { party: usize, keep: usize },
+    /// The answers arrive, and a corrupt peer says that it has `shown`.
+    EndRound { party: usize, shown: Chain },
+    Restart { party: usize, keep: usize, has_copy: bool },
     Restore { party: usize, keep: usize },
-    Equivocate { party: usize, chain: Chain },
 }
 
 /// A rule left out, to show that the model notices.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Bug {
-    NoFetchToken,
-    FollowersTradeEntries,
+    /// A restored catalog goes unnoticed while its coordinator runs.
+    NoFence,
+    /// Followers take entries on the proposer's word alone.
+    NoChain,
+    NoVoiding,
+    NoWaitingForRecovery,
     NoCatchingUp,
-    /// Not a rule left out, but a fault that the rules do not allow for.
-    RestoredCatalogs,
-    /// Likewise.
-    CorruptProposer,
 }
 
 struct Commit {
     proposals: u8,
-    crashes: u8,
+    faults: u8,
+    corrupt: Option<usize>,
     bug: Option<Bug>,
 }
 
 impl Commit {
+    fn is_honest(&self, party: usize) -> bool {
+        self.corrupt != Some(party)
+    }
+
+    fn honest<'a>(&self, world: &'a World) -> Vec<&'a Party> {
+        (0..3).filter(|&party| self.is_honest(party)).map(|party| &world.parties[party]).collect()
+    }
+
     fn apply(&self, world: &mut World, step: Step) -> Option<()> {
         match step {
-            Step::Propose => {
+            Step::Propose { parent } => {
                 world.proposals_made += 1;
-                let chain = [&world.parties[PROPOSER].disk[..], &[world.proposals_made]].concat();
-                world.requests.extend(FOLLOWERS.map(|party| (party, chain.clone())));
-                world.proposal = Some((chain, BTreeSet::new()));
+                if self.is_honest(PROPOSER) {
+                    world.proposals.clear();
+                    world.parties[PROPOSER].replica.begin_proposal();
+                }
+                let signed = FOLLOWERS.into_iter().filter(|&party| !self.is_honest(party)).collect();
+                world.proposals.insert([&parent[..], &[world.proposals_made]].concat(), signed);
             }
             Step::Sign { party, chain } => {
-                world.requests.remove(&(party, chain.clone()));
-                world.parties[party].sign(&chain)?;
-                if let Some((_, signers)) = world.proposal.as_mut().filter(|(open, _)| *open == chain) {
-                    signers.insert(party);
-                    world.signed.extend((signers.len() == 2).then_some(chain));
+                world.parties[party].replica.may_sign(parent_of(&chain)).ok()?;
+                let signers = world.proposals.get_mut(&chain)?;
+                signers.insert(party);
+                if signers.len() == 2 && !self.is_honest(PROPOSER) {
+                    world.proposals.remove(&chain);
+                    world.complete.insert(chain);
                 }
             }
             Step::Complete => {
-                let (chain, _) = world.proposal.take().filter(|(_, signers)| signers.len() == 2)?;
-                world.parties[PROPOSER].sign(&chain)?;
+                let (chain, _) = world.proposals.pop_first().filter(|(_, signers)| signers.len() == 2)?;
+                world.parties[PROPOSER].replica.may_complete(parent_of(&chain)).ok()?;
                 world.parties[PROPOSER].store(*chain.last()?);
+                world.complete.extend(self.corrupt.map(|_| chain));
             }
-            Step::Ask { party, peer } => {
-                let answer = (world.parties[party].replica.fetch_token(), world.parties[peer].disk.clone());
-                world.parties[party].answers.insert(peer, answer);
-            }
-            Step::Absorb { party, peer } => self.absorb(&mut world.parties[party], peer)?,
+            Step::Ask { party, peer } => self.ask(world, party, peer),
+            Step::EndRound { party, shown } => self.end_round(world, party, &shown)?,
+            Step::Restart { party, keep, has_copy } => self.restart(world, party, keep, has_copy),
             Step::Restore { party, keep } => world.parties[party].durable = keep,
-            Step::Equivocate { party, chain } => {
-                let answer = (world.parties[party].replica.fetch_token(), chain);
-                world.parties[party].answers.insert(PROPOSER, answer);
-            }
-            Step::Restart { party, keep } => {
-                world.restart(party, keep);
-                if self.bug == Some(Bug::NoCatchingUp) {
-                    world.parties[party].assume_caught_up();
-                }
-            }
         }
         for (party, receipts) in world.parties.iter().zip(&mut world.receipts) {
-            receipts.extend((1..=party.disk.len()).map(|length| party.disk[..length].to_vec()));
+            receipts.extend((1..=party.log().len()).map(|length| party.log()[..length].to_vec()));
         }
         Some(())
     }
 
-    fn absorb(&self, party: &mut Party, peer: usize) -> Option<()> {
-        let (fetch_token, chain) = party.answers.remove(&peer)?;
-        let fetch_token =
-            if self.bug == Some(Bug::NoFetchToken) { party.replica.fetch_token() } else { fetch_token };
-        let source = if self.bug == Some(Bug::FollowersTradeEntries) { PROPOSER } else { peer };
-        for (index, &entry) in chain.iter().enumerate() {
-            if party.replica.may_store(source, fetch_token, head(&chain[..index])) {
-                party.store(entry);
-            }
+    fn ask(&self, world: &mut World, party: usize, peer: usize) {
+        let asker = &mut world.parties[party];
+        let (question, mut answers) =
+            asker.round.take().unwrap_or_else(|| (asker.replica.begin_round(), BTreeMap::new()));
+        let is_recovering = question.is_recovering && self.bug != Some(Bug::NoVoiding);
+        let mut answer = world.parties[peer].replica.answer(Question { is_recovering, ..question });
+        answer.is_recovering &= self.bug != Some(Bug::NoWaitingForRecovery);
+        answers.insert(peer, answer);
+        world.parties[party].round = Some((question, answers));
+    }
+
+    fn end_round(&self, world: &mut World, party: usize, shown: &[u8]) -> Option<()> {
+        let own = &mut world.parties[party];
+        let (question, mut heard) = own.round.take()?;
+        heard.extend(self.corrupt.map(|peer| (peer, Answer::from_log(peer, shown, question))));
+        let mut answers = peers_of(party).map(|peer| heard.remove(&peer)).collect::<Option<Vec<_>>>()?;
+        if self.bug == Some(Bug::NoChain) && party != PROPOSER {
+            answers.truncate(1);
         }
-        party.replica.compare(peer, chain.len() as u64);
+        if question.is_recovering {
+            answers.push(Answer::from_log(party, &own.copy, question));
+        }
+        // A fork raises an alarm, and nothing else happens.
+        let Ok(entries) = own.replica.entries_to_store(question, &answers) else { return Some(()) };
+        entries.into_iter().for_each(|entry| own.store(entry));
+        if own.replica.end_round(&answers) {
+            (own.is_depleted, own.copy) = (false, Chain::new());
+        }
         Some(())
     }
 
-    /// Whether, with no more faults, one more entry gets to all three parties.
+    fn restart(&self, world: &mut World, party: usize, keep: usize, has_copy: bool) {
+        let old = &world.parties[party];
+        let mut new = Party::start(party, old.log()[..keep].to_vec());
+        new.is_depleted = old.is_depleted || keep < old.log().len();
+        new.owed = self.acknowledged(world).max().cloned().unwrap_or_default();
+        if has_copy {
+            new.copy = old.log().to_vec();
+        }
+        if self.bug == Some(Bug::NoCatchingUp) {
+            new.replica.end_round(&[]);
+        }
+        if party == PROPOSER {
+            world.proposals.clear();
+        }
+        world.parties[party] = new;
+        world.faults += 1;
+    }
+
+    fn steps_of(&self, world: &World, party: usize, steps: &mut Vec<Step>) {
+        let own = &world.parties[party];
+        let unsigned = world.proposals.iter().filter(|(_, signers)| party != PROPOSER && !signers.contains(&party));
+        steps.extend(unsigned.map(|(chain, _)| Step::Sign { party, chain: chain.clone() }));
+
+        // Leaving out the rounds that can change nothing keeps the model small.
+        let logs = world.parties.iter().map(Party::log).chain(world.complete.iter().map(Vec::as_slice));
+        let is_behind = logs.map(<[u8]>::len).max() > Some(own.log().len());
+        for peer in peers_of(party).filter(|&peer| self.is_honest(peer)) {
+            let may_ask = match &own.round {
+                Some((_, answers)) => !answers.contains_key(&peer),
+                None => is_behind || own.replica.is_recovering(),
+            };
+            steps.extend(may_ask.then_some(Step::Ask { party, peer }));
+        }
+        let showable = world.complete.iter().cloned().chain([Chain::new()]);
+        steps.extend(showable.map(|shown| Step::EndRound { party, shown }));
+
+        if world.faults < self.faults {
+            steps.extend((0..=own.durable).map(|keep| Step::Restart { party, keep, has_copy: false }));
+            steps.extend((0..own.durable).map(|keep| Step::Restart { party, keep, has_copy: true }));
+        }
+        // An operator restores a catalog only while all three parties report that they are well.
+        let is_well = |other: &Party| !other.replica.is_recovering() && other.log() == own.log();
+        if self.bug == Some(Bug::NoFence) && world.parties.iter().all(is_well) {
+            steps.extend((0..own.durable).map(|keep| Step::Restore { party, keep }));
+        }
+    }
+
+    fn acknowledged<'a>(&'a self, world: &'a World) -> impl Iterator<Item = &'a Chain> {
+        let has_all = |chain: &&Chain| (0..3).all(|it| !self.is_honest(it) || world.receipts[it].contains(*chain));
+        world.receipts.iter().flatten().filter(has_all)
+    }
+
+    fn never_forks(&self, world: &World) -> bool {
+        let honest = self.honest(world);
+        let longest = honest.iter().map(|party| party.log()).max_by_key(|log| log.len()).unwrap_or_default();
+        honest.iter().all(|party| longest.starts_with(party.log()))
+    }
+
+    /// A query runs on the newest snapshot of any party, so it sees all that was acknowledged.
+    fn keeps_what_is_acknowledged(&self, world: &World) -> bool {
+        let honest = self.honest(world);
+        self.acknowledged(world).all(|chain| honest.iter().any(|it| it.log()[..it.durable].starts_with(chain)))
+    }
+
+    fn catches_up(&self, world: &World) -> bool {
+        self.honest(world).iter().all(|party| party.replica.is_recovering() || party.log().starts_with(&party.owed))
+    }
+
+    /// Whether, with no more faults, one more entry gets to all three parties. A corrupt party can prevent that.
     fn can_commit(&self, world: &World) -> bool {
+        if self.corrupt.is_some() {
+            return true;
+        }
         let mut world = world.clone();
         let exchange = |world: &mut World| {
-            for (party, peer) in [(0, 1), (0, 2), (1, 0), (2, 0), (1, 2), (2, 1)] {
-                self.apply(world, Step::Ask { party, peer });
-                self.apply(world, Step::Absorb { party, peer });
+            for party in (0..3).cycle().take(12) {
+                world.parties[party].round = None;
+                peers_of(party).for_each(|peer| self.ask(world, party, peer));
+                self.end_round(world, party, &[]);
             }
         };
         exchange(&mut world);
-        self.apply(&mut world, Step::Propose);
-        let (chain, _) = world.proposal.clone().expect("just proposed");
+        let parent = world.parties[PROPOSER].log().to_vec();
+        self.apply(&mut world, Step::Propose { parent });
+        let chain = world.proposals.keys().next().expect("just proposed").clone();
         for party in FOLLOWERS {
             self.apply(&mut world, Step::Sign { party, chain: chain.clone() });
         }
         self.apply(&mut world, Step::Complete);
         exchange(&mut world);
-        world.parties.iter().all(|party| party.disk == chain)
-    }
-}
-
-impl World {
-    fn restart(&mut self, party: usize, keep: usize) {
-        let disk = &self.parties[party].disk;
-        if keep < disk.len() {
-            self.forgetful.insert(party);
-        }
-        let owed = self.acknowledged().max().cloned().unwrap_or_default();
-        self.parties[party] = Party::start(party, disk[..keep].to_vec(), owed);
-        self.proposal.take_if(|_| party == PROPOSER);
-        self.crashes += 1;
-    }
-
-    fn acknowledged(&self) -> impl Iterator<Item = &Chain> {
-        self.receipts[0].iter().filter(|chain| self.receipts.iter().all(|given| given.contains(*chain)))
-    }
-
-    fn never_forks(&self) -> bool {
-        let longest = self.parties.iter().map(|party| &party.disk).max_by_key(|disk| disk.len());
-        self.parties.iter().all(|party| longest.is_some_and(|longest| longest.starts_with(&party.disk)))
-    }
-
-    /// A query runs on the newest snapshot of any party, so it sees all that was acknowledged. And a
-    /// party that signs or answers has all that was acknowledged when it started.
-    fn keeps_its_word(&self) -> bool {
-        let mut answering = self.parties.iter().filter(|party| party.replica.is_caught_up());
-        self.acknowledged().all(|chain| self.parties.iter().any(|party| party.disk.starts_with(chain)))
-            && answering.all(|party| party.disk.starts_with(&party.owed))
+        world.parties.iter().all(|party| party.log() == chain)
     }
 }
 
@@ -222,46 +284,19 @@ impl Model for Commit {
     type Action = Step;
 
     fn init_states(&self) -> Vec<World> {
-        let mut parties = [0, 1, 2].map(|party| Party::start(party, Chain::new(), Chain::new()));
-        parties.iter_mut().for_each(Party::assume_caught_up);
-        vec![World {
-            parties,
-            proposal: None,
-            requests: BTreeSet::new(),
-            proposals_made: 0,
-            signed: BTreeSet::new(),
-            crashes: 0,
-            receipts: Default::default(),
-            forgetful: BTreeSet::new(),
-        }]
+        let mut parties = [0, 1, 2].map(|party| Party::start(party, Chain::new()));
+        parties.iter_mut().for_each(|party| _ = party.replica.end_round(&[]));
+        let (proposals, complete, receipts) = Default::default();
+        vec![World { parties, proposals, complete, proposals_made: 0, faults: 0, receipts }]
     }
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
-        steps.push(Step::Complete);
-        let may_propose =
-            world.proposals_made < self.proposals && world.parties[PROPOSER].replica.is_caught_up();
-        steps.extend(may_propose.then_some(Step::Propose));
-        steps.extend(world.requests.iter().cloned().map(|(party, chain)| Step::Sign { party, chain }));
-        for party in 0..3 {
-            for peer in (0..3).filter(|&peer| peer != party) {
-                // Leaving out the questions whose answers change nothing keeps the model small.
-                let (asker, asked) = (&world.parties[party], &world.parties[peer]);
-                let useful = !asker.replica.is_caught_up() || asked.disk.len() > asker.disk.len();
-                steps.extend(useful.then_some(Step::Ask { party, peer }));
-                steps.push(Step::Absorb { party, peer });
-            }
-            // Only while all three report that they are level, so one fault at a time.
-            let is_level = |it: &Party| it.replica.is_caught_up() && it.disk == world.parties[0].disk;
-            if self.bug == Some(Bug::RestoredCatalogs) && world.parties.iter().all(is_level) {
-                steps.extend((0..world.parties[party].durable).map(|keep| Step::Restore { party, keep }));
-            }
-            if self.bug == Some(Bug::CorruptProposer) && party != PROPOSER {
-                steps.extend(world.signed.iter().cloned().map(|chain| Step::Equivocate { party, chain }));
-            }
-            if world.crashes < self.crashes {
-                steps.extend((0..=world.parties[party].disk.len()).map(|keep| Step::Restart { party, keep }));
-            }
+        if world.proposals_made < self.proposals {
+            let extended = if self.is_honest(PROPOSER) { PROPOSER } else { FOLLOWERS[0] };
+            steps.push(Step::Propose { parent: world.parties[extended].log().to_vec() });
         }
+        steps.extend(self.is_honest(PROPOSER).then_some(Step::Complete));
+        (0..3).filter(|&party| self.is_honest(party)).for_each(|party| self.steps_of(world, party, steps));
     }
 
     fn next_state(&self, world: &World, step: Step) -> Option<World> {
@@ -269,62 +304,55 @@ impl Model for Commit {
         self.apply(&mut world, step).map(|()| world)
     }
 
-    /// Nothing can save an entry that all three parties have lost.
+    /// Nothing can save an entry that all honest parties lose at once.
     fn within_boundary(&self, world: &World) -> bool {
-        world.forgetful.len() < 3
+        self.honest(world).iter().any(|party| !party.is_depleted)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always("never forks", |_, world: &World| world.never_forks()),
-            Property::always("keeps its word", |_, world: &World| world.keeps_its_word()),
+            Property::always(NEVER_FORKS, Self::never_forks),
+            Property::always(KEEPS_WHAT_IS_ACKNOWLEDGED, Self::keeps_what_is_acknowledged),
+            Property::always(CATCHES_UP, Self::catches_up),
             Property::always("never wedges", Self::can_commit),
-            Property::always("an acknowledged entry is durable", |_, world: &World| {
-                world.acknowledged().all(|chain| world.parties.iter().any(|it| it.durable >= chain.len()))
-            }),
-            Property::always("no follower has a rival of an acknowledged entry", |_, world: &World| {
-                let fits = |a: &Chain, b: &Chain| a.starts_with(b) || b.starts_with(a);
-                world
-                    .acknowledged()
-                    .all(|chain| FOLLOWERS.iter().all(|&it| fits(&world.parties[it].disk, chain)))
-            }),
-            Property::sometimes("acknowledges", |_, world: &World| world.acknowledged().next().is_some()),
+            Property::sometimes("acknowledges", |model: &Self, world| model.acknowledged(world).next().is_some()),
         ]
     }
 }
 
-fn check(model: Commit) -> impl Checker<Commit> {
+fn check(model: Commit, until: HasDiscoveries) -> impl Checker<Commit> {
     let threads = std::thread::available_parallelism().map_or(1, usize::from).min(4);
-    model.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join()
+    model.checker().threads(threads).finish_when(until).spawn_dfs().join()
 }
 
-#[test]
-fn the_commit_is_safe_and_never_wedges() {
-    let checker = check(Commit { proposals: 2, crashes: 2, bug: None });
-    println!("{} states", checker.unique_state_count());
+fn assert_safe(proposals: u8, faults: u8, corrupt: Option<usize>) {
+    let checker = check(Commit { proposals, faults, corrupt, bug: None }, HasDiscoveries::AnyFailures);
+    println!("corrupt party {corrupt:?}: {} states", checker.unique_state_count());
     checker.assert_properties();
 }
 
 #[test]
-fn each_rule_is_needed() {
-    for (bug, broken) in [
-        (Bug::NoFetchToken, "never forks"),
-        (Bug::FollowersTradeEntries, "never forks"),
-        (Bug::NoCatchingUp, "keeps its word"),
-    ] {
-        let checker = check(Commit { proposals: 2, crashes: 2, bug: Some(bug) });
-        checker.assert_any_discovery(broken);
-    }
+fn the_commit_is_safe_and_never_wedges() {
+    assert_safe(2, 2, None);
 }
 
 #[test]
-fn the_rules_do_not_yet_allow_for_restored_catalogs_or_a_corrupt_proposer() {
-    for (bug, crashes, broken) in [
-        (Bug::RestoredCatalogs, 0, "an acknowledged entry is durable"),
-        (Bug::CorruptProposer, 1, "no follower has a rival of an acknowledged entry"),
+fn the_commit_is_safe_whichever_party_is_corrupt() {
+    (0..3).for_each(|party| assert_safe(3, 3, Some(party)));
+}
+
+#[test]
+fn each_rule_is_needed() {
+    for (bug, corrupt, faults, broken) in [
+        (Bug::NoFence, None, 0, KEEPS_WHAT_IS_ACKNOWLEDGED),
+        (Bug::NoChain, Some(PROPOSER), 0, NEVER_FORKS),
+        (Bug::NoChain, Some(PROPOSER), 2, KEEPS_WHAT_IS_ACKNOWLEDGED),
+        (Bug::NoVoiding, None, 1, NEVER_FORKS),
+        (Bug::NoWaitingForRecovery, Some(PROPOSER), 1, NEVER_FORKS),
+        (Bug::NoCatchingUp, None, 1, CATCHES_UP),
     ] {
-        let model = Commit { proposals: 2, crashes, bug: Some(bug) };
-        let checker = model.checker().finish_when(HasDiscoveries::AnyOf([broken].into())).spawn_bfs().join();
-        println!("{broken}: {:?}", checker.assert_any_discovery(broken).into_actions());
+        let model = Commit { proposals: 2, faults, corrupt, bug: Some(bug) };
+        let checker = check(model, HasDiscoveries::AnyOf([broken].into()));
+        assert!(checker.discovery(broken).is_some(), "with {bug:?}, it still holds that {broken}");
     }
 }

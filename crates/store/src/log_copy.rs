@@ -1,0 +1,54 @@
+//! A second copy of the snapshot log, in the object store.
+//!
+//! Catalogs get restored from backups, and all three may be at once. The store has the shares of every acknowledged
+//! batch in any case, so it also keeps the entries that say what they are.
+
+use std::collections::BTreeSet;
+
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+
+use crate::bucket::Bucket;
+use crate::{Digest, Entry, Position, StoreError, decode, encode};
+
+const ROOT: &str = "log";
+
+/// Entries, each in a file that is named by its position.
+pub struct LogCopy(Bucket);
+
+impl LogCopy {
+    /// Opens the copy in the store at `location`, as given to [`crate::Shares::open`].
+    pub fn open(location: &str) -> Result<Self, StoreError> {
+        Bucket::open(location, true).map(Self)
+    }
+
+    pub(crate) async fn positions(&self) -> Result<BTreeSet<Position>, StoreError> {
+        let parse = |file: &Path| {
+            let (number, digest) = file.filename()?.split_once('-')?;
+            Some(Position { number: number.parse().ok()?, digest: Digest::parse(digest)? })
+        };
+        Ok(self.0.files_in(ROOT).await?.iter().filter_map(parse).collect())
+    }
+
+    pub(crate) async fn put(&self, entry: &Entry) -> Result<(), StoreError> {
+        self.0.objects.put(&path(entry.snapshot.position()), encode(entry).into()).await?;
+        Ok(())
+    }
+
+    /// The entry at this position, or `None` if its file is lost or damaged. Its signatures are not checked.
+    pub(crate) async fn get(&self, position: Position) -> Result<Option<Entry>, StoreError> {
+        let bytes = match self.0.objects.get(&path(position)).await {
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            found => found?.bytes().await?,
+        };
+        Ok(decode::<Entry>(&bytes).filter(|entry| entry.snapshot.position() == position))
+    }
+
+    pub(crate) async fn delete(&self, positions: impl Iterator<Item = Position>) -> Result<(), StoreError> {
+        self.0.delete(positions.map(path).collect()).await
+    }
+}
+
+fn path(position: Position) -> Path {
+    format!("{ROOT}/{:020}-{}", position.number, position.digest).into()
+}
