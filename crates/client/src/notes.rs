@@ -1,4 +1,5 @@
-//! What a researcher's tools remember between runs: views, and the texts of past queries. Never an answer.
+//! What a client remembers between runs: a researcher's views and the texts of past queries, or a hospital's receipts.
+//! Never an answer.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
@@ -26,6 +27,18 @@ impl Notes {
             .create(&self.0)
             .map_err(|error| about(&self.0, error))?;
         Ok(self.0.join(name))
+    }
+
+    /// The names of the files that begin with `prefix`.
+    pub fn names(&self, prefix: &str) -> io::Result<Vec<String>> {
+        let files = match fs::read_dir(&self.0) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            files => files
+                .and_then(Iterator::collect::<io::Result<Vec<_>>>)
+                .map_err(|error| about(&self.0, error))?,
+        };
+        let names = files.iter().filter_map(|file| file.file_name().into_string().ok());
+        Ok(names.filter(|name| name.starts_with(prefix)).collect())
     }
 
     /// The value in a JSON file, or the default if there is no such file.

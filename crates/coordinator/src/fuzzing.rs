@@ -20,7 +20,7 @@ use trefoil_scheduler::Scheduler;
 use trefoil_schema::Schema;
 use trefoil_store::upload::{self, Failure};
 use trefoil_store::{Digest, Entry, Scratch, decode};
-use trefoil_wire::{PARTIES, PublicKey, Role, Service};
+use trefoil_wire::{PARTIES, PublicKey, Role, Service, SigningKey, SigningKeys};
 
 use crate::jobs::Prepared;
 use crate::jobs::job_table::JobTable;
@@ -52,7 +52,7 @@ pub fn message(bytes: &[u8], scratch: &Scratch) {
         4 => each(bytes, to_hospital),
         5 => each::<(u64, parties::Request)>(bytes, drop),
         6 => each(bytes, ledger_reply),
-        7 => each(bytes, |entry: Entry| _ = entry.is_signed_by(&[(); PARTIES].map(|()| vec![key()]))),
+        7 => each(bytes, |entry: Entry| _ = entry.check_signatures(&[(); PARTIES].map(|()| signing_keys()))),
         8 => each(bytes, to_auditor),
         9 => each::<Status>(bytes, drop),
         10 => {
@@ -80,6 +80,10 @@ fn each<T: DeserializeOwned>(mut bytes: &[u8], mut take: impl FnMut(T)) {
         take(message);
         bytes = rest;
     }
+}
+
+fn signing_keys() -> SigningKeys {
+    SigningKeys(vec![SigningKey { key: key(), last_snapshot: None }])
 }
 
 fn key() -> PublicKey {
@@ -118,7 +122,7 @@ fn from_hospital((_, request): (u64, upload::Request)) {
 
 fn to_hospital((_, reply): (u64, Result<upload::Reply, Failure>)) {
     match reply {
-        Ok(upload::Reply::Done(receipt)) => _ = receipt.is_signed_by(&[key()]),
+        Ok(upload::Reply::Done(receipt)) => _ = receipt.is_signed_by(&signing_keys()),
         other => drop(other.map_err(|failure| failure.at(0))),
     }
 }

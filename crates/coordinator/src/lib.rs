@@ -24,7 +24,7 @@ use trefoil_protocol::status::{Probes, Status};
 use trefoil_scheduler::SCHEDULING_PARTY;
 use trefoil_store::catalog::{self, Term};
 use trefoil_store::upload::Failure;
-use trefoil_store::{ObjectId, Scratch, Shares};
+use trefoil_store::{LogCopy, ObjectId, Scratch, Shares};
 use trefoil_wire::{Channel, Endpoint, Service, rpc};
 
 use crate::audit::Audit;
@@ -76,7 +76,7 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) ->
             signing_key,
             jobs: jobs.clone(),
         };
-        let ledger = Ledger::open(parts).await?;
+        let ledger = Ledger::open(parts, LogCopy::open(&config.store)?).await?;
         // Only the coordinator in charge listens, which is how everyone finds it.
         let listener = trefoil_node::asynchronous(trefoil_node::listen(own.listen)?.0)?;
         tracing::info!(address = %own.listen, "in charge");
@@ -102,7 +102,7 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) ->
         Ok::<_, NodeError>(())
     };
     tokio::select! {
-        () = term.hold() => return Err(NodeError::Replaced),
+        lost = term.hold() => return Err(lost.into()),
         drained = serve => drained?,
     }
     // A standby takes over anyway, a moment later.
@@ -179,7 +179,8 @@ impl Coordinator {
     }
 
     fn status(&self) -> Status {
-        let status = self.jobs.status();
+        let mut status = self.jobs.status();
+        status.alarms.extend(self.ledger.conflict());
         let Pinned { position, sizes, .. } = self.ledger.newest_known();
         let ready = status.ready && self.ledger.is_caught_up();
         let (uploads, upload_wait) = self.ledger.backlog();

@@ -24,15 +24,12 @@ pub enum NodeError {
     /// Its credentials cannot be used.
     #[error(transparent)]
     Wire(#[from] WireError),
-    /// Its store or catalog cannot be opened.
+    /// Its store or catalog cannot be opened, or it was a coordinator and has lost its term.
     #[error(transparent)]
     Store(#[from] StoreError),
     /// The network file's schema does not parse.
     #[error("the network's schema: {0}")]
     Schema(#[from] trefoil_schema::SchemaError),
-    /// It was a coordinator, and may be started again as a standby.
-    #[error("another coordinator has taken over")]
-    Replaced,
 }
 
 /// Binds `address`, and tells which port that gave.

@@ -156,7 +156,8 @@ impl<Id: Copy + Eq> Replica<Id> {
                 if stored.is_some_and(|stored| *stored != id) {
                     return Err(Fork { parties: [self.party, answer.party], number });
                 }
-                let differs = |other: &&Answer<Id>| other.shown(question).any(|it| it.0 == number && it.1 != id);
+                let differs =
+                    |other: &&Answer<Id>| other.shown(question).any(|it| it.0 == number && it.1 != id);
                 if let Some(other) = answers[..index].iter().find(differs) {
                     return Err(Fork { parties: [other.party, answer.party], number });
                 }

@@ -120,6 +120,8 @@ pub struct ChunkSize {
 pub struct ObjectId {
     /// Where it lies.
     pub folder: Folder,
+    /// Which of the three shares it is. Its commitment covers that, so it cannot pass for another.
+    pub share: usize,
     /// What it must hash to.
     pub commitment: Commitment,
     /// What it must hold.
@@ -146,7 +148,7 @@ pub struct Dataset {
 impl Dataset {
     /// The object that holds one share of one chunk.
     pub fn object(&self, chunk: usize, share: usize) -> ObjectId {
-        ObjectId { folder: self.folder, commitment: self.chunks[chunk][share], size: self.size }
+        ObjectId { folder: self.folder, share, commitment: self.chunks[chunk][share], size: self.size }
     }
 
     /// The objects of one share, chunk by chunk.

@@ -17,6 +17,9 @@ pub enum StoreError {
     /// Another coordinator of this party has taken over, so this one may no longer write.
     #[error("another coordinator of this party has taken over")]
     Fenced,
+    /// The catalog has lost a write of this coordinator, which must forget all that it knows and start over.
+    #[error("the catalog has gone back to an earlier state")]
+    WentBack,
     /// The node's configuration names a store or a catalog that cannot be used.
     #[error("{0}")]
     Configuration(String),

@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_wire::{PrivateKey, PublicKey, Signature};
+use trefoil_wire::{PrivateKey, Signature, SigningKeys};
 
 use crate::{Batch, BatchName, Dataset, Position, Snapshot, encode};
 
 const SIGNING_CONTEXT: &str = "trefoil snapshot signature";
 
 impl Position {
-    pub(crate) fn sign(&self, key: &PrivateKey) -> Signature {
+    /// A party's signature on the snapshot at this place.
+    pub fn sign(&self, key: &PrivateKey) -> Signature {
         key.sign(SIGNING_CONTEXT, &encode(self))
     }
 }
@@ -25,13 +26,40 @@ pub struct Entry {
     pub signatures: [Signature; 3],
 }
 
+/// Why an entry does not count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadSignature {
+    /// No key of the party has made the signature.
+    #[error("snapshot {number} lacks the signature of party {party}")]
+    Unknown {
+        /// The entry's.
+        number: u64,
+        /// Whose signature it should be.
+        party: usize,
+    },
+    /// A key has made it that was retired at an earlier snapshot.
+    #[error("snapshot {number} is signed with a key that party {party} had retired by then")]
+    RetiredKey {
+        /// The entry's.
+        number: u64,
+        /// Whose key it was.
+        party: usize,
+    },
+}
+
 impl Entry {
-    /// Whether each signature is by one of its party's keys.
-    pub fn is_signed_by(&self, keys: &[Vec<PublicKey>; 3]) -> bool {
-        let message = encode(&self.snapshot.position());
-        keys.iter()
-            .zip(&self.signatures)
-            .all(|(keys, mark)| keys.iter().any(|key| key.verifies(SIGNING_CONTEXT, &message, mark)))
+    /// Checks that each signature is by a key that its party had at this place in the log.
+    pub fn check_signatures(&self, keys: &[SigningKeys; 3]) -> Result<(), BadSignature> {
+        let position = self.snapshot.position();
+        let (message, number) = (encode(&position), position.number);
+        for (party, (keys, signature)) in keys.iter().zip(&self.signatures).enumerate() {
+            match keys.signer_of(SIGNING_CONTEXT, &message, signature) {
+                Some(signer) if signer.may_sign(number) => {}
+                Some(_) => return Err(BadSignature::RetiredKey { number, party }),
+                None => return Err(BadSignature::Unknown { number, party }),
+            }
+        }
+        Ok(())
     }
 }
 
@@ -42,6 +70,13 @@ pub struct Fate {
     pub added: Position,
     /// The first snapshot that lacks it again, if its hospital has withdrawn it.
     pub withdrawn: Option<Position>,
+}
+
+impl Fate {
+    /// The last snapshot that changed anything about the batch.
+    pub fn latest(&self) -> Position {
+        self.withdrawn.unwrap_or(self.added)
+    }
 }
 
 /// An unbroken chain of complete entries, from number 1.
@@ -56,6 +91,11 @@ impl History {
     /// The newest snapshot's place.
     pub fn head(&self) -> Position {
         self.entries.last().map_or_else(Position::default, |(position, _)| *position)
+    }
+
+    /// The places of all snapshots, oldest first.
+    pub fn positions(&self) -> impl Iterator<Item = Position> {
+        self.entries.iter().map(|(position, _)| *position)
     }
 
     /// Whether this very position is part of the chain.

@@ -5,14 +5,17 @@ pub mod catalog;
 pub mod commit;
 mod dataset;
 mod error;
+pub mod fork;
 mod history;
 mod log;
+mod log_copy;
 mod object;
 mod result_store;
 mod scratch;
 mod servers;
 mod shares;
 mod snapshot;
+mod stored_log;
 pub mod upload;
 
 use std::fs::File;
@@ -21,14 +24,16 @@ use std::path::Path;
 
 pub use dataset::{ChunkSize, Commitment, Dataset, Digest, Folder, ObjectId, holders_of, shares_of};
 pub use error::StoreError;
-pub use history::{Entry, Fate, History};
-pub use log::{Excerpt, Log, LogError};
+pub use history::{BadSignature, Entry, Fate, History};
+pub use log::{Excerpt, Log, LogError, LogParts};
+pub use log_copy::LogCopy;
 pub use object::{Object, Salt, Seed};
 pub use result_store::ResultStore;
 pub use scratch::Scratch;
 pub use servers::Servers;
 pub use shares::Shares;
 pub use snapshot::{Batch, BatchName, Change, Position, Snapshot};
+pub use stored_log::StoredLog;
 
 /// The canonical encoding of what is hashed, signed or kept in the catalog.
 pub fn encode(value: &impl serde::Serialize) -> Vec<u8> {

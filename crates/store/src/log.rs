@@ -5,14 +5,12 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, MutexGuard, watch};
-use trefoil_wire::{Network, PrivateKey, Signature, SigningKeys};
+use trefoil_wire::{PrivateKey, Signature, SigningKeys};
 
 use crate::catalog::Term;
 use crate::commit::{Answer, ENTRIES_PER_ANSWER, Fork, PROPOSER, Question, Refusal, Replica};
-use crate::history::BadSignature;
-use crate::{Entry, History, LogCopy, Position, Snapshot, StoreError, decode, encode};
-
-const PREFIX: &str = "log/";
+use crate::stored_log::key_of;
+use crate::{BadSignature, Entry, History, LogCopy, Position, Snapshot, StoreError, StoredLog, encode};
 
 /// Why the log did not do what was asked.
 #[derive(Debug, thiserror::Error)]
@@ -47,6 +45,22 @@ pub struct Excerpt {
     pub entries: Vec<Entry>,
 }
 
+impl Excerpt {
+    /// The answer of `party`, if the entries follow each other and all three parties have signed each.
+    pub fn check(&self, party: usize, keys: &[SigningKeys; 3]) -> Result<Answer<Position>, LogError> {
+        let (mut parent, mut entries) = (self.base.unwrap_or_default(), Vec::new());
+        for entry in self.entries.iter().take(ENTRIES_PER_ANSWER) {
+            if entry.snapshot.parent != parent {
+                return Err(LogError::Unchained(party));
+            }
+            entry.check_signatures(keys)?;
+            parent = entry.snapshot.position();
+            entries.push(parent);
+        }
+        Ok(Answer { party, is_recovering: self.is_recovering, length: self.length, base: self.base, entries })
+    }
+}
+
 /// What a log is made from.
 pub struct LogParts {
     /// The coordinator's time in charge, and its catalog.
@@ -62,15 +76,8 @@ pub struct LogParts {
 }
 
 impl LogParts {
-    /// For `party` of `network`, whose object store is at `store`.
-    pub fn new(
-        term: Arc<Term>,
-        store: &str,
-        network: &Network,
-        party: usize,
-        key: PrivateKey,
-    ) -> Result<Self, StoreError> {
-        Ok(Self { term, copy: LogCopy::open(store)?, party, key, keys: network.signing_keys() })
+    fn stored(&self) -> StoredLog<'_> {
+        StoredLog { catalog: self.term.catalog(), copy: &self.copy }
     }
 }
 
@@ -94,23 +101,7 @@ pub struct Log {
 impl Log {
     /// Reads the log as far as it is sound. What lies beyond damage is fetched again.
     pub async fn open(parts: LogParts) -> Result<Self, StoreError> {
-        let mut history = History::default();
-        for (name, bytes) in parts.term.catalog().list(PREFIX).await? {
-            let entry = decode::<Entry>(&bytes).filter(|entry| entry.snapshot.parent == history.head());
-            match entry.map(|entry| entry.check_signatures(&parts.keys).map(|()| entry)) {
-                Some(Ok(entry)) => history.push(entry),
-                // It may have been acknowledged, so it must not be dropped for a mistake in the network file.
-                Some(Err(error @ BadSignature::RetiredKey { .. })) => {
-                    return Err(StoreError::Configuration(format!(
-                        "the network file does not fit this party's log: {error}. Retire the key at a later snapshot"
-                    )));
-                }
-                Some(Err(BadSignature::Unknown { .. })) | None => {
-                    tracing::warn!(name, "the snapshot log is damaged from here on");
-                    break;
-                }
-            }
-        }
+        let history = parts.stored().history(&parts.keys).await?;
         let replica = Replica::recover(parts.party, history.positions().collect());
         let state = Mutex::new(State { replica, unsettled: None });
         let (round, copied) = Default::default();
@@ -129,7 +120,8 @@ impl Log {
 
     /// Answers another party.
     pub async fn excerpt(&self, question: Question) -> Result<Excerpt, StoreError> {
-        let Answer { is_recovering, length, base, entries, .. } = self.settled().await?.replica.answer(question);
+        let Answer { is_recovering, length, base, entries, .. } =
+            self.settled().await?.replica.answer(question);
         self.parts.term.confirm().await?;
         let entries = self.history().after(question.after).take(entries.len()).cloned().collect();
         Ok(Excerpt { is_recovering, length, base, entries })
@@ -152,7 +144,7 @@ impl Log {
     }
 
     async fn end_round(&self, question: Question, excerpts: &[(usize, Excerpt)]) -> Result<bool, LogError> {
-        let answers = excerpts.iter().map(|(party, excerpt)| self.check(*party, excerpt));
+        let answers = excerpts.iter().map(|(party, excerpt)| excerpt.check(*party, &self.parts.keys));
         let answers = answers.collect::<Result<Vec<_>, _>>()?;
         let mut state = self.settled().await?;
         for position in state.replica.entries_to_store(question, &answers)? {
@@ -165,36 +157,14 @@ impl Log {
         Ok(state.replica.end_round(&answers))
     }
 
-    fn check(&self, party: usize, excerpt: &Excerpt) -> Result<Answer<Position>, LogError> {
-        let &Excerpt { is_recovering, length, base, .. } = excerpt;
-        let (mut parent, mut entries) = (base.unwrap_or_default(), Vec::new());
-        for entry in excerpt.entries.iter().take(ENTRIES_PER_ANSWER) {
-            if entry.snapshot.parent != parent {
-                return Err(LogError::Unchained(party));
-            }
-            entry.check_signatures(&self.parts.keys)?;
-            parent = entry.snapshot.position();
-            entries.push(parent);
-        }
-        Ok(Answer { party, is_recovering, length, base, entries })
-    }
-
     /// What the second copy has beyond the catalog.
     async fn excerpt_of_copy(&self, question: Question) -> Result<Excerpt, StoreError> {
         let base = self.history().position(question.after).unwrap_or_default();
-        let (mut head, mut entries) = (base, Vec::new());
-        for position in self.parts.copy.positions().await? {
-            // One more than a round stores, so that the length tells if another round is needed.
-            if position.number != head.number + 1 || entries.len() > ENTRIES_PER_ANSWER {
-                continue;
-            }
-            let Some(entry) = self.parts.copy.get(position).await? else { continue };
-            if entry.snapshot.parent == head && entry.check_signatures(&self.parts.keys).is_ok() {
-                head = position;
-                entries.push(entry);
-            }
-        }
-        Ok(Excerpt { is_recovering: true, length: head.number, base: (base.number > 0).then_some(base), entries })
+        // One more than a round stores, so that the length tells if another round is needed.
+        let entries =
+            self.parts.stored().copied_after(base, ENTRIES_PER_ANSWER + 1, &self.parts.keys).await?;
+        let length = base.number + entries.len() as u64;
+        Ok(Excerpt { is_recovering: true, length, base: (base.number > 0).then_some(base), entries })
     }
 
     /// Brings the second copy level with the catalog. No receipt may be given before that.
@@ -203,7 +173,8 @@ impl Log {
         let mut present = BTreeSet::new();
         if copied.is_none() {
             present = self.parts.copy.positions().await?;
-            let is_replaced = |it: &Position| self.history().position(it.number).is_some_and(|own| own != *it);
+            let is_replaced =
+                |it: &Position| self.history().position(it.number).is_some_and(|own| own != *it);
             self.parts.copy.delete(present.iter().copied().filter(is_replaced)).await?;
         }
         let wanted: Vec<_> = self.history().positions().skip(copied.unwrap_or(0) as usize).collect();
@@ -248,30 +219,6 @@ impl Log {
         Ok(self.append(&mut state, entry).await?)
     }
 
-    /// Drops the entries after number `keep`, from both copies. Only the resolution of a fork may do that.
-    pub async fn truncate(self, keep: u64) -> Result<(), StoreError> {
-        let LogParts { term, copy, .. } = &self.parts;
-        copy.delete(copy.positions().await?.into_iter().filter(|position| position.number > keep)).await?;
-        // From the end, so that an interruption leaves a log that is still seen to be forked.
-        for (name, _) in term.catalog().list(PREFIX).await?.iter().rev() {
-            if *name > key_of(keep) {
-                term.write(&[(name, None)]).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// The positions of this party's entries, with those that only the second copy has.
-    pub async fn all_positions(&self) -> Result<Vec<Position>, StoreError> {
-        let mut positions: Vec<_> = self.history().positions().collect();
-        for position in self.parts.copy.positions().await? {
-            if position.number == positions.len() as u64 + 1 {
-                positions.push(position);
-            }
-        }
-        Ok(positions)
-    }
-
     async fn append(&self, state: &mut State, entry: Entry) -> Result<(), StoreError> {
         state.unsettled = Some(entry);
         self.settle(state).await
@@ -292,10 +239,6 @@ impl Log {
         self.history.send_modify(|history| history.push(entry));
         Ok(())
     }
-}
-
-fn key_of(number: u64) -> String {
-    format!("{PREFIX}{number:020}")
 }
 
 fn parent_of(snapshot: &Snapshot) -> Option<Position> {

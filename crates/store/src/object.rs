@@ -1,7 +1,7 @@
 //! The format of a share object: one share of one chunk.
 //!
 //! ```text
-//! header   magic | planes | rows | form | salt | a seed, or one hash for each plane
+//! header   magic | share | planes | rows | form | salt | a seed, or one hash for each plane
 //! body     plane after plane, unless the header has a seed
 //! ```
 //!
@@ -14,13 +14,13 @@ use std::ops::Range;
 use bytes::Bytes;
 use trefoil_bits::{Plane, Prg};
 
-use crate::{ChunkSize, Commitment, Digest};
+use crate::{ChunkSize, Commitment, Digest, Folder, ObjectId};
 
-const MAGIC: &[u8; 8] = b"trefoil1";
+const MAGIC: &[u8; 8] = b"trefoil2";
 const HASH_BYTES: usize = 32;
 const SEED_BYTES: usize = 16;
-/// Magic, planes and rows.
-const PREAMBLE_BYTES: usize = 24;
+/// Magic, the share's number, planes and rows.
+const PREAMBLE_BYTES: usize = 25;
 /// The preamble, the form and the salt.
 const FIXED_BYTES: usize = PREAMBLE_BYTES + 1 + 32;
 const FORM_PLANES: u8 = 0;
@@ -49,6 +49,7 @@ impl Seed {
 /// The bytes of a share object, known to match its commitment.
 #[derive(Clone)]
 pub struct Object {
+    share: usize,
     commitment: Commitment,
     size: ChunkSize,
     bytes: Bytes,
@@ -56,9 +57,9 @@ pub struct Object {
 
 impl Object {
     /// An object that holds these planes, which must be equally long.
-    pub fn from_planes(salt: &Salt, planes: &[Plane]) -> Self {
+    pub fn from_planes(share: usize, salt: &Salt, planes: &[Plane]) -> Self {
         let size = ChunkSize { planes: planes.len(), rows: planes.first().map_or(0, Plane::len) };
-        let mut bytes = fixed_header(size, FORM_PLANES, salt);
+        let mut bytes = fixed_header(share, size, FORM_PLANES, salt);
         bytes.reserve_exact(size.object_bytes() - FIXED_BYTES);
         bytes.resize(size.header_bytes(), 0);
         for (index, plane) in planes.iter().enumerate() {
@@ -67,19 +68,19 @@ impl Object {
             bytes[hash_range(index)].copy_from_slice(blake3::hash(plane).as_bytes());
             bytes.extend_from_slice(plane);
         }
-        Self { commitment: commit(&bytes[..size.header_bytes()]), size, bytes: bytes.into() }
+        Self { share, commitment: commit(&bytes[..size.header_bytes()]), size, bytes: bytes.into() }
     }
 
     /// An object that holds only the seed of its planes.
-    pub fn from_seed(salt: &Salt, seed: &Seed, size: ChunkSize) -> Self {
-        let mut bytes = fixed_header(size, FORM_SEED, salt);
+    pub fn from_seed(share: usize, salt: &Salt, seed: &Seed, size: ChunkSize) -> Self {
+        let mut bytes = fixed_header(share, size, FORM_SEED, salt);
         bytes.extend_from_slice(&seed.0);
-        Self { commitment: commit(&bytes), size, bytes: bytes.into() }
+        Self { share, commitment: commit(&bytes), size, bytes: bytes.into() }
     }
 
     /// Checks every byte of an object that came from a disk or from somebody else.
-    pub fn verify(commitment: Commitment, size: ChunkSize, bytes: Bytes) -> Option<Self> {
-        let header = Header::verify(commitment, size, &bytes)?;
+    pub fn verify(id: &ObjectId, bytes: Bytes) -> Option<Self> {
+        let (header, &ObjectId { share, commitment, size, .. }) = (Header::verify(id, &bytes)?, id);
         let sound = match header.seed() {
             Some(_) => bytes.len() == header.bytes.len(),
             None => {
@@ -87,7 +88,12 @@ impl Object {
                     && (0..size.planes).all(|index| header.matches(index, &bytes[size.plane_range(index)]))
             }
         };
-        sound.then_some(Self { commitment, size, bytes })
+        sound.then_some(Self { share, commitment, size, bytes })
+    }
+
+    /// The name that it has in `folder`.
+    pub fn id_in(&self, folder: Folder) -> ObjectId {
+        ObjectId { folder, share: self.share, commitment: self.commitment, size: self.size }
     }
 
     /// The object's commitment.
@@ -114,14 +120,15 @@ pub(crate) struct Header {
 
 impl Header {
     /// Checks the header at the start of `prefix`.
-    pub(crate) fn verify(commitment: Commitment, size: ChunkSize, prefix: &Bytes) -> Option<Self> {
+    pub(crate) fn verify(id: &ObjectId, prefix: &Bytes) -> Option<Self> {
+        let &ObjectId { share, commitment, size, .. } = id;
         let length = match *prefix.get(PREAMBLE_BYTES)? {
             FORM_PLANES => size.header_bytes(),
             FORM_SEED => FIXED_BYTES + SEED_BYTES,
             _ => return None,
         };
         let header = prefix.get(..length)?;
-        let sound = header.starts_with(&preamble(size)) && commit(header) == commitment;
+        let sound = share < 3 && header.starts_with(&preamble(share, size)) && commit(header) == commitment;
         sound.then(|| Self { size, bytes: prefix.slice(..length) })
     }
 
@@ -166,12 +173,13 @@ fn hash_range(index: usize) -> Range<usize> {
     start..start + HASH_BYTES
 }
 
-fn preamble(size: ChunkSize) -> Vec<u8> {
-    [*MAGIC, (size.planes as u64).to_le_bytes(), (size.rows as u64).to_le_bytes()].concat()
+fn preamble(share: usize, size: ChunkSize) -> Vec<u8> {
+    [&MAGIC[..], &[share as u8], &(size.planes as u64).to_le_bytes(), &(size.rows as u64).to_le_bytes()]
+        .concat()
 }
 
-fn fixed_header(size: ChunkSize, form: u8, salt: &Salt) -> Vec<u8> {
-    [&preamble(size)[..], &[form], salt].concat()
+fn fixed_header(share: usize, size: ChunkSize, form: u8, salt: &Salt) -> Vec<u8> {
+    [&preamble(share, size)[..], &[form], salt].concat()
 }
 
 fn commit(header: &[u8]) -> Commitment {
@@ -184,17 +192,19 @@ mod tests {
 
     const SIZE: ChunkSize = ChunkSize { planes: 3, rows: 70 };
 
+    const FOLDER: Folder = Folder::Timelines { snapshot: 1, nonce: 0 };
+
     fn both_forms(salt: &Salt) -> [Object; 2] {
         let seed = Seed([7; SEED_BYTES]);
         let planes: Vec<_> =
             (0..SIZE.planes).map(|index| seed.planes().plane(index as u64, SIZE.rows)).collect();
-        [Object::from_planes(salt, &planes), Object::from_seed(salt, &seed, SIZE)]
+        [Object::from_planes(1, salt, &planes), Object::from_seed(1, salt, &seed, SIZE)]
     }
 
     #[test]
     fn any_change_to_an_object_is_noticed() {
         for object in both_forms(&[1; 32]) {
-            let sound = |bytes: Vec<u8>| Object::verify(object.commitment, SIZE, bytes.into()).is_some();
+            let sound = |bytes: Vec<u8>| Object::verify(&object.id_in(FOLDER), bytes.into()).is_some();
             assert!(sound(object.bytes.to_vec()));
             assert!(!sound([&object.bytes[..], &[0]].concat()));
             for at in 0..object.bytes.len() {
@@ -213,11 +223,13 @@ mod tests {
     }
 
     #[test]
-    fn an_object_passes_only_for_its_own_size() {
+    fn an_object_passes_only_for_its_own_size_and_share() {
         for object in both_forms(&[1; 32]) {
-            assert!(
-                Object::verify(object.commitment, ChunkSize { rows: 71, ..SIZE }, object.bytes).is_none()
-            );
+            let id = object.id_in(FOLDER);
+            let longer = ObjectId { size: ChunkSize { rows: 71, ..SIZE }, ..id };
+            for other in [longer, ObjectId { share: 2, ..id }, ObjectId { share: 257, ..id }] {
+                assert!(Object::verify(&other, object.bytes.clone()).is_none());
+            }
         }
     }
 

@@ -23,7 +23,7 @@ impl Shares {
 
     /// Stores an object durably. Its name fixes its content, so writing it again can only repair it.
     pub async fn put(&self, folder: Folder, object: &Object) -> Result<ObjectId, StoreError> {
-        let id = ObjectId { folder, commitment: object.commitment(), size: object.size() };
+        let id = object.id_in(folder);
         self.0.objects.put(&path(&id), object.bytes().clone().into()).await?;
         Ok(id)
     }
@@ -32,7 +32,7 @@ impl Shares {
     pub async fn get(&self, id: &ObjectId) -> Result<Object, StoreError> {
         let read = async { self.0.objects.get(&path(id)).await?.bytes().await };
         let bytes = self.explain(id, 0, read.await).await?;
-        check(*id, move |id| Object::verify(id.commitment, id.size, bytes)).await
+        check(*id, move |id| Object::verify(&id, bytes)).await
     }
 
     /// Reads and checks some planes of an object, and leaves the others on the disk.
@@ -60,7 +60,7 @@ impl Shares {
     async fn header(&self, id: &ObjectId) -> Result<Header, StoreError> {
         let prefix = self.0.objects.get_range(&path(id), 0..id.size.header_bytes() as u64).await;
         let prefix = self.explain(id, 1, prefix).await?;
-        Header::verify(id.commitment, id.size, &prefix).ok_or_else(|| StoreError::damaged(id))
+        Header::verify(id, &prefix).ok_or_else(|| StoreError::damaged(id))
     }
 
     async fn bodies(&self, id: &ObjectId, planes: &[usize]) -> Result<Vec<Bytes>, StoreError> {

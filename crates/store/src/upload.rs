@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trefoil_wire::{PrivateKey, PublicKey, Signature, WireError};
+use trefoil_wire::{PrivateKey, Signature, SigningKeys, WireError};
 
 use crate::{Batch, BatchName, Digest, Fate, LogError, ObjectId, StoreError, encode};
 
@@ -108,7 +108,9 @@ impl From<LogError> for Failure {
     fn from(error: LogError) -> Self {
         match error {
             LogError::Store(_) | LogError::Refused(_) => Self::Unavailable(error.to_string()),
-            LogError::Forged | LogError::Forked(_) => Self::Tampered(error.to_string()),
+            LogError::Forged(_) | LogError::Unchained(_) | LogError::Forked(_) => {
+                Self::Tampered(error.to_string())
+            }
         }
     }
 }
@@ -143,8 +145,9 @@ impl SignedReceipt {
         Self { signature: key.sign(RECEIPT_CONTEXT, &encode(&receipt)), receipt }
     }
 
-    /// Whether the signature is that of the party with these keys.
-    pub fn is_signed_by(&self, keys: &[PublicKey]) -> bool {
-        keys.iter().any(|key| key.verifies(RECEIPT_CONTEXT, &encode(&self.receipt), &self.signature))
+    /// Whether the signature is that of the party with these keys. A retired key vouches for no later snapshot.
+    pub fn is_signed_by(&self, keys: &SigningKeys) -> bool {
+        let signer = keys.signer_of(RECEIPT_CONTEXT, &encode(&self.receipt), &self.signature);
+        signer.is_some_and(|signer| signer.may_sign(self.receipt.fate.latest().number))
     }
 }

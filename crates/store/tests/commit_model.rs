@@ -78,34 +78,52 @@ struct World {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Step {
-    Propose { parent: Chain },
-    Sign { party: usize, chain: Chain },
+    Propose {
+        parent: Chain,
+    },
+    Sign {
+        party: usize,
+        chain: Chain,
+    },
     Complete,
     /// The question reaches an honest peer. It begins a round if there is none.
-    Ask { party: usize, peer: usize },
+    Ask {
+        party: usize,
+        peer: usize,
+    },
     /// The answers arrive, and a corrupt peer says that it has `shown`.
-    EndRound { party: usize, shown: Chain },
-    Restart { party: usize, keep: usize, has_copy: bool },
-    Restore { party: usize, keep: usize },
+    EndRound {
+        party: usize,
+        shown: Chain,
+    },
+    Restart {
+        party: usize,
+        keep: usize,
+        has_copy: bool,
+    },
+    Restore {
+        party: usize,
+        keep: usize,
+    },
 }
 
-/// A rule left out, to show that the model notices.
+/// A rule that can be left out, to show that the model notices.
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Bug {
-    /// A restored catalog goes unnoticed while its coordinator runs.
-    NoFence,
-    /// Followers take entries on the proposer's word alone.
-    NoChain,
-    NoVoiding,
-    NoWaitingForRecovery,
-    NoCatchingUp,
+enum Rule {
+    /// Without it, a restored catalog goes unnoticed while its coordinator runs.
+    Fence,
+    /// Without it, followers take entries on the proposer's word alone.
+    Chain,
+    Voiding,
+    WaitingForRecovery,
+    CatchingUp,
 }
 
 struct Commit {
     proposals: u8,
     faults: u8,
     corrupt: Option<usize>,
-    bug: Option<Bug>,
+    left_out: Option<Rule>,
 }
 
 impl Commit {
@@ -158,9 +176,9 @@ impl Commit {
         let asker = &mut world.parties[party];
         let (question, mut answers) =
             asker.round.take().unwrap_or_else(|| (asker.replica.begin_round(), BTreeMap::new()));
-        let is_recovering = question.is_recovering && self.bug != Some(Bug::NoVoiding);
+        let is_recovering = question.is_recovering && self.left_out != Some(Rule::Voiding);
         let mut answer = world.parties[peer].replica.answer(Question { is_recovering, ..question });
-        answer.is_recovering &= self.bug != Some(Bug::NoWaitingForRecovery);
+        answer.is_recovering &= self.left_out != Some(Rule::WaitingForRecovery);
         answers.insert(peer, answer);
         world.parties[party].round = Some((question, answers));
     }
@@ -170,7 +188,7 @@ impl Commit {
         let (question, mut heard) = own.round.take()?;
         heard.extend(self.corrupt.map(|peer| (peer, Answer::from_log(peer, shown, question))));
         let mut answers = peers_of(party).map(|peer| heard.remove(&peer)).collect::<Option<Vec<_>>>()?;
-        if self.bug == Some(Bug::NoChain) && party != PROPOSER {
+        if self.left_out == Some(Rule::Chain) && party != PROPOSER {
             answers.truncate(1);
         }
         if question.is_recovering {
@@ -193,7 +211,7 @@ impl Commit {
         if has_copy {
             new.copy = old.log().to_vec();
         }
-        if self.bug == Some(Bug::NoCatchingUp) {
+        if self.left_out == Some(Rule::CatchingUp) {
             new.replica.end_round(&[]);
         }
         if party == PROPOSER {
@@ -205,7 +223,8 @@ impl Commit {
 
     fn steps_of(&self, world: &World, party: usize, steps: &mut Vec<Step>) {
         let own = &world.parties[party];
-        let unsigned = world.proposals.iter().filter(|(_, signers)| party != PROPOSER && !signers.contains(&party));
+        let unsigned =
+            world.proposals.iter().filter(|(_, signers)| party != PROPOSER && !signers.contains(&party));
         steps.extend(unsigned.map(|(chain, _)| Step::Sign { party, chain: chain.clone() }));
 
         // Leaving out the rounds that can change nothing keeps the model small.
@@ -227,13 +246,14 @@ impl Commit {
         }
         // An operator restores a catalog only while all three parties report that they are well.
         let is_well = |other: &Party| !other.replica.is_recovering() && other.log() == own.log();
-        if self.bug == Some(Bug::NoFence) && world.parties.iter().all(is_well) {
+        if self.left_out == Some(Rule::Fence) && world.parties.iter().all(is_well) {
             steps.extend((0..own.durable).map(|keep| Step::Restore { party, keep }));
         }
     }
 
     fn acknowledged<'a>(&'a self, world: &'a World) -> impl Iterator<Item = &'a Chain> {
-        let has_all = |chain: &&Chain| (0..3).all(|it| !self.is_honest(it) || world.receipts[it].contains(*chain));
+        let has_all =
+            |chain: &&Chain| (0..3).all(|it| !self.is_honest(it) || world.receipts[it].contains(*chain));
         world.receipts.iter().flatten().filter(has_all)
     }
 
@@ -246,11 +266,14 @@ impl Commit {
     /// A query runs on the newest snapshot of any party, so it sees all that was acknowledged.
     fn keeps_what_is_acknowledged(&self, world: &World) -> bool {
         let honest = self.honest(world);
-        self.acknowledged(world).all(|chain| honest.iter().any(|it| it.log()[..it.durable].starts_with(chain)))
+        self.acknowledged(world)
+            .all(|chain| honest.iter().any(|it| it.log()[..it.durable].starts_with(chain)))
     }
 
     fn catches_up(&self, world: &World) -> bool {
-        self.honest(world).iter().all(|party| party.replica.is_recovering() || party.log().starts_with(&party.owed))
+        self.honest(world)
+            .iter()
+            .all(|party| party.replica.is_recovering() || party.log().starts_with(&party.owed))
     }
 
     /// Whether, with no more faults, one more entry gets to all three parties. A corrupt party can prevent that.
@@ -315,7 +338,9 @@ impl Model for Commit {
             Property::always(KEEPS_WHAT_IS_ACKNOWLEDGED, Self::keeps_what_is_acknowledged),
             Property::always(CATCHES_UP, Self::catches_up),
             Property::always("never wedges", Self::can_commit),
-            Property::sometimes("acknowledges", |model: &Self, world| model.acknowledged(world).next().is_some()),
+            Property::sometimes("acknowledges", |model: &Self, world| {
+                model.acknowledged(world).next().is_some()
+            }),
         ]
     }
 }
@@ -326,7 +351,7 @@ fn check(model: Commit, until: HasDiscoveries) -> impl Checker<Commit> {
 }
 
 fn assert_safe(proposals: u8, faults: u8, corrupt: Option<usize>) {
-    let checker = check(Commit { proposals, faults, corrupt, bug: None }, HasDiscoveries::AnyFailures);
+    let checker = check(Commit { proposals, faults, corrupt, left_out: None }, HasDiscoveries::AnyFailures);
     println!("corrupt party {corrupt:?}: {} states", checker.unique_state_count());
     checker.assert_properties();
 }
@@ -343,16 +368,16 @@ fn the_commit_is_safe_whichever_party_is_corrupt() {
 
 #[test]
 fn each_rule_is_needed() {
-    for (bug, corrupt, faults, broken) in [
-        (Bug::NoFence, None, 0, KEEPS_WHAT_IS_ACKNOWLEDGED),
-        (Bug::NoChain, Some(PROPOSER), 0, NEVER_FORKS),
-        (Bug::NoChain, Some(PROPOSER), 2, KEEPS_WHAT_IS_ACKNOWLEDGED),
-        (Bug::NoVoiding, None, 1, NEVER_FORKS),
-        (Bug::NoWaitingForRecovery, Some(PROPOSER), 1, NEVER_FORKS),
-        (Bug::NoCatchingUp, None, 1, CATCHES_UP),
+    for (rule, corrupt, faults, broken) in [
+        (Rule::Fence, None, 0, KEEPS_WHAT_IS_ACKNOWLEDGED),
+        (Rule::Chain, Some(PROPOSER), 0, NEVER_FORKS),
+        (Rule::Chain, Some(PROPOSER), 2, KEEPS_WHAT_IS_ACKNOWLEDGED),
+        (Rule::Voiding, None, 1, NEVER_FORKS),
+        (Rule::WaitingForRecovery, Some(PROPOSER), 1, NEVER_FORKS),
+        (Rule::CatchingUp, None, 1, CATCHES_UP),
     ] {
-        let model = Commit { proposals: 2, faults, corrupt, bug: Some(bug) };
+        let model = Commit { proposals: 2, faults, corrupt, left_out: Some(rule) };
         let checker = check(model, HasDiscoveries::AnyOf([broken].into()));
-        assert!(checker.discovery(broken).is_some(), "with {bug:?}, it still holds that {broken}");
+        assert!(checker.discovery(broken).is_some(), "without {rule:?}, it still holds that {broken}");
     }
 }

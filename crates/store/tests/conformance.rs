@@ -11,9 +11,11 @@ use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 use trefoil_bits::Plane;
 use trefoil_store::catalog::{self, Catalog, Term};
-use trefoil_store::{ChunkSize, Digest, Folder, Log, LogError, Object, ObjectId, Scratch, Seed, Servers};
+use trefoil_store::{
+    ChunkSize, Digest, Folder, Log, LogCopy, LogError, LogParts, Object, ObjectId, Scratch, Seed, Servers,
+};
 use trefoil_store::{Shares, Snapshot, StoreError};
-use trefoil_wire::PrivateKey;
+use trefoil_wire::{PrivateKey, SigningKey, SigningKeys};
 
 const SIZE: ChunkSize = ChunkSize { planes: 40, rows: 1 << 20 };
 const TIMEOUT: Duration = Duration::from_millis(300);
@@ -61,8 +63,8 @@ async fn is_a_store(location: &str) {
     let seed = Seed([3; 16]);
     let planes: Vec<Plane> =
         (0..SIZE.planes as u64).map(|index| seed.planes().plane(index, SIZE.rows)).collect();
-    let written = shares.put(timelines, &Object::from_planes(&[1; 32], &planes)).await.unwrap();
-    let seeded = shares.put(timelines, &Object::from_seed(&[2; 32], &seed, SIZE)).await.unwrap();
+    let written = shares.put(timelines, &Object::from_planes(0, &[1; 32], &planes)).await.unwrap();
+    let seeded = shares.put(timelines, &Object::from_seed(1, &[2; 32], &seed, SIZE)).await.unwrap();
     let raw = shares.put(upload, &shares.get(&seeded).await.unwrap()).await.unwrap();
     for id in [written, seeded, raw] {
         assert!(
@@ -128,6 +130,7 @@ async fn is_a_catalog(location: &str) {
     swaps_all_or_nothing(&*open(location).await).await;
     let term = elects_one_and_fences_the_rest(location).await;
     keeps_a_log_and_repairs_it(location, term).await;
+    notices_that_it_has_gone_back(location).await;
 }
 
 async fn swaps_all_or_nothing(catalog: &dyn Catalog) {
@@ -163,15 +166,30 @@ async fn elects_one_and_fences_the_rest(location: &str) -> Arc<Term> {
     Arc::new(standby)
 }
 
+async fn notices_that_it_has_gone_back(location: &str) {
+    let (catalog, write) = (open(location).await, [("lost", Some(&b"1"[..]))]);
+    let term = Term::win(catalog.clone(), "b", Duration::from_millis(300)).await;
+    let backup = catalog.list("election/").await.unwrap();
+    term.write(&write).await.unwrap();
+    let restore: Vec<_> = backup.iter().map(|(key, value)| (&key[..], Some(&value[..]))).collect();
+    assert!(catalog.swap(&[], &restore).await.unwrap());
+    assert!(matches!(term.confirm().await, Err(StoreError::WentBack)));
+    assert!(matches!(term.write(&write).await, Err(StoreError::WentBack)));
+    assert!(matches!(term.hold().await, StoreError::WentBack));
+}
+
 /// The catalog under test is the proposer's. It commits two entries, and then has the first damaged.
 async fn keeps_a_log_and_repairs_it(location: &str, term: Arc<Term>) {
     let keys = [(); 3].map(|()| PrivateKey::generate());
+    let listed =
+        keys.each_ref().map(|key| SigningKeys(vec![SigningKey { key: key.public(), last_snapshot: None }]));
+    let folders = [(); 3].map(|()| TempDir::new().unwrap());
     let log = |party: usize, term| {
-        Log::open(term, party, keys[party].clone(), keys.each_ref().map(|key| vec![key.public()]))
+        let copy = LogCopy::open(path_of(&folders[party])).unwrap();
+        Log::open(LogParts { term, copy, party, key: keys[party].clone(), keys: listed.clone() })
     };
-    let folders = [(); 2].map(|()| TempDir::new().unwrap());
     let mut logs = vec![log(0, term.clone()).await.unwrap()];
-    for (party, folder) in (1..).zip(&folders) {
+    for (party, folder) in (1..).zip(&folders[1..]) {
         logs.push(
             log(party, Term::win(open(path_of(folder)).await, "a", TIMEOUT).await.into()).await.unwrap(),
         );
@@ -182,9 +200,9 @@ async fn keeps_a_log_and_repairs_it(location: &str, term: Arc<Term>) {
         let snapshot = Snapshot { parent: logs[0].history().head(), ..Snapshot::default() };
         let [first, second] =
             [logs[1].sign(&snapshot).await.unwrap(), logs[2].sign(&snapshot).await.unwrap()];
-        let forged = logs[0].complete(snapshot.clone(), [first.clone(), first.clone()]).await;
-        assert!(matches!(forged, Err(LogError::Forged)));
-        logs[0].complete(snapshot, [first, second]).await.unwrap();
+        let forged = logs[0].propose(async { Ok((snapshot.clone(), [first.clone(), first.clone()])) }).await;
+        assert!(matches!(forged, Err(LogError::Forged(_))));
+        logs[0].propose(async { Ok::<_, LogError>((snapshot, [first, second])) }).await.unwrap();
     }
     exchange(&logs).await;
     let head = logs[2].history().head();
@@ -200,11 +218,12 @@ async fn keeps_a_log_and_repairs_it(location: &str, term: Arc<Term>) {
 }
 
 async fn exchange(logs: &[Log]) {
-    for (party, peer) in [(0, 1), (0, 2), (1, 0), (2, 0), (1, 2), (2, 1)] {
-        let (number, fetch_token) = logs[party].begin_fetch().await.unwrap();
-        assert!(
-            logs[party].absorb(peer, fetch_token, logs[peer].excerpt(number).await.unwrap()).await.unwrap()
-        );
+    for party in [0, 1, 2, 0, 1, 2] {
+        let ask = async |question| {
+            let [a, b] = [1, 2].map(|step| (party + step) % 3);
+            Ok::<_, LogError>([(a, logs[a].excerpt(question).await?), (b, logs[b].excerpt(question).await?)])
+        };
+        assert!(logs[party].run_round(ask).await.unwrap());
     }
 }
 

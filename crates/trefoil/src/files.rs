@@ -54,6 +54,10 @@ impl ProfileOption {
         Ok(Profile::load(&self.profile)?)
     }
 
+    pub fn notes(&self) -> Notes {
+        Notes::beside(&self.profile)
+    }
+
     pub fn network(&self) -> Result<Network, Failure> {
         network_of(&self.profile)
     }

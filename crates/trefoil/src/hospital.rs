@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use trefoil_client::files::check_files;
+use trefoil_client::notes::Notes;
 use trefoil_client::upload::{self, Acknowledgment, Progress, Workspace};
 use trefoil_schema::Datum;
 use trefoil_wire::{Profile, Role};
@@ -11,6 +12,9 @@ use crate::failure::{Blame, Failure};
 use crate::files::ProfileOption;
 use crate::output::grid;
 use crate::progress::Line;
+
+/// How the names of receipts begin, in the folder of notes beside the profile.
+const RECEIPT: &str = "receipt-";
 
 #[derive(clap::Args)]
 pub struct Upload {
@@ -81,6 +85,7 @@ pub async fn upload(arguments: Upload) -> Result<(), Failure> {
     };
     let acknowledgment = upload::upload(&profile, &name, &arguments.files, &workspace, show).await?;
     drop(line);
+    save_receipt(&arguments.profile.notes(), &acknowledgment);
     println!("All three parties hold {name}, since snapshot {}.", acknowledgment.receipt.fate.added.number);
     if let Some(path) = arguments.receipt {
         std::fs::write(&path, json(&acknowledgment) + "\n").or_bad_input(path.display())?;
@@ -106,7 +111,8 @@ fn check(profile: &Profile, files: &[(String, PathBuf)]) -> Result<(), Failure> 
 }
 
 pub async fn batches(arguments: Batches) -> Result<(), Failure> {
-    let batches = upload::list_batches(&arguments.profile.load()?).await?;
+    let saved = saved_receipts(&arguments.profile.notes()).or_bad_input("the saved receipts")?;
+    let batches = upload::list_batches_against(&arguments.profile.load()?, &saved).await?;
     let row = |Acknowledgment { receipt, .. }: &Acknowledgment| {
         vec![
             receipt.name.name.clone(),
@@ -127,10 +133,24 @@ pub async fn batches(arguments: Batches) -> Result<(), Failure> {
 pub async fn withdraw(arguments: Withdraw) -> Result<(), Failure> {
     let profile = arguments.profile.load()?;
     let line = Line::new("The parties are rebuilding the timeline");
-    upload::withdraw(&profile, &arguments.batch).await?;
+    let acknowledgment = upload::withdraw(&profile, &arguments.batch).await?;
     drop(line);
+    save_receipt(&arguments.profile.notes(), &acknowledgment);
     println!("{} is withdrawn.", arguments.batch);
     Ok(())
+}
+
+/// Receipts settle which side of a forked log is right. The batch is acknowledged even if this fails.
+fn save_receipt(notes: &Notes, acknowledgment: &Acknowledgment) {
+    let receipt = &acknowledgment.receipt;
+    let name = format!("{RECEIPT}{:08}-{:?}.json", receipt.fate.latest().number, receipt.content);
+    if let Err(error) = notes.change(&name, |saved| *saved = Some(acknowledgment.clone())) {
+        eprintln!("The receipt could not be saved: {error}");
+    }
+}
+
+fn saved_receipts(notes: &Notes) -> std::io::Result<Vec<Acknowledgment>> {
+    notes.names(RECEIPT)?.iter().filter_map(|name| notes.read::<Option<_>>(name).transpose()).collect()
 }
 
 fn json(value: &impl serde::Serialize) -> String {

@@ -9,6 +9,7 @@ mod failure;
 mod files;
 mod hospital;
 mod keeping;
+mod log;
 mod output;
 mod progress;
 mod proxy;
@@ -73,6 +74,9 @@ enum Command {
     /// Draft, sign or verify the network file
     #[command(subcommand)]
     Network(setup::network::Command),
+    /// Compare the parties' snapshot logs, and resolve a fork
+    #[command(subcommand)]
+    Log(log::Command),
     /// Show each party's nodes, queue, snapshot and alarms, and what is slow
     Status(status::Arguments),
     /// Run one coordinator or worker
@@ -109,6 +113,7 @@ impl Command {
             Command::Enrol(command) => setup::enrol::run(command),
             Command::Party(command) => setup::party::run(command),
             Command::Network(command) => setup::network::run(command),
+            Command::Log(command) => log::run(command).await,
             Command::Status(arguments) => status::run(arguments).await,
             Command::Node(arguments) => serve::run(arguments).await,
             Command::Drain(arguments) => serve::drain::run(arguments).await,

@@ -194,7 +194,7 @@ fn a_party_replaces_its_root_while_queries_go_on(site: &mut Site) {
     site.ok("upload --profile 1 --batch second visits=none.csv");
 
     renew(site);
-    site.ok("party retire party-1");
+    site.ok("party retire --last-snapshot 1 party-1");
     agree(site);
     roll(site, &[1, 2], "late");
     site.expect(&format!("{COUNT} stale"), 2, "party 1");

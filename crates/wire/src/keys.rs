@@ -120,6 +120,15 @@ impl fmt::Display for Signature {
     }
 }
 
+impl Signature {
+    /// Reads back what `Display` wrote.
+    pub fn from_hex(hex: &str) -> Option<Self> {
+        let (first, second) = hex.split_at_checked(64)?;
+        let [first, second] = [first, second].map(|half| blake3::Hash::from_hex(half).ok());
+        Some(Self([*first?.as_bytes(), *second?.as_bytes()].concat()))
+    }
+}
+
 /// A party's certificate authority. Its key is needed only to enrol nodes and clients, and can stay offline.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Authority {

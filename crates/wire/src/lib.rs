@@ -32,7 +32,7 @@ pub use endpoint::{Endpoint, Service, VERSION as PROTOCOL_VERSION};
 pub use error::WireError;
 pub use identity::{Peer, Role};
 pub use keys::{Authority, Credential, PrivateKey, PublicKey, Signature, random_bytes};
-pub use network::{Network, PartyInfo, Policy, Profile};
+pub use network::{Network, PartyInfo, Policy, Profile, SigningKey, SigningKeys};
 pub use network_file::NetworkFile;
 pub use revocation::Revocations;
 pub use shaping::Shaping;

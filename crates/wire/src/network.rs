@@ -4,7 +4,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Authority, PARTIES, PrivateKey, PublicKey, Role, WireError};
+use crate::{Authority, PARTIES, PrivateKey, PublicKey, Role, Signature, WireError};
 
 /// All that is public about a network. Every node and client holds a copy.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,7 +35,47 @@ pub struct PartyInfo {
     pub earlier_roots: Vec<String>,
     /// Keys that it has signed with before. The log keeps their signatures for ever.
     #[serde(default)]
-    pub earlier_signing_keys: Vec<PublicKey>,
+    pub earlier_signing_keys: Vec<SigningKey>,
+}
+
+/// A key with which a party signs snapshots and receipts, or once did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SigningKey {
+    /// The key.
+    pub key: PublicKey,
+    /// Once it is retired, the number of the last snapshot that it may have signed.
+    pub last_snapshot: Option<u64>,
+}
+
+impl SigningKey {
+    /// Whether its signature counts on the snapshot with this number.
+    pub fn may_sign(self, number: u64) -> bool {
+        self.last_snapshot.is_none_or(|last| number <= last)
+    }
+}
+
+/// All of one party's signing keys, the present one first.
+#[derive(Clone, Debug)]
+pub struct SigningKeys(pub Vec<SigningKey>);
+
+impl SigningKeys {
+    /// The key that has made a signature, which may have been retired.
+    pub fn signer_of(&self, context: &str, message: &[u8], signature: &Signature) -> Option<SigningKey> {
+        self.0.iter().copied().find(|signer| signer.key.verifies(context, message, signature))
+    }
+
+    /// Whether `key` is among them.
+    pub fn contains(&self, key: PublicKey) -> bool {
+        self.0.iter().any(|listed| listed.key == key)
+    }
+}
+
+impl Network {
+    /// Those of parties 0, 1 and 2.
+    pub fn signing_keys(&self) -> [SigningKeys; PARTIES] {
+        self.parties.each_ref().map(PartyInfo::signing_keys)
+    }
 }
 
 impl PartyInfo {
@@ -49,9 +89,10 @@ impl PartyInfo {
         [std::slice::from_ref(&self.root), &self.earlier_roots].concat()
     }
 
-    /// Every key whose signature counts as this party's.
-    pub fn signing_keys(&self) -> Vec<PublicKey> {
-        [&[self.signing_key][..], &self.earlier_signing_keys].concat()
+    /// Every key that it has signed snapshots with.
+    pub fn signing_keys(&self) -> SigningKeys {
+        let present = SigningKey { key: self.signing_key, last_snapshot: None };
+        SigningKeys([&[present][..], &self.earlier_signing_keys].concat())
     }
 }
 

@@ -54,7 +54,7 @@ impl NetworkFile {
     pub fn agreed(self) -> Result<Network, WireError> {
         let parties = &self.network.parties;
         for (one, next) in parties.iter().zip(parties.iter().cycle().skip(1)) {
-            let same_key = one.signing_keys().iter().any(|key| next.signing_keys().contains(key));
+            let same_key = one.signing_keys().0.iter().any(|it| next.signing_keys().contains(it.key));
             if same_key || one.roots().iter().any(|root| next.roots().contains(root)) {
                 return Err(WireError::credentials("the network file names one party twice"));
             }

@@ -142,6 +142,7 @@ mod tests {
         let size = ChunkSize { planes: 3, rows: 8 };
         let object = ObjectId {
             folder: Folder::Timelines { snapshot: 1, nonce: 0 },
+            share: 0,
             commitment: Default::default(),
             size,
         };

@@ -93,8 +93,10 @@ impl Settled {
         let size = ChunkSize { planes: planes.len(), rows: planes.first().map_or(0, |plane| plane.len()) };
         let shares = shares_of(run.worker.endpoint.party());
         Ok([0, 1].map(|side| match &written {
-            Some(planes) if shares[side] == written_out => Object::from_planes(&salts[side], planes),
-            _ => Object::from_seed(&salts[side], &seeds[side], size),
+            Some(planes) if shares[side] == written_out => {
+                Object::from_planes(shares[side], &salts[side], planes)
+            }
+            _ => Object::from_seed(shares[side], &salts[side], &seeds[side], size),
         }))
     }
 }

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use trefoil_client::{files, synth};
 use trefoil_schema::Schema;
-use trefoil_store::{ChunkSize, Digest, Object};
+use trefoil_store::{ChunkSize, Digest, Folder, Object, ObjectId};
 use trefoil_wire::{NetworkFile, Endpoint, Profile};
 
 static TIDEWATER: LazyLock<Schema> = LazyLock::new(|| Schema::parse(synth::SCHEMA, 2).expect("it is sound"));
@@ -37,5 +37,6 @@ fn object(bytes: &[u8]) {
     let header = &bytes[..bytes.len().min(header_bytes.into())];
     let commitment = Digest(blake3::derive_key("trefoil share object commitment", header));
     let size = ChunkSize { planes: planes.into(), rows: rows.into() };
-    _ = Object::verify(commitment, size, bytes.to_vec().into());
+    let folder = Folder::Upload(Digest::default());
+    _ = Object::verify(&ObjectId { folder, share: 0, commitment, size }, bytes.to_vec().into());
 }

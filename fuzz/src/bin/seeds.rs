@@ -28,7 +28,7 @@ fn main() -> Outcome {
             seed("files", &[table], &fs::read(path)?)?;
         }
     }
-    seed("files", &[3, 1, 8, 89], Object::from_planes(&[0; 32], &[Plane::zeros(8)]).bytes())?;
+    seed("files", &[3, 1, 8, 90], Object::from_planes(0, &[0; 32], &[Plane::zeros(8)]).bytes())?;
     seed("files", &[4], SCHEMA.as_bytes())?;
     seed("files", &[4], b"CREATE TABLE t (a INT, b DATE, c TIMESTAMP, CHECK (a > 0 OR b IS NULL)); CREATE TABLE u (a BOOLEAN, b TEXT); INSERT INTO u VALUES (TRUE, 'x')")?;
     let keys = DevNetwork::generate("CREATE TABLE t (a INT)".into(), 2, Policy::Open, 1)?;

@@ -14,14 +14,14 @@ use std::sync::Arc;
 
 use futures::future::{try_join_all, try_join3};
 use party::Conversation;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use sharing::SharedBatch;
 use tokio::sync::watch;
 use trefoil_store::BatchName;
 use trefoil_store::commit::PROPOSER;
 pub use trefoil_store::upload::{Failure, Receipt};
 use trefoil_store::upload::{SignedReceipt, check_name};
-use trefoil_wire::{Endpoint, PARTIES, Profile, Role};
+use trefoil_wire::{Endpoint, Network, PARTIES, Profile, Role, Signature};
 
 /// How far an upload has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,7 +66,7 @@ impl Workspace {
 }
 
 /// All three parties' word on one batch.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Acknowledgment {
     /// What they say.
     pub receipt: Receipt,
@@ -75,6 +75,15 @@ pub struct Acknowledgment {
 }
 
 impl Acknowledgment {
+    /// Whether all three parties of `network` have signed it.
+    pub fn is_signed_in(&self, network: &Network) -> bool {
+        let has_signed = |(hex, keys): (&String, _)| {
+            let signed = |signature| SignedReceipt { receipt: self.receipt.clone(), signature };
+            Signature::from_hex(hex).is_some_and(|signature| signed(signature).is_signed_by(&keys))
+        };
+        self.signatures.len() == PARTIES && self.signatures.iter().zip(network.signing_keys()).all(has_signed)
+    }
+
     /// From one receipt of each party, if they agree.
     fn unanimous(receipts: Vec<SignedReceipt>) -> Option<Self> {
         let receipt = receipts.first()?.receipt.clone();
@@ -148,8 +157,27 @@ pub async fn withdraw(profile: &Profile, name: &str) -> Result<Acknowledgment, F
 /// The hospital's acknowledged batches, oldest first. One that is just being added or withdrawn, so
 /// that the parties do not yet agree on it, is left out.
 pub async fn list_batches(profile: &Profile) -> Result<Vec<Acknowledgment>, Failure> {
+    list_batches_against(profile, &[]).await
+}
+
+/// As [`list_batches`], but it fails if a party has gone back on one of these `earlier` acknowledgments.
+pub async fn list_batches_against(
+    profile: &Profile,
+    earlier: &[Acknowledgment],
+) -> Result<Vec<Acknowledgment>, Failure> {
     let hospital = Hospital::new(profile)?;
     let lists = try_join_all(hospital.parties.iter().map(Conversation::list)).await?;
+    let own = earlier.iter().filter(|it| it.receipt.name.hospital == hospital.number);
+    for Acknowledgment { receipt, .. } in own.filter(|it| it.is_signed_in(&profile.network)) {
+        if let Some(party) =
+            lists.iter().position(|list| !list.iter().any(|now| upholds(&now.receipt, receipt)))
+        {
+            let (name, number) = (&receipt.name, receipt.fate.latest().number);
+            return Err(Failure::Tampered(format!(
+                "party {party} no longer has snapshot {number}, in which it acknowledged {name}"
+            )));
+        }
+    }
     let mut by_name = BTreeMap::<_, Vec<_>>::new();
     for (party, receipts) in lists.into_iter().enumerate() {
         for signed in receipts {
@@ -163,6 +191,13 @@ pub async fn list_batches(profile: &Profile) -> Result<Vec<Acknowledgment>, Fail
     let mut batches: Vec<_> = by_name.into_values().filter_map(Acknowledgment::unanimous).collect();
     batches.sort_by_key(|batch| batch.receipt.fate.added);
     Ok(batches)
+}
+
+/// Whether `now` says all that `earlier` did. The batch may have been withdrawn since.
+fn upholds(now: &Receipt, earlier: &Receipt) -> bool {
+    now.name == earlier.name
+        && now.fate.added == earlier.fate.added
+        && earlier.fate.withdrawn.is_none_or(|position| now.fate.withdrawn == Some(position))
 }
 
 struct Hospital {

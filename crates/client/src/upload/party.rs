@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::time::{Instant, sleep};
 use trefoil_store::ObjectId;
 use trefoil_store::upload::{Failure, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Reply, Request, SignedReceipt};
-use trefoil_wire::{Endpoint, Party, PublicKey, Service, rpc};
+use trefoil_wire::{Endpoint, Party, Service, SigningKeys, rpc};
 
 use super::sharing::SharedBatch;
 
@@ -23,7 +23,7 @@ const ANNOUNCE_PERIOD: Duration = Duration::from_millis(500);
 
 pub(super) struct Conversation {
     pub(super) party: Party,
-    keys: Vec<PublicKey>,
+    keys: SigningKeys,
     client: rpc::Client<Request, Result<Reply, Failure>>,
 }
 

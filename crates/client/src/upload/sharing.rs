@@ -174,9 +174,9 @@ fn share_chunk(planes: &[u8], size: ChunkSize, random: impl Fn(&str, usize) -> [
         Plane::xor_all(&[&plane, &a.plane(stream, size.rows), &b.plane(stream, size.rows)])
     });
     [
-        Object::from_planes(&random("salt", 0), &masked.collect::<Vec<_>>()),
-        Object::from_seed(&random("salt", 1), &seeds[0], size),
-        Object::from_seed(&random("salt", 2), &seeds[1], size),
+        Object::from_planes(0, &random("salt", 0), &masked.collect::<Vec<_>>()),
+        Object::from_seed(1, &random("salt", 1), &seeds[0], size),
+        Object::from_seed(2, &random("salt", 2), &seeds[1], size),
     ]
 }
 

@@ -63,7 +63,7 @@ async fn shares_made_through_the_disk_add_up_to_the_rows_sorted_in_memory() {
             let id = dataset.object(chunk, share);
             assert!(shared.object_for((share + 1) % 3, &id.commitment).unwrap().is_none());
             let bytes = shared.object_for(share, &id.commitment).unwrap().unwrap();
-            store.put(id.folder, &Object::verify(id.commitment, id.size, bytes).unwrap()).await.unwrap();
+            store.put(id.folder, &Object::verify(&id, bytes).unwrap()).await.unwrap();
             let planes = store.read(&id, &Vec::from_iter(0..id.size.planes)).await.unwrap();
             sum = sum.iter().zip(&planes).map(|(sum, plane)| Plane::xor_all(&[sum, plane])).collect();
         }

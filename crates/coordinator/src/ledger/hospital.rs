@@ -107,7 +107,7 @@ impl UploadSession {
     async fn put(&self, part: Part) -> Result<(), Failure> {
         let id = part.object;
         let Some((pending, bytes)) = self.assemble(part)? else { return Ok(()) };
-        let object = blocking(move || Object::verify(id.commitment, id.size, bytes)).await?;
+        let object = blocking(move || Object::verify(&id, bytes)).await?;
         let object = object.ok_or_else(|| Failure::Refused(format!("{id} does not match its commitment")))?;
         if let Err(error) = self.ledger.parts.shares.put(id.folder, &object).await {
             tracing::warn!(%error, "cannot store an upload");
@@ -184,6 +184,7 @@ impl UploadSession {
         if !ledger.restore(&datasets).await? {
             return Err(Failure::Unavailable("some of its shares are lost".into()));
         }
+        ledger.log.update_copy().await?;
         Ok(Reply::Done(Box::new(receipt)))
     }
 

@@ -30,7 +30,7 @@ impl MergeCommand {
         Digest::of("trefoil merge", self)
     }
 
-    fn folder(&self) -> Folder {
+    pub(super) fn folder(&self) -> Folder {
         // From the label, so that orders have folders of their own. A cheating proposer could search for two
         // that collide in 64 bits, which is why `signed_folders` goes by folder and not by label.
         let nonce = u64::from_le_bytes(*self.label().0.first_chunk().expect("a digest is long enough"));

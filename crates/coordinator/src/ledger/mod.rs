@@ -20,6 +20,7 @@ pub(crate) mod parties;
 mod pins;
 pub(crate) mod proposer;
 mod repair;
+pub mod resolve;
 mod retained;
 mod running;
 pub(crate) mod sync;
@@ -42,7 +43,7 @@ use trefoil_schema::Schema;
 use trefoil_store::catalog::Term;
 use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Folder, Log, Shares, StoreError};
+use trefoil_store::{Folder, Log, LogCopy, LogParts, Shares, StoreError};
 use trefoil_wire::{Channel, Endpoint, Party, PrivateKey, Role, rpc};
 
 use crate::jobs::Jobs;
@@ -85,6 +86,8 @@ pub struct Ledger {
     signed_folders: Mutex<BTreeSet<Folder>>,
     /// Whether the log has been compared with both peers' since the start.
     caught_up: watch::Sender<bool>,
+    /// Why the parties' logs do not agree, for as long as they do not.
+    conflict: watch::Sender<Option<String>>,
     /// Whether the objects that the log lists have been looked for, and fetched if missing.
     restored: watch::Sender<bool>,
     repairing: repair::Repairing,
@@ -95,13 +98,14 @@ pub struct Ledger {
 
 impl Ledger {
     /// Reads what the catalog has. Nothing is signed or answered until [`Ledger::run`] has caught up.
-    pub async fn open(parts: Parts) -> Result<Arc<Self>, StoreError> {
+    pub async fn open(parts: Parts, copy: LogCopy) -> Result<Arc<Self>, StoreError> {
         let party = parts.endpoint.party();
-        let keys = parts.endpoint.network().parties.each_ref().map(|party| party.signing_keys());
+        let (term, key, keys) =
+            (parts.term.clone(), parts.signing_key.clone(), parts.endpoint.network().signing_keys());
         Ok(Arc::new(Self {
             party,
             parties: Parties::new(&parts.endpoint),
-            log: Log::open(parts.term.clone(), party, parts.signing_key.clone(), keys).await?,
+            log: Log::open(LogParts { term, copy, party, key, keys }).await?,
             pins: Pins::default(),
             retained: Retained::open(&parts.term).await?,
             intake: Intake::open(parts.term.clone()).await?,
@@ -110,6 +114,7 @@ impl Ledger {
             merges: Running::default(),
             signed_folders: Mutex::default(),
             caught_up: watch::Sender::new(false),
+            conflict: watch::Sender::new(None),
             restored: watch::Sender::new(false),
             repairing: repair::Repairing::default(),
             lending: Semaphore::new(repair::OBJECTS_AT_ONCE),
@@ -123,6 +128,7 @@ impl Ledger {
         self.catch_up().await;
         tokio::select! {
             never = self.keep_level_and_collect() => never,
+            never = self.keep_log_copied() => never,
             never = self.restore_and_scrub() => never,
             never = self.admit_pending_changes(), if self.party == PROPOSER => never,
             never = self.propose_snapshots(), if self.party == PROPOSER => never,
@@ -149,6 +155,11 @@ impl Ledger {
         *self.caught_up.borrow()
     }
 
+    /// The alarm that stands while some party shows a forked or forged log.
+    pub(crate) fn conflict(&self) -> Option<String> {
+        self.conflict.borrow().clone()
+    }
+
     /// The batches and withdrawals that have arrived and are in no snapshot, and the longest wait among them.
     pub(crate) fn backlog(&self) -> (usize, Duration) {
         let arrived = self.intake.arrived();
@@ -167,6 +178,9 @@ impl Ledger {
     }
 
     async fn await_caught_up(&self) -> Result<(), Failure> {
+        if let Some(why) = self.conflict() {
+            return Err(Failure::Tampered(why));
+        }
         await_flag(&self.caught_up, "it has not yet heard from both other parties since it started").await
     }
 

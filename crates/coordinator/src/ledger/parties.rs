@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, select_all};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use trefoil_store::commit::PROPOSER;
+use trefoil_store::commit::{PROPOSER, Question};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Commitment, Digest, ObjectId, decode, encode};
 use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError, rpc};
@@ -25,8 +25,8 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(120);
 /// when the work is to be tried again.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// The log's entries after this number.
-    Log(u64),
+    /// The log's entries after some number.
+    Log(Question),
     /// Part of an object that both parties hold.
     Fetch { object: ObjectId, offset: usize },
     /// Run the check of a batch, and give the shares of its bit.
@@ -52,7 +52,7 @@ pub(crate) enum Request {
 /// The encoding of whatever the request's handler returns.
 type Reply = Result<Bytes, Failure>;
 
-fn decoded<T: DeserializeOwned>(reply: Reply) -> Result<T, Failure> {
+pub(super) fn decoded<T: DeserializeOwned>(reply: Reply) -> Result<T, Failure> {
     decode(&reply?).ok_or_else(|| Failure::Unavailable("it sent a malformed reply".into()))
 }
 
@@ -77,7 +77,7 @@ impl Ledger {
         }
         let answer = async move {
             match request {
-                Request::Log(number) => reply(self.standing(number).await),
+                Request::Log(question) => reply(self.standing(question).await),
                 Request::Fetch { object, offset } => reply(self.lend(asker, object, offset).await),
                 Request::Check { order, round } => reply(self.poll_check(order, round).await),
                 _ if asker != PROPOSER => Err(Failure::Refused("only the proposer may ask for that".into())),
@@ -88,7 +88,7 @@ impl Ledger {
                 Request::NotPassed(pending_changes) => reply(Ok(self.intake.not_passed(pending_changes))),
                 Request::HasLost(order) => reply(self.has_lost_draft(&order).await),
                 Request::Abandon(order) => reply(self.abandon(&order).await),
-                Request::Learn => reply(self.fetch_log(PROPOSER).await.map(drop)),
+                Request::Learn => reply(self.fetch_log().await.map(drop)),
             }
         };
         answer.boxed()

@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use futures::future::{join, join_all, try_join};
+use futures::future::{join_all, try_join};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use trefoil_node::monitor::metrics::{EVENTS, count};
@@ -105,18 +105,17 @@ impl Ledger {
                         seconds = began.elapsed().as_secs_f32(),
                         "made a snapshot"
                     );
-                    // Only a hint: the followers also ask every second.
-                    let (ledger, [first, second]) = (self.clone(), self.peers());
-                    tokio::spawn(async move {
-                        join(
-                            ledger.ask::<()>(first, &Request::Learn),
-                            ledger.ask::<()>(second, &Request::Learn),
-                        )
-                        .await
-                    });
+                    tokio::spawn(self.clone().tell_followers());
                 }
                 Err(failure) => self.give_up(order, failure).await,
             }
+        }
+    }
+
+    /// Only a hint, in the order of the chain: the followers also ask every second.
+    async fn tell_followers(self: Arc<Self>) {
+        for follower in self.peers() {
+            _ = self.ask::<()>(follower, &Request::Learn).await;
         }
     }
 
@@ -177,8 +176,11 @@ impl Ledger {
         let request = Request::Sign { order: order.clone(), commitments: commitments.clone() };
         let [first, second] = self.peers();
         let signatures = try_join(self.ask(first, &request), self.ask(second, &request));
-        let (snapshot, signatures) = try_join(self.vouch_for(order, commitments), signatures).await?;
-        Ok(self.log.complete(snapshot, signatures.into()).await?)
+        let collect = async {
+            let (snapshot, signatures) = try_join(self.vouch_for(order, commitments), signatures).await?;
+            Ok((snapshot, signatures.into()))
+        };
+        self.log.propose(collect).await
     }
 
     /// A party that has lost a batch's shares, or the catalog that says it was checked, will never merge

@@ -102,7 +102,7 @@ impl Ledger {
                 break;
             }
         }
-        blocking(move || Object::verify(id.commitment, id.size, bytes.into())).await
+        blocking(move || Object::verify(&id, bytes.into())).await
     }
 
     /// Gives a peer part of an object, or `None` if this party's copy is damaged too.

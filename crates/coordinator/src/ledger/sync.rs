@@ -1,71 +1,112 @@
 //! Keeping this party's log level with the others'.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
+use futures::future::try_join;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use trefoil_store::Excerpt;
-use trefoil_store::commit::PROPOSER;
+use trefoil_store::commit::Question;
 use trefoil_store::upload::Failure;
-use trefoil_wire::Party;
+use trefoil_wire::{Party, random_bytes};
 
 use super::collect::{Agreement, Collector};
 use super::parties::Request;
 use super::retained::Holdings;
 use super::{Ledger, POLL, RETRY_PAUSE};
 
+/// How long a party waits for an entry to come down the chain. The party before it looks at least once a second.
+const CHAIN_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// Where a party's log stands.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Standing {
-    excerpt: Excerpt,
+    pub(super) excerpt: Excerpt,
     oldest_in_use: u64,
-    /// The snapshots that it holds for researchers.
+    /// The snapshots that it retains for researchers.
     held: Holdings,
 }
 
 impl Ledger {
     /// Given even before this party has caught up, or three that start together would wait for ever.
-    pub(super) async fn standing(&self, number: u64) -> Result<Standing, Failure> {
-        // A pin becomes a hold, so in this order neither is missed.
+    pub(super) async fn standing(&self, question: Question) -> Result<Standing, Failure> {
+        // A pin becomes a lease, so in this order neither is missed.
         let (oldest_in_use, held) = (self.oldest_in_use(), self.holdings());
-        Ok(Standing { oldest_in_use, held, excerpt: self.log.excerpt(number).await? })
+        Ok(Standing { oldest_in_use, held, excerpt: self.log.excerpt(question).await? })
     }
 
-    /// Fetches what `peer` has and this party lacks, and returns what the two then agree on.
-    pub(super) async fn fetch_log(self: &Arc<Self>, peer: Party) -> Result<Agreement, Failure> {
+    /// Asks both peers once. Returns what they agree on, if this party now has all that they had.
+    async fn run_round(self: &Arc<Self>) -> Result<Option<Agreement>, Failure> {
+        let (agreement, [first, second]) = (&OnceLock::new(), self.peers());
+        let ask_both = |question| async move {
+            let ((a, a_uses), (b, b_uses)) =
+                try_join(self.ask_log(first, question), self.ask_log(second, question)).await?;
+            let stored = a.length.min(b.length);
+            _ = agreement.set(Agreement { stored, oldest_in_use: a_uses.min(b_uses).min(stored) });
+            Ok([(first, a), (second, b)])
+        };
+        let is_level = self.log.run_round(ask_both).await;
+        self.note_conflict(&is_level);
+        Ok(if is_level? { agreement.get().copied() } else { None })
+    }
+
+    /// A peer's excerpt, and the oldest snapshot that it has in use.
+    async fn ask_log(self: &Arc<Self>, peer: Party, question: Question) -> Result<(Excerpt, u64), Failure> {
+        let Standing { excerpt, oldest_in_use, held } = self.ask(peer, &Request::Log(question)).await?;
+        self.retained.on_event(peer, held);
+        Ok((excerpt, oldest_in_use))
+    }
+
+    /// The alarm stands until a round finds nothing wrong.
+    fn note_conflict(&self, round: &Result<bool, Failure>) {
+        let conflict = match round {
+            Ok(_) => None,
+            Err(Failure::Tampered(why)) => Some(why.clone()),
+            Err(_) => return,
+        };
+        if let (None, Some(why)) = (self.conflict.send_replace(conflict.clone()), conflict) {
+            tracing::error!(why, "the parties' logs do not agree");
+        }
+    }
+
+    /// Fetches what the peers have and this party lacks, and returns what they agree on.
+    pub(super) async fn fetch_log(self: &Arc<Self>) -> Result<Agreement, Failure> {
+        let mut deadline = Instant::now() + CHAIN_TIMEOUT;
         loop {
-            let (number, ticket) = self.log.begin_fetch().await?;
-            let Standing { excerpt, oldest_in_use, held } = self.ask(peer, &Request::Log(number)).await?;
-            self.retained.on_event(peer, held);
-            let stored = excerpt.head.number;
-            if self.log.absorb(peer, ticket, excerpt).await? {
-                return Ok(Agreement { stored, oldest_in_use: oldest_in_use.min(stored) });
+            let before = self.log.history().head();
+            if let Some(agreement) = self.run_round().await? {
+                return Ok(agreement);
             }
-            if self.log.history().head().number == number {
-                return Err(Failure::Unavailable(format!("party {peer} is ahead, at snapshot {stored}")));
+            if self.log.history().head() != before {
+                deadline = Instant::now() + CHAIN_TIMEOUT;
+            } else if Instant::now() < deadline {
+                // Random, since two recovering parties that ask in step void each other's rounds.
+                sleep(RETRY_PAUSE * u32::from(random_bytes::<1>()[0]) / 256).await;
+            } else {
+                return Err(Failure::Unavailable(format!(
+                    "snapshot {} has not reached it",
+                    before.number + 1
+                )));
             }
         }
     }
 
     /// Fetches from both peers, and returns what all three agree on.
     pub(super) async fn level_with_peers(self: &Arc<Self>) -> Result<Agreement, Failure> {
-        // A follower takes entries from the proposer alone, so it goes there first.
-        let mut peers = self.peers();
-        peers.sort_by_key(|&peer| peer != PROPOSER);
-        let (first, second) = (self.fetch_log(peers[0]).await?, self.fetch_log(peers[1]).await?);
+        let Agreement { stored, oldest_in_use } = self.fetch_log().await?;
         if let Err(failure) = self.repair_leases().await {
-            // The others' holds protect the snapshots meanwhile, and a full disk needs the collector to go on.
+            // The others' leases protect the snapshots meanwhile, and a full disk needs the collector to go on.
             tracing::warn!(%failure, "cannot repair the leases on snapshots");
         }
-        let oldest_in_use = self.oldest_in_use().min(first.oldest_in_use).min(second.oldest_in_use);
-        Ok(Agreement { stored: first.stored.min(second.stored), oldest_in_use })
+        Ok(Agreement { stored, oldest_in_use: oldest_in_use.min(self.oldest_in_use()) })
     }
 
     /// Returns once the log is known to have every acknowledged entry, however old the disk was.
     pub(super) async fn catch_up(self: &Arc<Self>) {
         while let Err(failure) = self.level_with_peers().await {
-            report(&failure);
+            tracing::debug!(%failure, "cannot compare logs with the other parties");
             sleep(if matches!(failure, Failure::Tampered(_)) { POLL } else { RETRY_PAUSE }).await;
         }
         tracing::info!(snapshot = self.log.history().head().number, "level with both other parties");
@@ -80,7 +121,7 @@ impl Ledger {
             self.merges.stop_neglected();
             let pass = async { collector.collect(self, self.level_with_peers().await?).await };
             if let Err(failure) = pass.await {
-                report(&failure);
+                tracing::debug!(%failure, "cannot compare logs with the other parties");
                 collector.distrust_clock();
             }
             if timeout(POLL, grown.changed()).await.is_ok() {
@@ -89,11 +130,18 @@ impl Ledger {
             }
         }
     }
-}
 
-fn report(failure: &Failure) {
-    match failure {
-        Failure::Tampered(_) => tracing::error!(%failure, "the parties' logs do not agree"),
-        _ => tracing::debug!(%failure, "cannot compare logs with the other parties"),
+    /// A receipt waits for the second copy of its entry. This is for the entries that nobody asks about.
+    pub(super) async fn keep_log_copied(&self) -> Infallible {
+        let mut grown = self.log.subscribe();
+        loop {
+            match self.log.update_copy().await {
+                Ok(()) => grown.changed().await.expect("the log outlives this call"),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot copy the snapshot log to the store");
+                    sleep(10 * POLL).await;
+                }
+            }
+        }
     }
 }

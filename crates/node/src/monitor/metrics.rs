@@ -119,7 +119,11 @@ impl Page {
 
     fn status(&self, status: &Status) {
         self.gauge("network_ready", "Whether all three parties can take work.", status.ready);
-        self.gauge("alarms", "Failed proofs since the coordinator started.", status.alarms.len() as f64);
+        self.gauge(
+            "alarms",
+            "Failed proofs since the coordinator started, and a forked or forged log.",
+            status.alarms.len() as f64,
+        );
         self.gauge("snapshot", "The number of the newest snapshot.", status.snapshot as f64);
         if let Some(time_s) = status.snapshot_time_s {
             self.gauge("snapshot_timestamp_seconds", "When it was made.", time_s as f64);

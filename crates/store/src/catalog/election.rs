@@ -2,7 +2,8 @@
 //!
 //! The one in charge rewrites a pulse. A standby that has seen no new pulse for a while, by its own
 //! clock, takes the term over; no two clocks are ever compared. Timing decides only how soon that
-//! happens. Safety comes from fencing: each write succeeds only if the term is still the writer's.
+//! happens. Safety comes from fencing: each write succeeds only if the term is still the writer's,
+//! and the catalog still has all that was written before.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use super::fence::{self, Fence, Revision};
 use super::{Catalog, Cell};
 use crate::{StoreError, decode, encode};
 
@@ -29,6 +31,7 @@ struct Claim {
 pub struct Term {
     catalog: Arc<dyn Catalog>,
     claim: Vec<u8>,
+    fence: Fence,
     pulse_period: Duration,
 }
 
@@ -37,43 +40,34 @@ impl Term {
     /// restarted, and does not wait. Failures of the catalog are waited out.
     pub async fn win(catalog: Arc<dyn Catalog>, candidate: &str, timeout: Duration) -> Self {
         let claim = encode(&Claim { candidate: candidate.to_owned(), nonce: rand::random() });
-        let term = Self { catalog, claim, pulse_period: timeout / PULSES_MISSED };
-        while let Err(error) = term.campaign(candidate, timeout).await {
-            tracing::warn!(%error, "cannot stand for election yet");
-            sleep(term.pulse_period).await;
-        }
-        term
-    }
-
-    async fn campaign(&self, candidate: &str, timeout: Duration) -> Result<(), StoreError> {
-        let mut last = ((None, None), Instant::now());
+        let pulse_period = timeout / PULSES_MISSED;
         loop {
-            let seen = (self.catalog.get(TERM).await?, self.catalog.get(PULSE).await?);
-            if seen != last.0 {
-                last = (seen, Instant::now());
+            match campaign(&*catalog, candidate, &claim, timeout).await {
+                Ok(revision) => return Self { catalog, claim, fence: Fence::new(revision), pulse_period },
+                Err(error) => tracing::warn!(%error, "cannot stand for election yet"),
             }
-            let ((term, pulse), since) = &last;
-            let holder = term.as_deref().and_then(decode::<Claim>);
-            if holder.is_none_or(|holder| holder.candidate == candidate) || since.elapsed() >= timeout {
-                let expected = [(TERM, term.as_deref()), (PULSE, pulse.as_deref())];
-                if self.catalog.swap(&expected, &[(TERM, Some(&self.claim))]).await? {
-                    return Ok(());
-                }
-            }
-            sleep(self.pulse_period).await;
+            sleep(pulse_period).await;
         }
     }
 
-    /// Keeps the term alive, and returns when it has been lost.
-    pub async fn hold(&self) {
+    /// Keeps the term alive. Returns when it has been lost, or the catalog has gone back, and says which.
+    pub async fn hold(&self) -> StoreError {
         loop {
             sleep(self.pulse_period).await;
-            match self.write(&[(PULSE, Some(&rand::random::<[u8; 8]>()))]).await {
+            match self.pulse().await {
                 Ok(()) => {}
-                Err(StoreError::Fenced) => return,
+                Err(error @ (StoreError::Fenced | StoreError::WentBack)) => return error,
                 Err(error) => tracing::warn!(%error, "cannot renew this coordinator's term"),
             }
         }
+    }
+
+    /// It does not wait its turn among the other writes, since a late pulse would cost the term.
+    async fn pulse(&self) -> Result<(), StoreError> {
+        let pulse = rand::random::<[u8; 8]>();
+        let made = self.catalog.swap(&[(TERM, Some(&self.claim))], &[(PULSE, Some(&pulse))]).await?;
+        self.confirm().await?;
+        if made { Ok(()) } else { Err(StoreError::Fenced) }
     }
 
     /// Ends the term, so that a standby need not wait to be sure that its holder has gone.
@@ -81,20 +75,46 @@ impl Term {
         self.write(&[(TERM, None)]).await
     }
 
-    /// Checks that nobody has taken over, so that what this coordinator remembers is not stale.
+    /// Checks that nobody has taken over, and that the catalog has lost no write. Then what this coordinator
+    /// remembers is just what the catalog has.
     pub async fn confirm(&self) -> Result<(), StoreError> {
-        let holder = self.catalog.get(TERM).await?;
-        if holder.as_ref() == Some(&self.claim) { Ok(()) } else { Err(StoreError::Fenced) }
+        self.fence.confirm(&*self.catalog).await
     }
 
-    /// Makes the writes, all or none, unless another coordinator has taken over.
+    /// Makes the writes, all or none, if [`Term::confirm`] would succeed.
     pub async fn write(&self, writes: &[Cell<'_>]) -> Result<(), StoreError> {
-        let made = self.catalog.swap(&[(TERM, Some(&self.claim))], writes).await?;
-        if made { Ok(()) } else { Err(StoreError::Fenced) }
+        self.fence.write(&*self.catalog, writes).await
     }
 
     /// The catalog, for reading.
     pub fn catalog(&self) -> &dyn Catalog {
         &*self.catalog
+    }
+}
+
+/// Waits until the term can be taken, and takes it.
+async fn campaign(
+    catalog: &dyn Catalog,
+    candidate: &str,
+    claim: &[u8],
+    timeout: Duration,
+) -> Result<Revision, StoreError> {
+    let mut last = ((None, None), Instant::now());
+    loop {
+        let seen = (catalog.get(TERM).await?, catalog.get(PULSE).await?);
+        if seen != last.0 {
+            last = (seen, Instant::now());
+        }
+        let ((term, pulse), since) = &last;
+        let holder = term.as_deref().and_then(decode::<Claim>);
+        if holder.is_none_or(|holder| holder.candidate == candidate) || since.elapsed() >= timeout {
+            let old = catalog.get(fence::KEY).await?;
+            let new = Revision::of_new_term(old.as_deref());
+            let expected = [(TERM, term.as_deref()), (PULSE, pulse.as_deref()), (fence::KEY, old.as_deref())];
+            if catalog.swap(&expected, &[(TERM, Some(claim)), (fence::KEY, Some(&encode(&new)))]).await? {
+                return Ok(new);
+            }
+        }
+        sleep(timeout / PULSES_MISSED).await;
     }
 }

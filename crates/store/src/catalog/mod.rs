@@ -5,6 +5,7 @@
 
 mod election;
 mod etcd;
+mod fence;
 mod sqlite;
 
 use std::sync::Arc;

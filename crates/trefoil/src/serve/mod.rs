@@ -6,14 +6,17 @@ mod memory;
 
 use std::io::{IsTerminal, stderr};
 use std::net::{IpAddr, SocketAddr};
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
-use trefoil_node::{Config, Duty, Monitor};
+use trefoil_node::{Config, Duty, Monitor, NodeError};
+use trefoil_store::StoreError;
 
 use crate::failure::{Blame, Failure};
 use crate::files;
@@ -82,9 +85,21 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     };
     tokio::select! {
         ended = run_node => {
+            if let Err(NodeError::Store(error @ StoreError::WentBack)) = &ended {
+                tracing::error!(%error, "starting over");
+                return Err(start_over()).or_unavailable("the node cannot start over");
+            }
             ended.inspect_err(|error| tracing::error!(%error, "stopped")).or_unavailable("the node stopped")
         }
         () = told_twice => Ok(()),
+    }
+}
+
+/// Replaces this process with a new one, which remembers nothing that the catalog has lost. It returns only if it fails.
+fn start_over() -> std::io::Error {
+    match std::env::current_exe() {
+        Ok(program) => Command::new(program).args(std::env::args_os().skip(1)).exec(),
+        Err(error) => error,
     }
 }
 

@@ -22,8 +22,11 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 pub enum Command {
     /// Make a party's keys, and the public file that describes it
     Init(Init),
-    /// Take the roots that have been replaced out of a party's public file
+    /// End the use of the keys that have been replaced, in a party's public file
     Retire {
+        /// The last snapshot that the replaced signing key has signed
+        #[arg(long, value_name = "N")]
+        last_snapshot: u64,
         /// The public file, which is changed in place
         file: PathBuf,
     },
@@ -165,7 +168,7 @@ impl Keys {
     /// Checks that a network has this party, with its own keys and in its own place.
     pub fn find_self_in(&self, network: &Network) -> Result<(), Failure> {
         let (party, listed) = (self.party(), &network.parties[self.party()]);
-        if !listed.roots().contains(&self.root) || !listed.signing_keys().contains(&self.signing_key.public())
+        if !listed.roots().contains(&self.root) || !listed.signing_keys().contains(self.signing_key.public())
         {
             return Err(Failure::bad_input(format!(
                 "party {party} of that network file has other keys than these"
@@ -207,8 +210,14 @@ pub fn run(command: Command) -> Result<(), Failure> {
                 Duty::Worker(WorkerConfig { host, gate_port, fetch_port, cores: cores.into(), memory_mib });
             configure(node, Role::Worker, duty)
         }
-        Command::Retire { file } => {
-            files::write_toml(&file, &PartyInfo { earlier_roots: Vec::new(), ..files::read_toml(&file)? })
+        Command::Retire { file, last_snapshot } => {
+            let mut public: PartyInfo = files::read_toml(&file)?;
+            public.earlier_roots.clear();
+            public
+                .earlier_signing_keys
+                .iter_mut()
+                .for_each(|it| _ = it.last_snapshot.get_or_insert(last_snapshot));
+            files::write_toml(&file, &public)
         }
         Command::Certify(arguments) => certify(arguments),
         Command::Revoke(Revoke { revoked, key }) => revoke(&revoked, key),
@@ -219,7 +228,7 @@ fn init(Init { party, coordinators, keys, replaces, out }: Init) -> Result<(), F
     let (authority, signing_key) = (Authority::generate(party.into()), PrivateKey::generate());
     let mut public = PartyInfo::new(authority.root()?, signing_key.public(), coordinators);
     if let Some(earlier) = replaces.as_deref().map(files::read_toml::<PartyInfo>).transpose()? {
-        (public.earlier_roots, public.earlier_signing_keys) = (earlier.roots(), earlier.signing_keys());
+        (public.earlier_roots, public.earlier_signing_keys) = (earlier.roots(), earlier.signing_keys().0);
     }
     write_new(&keys.path, &Keys { signing_key, root: public.root.clone(), authority })?;
     files::write_toml(&out, &public)

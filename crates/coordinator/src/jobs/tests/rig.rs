@@ -57,7 +57,7 @@ impl Rig {
                 (0..PLANES).map(|plane| trefoil_mpc::split(&secret(plane, chunk, shape.len))).collect();
             let share =
                 |share: usize| split.iter().map(|held| held[share].shares()[0].clone()).collect::<Vec<_>>();
-            let objects = [0, 1, 2].map(|number| Object::from_planes(&salt(number), &share(number)));
+            let objects = [0, 1, 2].map(|number| Object::from_planes(number, &salt(number), &share(number)));
             for (object, party) in
                 objects.iter().enumerate().flat_map(|(n, o)| holders_of(n).map(|party| (o, party)))
             {

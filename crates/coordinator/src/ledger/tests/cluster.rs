@@ -55,7 +55,10 @@ impl Cluster {
             "worker" => self.keys.worker(party, 2, 256, &self.path(party, "")),
             _ => self.keys.coordinator(party, usize::from(role == "standby"), &self.path(party, "")),
         };
-        let config = Config { network: self.network.clone(), ..config.unwrap() };
+        self.start_with(party, role, Config { network: self.network.clone(), ..config.unwrap() });
+    }
+
+    pub fn start_with(&self, party: Party, role: &'static str, config: Config) {
         self.nodes.lock().insert((party, role), Node::start(config));
     }
 

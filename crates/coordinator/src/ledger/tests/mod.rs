@@ -1,6 +1,7 @@
 //! The ledger of three real parties, under honest and cheating callers and failing disks.
 
 pub mod cluster;
+mod log;
 mod results;
 mod upgrade;
 
@@ -128,7 +129,7 @@ pub async fn send_ones(cluster: &Cluster, sender: u32, hospital: u32, name: u64)
     for (table_group, extent) in cluster.schema.table_groups.iter().zip(&sizes.table_groups) {
         let size = ChunkSize { planes: table_group.layout.batch_planes, rows: extent.len };
         let ones = vec![Plane::filled(size.rows, true); size.planes];
-        let shares = [0, 1, 2].map(|salt| Object::from_planes(&[salt; 32], &ones));
+        let shares = [0, 1, 2].map(|share| Object::from_planes(share, &[share as u8; 32], &ones));
         let chunks = vec![shares.each_ref().map(Object::commitment)];
         datasets.push(Dataset { folder: name.folder(&nonce), size, chunks });
         objects.extend(shares);

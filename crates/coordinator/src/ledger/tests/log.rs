@@ -1,0 +1,253 @@
+//! A corrupt proposer that keeps old keys and holds rival snapshots back.
+
+use trefoil_client::query::run;
+use trefoil_client::retention::RetentionClient;
+use trefoil_node::Duty;
+use trefoil_protocol::status::Status;
+use trefoil_schema::{Datum, Sizes};
+use trefoil_store::fork::{Verdict, judge};
+use trefoil_store::{Change, Entry, ObjectId, Position, Snapshot, catalog, encode};
+use trefoil_wire::{Policy, PrivateKey, Role, Signature, SigningKey};
+
+use super::cluster::SCHEMA;
+use super::*;
+use crate::ledger::merge::AllCommitments;
+use crate::ledger::proposer::assemble;
+use crate::ledger::resolve;
+
+/// While an upload is announced, party 0's own proposer waits, and the cheat takes its place.
+async fn hold_the_proposer(cluster: &Cluster) -> ! {
+    let endpoint = Endpoint::client(&cluster.hospitals[&4]).unwrap();
+    let proposer = rpc::Client::<_, Result<Reply, Failure>>::coordinator(&endpoint, 0, Service::Storage);
+    loop {
+        _ = proposer.call(&upload::Request::Announce, LONG).await;
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+async fn catalog_of(cluster: &Cluster, party: usize) -> std::sync::Arc<dyn catalog::Catalog> {
+    catalog::open(cluster.path(party, "catalog").to_str().unwrap()).await.unwrap()
+}
+
+/// The batch of this name, once it has passed its check at all three.
+async fn passed(cluster: &Cluster, name: &str) -> Batch {
+    let find = async |party| {
+        let cells = catalog_of(cluster, party).await.list("passed/").await.unwrap();
+        cells.into_iter().find_map(|(_, bytes)| match decode(&bytes)? {
+            PendingChange::Add(batch) if batch.name.name == name => Some(Batch::clone(&batch)),
+            _ => None,
+        })
+    };
+    for party in 0..PARTIES {
+        eventually(async || find(party).await.is_some()).await;
+    }
+    let batch = find(0).await.unwrap();
+    let request = Request::NotPassed(vec![PendingChange::Add(batch.clone().into()).digest()]);
+    for party in 0..PARTIES {
+        let client = posing_as(cluster, 0, party);
+        let not_passed = async || decode::<Vec<Digest>>(&client.call(&request, LONG).await.unwrap().unwrap());
+        eventually(async || not_passed().await.unwrap().is_empty()).await;
+    }
+    batch
+}
+
+async fn merge(cluster: &Cluster, parent: Position, batch: &Batch) -> (MergeCommand, AllCommitments) {
+    let pending_changes = vec![PendingChange::Add(batch.clone().into()).digest()];
+    let order = MergeCommand { parent, pending_changes, time_s: 0, nonce: 0 };
+    let request = Request::Merge { order: order.clone(), round: 0 };
+    let merged = async |party| {
+        let client = posing_as(cluster, 0, party);
+        loop {
+            if let Some(own) = decode(&client.call(&request, LONG).await.unwrap().unwrap()).unwrap() {
+                break own;
+            }
+        }
+    };
+    let own: [OwnCommitments; PARTIES] = tokio::join!(merged(0), merged(1), merged(2)).into();
+    (order, assemble(&own).unwrap())
+}
+
+async fn ask_to_sign(
+    cluster: &Cluster,
+    party: usize,
+    order: &MergeCommand,
+    all: &AllCommitments,
+) -> Signature {
+    let request = Request::Sign { order: order.clone(), commitments: all.clone() };
+    decode(&posing_as(cluster, 0, party).call(&request, LONG).await.unwrap().unwrap()).unwrap()
+}
+
+fn settings(cluster: &Cluster, party: usize) -> (trefoil_node::Config, trefoil_node::CoordinatorConfig) {
+    let config = cluster.keys.coordinator(party, 0, &cluster.path(party, "")).unwrap();
+    let Duty::Coordinator(own) = config.duty.clone() else { unreachable!() };
+    (config, own)
+}
+
+/// Party 0 writes into its own catalog, while its coordinator is stopped.
+async fn put_in_own_log(cluster: &Cluster, entry: Entry) {
+    cluster.kill_node(0, "coordinator");
+    let key = format!("log/{:020}", entry.snapshot.position().number);
+    assert!(catalog_of(cluster, 0).await.swap(&[], &[(&key, Some(&encode(&entry)))]).await.unwrap());
+}
+
+async fn count(cluster: &Cluster) -> Result<i64, Failure> {
+    let researcher = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+    let answer = run(&researcher, "SELECT COUNT(*) FROM visits WHERE person = 42", None, drop).await;
+    match answer.map_err(|error| Failure::Unavailable(error.to_string()))?.rows.rows[0][0] {
+        Datum::Integer(count) => Ok(count),
+        ref other => panic!("{other} is no count"),
+    }
+}
+
+async fn await_alarm(cluster: &Cluster, party: usize, words: &str) {
+    let endpoint = Endpoint::client(&cluster.hospitals[&1]).unwrap();
+    let alarms = async || Status::ask(&endpoint, party, LONG).await.map(|it| it.alarms).unwrap_or_default();
+    eventually(async || alarms().await.iter().any(|alarm| alarm.contains(words))).await;
+}
+
+/// Party 0 knows a key that party 1 has had until `last_snapshot`. In snapshot 2 it puts the commitment that `forge`
+/// gives in the place of share 1, which party 2 cannot check, and signs for party 1. Returns the true timeline.
+async fn forge_with_earlier_key(
+    last_snapshot: Option<u64>,
+    forge: impl AsyncFn(&Cluster, &Dataset) -> Digest,
+) -> (Cluster, Dataset) {
+    let (mut cluster, earlier) = (Cluster::stopped(SCHEMA, Policy::Open), PrivateKey::generate());
+    cluster.network.parties[1].earlier_signing_keys.push(SigningKey { key: earlier.public(), last_snapshot });
+    (0..PARTIES).for_each(|party| cluster.start_party(party));
+    cluster.upload(1, "first", &[]).await.unwrap();
+    let parent = cluster.newest(0).await.position();
+
+    let cheat = async {
+        let batch = passed(&cluster, "night").await;
+        let (order, mut all) = merge(&cluster, parent, &batch).await;
+        let sizes = Sizes::new(&cluster.schema, batch.table_rows.clone());
+        let timeline = |group: usize, all: &AllCommitments| Dataset {
+            folder: order.folder(),
+            size: ChunkSize {
+                planes: trefoil_ingest::dataset_planes(&cluster.schema, &sizes, group),
+                rows: sizes.table_groups[group].len,
+            },
+            chunks: all[group].clone(),
+        };
+        let honest = timeline(0, &all);
+        all[0][0][1] = forge(&cluster, &honest).await;
+        let snapshot = Snapshot {
+            parent,
+            time_s: 0,
+            table_rows: batch.table_rows.clone(),
+            timelines: vec![timeline(0, &all), timeline(1, &all)],
+            change: Change { added: vec![batch], withdrawn: vec![] },
+        };
+        let (position, of_two) = (snapshot.position(), ask_to_sign(&cluster, 2, &order, &all).await);
+        let signatures =
+            [position.sign(&settings(&cluster, 0).1.signing_key), position.sign(&earlier), of_two];
+        (Entry { snapshot: snapshot.into(), signatures }, honest)
+    };
+    let upload = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        cluster.upload(1, "night", &[42; 20]).await
+    };
+    let (entry, honest) = tokio::select! {
+        forged = cheat => forged,
+        ended = upload => panic!("{ended:?}"),
+        never = hold_the_proposer(&cluster) => never,
+    };
+    put_in_own_log(&cluster, entry).await;
+    // Its own nodes know of no retirement.
+    let mut config = trefoil_node::Config { network: cluster.network.clone(), ..settings(&cluster, 0).0 };
+    config.network.parties[1].earlier_signing_keys[0].last_snapshot = None;
+    cluster.start_with(0, "coordinator", config);
+    (cluster, honest)
+}
+
+#[tokio::test]
+async fn a_retired_signing_key_cannot_change_an_answer() {
+    let (cluster, _) = forge_with_earlier_key(Some(1), async |cluster, timeline| {
+        // Flips the lowest bit of `person` in seven rows.
+        let all: Vec<_> = (0..timeline.size.planes).collect();
+        let mut planes = cluster.shares(0).read(&timeline.object(0, 1), &all).await.unwrap();
+        let plane = &mut planes[cluster.schema.table_layout(0).columns[0].value.start];
+        *plane = &*plane ^ &Plane::from_fn(timeline.size.rows, |row| row < 7);
+        let forged = Object::from_planes(1, &[7; 32], &planes);
+        cluster.shares(0).put(timeline.folder, &forged).await.unwrap().commitment
+    })
+    .await;
+    for party in [1, 2] {
+        await_alarm(&cluster, party, "had retired").await;
+        assert_eq!(cluster.log(party).await.len(), 1);
+    }
+    assert!(count(&cluster).await.is_err());
+}
+
+/// Even before the key is retired: the log then says that share 1, which party 1 lends to party 0, is the object
+/// that holds share 2.
+#[tokio::test]
+async fn a_stolen_signing_key_gets_no_third_share() {
+    let (cluster, timeline) = forge_with_earlier_key(None, async |_, timeline| timeline.chunks[0][2]).await;
+    eventually(async || cluster.log(1).await.len() == 2).await;
+    for share in 0..PARTIES {
+        let request = Request::Fetch { object: ObjectId { share, ..timeline.object(0, 2) }, offset: 0 };
+        let reply = posing_as(&cluster, 0, 1).call(&request, LONG).await.unwrap();
+        assert_eq!(reply.ok().and_then(|bytes| decode::<Option<Bytes>>(&bytes).unwrap()), None);
+    }
+}
+
+/// Has a snapshot with only the batch "empty" signed, and keeps it. The real proposer then commits "victim" too.
+async fn hold_a_rival_back(cluster: &Cluster) -> (Entry, Position) {
+    let base = cluster.newest(0).await;
+    let cheat = async {
+        let (empty, _) = (passed(cluster, "empty").await, passed(cluster, "victim").await);
+        let (order, all) = merge(cluster, base.position(), &empty).await;
+        let change = Change { added: vec![empty], withdrawn: vec![] };
+        let snapshot = Snapshot { parent: base.position(), time_s: 0, change, ..base.clone() };
+        let own = snapshot.position().sign(&settings(cluster, 0).1.signing_key);
+        let [one, two] =
+            [ask_to_sign(cluster, 1, &order, &all).await, ask_to_sign(cluster, 2, &order, &all).await];
+        Entry { signatures: [own, one, two], snapshot: snapshot.into() }
+    };
+    let rival = async {
+        tokio::select! {
+            entry = cheat => entry,
+            never = hold_the_proposer(cluster) => never,
+        }
+    };
+    let uploads = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        tokio::join!(cluster.upload(3, "empty", &[]), cluster.upload(2, "victim", &[42; 3])).1
+    };
+    let (rival, victim) = tokio::join!(rival, uploads);
+    (rival, victim.unwrap().receipt.fate.added)
+}
+
+#[tokio::test]
+async fn a_party_that_has_lost_its_log_takes_no_rival_of_an_acknowledged_snapshot() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "base", &[42]).await.unwrap();
+    // This stands in for party 0's claim that a query still reads the snapshot.
+    let researcher = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+    RetentionClient::new(&researcher).unwrap().keep(1, 30, "ada").await.unwrap();
+    let (rival, acknowledged) = hold_a_rival_back(&cluster).await;
+
+    cluster.kill_party(1);
+    put_in_own_log(&cluster, rival).await;
+    for (party, lost) in [(1, "catalog"), (1, "store/log"), (0, "store/log")] {
+        fs::remove_dir_all(cluster.path(party, lost)).unwrap();
+    }
+    cluster.start_node(0, "coordinator");
+    cluster.start_party(1);
+    for party in 0..PARTIES {
+        await_alarm(&cluster, party, "forked").await;
+    }
+    assert!(cluster.log(1).await.is_empty());
+    assert!(count(&cluster).await.is_err());
+
+    let (config, own) = settings(&cluster, 0);
+    let logs = resolve::read_logs(&config, &own).await.unwrap();
+    assert_eq!(judge(0, &logs, &[]), Verdict::Undecided { number: 2, rival: 2 });
+    assert_eq!(judge(2, &logs, &[acknowledged]), Verdict::Keep { number: 2, rival: 0 });
+    assert_eq!(judge(0, &logs, &[acknowledged]), Verdict::GiveWay { number: 2 });
+    resolve::give_way(&config, &own, 2).await.unwrap();
+    cluster.kill_node(0, "coordinator");
+    cluster.start_node(0, "coordinator");
+    eventually(async || count(&cluster).await.inspect(|count| assert_eq!(*count, 4)).is_ok()).await;
+}

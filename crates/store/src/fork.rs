@@ -1,0 +1,81 @@
+//! Deciding which side of a forked log gives way.
+//!
+//! Two honest parties do not fork. But a party that was corrupt may be left with a rival entry, and so may one that
+//! restores a backup with an entry that was never acknowledged. The service stops until that party drops it.
+
+use crate::Position;
+
+/// What one party should do about the three logs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Its log conflicts with no other.
+    NoFork,
+    /// Its own entry with this number has been acknowledged, so the other party must give way.
+    Keep {
+        /// The first number at which they differ.
+        number: u64,
+        /// Who has the rival.
+        rival: usize,
+    },
+    /// It must drop its entries from this number on.
+    GiveWay {
+        /// The first number at which they differ.
+        number: u64,
+    },
+    /// It is one against one, and no receipt speaks for either.
+    Undecided {
+        /// The first number at which they differ.
+        number: u64,
+        /// Who has the rival.
+        rival: usize,
+    },
+}
+
+/// `logs` are chains of entries whose signatures have been checked. `acknowledged` are the positions in receipts that
+/// all three parties have signed.
+pub fn judge(party: usize, logs: &[Vec<Position>; 3], acknowledged: &[Position]) -> Verdict {
+    let own = &logs[party];
+    let first_difference =
+        |rival: usize| Some((own.iter().zip(&logs[rival]).position(|(a, b)| a != b)?, rival));
+    let Some((index, rival)) = (0..3).filter_map(first_difference).min() else { return Verdict::NoFork };
+    let number = own[index].number;
+    // An entry's digest covers all before it, so a receipt speaks for those too.
+    let has_receipt = |log: &[Position]| log.iter().skip(index).any(|it| acknowledged.contains(it));
+    let rivals: Vec<_> =
+        logs.iter().filter(|log| log.get(index).is_some_and(|it| *it != own[index])).collect();
+    let is_outvoted = matches!(rivals[..], [one, other] if one[index] == other[index]);
+    if has_receipt(own) {
+        Verdict::Keep { number, rival }
+    } else if is_outvoted || rivals.iter().any(|log| has_receipt(log)) {
+        Verdict::GiveWay { number }
+    } else {
+        Verdict::Undecided { number, rival }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Digest;
+
+    fn log(entries: &[u8]) -> Vec<Position> {
+        (1..).zip(entries).map(|(number, &byte)| Position { number, digest: Digest([byte; 32]) }).collect()
+    }
+
+    #[test]
+    fn a_receipt_outweighs_a_majority() {
+        let (rival, real) = (log(&[1, 9]), log(&[1, 2, 3]));
+        let logs = [rival.clone(), rival, real.clone()];
+        assert_eq!(judge(2, &logs, &[real[2]]), Verdict::Keep { number: 2, rival: 0 });
+        assert_eq!(judge(0, &logs, &[real[2]]), Verdict::GiveWay { number: 2 });
+        assert_eq!(judge(2, &logs, &[real[0]]), Verdict::GiveWay { number: 2 });
+    }
+
+    #[test]
+    fn one_against_one_needs_a_receipt() {
+        let logs = [log(&[1, 9]), log(&[]), log(&[1, 2])];
+        assert_eq!(judge(1, &logs, &[]), Verdict::NoFork);
+        assert_eq!(judge(0, &logs, &log(&[1])), Verdict::Undecided { number: 2, rival: 2 });
+        assert_eq!(judge(0, &logs, &log(&[1, 2])), Verdict::GiveWay { number: 2 });
+    }
+}
