@@ -45,6 +45,7 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 - [upgrades](upgrades.md): timelines and audit records that an older release wrote.
 - [catalog](catalog.md): three calls on SQLite or etcd, and an election built on them.
 - [snapshot-commit](snapshot-commit.md): a commit that survives old disks, and the model that checks it.
+- [chained-commit](chained-commit.md): the same with a corrupt proposer, restored catalogs and old keys.
 
 ## Nodes and links
 

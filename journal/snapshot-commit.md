@@ -60,3 +60,5 @@ One party always proposes. Rotating would buy nothing, since nothing moves witho
   machine, the first merge took 6.8 s from its opening to the last acknowledgment. With a kill and restart
   5 s in, it took 7.7 s (the proposer; 51 of 73 tasks were found finished) and 6.9 s (a follower). One run
   each.
+
+The rules here have since been replaced by a [chain](chained-commit.md), which also holds against a corrupt party.

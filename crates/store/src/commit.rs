@@ -4,7 +4,8 @@
 //! 1. The proposer, party 0, asks the other two to sign an entry. It signs last, and stores the entry before anybody
 //!    sees its signature.
 //! 2. The entry goes down a chain: a party stores it once all parties before it say that they have.
-//! 3. Each party that has stored it gives the hospital a receipt. Three receipts acknowledge.
+//! 3. A party gives the hospital a receipt once it has stored the entry, and has seen it at the parties before it.
+//!    Three receipts acknowledge, so any two honest parties have had an acknowledged entry at the same time.
 //!
 //! A signature binds nobody: a party signs any proposal that extends its log, so a proposer's crash cannot wedge
 //! it. Rival entries of one number can therefore exist, but two honest parties never store different ones:
@@ -93,6 +94,8 @@ impl<Id: Copy> Answer<Id> {
 pub struct Replica<Id> {
     party: usize,
     log: Vec<Id>,
+    /// The entries up to this number were at the parties before this one while it had them too.
+    confirmed: u64,
     is_recovering: bool,
     /// No recovering party has asked anything since the round began.
     is_round_valid: bool,
@@ -103,7 +106,14 @@ pub struct Replica<Id> {
 impl<Id: Copy + Eq> Replica<Id> {
     /// Starts from what the disk holds, which may be any beginning of what it held before.
     pub fn recover(party: usize, log: Vec<Id>) -> Self {
-        Self { party, log, is_recovering: true, is_round_valid: false, is_proposal_valid: false }
+        Self {
+            party,
+            log,
+            confirmed: 0,
+            is_recovering: true,
+            is_round_valid: false,
+            is_proposal_valid: false,
+        }
     }
 
     /// The stored entries.
@@ -174,6 +184,8 @@ impl<Id: Copy + Eq> Replica<Id> {
     /// Ends a round whose entries have been stored. Returns whether this party has all that the answers had.
     pub fn end_round(&mut self, answers: &[Answer<Id>]) -> bool {
         self.is_round_valid = false;
+        let earlier = answers.iter().filter(|answer| answer.party < self.party).map(|answer| answer.length);
+        self.confirmed = self.confirmed.max(earlier.fold(self.log.len() as u64, u64::min));
         let mut ahead = answers.iter().filter(|answer| answer.length > self.log.len() as u64);
         let is_level = ahead.clone().next().is_none();
         if is_level {
@@ -183,6 +195,11 @@ impl<Id: Copy + Eq> Replica<Id> {
             (self.is_recovering, self.is_proposal_valid) = (true, false);
         }
         is_level
+    }
+
+    /// The number of the newest entry for which this party may give a receipt.
+    pub fn confirmed(&self) -> u64 {
+        if self.party == PROPOSER { self.log.len() as u64 } else { self.confirmed }
     }
 
     /// Decides on signing an entry that follows `parent`.
@@ -198,7 +215,7 @@ impl<Id: Copy + Eq> Replica<Id> {
 
     /// The proposer is about to ask for signatures, and drops those that it has.
     pub fn begin_proposal(&mut self) {
-        self.is_proposal_valid = true;
+        self.is_proposal_valid = !self.is_recovering;
     }
 
     /// Decides on the proposer's own signature. It must then store the entry at once.

@@ -26,8 +26,6 @@ pub use dataset::{ChunkSize, Commitment, Dataset, Digest, Folder, ObjectId, hold
 pub use error::StoreError;
 pub use files::Files;
 pub use history::{BadSignature, Entry, Fate, History};
-pub use history::{Entry, Fate, History};
-pub use log::{Excerpt, Log, LogError};
 pub use log::{Excerpt, Log, LogError, LogParts};
 pub use log_copy::LogCopy;
 pub use object::{Object, Salt, Seed};

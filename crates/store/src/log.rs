@@ -167,7 +167,13 @@ impl Log {
         Ok(Excerpt { is_recovering: true, length, base: (base.number > 0).then_some(base), entries })
     }
 
-    /// Brings the second copy level with the catalog. No receipt may be given before that.
+    /// Whether this party may give receipts for the snapshots up to `number`. If not, another round may help.
+    pub async fn may_acknowledge(&self, number: u64) -> Result<bool, StoreError> {
+        self.update_copy().await?;
+        Ok(self.settled().await?.replica.confirmed() >= number)
+    }
+
+    /// Brings the second copy level with the catalog.
     pub async fn update_copy(&self) -> Result<(), StoreError> {
         let mut copied = self.copied.lock().await;
         let mut present = BTreeSet::new();

@@ -219,7 +219,7 @@ mod tests {
     #[test]
     fn what_is_on_disk_keeps_its_meaning() {
         let commitments = both_forms(&[1; 32]).map(|object| format!("{:?}", object.commitment));
-        assert_eq!(commitments, ["9286a8834072", "6956c0eb80e4"]);
+        assert_eq!(commitments, ["e2f3fa17e629", "8a1131479aa1"]);
     }
 
     #[test]

@@ -117,6 +117,7 @@ enum Rule {
     Voiding,
     WaitingForRecovery,
     CatchingUp,
+    ConfirmedReceipts,
 }
 
 struct Commit {
@@ -167,7 +168,9 @@ impl Commit {
             Step::Restore { party, keep } => world.parties[party].durable = keep,
         }
         for (party, receipts) in world.parties.iter().zip(&mut world.receipts) {
-            receipts.extend((1..=party.log().len()).map(|length| party.log()[..length].to_vec()));
+            let is_hasty = self.left_out == Some(Rule::ConfirmedReceipts);
+            let newest = if is_hasty { party.log().len() } else { party.replica.confirmed() as usize };
+            receipts.extend((1..=newest).map(|length| party.log()[..length].to_vec()));
         }
         Some(())
     }
@@ -233,7 +236,11 @@ impl Commit {
         for peer in peers_of(party).filter(|&peer| self.is_honest(peer)) {
             let may_ask = match &own.round {
                 Some((_, answers)) => !answers.contains_key(&peer),
-                None => is_behind || own.replica.is_recovering(),
+                None => {
+                    is_behind
+                        || own.replica.is_recovering()
+                        || own.replica.confirmed() < own.log().len() as u64
+                }
             };
             steps.extend(may_ask.then_some(Step::Ask { party, peer }));
         }
@@ -374,6 +381,7 @@ fn each_rule_is_needed() {
         (Rule::Chain, Some(PROPOSER), 2, KEEPS_WHAT_IS_ACKNOWLEDGED),
         (Rule::Voiding, None, 1, NEVER_FORKS),
         (Rule::WaitingForRecovery, Some(PROPOSER), 1, NEVER_FORKS),
+        (Rule::ConfirmedReceipts, Some(PROPOSER), 3, KEEPS_WHAT_IS_ACKNOWLEDGED),
         (Rule::CatchingUp, None, 1, CATCHES_UP),
     ] {
         let model = Commit { proposals: 2, faults, corrupt, left_out: Some(rule) };

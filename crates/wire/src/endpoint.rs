@@ -17,7 +17,7 @@ use crate::shaping::{self, Shaper};
 use crate::{Channel, Credential, Network, Party, Peer, Profile, Revocations, Role, Shaping, WireError, tls};
 
 /// Changes whenever a message or a circuit does. Ends that differ refuse each other.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Anybody can be turned away, so that is logged at most this often.
 const WARNING_PERIOD: Duration = Duration::from_secs(1);

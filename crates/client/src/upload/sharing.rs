@@ -75,9 +75,9 @@ impl SharedBatch {
             for (chunk, slot) in slots.into_iter().enumerate() {
                 let random =
                     |purpose: &str, share: usize| resume_token.derive(&(purpose, table_group, chunk, share));
-                let mut shares = share_chunk(&plain.spool.get(&slot)?, size, random);
                 // The one share that is not a seed takes turns, so that the parties' disks fill evenly.
-                shares.rotate_right((name.hospital as usize + chunk) % 3);
+                let written_out = (name.hospital as usize + chunk) % 3;
+                let shares = share_chunk(&plain.spool.get(&slot)?, size, written_out, random);
                 chunks.push(shares.each_ref().map(Object::commitment));
                 for (share, object) in shares.into_iter().enumerate() {
                     objects.insert(object.commitment(), (share, spool.put(object.bytes().clone())?));
@@ -164,20 +164,25 @@ impl Chunks {
     }
 }
 
-/// The second and third shares are seeds. The first makes the XOR of the three equal `planes`, which lie end to
+/// Two shares are seeds. Share number `written_out` makes the XOR of the three equal `planes`, which lie end to
 /// end. `random` gives independent secrets for each purpose and share.
-fn share_chunk(planes: &[u8], size: ChunkSize, random: impl Fn(&str, usize) -> [u8; 32]) -> [Object; 3] {
-    let seeds = [1, 2].map(|share| Seed::derive(&random("seed", share)));
-    let [a, b] = seeds.each_ref().map(Seed::planes);
+fn share_chunk(
+    planes: &[u8],
+    size: ChunkSize,
+    written_out: usize,
+    random: impl Fn(&str, usize) -> [u8; 32],
+) -> [Object; 3] {
+    let seed = |share| Seed::derive(&random("seed", share));
+    let [a, b] = [1, 2].map(|step| seed((written_out + step) % 3).planes());
     let masked = planes.chunks(size.rows.div_ceil(8)).zip(0..).map(|(bytes, stream)| {
         let plane = Plane::from_bytes(size.rows, bytes).expect("these were a plane's bytes");
         Plane::xor_all(&[&plane, &a.plane(stream, size.rows), &b.plane(stream, size.rows)])
     });
-    [
-        Object::from_planes(0, &random("salt", 0), &masked.collect::<Vec<_>>()),
-        Object::from_seed(1, &random("salt", 1), &seeds[0], size),
-        Object::from_seed(2, &random("salt", 2), &seeds[1], size),
-    ]
+    let masked: Vec<_> = masked.collect();
+    std::array::from_fn(|share| match random("salt", share) {
+        salt if share == written_out => Object::from_planes(share, &salt, &masked),
+        salt => Object::from_seed(share, &salt, &seed(share), size),
+    })
 }
 
 /// The start of the MAC that the planes then go into. They do not depend on the order of the rows or the format

@@ -184,16 +184,22 @@ impl UploadSession {
         if !ledger.restore(&datasets).await? {
             return Err(Failure::Unavailable("some of its shares are lost".into()));
         }
-        ledger.log.update_copy().await?;
+        ledger.prepare_receipts(receipt.receipt.fate.latest().number).await?;
         Ok(Reply::Done(Box::new(receipt)))
     }
 
     async fn list(&self, after: Option<String>) -> Result<Reply, Failure> {
         self.ledger.await_restored().await?;
-        let history = self.ledger.log.history();
-        let wanted = |name: &BatchName| name.hospital == self.hospital && Some(&name.name) > after.as_ref();
-        let page = history.batches().filter(|(batch, _)| wanted(&batch.name)).take(RECEIPTS_PER_PAGE);
-        Ok(Reply::Receipts(page.map(|(batch, fate)| self.signed(&history, batch, fate)).collect()))
+        let receipts: Vec<_> = {
+            let history = self.ledger.log.history();
+            let wanted =
+                |name: &BatchName| name.hospital == self.hospital && Some(&name.name) > after.as_ref();
+            let page = history.batches().filter(|(batch, _)| wanted(&batch.name)).take(RECEIPTS_PER_PAGE);
+            page.map(|(batch, fate)| self.signed(&history, batch, fate)).collect()
+        };
+        let newest = receipts.iter().map(|signed| signed.receipt.fate.latest().number).max();
+        self.ledger.prepare_receipts(newest.unwrap_or(0)).await?;
+        Ok(Reply::Receipts(receipts))
     }
 
     fn signed(&self, history: &History, batch: &Batch, fate: Fate) -> SignedReceipt {

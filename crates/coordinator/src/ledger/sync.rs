@@ -103,6 +103,19 @@ impl Ledger {
         Ok(Agreement { stored, oldest_in_use: oldest_in_use.min(self.oldest_in_use()) })
     }
 
+    /// Fails unless this party may give receipts for the snapshots up to `number`.
+    pub(super) async fn prepare_receipts(self: &Arc<Self>, number: u64) -> Result<(), Failure> {
+        if !self.log.may_acknowledge(number).await? {
+            self.fetch_log().await?;
+            if !self.log.may_acknowledge(number).await? {
+                return Err(Failure::Unavailable(format!(
+                    "another party has yet to store snapshot {number}"
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Returns once the log is known to have every acknowledged entry, however old the disk was.
     pub(super) async fn catch_up(self: &Arc<Self>) {
         while let Err(failure) = self.level_with_peers().await {
