@@ -6,6 +6,8 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Column, Encoding, Field, Table, TableLayout, Type};
 
 /// The bits that rows are ordered by.
@@ -19,17 +21,17 @@ const MAX_COPIED: usize = 48;
 const CHUNK_LENS: RangeInclusive<usize> = 1 << 19..=1 << 20;
 
 /// An order of each chunk's rows by some planes.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SecondaryIndexLayout {
     pub key: Range<usize>,
     /// The planes that are also kept in this order.
     pub copied: Vec<usize>,
-    /// Where the switches and the copies are. All zero unless [`SecondaryIndexLayout::is_kept`].
+    /// Where the switches and the copies are. All zero unless [`Sizes::indexed`](crate::Sizes::indexed) says otherwise.
     pub planes: Range<usize>,
 }
 
 impl SecondaryIndexLayout {
-    /// Whether a timeline in such chunks has its partitions.
+    /// Whether a merge that writes such chunks fills in the secondary indexes. Readers go by the manifest.
     pub fn is_kept(chunk_len: usize) -> bool {
         CHUNK_LENS.contains(&chunk_len)
     }

@@ -81,6 +81,21 @@ async fn restored_catalogs_lose_nothing(network: Network) {
     restart_coordinators(&network);
     assert_rows(&network, 8);
 
+    // The catalogs also forget the schemas that the later snapshots are stored under.
+    for table in ["a", "b"] {
+        let schema = std::fs::read_to_string(network.path().join("schema.sql")).unwrap();
+        let schema =
+            network.write("schema.sql", &format!("{schema} CREATE TABLE {table} (n INTEGER NOT NULL);"));
+        Ended::of(network.dev("alter").arg("--schema").arg(schema)).succeeds();
+        network.upload(1, table, "6,1,2021-03-01,a,1.00\n").succeeds();
+    }
+    for (party, backup) in backups.iter().enumerate() {
+        restore(&network, party, backup).await;
+    }
+    restart_coordinators(&network);
+    Ended::of(network.client("withdraw", "hospital-1").args(["--batch", "b"])).succeeds();
+    assert_rows(&network, 9);
+
     // With every copy of the log gone, only the hospital's receipts can tell.
     Ended::of(&mut network.client("batches", "hospital-1")).succeeds();
     if network.path().join("party-0/store/log").exists() {

@@ -61,11 +61,14 @@ async fn restore(audit: &Audit, endpoint: &Endpoint) -> Result<(), Failure> {
     let note_own = |_, entry: Entry| _ = missing.own.insert(entry.question.identity());
     read_since(since_s.saturating_sub(SLACK_S), |page| audit.page(page), note_own).await?;
 
-    let mut failure = None;
+    let (mut failure, mut is_incomplete) = (None, false);
     for peer in (0..PARTIES).filter(|&party| party != endpoint.party()) {
         let (log, mut bytes) = (RemoteLog::new(endpoint, peer), 0);
         let note = |_, entry: Entry| {
             let has_arrived = entry.ending.is_some() || entry.time_s.saturating_add(ARRIVAL_S) < began_s;
+            // The pass must not count as complete, or a query that this party has lost would wait for the next period.
+            is_incomplete |=
+                !has_arrived && entry.time_s <= began_s && !missing.own.contains(&entry.question.identity());
             if has_arrived && entry.time_s >= since_s && bytes < MAX_PASS_BYTES {
                 bytes += missing.note(Entry { restored_from: vec![peer], ..entry });
             }
@@ -86,6 +89,9 @@ async fn restore(audit: &Audit, endpoint: &Endpoint) -> Result<(), Failure> {
     audit.add_restored(entries).await;
     match failure {
         Some(failure) => Err(failure),
+        None if is_incomplete => {
+            Err(Failure::Unavailable("some queries have yet to arrive or to end".into()))
+        }
         None => Ok(audit.pages.set_compared_s(began_s).await?),
     }
 }

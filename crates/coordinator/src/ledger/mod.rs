@@ -9,7 +9,8 @@
 //!
 //! One party, in `proposer`, says when each step is taken. It is trusted with nothing else: every
 //! party works each step out from what the hospital itself sent it. Meanwhile `repair` makes good what
-//! the disks lose, and `collect` deletes what has been replaced, unless it is `retained`.
+//! the disks lose, and `collect` deletes what has been replaced, unless it is `retained`. `schemas` knows how
+//! each batch and snapshot is encoded, and which schema the next snapshot may have.
 
 pub(crate) mod check;
 mod collect;
@@ -23,6 +24,7 @@ mod repair;
 pub mod resolve;
 mod retained;
 mod running;
+mod schemas;
 pub(crate) mod sync;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -38,12 +40,12 @@ pub use pins::Pinned;
 use pins::Pins;
 use retained::Retained;
 use running::Running;
+use schemas::Schemas;
 use tokio::sync::{Mutex, Notify, Semaphore, watch};
-use trefoil_schema::Schema;
 use trefoil_store::catalog::Term;
 use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Folder, Log, LogCopy, LogParts, Shares, StoreError};
+use trefoil_store::{Folder, Log, LogCopy, LogParts, RecordedSchema, Shares, StoreError};
 use trefoil_wire::{Channel, Endpoint, Party, PrivateKey, Role, rpc};
 
 use crate::jobs::Jobs;
@@ -62,8 +64,8 @@ pub struct Parts {
     pub term: Arc<Term>,
     /// The party's share objects.
     pub shares: Shares,
-    /// The network's tables.
-    pub schema: Arc<Schema>,
+    /// The schema in this party's network file, as version 1.
+    pub schema: Arc<RecordedSchema>,
     /// Signs snapshots and receipts.
     pub signing_key: PrivateKey,
     /// Runs the checks and the merges.
@@ -76,6 +78,7 @@ pub struct Ledger {
     party: Party,
     parties: Parties,
     log: Log,
+    schemas: Schemas,
     pins: Pins,
     retained: Retained,
     intake: Intake,
@@ -98,14 +101,15 @@ pub struct Ledger {
 
 impl Ledger {
     /// Reads what the catalog has. Nothing is signed or answered until [`Ledger::run`] has caught up.
-    pub async fn open(parts: Parts, copy: LogCopy) -> Result<Arc<Self>, StoreError> {
+    pub async fn open(parts: Parts, store: &str) -> Result<Arc<Self>, StoreError> {
         let party = parts.endpoint.party();
         let (term, key, keys) =
             (parts.term.clone(), parts.signing_key.clone(), parts.endpoint.network().signing_keys());
         Ok(Arc::new(Self {
             party,
             parties: Parties::new(&parts.endpoint),
-            log: Log::open(LogParts { term, copy, party, key, keys }).await?,
+            log: Log::open(LogParts { term, copy: LogCopy::open(store)?, party, key, keys }).await?,
+            schemas: Schemas::open(&parts.term, store, parts.schema.clone()).await?,
             pins: Pins::default(),
             retained: Retained::open(&parts.term).await?,
             intake: Intake::open(parts.term.clone()).await?,
@@ -130,6 +134,7 @@ impl Ledger {
             never = self.keep_level_and_collect() => never,
             never = self.keep_log_copied() => never,
             never = self.restore_and_scrub() => never,
+            never = self.keep_schemas() => never,
             never = self.admit_pending_changes(), if self.party == PROPOSER => never,
             never = self.propose_snapshots(), if self.party == PROPOSER => never,
         }

@@ -6,6 +6,7 @@
 mod election;
 mod etcd;
 mod fence;
+mod format;
 mod sqlite;
 
 use std::sync::Arc;

@@ -6,7 +6,7 @@ use trefoil_node::Duty;
 use trefoil_protocol::status::Status;
 use trefoil_schema::{Datum, Sizes};
 use trefoil_store::fork::{Verdict, judge};
-use trefoil_store::{Change, Entry, ObjectId, Position, Snapshot, catalog, encode};
+use trefoil_store::{Change, Entry, Manifest, ObjectId, Position, Snapshot, catalog, encode};
 use trefoil_wire::{Policy, PrivateKey, Role, Signature, SigningKey};
 
 use super::cluster::SCHEMA;
@@ -53,7 +53,7 @@ async fn passed(cluster: &Cluster, name: &str) -> Batch {
 
 async fn merge(cluster: &Cluster, parent: Position, batch: &Batch) -> (MergeCommand, AllCommitments) {
     let pending_changes = vec![PendingChange::Add(batch.clone().into()).digest()];
-    let order = MergeCommand { parent, pending_changes, time_s: 0, nonce: 0 };
+    let order = MergeCommand { parent, pending_changes, schema: batch.manifest.schema, time_s: 0, nonce: 0 };
     let request = Request::Merge { order: order.clone(), round: 0 };
     let merged = async |party| {
         let client = posing_as(cluster, 0, party);
@@ -105,6 +105,13 @@ async fn await_alarm(cluster: &Cluster, party: usize, words: &str) {
     eventually(async || alarms().await.iter().any(|alarm| alarm.contains(words))).await;
 }
 
+/// From the header of an object in party 0's store.
+fn stored_size(cluster: &Cluster, folder: Folder, commitment: Digest) -> ChunkSize {
+    let header = fs::read(cluster.path(0, &format!("store/{folder}/{commitment}"))).unwrap();
+    let [planes, rows] = [9, 17].map(|at| u64::from_le_bytes(*header[at..].first_chunk().unwrap()) as usize);
+    ChunkSize { planes, rows }
+}
+
 /// Party 0 knows a key that party 1 has had until `last_snapshot`. In snapshot 2 it puts the commitment that `forge`
 /// gives in the place of share 1, which party 2 cannot check, and signs for party 1. Returns the true timeline.
 async fn forge_with_earlier_key(
@@ -120,13 +127,10 @@ async fn forge_with_earlier_key(
     let cheat = async {
         let batch = passed(&cluster, "night").await;
         let (order, mut all) = merge(&cluster, parent, &batch).await;
-        let sizes = Sizes::new(&cluster.schema, batch.table_rows.clone());
+        let sizes = Sizes::new(&cluster.schema, batch.manifest.sizes.table_rows.clone());
         let timeline = |group: usize, all: &AllCommitments| Dataset {
             folder: order.folder(),
-            size: ChunkSize {
-                planes: trefoil_ingest::dataset_planes(&cluster.schema, &sizes, group),
-                rows: sizes.table_groups[group].len,
-            },
+            size: stored_size(&cluster, order.folder(), all[group][0][0]),
             chunks: all[group].clone(),
         };
         let honest = timeline(0, &all);
@@ -134,8 +138,7 @@ async fn forge_with_earlier_key(
         let snapshot = Snapshot {
             parent,
             time_s: 0,
-            table_rows: batch.table_rows.clone(),
-            timelines: vec![timeline(0, &all), timeline(1, &all)],
+            manifest: Manifest::new(order.schema, sizes.clone(), vec![timeline(0, &all), timeline(1, &all)]),
             change: Change { added: vec![batch], withdrawn: vec![] },
         };
         let (position, of_two) = (snapshot.position(), ask_to_sign(&cluster, 2, &order, &all).await);
