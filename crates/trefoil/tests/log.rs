@@ -24,7 +24,12 @@ fn settings(network: &Network, party: usize) -> trefoil_node::CoordinatorConfig 
 
 async fn back_up(network: &Network, party: usize) -> Cells {
     let catalog = catalog::open(&settings(network, party).catalog).await.unwrap();
-    catalog.list("").await.unwrap().into_iter().collect()
+    let mut cells = Cells::new();
+    // etcd takes no empty prefix.
+    for initial in 'a'..='z' {
+        cells.extend(catalog.list(&initial.to_string()).await.unwrap());
+    }
+    cells
 }
 
 /// In one step, under a running coordinator.
