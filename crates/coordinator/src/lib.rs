@@ -66,6 +66,10 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) ->
 
     let serve = async {
         term.check_format().await?;
+        while let Err(error) = shares.folders().await {
+            tracing::warn!(%error, "waiting for the object store");
+            tokio::time::sleep(ELECTION_TIMEOUT / 3).await;
+        }
         let audit = Audit::open(term.clone(), &config.store, own.quota.clone()).await?;
         let detached = Detached::open(term.clone(), &config.store, own.retention.clone()).await?;
         let jobs = Jobs::new(&endpoint, &config.store)?;
