@@ -24,7 +24,7 @@ impl Files {
         Ok(Self { bucket: Bucket::open(location, true)?, root: "audit" })
     }
 
-    /// Its second copy of the records of schemas.
+    /// Its records of the schema's versions.
     pub fn schemas(location: &str) -> Result<Self, StoreError> {
         Ok(Self { bucket: Bucket::open(location, true)?, root: "schemas" })
     }

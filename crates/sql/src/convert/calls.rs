@@ -19,7 +19,7 @@ pub(super) fn call(name: &str, arguments: Vec<Typed>) -> Result<Typed> {
         }
         "in" => in_list(arguments)?,
         "as boolean" => match exactly(arguments)? {
-            [value] if value.kind == Kind::Plain && value.scalar.ty() == Type::Integer => {
+            [value] if matches!(value.kind, Kind::Number(ty) if ty.is_integer()) => {
                 value.scalar.cast(Type::Boolean)
             }
             [value] => value.expect(Type::Boolean)?,
@@ -27,19 +27,28 @@ pub(super) fn call(name: &str, arguments: Vec<Typed>) -> Result<Typed> {
         "coalesce" => return choice(Function::Coalesce, arguments),
         "least" => return choice(Function::Least, arguments),
         "greatest" => return choice(Function::Greatest, arguments),
-        "nullif" => {
-            let [value, other] = exactly(arguments)?;
-            let Typed { scalar, kind } = value.like(&other)?;
-            let kind = if kind == Kind::Literal { Kind::Plain } else { kind };
-            let same = compare(Comparison::Eq, Typed { scalar: scalar.clone(), kind }, other)?;
-            return Ok(Typed { scalar: same.choose(Scalar::null(scalar.ty()), scalar), kind });
-        }
+        "nullif" => return exactly(arguments).and_then(|[value, other]| null_if(value, other)),
         _ if let Some(how) = comparison(name) => exactly(arguments).and_then(|[a, b]| compare(how, a, b))?,
         _ if dates::handles(name, &arguments) => return dates::call(name, arguments),
         _ if text::NAMES.contains(&name) => text::call(name, arguments)?,
-        _ => numbers::call(name, arguments)?,
+        _ => return numbers::call(name, arguments).map(Typed::from),
     };
     Ok(scalar.into())
+}
+
+/// The result has the type that the first argument is compared as.
+fn null_if(value: Typed, other: Typed) -> Result<Typed> {
+    let Typed { scalar, kind } = value.like(&other)?;
+    let kind = match (kind, other.kind) {
+        (Kind::Literal, _) => Kind::Plain,
+        (Kind::Number(_), Kind::Number(NumberType::Float)) => other.kind,
+        (Kind::Number(ours), Kind::Number(theirs)) if !theirs.is_integer() => {
+            Kind::Number(ours.max(NumberType::Numeric))
+        }
+        _ => kind,
+    };
+    let same = compare(Comparison::Eq, Typed { scalar: scalar.clone(), kind }, other)?;
+    Ok(Typed { scalar: same.choose(Scalar::null(scalar.ty()), scalar), kind })
 }
 
 fn choice(function: Function, arguments: Vec<Typed>) -> Result<Typed> {
