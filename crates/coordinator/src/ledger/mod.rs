@@ -45,7 +45,7 @@ use tokio::sync::{Mutex, Notify, Semaphore, watch};
 use trefoil_store::catalog::Term;
 use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
-            log: Log::open(LogParts { term, copy: LogCopy::open(store)?, party, key, keys }).await?,
+use trefoil_store::{Folder, Log, LogCopy, LogParts, Shares, StoreError};
 use trefoil_wire::{Channel, Endpoint, Party, PrivateKey, Role, rpc};
 
 use crate::jobs::Jobs;
@@ -107,7 +107,7 @@ impl Ledger {
         Ok(Arc::new(Self {
             party,
             parties: Parties::new(&parts.endpoint),
-            log: Log::open(parts.term.clone(), party, parts.signing_key.clone(), keys).await?,
+            log: Log::open(LogParts { term, copy: LogCopy::open(store)?, party, key, keys }).await?,
             pins: Pins::default(),
             retained: Retained::open(&parts.term).await?,
             intake: Intake::open(parts.term.clone()).await?,
