@@ -2,9 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_sql::{
-    Aggregate, ColumnId, ColumnIds, ColumnSet, Comparison, Field, JoinKind, Rel, Scalar, Type, normalize,
-};
+use trefoil_sql::{ColumnId, ColumnSet, Field, JoinKind, Rel, Scalar, Type, normalize};
 
 use crate::cells::Cells;
 use crate::{Guard, Known, Place, Result, refusal};
@@ -31,34 +29,6 @@ impl Guarded {
     /// The columns that the policy has added to the answer.
     pub fn flags(&self) -> impl Iterator<Item = ColumnId> {
         self.small_cells.values().copied().chain(self.small_row)
-    }
-}
-
-/// Clients probe a table with `LIMIT 0`, `WHERE 0 = 1` or `SELECT 1 ... LIMIT 1`. This says the same without rows.
-pub(crate) fn without_rows(rel: Rel, ids: &mut ColumnIds) -> Rel {
-    if is_empty(&rel) {
-        return Rel::Values { columns: rel.columns().into_iter().collect(), rows: Vec::new() };
-    }
-    if let Rel::Sort { input, keys, offset: 0, limit: Some(1) } = &rel
-        && let Rel::Project { input, columns } = &**input
-        && keys.is_empty()
-        && columns.iter().all(|(_, value)| value.columns().is_empty())
-    {
-        let count = ids.fresh(Type::Integer);
-        let counted = (**input).clone().aggregate(Vec::new(), vec![(count, Aggregate::count_rows())]);
-        return counted
-            .filter(Scalar::from(count).compare(Comparison::Gt, Scalar::integer(0)))
-            .project(columns.clone());
-    }
-    rel
-}
-
-fn is_empty(rel: &Rel) -> bool {
-    match rel {
-        Rel::Sort { limit: Some(0), .. } => true,
-        Rel::Filter { predicate, .. } if *predicate == Scalar::FALSE => true,
-        Rel::Filter { input, .. } | Rel::Project { input, .. } | Rel::Sort { input, .. } => is_empty(input),
-        _ => false,
     }
 }
 

@@ -14,6 +14,7 @@ mod answer;
 mod cells;
 mod complements;
 mod counting;
+mod empty;
 mod lineage;
 mod rows;
 mod self_service;
@@ -64,7 +65,7 @@ impl Disclosure {
 
     /// Refuses a query that may not be asked, and adds to any other the checks that depend on data.
     pub fn guard(self, rel: Rel, fields: &[Field], schema: &Schema, ids: &mut ColumnIds) -> Result<Guarded> {
-        let rel = answer::without_rows(rel, ids);
+        let rel = empty::without_rows(rel, ids);
         let is_self_service = self.clearance == Clearance::SelfService;
         if is_self_service {
             self_service::check(&rel, schema)?;

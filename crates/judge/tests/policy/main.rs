@@ -175,6 +175,8 @@ fn large_cells_are_exact() {
             "SELECT COUNT(*) FROM (SELECT ROW_NUMBER() OVER (PARTITION BY patient_id ORDER BY admit_date, encounter_id)
              AS n FROM encounters) AS t WHERE n = 1",
             "SELECT 1 + 1",
+            "SELECT COUNT(*) FROM patients p WHERE NOT EXISTS (SELECT 1 FROM patients q WHERE q.patient_id = p.patient_id AND sex IS NULL)",
+            "SELECT COUNT(*), SUM(zip3) FROM patients WHERE sex IS NULL",
             "SELECT * FROM patients LIMIT 0",
             "SELECT * FROM patients WHERE 0 = 1",
             "SELECT 1 FROM patients LIMIT 1",
