@@ -1,13 +1,22 @@
 //! Queries, and parts of them, that need no rows. They are respelled, so that the rules do not take them for rows.
 
+use trefoil_schema::Schema;
 use trefoil_sql::{
-    Aggregate, AggregateFunction, ColumnId, ColumnIds, Comparison, JoinKind, Rel, Scalar, Type,
+    Aggregate, AggregateFunction, ColumnId, ColumnIds, Comparison, Field, JoinKind, Rel, Scalar, Type,
+    normalize,
 };
 
 /// Clients probe a table with `LIMIT 0`, `WHERE 0 = 1` or `SELECT 1 ... LIMIT 1`, and a generated query can have a
 /// condition that no row meets.
-pub(crate) fn without_rows(rel: Rel, ids: &mut ColumnIds) -> Rel {
-    let rel = rel.rewrite(&mut fold);
+pub(crate) fn without_rows(mut rel: Rel, fields: &[Field], schema: &Schema, ids: &mut ColumnIds) -> Rel {
+    // Each pass takes a part of the tree away, and the constants that it leaves can empty another.
+    loop {
+        let folded = rel.clone().rewrite(&mut fold);
+        if folded == rel {
+            break;
+        }
+        rel = normalize(folded, &fields.iter().map(|field| field.column).collect(), schema, ids);
+    }
     if let Rel::Sort { input, keys, offset: 0, limit: Some(1) } = &rel
         && let Rel::Project { input, columns } = &**input
         && keys.is_empty()

@@ -65,7 +65,7 @@ impl Disclosure {
 
     /// Refuses a query that may not be asked, and adds to any other the checks that depend on data.
     pub fn guard(self, rel: Rel, fields: &[Field], schema: &Schema, ids: &mut ColumnIds) -> Result<Guarded> {
-        let rel = empty::without_rows(rel, ids);
+        let rel = empty::without_rows(rel, fields, schema, ids);
         let is_self_service = self.clearance == Clearance::SelfService;
         if is_self_service {
             self_service::check(&rel, schema)?;
