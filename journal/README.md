@@ -63,7 +63,8 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 
 ## Testing and review
 
-- [judge](judge.md): random queries over hostile data, compared with DuckDB.
+- [judge](judge.md): random queries over hostile data, at first compared with DuckDB.
+- [postgresql-answers](postgresql-answers.md): PostgreSQL as the judge; its types, last digits and order at no cost; logarithms.
 - [analysts-queries](analysts-queries.md): what 92 queries written by hand found.
 - [fault-suite](fault-suite.md): judging clients' records by snapshot numbers, and the hangs that it found.
 - [fuzzing](fuzzing.md): four targets for an hour, and a budget of steps for the planner.

@@ -91,6 +91,12 @@ impl Binder<'_> {
                 }
             }
             Expr::UnaryOp { op: UnaryOperator::Not, expr } => self.call("not", [*expr]),
+            // The parser takes `-a ^ b` for `-(a ^ b)`, and PostgreSQL for `(-a) ^ b`.
+            Expr::UnaryOp { op: UnaryOperator::Minus, expr }
+                if matches!(*expr, Expr::BinaryOp { op: BinaryOperator::PGExp, .. }) =>
+            {
+                self.refuse("a minus before ^ with no parentheses", expr.span())
+            }
             Expr::UnaryOp { op: UnaryOperator::Minus, expr } => self.call("negate", [*expr]),
             Expr::UnaryOp { op: UnaryOperator::Plus, expr } => self.expr(*expr),
             Expr::BinaryOp { left, op, right } => self.binary(*left, op, *right),

@@ -65,7 +65,11 @@ impl Binder<'_> {
                 return self.reject(format!("each side of this join must have one column {name}"), span);
             };
             (left.merged, right.merged) = (true, true);
-            equalities.push(call("=", [left.expr(span), right.expr(span)]));
+            equalities.push(match sides {
+                [true, false] => call("using", [left.expr(span), right.expr(span)]),
+                [false, true] => call("using", [right.expr(span), left.expr(span)]),
+                _ => call("=", [left.expr(span), right.expr(span)]),
+            });
             let kept = [left, right].into_iter().zip(sides).filter(|(_, kept)| *kept);
             let sources = kept.flat_map(|(column, _)| column.sources.clone()).collect();
             merged.push(Visible { table: None, name, sources, merged: false });

@@ -17,6 +17,7 @@ pub(super) fn call(name: &str, arguments: Vec<Typed>) -> Result<Typed> {
             let [value, low, high] = exactly(arguments)?;
             Scalar::all([compare(Comparison::Ge, value.clone(), low)?, compare(Comparison::Le, value, high)?])
         }
+        "using" => return call("=", arguments),
         "in" => in_list(arguments)?,
         "as boolean" => match exactly(arguments)? {
             [value] if matches!(value.kind, Kind::Number(ty) if ty.is_integer()) => {
@@ -61,6 +62,7 @@ fn choice(function: Function, arguments: Vec<Typed>) -> Result<Typed> {
 
 /// The first argument is the one tested. Simplifying gathers the equalities with constants into a list.
 fn in_list(arguments: Vec<Typed>) -> Result<Scalar> {
+    arguments.iter().try_for_each(Typed::check_comparable)?;
     let (mut choices, _) = unify(arguments)?;
     let tested = choices.remove(0);
     let (mut constants, mut terms) = (Vec::new(), Vec::new());

@@ -32,7 +32,7 @@ impl Converter<'_> {
         };
         let mut values: Vec<Typed> =
             keys.iter().map(|key| self.expr(key, &mut input)).collect::<Result<_>>()?;
-        self.keys(&mut input.rel, &mut values);
+        self.keys(&mut input.rel, &mut values)?;
         let calls = node
             .aggr_expr
             .iter()
@@ -123,7 +123,7 @@ impl Converter<'_> {
         {
             let mut values = self.exprs(members, input)?;
             values.push(call.filter.as_ref().map_or(Ok(Scalar::TRUE), |x| self.condition(x, input))?.into());
-            self.keys(&mut input.rel, &mut values);
+            self.keys(&mut input.rel, &mut values)?;
             return Ok(Call::DistinctRows(
                 values.iter().filter_map(|value| value.scalar.as_column()).collect(),
             ));
@@ -149,6 +149,9 @@ impl Converter<'_> {
     ) -> Result<Formula> {
         let filter = filter.map_or(Ok(Scalar::TRUE), |filter| self.condition(filter, input))?;
         let arguments = self.exprs(arguments, input)?;
+        if distinct {
+            arguments.iter().try_for_each(Typed::check_comparable)?;
+        }
         if statistics::handles(name) {
             if distinct {
                 return Err(SqlError::unsupported(format!("DISTINCT in {name}")));
@@ -199,6 +202,7 @@ fn function(name: &str, arguments: Vec<Typed>) -> Result<(AggregateFunction, Typ
     let Number { scalar, ty } = value.number()?;
     let ty = match function {
         Sum if ty == NumberType::Integer => NumberType::BigInt,
+        Sum if ty == NumberType::Merged => ty,
         Sum => ty.max(NumberType::Numeric),
         PercentileCont { .. } => NumberType::Float,
         _ => ty.of_quotient(),

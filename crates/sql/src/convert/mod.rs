@@ -119,7 +119,7 @@ impl Converter<'_> {
             LogicalPlan::Window(window) => self.window(window)?,
             LogicalPlan::Distinct(df::Distinct::All(input)) => {
                 let (mut rel, mut values) = self.plan(input)?.into_parts();
-                let keys = self.keys(&mut rel, &mut values);
+                let keys = self.keys(&mut rel, &mut values)?;
                 (rel.aggregate(keys, Vec::new()), values).into()
             }
             LogicalPlan::Distinct(df::Distinct::On(distinct)) => self.distinct_on(distinct)?,
@@ -194,15 +194,17 @@ impl Converter<'_> {
     /// The column of `rel` that holds `value`.
     fn output(&mut self, rel: &mut Rel, value: Scalar) -> ColumnId {
         let mut values = [Typed::from(value)];
-        self.keys(rel, &mut values)[0]
+        self.materialize(rel, &mut values);
+        values[0].scalar.as_column().expect("it has been made a column")
     }
 
     /// Makes each value a column of `rel`, and returns those columns, each once.
-    fn keys(&mut self, rel: &mut Rel, values: &mut [Typed]) -> Vec<ColumnId> {
+    fn keys(&mut self, rel: &mut Rel, values: &mut [Typed]) -> Result<Vec<ColumnId>> {
+        values.iter().try_for_each(Typed::check_comparable)?;
         values.iter_mut().filter(|value| value.kind == Kind::Null).for_each(|value| value.kind = Kind::Plain);
         self.materialize(rel, values);
         let mut seen = ColumnSet::new();
-        values.iter().filter_map(|value| value.scalar.as_column()).filter(|&id| seen.insert(id)).collect()
+        Ok(values.iter().filter_map(|value| value.scalar.as_column()).filter(|&id| seen.insert(id)).collect())
     }
 
     fn sort(&mut self, sort: &df::Sort) -> Result<Input> {
@@ -226,7 +228,9 @@ impl Converter<'_> {
     fn sort_keys(&mut self, order: &[df::SortExpr], input: &mut Input) -> Result<Vec<SortKey>> {
         let mut keys: Vec<SortKey> = Vec::new();
         for key in order {
-            let value = self.expr(&key.expr, input)?.scalar;
+            let value = self.expr(&key.expr, input)?;
+            value.check_comparable()?;
+            let value = value.scalar;
             if !matches!(value, Scalar::Literal(..)) {
                 let column = self.output(&mut input.rel, value);
                 if keys.iter().all(|earlier| earlier.column != column) {
@@ -252,7 +256,9 @@ impl Converter<'_> {
         let left = self.plan(&join.left)?;
         // The right side may be LATERAL.
         let right = self.within(&left.row, |this| this.plan(&join.right))?;
-        let row = Row { names: join.schema.clone(), values: [left.row.values, right.row.values].concat() };
+        let mut row =
+            Row { names: join.schema.clone(), values: [left.row.values, right.row.values].concat() };
+        join.filter.iter().flat_map(expr::conjuncts).for_each(|term| row.note_merged_types(term));
         // SQL promises no order after a join. PostgreSQL mostly keeps one, as in a join with a row of totals.
         let (kind, left, right, order) = match join.join_type {
             JoinType::Left => (JoinKind::Left, left.rel, right.rel, left.order),
@@ -286,7 +292,7 @@ impl Converter<'_> {
     fn distinct_on(&mut self, distinct: &df::DistinctOn) -> Result<Output> {
         let mut input = self.plan(&distinct.input)?;
         let mut on = self.exprs(&distinct.on_expr, &mut input)?;
-        let partition = self.keys(&mut input.rel, &mut on);
+        let partition = self.keys(&mut input.rel, &mut on)?;
         let sort = distinct.sort_expr.as_deref().unwrap_or_default();
         let order = self.sort_keys(sort.get(on.len()..).unwrap_or_default(), &mut input)?;
         let order = refined(order, &partition, &input.order);
@@ -309,10 +315,33 @@ impl Converter<'_> {
         };
         let mut input = self.plan(&node.input)?;
         if offset > 0 || limit.is_some() {
+            if input.order.is_empty() && keep_listed_rows(&mut input.rel, offset, limit) {
+                return Ok(input);
+            }
             let (offset, limit) = (offset as u64, limit.map(|limit| limit as u64));
             input.rel = Rel::Sort { input: Box::new(input.rel), keys: input.order.clone(), offset, limit };
         }
         Ok(input)
+    }
+}
+
+impl Row {
+    /// If `term` comes from USING, and merges an integer with another kind of number, marks the integer so.
+    fn note_merged_types(&mut self, term: &Expr) {
+        let Expr::ScalarFunction(call) = term else { return };
+        let ("using", [Expr::Column(kept), Expr::Column(other)]) = (call.name(), &call.args[..]) else {
+            return;
+        };
+        let [Some(kept), Some(other)] = [kept, other].map(|column| self.names.maybe_index_of_column(column))
+        else {
+            return;
+        };
+        if let (Kind::Number(ours), Kind::Number(theirs)) = (self.values[kept].kind, self.values[other].kind)
+            && ours.is_integer()
+            && !theirs.is_integer()
+        {
+            self.values[kept].kind = Kind::Number(NumberType::Merged);
+        }
     }
 }
 
@@ -340,6 +369,19 @@ impl From<(Rel, Vec<Typed>)> for Output {
 fn refined(wanted: Vec<SortKey>, partition: &[ColumnId], given: &[SortKey]) -> Vec<SortKey> {
     let given: Vec<SortKey> = given.iter().filter(|key| !partition.contains(&key.column)).copied().collect();
     if given.starts_with(&wanted) { given } else { wanted }
+}
+
+/// Applies an OFFSET and a LIMIT to public rows, in the order that they are listed in. Returns whether `rel` is such.
+fn keep_listed_rows(rel: &mut Rel, offset: usize, limit: Option<usize>) -> bool {
+    match rel {
+        Rel::Project { input, .. } => keep_listed_rows(input, offset, limit),
+        Rel::Values { rows, .. } => {
+            rows.drain(..offset.min(rows.len()));
+            rows.truncate(limit.unwrap_or(usize::MAX));
+            true
+        }
+        _ => false,
+    }
 }
 
 fn depth(rel: &Rel) -> usize {

@@ -19,6 +19,9 @@ pub(super) enum NumberType {
     /// Also `smallint`.
     Integer,
     BigInt,
+    /// An integer column that USING has merged with another kind of number. It is an integer if it is named with
+    /// its table, and otherwise it is not; by now the two cannot be told apart.
+    Merged,
     /// A `numeric` that has, in every row, as many digits after its point as the tree holds.
     Numeric,
     /// A `numeric` whose digits after the point PostgreSQL decides row by row.
@@ -39,7 +42,7 @@ impl NumberType {
     }
 
     pub(super) fn is_integer(self) -> bool {
-        self <= NumberType::BigInt
+        self <= NumberType::Merged
     }
 
     /// The type of an average, or of a quotient that is not of integers.
@@ -138,6 +141,12 @@ impl Number {
             && quotients::divides_a_power_of_ten(&other.scalar)
         {
             return Ok(Number { scalar: operands[0].clone(), ty });
+        }
+        if operator == Divide && ty == NumberType::Merged {
+            let error = SqlError::unsupported(
+                "dividing an integer that USING has merged with another kind of number",
+            );
+            return Err(error.help("cast it to INTEGER or to NUMERIC"));
         }
         if operator != Divide || ty.is_integer() {
             return Ok(Number { scalar: arithmetic(operator, self.scalar, other.scalar)?, ty });

@@ -75,7 +75,8 @@ impl Converter<'_> {
         };
         let sides = vec![self.plan(left)?.into_parts(), self.plan(&join.right)?.into_parts()];
         let (mut sides, mut columns) = self.align(sides)?;
-        let values = columns.iter().map(|(pair, kind)| column_of(pair[0], *kind)).collect();
+        let values: Vec<Typed> = columns.iter().map(|(pair, kind)| column_of(pair[0], *kind)).collect();
+        values.iter().try_for_each(Typed::check_comparable)?;
         let keys = |side: usize| {
             columns.iter().map(|(pair, _)| pair[side]).collect::<ColumnSet>().into_iter().collect()
         };

@@ -170,7 +170,11 @@ fn to_date(text: Scalar, format: &str) -> Result<Scalar> {
     if !names.contains(&"YYYY") || names.join(separator.unwrap_or_default()) != pattern {
         return Err(unsupported());
     }
-    let text = Scalar::Call(Function::Trim { leading: true, trailing: false }, vec![text]);
+    let mut text = Scalar::Call(Function::Trim { leading: true, trailing: true }, vec![text]);
+    if separator.is_none() {
+        // PostgreSQL would skip a space, and read each later part from another place. Here it is an error.
+        text = Scalar::Call(Function::Replace, vec![text, text_literal(" "), text_literal("?")]);
+    }
     let part = |name: &str| {
         let Some(place) = names.iter().position(|present| *present == name) else {
             return Scalar::integer(1);

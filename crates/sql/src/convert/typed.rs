@@ -49,7 +49,7 @@ impl Typed {
         match self.kind {
             Kind::Timestamp | Kind::Instant => "timestamp".to_owned(),
             Kind::Interval { .. } | Kind::Age => "interval".to_owned(),
-            Kind::Number(NumberType::Integer) => "integer".to_owned(),
+            Kind::Number(NumberType::Integer | NumberType::Merged) => "integer".to_owned(),
             Kind::Number(NumberType::BigInt) => "bigint".to_owned(),
             Kind::Number(NumberType::Numeric | NumberType::VaryingNumeric) => "numeric".to_owned(),
             Kind::Number(NumberType::Float) => "double precision".to_owned(),
@@ -64,6 +64,15 @@ impl Typed {
     /// The text, if this is a constant one.
     pub(super) fn as_text(&self) -> Option<&str> {
         if let Scalar::Literal(Constant::Text(text), _) = &self.scalar { Some(text) } else { None }
+    }
+
+    /// Refuses to compare, sort or group by an AGE, of which the days are not kept.
+    pub(super) fn check_comparable(&self) -> Result<()> {
+        if self.kind == Kind::Age {
+            let help = "EXTRACT its YEAR, or add an interval to a date";
+            return Err(SqlError::unsupported("comparing an AGE").help(help));
+        }
+        Ok(())
     }
 
     /// What a column of an answer has to say of its type.
@@ -221,11 +230,7 @@ pub(super) fn compare(how: Comparison, left: Typed, right: Typed) -> Result<Scal
     };
     let left = left.like(&right)?;
     let right = right.like(&left)?;
-    if left.kind == Kind::Age {
-        return Err(
-            SqlError::unsupported("comparing an AGE").help("EXTRACT its YEAR, or add an interval to a date")
-        );
-    }
+    left.check_comparable()?;
     let (mut sides, _) = unify(vec![in_days(left), in_days(right)])?;
     Ok(sides.remove(0).compare(how, sides.remove(0)))
 }

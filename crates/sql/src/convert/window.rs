@@ -29,7 +29,7 @@ impl Converter<'_> {
             let place = windows.iter().position(|(theirs, _)| same(theirs)).unwrap_or(windows.len());
             if place == windows.len() {
                 let mut keys = self.exprs(&ours.partition_by, &mut input)?;
-                let partition = self.keys(&mut input.rel, &mut keys);
+                let partition = self.keys(&mut input.rel, &mut keys)?;
                 let order = self.sort_keys(&ours.order_by, &mut input)?;
                 windows.push((ours, Over { partition, order, functions: Vec::new() }));
             }

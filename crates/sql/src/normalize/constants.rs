@@ -21,6 +21,10 @@ pub(super) fn evaluate(node: &Scalar) -> Option<Constant> {
         (Scalar::Call(Function::Concat, _), [Constant::Text(a), Constant::Text(b)]) => {
             Some(Constant::Text(format!("{a}{b}")))
         }
+        (
+            Scalar::Call(Function::Replace, _),
+            [Constant::Text(text), Constant::Text(old), Constant::Text(new)],
+        ) if !old.is_empty() && new.len() <= old.len() => Some(Constant::Text(text.replace(old, new))),
         (Scalar::Call(Function::Field { skip }, _), [Constant::Text(text), Constant::Text(separator)])
             if !separator.is_empty() =>
         {
