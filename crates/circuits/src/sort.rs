@@ -25,6 +25,8 @@ const MAX_TASK_GATES: usize = 1 << 31;
 const LEAST_SHUFFLED_ROWS: usize = 1 << 18;
 /// A table that shrinks by more than this is compacted before it is sorted.
 const MAX_THINNING: usize = 2;
+/// Stands in for the payload of a sort that may be asked to move several.
+const USUAL_PAYLOAD_BITS: usize = 64;
 
 /// A table to be sorted or merged.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,6 +49,37 @@ pub fn sort(c: &mut Circuit, rows: &Rows) -> Rows {
         Some(sizes) => packing.unpack(&sample::sort(c, &tables[0], &sizes)),
         None => sort_tiled(c, rows, rows.shape, &Tiling::usual, MAX_RANKING_GATES),
     }
+}
+
+/// As [`sort`], but equal keys keep their order. Also gives the number that each row had, for [`unsort`].
+///
+/// Sorts by one key share their comparisons, whatever else they move.
+pub fn sort_stably(c: &mut Circuit, rows: &Rows) -> (Rows, Vec<Wire>) {
+    let (packing, tables) = Packing::new(&[rows]);
+    let key_bits = tables[0].key_bits;
+    if let Some(sizes) = shuffled_sizes(c, rows.shape, key_bits, key_bits + USUAL_PAYLOAD_BITS) {
+        let (sorted, origins) = sample::sort_with_origins(c, &tables[0], &sizes);
+        return (packing.unpack(&sorted), origins);
+    }
+    let numbers = sample::tags(c, rows.shape);
+    let tagged = Rows { key: [&numbers[..], &rows.key].concat(), ..rows.clone() };
+    let mut sorted = sort_tiled(c, &tagged, rows.shape, &Tiling::usual, MAX_RANKING_GATES);
+    let origins = sorted.key.drain(..numbers.len()).collect();
+    (sorted, origins)
+}
+
+/// Wires in the order that [`sort_stably`] made, back in the order before it. `origins` must be what it gave.
+///
+/// After a shuffle this takes no comparisons: about six gates for each bit of a row's number, and four for each wire.
+pub fn unsort(c: &mut Circuit, shape: Shape, origins: &[Wire], wires: &[Wire]) -> Vec<Wire> {
+    let rows = Rows { shape, key: origins.to_vec(), payload: wires.to_vec() };
+    let Some(sizes) = shuffled_sizes(c, shape, origins.len(), origins.len() + USUAL_PAYLOAD_BITS) else {
+        return sort_tiled(c, &rows, shape, &Tiling::usual, MAX_RANKING_GATES).payload;
+    };
+    let is_secret = |wire: &Wire| wire.as_constant().is_none();
+    let moving = origins.iter().copied().chain(wires.iter().copied().filter(is_secret)).collect();
+    let mut placed = sample::place(c, &Lanes { shape, wires: moving, key_bits: origins.len() }, &sizes).into_iter();
+    wires.iter().map(|wire| if is_secret(wire) { placed.next().expect("it was moved") } else { *wire }).collect()
 }
 
 /// As [`sort`], for a table of which only the `valid` rows matter, and which has no more of them than fit in `most`.

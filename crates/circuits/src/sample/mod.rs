@@ -14,7 +14,7 @@ mod sizes;
 #[cfg(test)]
 mod tests;
 
-use trefoil_gates::rows::{PLACE_BITS, Steer, list};
+use trefoil_gates::rows::{PLACE_BITS, Steer, list, surely_at_most};
 use trefoil_gates::{Circuit, Pattern, Piece, Route, Shape, Wire};
 
 use self::sizes::{Buckets, Level};
@@ -30,8 +30,50 @@ type List = (Wire, Shape);
 
 /// The rows in ascending order of their keys, in the same shape. Equal keys keep their order.
 pub(crate) fn sort(c: &mut Circuit, rows: &Lanes, sizes: &Sizes) -> Lanes {
+    sort_with_origins(c, rows, sizes).0
+}
+
+/// As [`sort`], with the number that each row had before.
+pub(crate) fn sort_with_origins(c: &mut Circuit, rows: &Lanes, sizes: &Sizes) -> (Lanes, Vec<Wire>) {
     let shuffled = shuffle(c, rows, &[], sizes.shape);
-    Lanes { wires: sort_shuffled(c, &shuffled, rows.key_bits, sizes, rows.shape), ..*rows }
+    let mut origins = sort_shuffled(c, &shuffled, sizes, rows.shape);
+    let wires = origins.split_off(shuffled.key_bits - rows.key_bits);
+    origins.truncate(sizes::tag_bits(rows.shape));
+    (Lanes { wires, ..*rows }, origins)
+}
+
+/// The payload, with each row at the place that its key names. **The keys must be the rows' numbers in some order,
+/// whatever the data.** They are opened after a shuffle, when their order is uniformly random.
+pub(crate) fn place(c: &mut Circuit, rows: &Lanes, sizes: &Sizes) -> Vec<Wire> {
+    let (shape, route) = (sizes.shape, Route::append(&[rows.shape], sizes.shape));
+    let wires: Vec<Wire> = rows.wires.iter().map(|&wire| c.route(&route, &[wire])).collect();
+    let (is_added, own_numbers) = (!c.rows_below(shape, rows.shape.rows()), tags(c, shape));
+    let added_numbers = word::mask(c, is_added, &own_numbers);
+    let numbers = word::xor(c, &wires[..rows.key_bits], &added_numbers);
+    let wires = c.shuffle(shape, &numbers, &wires[rows.key_bits..]);
+    let mut dealt = Lanes { shape, wires, key_bits: numbers.len() };
+    if shape.chunks > 1 {
+        let slot = surely_at_most(shape.len.div_ceil(shape.chunks)).next_multiple_of(64).min(shape.len);
+        let numbers = open_keys(c, &dealt);
+        let chunks = c.steer(Steer::Chunk { len: shape.len }, &[numbers]);
+        let places = c.steer(Steer::Deal { gaps: shape.chunks, slot }, &[chunks]);
+        let exchange = Route::exchange(shape.chunks, slot, slot);
+        dealt = pick(c, &dealt, places, 0).map(shape.chunks * slot, |wire| c.route(&exchange, &[wire]));
+    }
+    let numbers = open_keys(c, &dealt);
+    let places = c.steer(Steer::Place { len: shape.len }, &[numbers]);
+    let placed = c.pick(places, 0, dealt.shape, &dealt.wires[dealt.key_bits..]);
+    placed.into_iter().map(|wire| c.rechunk(shape, wire, rows.shape)).collect()
+}
+
+/// The keys in the clear. They must be the shuffled numbers of [`place`], and nothing else.
+fn open_keys(c: &mut Circuit, rows: &Lanes) -> List {
+    let bits: Vec<Wire> = rows.key().iter().map(|&bit| c.open(rows.shape, bit)).collect();
+    let mut numbers = zeros(rows.shape);
+    for (weight, bit) in bits.into_iter().enumerate() {
+        numbers = c.steer(Steer::Advance { by: 1 << weight }, &[numbers, (bit, rows.shape)]);
+    }
+    numbers
 }
 
 /// As [`sort`], but only as many rows as `sizes` is for are left, which is fewer than there are. All `valid` rows
@@ -52,7 +94,7 @@ pub(crate) fn sort_thinned(c: &mut Circuit, rows: &Lanes, valid: Wire, sizes: &S
     let kept =
         close(c, &shuffled, [bounds, order], (sizes.shape.len, sizes::stray(shape.rows())), sizes.shape);
 
-    let mut wires = sort_shuffled(c, &kept, rows.key_bits, sizes, to);
+    let mut wires = sort_shuffled(c, &kept, sizes, to).split_off(kept.key_bits - rows.key_bits);
     let is_left_over = !c.rows_below(to, sizes.shape.rows());
     wires[..rows.key_bits].iter_mut().for_each(|wire| *wire = c.xor(*wire, is_left_over));
     Lanes { shape: to, wires, key_bits: rows.key_bits }
@@ -80,9 +122,9 @@ fn bounds_route(starts: Shape) -> Route {
     Route::new(vec![starts], (0..starts.chunks).map(bounds).collect())
 }
 
-/// The wires in the shape `to`, without the tags below the key's own `key_bits`.
-fn sort_shuffled(c: &mut Circuit, rows: &Lanes, key_bits: usize, sizes: &Sizes, to: Shape) -> Vec<Wire> {
-    let mut wires = match &sizes.buckets {
+/// The sorted wires, tags and all, in the shape `to`.
+fn sort_shuffled(c: &mut Circuit, rows: &Lanes, sizes: &Sizes, to: Shape) -> Vec<Wire> {
+    match &sizes.buckets {
         None => {
             let bounds = all_rows(c, 1, sizes.shape.len);
             let order = order(c, rows, bounds, &sizes.levels);
@@ -93,8 +135,7 @@ fn sort_shuffled(c: &mut Circuit, rows: &Lanes, key_bits: usize, sizes: &Sizes, 
             let order = order(c, &dealt, bounds, &sizes.levels);
             close(c, &dealt, [bounds, order], (sizes.shape.len, buckets.margin), to).wires
         }
-    };
-    wires.split_off(rows.key_bits - key_bits)
+    }
 }
 
 /// Lays the rows of all chunks end to end in `to`, given each chunk's bounds and order as for [`Steer::Lay`].
@@ -130,7 +171,8 @@ pub(crate) fn sift(c: &mut Circuit, rows: &Lanes, sifting: &Sifting) -> Lanes {
     pick(c, &rows, kept, 0)
 }
 
-fn tags(c: &mut Circuit, shape: Shape) -> Vec<Wire> {
+/// Each row's number.
+pub(crate) fn tags(c: &mut Circuit, shape: Shape) -> Vec<Wire> {
     (0..sizes::tag_bits(shape) as u32).map(|bit| c.row_index_bit(shape, bit)).collect()
 }
 

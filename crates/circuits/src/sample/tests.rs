@@ -2,12 +2,12 @@ use std::collections::BTreeMap;
 
 use proptest::prelude::*;
 use trefoil_bits::Plane;
-use trefoil_gates::Plain;
+use trefoil_gates::{Graph, Plain};
 use trefoil_gates::plain::{Bench, evaluate_on};
 use trefoil_gates::rows::Shuffles;
 
 use super::*;
-use crate::sort::{Rows, smallest};
+use crate::sort::{Rows, smallest, sort_stably, unsort};
 
 fn lanes(c: &mut Circuit, shape: Shape, key_bits: usize) -> Lanes {
     Lanes { shape, wires: (0..key_bits).map(|plane| c.stored(0, plane, shape)).collect(), key_bits }
@@ -45,6 +45,23 @@ proptest! {
         }
         check(shape, &sizes, |row| keys[row]);
     }
+
+    #[test]
+    fn a_stable_sort_is_undone(
+        (chunks, len, shuffles) in (1..6usize, 1..60usize, any::<bool>()),
+        keys in prop::collection::vec(0..8u128, 300),
+    ) {
+        let (shape, mut bench) = (Shape::new(chunks, len), Bench::default());
+        bench.circuit.shuffles = if shuffles { Shuffles::Always } else { Shuffles::Never };
+        let numbers: Vec<u128> = (0..shape.rows() as u128).collect();
+        let (key, payload) = (bench.number(shape, 3, &keys[..shape.rows()]), bench.number(shape, 9, &numbers));
+        let (sorted, origins) = sort_stably(&mut bench.circuit, &Rows { shape, key, payload });
+        let back = unsort(&mut bench.circuit, shape, &origins, &[&sorted.payload[..], &[Wire::ZERO]].concat());
+
+        let mut expected = numbers.clone();
+        expected.sort_by_key(|&row| keys[row as usize]);
+        prop_assert_eq!(bench.run(&[(shape, sorted.payload), (shape, back)]), [expected, numbers]);
+    }
 }
 
 #[test]
@@ -58,21 +75,33 @@ fn sorts_a_table_whose_bounds_are_far_below_the_worst_case() {
 
 #[test]
 fn what_is_opened_is_equally_likely_whatever_the_data() {
-    const TRIALS: u32 = 2400;
     let (shape, mut c) = (Shape::new(2, 2), Circuit::new());
     let rows = lanes(&mut c, shape, 2);
     let mut sizes = Sizes::new(4, 2, 2, 2);
     sizes.levels = doubling(4);
     let sorted = sort(&mut c, &rows, &sizes);
-    let graph = c.finish(&[(shape, sorted.wires)]);
+    assert_opens_alike(&c.finish(&[(shape, sorted.wires)]), &[[0; 4], [3; 4], [3, 2, 1, 0], [1, 0, 0, 1], [0, 3, 3, 3]]);
+}
 
+#[test]
+fn the_places_that_are_opened_are_equally_likely_whatever_they_are() {
+    let (shape, mut c) = (Shape::new(2, 2), Circuit::new());
+    let mut rows = lanes(&mut c, shape, 2);
+    rows.wires.push(rows.wires[0]);
+    let placed = place(&mut c, &rows, &Sizes::new(4, 2, 2, 3));
+    assert_opens_alike(&c.finish(&[(shape, placed)]), &[[3, 2, 1, 0], [1, 0, 3, 2], [2, 0, 3, 1]]);
+}
+
+/// For a graph over four keys of two bits: what it opens has one distribution for `0, 1, 2, 3` and for the `others`.
+fn assert_opens_alike(graph: &Graph, others: &[[usize; 4]]) {
+    const TRIALS: u32 = 2400;
     // A corrupt party knows two of the seeds, so only the one that it lacks is random.
     let transcripts = |keys: [usize; 4], lacked: usize| {
         let mut seen = BTreeMap::<Vec<u8>, f64>::new();
         for trial in 0..TRIALS {
             let mut plain = Plain::default();
             plain.seeds[lacked][..4].copy_from_slice(&trial.to_le_bytes());
-            evaluate_on(&mut plain, &graph, |_, bit, chunk| {
+            evaluate_on(&mut plain, graph, |_, bit, chunk| {
                 Plane::from_fn(2, |row| keys[2 * chunk + row] >> bit & 1 == 1)
             });
             *seen.entry(plain.opened.iter().flat_map(Plane::to_bytes).collect()).or_default() += 1.0;
@@ -81,8 +110,7 @@ fn what_is_opened_is_equally_likely_whatever_the_data() {
     };
     let usual = transcripts([0, 1, 2, 3], 0);
     assert!(usual.len() > 4);
-    for (keys, lacked) in [([0; 4], 0), ([3; 4], 1), ([3, 2, 1, 0], 2), ([1, 0, 0, 1], 0), ([0, 3, 3, 3], 1)]
-    {
+    for (&keys, lacked) in others.iter().zip((0..3).cycle()) {
         let seen = transcripts(keys, lacked);
         assert!(seen.keys().eq(usual.keys()), "{keys:?} opens other bits");
         let chi_square: f64 = seen.values().zip(usual.values()).map(|(a, b)| (a - b).powi(2) / (a + b)).sum();

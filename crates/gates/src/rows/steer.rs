@@ -43,6 +43,10 @@ pub enum Steer {
     /// From bounds and an order: the rows by their ranks in the whole table. For bucket `b` it has the ranks
     /// from `b * stride` to the next bucket's, and a margin at each end. Other buckets' ranks name no row.
     Lay { stride: usize, margin: usize },
+    /// From the rows' numbers in the whole table: the chunks, of `len` rows each, that those lie in.
+    Chunk { len: usize },
+    /// From the rows' numbers in the whole table: for each of this chunk's `len` numbers, a row that has it.
+    Place { len: usize },
 }
 
 impl Steer {
@@ -56,6 +60,8 @@ impl Steer {
             Steer::Pairs { room, .. } => 2 * room,
             Steer::Insert { sorted } => sorted + lens[1] / PLACE_BITS,
             Steer::Lay { stride, margin } => stride + 2 * margin,
+            Steer::Chunk { .. } => lens[0] / PLACE_BITS,
+            Steer::Place { len } => len,
         }
     }
 
@@ -102,6 +108,16 @@ impl Steer {
                 let taken = window.get_mut(start..start + ranks.len()).ok_or(Overflow)?;
                 taken.copy_from_slice(&places(controls[1])[..ranks.len()]);
                 Ok(window)
+            }
+            Steer::Chunk { len } => Ok(first.iter().map(|number| number / len as u32).collect()),
+            Steer::Place { len } => {
+                let mut places = vec![0; len];
+                for (&number, row) in first.iter().zip(0..) {
+                    if number as usize / len == chunk {
+                        places[number as usize % len] = row;
+                    }
+                }
+                Ok(places)
             }
         }
     }
