@@ -132,9 +132,9 @@ impl Rows<'_> {
 
     fn percentile(&self, c: &mut Circuit, grouping: &Grouping, measure: &Measure<'_>) -> Option<Value> {
         let (groups, width) = (grouping.size(), measure.argument.ordered(c).0.len());
-        if groups > 1
-            && percentile::cheapest_digit(self.shape, groups, width).1 > self.gates_to_sort(groups, 2 * width)
-        {
+        let is_expensive = groups * width > MAX_COUNTERS
+            || percentile::cheapest_digit(self.shape, groups, width).1 > self.gates_to_sort(groups, 2 * width);
+        if groups > 1 && is_expensive {
             return None;
         }
         let valid = word::all(c, &[self.valid, measure.when, !measure.argument.null]);

@@ -100,6 +100,9 @@ impl Evaluator<'_> {
             Function::Coalesce | Function::Least | Function::Greatest => {
                 unreachable!("{function:?} has rules of its own for NULL")
             }
+            Function::Substring { skip: 0, take: Some(count) } => {
+                self.call_on_text(function, operands).as_prefix_of(first, count as usize)
+            }
             _ => self.call_on_text(function, operands),
         }
     }

@@ -2,13 +2,49 @@
 //!
 //! `x >= 5 AND x <= 9`, `x IN (..) OR x > 100` and `x LIKE 'E04%'` are each one test of `x`.
 
+use num_bigint::BigInt;
 use trefoil_schema::calendar::day_of;
-use trefoil_sql::{ColumnId, DatePart, Function, Pattern, Scalar, Type};
+use trefoil_sql::{ColumnId, Constant, DatePart, Function, Pattern, Scalar, Type, simplify};
 
 use crate::value::Set;
 
 /// The operand and the set, if `scalar` is NULL with the operand, and otherwise says whether it is in the set.
 pub(super) fn test(scalar: &Scalar) -> Option<(&Scalar, Set)> {
+    let (mut operand, mut set) = written_test(scalar)?;
+    while let Some(inner) = preimage(operand, &set) {
+        (operand, set) = inner;
+    }
+    Some((operand, set))
+}
+
+/// If `function` never falls as its one operand rises: the operand, and its values for which the function is in
+/// `set`. Then `LEFT(x, 3) = 'E04'` is `x LIKE 'E04%'`, and a test of `DATE_TRUNC('month', x)` needs no calendar.
+fn preimage<'a>(function: &'a Scalar, set: &Set) -> Option<(&'a Scalar, Set)> {
+    let Scalar::Call(called, operands) = function else { return None };
+    let preimage = match *called {
+        Function::Substring { skip: 0, take: Some(count @ 1..) } => set.extending(count as usize),
+        Function::DateTrunc(_) => set.renumbered(|day| first_day_reaching(*called, 0, day)),
+        Function::AddMonths(months) => set.renumbered(|day| first_day_reaching(*called, months, day)),
+        _ => None,
+    };
+    Some((&operands[0], preimage?))
+}
+
+/// The first day that a rising `function` takes to `day` or later. It moves a day by about so many `months`.
+fn first_day_reaching(function: Function, months: i32, day: &BigInt) -> Option<i32> {
+    let day = i128::from(i32::try_from(day).ok()?);
+    let reach = 31 * (i128::from(months).abs() + 13);
+    let (mut too_early, mut late_enough) = (day - reach, day + reach);
+    while late_enough - too_early > 1 {
+        let middle = too_early.midpoint(late_enough);
+        let call = Scalar::Call(function, vec![Scalar::Literal(Constant::Number(middle), Type::Date)]);
+        if simplify(call).as_number()? >= day { late_enough = middle } else { too_early = middle }
+    }
+    late_enough.try_into().ok()
+}
+
+/// As [`test`], for the operand that is written.
+fn written_test(scalar: &Scalar) -> Option<(&Scalar, Set)> {
     match scalar {
         Scalar::Compare(comparison, left, right) => match &**right {
             Scalar::Literal(constant, ty) if *ty != Type::Double => {

@@ -84,6 +84,38 @@ impl Set {
         self.0.iter().map(point).collect::<Option<_>>().map(Set)
     }
 
+    /// The texts whose first `count` characters, one or more, are in this set. `None` unless its bounds are ASCII.
+    pub fn extending(&self, count: usize) -> Option<Set> {
+        let mut points = Vec::new();
+        for point in &self.0 {
+            let first = match point {
+                Point::Bytes(bytes) if !bytes.is_ascii() => return None,
+                // No text of `count` characters lies between a longer one and the end of its prefix.
+                Point::Bytes(bytes) if bytes.len() > count => Set::prefixed(&bytes[..count]).0.pop()?,
+                other => other.clone(),
+            };
+            push_flip(&mut points, first);
+        }
+        Some(Set(points))
+    }
+
+    /// The first `count` characters of the members, if in each range only the last of those varies, within ASCII.
+    pub fn prefixes(&self, count: usize) -> Option<Set> {
+        let mut prefixes = Vec::new();
+        for range in self.0.chunks(2) {
+            let [Point::Bytes(first), Point::Bytes(end)] = range else { return None };
+            let ((low, shared), (high, others)) = (first.get(..count)?.split_last()?, end.get(..count)?.split_last()?);
+            if shared != others || !end[..count].is_ascii() {
+                return None;
+            }
+            for last in *low..*high + u8::from(end.len() > count) {
+                prefixes.push(Constant::Text(String::from_utf8([shared, &[last]].concat()).ok()?));
+            }
+        }
+        prefixes.dedup();
+        Some(Set::listed(prefixes))
+    }
+
     pub fn complement(&self) -> Set {
         match self.0.split_first() {
             Some((Point::Start, rest)) => Set(rest.to_vec()),

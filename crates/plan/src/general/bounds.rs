@@ -9,9 +9,10 @@ use trefoil_sql::{JoinKind, Rel};
 
 use super::{General, Side};
 
-/// However small its inputs, a join may list as many pairs as take a few seconds to sort: 2^20 narrow
-/// ones, or as many wide ones as have the same bits in all.
+/// A join of small inputs may list as many pairs as take a few seconds to sort: 2^20 narrow ones, or as many
+/// wide ones as have the same bits in all. It gets no more than [`MAX_FAN_OUT`] for each of their rows.
 const LEAST_JOIN_ROWS: usize = 1 << 20;
+const MAX_FAN_OUT: usize = 256;
 const NARROW_ROW_BITS: usize = 160;
 /// Stands in for the key of a sort that is yet to come.
 const USUAL_KEY_BITS: usize = 32;
@@ -20,7 +21,7 @@ const USUAL_KEY_BITS: usize = 32;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SortOptions {
     /// The most pairs that a join may list. By default, half as many again as its inputs have rows,
-    /// and at least 2^20 if they are narrow.
+    /// and up to 2^20 if they are small.
     pub join_rows: Option<usize>,
     /// Up to this many pairs of rows are all compared, which takes fewer rounds than sorting.
     pub few_pairs: usize,
@@ -74,7 +75,8 @@ impl General<'_> {
     pub(super) fn room(&self, left: &Side<'_>, right: &Side<'_>) -> usize {
         let inputs = left.rows.min(left.stored_rows) + right.rows.min(right.stored_rows);
         let row_bits = (left.table.payload().len() + right.table.payload().len()).max(NARROW_ROW_BITS);
-        let usual = (inputs + inputs / 2).max(LEAST_JOIN_ROWS * NARROW_ROW_BITS / row_bits);
+        let if_small = (LEAST_JOIN_ROWS * NARROW_ROW_BITS / row_bits).min(inputs.saturating_mul(MAX_FAN_OUT));
+        let usual = (inputs + inputs / 2).max(if_small);
         self.options.join_rows.unwrap_or(usual).clamp(1, left.rows.saturating_mul(right.rows))
     }
 

@@ -24,6 +24,7 @@ impl General<'_> {
         keys: &[ColumnId],
         aggregates: &[(ColumnId, Aggregate)],
     ) -> Table {
+        let aggregates = &self.without_ordered_distincts(&mut input, keys, aggregates);
         if let Some(table) = self.count_groups(&input.table, keys, aggregates) {
             return table;
         }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use trefoil_circuits::compact::prefix_sum;
 use trefoil_circuits::word::bits_for;
 use trefoil_gates::{Circuit, Shape, Wire};
+use trefoil_operators::segments::Segments;
 use trefoil_operators::{Ordered, Table, Value};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{ColumnId, ColumnIds, Scalar, SortKey, Type};
@@ -157,15 +158,28 @@ impl General<'_> {
         ordered
     }
 
+    /// If the valid rows are known to be in order of `column`, runs in which they have one value of it.
+    pub(super) fn known_runs(&mut self, table: &Table, column: ColumnId) -> Option<Segments> {
+        let value = &table.columns[&column];
+        let name = name(value)?;
+        if let Some(&(_, shape, first)) = self.orders.timelines.iter().find(|timeline| timeline.0 == name) {
+            return Some(Segments::new(shape, first));
+        }
+        if self.orders.depth(&[ascending(column)], std::slice::from_ref(value)) == 0 {
+            return None;
+        }
+        let key = value.equality_key(self.c);
+        Some(Ordered::sort_within(self.c, table, &[key], 1).runs(self.c, 1))
+    }
+
     /// If the rows are in order of a wide column: a narrow number with the same order.
     fn run_number(&mut self, table: &Table, column: ColumnId) -> Option<Value> {
-        let (value, width) = (&table.columns[&column], bits_for(table.shape.rows() as u128));
-        let is_in_order = self.orders.depth(&[ascending(column)], std::slice::from_ref(value)) == 1;
-        (is_in_order && value.wires().len() > 2 * width).then(|| {
-            let key = value.equality_key(self.c);
-            let firsts = Ordered::sort_within(self.c, table, &[key], 1).runs(self.c, 1).first;
-            unsigned(&prefix_sum(self.c, table.shape, &[firsts], width).through)
-        })
+        let width = bits_for(table.shape.rows() as u128);
+        if table.columns[&column].wires().len() <= 2 * width {
+            return None;
+        }
+        let firsts = self.known_runs(table, column)?.first;
+        Some(unsigned(&prefix_sum(self.c, table.shape, &[firsts], width).through))
     }
 
     pub(super) fn order_keyed(&mut self, keyed: &Keyed<'_>) -> Ordered {

@@ -6,6 +6,7 @@
 
 mod bounds;
 mod condition;
+mod distinct;
 mod few;
 mod frames;
 mod group;

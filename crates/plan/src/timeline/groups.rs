@@ -9,7 +9,7 @@ use trefoil_sql::{
     Aggregate, AggregateFunction, Bound, ColumnId, Comparison, Frame, FrameUnit, Scalar, WindowFunction,
 };
 
-use super::form::{Form, Kind, Ordering, Select};
+use super::form::{Definition, Fold, Form, Kind, Ordering, Select};
 use super::layers::{Layer, Share};
 use super::parts::{Part, Parts};
 use super::scalars::{is_null, not_null, unguarded};
@@ -59,9 +59,12 @@ impl Planner<'_, '_> {
         keys: &[ColumnId],
         parts: &Parts,
     ) -> Planned<Vec<Branch>> {
-        let shares = self.shares(branches, keys, parts)?;
+        let mut shares = self.shares(branches, keys, parts)?;
+        if parts.parts.iter().all(|part| part.kind != Kind::Total) {
+            shares = shares.into_iter().map(|share| self.form.with_duplicates(share)).collect();
+        }
         let mut grouped = Vec::new();
-        for shares in apart(shares, |share| &share.keys) {
+        for shares in self.form.lots(shares) {
             if is_one_group(&self.form, &shares) {
                 grouped.push(self.one_group(&shares, keys, parts));
                 continue;
@@ -165,7 +168,13 @@ impl Planner<'_, '_> {
     fn fold_parts(&mut self, shares: &[Share], parts: &Parts) -> Vec<Scalar> {
         let fold = |(place, part): (usize, &Part)| {
             let terms = shares.iter().map(|share| (share.select.clone(), share.terms[place].clone()));
-            self.form.fold_all(part.kind, part.id.ty(), terms.filter(|(_, term)| !is_null(term)).collect())
+            let mut terms: Vec<_> = terms.filter(|(_, term)| !is_null(term)).collect();
+            if part.kind != Kind::Total
+                && let Some(dates) = self.dates_as_one(&terms)
+            {
+                terms = vec![dates];
+            }
+            self.form.fold_all(part.kind, part.id.ty(), terms)
         };
         parts.parts.iter().enumerate().map(fold).collect()
     }
@@ -204,6 +213,57 @@ impl Planner<'_, '_> {
         let totals = terms.into_iter().zip(&parts.parts).zip(dates).map(total).collect();
         let columns = keys.iter().copied().zip(values).chain(results(parts, totals)).collect();
         Ok(Branch { select: Select::of(row, filter).and([is_first]).and(outside), columns })
+    }
+}
+
+impl Form {
+    /// The share before a DISTINCT within the key, if that only drops rows which bring the same again.
+    fn with_duplicates(&self, mut share: Share) -> Share {
+        while let Some((window, rows)) = self.before_distinct(&share.select) {
+            let known: Vec<&Scalar> = window.partition.iter().collect();
+            if !share.keys.iter().chain(&share.terms).all(|value| self.follows_from(value, window.row, &known)) {
+                break;
+            }
+            share.select = rows;
+        }
+        share
+    }
+
+    /// Sorts shares into lots that have no group in common: their keys hold different constants, or no key has both.
+    fn lots(&self, shares: Vec<Share>) -> Vec<Vec<Share>> {
+        let mut all = Vec::new();
+        for shares in apart(shares, |share| &share.keys) {
+            if is_one_group(self, &shares) {
+                all.push(shares);
+                continue;
+            }
+            let mut lots: Vec<Vec<Share>> = Vec::new();
+            for share in shares {
+                let may_meet = |other: &Share| {
+                    !self.excludes(&share.select, &other.select) && !self.excludes(&other.select, &share.select)
+                };
+                let met: Vec<Share> = lots.extract_if(.., |lot| lot.iter().any(may_meet)).flatten().collect();
+                lots.push(met.into_iter().chain([share]).collect());
+            }
+            all.extend(lots);
+        }
+        all
+    }
+
+    /// Whether `select` is only of keys that have no combination of `other`, as are the unmatched of a left join.
+    fn excludes(&self, select: &Select, other: &Select) -> bool {
+        let follows = |term: &Scalar| match self.definition_of(term) {
+            _ if !self.free(term).is_empty() => false,
+            Some(Definition::Fold(Fold { select: some, kind: Kind::Exists, .. }))
+                if some.rows.is_subset(&other.rows) =>
+            {
+                some.filter.iter().all(|term| other.filter.contains(term))
+            }
+            _ => other.filter.contains(term),
+        };
+        select.filter.iter().any(|term| {
+            matches!(term, Scalar::Not(denied) if self.conjuncts([(**denied).clone()]).iter().all(follows))
+        })
     }
 }
 

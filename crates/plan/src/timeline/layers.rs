@@ -178,6 +178,21 @@ impl Planner<'_, '_> {
         Ok((overlay.row, joined))
     }
 
+    /// The dates of several sets of rows as those of one, so that the first or the last of all is one pick.
+    pub(super) fn dates_as_one(&mut self, dates: &[(Select, Scalar)]) -> Option<(Select, Scalar)> {
+        let mut parts = Vec::new();
+        for (select, date) in dates {
+            let row = select.only_row().filter(|&row| self.form.date_of(date) == Some(row))?;
+            if dates.len() == 1 || !select.filter.iter().all(|term| self.form.reads_only(term, row)) {
+                return None;
+            }
+            parts.push((row, &select.filter[..]));
+        }
+        let ty = dates.first()?.1.ty();
+        let row = self.overlay(parts).row;
+        Some((Select::of(row, Vec::new()), self.form.define(Definition::Date(row), ty)))
+    }
+
     fn overlay(&mut self, parts: Vec<(Row, &[Scalar])>) -> Overlay {
         let ranges: Vec<_> = parts.iter().map(|(row, _)| self.form.range(*row).clone()).collect();
         let seats: Vec<Seat> = ranges.iter().map(|range| range.seat).collect();

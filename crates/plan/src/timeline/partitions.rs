@@ -73,6 +73,12 @@ impl Planner<'_, '_> {
                 columns.extend(self.aggregates(vec![near], &[(*id, aggregate.clone())])?);
                 continue;
             }
+            if partition.iter().all(|value| !self.form.reads(value, row))
+                && let Some(value) = self.over_whole_key(row, &branch, &order, *id, function)
+            {
+                columns.push((*id, value));
+                continue;
+            }
             let mut function = function.clone();
             function.scalars_mut().into_iter().for_each(|scalar| *scalar = branch.read(scalar));
             columns.push((
@@ -81,6 +87,33 @@ impl Planner<'_, '_> {
             ));
         }
         Ok(vec![branch.with(columns)])
+    }
+
+    /// A function that is the same in all of a key's rows, as the GROUP BY or the pick that would also give it.
+    fn over_whole_key(
+        &mut self,
+        row: Row,
+        branch: &Branch,
+        order: &[Ordering],
+        id: ColumnId,
+        function: &WindowFunction,
+    ) -> Option<Scalar> {
+        if function.scalars().into_iter().any(|scalar| branch.read(scalar).can_fail()) {
+            return None;
+        }
+        match function {
+            WindowFunction::Aggregate(aggregate, Frame::WHOLE) => {
+                Some(self.aggregates(vec![branch.clone()], &[(id, aggregate.clone())]).ok()?.pop()?.1)
+            }
+            WindowFunction::FirstValue(argument, Frame { start: Bound::Unbounded, end, .. })
+                if matches!(end, Bound::Unbounded | Bound::Offset(0..)) =>
+            {
+                let pick = self.form.first_by(row, branch.select.filter.clone(), order.to_vec());
+                let value = self.form.moved(branch.read(argument), row, pick);
+                Some(self.form.picked(value, pick))
+            }
+            _ => None,
+        }
     }
 
     /// If a frame is a range of days, its rows as those of a self-join.

@@ -30,8 +30,8 @@ fn never_matches(right: &Rel, on: &Scalar) -> bool {
     *on == Scalar::FALSE || matches!(right, Rel::Filter { predicate, .. } if *predicate == Scalar::FALSE)
 }
 
-/// The input of a join that only asks whether there is a match.
-fn without_distinct(rel: Rel) -> Rel {
+/// The same rows, but for how often each is there.
+pub(super) fn without_distinct(rel: Rel) -> Rel {
     match rel {
         Rel::Aggregate { input, keys, aggregates } if aggregates.is_empty() && !keys.is_empty() => {
             without_distinct(*input)

@@ -12,6 +12,7 @@ mod nulls;
 mod prune;
 mod public;
 mod push_down;
+mod rules;
 mod simplify;
 
 pub use simplify::simplify;
@@ -45,7 +46,7 @@ fn settle(mut rel: Rel, wanted: &ColumnSet, schema: &Schema, ids: &mut ColumnIds
         let before = rel.clone();
         rel = rel.rewrite(&mut |node| {
             let node = simplify::node(nulls::resolve(literals::propagate(node), schema));
-            joins::simplify(aggregates::simplify(node), ids)
+            joins::simplify(rules::apply(aggregates::simplify(node)), ids)
         });
         rel = push_down::push_down(rel, Vec::new(), schema, ids);
         rel = prune::prune(rel, wanted).rewrite(&mut public::fold);

@@ -1,7 +1,7 @@
 //! Simplifies expressions, from the leaves up.
 
 use super::{constants, logic};
-use crate::{Arithmetic, Comparison, Constant, Function, JoinKind, Rel, Scalar, Type};
+use crate::{Arithmetic, Comparison, Constant, Function, JoinKind, Pattern, Rel, Scalar, Type};
 
 /// An expression with the same value, in which constants are folded, NOT is moved inward, a lone literal is
 /// on the right, `x - 3` is `x + -3`, and equalities of one thing with constants form a list.
@@ -87,6 +87,14 @@ fn compare(how: Comparison, left: Scalar, right: Scalar) -> Scalar {
                 Some(_) => logic::not(left),
                 None => left.compare(how, right),
             }
+        }
+        (Scalar::Call(Function::Position, ref texts), first)
+            if how == Comparison::Eq
+                && first == Scalar::integer(1)
+                && let Scalar::Literal(Constant::Text(prefix), _) = &texts[1] =>
+        {
+            let pattern = prefix.bytes().map(Pattern::Byte).chain([Pattern::AnyMany]).collect();
+            Scalar::Like(Box::new(texts[0].clone()), pattern)
         }
         // A flag made by CASE, and then tested.
         (Scalar::Case { branches, otherwise }, right @ Scalar::Literal(..))
