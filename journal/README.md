@@ -33,6 +33,7 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 
 - [sql-front-end](sql-front-end.md): DataFusion's planner, behind a pass that respells the query.
 - [scan-planner](scan-planner.md): a normal form in which joins on the patient become scans.
+- [first-sight](first-sight.md): what each new set of cohort queries cost before anything was changed for it.
 - [joins-by-sorting](joins-by-sorting.md): the other joins; which list their pairs, and which only sum them.
 - [disclosure-policy](disclosure-policy.md): why the policy is a rewrite of the query, and what it costs.
 

@@ -78,8 +78,12 @@ pub fn unsort(c: &mut Circuit, shape: Shape, origins: &[Wire], wires: &[Wire]) -
     };
     let is_secret = |wire: &Wire| wire.as_constant().is_none();
     let moving = origins.iter().copied().chain(wires.iter().copied().filter(is_secret)).collect();
-    let mut placed = sample::place(c, &Lanes { shape, wires: moving, key_bits: origins.len() }, &sizes).into_iter();
-    wires.iter().map(|wire| if is_secret(wire) { placed.next().expect("it was moved") } else { *wire }).collect()
+    let mut placed =
+        sample::place(c, &Lanes { shape, wires: moving, key_bits: origins.len() }, &sizes).into_iter();
+    wires
+        .iter()
+        .map(|wire| if is_secret(wire) { placed.next().expect("it was moved") } else { *wire })
+        .collect()
 }
 
 /// As [`sort`], for a table of which only the `valid` rows matter, and which has no more of them than fit in `most`.

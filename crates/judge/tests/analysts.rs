@@ -1,6 +1,7 @@
 //! The queries of `workload/more`, which were written without an eye on the planner or the generator.
 
 use std::fs;
+use std::path::Path;
 
 use trefoil_judge::{Data, Oracle, SCHEMA, Verdict};
 use trefoil_plan::{Options, compile};
@@ -25,6 +26,52 @@ fn every_answer_is_duckdbs() {
             scope.spawn(move || judge_all(seed));
         }
     });
+}
+
+/// Cohort queries that were written from the schema alone. Their codes are put in terms of the hostile data's.
+#[test]
+fn every_cohort_query_of_the_analysts_is_answered_rightly() {
+    let workload = Path::new(FOLDER).join("..");
+    let sets = fs::read_dir(workload.join("first-sight")).unwrap().map(|set| set.unwrap().path());
+    let folders = sets.chain([workload.join("analysts/queries/cohort")]);
+    let files: Vec<_> =
+        folders.flat_map(|folder| fs::read_dir(folder).unwrap()).map(|file| file.unwrap().path()).collect();
+    let judge = |seed: u64| {
+        let mut oracle = Oracle::open().unwrap();
+        oracle.load(&Data::hostile(&oracle.schema, seed, 2)).unwrap();
+        oracle.plain.options.prefers_copies = seed % 2 == 1;
+        for file in files.iter().filter(|file| !file.ends_with("kaplan_meier.sql")) {
+            let sql = with_hostile_codes(&fs::read_to_string(file).unwrap());
+            let verdict = oracle.judge(&sql).unwrap();
+            assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?} on data {seed}:\n{sql}");
+        }
+    };
+    std::thread::scope(|scope| {
+        for seed in 0..4 {
+            scope.spawn(move || judge(seed));
+        }
+    });
+}
+
+/// The query with the analysts' common diagnoses, drugs and years replaced by those that the hostile data has.
+fn with_hostile_codes(sql: &str) -> String {
+    let hostile = |word| match word {
+        "98" | "412" | "201" => "3",
+        "309" | "520" => "2",
+        "861" | "1714" | "93" => "21",
+        "3335" | "2098" | "1330" => "14",
+        "477" | "2951" => "7",
+        "E62" | "O66" | "J54" => "E04",
+        "2022" | "2023" => "2019",
+        "2024" | "2025" => "2020",
+        other => other,
+    };
+    let is_boundary = |letter: char| !letter.is_ascii_alphanumeric();
+    let words = sql.split_inclusive(is_boundary).flat_map(|piece| {
+        let (word, boundary) = piece.split_at(piece.trim_end_matches(is_boundary).len());
+        [hostile(word), boundary]
+    });
+    words.collect()
 }
 
 /// Each of these once needed a sort.

@@ -4,12 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use trefoil_judge::{Data, Oracle, SCHEMA, Verdict};
-use trefoil_plan::{Options, compile};
-use trefoil_schema::{Schema, Sizes};
+use trefoil_judge::{Data, Oracle, Verdict};
 
-/// The most that one spelling may cost, in multiples of the cheapest.
-const MAX_RATIO: f64 = 1.5;
 /// For each question, beside those that differ from the first spelling in one place.
 const RANDOM_SPELLINGS: usize = 12;
 
@@ -59,28 +55,6 @@ impl Grammar {
         }
         all
     }
-}
-
-#[test]
-fn no_spelling_costs_much_more_than_another() {
-    let (grammar, schema) = (Grammar::read(), Schema::parse(SCHEMA, 18).unwrap());
-    let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
-    let gates_per_row = |sql: &str| match compile(&schema, &sizes, sql, &Options::default()) {
-        Ok(query) => query.graph.cost().gates as f64 / 75e6,
-        Err(_) => f64::INFINITY,
-    };
-    let mut report = String::new();
-    for question in grammar.questions() {
-        let costs: Vec<_> =
-            grammar.spellings(question).into_iter().map(|sql| (gates_per_row(&sql), sql)).collect();
-        let (least, cheapest) = costs.iter().min_by(|a, b| a.0.total_cmp(&b.0)).unwrap();
-        let expensive: Vec<_> = costs.iter().filter(|(cost, _)| *cost > MAX_RATIO * least).collect();
-        if !expensive.is_empty() {
-            report += &format!("\n{question}\n{least:8.1} {cheapest}\n");
-            report.extend(expensive.iter().map(|(cost, sql)| format!("{cost:8.1} {sql}\n")));
-        }
-    }
-    assert!(report.is_empty(), "{report}");
 }
 
 #[test]

@@ -2,9 +2,9 @@ use std::collections::BTreeMap;
 
 use proptest::prelude::*;
 use trefoil_bits::Plane;
-use trefoil_gates::{Graph, Plain};
 use trefoil_gates::plain::{Bench, evaluate_on};
 use trefoil_gates::rows::Shuffles;
+use trefoil_gates::{Graph, Plain};
 
 use super::*;
 use crate::sort::{Rows, smallest, sort_stably, unsort};
@@ -80,7 +80,10 @@ fn what_is_opened_is_equally_likely_whatever_the_data() {
     let mut sizes = Sizes::new(4, 2, 2, 2);
     sizes.levels = doubling(4);
     let sorted = sort(&mut c, &rows, &sizes);
-    assert_opens_alike(&c.finish(&[(shape, sorted.wires)]), &[[0; 4], [3; 4], [3, 2, 1, 0], [1, 0, 0, 1], [0, 3, 3, 3]]);
+    assert_opens_alike(
+        &c.finish(&[(shape, sorted.wires)]),
+        &[[0; 4], [3; 4], [3, 2, 1, 0], [1, 0, 0, 1], [0, 3, 3, 3]],
+    );
 }
 
 #[test]

@@ -415,3 +415,13 @@ SELECT e.enc_type, COUNT(*) FROM encounters e WHERE e.dx_group=3 AND patient_id 
 SELECT COUNT(DISTINCT patient_id) FROM encounters e WHERE e.dx_group=3 AND patient_id IN (SELECT patient_id FROM medications GROUP BY 1 HAVING COUNT(DISTINCT drug_id) >= 3);
 WITH f AS (SELECT patient_id, start_date, start_date - LAG(start_date) OVER (PARTITION BY patient_id, drug_id ORDER BY start_date) gap FROM medications WHERE drug_id IN (21, 14, 7)) SELECT COUNT(DISTINCT f.patient_id) FROM f JOIN encounters e ON e.patient_id=f.patient_id AND e.admit_date BETWEEN f.start_date AND f.start_date+30 WHERE gap > 6 AND e.enc_type='ED';
 SELECT p.sex, COUNT(DISTINCT patient_id) FROM patients p WHERE patient_id IN (SELECT patient_id FROM medications WHERE drug_id = 21 GROUP BY 1 HAVING COUNT(*) >= 3) GROUP BY 1;
+SELECT LEFT(dx_code, 1), COUNT(DISTINCT patient_id) FROM encounters WHERE dx_code BETWEEN 'C' AND 'E05' GROUP BY 1;
+SELECT LEFT(dx_code, 3), COUNT(*) FROM encounters WHERE dx_code LIKE 'E04%' OR LEFT(dx_code, 4) = 'D031' GROUP BY 1;
+SELECT COUNT(*) FILTER (WHERE LEFT(dx_code, 4) = 'E04'), COUNT(*) FILTER (WHERE LEFT(dx_code, 3) <= 'E04'), COUNT(*) FILTER (WHERE LEFT(dx_code, 3) > 'D031'),
+    COUNT(*) FILTER (WHERE LEFT(dx_code, 2) NOT IN ('E04', 'D0', '')), COUNT(*) FILTER (WHERE LEFT(LEFT(dx_code, 4), 1) LIKE 'E0%') FROM encounters;
+SELECT COUNT(*) FILTER (WHERE DATE_TRUNC('month', admit_date) = DATE '2020-01-02'), COUNT(*) FILTER (WHERE DATE_TRUNC('quarter', admit_date) <= DATE '2020-01-01'),
+    COUNT(*) FILTER (WHERE admit_date + INTERVAL '1 month' = DATE '2020-02-29'), COUNT(*) FILTER (WHERE admit_date - INTERVAL '1 year' > DATE '2019-02-28') FROM encounters;
+SELECT p.race, COUNT(*) FROM (SELECT c.patient_id, race, MAX(birth_year) AS y FROM (SELECT DISTINCT patient_id FROM medications) c
+    LEFT JOIN patients USING (patient_id) GROUP BY 1, 2) p WHERE y IS NULL OR y > 1960 GROUP BY 1;
+SELECT COUNT(*), SUM(n) FROM (SELECT admit_date, FIRST_VALUE(admit_date) OVER (PARTITION BY patient_id ORDER BY admit_date DESC) AS last,
+    COUNT(charge) OVER (PARTITION BY patient_id) AS n FROM encounters WHERE dx_group <= 3) w WHERE admit_date >= last - 30;

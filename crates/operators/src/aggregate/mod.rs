@@ -133,7 +133,8 @@ impl Rows<'_> {
     fn percentile(&self, c: &mut Circuit, grouping: &Grouping, measure: &Measure<'_>) -> Option<Value> {
         let (groups, width) = (grouping.size(), measure.argument.ordered(c).0.len());
         let is_expensive = groups * width > MAX_COUNTERS
-            || percentile::cheapest_digit(self.shape, groups, width).1 > self.gates_to_sort(groups, 2 * width);
+            || percentile::cheapest_digit(self.shape, groups, width).1
+                > self.gates_to_sort(groups, 2 * width);
         if groups > 1 && is_expensive {
             return None;
         }

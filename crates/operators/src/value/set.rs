@@ -104,7 +104,8 @@ impl Set {
         let mut prefixes = Vec::new();
         for range in self.0.chunks(2) {
             let [Point::Bytes(first), Point::Bytes(end)] = range else { return None };
-            let ((low, shared), (high, others)) = (first.get(..count)?.split_last()?, end.get(..count)?.split_last()?);
+            let ((low, shared), (high, others)) =
+                (first.get(..count)?.split_last()?, end.get(..count)?.split_last()?);
             if shared != others || !end[..count].is_ascii() {
                 return None;
             }

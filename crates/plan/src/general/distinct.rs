@@ -32,13 +32,24 @@ impl General<'_> {
     }
 
     /// True in one of the rows that bring each value to each group.
-    fn first_of_each_value(&mut self, input: &Side<'_>, keys: &[ColumnId], aggregate: &Aggregate) -> Option<Value> {
+    fn first_of_each_value(
+        &mut self,
+        input: &Side<'_>,
+        keys: &[ColumnId],
+        aggregate: &Aggregate,
+    ) -> Option<Value> {
         let (table, argument) = (&input.table, aggregate.argument.as_column()?);
         let keys: Vec<Value> = keys.iter().map(|key| table.columns[key].clone()).collect();
         Grouping::size_of(&keys).filter(|&groups| groups * table.shape.rows() <= MAX_GROUPS * input.rows)?;
         let (runs, groups) = (self.known_runs(table, argument)?, Grouping::new(self.c, &keys)?);
         let is_taken = table.predicate(self.c, self.faults, &aggregate.filter);
         let rows = word::all(self.c, &[table.valid, is_taken, !table.columns[&argument].null]);
-        Some(Value::boolean(runs.first_of_kind(self.c, Direction::Backward, rows, groups.code(), groups.size())))
+        Some(Value::boolean(runs.first_of_kind(
+            self.c,
+            Direction::Backward,
+            rows,
+            groups.code(),
+            groups.size(),
+        )))
     }
 }

@@ -221,7 +221,12 @@ impl Form {
     fn with_duplicates(&self, mut share: Share) -> Share {
         while let Some((window, rows)) = self.before_distinct(&share.select) {
             let known: Vec<&Scalar> = window.partition.iter().collect();
-            if !share.keys.iter().chain(&share.terms).all(|value| self.follows_from(value, window.row, &known)) {
+            if !share
+                .keys
+                .iter()
+                .chain(&share.terms)
+                .all(|value| self.follows_from(value, window.row, &known))
+            {
                 break;
             }
             share.select = rows;
@@ -240,7 +245,8 @@ impl Form {
             let mut lots: Vec<Vec<Share>> = Vec::new();
             for share in shares {
                 let may_meet = |other: &Share| {
-                    !self.excludes(&share.select, &other.select) && !self.excludes(&other.select, &share.select)
+                    !self.excludes(&share.select, &other.select)
+                        && !self.excludes(&other.select, &share.select)
                 };
                 let met: Vec<Share> = lots.extract_if(.., |lot| lot.iter().any(may_meet)).flatten().collect();
                 lots.push(met.into_iter().chain([share]).collect());

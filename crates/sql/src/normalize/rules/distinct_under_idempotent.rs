@@ -19,7 +19,9 @@ impl Rule for DistinctUnderIdempotent {
 fn has_distinct(rel: &Rel) -> bool {
     match rel {
         Rel::Aggregate { keys, aggregates, .. } => aggregates.is_empty() && !keys.is_empty(),
-        Rel::Filter { .. } | Rel::Project { .. } | Rel::UnionAll { .. } => rel.inputs().into_iter().any(has_distinct),
+        Rel::Filter { .. } | Rel::Project { .. } | Rel::UnionAll { .. } => {
+            rel.inputs().into_iter().any(has_distinct)
+        }
         _ => false,
     }
 }

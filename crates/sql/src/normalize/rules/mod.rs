@@ -11,7 +11,8 @@ trait Rule {
     fn apply(&self, node: &Rel) -> Option<Rel>;
 }
 
-const RULES: &[&dyn Rule] = &[&window_as_group::WindowAsGroup, &distinct_under_idempotent::DistinctUnderIdempotent];
+const RULES: &[&dyn Rule] =
+    &[&window_as_group::WindowAsGroup, &distinct_under_idempotent::DistinctUnderIdempotent];
 
 /// The node after each rule that applies to it, in turn.
 pub(super) fn apply(node: Rel) -> Rel {

@@ -23,7 +23,9 @@ fn grouped(rel: &Rel, read: &ColumnSet) -> Option<Rel> {
         Rel::Filter { input, predicate } => {
             Some(grouped(input, &(read | &predicate.columns()))?.filter(predicate.clone()))
         }
-        Rel::Project { input, columns } => Some(grouped(input, &rel.columns_read())?.project(columns.clone())),
+        Rel::Project { input, columns } => {
+            Some(grouped(input, &rel.columns_read())?.project(columns.clone()))
+        }
         // With no partition, a GROUP BY would make a row of no rows.
         Rel::Window { input, partition, functions, .. } if !partition.is_empty() => {
             let kept: ColumnSet = partition.iter().copied().chain(rel.columns_made()).collect();
