@@ -1,6 +1,6 @@
 //! Counts what queries cost on Tidewater at full size, without running them.
 //!
-//!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--guarded] workload/queries/cohort/*.sql
+//!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--physical] [--guarded] workload/queries/cohort/*.sql
 //!
 //! A comment such as `-- weight: 5` says how often a query is asked, which the 95th percentile takes into account.
 
@@ -27,7 +27,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         std::env::args().skip(1).partition(|argument| argument.starts_with("--"));
     let has = |flag| flags.iter().any(|given| given == flag);
     let disclosure = has("--guarded").then_some(Disclosure { min_cell: 11, suppresses: false });
-    let options = Options { disclosure, ..Options::default() };
+    let options = Options { disclosure, prints_plans: has("--physical"), ..Options::default() };
 
     println!(
         "{:<36} {:>9} {:>12} {:>6} {:>6} {:>7}",
@@ -57,6 +57,10 @@ fn main() -> Result<(), Box<dyn Error>> {
                 operator.description
             );
         }
+        for sort in query.sorts().filter(|sort| has("--plans") && sort.is_large) {
+            println!("sorts, because {}", sort.cause);
+        }
+        query.physical_plans.iter().for_each(|plan| println!("{plan}\n"));
         counted.push(Counted { name, weight: weight(&text), gates_per_row: gates });
     }
     print_summary(counted, files.len());

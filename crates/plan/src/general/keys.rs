@@ -27,8 +27,8 @@ pub struct Orders {
     timelines: Vec<(Vec<Wire>, Shape, Wire)>,
     /// For each stored table, its table group and the plane that marks its rows.
     tags: Vec<(usize, Wire)>,
-    /// How many orders have had to be made by a sort.
-    pub sorts: usize,
+    /// The keys of the stable sorts so far. Another sort by one of them takes no comparisons.
+    stable_sorts: Vec<Vec<Wire>>,
 }
 
 impl Orders {
@@ -75,6 +75,11 @@ impl Orders {
             None
         };
         matches!(tables.map(tag_of), [Some(a), Some(b)] if a.0 == b.0 && a.1 != b.1)
+    }
+
+    /// Says that there is a stable sort by these bits, the least significant first.
+    pub fn note_stable_sort(&mut self, key: Vec<Wire>) {
+        self.stable_sorts.push(key);
     }
 
     pub fn note(&mut self, table: &Table, keys: &[SortKey]) {
@@ -141,6 +146,11 @@ impl Keyed<'_> {
 impl General<'_> {
     /// Sorts by `keys`, unless the rows are known to be in that order.
     pub(super) fn order(&mut self, side: &Side<'_>, keys: &[SortKey]) -> Ordered {
+        if self.was_sorted_by(&side.table, keys) {
+            let mut table = side.without_derived_columns();
+            let bits = self.sort_keys(&mut table, keys);
+            return Ordered::sort_stably(self.c, &table, &bits);
+        }
         let values: Vec<Value> = keys.iter().map(|key| side.table.columns[&key.column].clone()).collect();
         let depth = self.orders.depth(keys, &values);
         let (mut side, mut narrow) = (side.clone(), keys.to_vec());
@@ -156,6 +166,15 @@ impl General<'_> {
         let ordered = self.order_from(depth, &side, &narrow);
         self.orders.note(&ordered.table, keys);
         ordered
+    }
+
+    /// Whether the comparisons that put the table in the order of `keys` have been made already.
+    pub(super) fn was_sorted_by(&mut self, table: &Table, keys: &[SortKey]) -> bool {
+        if self.orders.stable_sorts.is_empty() {
+            return false;
+        }
+        let bits = self.sort_keys(&mut table.clone(), keys);
+        self.orders.stable_sorts.contains(&bits.into_iter().rev().flatten().collect())
     }
 
     /// If the valid rows are known to be in order of `column`, runs in which they have one value of it.
@@ -195,7 +214,6 @@ impl General<'_> {
     pub(super) fn order_from(&mut self, depth: usize, side: &Side<'_>, keys: &[SortKey]) -> Ordered {
         let mut table = self.ready_to_move(side);
         let bits = self.sort_keys(&mut table, keys);
-        self.orders.sorts += usize::from(depth < keys.len());
         let most = self.shape_for(side.rows);
         let thinned = if depth == 0 { Ordered::sort_thinned(self.c, &table, &bits, most) } else { None };
         let ordered = thinned.unwrap_or_else(|| Ordered::sort_within(self.c, &table, &bits, depth));
