@@ -39,7 +39,7 @@ fn every_cohort_query_of_the_analysts_is_answered_rightly() {
     let judge = |seed: u64| {
         let mut oracle = Oracle::open().unwrap();
         oracle.load(&Data::hostile(&oracle.schema, seed, 2)).unwrap();
-        oracle.plain.options.prefers_copies = seed % 2 == 1;
+        oracle.plain.options.prefers_projections = seed % 2 == 1;
         for file in files.iter().filter(|file| !file.ends_with("kaplan_meier.sql")) {
             let sql = with_hostile_codes(&fs::read_to_string(file).unwrap());
             let verdict = oracle.judge(&sql).unwrap();

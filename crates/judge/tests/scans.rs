@@ -4,7 +4,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use trefoil_ingest::Timeline;
 use trefoil_judge::{Data, Method, Oracle, SCHEMA, Verdict};
-use trefoil_plan::{Options, Purpose, Query, compile};
+use trefoil_plan::{Options, Purpose, Query, Shuffles, compile};
 use trefoil_schema::{Datum, Schema, Sizes};
 
 fn queries(file: &str) -> impl Iterator<Item = &str> {
@@ -34,6 +34,22 @@ fn cohort_queries_are_answered_by_scans() {
 #[test]
 fn shapes_with_no_rule_are_still_answered() {
     judge_all(include_str!("scans/sorted.sql"), |_| true);
+}
+
+/// At these sizes scans are cheaper wherever they can do it, so the sorts have to be asked for.
+#[test]
+fn rows_that_are_sorted_within_their_keys_come_back_with_the_right_values() {
+    let mut oracle = Oracle::open().unwrap();
+    for seed in 0..4 {
+        oracle.load(&Data::hostile(&oracle.schema, seed, 1)).unwrap();
+        let options = &mut oracle.plain.options;
+        (options.prefers_sorts, options.prefers_projections) = (true, seed % 2 == 1);
+        options.sort.shuffles = if seed < 2 { Shuffles::Always } else { Shuffles::Never };
+        for sql in queries(include_str!("scans/reordered.sql")) {
+            let verdict = oracle.judge(sql).unwrap();
+            assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?} on data {seed}:\n{sql}");
+        }
+    }
 }
 
 #[test]
@@ -106,6 +122,7 @@ struct Odd {
     schema: Schema,
     timeline: Timeline,
     prefers_projections: bool,
+    prefers_sorts: bool,
 }
 
 impl Odd {
@@ -136,11 +153,13 @@ impl Odd {
             timeline: Timeline::from_rows(&schema, &tables, 1, 16).unwrap(),
             schema,
             prefers_projections: rng.random(),
+            prefers_sorts: false,
         }
     }
 
     fn answer(&self, sql: &str, scans: bool) -> (Query, Vec<Vec<Datum>>) {
-        let options = Options { scans, prefers_projections: self.prefers_projections, ..Options::default() };
+        let Odd { prefers_projections, prefers_sorts, .. } = *self;
+        let options = Options { scans, prefers_projections, prefers_sorts, ..Options::default() };
         let query = compile(&self.schema, &self.timeline.sizes, sql, &options).unwrap();
         let planes = trefoil_gates::plain::evaluate(&query.graph, |table_group, plane, chunk| {
             self.timeline.plane(table_group, plane, chunk)
@@ -193,6 +212,17 @@ fn null_keys_null_dates_and_undated_tables_agree_with_the_general_operators() {
     for _ in 0..12 {
         let odd = Odd::new(&mut rng);
         for sql in queries(include_str!("scans/odd.sql")) {
+            odd.check(sql);
+        }
+    }
+}
+
+#[test]
+fn sorts_within_keys_agree_with_the_general_operators() {
+    let mut rng = StdRng::seed_from_u64(5);
+    for _ in 0..8 {
+        let odd = Odd { prefers_sorts: true, ..Odd::new(&mut rng) };
+        for sql in queries(include_str!("scans/odd_reordered.sql")) {
             odd.check(sql);
         }
     }

@@ -62,7 +62,7 @@ fn every_spelling_is_answered_rightly() {
     let (grammar, mut oracle) = (Grammar::read(), Oracle::open().unwrap());
     for seed in 0..2 {
         oracle.load(&Data::hostile(&oracle.schema, seed, 1)).unwrap();
-        oracle.plain.options.prefers_copies = seed == 1;
+        oracle.plain.options.prefers_projections = seed == 1;
         for sql in grammar.questions().flat_map(|question| grammar.spellings(question)) {
             let verdict = oracle.judge(&sql).unwrap();
             assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?} on data {seed}:\n{sql}");

@@ -425,3 +425,12 @@ SELECT p.race, COUNT(*) FROM (SELECT c.patient_id, race, MAX(birth_year) AS y FR
     LEFT JOIN patients USING (patient_id) GROUP BY 1, 2) p WHERE y IS NULL OR y > 1960 GROUP BY 1;
 SELECT COUNT(*), SUM(n) FROM (SELECT admit_date, FIRST_VALUE(admit_date) OVER (PARTITION BY patient_id ORDER BY admit_date DESC) AS last,
     COUNT(charge) OVER (PARTITION BY patient_id) AS n FROM encounters WHERE dx_group <= 3) w WHERE admit_date >= last - 30;
+SELECT n >= 3, COUNT(*), SUM(n), AVG(total), SUM(COALESCE(days, 0)) FROM (
+    SELECT patient_id, COUNT(*) AS n, SUM(charge) AS total, SUM(length_of_stay) FILTER (WHERE enc_type = 'IP') AS days FROM encounters GROUP BY 1) t GROUP BY 1;
+SELECT has_fill, SUM(total) FROM (SELECT patient_id, SUM(charge) AS total, patient_id IN (SELECT patient_id FROM medications) AS has_fill
+    FROM encounters GROUP BY 1) t WHERE total IS NOT NULL GROUP BY 1;
+SELECT enc_type, COUNT(*), SUM(n), SUM(total) FROM (SELECT patient_id, enc_type, COUNT(*) AS n, SUM(charge) AS total FROM encounters GROUP BY 1, 2) t GROUP BY 1;
+SELECT EXTRACT(YEAR FROM t0), COUNT(*), SUM((SELECT SUM(charge) FROM encounters e WHERE e.patient_id = i.patient_id AND e.admit_date > i.t0))
+    FROM (SELECT patient_id, MIN(start_date) AS t0 FROM medications GROUP BY 1) i WHERE t0 BETWEEN DATE '2019-01-01' AND DATE '2021-12-31' GROUP BY 1;
+SELECT enc_type, COUNT(DISTINCT patient_id), AVG(length_of_stay), PERCENTILE_CONT(0.25) WITHIN GROUP (ORDER BY length_of_stay), COUNT(DISTINCT hospital_id) FROM encounters GROUP BY 1;
+SELECT COUNT(DISTINCT patient_id), PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY admit_date) FROM encounters WHERE dx_group = 3;

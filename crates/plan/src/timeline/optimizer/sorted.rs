@@ -13,6 +13,8 @@ use crate::timeline::{Obstacle, Planned};
 
 /// No sort takes fewer gates for each row, so none is planned beside scans that do.
 const LEAST_GATES_TO_SORT: u64 = 1500;
+/// A sort also moves rows in memory and proves the moves, so each of its gates takes the time of two or three others.
+const SORT_GATE_WEIGHT: u64 = 2;
 
 /// The cheaper of what `by_scans` and `by_sorting` plan. If neither has a plan, the former says why.
 pub fn unless_scans_are_cheaper<'o, 'a>(
@@ -32,7 +34,7 @@ pub fn unless_scans_are_cheaper<'o, 'a>(
     let Ok(sorted) = by_sorting(o) else { return Ok(scans) };
     // Whole costs are compared. A sort that lost before is at hand, and would look free.
     let [of_scans, of_sorted] = [o.memo.cost_since(Mark::default(), scans)?, o.memo.cost_since(Mark::default(), sorted)?];
-    let is_cheaper = o.memo.scratch.options.prefers_sorts || weighted_cost_of(of_sorted) < weighted_cost_of(of_scans);
+    let is_cheaper = o.memo.scratch.options.prefers_sorts || SORT_GATE_WEIGHT * weighted_cost_of(of_sorted) < weighted_cost_of(of_scans);
     Ok(if is_cheaper { sorted } else { scans })
 }
 

@@ -1,0 +1,10 @@
+SELECT k, v, MIN(d), MAX(d), COUNT(*) FROM a GROUP BY k, v;
+SELECT v, COUNT(DISTINCT k), SUM(v) FROM a GROUP BY v;
+SELECT k, d, v, RANK() OVER (PARTITION BY k, v ORDER BY d), RANK() OVER (PARTITION BY k ORDER BY d DESC, v) FROM a;
+SELECT k, v, COUNT(*) OVER (PARTITION BY k ORDER BY v DESC NULLS LAST) FROM p;
+SELECT x.k, x.d, x.v, (SELECT COUNT(*) FROM b y WHERE y.k = x.k AND y.v = x.v) FROM a x;
+SELECT x.k, x.d, x.v, (SELECT MIN(y.d) FROM b y WHERE y.k = x.k AND y.v = x.v + 1 AND y.d >= x.d) FROM a x;
+SELECT x.k, x.d, x.v, EXISTS (SELECT 1 FROM a y WHERE y.k = x.k AND y.v = x.v AND y.d - x.d BETWEEN -9 AND -1) FROM a x;
+SELECT x.k, x.d, x.v, (SELECT SUM(y.v) FROM a y WHERE y.k = x.k AND y.v IS NOT DISTINCT FROM x.v AND y.d - x.d BETWEEN 0 AND 20) FROM b x;
+SELECT x.k, x.v, (SELECT MAX(y.d) FROM p y WHERE y.k = x.k AND y.v = x.v), EXISTS (SELECT 1 FROM q y WHERE y.k = x.k AND y.d = x.d) FROM a x;
+SELECT x.k, x.v, EXISTS (SELECT 1 FROM a y WHERE y.k = x.k AND y.v = x.v) FROM q x;
