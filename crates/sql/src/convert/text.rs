@@ -26,12 +26,13 @@ pub(super) const NAMES: &[&str] = &[
     "substr",
     "substring",
     "to_char",
+    "to_date",
     "upper",
     "||",
 ];
 
 pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
-    let empty = || Scalar::Literal(Constant::Text(String::new()), Type::Text);
+    let empty = || text_literal("");
     if matches!(name, "||" | "concat") {
         if arguments.len() > MAX_DEPTH {
             return Err(SqlError::too_complex());
@@ -40,16 +41,24 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
         let or_empty = |text| {
             if name == "concat" { Scalar::Call(Function::Coalesce, vec![text, empty()]) } else { text }
         };
+        // CONCAT writes a Boolean as it is shown, in one letter.
+        let text = |value: Typed| match value.scalar.ty() {
+            Type::Boolean if name == "concat" => Ok(stretch(to_text(value)?, 0, Some(1))),
+            _ => to_text(value),
+        };
         let texts: Vec<_> =
-            arguments.into_iter().map(|value| to_text(value).map(or_empty)).collect::<Result<_>>()?;
+            arguments.into_iter().map(|value| text(value).map(or_empty)).collect::<Result<_>>()?;
         return Ok(texts
             .into_iter()
             .reduce(|a, b| Scalar::Call(Function::Concat, vec![a, b]))
             .unwrap_or_else(empty));
     }
     if name == "to_char" {
-        return exactly(arguments)
-            .and_then(|[date, format]| to_char(dates::date(date)?, &constant(&format)?));
+        let [value, format] = exactly(arguments)?;
+        return match value.kind {
+            Kind::Number(_) => zero_padded(value.number()?, &constant(&format)?),
+            _ => to_char(dates::date(value)?, &constant(&format)?),
+        };
     }
     let rest = arguments.split_off(arguments.len().min(1));
     let [first] = exactly(arguments)?;
@@ -71,6 +80,11 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
             let mut pattern: Vec<_> = constant(part)?.bytes().map(Pattern::Byte).collect();
             pattern.insert(if name == "ends_with" { 0 } else { pattern.len() }, Pattern::AnyMany);
             return Ok(Scalar::Like(Box::new(text), pattern));
+        }
+        ("to_date", [format]) => return to_date(text, &constant(format)?),
+        ("substring", [pattern, ..]) if pattern.scalar.ty() == Type::Text && pattern.kind != Kind::Null => {
+            let help = "a text after FROM is a regular expression; give a position as a number";
+            return Err(SqlError::unsupported("SUBSTRING by a pattern").help(help));
         }
         ("strpos", [part]) => {
             return Ok(Scalar::Call(Function::Position, vec![text, part.clone().expect(Type::Text)?]));
@@ -114,16 +128,87 @@ fn to_char(date: Scalar, format: &str) -> Result<Scalar> {
     let known = ["YYYY-MM-DD", "YYYY-MM", "YYYY", "MM-DD", "MM", "DD"];
     let skip = known[0].find(format).filter(|_| known.contains(&format));
     let skip = skip.ok_or_else(|| SqlError::unsupported(format!("the format '{format}'")))?;
-    let stretch = Function::Substring { skip: skip as u32, take: Some(format.len() as u32) };
-    Ok(Scalar::Call(stretch, vec![date.cast(Type::Text)]))
+    Ok(stretch(date.cast(Type::Text), skip as u32, Some(format.len() as u32)))
 }
 
+fn stretch(text: Scalar, skip: u32, take: Option<u32>) -> Scalar {
+    Scalar::Call(Function::Substring { skip, take }, vec![text])
+}
+
+fn text_literal(text: impl Into<String>) -> Scalar {
+    Scalar::Literal(Constant::Text(text.into()), Type::Text)
+}
+
+/// `TO_CHAR(number, '0000')`: a minus or a space, and so many digits. `FM` before them drops the space.
+fn zero_padded(number: Number, format: &str) -> Result<Scalar> {
+    let zeros = format.strip_prefix("FM").unwrap_or(format);
+    if !(1..=15).contains(&zeros.len()) || zeros.bytes().any(|symbol| symbol != b'0') {
+        return Err(SqlError::unsupported(format!("the format '{format}'")));
+    }
+    if number.ty == NumberType::Float && number.scalar.ty() != Type::Integer {
+        return Err(SqlError::unsupported("TO_CHAR of a double precision").help("cast it to NUMERIC"));
+    }
+    let (value, width) = (number.nearest_integer(), zeros.len() as u32);
+    let (size, limit) =
+        (Scalar::Call(Function::Abs, vec![value.clone()]), Scalar::integer(10_i128.pow(width)));
+    let padded = size.clone().arithmetic(Arithmetic::Add, limit.clone()).cast(Type::Text);
+    let digits = Scalar::Call(Function::Right(width), vec![padded]);
+    let digits = size.compare(Comparison::Ge, limit).choose(text_literal("#".repeat(zeros.len())), digits);
+    let plus = text_literal(if zeros == format { " " } else { "" });
+    let sign = value.compare(Comparison::Lt, Scalar::integer(0)).choose(text_literal("-"), plus);
+    Ok(Scalar::Call(Function::Concat, vec![sign, digits]))
+}
+
+/// The formats of `YYYY`, `MM` and `DD` in any order, with one kind of separator or with none.
+fn to_date(text: Scalar, format: &str) -> Result<Scalar> {
+    const NAMES: [&str; 3] = ["YYYY", "MM", "DD"];
+    let unsupported = || SqlError::unsupported(format!("the format '{format}'"));
+    let pattern = format.to_ascii_uppercase();
+    let separator = ["-", "/", "."].into_iter().find(|separator| pattern.contains(separator));
+    let mut names: Vec<&str> = NAMES.into_iter().filter(|name| pattern.contains(name)).collect();
+    names.sort_by_key(|name| pattern.find(name));
+    if !names.contains(&"YYYY") || names.join(separator.unwrap_or_default()) != pattern {
+        return Err(unsupported());
+    }
+    let text = Scalar::Call(Function::Trim { leading: true, trailing: false }, vec![text]);
+    let part = |name: &str| {
+        let Some(place) = names.iter().position(|present| *present == name) else {
+            return Scalar::integer(1);
+        };
+        let digits = match separator {
+            Some(separator) => Scalar::Call(
+                Function::Field { skip: place as u32 },
+                vec![text.clone(), text_literal(separator)],
+            ),
+            None => {
+                let take = if place + 1 == names.len() { None } else { Some(name.len() as u32) };
+                stretch(text.clone(), names[..place].concat().len() as u32, take)
+            }
+        };
+        Scalar::Call(Function::ReadInteger, vec![digits])
+    };
+    Ok(Scalar::Call(Function::MakeDate, NAMES.map(part).into()))
+}
+
+/// A number is made a text only if it is known which digits PostgreSQL would write.
 fn to_text(value: Typed) -> Result<Scalar> {
-    match value.kind {
-        Kind::Plain | Kind::Null | Kind::Literal if value.scalar.ty() != Type::Double => {
-            Ok(value.scalar.cast(Type::Text))
+    let name = value.type_name();
+    match (value.kind, value.scalar) {
+        (Kind::Plain | Kind::Null | Kind::Literal, scalar) => Ok(scalar.cast(Type::Text)),
+        (Kind::Number(NumberType::VaryingNumeric), Scalar::Call(Function::Quotient, operands)) => {
+            Ok(Scalar::Call(Function::QuotientText, operands))
         }
-        _ => Err(SqlError::unsupported(format!("making text of a {}", value.type_name()))),
+        (Kind::Number(NumberType::Float), scalar) if scalar.ty().scale() == Some(0) => {
+            Ok(scalar.cast(Type::Text))
+        }
+        (Kind::Number(ty), scalar) if ty <= NumberType::Numeric && scalar.ty() != Type::Double => {
+            Ok(scalar.cast(Type::Text))
+        }
+        (Kind::Number(_), _) => {
+            Err(SqlError::unsupported(format!("making text of a {name} whose digits vary"))
+                .help("say how many it has: ROUND(CAST(x AS NUMERIC), 2)"))
+        }
+        _ => Err(SqlError::unsupported(format!("making text of a {name}"))),
     }
 }
 
@@ -135,7 +220,7 @@ fn constant(value: &Typed) -> Result<String> {
 }
 
 fn literal(value: &Typed) -> Result<Scalar> {
-    Ok(Scalar::Literal(Constant::Text(constant(value)?), Type::Text))
+    constant(value).map(text_literal)
 }
 
 fn like(text: Scalar, pattern: &str, escape: &str) -> Result<Scalar> {

@@ -1,0 +1,210 @@
+//! Logarithms and exponentials, in binary fixed point.
+//!
+//! Both take a few wide digits through public tables, and the small rest through a short series (Tang, 1991).
+//! That needs about a fifth of the rounds of a method that takes a bit at a time.
+
+use num_bigint::BigInt;
+use num_integer::Integer;
+use num_traits::{One, ToPrimitive, Zero};
+use trefoil_circuits::word;
+use trefoil_gates::{Circuit, Wire};
+
+use super::{Number, Ratio, Sum, all_ones};
+use crate::lookup;
+
+/// `e` to this power is the most that an answer can show. To its opposite, it is taken as zero.
+pub(crate) const MAX_EXPONENT: i32 = 87;
+
+/// The bits after the point. The last three or so are noise.
+const POINT: usize = 72;
+
+/// The public tables are worked out with so many more.
+const GUARD_BITS: usize = 24;
+
+/// The bits that the tables take care of. The cube of what is left is below the last bit.
+const TABLED_BITS: usize = 24;
+
+/// The bits that one table takes care of.
+const DIGIT_BITS: usize = 8;
+
+/// An exponential is rounded to so many bits, as a float is, so that `EXP(LN(5))` is exactly 5.
+const SIGNIFICANT_BITS: usize = 58;
+
+/// The bits after the point that are kept of a small exponential.
+const MAX_FRACTION_BITS: i64 = 128;
+
+impl Ratio {
+    /// The natural logarithm, where the fraction is positive. That of `2^k` is exactly `k` times that of 2.
+    pub fn ln(&self, c: &mut Circuit) -> Ratio {
+        let difference = Sum::of(&ln(c, &self.numerator)).plus(&ln(c, &self.denominator), -1);
+        Ratio::new(difference.finish(c).narrowed(), Number::constant(BigInt::one() << POINT))
+    }
+
+    /// `e` to the power of the fraction, where that lies within [`MAX_EXPONENT`] of zero.
+    pub fn exp(&self, c: &mut Circuit) -> Ratio {
+        let end = |end: &BigInt| end.clone().clamp((-MAX_EXPONENT).into(), MAX_EXPONENT.into()) << POINT;
+        let (low, high) = (end(&self.low), end(&self.high));
+        let scaled = Sum::default().plus(&self.numerator, BigInt::one() << POINT);
+        let fixed = scaled.over(c, &self.denominator, low.clone(), high.clone()).within(c, low, high);
+
+        // e^x is 2^(x / ln 2). The whole part of that exponent is a shift.
+        let log2_e = (BigInt::one() << (2 * POINT + GUARD_BITS + 8)) / public_ln(2.into(), 1.into());
+        let point = 2 * POINT + 8;
+        let (first, last) = ((&fixed.low * &log2_e) >> point, (&fixed.high * &log2_e) >> point);
+        let product = Sum::default().plus(&fixed, log2_e);
+        let exponent = product.finish_within(c, &first << point, ((&last + 1) << point) - 1).bits;
+        let mantissa = power_of_two(c, &exponent[point - POINT..point]);
+        let shifted = shifted_left(c, mantissa, &exponent[point..]);
+
+        let [first, last] = [first, last].map(|end| end.to_i64().expect("the exponent has been clamped"));
+        let shifted = word::resize(&shifted, SIGNIFICANT_BITS + 2 + (last - first) as usize);
+        let fraction_bits = SIGNIFICANT_BITS as i64 - first;
+        let kept = fraction_bits.clamp(0, MAX_FRACTION_BITS);
+        let numerator = match fraction_bits - kept {
+            dropped @ 0.. => shifted[dropped as usize..].to_vec(),
+            missing => [vec![Wire::ZERO; -missing as usize], shifted].concat(),
+        };
+        Ratio::new(Number::unsigned(&numerator).narrowed(), Number::constant(BigInt::one() << kept))
+    }
+}
+
+/// The logarithm of a number, where it is positive, in units of `2^-POINT`.
+fn ln(c: &mut Circuit, number: &Number) -> Number {
+    if number.bits.len() <= DIGIT_BITS + 2 {
+        let span = number.span().to_usize().expect("it has few bits");
+        return tabled(c, &number.bits, (0..=span).map(|step| ln_of_integer(&number.low + step)).collect());
+    }
+    // The number is 2^exponent * (1 + excess), and the excess has POINT bits.
+    let bits = number.binary(c);
+    let (exponent, mut excess) = normalized(c, bits);
+    let mut sum = Sum::default().plus(&exponent, ln_of_integer(2.into()));
+    for zeros in (0..TABLED_BITS).step_by(DIGIT_BITS) {
+        let logarithm;
+        (logarithm, excess) = reduced(c, &excess, zeros);
+        sum = sum.plus(&logarithm, 1);
+    }
+    // ln(1 + x) is x - x^2 / 2.
+    sum.plus(&Number::unsigned(&excess), 1).plus(&half_square(c, &excess), -1).finish(c)
+}
+
+/// The place of a number's highest bit, and the `POINT` bits after it.
+fn normalized(c: &mut Circuit, mut bits: Vec<Wire>) -> (Number, Vec<Wire>) {
+    bits.resize(bits.len().max(1), Wire::ZERO);
+    let (top, mut shift) = (bits.len() - 1, Vec::new());
+    for place in (0..word::bits_for(top as u128)).rev() {
+        let stay = bits.len() - (1 << place);
+        let is_short = !word::any(c, &bits[stay..]);
+        bits = word::mux(c, is_short, &[&vec![Wire::ZERO; 1 << place], &bits[..stay]].concat(), &bits);
+        shift.insert(0, is_short);
+    }
+    let exponent = Sum::of(&Number::constant(top)).plus(&Number::unsigned(&shift), -1);
+    let padded = [&[Wire::ZERO; POINT], &bits[..top]].concat();
+    (exponent.finish_within(c, BigInt::zero(), top.into()), padded[top..].to_vec())
+}
+
+/// Multiplies `1 + excess`, whose excess begins with so many zeros, by a short number just above its reciprocal.
+/// Returns what that takes from its logarithm, and an excess with `DIGIT_BITS` more zeros.
+fn reduced(c: &mut Circuit, excess: &[Wire], zeros: usize) -> (Number, Vec<Wire>) {
+    // The factor is 1 - step / 2^places. The digit's width and the factor's rounding each leave half a unit.
+    let (digit, places) = (&excess[excess.len() - DIGIT_BITS - 1..], zeros + DIGIT_BITS + 2);
+    let one = BigInt::one() << places;
+    let factor = |digit: usize| (&one * &one).div_ceil(&(&one + 2 * digit));
+    let factors: Vec<BigInt> = (0..1 << digit.len()).map(factor).collect();
+    let logarithms = factors.iter().map(|factor| unguarded(public_ln(one.clone(), factor.clone())));
+    let logarithm = tabled(c, digit, logarithms.collect());
+    let step = tabled(c, digit, factors.iter().map(|factor| &one - factor).collect());
+
+    let excess = Number::unsigned(excess);
+    let product = Sum::default().plus(&excess, one).plus(&step, -(BigInt::one() << POINT));
+    let width = POINT + places - zeros - DIGIT_BITS;
+    let product =
+        product.plus_product(c, &step, &excess, -1).finish_within(c, BigInt::zero(), all_ones(width));
+    (logarithm, product.bits[places..].to_vec())
+}
+
+/// `2^fraction`, from 1 to 2, with `SIGNIFICANT_BITS` after the point.
+fn power_of_two(c: &mut Circuit, fraction: &[Wire]) -> Vec<Wire> {
+    let ln_2 = public_ln(2.into(), 1.into());
+    let (rest, digits) = fraction.split_at(POINT - TABLED_BITS);
+    // e^x is 1 + x + x^2 / 2.
+    let rest = Number::unsigned(rest).scaled(c, unguarded(ln_2.clone())).binary(c);
+    let rest = rest.get(POINT..).unwrap_or_default();
+    let series = half_square(c, rest).plus(c, &Number::unsigned(rest));
+    let mut factors = vec![series.offset(BigInt::one() << POINT)];
+    for (digit, places) in digits.rchunks(DIGIT_BITS).zip((DIGIT_BITS..).step_by(DIGIT_BITS)) {
+        let powers =
+            (0..1 << DIGIT_BITS).map(|digit: usize| unguarded(public_exp((&ln_2 * digit) >> places)));
+        factors.push(tabled(c, digit, powers.collect()));
+    }
+    while factors.len() > 1 {
+        factors = factors.chunks(2).map(|pair| fixed_product(c, &pair[0], &pair[1])).collect();
+    }
+    let dropped = POINT - SIGNIFICANT_BITS;
+    let rounded = factors[0].offset(BigInt::one() << (dropped - 1));
+    rounded.within(c, 0, all_ones(POINT + 2)).bits[dropped..].to_vec()
+}
+
+/// The product of two numbers from 1 to 2, which is itself at most 2.
+fn fixed_product(c: &mut Circuit, a: &Number, b: &Number) -> Number {
+    let product = Sum::default().plus_product(c, a, b, 1);
+    let low = BigInt::one() << (2 * POINT);
+    let high = product.high.clone().min(&low * 3 - 1);
+    let bits = product.finish_within(c, low, high).bits;
+    Number::unsigned(bits.get(POINT..).unwrap_or_default()).offset(BigInt::one() << POINT)
+}
+
+/// `x^2 / 2`, for an `x` below `2^-TABLED_BITS`. Its low bits cannot reach the result.
+fn half_square(c: &mut Circuit, x: &[Wire]) -> Number {
+    let ignored = TABLED_BITS - 2;
+    let high = Number::unsigned(x.get(ignored..).unwrap_or_default());
+    let square = high.times(c, &high).binary(c);
+    Number::unsigned(square.get(POINT + 1 - 2 * ignored..).unwrap_or_default())
+}
+
+fn shifted_left(c: &mut Circuit, mut bits: Vec<Wire>, distance: &[Wire]) -> Vec<Wire> {
+    for (place, &is_set) in distance.iter().enumerate() {
+        bits = word::mux(c, is_set, &[&vec![Wire::ZERO; 1 << place], &bits[..]].concat(), &bits);
+    }
+    bits
+}
+
+/// `entries[bits]`, where the entries ascend.
+fn tabled(c: &mut Circuit, bits: &[Wire], entries: Vec<BigInt>) -> Number {
+    let (low, high) = (entries[0].clone(), entries[entries.len() - 1].clone());
+    let width = (&high - &low).bits() as usize;
+    Number::new(&lookup::list(c, bits, entries.iter().map(|entry| entry - &low), width), low, high)
+}
+
+/// In units of `2^-POINT`. It is zero for a number that is not positive.
+fn ln_of_integer(number: BigInt) -> BigInt {
+    let number = number.max(BigInt::one());
+    let exponent = number.bits() - 1;
+    unguarded(public_ln(2.into(), 1.into())) * exponent
+        + unguarded(public_ln(number, BigInt::one() << exponent))
+}
+
+/// `ln(a / b)` for a quotient from 1 to 2, with the guard bits: twice the series of `artanh((a - b) / (a + b))`.
+fn public_ln(a: BigInt, b: BigInt) -> BigInt {
+    let z: BigInt = ((&a - &b) << (POINT + GUARD_BITS)) / (a + b);
+    let square = (&z * &z) >> (POINT + GUARD_BITS);
+    let (mut power, mut sum, mut order) = (z, BigInt::zero(), 1_u32);
+    while !power.is_zero() {
+        sum += &power / order;
+        (power, order) = ((power * &square) >> (POINT + GUARD_BITS), order + 2);
+    }
+    sum * 2
+}
+
+/// `e^x` for an `x` from 0 to 1, both with the guard bits.
+fn public_exp(x: BigInt) -> BigInt {
+    let (mut term, mut sum, mut order) = (BigInt::one() << (POINT + GUARD_BITS), BigInt::zero(), 1_u32);
+    while !term.is_zero() {
+        sum += &term;
+        (term, order) = (((term * &x) >> (POINT + GUARD_BITS)) / order, order + 1);
+    }
+    sum
+}
+
+fn unguarded(number: BigInt) -> BigInt {
+    (number + (1 << (GUARD_BITS - 1))) >> GUARD_BITS
+}
