@@ -46,7 +46,8 @@ impl Default for Options {
     fn default() -> Options {
         Options {
             scans: true,
-            prefers_projections: false, prefers_sorts: false,
+            prefers_projections: false,
+            prefers_sorts: false,
             prints_plans: false,
             sort: SortOptions::default(),
             disclosure: None,

@@ -72,7 +72,9 @@ impl Obstacle {
             Obstacle::WindowOrder => "order by the indexed date alone, after grouping each day's rows",
             Obstacle::WindowFrame => "use a frame that begins at UNBOUNDED PRECEDING, or a shorter one",
             Obstacle::WidePartition => "restrict the column to a list of values, or group it into bands",
-            Obstacle::WideEquality => "match the rows of a key by their dates, if that tells which belong together",
+            Obstacle::WideEquality => {
+                "match the rows of a key by their dates, if that tells which belong together"
+            }
             Obstacle::Holistic => "take the percentile over all keys, or use a mean for each key",
             Obstacle::TooExpensive => "narrow the columns that two rows are compared on with a filter",
             Obstacle::FarWindow => "compare the count with a small constant, or measure from one index date",

@@ -207,7 +207,9 @@ impl Form {
         partition.retain(|value| self.reads(value, row));
         order.retain(|key| self.reads(&key.value, row) && !partition.contains(&key.value));
         // Among the rows of one day, `date + x` is the same just where `x` is, and that has fewer values.
-        if let Some(date) = partition.iter().find(|value| self.date_of(value).is_some() && self.is_never_null(value)).cloned() {
+        if let Some(date) =
+            partition.iter().find(|value| self.date_of(value).is_some() && self.is_never_null(value)).cloned()
+        {
             for value in &mut partition {
                 if let Scalar::Arithmetic(Arithmetic::Add, day, offset) = value
                     && **day == date

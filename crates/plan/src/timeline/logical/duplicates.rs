@@ -40,7 +40,8 @@ pub fn lots(form: &Form, contributions: Vec<Contribution>) -> Vec<Vec<Contributi
             let may_meet = |other: &Contribution| {
                 !excludes(form, &own.select, &other.select) && !excludes(form, &other.select, &own.select)
             };
-            let met: Vec<Contribution> = lots.extract_if(.., |lot| lot.iter().any(may_meet)).flatten().collect();
+            let met: Vec<Contribution> =
+                lots.extract_if(.., |lot| lot.iter().any(may_meet)).flatten().collect();
             lots.push(met.into_iter().chain([own]).collect());
         }
         all.extend(lots);

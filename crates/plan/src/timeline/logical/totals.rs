@@ -82,7 +82,12 @@ fn of_group(form: &Form, outer: &Contribution, term: &Scalar) -> Option<(Select,
 
 /// The `inner` contributions of whole keys, whose rows are told by one row of the key whether it counts, and in which
 /// group. Otherwise each row works that out for itself.
-pub fn told_by_key(form: &mut Form, outer: &Contribution, inner: &[Contribution], parts: &Parts) -> Vec<Contribution> {
+pub fn told_by_key(
+    form: &mut Form,
+    outer: &Contribution,
+    inner: &[Contribution],
+    parts: &Parts,
+) -> Vec<Contribution> {
     let root = layers::roots(form, outer)[0];
     let layer = layers::layer(form, outer, root, parts);
     let teller = form.new_pick(root, layer.filter, None);
@@ -97,7 +102,9 @@ pub fn told_by_key(form: &mut Form, outer: &Contribution, inner: &[Contribution]
     let counts = form.exists(Select::of(teller, Vec::new()));
     let told = |inner: &Contribution| {
         let mut select = inner.select.and(counts.clone());
-        select.filter.retain(|term| !form.free(term).is_empty() || !outer.select.filter.contains(term) || counts.contains(term));
+        select.filter.retain(|term| {
+            !form.free(term).is_empty() || !outer.select.filter.contains(term) || counts.contains(term)
+        });
         Contribution { select, keys: keys.clone(), ..inner.clone() }
     };
     inner.iter().map(told).collect()

@@ -219,15 +219,5 @@ pub fn scan_of(o: &mut Optimizer<'_, '_>, lookup: &Lookup, periods: Option<Runs>
         Some(is_dated) if o.form.is_date_nullable => Some(o.value_at(target, &is_dated)?),
         _ => None,
     };
-    Ok(Scan {
-        kind,
-        argument,
-        sources,
-        window,
-        periods,
-        has_date,
-        is_single,
-        takes_nearest,
-        max_rows,
-    })
+    Ok(Scan { kind, argument, sources, window, periods, has_date, is_single, takes_nearest, max_rows })
 }

@@ -82,22 +82,36 @@ impl Optimizer<'_, '_> {
     }
 
     /// Of several sets of layers with the same totals, the one that costs least to compute and to add up.
-    pub fn cheapest_of_sets(&mut self, sets: Vec<Vec<Layer>>, columns: &[ColumnId], parts: &Parts) -> Planned<Vec<Layer>> {
+    pub fn cheapest_of_sets(
+        &mut self,
+        sets: Vec<Vec<Layer>>,
+        columns: &[ColumnId],
+        parts: &Parts,
+    ) -> Planned<Vec<Layer>> {
         // Whole costs are compared, since the sets were planned one after another.
-        let costed = sets.into_iter().map(|layers| Ok((self.cost_of_layers(Mark::default(), &layers, columns, parts)?, layers)));
+        let costed = sets
+            .into_iter()
+            .map(|layers| Ok((self.cost_of_layers(Mark::default(), &layers, columns, parts)?, layers)));
         let costed: Vec<Planned<(u64, Vec<Layer>)>> = costed.collect();
         let cheapest = costed.into_iter().min_by_key(|set| set.as_ref().map_or(u64::MAX, |(cost, _)| *cost));
         Ok(cheapest.expect("there is a set")?.1)
     }
 
-    fn cost_of_layers(&mut self, mark: Mark, layers: &[Layer], columns: &[ColumnId], parts: &Parts) -> Planned<u64> {
+    fn cost_of_layers(
+        &mut self,
+        mark: Mark,
+        layers: &[Layer],
+        columns: &[ColumnId],
+        parts: &Parts,
+    ) -> Planned<u64> {
         let (mut wires, mut totalling) = (Vec::new(), 0);
         for layer in layers {
             let rows = self.layer(layer, columns, parts)?;
             let table = self.memo.table(&rows)?;
             wires.extend(table.columns.values().flat_map(|value| value.without_derived_columns().wires()));
             wires.push(table.valid);
-            let is_shunned = layer.path == AccessPath::Timeline && self.memo.scratch.options.prefers_projections;
+            let is_shunned =
+                layer.path == AccessPath::Timeline && self.memo.scratch.options.prefers_projections;
             totalling += if is_shunned { SHUNNED } else { gates_to_total(&table, columns) };
         }
         Ok(weighted_cost_of(self.memo.circuit().cost_since(mark, &wires)) + totalling)

@@ -28,13 +28,17 @@ pub fn unless_scans_are_cheaper<'o, 'a>(
         Err(obstacle) => return by_sorting(o).map_err(|_| obstacle),
     };
     let rows = o.memo.emitter().timeline(o.path).keys.shape.rows() as u64;
-    if !o.memo.scratch.options.prefers_sorts && o.memo.cost_since(mark, scans)?.products < LEAST_GATES_TO_SORT * rows {
+    if !o.memo.scratch.options.prefers_sorts
+        && o.memo.cost_since(mark, scans)?.products < LEAST_GATES_TO_SORT * rows
+    {
         return Ok(scans);
     }
     let Ok(sorted) = by_sorting(o) else { return Ok(scans) };
     // Whole costs are compared. A sort that lost before is at hand, and would look free.
-    let [of_scans, of_sorted] = [o.memo.cost_since(Mark::default(), scans)?, o.memo.cost_since(Mark::default(), sorted)?];
-    let is_cheaper = o.memo.scratch.options.prefers_sorts || SORT_GATE_WEIGHT * weighted_cost_of(of_sorted) < weighted_cost_of(of_scans);
+    let [of_scans, of_sorted] =
+        [o.memo.cost_since(Mark::default(), scans)?, o.memo.cost_since(Mark::default(), sorted)?];
+    let is_cheaper = o.memo.scratch.options.prefers_sorts
+        || SORT_GATE_WEIGHT * weighted_cost_of(of_sorted) < weighted_cost_of(of_scans);
     Ok(if is_cheaper { sorted } else { scans })
 }
 

@@ -16,7 +16,8 @@ use crate::timeline::{Obstacle, Planned};
 /// See [`Operator::SortedWindow`](super::Operator::SortedWindow).
 pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowScan) -> Planned<Value> {
     let rows = emitter.flag(window.rows)?;
-    let (whole, peers) = (emitter.segments(path, &window.partitions)?, emitter.segments(path, &window.peers)?);
+    let (whole, peers) =
+        (emitter.segments(path, &window.partitions)?, emitter.segments(path, &window.peers)?);
     let (classes, arguments) = (emitter.values(&window.classes)?, emitter.values(&window.arguments)?);
     let mut ties = Vec::new();
     for key in window.tie_breakers.iter().rev() {
@@ -69,7 +70,8 @@ pub fn scan(emitter: &mut Emitter<'_, '_>, path: AccessPath, sorted: &SortedScan
     let timeline = emitter.timeline(path);
     emitter.sorting(Purpose::Join, Obstacle::WideEquality, |emitter| {
         let c = &mut emitter.lowering.circuit;
-        let (timeline, rows) = timeline.regrouped(c, &key, &[argument.wires(), vec![sources, has_date]].concat());
+        let (timeline, rows) =
+            timeline.regrouped(c, &key, &[argument.wires(), vec![sources, has_date]].concat());
         let inputs = scan::Inputs {
             argument: rows.value(&argument),
             sources: rows.wire(sources),

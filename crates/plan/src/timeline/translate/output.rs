@@ -70,7 +70,12 @@ impl Translator<'_, '_> {
     }
 
     /// The groups, where all aggregates have parts. Each layer is then added up by itself.
-    fn totals_of_parts(&mut self, branches: &[Branch], keys: &[ColumnId], parts: &Parts) -> Planned<Relation> {
+    fn totals_of_parts(
+        &mut self,
+        branches: &[Branch],
+        keys: &[ColumnId],
+        parts: &Parts,
+    ) -> Planned<Relation> {
         let mut contributions = self.contributions(branches, keys, parts)?;
         let is_covered = |(_, value): &(ColumnId, Scalar)| {
             !self.form.is_key_nullable && branches.iter().all(|branch| self.is_key(branch, value))
@@ -126,8 +131,14 @@ impl Translator<'_, '_> {
         if sets.is_empty() { as_written } else { self.optimizer().cheapest_of_sets(sets, keys, parts) }
     }
 
-    fn merged_layers(&mut self, contributions: Vec<Contribution>, keys: &[ColumnId], parts: &Parts) -> Planned<Vec<Layer>> {
-        let contributions = contributions.into_iter().flat_map(|contribution| self.by_size(contribution)).collect();
+    fn merged_layers(
+        &mut self,
+        contributions: Vec<Contribution>,
+        keys: &[ColumnId],
+        parts: &Parts,
+    ) -> Planned<Vec<Layer>> {
+        let contributions =
+            contributions.into_iter().flat_map(|contribution| self.by_size(contribution)).collect();
         let layers = self.cheapest_layers(contributions, keys, parts)?;
         let merge = |layers: Vec<Layer>| match layers::merge(&mut self.form, layers.clone(), parts) {
             Some(layer) => vec![layer],
@@ -160,7 +171,10 @@ impl Translator<'_, '_> {
             let argument = self.lowering.ids.fresh(aggregate.argument.ty());
             bring_argument(&mut contributions, branches, aggregate)?;
             columns.push(argument);
-            totals.calls.push((id, Aggregate { argument: argument.into(), filter: Scalar::TRUE, ..aggregate.clone() }));
+            totals.calls.push((
+                id,
+                Aggregate { argument: argument.into(), filter: Scalar::TRUE, ..aggregate.clone() },
+            ));
         }
         let layers = self.cheapest_layers(contributions, &columns, parts)?;
         self.totals(&layers, &columns, parts, &totals)
@@ -183,8 +197,14 @@ impl Translator<'_, '_> {
             columns: parts.parts.iter().map(|part| part.id).collect(),
         };
         let mut totals = totals_of(keys, parts);
-        totals.calls.extend(holistic.iter().map(|&(id, _)| (id, Aggregate::new(AggregateFunction::Max, id.into()))));
-        Ok(Relation::Aggregate { input: Box::new(Relation::Append(vec![of_parts, of_rows])), max_rows: usize::MAX, totals })
+        totals
+            .calls
+            .extend(holistic.iter().map(|&(id, _)| (id, Aggregate::new(AggregateFunction::Max, id.into()))));
+        Ok(Relation::Aggregate {
+            input: Box::new(Relation::Append(vec![of_parts, of_rows])),
+            max_rows: usize::MAX,
+            totals,
+        })
     }
 
     /// For each mean that is of one row's values, those values in each branch. It lies within their domain.
