@@ -66,6 +66,10 @@ impl ProfileOption {
         Ok(Profile::load(&self.profile)?)
     }
 
+    pub fn notes(&self) -> Notes {
+        Notes::beside(&self.profile)
+    }
+
     pub async fn network(&self) -> Result<Network, Failure> {
         network_of(&self.profile).await
     }
