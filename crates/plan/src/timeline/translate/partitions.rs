@@ -108,9 +108,10 @@ impl Translator<'_, '_> {
             WindowFunction::Aggregate(aggregate, Frame::WHOLE) => {
                 Some(self.aggregates(vec![branch.clone()], &[(id, aggregate.clone())]).ok()?.pop()?.1)
             }
-            WindowFunction::FirstValue(argument, Frame { start: Bound::Unbounded, end, .. })
-                if matches!(end, Bound::Unbounded | Bound::Offset(0..)) =>
-            {
+            WindowFunction::FirstValue(
+                argument,
+                Frame { start: Bound::Unbounded, end: Bound::Unbounded | Bound::Offset(0..), .. },
+            ) => {
                 let pick = self.form.first_by(row, branch.select.filter.clone(), order.to_vec());
                 let value = self.form.moved(branch.read(argument), row, pick);
                 Some(self.form.picked(value, pick))
