@@ -5,6 +5,7 @@
 pub mod algebra;
 pub mod cases;
 pub mod display;
+pub mod duplicates;
 pub mod form;
 pub mod layers;
 pub mod linear;
@@ -12,6 +13,7 @@ pub mod lookup;
 pub mod parts;
 pub mod scalars;
 pub mod strength;
+pub mod totals;
 
 use form::Row;
 use trefoil_sql::{Constant, Scalar};

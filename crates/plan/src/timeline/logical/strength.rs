@@ -10,7 +10,7 @@ use trefoil_sql::{AggregateFunction, Arithmetic, Comparison, Function, Scalar, T
 use super::algebra::UNORDERED;
 use super::form::{Definition, Fold, Form, Kind, Ordering, Row, Select, Window};
 use super::linear::{Linear, difference, difference_in};
-use super::scalars::{all_in_turn, is_null, not_null, zero};
+use super::scalars::{all_in_turn, is_null, not_null, rises_with, zero};
 
 /// Beyond this, a total that stops saves too little.
 const HIGHEST_CAP: i128 = 1 << 24;
@@ -150,7 +150,11 @@ fn capped_count(form: &mut Form, term: Scalar, cap: u128) -> Scalar {
 fn two_values(form: &mut Form, select: &Select) -> Option<Scalar> {
     let (Window { row, partition, .. }, rows) = form.before_distinct(select)?;
     let [value] = &partition[..] else { return None };
-    (rows.only_row().is_some() && form.free_in(&rows.filter).is_subset(&rows.rows)).then_some(())?;
+    // Equal dates lie together, so the first of each is cheaper to find than a neighbour's is to bring.
+    let is_by_date = form.date_of(rises_with(value)).is_some();
+    if is_by_date || rows.only_row().is_none() || !form.free_in(&rows.filter).is_subset(&rows.rows) {
+        return None;
+    }
     let [own, neighbour] = [value.clone(), form.neighbour(row, &rows.filter, value, 1)];
     let has_neighbour = not_null(form.neighbour(row, &rows.filter, &Scalar::TRUE, 1));
     let differs = rows.and([has_neighbour, !own.compare(Comparison::NotDistinct, neighbour)]);

@@ -6,6 +6,7 @@ use trefoil_sql::{AggregateFunction, Bound, Comparison, DatePart, Function, Scal
 
 use super::Optimizer;
 use super::folds::derived_plane;
+use super::sorted::unless_scans_are_cheaper;
 use crate::timeline::logical::algebra::UNORDERED;
 use crate::timeline::logical::form::{Definition, Form, Ordering, Row, Window};
 use crate::timeline::logical::linear::Linear;
@@ -42,7 +43,7 @@ pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
     let tie_breakers = rest.iter().map(tie_breaker).collect::<Planned<_>>()?;
     let arguments = window.function.scalars().into_iter().map(|scalar| o.value(&rows, scalar));
     let arguments = arguments.collect::<Planned<_>>()?;
-    o.add(Operator::Window(Box::new(WindowScan {
+    let scan = Box::new(WindowScan {
         function: window.function.clone(),
         arguments,
         cap: window.cap,
@@ -54,7 +55,12 @@ pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
         tie_breakers,
         is_argument_shared,
         max_rows: o.form.range(window.row).max_rows,
-    })))
+    });
+    if scan.classes.is_empty() && scan.tie_breakers.is_empty() {
+        return o.add(Operator::Window(scan));
+    }
+    let (by_scans, by_sorting) = (Operator::Window(scan.clone()), Operator::SortedWindow(scan));
+    unless_scans_are_cheaper(o, |o| o.add(by_scans), |o| o.add(by_sorting))
 }
 
 /// If `value` only changes with the date, and never back, `runs` cut wherever it does.
