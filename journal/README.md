@@ -33,6 +33,7 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 
 - [sql-front-end](sql-front-end.md): DataFusion's planner, behind a pass that respells the query.
 - [scan-planner](scan-planner.md): a normal form in which joins on the patient become scans.
+- [first-sight](first-sight.md): what each new set of cohort queries cost before anything was changed for it.
 - [joins-by-sorting](joins-by-sorting.md): the other joins; which list their pairs, and which only sum them.
 - [disclosure-policy](disclosure-policy.md): why there are two sets of rules with a steward between them, and how cells are masked.
 - [counting-patients](counting-patients.md): a lower bound on the patients in each cell, for 3% and not up to six times the query.
@@ -65,7 +66,8 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 
 ## Testing and review
 
-- [judge](judge.md): random queries over hostile data, compared with DuckDB.
+- [judge](judge.md): random queries over hostile data, at first compared with DuckDB.
+- [postgresql-answers](postgresql-answers.md): PostgreSQL as the judge; its types, last digits and order at no cost; logarithms.
 - [analysts-queries](analysts-queries.md): what 92 queries written by hand found.
 - [fault-suite](fault-suite.md): judging clients' records by snapshot numbers, and the hangs that it found.
 - [fuzzing](fuzzing.md): four targets for an hour, and a budget of steps for the planner.

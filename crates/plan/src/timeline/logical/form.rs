@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use trefoil_operators::dated::TagRange;
-use trefoil_sql::{ColumnId, ColumnIds, Scalar, Type, WindowFunction};
+use trefoil_sql::{Bound, ColumnId, ColumnIds, Frame, FrameUnit, Scalar, Type, WindowFunction};
 
 /// A variable for one row of the timeline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -103,6 +103,9 @@ pub struct Fold {
     pub kind: Kind,
     pub argument: Scalar,
 }
+
+/// A row and all after it.
+pub const ONWARD: Frame = Frame { unit: FrameUnit::Rows, start: Bound::Offset(0), end: Bound::Unbounded };
 
 /// One key of a window's order.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -136,6 +136,21 @@ pub fn merge(form: &mut Form, mut layers: Vec<Layer>, parts: &Parts) -> Option<L
     Some(Layer { row: overlay.row, path, filter: Vec::new(), keys, terms })
 }
 
+/// The dates of several sets of rows as those of one, so that the first or the last of all is one pick.
+pub fn dates_as_one(form: &mut Form, dates: &[(Select, Scalar)]) -> Option<(Select, Scalar)> {
+    let [(_, first), _, ..] = dates else { return None };
+    let mut parts = Vec::new();
+    for (select, date) in dates {
+        let row = select.only_row()?;
+        if form.date_of(date) != Some(row) || !select.filter.iter().all(|term| form.reads_only(term, row)) {
+            return None;
+        }
+        parts.push((row, &select.filter[..]));
+    }
+    let row = overlay(form, parts).row;
+    Some((Select::of(row, Vec::new()), form.define(Definition::Date(row), first.ty())))
+}
+
 /// A variable for the rows of all the `parts`, each a variable and a filter.
 pub fn overlay(form: &mut Form, parts: Vec<(Row, &[Scalar])>) -> Overlay {
     let ranges: Vec<_> = parts.iter().map(|(row, _)| form.range(*row).clone()).collect();
