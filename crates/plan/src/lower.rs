@@ -109,7 +109,16 @@ impl<'a> Lowering<'a> {
     /// The operators that need no timeline.
     pub fn general(&mut self) -> General<'_> {
         let Lowering { circuit: c, faults, ids, orders, schema, sizes, options, .. } = self;
-        General { c, faults, ids, orders, schema, sizes, options: &options.sort }
+        General {
+            c,
+            faults,
+            ids,
+            orders,
+            schema,
+            sizes,
+            options: &options.sort,
+            min_buckets: options.min_buckets() as usize,
+        }
     }
 
     /// Charges the gates made from now on to a new step of the plan. If it sorts, that is for `purpose`.

@@ -178,11 +178,12 @@ impl Guard<'_> {
         }
     }
 
-    /// Zeros are how `SUM(CASE WHEN rare THEN 1 ELSE 0 END)` would hide a small count. In a stored amount, a zero
-    /// is a value like any other.
+    /// Zeros are how `SUM(CASE WHEN rare THEN 1 ELSE 0 END)` would hide a small count. In an amount, a zero is a value
+    /// like any other. Self-service trusts only a stored one, since arithmetic can make zeros too.
     fn is_present(&self, value: &Scalar) -> Scalar {
         let origin = self.lineage.of(value);
-        if value.ty().is_number() && (origin.is_indicator || origin.copy_of.is_none()) {
+        let is_amount = if self.is_self_service { origin.copy_of.is_some() } else { origin.is_amount };
+        if value.ty().is_number() && (origin.is_indicator || !is_amount) {
             value.clone().compare(Comparison::Ne, Scalar::integer(0).cast(value.ty()))
         } else {
             !value.clone().is_null()

@@ -17,6 +17,8 @@ pub(crate) struct Origin<'a> {
     pub reveals: Option<&'a Column>,
     /// It is one of a few constants, so that a sum of it is a count.
     pub is_indicator: bool,
+    /// It is measured, as a charge or the days between two dates are. Its zeros do not stand for rows that are left out.
+    pub is_amount: bool,
 }
 
 /// The origins of the columns that have been made so far.
@@ -30,7 +32,12 @@ impl<'a> Lineage<'a> {
             Rel::Scan { table, columns } => each(columns, |&place| {
                 let column = &schema.tables[*table].columns[place];
                 let reveals = column.likely_identifies().then_some(column);
-                Origin { copy_of: Some(column), reveals, is_indicator: has_two_values(column) }
+                Origin {
+                    copy_of: Some(column),
+                    reveals,
+                    is_indicator: has_two_values(column),
+                    is_amount: !has_two_values(column),
+                }
             }),
             Rel::Project { columns, .. } => each(columns, |value| self.of(value)),
             Rel::Aggregate { aggregates, .. } | Rel::Join { kind: JoinKind::Group(aggregates), .. } => {
@@ -56,7 +63,9 @@ impl<'a> Lineage<'a> {
 
     pub fn of(&self, value: &Scalar) -> Origin<'a> {
         match value {
-            Scalar::Literal(..) => Origin { is_indicator: true, ..Origin::default() },
+            Scalar::Literal(..) => {
+                Origin { is_indicator: true, is_amount: value.as_number() != Some(0), ..Origin::default() }
+            }
             _ if value.ty() == Type::Boolean => Origin { is_indicator: true, ..Origin::default() },
             Scalar::Column(id) => self.0.get(id).copied().unwrap_or_default(),
             Scalar::Cast(from, _) => self.of(from),
@@ -70,7 +79,10 @@ impl<'a> Lineage<'a> {
             Scalar::Arithmetic(Arithmetic::Multiply | Arithmetic::Subtract, ..) => {
                 Origin { copy_of: None, ..self.one_of(value.children()) }
             }
-            _ => Origin { reveals: self.one_of(value.children()).reveals, ..Origin::default() },
+            Scalar::Arithmetic(Arithmetic::Remainder, ..) => {
+                Origin { reveals: self.one_of(value.children()).reveals, ..Origin::default() }
+            }
+            _ => Origin { copy_of: None, is_indicator: false, ..self.one_of(value.children()) },
         }
     }
 
@@ -81,7 +93,11 @@ impl<'a> Lineage<'a> {
             Count => Origin::default(),
             Min | Max | PercentileDisc { .. } => argument,
             // An undeclared column that somebody adds up is an amount.
-            _ => Origin { reveals: argument.reveals.filter(|it| is_declared(it)), ..Origin::default() },
+            _ => Origin {
+                reveals: argument.reveals.filter(|it| is_declared(it)),
+                is_amount: argument.is_amount && !argument.is_indicator,
+                ..Origin::default()
+            },
         }
     }
 
@@ -91,6 +107,7 @@ impl<'a> Lineage<'a> {
             copy_of: a.copy_of.filter(|_| b.copy_of.is_some()),
             reveals: a.reveals.or(b.reveals),
             is_indicator: a.is_indicator && b.is_indicator,
+            is_amount: a.is_amount && b.is_amount,
         };
         values.map(|value| self.of(value)).reduce(either).unwrap_or_default()
     }

@@ -8,7 +8,7 @@
 use trefoil_gates::{Circuit, Shape, Wire};
 
 use super::runs::Runs;
-use super::{Counts, Total, counted_planes, task_shape, with_invalid_class};
+use super::{Counts, Total, counted_planes, sums_by_class, task_shape, with_invalid_class};
 use crate::add::add_rippled;
 use crate::word;
 
@@ -43,6 +43,10 @@ pub fn sums_and_keys_by_class(
     numbers: &[Vec<Wire>],
     keys: KeyFlags<'_>,
 ) -> Vec<Total> {
+    if classes == 1 {
+        let totals = sums_by_class(c, from, valid, code, classes, numbers);
+        return totals.into_iter().chain(keys_in_one_class(c, from, valid, keys)).collect();
+    }
     let (code, masks) = (with_invalid_class(c, valid, code, classes), classes + 1);
     let shape = task_shape(from, masks * counted_planes(&[&numbers.concat(), keys.flags].concat()).len());
     let mut moved = |wires: &[Wire]| Vec::from_iter(wires.iter().map(|&wire| c.rechunk(from, wire, shape)));
@@ -50,8 +54,7 @@ pub fn sums_and_keys_by_class(
     let numbers: Vec<Vec<Wire>> = numbers.iter().map(|number| moved(number)).collect();
     let planes = counted_planes(&[numbers.concat(), flags.clone()].concat());
 
-    let run =
-        (shape.rows() / WANTED_BLOCKS).next_power_of_two().clamp(BLOCK_ROWS.0, BLOCK_ROWS.1).min(shape.len);
+    let run = block_rows(shape);
     let runs = Runs { shape, run };
     let in_blocks = runs.count_parities(c, &code, masks, &planes[1..], &|_| None);
     let ones = (0..runs.count().ilog2()).fold(in_blocks.clone(), |ones, _| {
@@ -69,6 +72,23 @@ pub fn sums_and_keys_by_class(
         totals.push(blocks.count_apart(c, by_block, begins));
     }
     totals
+}
+
+fn block_rows(shape: Shape) -> usize {
+    (shape.rows() / WANTED_BLOCKS).next_power_of_two().clamp(BLOCK_ROWS.0, BLOCK_ROWS.1).min(shape.len)
+}
+
+/// Without classes there are no counts in blocks to share, and an OR of each block takes a gate a row.
+fn keys_in_one_class(c: &mut Circuit, shape: Shape, valid: Wire, keys: KeyFlags<'_>) -> Vec<Total> {
+    let run = block_rows(shape);
+    let blocks = Blocks { chunks: shape.chunks, in_chunk: shape.len / run, classes: 1 };
+    let begins = any_in_each(c, keys.starts, run);
+    let count = |&flag: &Wire| {
+        let rows = c.and(valid, flag);
+        let has_row = or_in_each(c, rows, run);
+        blocks.count_apart(c, has_row, begins)
+    };
+    keys.flags.iter().map(count).collect()
 }
 
 /// How the ones of the parities in a block are laid out: by plane, then by mask, then `stride` lanes.
@@ -104,7 +124,11 @@ impl Parities<'_> {
 pub(super) fn any_in_each(c: &mut Circuit, wire: Wire, block: usize) -> Wire {
     let run = PARITY_ROWS.min(block);
     let odd = c.parity(wire, run);
-    (0..(block / run).ilog2()).fold(odd, |any, _| {
+    or_in_each(c, odd, block / run)
+}
+
+fn or_in_each(c: &mut Circuit, wire: Wire, block: usize) -> Wire {
+    (0..block.ilog2()).fold(wire, |any, _| {
         let (even, odd) = c.unzip(any, 1);
         c.or(even, odd)
     })
@@ -186,7 +210,7 @@ mod tests {
             (bench.bit(shape, |row| rows[row].1.is_some()), bench.bit(shape, |row| rows[row].2));
         let code = bench.number(shape, 5, &Vec::from_iter(rows.iter().map(|row| row.1.unwrap_or(0) as u128)));
         let c = &mut bench.circuit;
-        let totals = if by_index {
+        let totals = if by_index && classes > 1 {
             let index = SecondaryIndex::new(c, shape, &code[..1], &[]);
             let (valid, code, flag) =
                 (index.moved_by_switches(c, valid), index.moved(c, &code[1..]), index.moved(c, &[flag]));
@@ -204,7 +228,7 @@ mod tests {
 
         #[test]
         fn the_bound_is_never_too_high_and_is_zero_only_for_none(
-            (chunks, classes, by_index) in (1..4_usize, (1..12_usize).prop_map(|half| 2 * half), any::<bool>()),
+            (chunks, classes, by_index) in (1..4_usize, prop_oneof![Just(1), (1..12_usize).prop_map(|half| 2 * half)], any::<bool>()),
             (key_rows, rarity) in (prop_oneof![1..5_usize, 5..900_usize], 1..200_usize),
             draws in prop::collection::vec((0..1000_usize, 0..1000_usize, 0..1000_usize, any::<bool>()), 3072),
         ) {

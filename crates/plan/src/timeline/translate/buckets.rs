@@ -43,16 +43,15 @@ pub struct Bucketed {
 }
 
 impl Translator<'_, '_> {
-    /// Adds to `parts` what the counts by blocks need. With no groups, or few rows, an exact count is as cheap.
+    /// Adds to `parts` what the counts by blocks need. With few rows, the keys are counted exactly.
     pub fn take_buckets(
         &mut self,
         branches: &[Branch],
-        keys: &[ColumnId],
         aggregates: &[(ColumnId, Aggregate)],
         parts: &mut Parts,
     ) -> Bucketed {
         let extent = self.lowering.sizes.table_groups[self.memo.table_group()];
-        let by_blocks = !keys.is_empty() && has_enough_blocks(Shape::new(extent.chunks, extent.len));
+        let by_blocks = has_enough_blocks(Shape::new(extent.chunks, extent.len));
         let mut taken = Bucketed::default();
         for (id, count) in aggregates {
             let is_key = |key: &&Scalar| branches.iter().all(|branch| self.is_key_or_null(branch, key));

@@ -53,7 +53,7 @@ impl Translator<'_, '_> {
         aggregates: &[(ColumnId, Aggregate)],
     ) -> Planned<Relation> {
         let (mut parts, mut holistic) = (Parts::default(), Vec::new());
-        let Bucketed { aggregates, key_counts } = &self.take_buckets(branches, keys, aggregates, &mut parts);
+        let Bucketed { aggregates, key_counts } = &self.take_buckets(branches, aggregates, &mut parts);
         for (id, aggregate) in aggregates {
             let has_parts = !aggregate.distinct
                 || branches.iter().all(|branch| self.is_key_or_null(branch, &aggregate.argument));
