@@ -2,7 +2,7 @@
 //!
 //! A distinct count cannot be taken in parts, so it would make the join list all its pairs. A lower bound can:
 //!
-//! `COUNT(DISTINCT bucket)` = the sum, over a few buckets `b`, of `MAX(1) FILTER (WHERE bucket = b)`.
+//! `COUNT(DISTINCT bucket)` = the sum, over a few buckets `b`, of `BOOL_OR(bucket = b)`.
 
 use trefoil_sql::{
     Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel,
@@ -39,13 +39,10 @@ impl Rewriter<'_> {
             buckets.push((patient, bucket));
             let is_hit = |number: u32| {
                 let is_in = Scalar::from(bucket).compare(Comparison::Eq, Scalar::integer(number.into()));
-                let (hit, filter) =
-                    (self.ids.fresh(Type::Integer), Scalar::all([count.filter.clone(), is_in]));
-                parts.push((
-                    hit,
-                    Aggregate { filter, ..Aggregate::new(AggregateFunction::Max, Scalar::integer(1)) },
-                ));
-                Scalar::Call(Function::Coalesce, vec![hit.into(), Scalar::integer(0)])
+                let (hit, any) =
+                    (self.ids.fresh(Type::Boolean), Aggregate::new(AggregateFunction::Max, is_in));
+                parts.push((hit, Aggregate { filter: count.filter.clone(), ..any }));
+                Scalar::Call(Function::Coalesce, vec![hit.into(), Scalar::FALSE]).cast(Type::Integer)
             };
             sums.push((id, total(&(0..self.buckets).map(is_hit).collect::<Vec<_>>())));
         }
