@@ -59,4 +59,8 @@ again. Now each relation carries the order in which PostgreSQL would hand on its
 - That the generator would find the rest. Of 90 queries written by hand to be awkward, it could not have made these: `-2 ^ 2` is 4; `USING` gives its column the type
   that both sides share; and `GROUP BY AGE(a, b)` grouped by whole months, as it always had. They are now refused.
 - That `DISTINCT ON (p)` keeps the order of a subquery sorted by `p DESC`. PostgreSQL sorts again, unstably, and three "failures" in 1,000 were the generator's.
+- That PostgreSQL is always right. It leaves a constant key of a `CUBE` out of `ORDER BY`, even in the rows where it is NULL (2 of 3,000 general queries). The generator
+  now sorts such a query from outside.
+- That new functions could not hurt the planner. `MIN(EXP(x))` over a window of months made a rule apply to its own output until the stack overflowed. Any
+  argument that can raise an error would have, but the generator had few.
 - That Arrow reads intervals as PostgreSQL does. It cuts `'0.3 years'` to 3 months, where PostgreSQL rounds to 4.

@@ -144,7 +144,12 @@ impl Generator<'_> {
         let items: Vec<_> =
             selected.iter().enumerate().map(|(place, x)| format!("{} AS r{place}", x.sql)).collect();
         let distinct = if listing == 1 { "DISTINCT " } else { "" };
-        format!("SELECT {distinct}{}\n{}{tail}{}", items.join(", "), block.sql, self.order_by(&selected))
+        let mut sql = format!("SELECT {distinct}{}\n{}{tail}", items.join(", "), block.sql);
+        // PostgreSQL 15 does not sort by a key that it takes for a constant, even where a grouping set makes it NULL.
+        if tail.contains("GROUP BY ROLLUP") || tail.contains("GROUP BY CUBE") {
+            sql = format!("SELECT * FROM ({sql}) grouped");
+        }
+        sql + &self.order_by(&selected)
     }
 
     fn group_by(&mut self, keys: &[Value]) -> String {

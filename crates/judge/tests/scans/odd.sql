@@ -44,3 +44,6 @@ SELECT x.k, x.d, EXISTS (SELECT 1 FROM b y WHERE y.k = x.k AND y.d > x.d + INTER
 SELECT x.k, x.d, (SELECT COUNT(*) FROM b y WHERE y.k = x.k AND x.d BETWEEN y.d - INTERVAL '1' MONTH AND y.d) >= 2 FROM a x;
 SELECT x.k, x.d, (SELECT SUM(y.v) FROM b y WHERE y.k = x.k AND DATE_TRUNC('month', y.d) = DATE_TRUNC('month', x.d)) FROM a x;
 SELECT x.k, x.d, (SELECT MIN(y.d) FROM a y WHERE y.k = x.k AND EXTRACT(YEAR FROM y.d) = EXTRACT(YEAR FROM x.d) AND y.v > 8) FROM a x;
+
+-- An argument that can raise an error, over a window of months.
+SELECT MIN(100 / (ABS(y.v) + 1)) FROM a x JOIN b y ON y.k = x.k AND y.d >= x.d AND y.d < x.d + INTERVAL '2' MONTH;

@@ -87,6 +87,11 @@ impl Context<'_> {
         if matches!(lookup.kind, Kind::First | Kind::Last) {
             return Err(Because("the first or last matching row cannot be found in parts"));
         }
+        // Such a fold keeps its conditions on the target, so the rule would meet them again, without end.
+        let mut terms = selects.iter().flat_map(|select| &select.filter);
+        if lookup.argument.can_fail() && terms.any(|term| !self.form.reads(term, lookup.source)) {
+            return Err(Because("a value that can raise an error cannot be folded case by case"));
+        }
         let parts = selects.into_iter().map(|select| (select, lookup.argument.clone())).collect();
         Ok(self.form.fold_all(lookup.kind, lookup.argument.ty(), parts))
     }
