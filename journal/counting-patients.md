@@ -38,4 +38,21 @@ Two such blocks share no patient if one begins between them (`circuits/src/histo
 so the bound is coarser there. The bound assumes nothing for safety. For closeness it assumes that a cell's patients are not neighbours in the order of
 identifiers, which holds for linkage tokens and may not for serial numbers. So it is used only with suppression, where a miss costs one cell, and can be turned off.
 
-After a sort there are no blocks. There the bucket is the identifier folded to 12 bits by XOR, which is free and shortens the sort's key by 52 bits.
+Rows in another order have no blocks. There the bucket is the identifier folded to 12 bits by XOR, which is free; or to fewer, if that lets groups and
+buckets be counted side by side.
+
+**A bug that a regular table found.** Whether a patient begins in a block was first read from parities of the starts, which are free. In a table with two rows for
+each patient every parity is even, so no block counted and every cell was masked. It is an OR now, for one gate a row.
+
+**Cliffs, on 120 further queries.** The cohort queries hid them. Each was a count of patients that made the query lose its plan:
+
+| query | open | before | after | by |
+| --- | --- | --- | --- | --- |
+| mean_days_between_pairs | 8,955 | 25,819 | within 3% | not testing an amount for zero, which had read both rows of each pair |
+| lag_same_drug | 21 | 68 | within 5% | blocks for an aggregate without keys too |
+| standardised_inpatient_mortality | 5,298 | 8,360 | within 3% | blocks wherever the rows are known to be in the patient's order |
+| prescribing_by_visit | 2,960 | 17,362 | 3,861 | 32 buckets as 32 bits, which a join can fold; a distinct count made it list its pairs |
+| same_day_pairs | 2,251 | 37,019 | 3,243 | the same |
+| years_counting_star | 59 | 2,588 | 1,333 | the same. It is still a cliff: `COUNT(*)` over a list that is left-joined to rows |
+
+With 32 buckets a cell needs 13 patients on average to be seen as 11. Folding a bucket as a count of rows, and not as a Boolean, took 27 bits and was worse than the sort.

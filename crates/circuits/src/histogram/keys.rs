@@ -17,8 +17,6 @@ const WANTED_BLOCKS: usize = 1 << 12;
 /// Shorter blocks than the first would cost more than the sums. Longer ones than the second would hide a class whose
 /// keys lie close together.
 const BLOCK_ROWS: (usize, usize) = if cfg!(test) { (8, 16) } else { (1 << 11, 1 << 13) };
-/// A block is seen to begin a key if an odd number begin in some so many rows, which is free to tell.
-const PARITY_ROWS: usize = if cfg!(test) { 2 } else { 64 };
 
 /// Which keys to count, among rows that are in the order of their keys.
 #[derive(Clone, Copy, Debug)]
@@ -85,7 +83,7 @@ fn keys_in_one_class(c: &mut Circuit, shape: Shape, valid: Wire, keys: KeyFlags<
     let begins = any_in_each(c, keys.starts, run);
     let count = |&flag: &Wire| {
         let rows = c.and(valid, flag);
-        let has_row = or_in_each(c, rows, run);
+        let has_row = any_in_each(c, rows, run);
         blocks.count_apart(c, has_row, begins)
     };
     keys.flags.iter().map(count).collect()
@@ -120,14 +118,8 @@ impl Parities<'_> {
     }
 }
 
-/// For each `block` rows, a power of two, a bit that is set only if one of theirs is, and then nearly always.
+/// For each `block` rows, a power of two, whether any is set.
 pub(super) fn any_in_each(c: &mut Circuit, wire: Wire, block: usize) -> Wire {
-    let run = PARITY_ROWS.min(block);
-    let odd = c.parity(wire, run);
-    or_in_each(c, odd, block / run)
-}
-
-fn or_in_each(c: &mut Circuit, wire: Wire, block: usize) -> Wire {
     (0..block.ilog2()).fold(wire, |any, _| {
         let (even, odd) = c.unzip(any, 1);
         c.or(even, odd)
@@ -253,7 +245,7 @@ mod tests {
     #[test]
     fn the_bound_is_exact_for_keys_that_lie_apart() {
         let shape = Shape::new(8, 1024);
-        let row = |row: usize| (row / 3, Some(usize::from(row % 600 < 3)), row.is_multiple_of(1200));
+        let row = |row: usize| (row / 2, Some(usize::from(row % 600 < 2)), row.is_multiple_of(1200));
         let rows: Vec<Row> = (0..shape.rows()).map(row).collect();
         for by_index in [false, true] {
             let found = count(shape, 2, &rows, by_index);
