@@ -19,6 +19,14 @@ pub fn civil(day: i32) -> Option<(i32, u32, u32)> {
     NaiveDate::from_epoch_days(day).map(|date| (date.year(), date.month(), date.day()))
 }
 
+/// The day so many months later, or the last day of that month if it is too short.
+pub fn months_later(day: i32, months: i32) -> Option<i32> {
+    let (year, month, day) = civil(day)?;
+    let months = (year * 12 + month as i32 - 1).checked_add(months)?;
+    let (year, month) = (months.div_euclid(12), months.rem_euclid(12) as u32 + 1);
+    (1..=day).rev().find_map(|day| day_of(year, month, day))
+}
+
 /// Reads `YYYY-MM-DD`.
 pub fn parse_date(text: &str) -> Option<i32> {
     // A two-digit year is more likely a mistake than a date in antiquity.

@@ -4,7 +4,7 @@ use num_bigint::BigInt;
 use num_traits::ToPrimitive;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
-use trefoil_schema::calendar::{FIRST_DAY, day_of};
+use trefoil_schema::calendar::{FIRST_DAY, day_of, months_later};
 use trefoil_sql::{Constant, DatePart, Type};
 
 use super::arithmetic::clamped;
@@ -14,6 +14,9 @@ use crate::{Value, lookup};
 
 /// The days of a common year that come before each month, and before the next year.
 const DAYS_BEFORE: [u16; 13] = [0, 31, 59, 90, 120, 151, 181, 212, 243, 273, 304, 334, 365];
+
+/// The days of four years, one of them a leap year.
+const DAYS_IN_CYCLE: i32 = 4 * 365 + 1;
 
 /// The most periods that a truncated date lists, so that it can be grouped by without a sort.
 const MAX_PERIODS: usize = 1 << 12;
@@ -158,6 +161,13 @@ fn period(c: &mut Circuit, civil: &Civil, months: u32) -> Sum {
 }
 
 pub(super) fn add_months(c: &mut Circuit, date: &Value, months: i32) -> Value {
+    if let Some(length) = days_in_months(c, date, months) {
+        let year = match &date.form {
+            Form::Exact { year: Some(year), .. } if months % 12 == 0 => Some(year.offset(months / 12)),
+            _ => None,
+        };
+        return Value::new(Type::Date, Form::Exact { number: date.number(c).plus(c, &length), year });
+    }
     let civil = Civil::of(c, date);
     let moved = civil.month.offset(months);
     let (years, month) =
@@ -167,6 +177,36 @@ pub(super) fn add_months(c: &mut Circuit, date: &Value, months: i32) -> Value {
     let (is_past_end, last_day) = (last_day.is_less(c, &civil.day), last_day.binary(c));
     let day = Number::new(&word::mux(c, is_past_end, &last_day, &civil.day.bits), 0, 30);
     dated(start.plus(&day, 1).finish(c), year)
+}
+
+/// The days by which adding `months` moves a date. From 1901 to 2099 the calendar repeats every four years, so they
+/// are a table of the date's place in that cycle. `None` for dates that can lie outside those years.
+fn days_in_months(c: &mut Circuit, date: &Value, months: i32) -> Option<Number> {
+    let days = date.number(c);
+    let year = if let Form::Exact { year, .. } = &date.form { year.as_ref() } else { None };
+    let start = year.map_or(days.low.to_i32(), |year| day_of(year.low.to_i32()?, 1, 1))?;
+    let ends = [start, days.high.to_i32()?].map(|day| [Some(day), months_later(day, months)]);
+    let regular = day_of(1901, 1, 1)?..day_of(2100, 1, 1)?;
+    if !ends.into_iter().flatten().all(|day| day.is_some_and(|day| regular.contains(&day))) {
+        return None;
+    }
+    let place = match year {
+        Some(year) => {
+            let cycles = Number::new(year.bits.get(2..).unwrap_or_default(), 0, year.span() / 4);
+            let place = Sum::of(&days.offset(-start)).plus(&cycles, -DAYS_IN_CYCLE);
+            place.finish_within(c, 0.into(), (DAYS_IN_CYCLE - 1).into())
+        }
+        None => days.offset(-start).modulo(c, DAYS_IN_CYCLE),
+    };
+    let places = start + place.low.to_i32()?..=start + place.high.to_i32()?;
+    let lengths = places.map(|day| Some(months_later(day, months)? - day)).collect::<Option<Vec<i32>>>()?;
+    let (least, most) = (*lengths.iter().min()?, *lengths.iter().max()?);
+    let outputs = lengths.iter().map(|length| BigInt::from(length - least));
+    Some(Number::new(
+        &lookup::list(c, &place.bits, outputs, word::bits_for(most.abs_diff(least).into())),
+        least,
+        most,
+    ))
 }
 
 /// The date with a year, a month and a day, and whether there is one.

@@ -5,18 +5,18 @@ use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
 use trefoil_sql::{Bound, Frame, FrameUnit};
 
-use super::{Op, SecondaryIndexes};
+use super::{Op, Partitions};
 
 /// Each step over rows with gaps between them is a scan. This many cost as much as closing the gaps.
 const MAX_STEPS: u64 = 12;
 
-impl SecondaryIndexes {
-    /// Whether [`SecondaryIndexes::moved`] can go so many rows.
+impl Partitions {
+    /// Whether [`Partitions::moved`] can go so many rows.
     pub(super) fn can_step(&self, rows: i64) -> bool {
         self.is_dense || rows.unsigned_abs() <= MAX_STEPS
     }
 
-    /// Whether [`SecondaryIndexes::fold_frame`] can do this frame.
+    /// Whether [`Partitions::fold_frame`] can do this frame.
     pub(super) fn can_fold(&self, frame: Frame) -> bool {
         [frame.start, frame.end].iter().all(|&bound| match bound {
             Bound::Offset(offset) => offset == 0 || (frame.unit == FrameUnit::Rows && self.can_step(offset)),

@@ -6,6 +6,7 @@ mod fold;
 mod frames;
 mod kinds;
 mod ties;
+mod tournament;
 mod values;
 mod windows;
 
@@ -17,7 +18,7 @@ use trefoil_gates::{Circuit, Shape, Wire};
 
 pub use fold::Op;
 pub use values::{Reach, aggregate, one_row, total_to};
-pub use windows::SecondaryIndexes;
+pub use windows::Partitions;
 
 /// Up to this width, the greatest number is found by an OR for each value, in a third of the rounds.
 const MAX_UNARY_BITS: usize = 3;

@@ -1,21 +1,18 @@
 //! Window functions whose order goes on among peers, where the rows do not.
 
-use trefoil_circuits::compare::{equal, less};
+use trefoil_circuits::compare::equal;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
 use trefoil_sql::Type;
 
 use super::values::carried;
-use super::{Op, SecondaryIndexes};
+use super::{Op, Partitions};
 use crate::{Number, Value};
 
-impl SecondaryIndexes {
+impl Partitions {
     /// Set in one valid row of each run of peers: the first by the unsigned number `key`.
     fn first_of_peers(&self, c: &mut Circuit, key: &[Wire]) -> Wire {
-        let score = self.score(c, key);
-        let best_before = self.peers.before(c, self.direction, Op::Max, &score);
-        let is_record = less(c, &best_before, &score);
-        self.peers.first_with(c, self.direction.opposite(), is_record)
+        self.peers.greatest_row(c, self.direction, self.valid, &word::not(key))
     }
 
     /// Greater for a lesser `key`, and zero in rows that do not count.
@@ -29,7 +26,7 @@ impl SecondaryIndexes {
         self.whole.first_with(c, self.direction, firsts)
     }
 
-    /// Among the valid rows, set in those that tie with [`SecondaryIndexes::first_by`].
+    /// Among the valid rows, set in those that tie with [`Partitions::first_by`].
     pub fn all_first_by(&self, c: &mut Circuit, key: &[Wire]) -> Wire {
         let met = self.whole.before(c, self.direction, Op::Max, &[self.valid]);
         let is_late = self.peers.spread(c, self.direction, &met)[0];
@@ -62,8 +59,7 @@ impl SecondaryIndexes {
     ) -> Option<Value> {
         let (rows, key) = if is_lead { (self.reversed(), word::not(key)) } else { (*self, key.to_vec()) };
         let firsts = rows.first_of_peers(c, &key);
-        let further =
-            SecondaryIndexes { valid: firsts, is_dense: false, ..rows }.shift(c, -1, value, default)?;
+        let further = Partitions { valid: firsts, is_dense: false, ..rows }.shift(c, -1, value, default)?;
         Some(Value::choose(c, firsts, &further, value))
     }
 
@@ -110,7 +106,7 @@ impl SecondaryIndexes {
         Op::Last.combine(c, &earlier, &among_peers)
     }
 
-    fn reversed(&self) -> SecondaryIndexes {
-        SecondaryIndexes { direction: self.direction.opposite(), ..*self }
+    fn reversed(&self) -> Partitions {
+        Partitions { direction: self.direction.opposite(), ..*self }
     }
 }

@@ -10,7 +10,7 @@ use crate::{Partial, Value};
 
 /// Rows in the order of a window.
 #[derive(Clone, Copy, Debug)]
-pub struct SecondaryIndexes {
+pub struct Partitions {
     /// The partitions.
     pub whole: Segments,
     /// The rows that tie in the order. They begin wherever a partition does.
@@ -25,7 +25,7 @@ pub struct SecondaryIndexes {
     pub max_rows: usize,
 }
 
-impl SecondaryIndexes {
+impl Partitions {
     /// The function's value in each valid row. `values` are those of [`WindowFunction::scalars`].
     /// A count or a rank that reaches `cap` may come out as any number from `cap` on.
     ///
@@ -38,7 +38,7 @@ impl SecondaryIndexes {
         values: &[Value],
         cap: Option<u128>,
     ) -> Option<Value> {
-        let SecondaryIndexes { whole, peers, direction, valid, .. } = *self;
+        let Partitions { whole, peers, direction, valid, .. } = *self;
         let before = |c: &mut Circuit, op, bits: &[Wire]| Some(whole.before(c, direction, op, bits));
         let before_peers = |c: &mut Circuit, op, bits: &[Wire]| {
             before(c, op, bits).map(|met| peers.spread(c, direction, &met))

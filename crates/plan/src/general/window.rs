@@ -1,7 +1,7 @@
 //! Window functions over any partition: sort by it and by the order, and scan.
 
 use trefoil_circuits::scan::Direction;
-use trefoil_operators::segments::SecondaryIndexes;
+use trefoil_operators::segments::Partitions;
 use trefoil_operators::{Ordered, Table, Value};
 use trefoil_sql::{ColumnId, Comparison, Frame, SortKey, Type, WindowFunction};
 
@@ -81,7 +81,7 @@ impl General<'_> {
         let mut table = sorted.table;
         let (valid, max_rows) = (table.valid, table.shape.rows());
         let partitions =
-            SecondaryIndexes { whole, peers, direction: Direction::Forward, valid, is_dense, max_rows };
+            Partitions { whole, peers, direction: Direction::Forward, valid, is_dense, max_rows };
         pending.retain(|(id, function)| {
             let values = self.arguments(&table, function);
             let value = partitions.function(self.c, function, &values, None);

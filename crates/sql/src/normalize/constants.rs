@@ -1,6 +1,6 @@
 //! Computes what depends on no column. What would fail or overflow here is left for the circuit.
 
-use trefoil_schema::calendar::{civil, day_of};
+use trefoil_schema::calendar::{civil, day_of, months_later};
 
 use crate::{Arithmetic, Comparison, Constant, DatePart, Function, Pattern, Scalar, Type};
 
@@ -86,11 +86,7 @@ fn of_date(function: Function, date: i32) -> Option<i32> {
         Function::DateTrunc(DatePart::Year) => day_of(year, 1, 1),
         Function::DateTrunc(DatePart::Quarter) => day_of(year, month - (month - 1) % 3, 1),
         Function::DateTrunc(DatePart::Month) => day_of(year, month, 1),
-        Function::AddMonths(more) => {
-            let months = (year * 12 + month as i32 - 1).checked_add(more)?;
-            let (year, month) = (months.div_euclid(12), months.rem_euclid(12) as u32 + 1);
-            (1..=day).rev().find_map(|day| day_of(year, month, day))
-        }
+        Function::AddMonths(more) => months_later(date, more),
         _ => None,
     }
 }

@@ -11,6 +11,8 @@ use std::fmt;
 use trefoil_operators::dated::TagRange;
 use trefoil_sql::{ColumnId, ColumnIds, Scalar, Type, WindowFunction};
 
+use super::signature::Signatures;
+
 /// A variable for one row of the timeline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Row(usize);
@@ -18,6 +20,15 @@ pub struct Row(usize);
 impl Row {
     /// The first row of each key. Padding rows count as such, but no filter is true of their key.
     pub const HEAD: Row = Row(0);
+
+    /// The row with this number in a signature.
+    pub(super) fn numbered(number: usize) -> Row {
+        Row(number)
+    }
+
+    pub(super) fn number(self) -> usize {
+        self.0
+    }
 }
 
 impl fmt::Display for Row {
@@ -127,7 +138,7 @@ pub struct Window {
 /// Where a column's values come from.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Definition {
-    /// The key, which all rows contribution.
+    /// The key, which all rows share.
     Key,
     /// The column by which the timeline orders a key's rows. We call it the date.
     Date(Row),
@@ -184,11 +195,14 @@ pub struct Storage {
     pub tables: BTreeMap<usize, (TagRange, usize)>,
 }
 
-/// The rows and columns of one query. Equal definitions are one column.
+/// The rows and columns of one query. Equal definitions are one column, whatever the rows that they bind.
 pub struct Form {
     ids: ColumnIds,
     ranges: Vec<Range>,
-    picks: BTreeMap<Select, Row>,
+    signatures: Signatures,
+    /// The picks and the folds, by their signatures.
+    picks: BTreeMap<(Fold, Vec<Row>), Row>,
+    folds: BTreeMap<(Fold, Vec<Row>), ColumnId>,
     columns: BTreeMap<Definition, ColumnId>,
     definitions: BTreeMap<ColumnId, (Definition, Rows)>,
     /// Whether the key can be NULL.
@@ -203,11 +217,13 @@ impl Form {
     /// An empty form, whose columns are numbered from `ids`.
     pub fn new(ids: ColumnIds, storage: Storage) -> Form {
         let Storage { is_key_nullable, is_date_nullable, first_of_key, rows, tables } = storage;
-        let (ranges, picks, columns, definitions, date_type) = Default::default();
+        let (ranges, signatures, picks, folds, columns, definitions, date_type) = Default::default();
         let mut form = Form {
             ids,
             ranges,
+            signatures,
             picks,
+            folds,
             columns,
             definitions,
             is_key_nullable,
@@ -259,13 +275,15 @@ impl Form {
     /// `presence` is a cheaper way to tell that a key has one, if the caller knows any.
     pub fn new_pick(&mut self, base: Row, filter: Vec<Scalar>, presence: Option<Vec<Scalar>>) -> Row {
         let select = Select::of(base, filter);
-        if let Some(&known) = self.picks.get(&select) {
+        let signature =
+            self.signature(&Fold { select: select.clone(), kind: Kind::Exists, argument: Scalar::TRUE });
+        if let Some(&known) = self.picks.get(&signature) {
             return known;
         }
         let pick = self.new_subset(base, select.filter.clone());
         let presence = presence.unwrap_or_else(|| self.exists(Select::of(pick, Vec::new())));
         self.ranges[pick.0].presence = Some(presence);
-        self.picks.insert(select, pick);
+        self.picks.insert(signature, pick);
         pick
     }
 
@@ -276,12 +294,12 @@ impl Form {
 
     /// Says what a pick was picked from.
     pub fn note_candidates(&mut self, pick: Row, candidates: Candidates) {
-        self.ranges[pick.0].candidates = Some(candidates);
+        self.ranges[pick.0].candidates.get_or_insert(candidates);
     }
 
     /// The rows of which no key has two.
     pub fn picks(&self) -> impl Iterator<Item = Row> {
-        self.picks.values().copied()
+        self.picks.values().copied().collect::<Rows>().into_iter()
     }
 
     /// Whether no key has two such rows.
@@ -302,11 +320,22 @@ impl Form {
         if let Definition::Date(_) = definition {
             self.date_type = Some(ty);
         }
-        let id = self.ids.fresh(ty);
+        let mut id = self.ids.fresh(ty);
+        if let Definition::Fold(fold) = &definition {
+            let signature = self.signature(fold);
+            id = *self.folds.entry(signature).or_insert(id);
+        }
         let free = self.free_in_definition(&definition);
         self.columns.insert(definition.clone(), id);
-        self.definitions.insert(id, (definition, free));
+        self.definitions.entry(id).or_insert((definition, free));
         id.into()
+    }
+
+    fn signature(&mut self, fold: &Fold) -> (Fold, Vec<Row>) {
+        let mut signatures = std::mem::take(&mut self.signatures);
+        let signature = signatures.of_fold(self, fold);
+        self.signatures = signatures;
+        signature
     }
 
     /// A column that stands for an expression about `row`.

@@ -52,11 +52,7 @@ pub fn roots(form: &Form, contribution: &Contribution) -> Vec<Row> {
         needs_pick(form, &contribution.select.filter, pick)
             && scalars().any(|scalar| reads_pick(form, scalar, pick))
     };
-    let picks: Vec<Row> = form.picks().filter(is_root).collect();
-    // But a sum takes one scan to reach the first row, and two to reach a row in the middle.
-    let is_sum = |id| matches!(form.definition(id), Definition::Fold(fold) if fold.kind == Kind::Total);
-    let has_sums = scalars().flat_map(Scalar::columns).any(is_sum);
-    (picks.is_empty() || has_sums).then_some(Row::HEAD).into_iter().chain(picks).collect()
+    [Row::HEAD].into_iter().chain(form.picks().filter(is_root)).collect()
 }
 
 /// Whether `scalar`, or the filter of a fold in it, reads a column of `pick`.

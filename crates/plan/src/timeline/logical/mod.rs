@@ -11,6 +11,7 @@ pub mod linear;
 pub mod lookup;
 pub mod parts;
 pub mod scalars;
+mod signature;
 pub mod strength;
 
 use form::Row;

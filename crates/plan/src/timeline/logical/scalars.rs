@@ -130,3 +130,30 @@ pub fn rises_with(scalar: &Scalar) -> &Scalar {
         _ => scalar,
     }
 }
+
+/// What an expression is where all of `known` is true.
+pub fn assuming(scalar: Scalar, known: &[Scalar]) -> Scalar {
+    let denies = |fact: &Scalar| matches!(fact, Scalar::Not(opposite) if **opposite == scalar);
+    if scalar.ty() == Type::Boolean && known.contains(&scalar) {
+        return Scalar::TRUE;
+    }
+    if scalar.ty() == Type::Boolean && known.iter().any(denies) {
+        return Scalar::FALSE;
+    }
+    match scalar.map_children(&mut |child| assuming(child, known)) {
+        Scalar::And(terms) if terms.contains(&Scalar::TRUE) => Scalar::all(terms),
+        Scalar::Case { mut branches, .. } if branches[0].0 == Scalar::TRUE => branches.swap_remove(0).1,
+        other => other,
+    }
+}
+
+/// The same conjunction, in which no term tests again what another one says.
+pub fn without_repeats(terms: Vec<Scalar>) -> Vec<Scalar> {
+    let known: Vec<Scalar> = terms.iter().filter(|term| !term.can_fail()).cloned().collect();
+    let simplified = |term: Scalar| match term {
+        // What is denied is the fact itself, and must stay.
+        Scalar::Not(opposite) => !opposite.map_children(&mut |child| assuming(child, &known)),
+        _ => term.map_children(&mut |child| assuming(child, &known)),
+    };
+    terms.into_iter().map(simplified).collect()
+}

@@ -176,7 +176,7 @@ fn is_count(form: &Form, scalar: &Scalar) -> bool {
     }
 }
 
-/// The bits of a gap that all the comparisons in `scalars` can contribution.
+/// The bits of a gap that all the comparisons in `scalars` can share.
 fn gap_bits(form: &Form, scalars: &[Scalar]) -> usize {
     let mut longest = 0;
     for scalar in scalars {

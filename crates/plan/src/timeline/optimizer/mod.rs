@@ -19,7 +19,7 @@ use trefoil_sql::{ColumnId, Scalar, Type};
 use super::logical::display::Names;
 use super::logical::form::{Definition, Form, Row};
 use super::logical::layers::AccessPath;
-use super::logical::scalars::{replaced, size};
+use super::logical::scalars::{assuming, replaced, size, without_repeats};
 use super::logical::strength::{reduce, reduce_filter};
 use super::physical::{Expression, Node, NodeId, Operator};
 use super::{Obstacle, Planned};
@@ -72,7 +72,8 @@ impl<'o, 'a> Optimizer<'o, 'a> {
     fn rows(&mut self, row: Row, filter: &[Scalar]) -> Planned<RowSet> {
         let member = self.form.range(row).member.clone();
         let terms = self.form.conjuncts([member].into_iter().chain(filter.iter().cloned()));
-        let reduced = reduce_filter(self.form, terms.clone(), row);
+        let simplest = self.form.conjuncts(without_repeats(terms.clone()));
+        let reduced = reduce_filter(self.form, simplest, row);
         let (risky, safe): (Vec<_>, Vec<_>) = reduced.into_iter().partition(Scalar::can_fail);
         let (valid, safe) = projections::place_filter(self, row, safe)?;
         let mut rows = RowSet { row, valid, known: Vec::new() };
@@ -83,6 +84,7 @@ impl<'o, 'a> Optimizer<'o, 'a> {
             rows.known.extend(condition.into_conjuncts());
         }
         rows.known.extend(terms.into_iter().chain(inherited(self.form, row)));
+        rows.known.extend(self.form.range(row).presence.clone().unwrap_or_default());
         Ok(rows)
     }
 
@@ -93,7 +95,8 @@ impl<'o, 'a> Optimizer<'o, 'a> {
 
     /// The value of an expression that reads no row but that of `rows`.
     fn value(&mut self, rows: &RowSet, scalar: &Scalar) -> Planned<NodeId> {
-        let (reduced, mut inputs) = (reduce(self.form, scalar.clone(), rows.row), BTreeMap::new());
+        let simplest = assuming(scalar.clone(), &rows.known);
+        let (reduced, mut inputs) = (reduce(self.form, simplest, rows.row), BTreeMap::new());
         let reduced = projections::with_imports(self, rows, reduced, &mut inputs)?;
         let value = self.compute(rows, reduced, inputs)?;
         if rows.known.is_empty() || scalar.children().is_empty() {
@@ -155,6 +158,8 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         if let Some(best) = self.memo.best.get(&(column, row, self.path)) {
             return best.clone();
         }
+        // A rule that leads back to the same column has gained nothing.
+        self.memo.best.insert((column, row, self.path), Err(Obstacle::TooExpensive));
         let best = match projections::is_foreign(self, column) {
             true => projections::import(self, row, |timeline, row| timeline.column(column, row)),
             false => self.native_column(column, row),

@@ -5,7 +5,7 @@
 
 use trefoil_circuits::word::one_hot;
 use trefoil_gates::{Circuit, Wire};
-use trefoil_operators::segments::{self, Op, SecondaryIndexes};
+use trefoil_operators::segments::{self, Op, Partitions};
 use trefoil_operators::{Grouping, Number, Value};
 use trefoil_sql::{Bound, Constant, Type, WindowFunction};
 
@@ -34,11 +34,11 @@ impl TieBreakers {
         (!number.is_empty()).then_some(TieBreakers { keys, number, is_argument_shared })
     }
 
-    /// As [`SecondaryIndexes::function`], with the peers in this order.
+    /// As [`Partitions::function`], with the peers in this order.
     pub fn function(
         &self,
         c: &mut Circuit,
-        rows: SecondaryIndexes,
+        rows: Partitions,
         window: &WindowScan,
         values: &[Value],
     ) -> Option<Value> {

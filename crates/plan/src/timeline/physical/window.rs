@@ -1,6 +1,6 @@
 //! The gates of window functions.
 
-use trefoil_operators::segments::SecondaryIndexes;
+use trefoil_operators::segments::Partitions;
 use trefoil_operators::{Grouping, Value};
 use trefoil_sql::WindowFunction;
 
@@ -39,7 +39,7 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
         if c.size() > emitter.emitted.max_operations {
             return Err(Obstacle::WidePartition);
         }
-        let partitions = SecondaryIndexes { whole, peers, direction, valid, is_dense: false, max_rows };
+        let partitions = Partitions { whole, peers, direction, valid, is_dense: false, max_rows };
         let result = match &tie_breakers {
             None => {
                 partitions.function(c, &window.function, &arguments, window.cap).ok_or(Obstacle::WindowFrame)

@@ -17,6 +17,7 @@ mod month_lengths;
 mod nearest_in_window;
 pub mod nest_join;
 mod offset_window;
+mod pick_the_extreme;
 mod same_day_as_nearest;
 mod split_disjunction;
 mod split_window;
@@ -68,7 +69,8 @@ pub const INSTEAD_OF_A_SCAN: &[&dyn Rule] =
     &[&count_by_maxima::CountByMaxima, &nearest_in_window::NearestInWindow];
 
 /// The rules that compete with that scan.
-pub const BESIDE_A_SCAN: &[&dyn Rule] = &[&first_row_in_window::FirstRowInWindow];
+pub const BESIDE_A_SCAN: &[&dyn Rule] =
+    &[&first_row_in_window::FirstRowInWindow, &pick_the_extreme::PickTheExtreme];
 
 /// What a rule may use: the logical form, and public facts about values.
 pub struct Context<'c> {
