@@ -1,26 +1,28 @@
 //! Differential tests of everything from SQL text to the decoded answer.
 //!
 //! A query is compiled to its circuit and run on plain bits, which takes milliseconds and needs no parties.
-//! DuckDB, given the same rows, says what is right. See docs/sql.md for the `judge` command.
+//! PostgreSQL, given the same rows, says what is right. See docs/sql.md for the `judge` command.
 
+mod answer;
 mod choices;
 mod data;
-mod duckdb;
 mod generate;
 mod mangle;
 mod network;
 mod plain;
+mod postgres;
 pub mod tpch;
 mod trial;
 
+pub use answer::{Answer, show};
 pub use choices::Choices;
 pub use data::{Data, SCHEMA};
-pub use duckdb::{Answer, DuckDb, show};
 pub use generate::{Class, query};
 pub use mangle::{crashes, mangled};
 pub use network::Network;
 pub use plain::{Method, Plain, Run};
-pub use trial::{Case, Oracle, Summary, Trials, Verdict};
+pub use postgres::Postgres;
+pub use trial::{Case, Oracle, Summary, Trials, Verdict, is_ordered};
 
 /// An answer as text, with `None` for NULL.
 pub type Rows = Vec<Vec<Option<String>>>;

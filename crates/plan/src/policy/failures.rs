@@ -3,7 +3,7 @@
 //! So what is evaluated on rows must be seen not to fail. Cells may be divided freely.
 
 use trefoil_schema::{Column, Domain};
-use trefoil_sql::{Aggregate, Arithmetic, Comparison, Function};
+use trefoil_sql::{Aggregate, Arithmetic, Comparison, Constant, Function, Type};
 
 use super::*;
 
@@ -31,6 +31,17 @@ impl Guard<'_> {
             Scalar::Arithmetic(_, _, divisor) => {
                 (self.is_never_zero(divisor), ("a division", "divide by NULLIF(x, 0)"))
             }
+            Scalar::Call(Function::Quotient | Function::QuotientText, operands) => {
+                (self.is_never_zero(&operands[1]), ("a division", "divide by NULLIF(x, 0)"))
+            }
+            Scalar::Call(Function::Ln, of) => (
+                self.is_always_positive(&of[0]),
+                ("a logarithm", "write LN(GREATEST(x, 0.01)) or LN(NULLIF(ABS(x), 0))"),
+            ),
+            Scalar::Call(Function::Exp, of) => {
+                (is_small_exponent(&of[0]), ("EXP", "write EXP(LEAST(x, 80))"))
+            }
+            Scalar::Call(Function::Power, _) => (false, ("a power", "write it with EXP and LN")),
             Scalar::Call(Function::Sqrt, of) => (
                 matches!(uncast(&of[0]), Scalar::Call(Function::Abs, _)),
                 ("a square root", "write SQRT(ABS(x))"),
@@ -56,12 +67,23 @@ impl Guard<'_> {
             }
             Scalar::Arithmetic(Arithmetic::Multiply, a, b) => self.is_never_zero(a) && self.is_never_zero(b),
             Scalar::Call(Function::Greatest, choices) => choices.iter().any(is_positive),
+            // The divisor of LOG.
+            Scalar::Call(Function::Ln, of) => of[0].ty() == Type::Integer && of[0].as_number() > Some(1),
             // NULLIF(x, 0)
             Scalar::Case { branches, otherwise } => matches!(branches.as_slice(),
                 [(Scalar::Compare(Comparison::Eq, tested, zero), then)]
                     if tested == otherwise && zero.as_number() == Some(0) && self.is_never_zero(then)),
             _ => false,
         }
+    }
+
+    /// `GREATEST(x, c)` for a positive `c`, or `NULLIF(ABS(x), 0)`.
+    fn is_always_positive(&self, value: &Scalar) -> bool {
+        let has_no_sign = match value.children()[..] {
+            [_, Scalar::Literal(Constant::Null, _), Scalar::Call(Function::Abs, _)] => true,
+            _ => matches!(value, Scalar::Call(Function::Greatest, _)),
+        };
+        has_no_sign && self.is_never_zero(value)
     }
 
     fn is_always_a_date(&self, parts: &[Scalar]) -> bool {
@@ -88,6 +110,15 @@ impl Guard<'_> {
             _ => {}
         }
     }
+}
+
+/// `LEAST(x, c)`, where `EXP(c)` is in range.
+fn is_small_exponent(value: &Scalar) -> bool {
+    let is_small = |value: &Scalar| {
+        let constant = uncast(value).as_number().zip(uncast(value).ty().scale());
+        constant.is_some_and(|(units, scale)| units / 10_i128.pow(scale.into()) <= 80)
+    };
+    matches!(value, Scalar::Call(Function::Least, choices) if choices.iter().any(is_small))
 }
 
 fn uncast(value: &Scalar) -> &Scalar {

@@ -8,7 +8,7 @@ use super::*;
 impl Converter<'_> {
     pub(super) fn values(&mut self, rows: &[Vec<Expr>]) -> Result<(Rel, Vec<Typed>)> {
         let row = Row { names: datafusion_common::DFSchema::empty().into(), values: Vec::new() };
-        let mut nothing = Input { rel: Rel::one_row(), row };
+        let mut nothing = Input { rel: Rel::one_row(), row, order: Vec::new() };
         let (mut columns, mut values, mut constants) = (Vec::new(), Vec::new(), vec![Vec::new(); rows.len()]);
         for place in 0..rows.first().map_or(0, Vec::len) {
             let cells = rows.iter().map(|row| self.expr(&row[place], &mut nothing)).collect::<Result<_>>()?;
@@ -54,8 +54,7 @@ impl Converter<'_> {
 
     /// Gives the inputs' first columns one type, their second columns another, and so on.
     fn align(&mut self, inputs: Vec<(Rel, Vec<Typed>)>) -> Result<(Vec<Rel>, Vec<Aligned>)> {
-        let (mut rels, rows): (Vec<_>, Vec<_>) =
-            inputs.into_iter().map(|(rel, row)| (unordered(rel), row)).unzip();
+        let (mut rels, rows): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
         let mut columns = Vec::new();
         for place in 0..rows[0].len() {
             let (values, kind) = unify(rows.iter().map(|row: &Vec<Typed>| row[place].clone()).collect())?;

@@ -123,8 +123,21 @@ pub enum Function {
     Abs,
     /// Of a decimal or a double, as an integer.
     Floor,
+    /// The integer nearest to a decimal or a double. A half goes to the even side.
+    RoundHalfToEven,
+    /// Of two exact numbers, as a double that is rounded where PostgreSQL rounds a `numeric` quotient.
+    /// Dividing by zero is an error.
+    Quotient,
+    /// The text of a [`Function::Quotient`], with all its digits.
+    QuotientText,
     /// Of a double. A negative argument is an error.
     Sqrt,
+    /// The natural logarithm of any number, as a double. An argument that is not positive is an error.
+    Ln,
+    /// Of any number, as a double. An argument above 87 is an error.
+    Exp,
+    /// Any number to the power of any other, as a double. A result that is too large, or not real, is an error.
+    Power,
     /// A part of a date, as an integer.
     Extract(DatePart),
     /// The first day of a date's year, quarter or month.
@@ -264,6 +277,11 @@ impl Scalar {
             Scalar::Case { otherwise, .. } => otherwise.ty(),
             Scalar::Call(Function::Floor | Function::Extract(_) | Function::Length, _) => Type::Integer,
             Scalar::Call(Function::Position | Function::ReadInteger, _) => Type::Integer,
+            Scalar::Call(Function::RoundHalfToEven, _) => Type::Integer,
+            Scalar::Call(Function::Quotient | Function::Ln | Function::Exp | Function::Power, _) => {
+                Type::Double
+            }
+            Scalar::Call(Function::QuotientText, _) => Type::Text,
             Scalar::Call(Function::MakeDate, _) => Type::Date,
             Scalar::Call(_, arguments) => arguments[0].ty(),
             _ => Type::Boolean,
