@@ -39,6 +39,18 @@ pub(crate) struct Definition {
 }
 
 impl Definition {
+    /// Adds its own gates and products.
+    pub fn add_cost_to(&self, cost: &mut Cost) {
+        let rows = self.shape.rows();
+        let (gates, products) = match &self.op {
+            Op::Dot => (rows, rows * self.operands.len() / 2),
+            Op::Rows(op) => (op.sent_bits(rows), op.sent_bits(rows)),
+            _ => (0, 0),
+        };
+        cost.gates += gates as u64;
+        cost.products += products as u64;
+    }
+
     /// Roughly, the words that are read to compare it with another.
     fn words(&self) -> usize {
         let bits = match &self.op {
@@ -336,15 +348,9 @@ impl Circuit {
             if wire.node() < mark.0 || !seen.insert(wire.node()) {
                 continue;
             }
-            let Definition { op, operands, shape } = &self.nodes[wire.node()].definition;
-            if *op == Op::Dot {
-                cost.gates += shape.rows() as u64;
-                cost.products += (shape.rows() * operands.len() / 2) as u64;
-            } else if let Op::Rows(op) = op {
-                cost.gates += op.sent_bits(shape.rows()) as u64;
-                cost.products += op.sent_bits(shape.rows()) as u64;
-            }
-            pending.extend(operands);
+            let definition = &self.nodes[wire.node()].definition;
+            definition.add_cost_to(&mut cost);
+            pending.extend(&definition.operands);
         }
         cost
     }

@@ -18,6 +18,7 @@ mod program;
 mod route;
 pub mod rows;
 mod staging;
+mod tally;
 mod wire;
 
 pub use circuit::{Circuit, Cost, Label, Mark};
@@ -26,4 +27,5 @@ pub use linear::{Linear, Pattern};
 pub use plain::Plain;
 pub use program::{Factor, Gates, Program};
 pub use route::{Piece, Route};
+pub use tally::{Checkpoint, Tally};
 pub use wire::{Shape, Wire};

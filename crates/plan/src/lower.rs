@@ -1,6 +1,6 @@
 //! A relational tree to a circuit: by scans where the timeline's rules apply, and elsewhere by sorting.
 
-use trefoil_gates::{Circuit, Wire};
+use trefoil_gates::{Circuit, Tally, Wire};
 use trefoil_operators::{Faults, Table};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{ColumnIds, ColumnSet, Rel};
@@ -25,12 +25,18 @@ pub(crate) struct Lowering<'a> {
     /// The physical plans so far, as text, if they are wanted.
     pub printed_plans: Vec<String>,
     /// The circuit in which the last plan by scans was costed. The next finds its gates there, as it will here.
-    pub scratch: Option<Box<Lowering<'a>>>,
+    pub scratch: Option<Box<Scratch<'a>>>,
     /// Why scans could not answer the operator whose inputs are being lowered.
     obstacle: Option<Obstacle>,
     orders: Orders,
     /// Whether the joins are in the form that sorting wants.
     is_rewritten: bool,
+}
+
+/// A circuit in which alternatives are costed, and the part of it that the query's own circuit will have too.
+pub(crate) struct Scratch<'a> {
+    pub lowering: Lowering<'a>,
+    pub tally: Tally,
 }
 
 impl<'a> Lowering<'a> {
@@ -63,11 +69,14 @@ impl<'a> Lowering<'a> {
     }
 
     /// A circuit for the same query, in which alternatives can be costed.
-    pub fn take_scratch(&mut self) -> Box<Lowering<'a>> {
+    pub fn take_scratch(&mut self) -> Box<Scratch<'a>> {
         let empty =
             || Lowering::new(self.schema, self.sizes, self.options, ColumnIds::default(), self.is_rewritten);
-        let mut scratch = self.scratch.take().unwrap_or_else(|| Box::new(empty()));
-        scratch.ids = self.ids.clone();
+        let mut scratch = self
+            .scratch
+            .take()
+            .unwrap_or_else(|| Box::new(Scratch { lowering: empty(), tally: Tally::default() }));
+        scratch.lowering.ids = self.ids.clone();
         scratch
     }
 

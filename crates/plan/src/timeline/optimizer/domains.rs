@@ -20,8 +20,7 @@ struct Probe<'p, 'a> {
 impl Probe<'_, '_> {
     fn value(&mut self, form: &mut Form, row: Row, filter: &[Scalar], value: &Scalar) -> Planned<Value> {
         let mut optimizer = Optimizer { form, memo: self.memo, path: self.path };
-        let rows = optimizer.rows(row, filter)?;
-        let node = optimizer.value(&rows, value)?;
+        let node = optimizer.tentatively(|o| o.rows(row, filter).and_then(|rows| o.value(&rows, value)))?;
         self.memo.value(node)
     }
 }

@@ -65,35 +65,27 @@ impl Optimizer<'_, '_> {
         columns: &[ColumnId],
         parts: &Parts,
     ) -> Planned<Layer> {
-        if layers.len() == 1 {
-            return Ok(layers.remove(0));
+        let mut cheapest = 0;
+        if layers.len() > 1 {
+            let cost = |layer: &Layer| self.tentatively(|o| o.charge_layer(layer, columns, parts));
+            let costs: Vec<Planned<u64>> = layers.iter().map(cost).collect();
+            cheapest = (0..layers.len()).min_by_key(|&at| costs[at].clone().unwrap_or(u64::MAX)).unwrap_or(0);
+            self.charge_layer(&layers[cheapest], columns, parts)?;
         }
-        let mark = self.memo.circuit().mark();
-        let costs: Vec<Planned<u64>> =
-            layers.iter().map(|layer| self.cost_of_layer(mark, layer, columns, parts)).collect();
-        let cheapest =
-            (0..layers.len()).filter(|&at| costs[at].is_ok()).min_by_key(|&at| costs[at].clone().ok());
-        match cheapest {
-            Some(at) => Ok(layers.swap_remove(at)),
-            None => Err(costs.into_iter().find_map(Result::err).unwrap_or(Obstacle::ListsPairs)),
-        }
+        Ok(layers.swap_remove(cheapest))
     }
 
-    fn cost_of_layer(
-        &mut self,
-        mark: Mark,
-        layer: &Layer,
-        columns: &[ColumnId],
-        parts: &Parts,
-    ) -> Planned<u64> {
-        let rows = self.layer(layer, columns, parts)?;
+    /// Counts a layer among what is needed, and returns what it adds to the cost, with its totals.
+    fn charge_layer(&mut self, layer: &Layer, columns: &[ColumnId], parts: &Parts) -> Planned<u64> {
+        let rows = self.tentatively(|o| o.layer(layer, columns, parts))?;
         let table = self.memo.table(&rows)?;
         let wires = table
             .columns
             .values()
             .flat_map(|value| value.without_derived_columns().wires())
             .chain([table.valid]);
-        let cost = weighted_cost_of(self.memo.circuit().cost_since(mark, &Vec::from_iter(wires)));
+        let cost =
+            weighted_cost_of(self.memo.tally.charge(&self.memo.scratch.circuit, &Vec::from_iter(wires)));
         let is_shunned = layer.path == AccessPath::Timeline && self.memo.scratch.options.prefers_projections;
         Ok(cost + if is_shunned { u64::MAX / 2 } else { gates_to_total(&table, columns) })
     }

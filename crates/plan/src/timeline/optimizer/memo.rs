@@ -6,12 +6,12 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_gates::{Circuit, Cost, Mark, Shape, Wire};
+use trefoil_gates::{Circuit, Cost, Shape, Tally, Wire};
 use trefoil_operators::{Table, Value};
 use trefoil_schema::Layout;
 use trefoil_sql::{ColumnId, ColumnIds};
 
-use crate::lower::Lowering;
+use crate::lower::{Lowering, Scratch};
 use crate::timeline::logical::form::{Row, Storage};
 use crate::timeline::logical::layers::AccessPath;
 use crate::timeline::physical::{Emitted, Emitter, Node, NodeId, Nodes, Plan, Relation};
@@ -28,7 +28,9 @@ pub struct Memo<'a> {
     pub(super) best: BTreeMap<(ColumnId, Row, AccessPath), Planned<NodeId>>,
     /// For some tables, a variable for all their rows.
     pub(super) table_rows: BTreeMap<usize, Row>,
-    pub(super) scratch: Box<Lowering<'a>>,
+    pub(super) scratch: Lowering<'a>,
+    /// The gates that the choices so far need.
+    pub(super) tally: Tally,
     pub(super) emitted: Emitted,
     nodes: Nodes,
 }
@@ -36,16 +38,16 @@ pub struct Memo<'a> {
 impl<'a> Memo<'a> {
     /// An empty memo for the tables of `table_group`, if they have a timeline.
     pub fn new(query: &mut Lowering<'a>, table_group: usize) -> Option<Memo<'a>> {
-        let mut scratch = query.take_scratch();
+        let Scratch { lowering: mut scratch, tally } = *query.take_scratch();
         let mut emitted = Emitted::new(&mut scratch, table_group)?;
         emitted.max_operations = scratch.circuit.size() + MAX_OPERATIONS;
         let (best, table_rows, nodes) = Default::default();
-        Some(Memo { best, table_rows, scratch, emitted, nodes })
+        Some(Memo { best, table_rows, scratch, tally, emitted, nodes })
     }
 
     /// The plan whose result is `root`. The scratch circuit goes back to the query.
     pub fn into_plan(self, root: Relation, query: &mut Lowering<'a>) -> Plan {
-        query.scratch = Some(self.scratch);
+        query.scratch = Some(Box::new(Scratch { lowering: self.scratch, tally: self.tally }));
         Plan { table_group: self.emitted.table_group, nodes: self.nodes, root }
     }
 
@@ -115,10 +117,10 @@ impl<'a> Memo<'a> {
         self.emitter().relation(relation)
     }
 
-    /// What a node costs beyond the gates that had been made at `mark`.
-    pub(super) fn cost_since(&mut self, mark: Mark, id: NodeId) -> Planned<Cost> {
-        let wires = self.value(id)?.wires();
-        Ok(self.circuit().cost_since(mark, &wires))
+    /// Counts a node among those that are needed, and returns what it adds to them.
+    pub(super) fn charge(&mut self, id: NodeId) -> Planned<Cost> {
+        let wires = self.value(id)?.without_derived_columns().wires();
+        Ok(self.tally.charge(&self.scratch.circuit, &wires))
     }
 
     pub(super) fn circuit(&mut self) -> &mut Circuit {

@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use trefoil_circuits::tradeoff::weighted_cost_of;
+use trefoil_gates::Cost;
 use trefoil_sql::{ColumnId, Scalar, Type};
 
 use super::logical::display::Names;
@@ -143,7 +144,8 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         }
         for column in scalar.columns() {
             if let Entry::Vacant(input) = inputs.entry(column) {
-                input.insert(self.column(column, rows.row)?);
+                let node = *input.insert(self.column(column, rows.row)?);
+                self.memo.charge(node)?;
             }
         }
         let is_of_input = |term: &&Scalar| matches!(Vec::from_iter(term.columns())[..], [only] if inputs.contains_key(&only));
@@ -207,26 +209,34 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         }
     }
 
-    /// Plans each alternative, and keeps the one that adds the least cost. If none has a plan, the first says why.
+    /// Plans something that may not be needed, so that nothing else counts on its gates.
+    fn tentatively<T>(&mut self, plan: impl FnOnce(&mut Self) -> T) -> T {
+        let checkpoint = self.memo.tally.checkpoint();
+        let planned = plan(self);
+        self.memo.tally.roll_back(checkpoint);
+        planned
+    }
+
+    /// Plans an alternative, and says what it would add to the cost of what has been chosen.
+    fn costed(&mut self, plan: impl FnOnce(&mut Self) -> Planned<NodeId>) -> Planned<(Cost, NodeId)> {
+        let node = self.tentatively(plan)?;
+        Ok((self.tentatively(|o| o.memo.charge(node))?, node))
+    }
+
+    /// The alternative that adds the least cost. If none has a plan, the first says why.
     fn cheapest<A>(
         &mut self,
-        alternatives: Vec<A>,
+        mut alternatives: Vec<A>,
         mut plan: impl FnMut(&mut Self, A) -> Planned<NodeId>,
     ) -> Planned<NodeId> {
-        let mark = self.memo.circuit().mark();
-        let planned: Vec<Planned<NodeId>> =
-            alternatives.into_iter().map(|alternative| plan(self, alternative)).collect();
-        let feasible: Vec<NodeId> = planned.iter().flatten().copied().collect();
-        match feasible[..] {
-            [] => planned.into_iter().next().unwrap_or(Err(Obstacle::TooExpensive)),
-            [only] => Ok(only),
-            _ => {
-                let costed = feasible
-                    .iter()
-                    .map(|&node| Ok((weighted_cost_of(self.memo.cost_since(mark, node)?), node)));
-                let costed = costed.collect::<Planned<Vec<_>>>()?;
-                Ok(costed.into_iter().min_by_key(|&(cost, _)| cost).expect("there are several").1)
-            }
+        if alternatives.len() == 1 {
+            return plan(self, alternatives.remove(0));
+        }
+        let costed: Vec<_> =
+            alternatives.into_iter().map(|alternative| self.costed(|o| plan(o, alternative))).collect();
+        match costed.iter().flatten().min_by_key(|(cost, _)| weighted_cost_of(*cost)) {
+            Some(&(_, node)) => Ok(node),
+            None => Err(costed.into_iter().find_map(Result::err).unwrap_or(Obstacle::TooExpensive)),
         }
     }
 }

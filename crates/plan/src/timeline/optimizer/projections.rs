@@ -8,7 +8,6 @@
 use std::collections::BTreeMap;
 
 use trefoil_circuits::tradeoff::weighted_cost_of;
-use trefoil_gates::Mark;
 use trefoil_sql::{ColumnId, Scalar, Type};
 
 use super::{Optimizer, RowSet};
@@ -194,14 +193,11 @@ fn on_cheapest_path(
     if o.memo.best.contains_key(&(named, row, AccessPath::Timeline)) {
         return Ok(named.into());
     }
-    let mut best = o.value_at(row, &all)?;
-    // Whole costs are compared. What a loser has built is at hand, and would look free the next time.
-    let (here, is_forced) =
-        (o.memo.cost_since(Mark::default(), best)?, o.memo.scratch.options.prefers_projections);
+    let (here, mut best) = o.costed(|o| o.value_at(row, &all))?;
+    let is_forced = o.memo.scratch.options.prefers_projections;
     if (is_forced || here.gates > GATES_TO_MOVE * o.form.range(Row::HEAD).max_rows as u64)
-        && let Ok(exported) = export(o, row, terms, table)
-        && (is_forced
-            || weighted_cost_of(o.memo.cost_since(Mark::default(), exported)?) < weighted_cost_of(here))
+        && let Ok((there, exported)) = o.costed(|o| export(o, row, terms, table))
+        && (is_forced || weighted_cost_of(there) < weighted_cost_of(here))
     {
         best = exported;
     }
