@@ -67,6 +67,10 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) ->
 
     let serve = async {
         term.check_format().await?;
+        while let Err(error) = shares.folders().await {
+            tracing::warn!(%error, "waiting for the object store");
+            tokio::time::sleep(ELECTION_TIMEOUT / 3).await;
+        }
         let audit = Audit::open(term.clone(), &config.store, own.quota.clone()).await?;
         let detached = Detached::open(term.clone(), &config.store, own.retention.clone()).await?;
         let jobs = Jobs::new(&endpoint, &config.store)?;
@@ -79,7 +83,7 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) ->
             signing_key,
             jobs: jobs.clone(),
         };
-        let ledger = Ledger::open(parts).await?;
+        let ledger = Ledger::open(parts, &config.store).await?;
         // Only the coordinator in charge listens, which is how everyone finds it.
         let listener = trefoil_node::asynchronous(trefoil_node::listen(own.listen)?.0)?;
         tracing::info!(address = %own.listen, "in charge");
@@ -105,7 +109,7 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) ->
         Ok::<_, NodeError>(())
     };
     tokio::select! {
-        () = term.hold() => return Err(NodeError::Replaced),
+        lost = term.hold() => return Err(lost.into()),
         drained = serve => drained?,
     }
     // A standby takes over anyway, a moment later.
@@ -187,7 +191,8 @@ impl Coordinator {
     }
 
     fn status(&self) -> Status {
-        let status = self.jobs.status();
+        let mut status = self.jobs.status();
+        status.alarms.extend(self.ledger.conflict());
         let Pinned { position, manifest, .. } = self.ledger.newest_known();
         let ready = status.ready && self.ledger.is_caught_up();
         let (uploads, upload_wait) = self.ledger.backlog();

@@ -5,6 +5,7 @@
 
 mod election;
 mod etcd;
+mod fence;
 mod format;
 mod sqlite;
 
