@@ -3,8 +3,8 @@
 //! The rows are those of a timeline: sorted by key, then date, then table. *Source* rows bring values,
 //! and *target* rows receive the folds. What is known of where each sort sits saves scans.
 
+mod band;
 mod gaps;
-mod offset;
 mod shifted;
 
 use trefoil_circuits::add::subtract;
@@ -14,6 +14,7 @@ use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{DerivedColumn, Extent, Layout};
 
 use crate::segments::{Op, Segments};
+pub use band::{Band, Bounds};
 
 /// The tables in whose rows something can lie, by their ranks in the timeline, counted from 1.
 /// Rank 0 is the first row of a key, whatever its table.

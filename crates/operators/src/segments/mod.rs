@@ -5,6 +5,7 @@
 mod fold;
 mod frames;
 mod kinds;
+mod lanes;
 mod ties;
 mod tournament;
 mod values;
@@ -17,6 +18,7 @@ use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 
 pub use fold::Op;
+pub(crate) use lanes::Lanes;
 pub use values::{Reach, aggregate, one_row, total_to};
 pub use windows::Partitions;
 

@@ -118,8 +118,13 @@ impl Names<'_> {
                     self.row(window.row)
                 )
             }
-            Definition::AnyAfter { source, offset, width, .. } => {
-                format!("AnyAfter({}: {width} days from {})", self.row(*source), inner(offset))
+            Definition::AnyInBand(band) => {
+                format!(
+                    "AnyInBand({} in {} values from {})",
+                    inner(&band.value),
+                    band.width,
+                    inner(&band.low)
+                )
             }
         }
     }

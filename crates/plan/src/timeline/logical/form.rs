@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use trefoil_operators::dated::TagRange;
+use trefoil_operators::dated::{Bounds, Interval, TagRange};
 use trefoil_sql::{ColumnId, ColumnIds, Scalar, Type, WindowFunction};
 
 use super::signature::Signatures;
@@ -135,6 +135,25 @@ pub struct Window {
     pub cap: Option<u128>,
 }
 
+/// Whether any row `source` that passes `filter` has `low <= value < low + width`, where `low` is that of `row`.
+/// It is right where `low` is not NULL, and keeps to the `bounds`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Band {
+    pub row: Row,
+    pub source: Row,
+    pub filter: Vec<Scalar>,
+    pub value: Scalar,
+    pub low: Scalar,
+    pub width: u128,
+    pub bounds: Bounds,
+    /// The days from the row within which any such source is known to lie.
+    pub days: Interval,
+    /// Whether `value` depends on the date alone, and never falls with it.
+    pub is_ordered: bool,
+    /// A value of the source and one of the row, neither NULL, that must differ too.
+    pub differs: Option<[Scalar; 2]>,
+}
+
 /// Where a column's values come from.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Definition {
@@ -171,14 +190,7 @@ pub enum Definition {
         bits: usize,
         is_nullable: bool,
     },
-    /// Whether any row `source` lies in the `width` days that begin `offset` days after the date of `row`.
-    /// It is right where that row has a date, and the offset is not negative.
-    AnyAfter {
-        row: Row,
-        source: Row,
-        offset: Scalar,
-        width: u128,
-    },
+    AnyInBand(Box<Band>),
     /// A column of a relation of one row, by its place among the plan's parameters.
     Global(usize),
 }
@@ -399,9 +411,9 @@ impl Form {
             | Definition::Stored { row, .. }
             | Definition::Tag { row, .. }
             | Definition::Moved { row, .. }
-            | Definition::AnyAfter { row, .. }
             | Definition::Window(Window { row, .. })
             | Definition::Gap { window: Window { row, .. }, .. } => Rows::from([*row]),
+            Definition::AnyInBand(band) => Rows::from([band.row]),
             Definition::Fold(Fold { select, argument, .. }) => {
                 &self.free_in(select.filter.iter().chain([argument])) - &select.rows
             }

@@ -58,6 +58,14 @@ impl Linear {
         (Linear { terms: taken, constant: 0 }, Linear { terms: left, constant: self.constant })
     }
 
+    /// The sum with every sign changed.
+    pub fn negated(&self) -> Linear {
+        Linear {
+            terms: self.terms.iter().map(|(term, factor)| (term.clone(), -factor)).collect(),
+            constant: -self.constant,
+        }
+    }
+
     /// The sum as an integer, in which a date counts as its days.
     pub fn to_scalar(&self) -> Scalar {
         self.terms.iter().fold(Scalar::integer(self.constant), |sum, (term, &coefficient)| {

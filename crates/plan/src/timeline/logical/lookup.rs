@@ -64,6 +64,15 @@ impl Lookup {
         self.own.is_empty() && self.residual.is_empty() && self.days == Interval::ALL
     }
 
+    /// If `term` says that a value of the source differs from one that does not read it, those two.
+    pub fn inequality(&self, form: &Form, term: &Scalar) -> Option<[Scalar; 2]> {
+        let Scalar::Compare(Comparison::Ne, a, b) = term else { return None };
+        let is_apart = |[theirs, own]: &[&Scalar; 2]| {
+            form.reads_only(theirs, self.source) && !form.reads(own, self.source)
+        };
+        [[&**a, &**b], [b, a]].into_iter().find(is_apart).map(|sides| sides.map(Scalar::clone))
+    }
+
     /// That the source has a date, if the lookup has a window.
     pub fn source_is_dated(&self, form: &mut Form) -> Option<Scalar> {
         if self.days == Interval::ALL { None } else { form.date(self.source).map(not_null) }

@@ -108,8 +108,12 @@ impl Signatures {
             Definition::Window(window) | Definition::Gap { window, .. } => {
                 *window = self.window(form, window, scope)
             }
-            Definition::AnyAfter { row, offset, .. } => {
-                (*row, *offset) = (scope[row], self.scalar(form, offset, scope))
+            // Its source keeps its name, so that only copies of the very same band are one.
+            Definition::AnyInBand(band) => {
+                (band.row, band.low) = (scope[&band.row], self.scalar(form, &band.low, scope));
+                if let Some([_, own]) = &mut band.differs {
+                    *own = self.scalar(form, own, scope);
+                }
             }
             Definition::Moved { .. } => unreachable!("a moved value has the signature of the value"),
         }

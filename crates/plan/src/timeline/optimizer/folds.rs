@@ -3,16 +3,17 @@
 //! A scan can do a fold over one row whose only relation to the target is a window of days. Any other fold is
 //! rewritten by the rules, until only such folds are left.
 
-use trefoil_operators::dated::{self, Interval};
+use trefoil_circuits::scan::Direction;
+use trefoil_operators::dated::{self, Interval, TagRange};
 use trefoil_schema::DerivedColumn;
 use trefoil_sql::{Comparison, Scalar, Type};
 
 use super::layers::FEW_CASES;
 use super::{Optimizer, windows};
-use crate::timeline::logical::form::{Definition, Fold, Kind, Row, Select};
+use crate::timeline::logical::form::{Band, Definition, Fold, Kind, Row, Select};
 use crate::timeline::logical::lookup::Lookup;
 use crate::timeline::logical::scalars::{is_true, not_null, replaced, rises_with};
-use crate::timeline::physical::{NodeId, Operator, Runs, Scan};
+use crate::timeline::physical::{BandScan, NodeId, Operator, Runs, Scan};
 use crate::timeline::rules::{self, NotApplicable, Rule, enumerate_values, nest_join};
 use crate::timeline::{Obstacle, Planned};
 
@@ -224,4 +225,40 @@ fn scan(o: &mut Optimizer<'_, '_>, lookup: &Lookup, periods: Option<Runs>) -> Pl
         takes_nearest,
         max_rows,
     }))
+}
+
+/// See [`Band`].
+pub fn band(o: &mut Optimizer<'_, '_>, band: &Band) -> Planned<NodeId> {
+    let rows = o.rows(band.source, &band.filter)?;
+    // An ordered value has to be right between the sources too.
+    let value =
+        if band.is_ordered { o.value_at(band.source, &band.value)? } else { o.value(&rows, &band.value)? };
+    let differs = match &band.differs {
+        Some([theirs, own]) => Some([o.value(&rows, theirs)?, o.value_at(band.row, own)?]),
+        None => None,
+    };
+    let [source, target] = [band.source, band.row].map(|row| o.form.range(row).tags);
+    let timeline = o.memo.emitted.whole();
+    let directions =
+        if band.days.low >= Some(1) || target != TagRange::HEAD && timeline.precedes(target, source) {
+            vec![Direction::Backward]
+        } else if band.days.high.is_some_and(|high| high < 0)
+            || source != TagRange::HEAD && timeline.precedes(source, target)
+        {
+            vec![Direction::Forward]
+        } else {
+            vec![Direction::Forward, Direction::Backward]
+        };
+    let band = BandScan {
+        sources: rows.valid.expect("a filter has a node"),
+        value,
+        low: o.value_at(band.row, &band.low)?,
+        width: band.width,
+        bounds: band.bounds,
+        is_ordered: band.is_ordered,
+        differs,
+        can_match_itself: directions.len() > 1 && !source.is_apart_from(target),
+        directions,
+    };
+    o.add(Operator::Band(band))
 }

@@ -202,10 +202,7 @@ impl<'o, 'a> Optimizer<'o, 'a> {
             Definition::Gap { ref window, bits, is_nullable } => {
                 windows::gap(self, window, bits, is_nullable)
             }
-            Definition::AnyAfter { row, source, ref offset, width } => {
-                let (sources, offset) = (self.filter(source, &[])?, self.value_at(row, offset)?);
-                self.add(Operator::AnyAfter { sources, offset, width })
-            }
+            Definition::AnyInBand(ref band) => folds::band(self, band),
         }
     }
 

@@ -66,7 +66,7 @@ fn is_native(o: &Optimizer<'_, '_>, column: ColumnId, table: usize) -> bool {
         Definition::Moved { from, .. } => is_here(from),
         Definition::Fold(ref fold) => fold.select.rows.iter().all(|&row| form.is_of(row, table)),
         Definition::Window(ref window) | Definition::Gap { ref window, .. } => form.is_of(window.row, table),
-        Definition::AnyAfter { source, .. } => form.is_of(source, table),
+        Definition::AnyInBand(ref band) => form.is_of(band.source, table) && form.is_of(band.row, table),
     }
 }
 
@@ -79,7 +79,7 @@ fn is_expensive(form: &Form, column: ColumnId) -> bool {
                 || form.free_in(filter).len() > 1
                 || filter.iter().any(|term| reads_expensive(form, term))
         }
-        Definition::Window(_) | Definition::Gap { .. } | Definition::AnyAfter { .. } => true,
+        Definition::Window(_) | Definition::Gap { .. } | Definition::AnyInBand(_) => true,
         Definition::Moved { value, .. } => reads_expensive(form, value),
         _ => false,
     }

@@ -77,8 +77,14 @@ impl Printer<'_> {
             Operator::Gap { rows, direction, bits, .. } => {
                 format!("gap to {} {direction:?} in {bits} bits", self.name(rows))
             }
-            Operator::AnyAfter { sources, offset, width } => {
-                format!("any {} in {width} days from {}", self.name(sources), self.name(offset))
+            Operator::Band(ref band) => {
+                let [sources, value, low] = [band.sources, band.value, band.low].map(|node| self.name(node));
+                let differs = band.differs.map(|[a, b]| format!(" and {} <> {}", self.name(a), self.name(b)));
+                let differs = differs.unwrap_or_default();
+                format!(
+                    "band {:?} {sources} with {value} in {} from {low}{differs}",
+                    band.directions, band.width
+                )
             }
             Operator::ToProjection(input) => format!("move {}", self.name(input)),
             Operator::FromProjection { flag, .. } => format!("move back {}", self.name(flag)),

@@ -126,9 +126,7 @@ impl Emitter<'_, '_> {
                 let gap = super::scan::gap(self, path, rows, direction, bits)?;
                 if is_nullable { gap } else { gap.with_null(Wire::ZERO) }
             }
-            Operator::AnyAfter { sources, offset, width } => {
-                super::scan::any_after(self, path, sources, offset, width)?
-            }
+            Operator::Band(ref band) => super::scan::band(self, path, band)?,
             Operator::ToProjection(input) => self.move_to_projection(path, input)?,
             Operator::FromProjection { table, flag, targets } => {
                 self.move_from_projection(table, flag, targets)?
@@ -189,6 +187,20 @@ impl Emitter<'_, '_> {
             segments = Segments::new(segments.shape, self.lowering.circuit.or(segments.first, begins));
         }
         Ok(segments)
+    }
+
+    /// The least date that the timeline can store.
+    pub(super) fn first_date(&self) -> i128 {
+        let schema = self.lowering.schema;
+        let mut tables = schema.table_groups[self.emitted.table_group]
+            .layout
+            .tables
+            .iter()
+            .map(|member| &schema.tables[member.table]);
+        match tables.find_map(|table| Some(&table.columns[table.order_column?].encoding)) {
+            Some(&Encoding::Offset { min, .. }) => min,
+            _ => 0,
+        }
     }
 
     /// The key or the date, with every value that it has in any table.

@@ -72,12 +72,7 @@ pub enum Operator {
         bits: usize,
         is_nullable: bool,
     },
-    /// Whether any of `sources` lies in the `width` days that begin `offset` days after the row's date.
-    AnyAfter {
-        sources: NodeId,
-        offset: NodeId,
-        width: u128,
-    },
+    Band(BandScan),
     /// A value of the timeline, moved to the projection that is this node's access path.
     ToProjection(NodeId),
     /// A flag of a table's projection, moved to that table's rows in the timeline. If there are `targets`, it is
@@ -122,6 +117,21 @@ pub struct Scan {
     pub takes_nearest: bool,
     /// A bound on the sources of one key.
     pub max_rows: usize,
+}
+
+/// For each row, whether any of the `sources` of its key has its `value` in the row's band. See [`dated::Band`].
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BandScan {
+    pub sources: NodeId,
+    pub value: NodeId,
+    pub low: NodeId,
+    pub width: u128,
+    pub bounds: dated::Bounds,
+    pub is_ordered: bool,
+    pub differs: Option<[NodeId; 2]>,
+    /// The scans that meet all such sources, but for the row itself.
+    pub directions: Vec<Direction>,
+    pub can_match_itself: bool,
 }
 
 /// A window function over rows that are in the order of their dates.

@@ -2,12 +2,12 @@
 
 use trefoil_circuits::scan::Direction;
 use trefoil_gates::{Circuit, Wire};
-use trefoil_operators::dated::{Interval, TagRange};
+use trefoil_operators::dated::{Band, Interval, TagRange};
 use trefoil_operators::segments::{self, Op};
 use trefoil_operators::{Number, Partial, Value};
 use trefoil_sql::Type;
 
-use super::{Emitter, NodeId, Scan};
+use super::{BandScan, Emitter, NodeId, Scan};
 use crate::timeline::logical::algebra::function_of;
 use crate::timeline::logical::form::Kind;
 use crate::timeline::logical::layers::AccessPath;
@@ -78,17 +78,36 @@ pub fn gap(
     Ok(Value::exact(Type::Integer, gap).or_null(c, !has_neighbour))
 }
 
-/// See [`Operator::AnyAfter`](super::Operator::AnyAfter).
-pub fn any_after(
-    emitter: &mut Emitter<'_, '_>,
-    path: AccessPath,
-    sources: NodeId,
-    offset: NodeId,
-    width: u128,
-) -> Planned<Value> {
-    let (sources, offset, timeline) =
-        (emitter.flag(sources)?, emitter.value(offset)?, emitter.timeline(path));
+/// See [`BandScan`].
+pub fn band(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &BandScan) -> Planned<Value> {
+    let &BandScan { width, bounds, is_ordered, .. } = scan;
+    let (sources, timeline) = (emitter.flag(scan.sources)?, emitter.timeline(path));
+    let (value, low) = (emitter.value(scan.value)?, emitter.value(scan.low)?);
+    let differs = scan.differs.iter().flatten().map(|&node| Ok(emitter.value(node)?.with_null(Wire::ZERO)));
+    let differs = differs.collect::<Planned<Vec<Value>>>()?;
+    if !differs.is_empty() && (!is_ordered || differs[0].ty() == Type::Double) {
+        return Err(Obstacle::TooExpensive);
+    }
+    let first_date = emitter.first_date();
     let c = &mut emitter.lowering.circuit;
-    let offset = offset.number(c);
-    timeline.any_after(c, sources, &offset, width).map(Value::boolean).ok_or(Obstacle::TooExpensive)
+    let differs = scan.differs.map(|_| {
+        let unified = Value::unify(c, &differs);
+        [0, 1].map(|side| unified[side].sort_key(c, false, false))
+    });
+    let band = Band {
+        sources,
+        value: value.number(c),
+        low: low.number(c),
+        width,
+        bounds,
+        first_date,
+        is_ordered,
+        differs,
+    };
+    let mut found = timeline.any_in_band(c, &band, &scan.directions).ok_or(Obstacle::TooExpensive)?;
+    if scan.can_match_itself {
+        let itself = band.matches_itself(c);
+        found = c.or(found, itself);
+    }
+    Ok(Value::boolean(found))
 }

@@ -19,11 +19,9 @@ impl Rule for AnyDifferent {
     }
 
     fn apply(&self, cx: &mut Context<'_>, lookup: &Lookup) -> Result<Scalar, NotApplicable> {
-        let [Scalar::Compare(Comparison::Ne, a, b)] = &lookup.residual[..] else { return Err(OtherShape) };
+        let [term] = &lookup.residual[..] else { return Err(OtherShape) };
         let (form, source) = (&mut *cx.form, lookup.source);
-        let is_apart =
-            |(theirs, own): &(&Scalar, &Scalar)| form.reads_only(theirs, source) && !form.reads(own, source);
-        let (theirs, own) = [(&**a, &**b), (b, a)].into_iter().find(is_apart).ok_or(OtherShape)?;
+        let [theirs, own] = &lookup.inequality(form, term).ok_or(OtherShape)?;
         if lookup.kind != Kind::Exists {
             return Err(Because("`<>` between two rows has a rule only under EXISTS"));
         }

@@ -16,13 +16,13 @@ mod first_row_in_window;
 mod month_lengths;
 mod nearest_in_window;
 pub mod nest_join;
-mod offset_window;
 mod pick_the_extreme;
 mod same_day_as_nearest;
 mod split_disjunction;
 mod split_window;
 #[cfg(test)]
 mod testing;
+mod value_in_band;
 mod walk;
 
 use trefoil_sql::Scalar;
@@ -53,7 +53,7 @@ use NotApplicable::{Because, OtherShape};
 
 /// The rules for a lookup with residual predicates. A stage is tried only if those before it give no plan.
 pub const FOR_RESIDUALS: &[&[&dyn Rule]] = &[
-    &[&offset_window::OffsetWindow],
+    &[&value_in_band::ValueInBand],
     &[&decide_by_ranges::DecideByRanges, &same_day_as_nearest::SameDayAsNearest, &expand_least::ExpandLeast],
     &[
         &compare_with_extreme::CompareWithExtreme,

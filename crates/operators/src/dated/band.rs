@@ -1,0 +1,441 @@
+//! Whether any source's value lies in a band of fixed width that each target places for itself: a stay within 30 days
+//! of a discharge, or a year of birth that makes someone 18 to 64 at a visit.
+//!
+//! The values are cut into buckets as wide as the band. The band then covers the end of one bucket and the start of
+//! the next, so the greatest source of the one and the least of the other decide. A scan carries those two for each
+//! bucket, from block to block. Within a block, each source is compared with each target.
+//!
+//! Dates have too many buckets. But if values and bands lie near their rows' own dates, only a few are in reach of
+//! any row. Buckets are then dealt into so many *classes* that no two of a class are in reach at once.
+
+use trefoil_circuits::add::add;
+use trefoil_circuits::compare::{equal, less, less_than_constant};
+use trefoil_circuits::greatest::greater;
+use trefoil_circuits::scan::{self, Direction};
+use trefoil_circuits::word::{self, bits_for};
+use trefoil_gates::{Circuit, Wire};
+
+use super::Timeline;
+use crate::Number;
+use crate::segments::{Lanes, Op};
+
+/// A scan of more bits than this costs about as much as a sort, and takes too long to plan.
+const MAX_CARRIED_BITS: usize = 4800;
+const MAX_BLOCK_ROWS: usize = 32;
+
+/// Whether any of `sources` has `low <= value < low + width`, where `low` is the target's.
+pub struct Band {
+    pub sources: Wire,
+    pub value: Number,
+    pub low: Number,
+    pub width: u128,
+    pub bounds: Bounds,
+    /// The least date that the timeline can store.
+    pub first_date: i128,
+    /// Whether `value` is right in all rows, and never falls along a key.
+    pub is_ordered: bool,
+    /// If set, a source counts only if its first number differs from the target's second. It needs `is_ordered`.
+    pub differs: Option<[Vec<Wire>; 2]>,
+}
+
+impl Band {
+    /// Whether a row is a source that lies in its own band.
+    pub fn matches_itself(&self, c: &mut Circuit) -> Wire {
+        let distance = self.value.minus(c, &self.low);
+        let differs = self.differs.as_ref().map_or(Wire::ONE, |[theirs, own]| !equal(c, theirs, own));
+        let tests = [
+            self.sources,
+            !distance.is_below(c, &0.into()),
+            distance.is_below(c, &self.width.into()),
+            differs,
+        ];
+        word::all(c, &tests)
+    }
+}
+
+/// Where the sources' values lie.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Bounds {
+    /// From the first number to the second.
+    Fixed(i128, i128),
+    /// So many days after the row's own date. So does all of each target's band.
+    NearDate(i128, i128),
+}
+
+/// A number, as its bucket and its place in that.
+#[derive(Clone)]
+struct Place {
+    bucket: Vec<Wire>,
+    within: Vec<Wire>,
+    class: Vec<Wire>,
+}
+
+/// The rows at one place of every block.
+struct Lane {
+    is_source: Wire,
+    value: Place,
+    low: Place,
+    /// The bucket after that of `low`.
+    next_bucket: Vec<Wire>,
+    differs: [Vec<Wire>; 2],
+}
+
+/// How numbers are cut into buckets.
+#[derive(Clone, Copy)]
+struct Buckets {
+    /// The first number of bucket 0.
+    base: i128,
+    width: u128,
+    count: u128,
+    classes: usize,
+}
+
+impl Timeline {
+    /// The band's answer at each target, among the sources that scans in `directions` meet before it. `None` if too
+    /// many buckets are in reach.
+    pub fn any_in_band(&self, c: &mut Circuit, band: &Band, directions: &[Direction]) -> Option<Wire> {
+        let buckets = self.buckets(band)?;
+        let mut found = Vec::new();
+        for &direction in directions {
+            found.push(Sweep::new(c, self, band, buckets, direction)?.found(c));
+        }
+        let found = word::any(c, &found);
+        // The place of a band that lies outside the buckets means nothing.
+        let Bounds::Fixed(_, last) = band.bounds else { return Some(found) };
+        let (is_early, is_in_time) =
+            (band.low.is_below(c, &buckets.base.into()), band.low.is_below(c, &(last + 1).into()));
+        Some(word::all(c, &[found, !is_early, is_in_time]))
+    }
+
+    fn buckets(&self, band: &Band) -> Option<Buckets> {
+        let width = band.width;
+        let (base, count, classes) = match band.bounds {
+            Bounds::Fixed(first, last) => {
+                let count = last.abs_diff(first) / width + 3;
+                (first - i128::try_from(width).ok()?, count, count)
+            }
+            Bounds::NearDate(first, last) => {
+                let classes = last.abs_diff(first).div_ceil(width) + 2;
+                (band.first_date + first, (1 << self.date.len()) / width + classes, classes)
+            }
+        };
+        Some(Buckets { base, width, count, classes: classes.try_into().ok()? })
+    }
+}
+
+impl Buckets {
+    fn place(self, c: &mut Circuit, number: &Number) -> Place {
+        let last = (self.count * self.width - 1).min(u128::try_from(&number.high - self.base).unwrap_or(0));
+        let number = number.offset(-self.base).within(c, 0, last);
+        let (bucket, within) = divided(c, &number, self.width);
+        let is_own_class = self.classes as u128 == self.count;
+        let class = if is_own_class { bucket.binary(c) } else { divided(c, &bucket, self.classes as u128).1 };
+        Place {
+            bucket: word::resize(&bucket.binary(c), bits_for(self.count)),
+            within,
+            class: word::resize(&class, bits_for(self.classes as u128 - 1)),
+        }
+    }
+}
+
+impl Place {
+    fn in_lanes(&self, c: &mut Circuit, lanes: &Lanes) -> Vec<Place> {
+        let [buckets, withins, classes] =
+            [&self.bucket, &self.within, &self.class].map(|word| lanes.of_word(c, word));
+        let each = buckets.into_iter().zip(withins).zip(classes);
+        each.map(|((bucket, within), class)| Place { bucket, within, class }).collect()
+    }
+}
+
+/// What the sources say of their buckets: nothing is all zeros.
+struct Offers {
+    /// For bands that begin in the bucket, and for those that end in it.
+    ends: [Vec<Wire>; 2],
+    /// The bits of a place in a bucket, counted from 1.
+    place_bits: usize,
+}
+
+/// One scan over the blocks.
+struct Sweep {
+    lanes: Lanes,
+    rows: Vec<Lane>,
+    /// Each lane's [`Offers::ends`], one after the other.
+    offers: Vec<Vec<Wire>>,
+    place_bits: usize,
+    buckets: Buckets,
+    is_ordered: bool,
+    /// If not all buckets are in reach: the first that is, from each block's first row and from the next block's.
+    reach: Option<[Place; 2]>,
+}
+
+impl Sweep {
+    fn new(
+        c: &mut Circuit,
+        timeline: &Timeline,
+        band: &Band,
+        buckets: Buckets,
+        direction: Direction,
+    ) -> Option<Sweep> {
+        let (value, low) = (buckets.place(c, &band.value), buckets.place(c, &band.low));
+        let Offers { ends, place_bits } = Offers::new(c, timeline, band, &value);
+        let carried =
+            buckets.classes.checked_mul(ends.concat().len()).filter(|&bits| bits <= MAX_CARRIED_BITS)?;
+        let differs = band.differs.clone().unwrap_or_default();
+        let per_pair = (2 * value.bucket.len() + place_bits + differs[0].len() + 3)
+            * if band.is_ordered { 2 } else { 3 };
+        let per_block = carried * if band.is_ordered { 3 } else { 8 };
+        let lanes = Lanes::new(c, timeline.keys, direction, MAX_BLOCK_ROWS, |len| {
+            (len - 1) * per_pair / 4 + per_block / len
+        });
+
+        let next_bucket = add(c, &low.bucket, &[Wire::ONE], low.bucket.len());
+        let (sources, next_buckets) = (lanes.of(c, band.sources), lanes.of_word(c, &next_bucket));
+        let (values, lows) = (value.in_lanes(c, &lanes), low.in_lanes(c, &lanes));
+        let differs = differs.map(|word| lanes.of_word(c, &word));
+        let lane = |at: usize| Lane {
+            is_source: sources[at],
+            value: values[at].clone(),
+            low: lows[at].clone(),
+            next_bucket: next_buckets[at].clone(),
+            differs: [differs[0][at].clone(), differs[1][at].clone()],
+        };
+        let reach = match band.bounds {
+            Bounds::Fixed(..) => None,
+            Bounds::NearDate(..) => {
+                let own = lanes.of_word(c, &timeline.date).remove(0);
+                let shifted = |&wire: &Wire| match wire.as_constant() {
+                    Some(_) => wire,
+                    None => c.shift_rows(lanes.shape, wire, -direction.step()),
+                };
+                let next = own.iter().map(shifted).collect();
+                Some([own, next].map(|date| buckets.place(c, &Number::unsigned(&date).offset(buckets.base))))
+            }
+        };
+        let (rows, offers) = ((0..lanes.count()).map(lane).collect(), lanes.of_word(c, &ends.concat()));
+        Some(Sweep { lanes, rows, offers, place_bits, buckets, is_ordered: band.is_ordered, reach })
+    }
+
+    fn found(&self, c: &mut Circuit) -> Wire {
+        let arriving = self.arriving(c);
+        let found = |target: usize| {
+            let mut found: Vec<Wire> = (0..target).map(|source| self.matches(c, source, target)).collect();
+            found.push(self.found_in_table(c, &arriving, target));
+            word::any(c, &found)
+        };
+        let found = (0..self.rows.len()).map(found).collect();
+        self.lanes.gather(c, found)
+    }
+
+    /// Whether one row of a block is a source for a later one.
+    fn matches(&self, c: &mut Circuit, source: usize, target: usize) -> Wire {
+        let (s, t) = (&self.rows[source], &self.rows[target]);
+        let is_in_next = less(c, &s.value.within, &t.low.within);
+        let bucket = word::mux(c, is_in_next, &t.next_bucket, &t.low.bucket);
+        let differs =
+            if s.differs[0].is_empty() { Wire::ONE } else { !equal(c, &s.differs[0], &t.differs[1]) };
+        let tests =
+            [s.is_source, self.lanes.passes(c, source, target), equal(c, &s.value.bucket, &bucket), differs];
+        word::all(c, &tests)
+    }
+
+    /// Whether a source of an earlier block lies in a target's band.
+    fn found_in_table(&self, c: &mut Circuit, table: &[Vec<Wire>], target: usize) -> Wire {
+        let (Lane { low, next_bucket, differs, .. }, half) = (&self.rows[target], self.offers[0].len() / 2);
+        let entry =
+            |class: usize| [&table[class][..half], &table[(class + 1) % table.len()][half..]].concat();
+        let entries: Vec<Vec<Wire>> = (0..table.len()).map(entry).collect();
+        let entry = Decoded::new(c, &low.class, entries.len(), 2 * half).select(c, &entries);
+        let mut found = Vec::new();
+        for (is_end, bucket) in [(false, &low.bucket), (true, next_bucket)] {
+            let (place, rest) = entry[usize::from(is_end) * half..][..half].split_at(self.place_bits);
+            let is_inside = |c: &mut Circuit, place: &[Wire]| match is_end {
+                false => less(c, &low.within, place),
+                true => less(c, &word::not(place), &low.within),
+            };
+            let mut is_found = is_inside(c, place);
+            if !rest.is_empty() {
+                let (change, theirs) = rest.split_at(self.place_bits);
+                let (is_same, has_two) = (equal(c, theirs, &differs[1]), is_inside(c, change));
+                let is_other = c.and(is_found, !is_same);
+                is_found = c.or(is_other, has_two);
+            }
+            let is_in_reach = self.is_in_reach(c, bucket, 0);
+            found.push(c.and(is_found, is_in_reach));
+        }
+        let (found, is_same_key) = (word::any(c, &found), self.lanes.passes(c, 0, target));
+        c.and(found, is_same_key)
+    }
+
+    /// Whether a bucket that is in reach of a block's row is so of its first row (0), or of the next block's (1).
+    fn is_in_reach(&self, c: &mut Circuit, bucket: &[Wire], block: usize) -> Wire {
+        let Some(reach) = &self.reach else { return Wire::ONE };
+        let first = &reach[block].bucket;
+        if (block == 0) == (self.lanes.direction == Direction::Forward) {
+            let end =
+                add(c, first, &word::constant(self.buckets.classes as u128, first.len()), first.len() + 1);
+            less(c, bucket, &end)
+        } else {
+            !less(c, bucket, first)
+        }
+    }
+
+    /// For each class, what the earlier blocks of its key say of the bucket that is in reach of a block's first row.
+    fn arriving(&self, c: &mut Circuit) -> Vec<Vec<Wire>> {
+        let (bits, half) = (self.offers[0].len(), self.offers[0].len() / 2);
+        let elements = self.resets(c).into_iter().zip(self.leaving(c));
+        let element: Vec<Wire> = elements.flat_map(|(reset, entry)| [vec![reset], entry].concat()).collect();
+        let combine = |c: &mut Circuit, met: &[Wire], next: &[Wire]| {
+            let mut both = Vec::new();
+            for (met, next) in met.chunks(bits + 1).zip(next.chunks(bits + 1)) {
+                both.push(c.or(met[0], next[0]));
+                if self.is_ordered {
+                    let kept = word::mask(c, !next[0], &met[1..]);
+                    both.extend(word::xor(c, &kept, &next[1..]));
+                } else {
+                    let ends = met[1..].chunks(half).zip(next[1..].chunks(half));
+                    both.extend(ends.flat_map(|(earlier, later)| greater(c, !next[0], earlier, later)));
+                }
+            }
+            both
+        };
+        let before = scan::scan(c, self.lanes.shape, self.lanes.direction, &element, &combine).before;
+        before.chunks(bits + 1).map(|entry| entry[1..].to_vec()).collect()
+    }
+
+    /// For each class, whether the next block has another key, or another bucket of it in reach.
+    fn resets(&self, c: &mut Circuit) -> Vec<Wire> {
+        let (classes, is_cut) = (self.buckets.classes, !self.lanes.passes(c, 0, self.rows.len()));
+        let Some([own, next]) = &self.reach else { return vec![is_cut; classes] };
+        let (earlier, later) =
+            if self.lanes.direction == Direction::Forward { (own, next) } else { (next, own) };
+        let distance = trefoil_circuits::add::subtract(c, &later.bucket, &earlier.bucket, later.bucket.len());
+        let is_near = less_than_constant(c, &distance, classes as u128);
+        let all_change = c.or(is_cut, !is_near);
+        // The classes from the earlier row's up to the later's have gone out of reach.
+        let mut changes = less(c, &later.class, &earlier.class);
+        let [from, to] = [earlier, later].map(|place| word::one_hot(c, Wire::ONE, &place.class, classes));
+        let reset = |(from, to): (Wire, Wire)| {
+            changes = c.xor_all(&[changes, from, to]);
+            c.or(all_change, changes)
+        };
+        from.into_iter().zip(to).map(reset).collect()
+    }
+
+    /// For each class, what a block's own sources say to the next block.
+    fn leaving(&self, c: &mut Circuit) -> Vec<Vec<Wire>> {
+        let (count, classes, bits) = (self.rows.len(), self.buckets.classes, self.offers[0].len());
+        let passes_on = |(at, row): (usize, &Lane)| {
+            let tests =
+                [row.is_source, self.lanes.passes(c, at, count), self.is_in_reach(c, &row.value.bucket, 1)];
+            word::all(c, &tests)
+        };
+        let passed: Vec<Wire> = self.rows.iter().enumerate().map(passes_on).collect();
+        let mut terms = vec![vec![Vec::new(); bits]; classes];
+        for (at, row) in self.rows.iter().enumerate() {
+            let counts = if self.is_ordered { [passed[at]; 2] } else { self.is_extreme(c, &passed, at) };
+            let ends = self.offers[at].chunks(bits / 2).zip(counts);
+            let offer: Vec<Wire> = ends.flat_map(|(end, counts)| word::mask(c, counts, end)).collect();
+            Decoded::new(c, &row.value.class, classes, bits).scatter(c, &offer, &mut terms);
+        }
+        terms.iter().map(|entry| entry.iter().map(|terms| c.dot(terms)).collect()).collect()
+    }
+
+    /// Whether a lane is the greatest of its bucket among those that are `passed` on, and whether it is the least.
+    fn is_extreme(&self, c: &mut Circuit, passed: &[Wire], at: usize) -> [Wire; 2] {
+        let mut tests = [vec![passed[at]], vec![passed[at]]];
+        for other in (0..passed.len()).filter(|&other| other != at) {
+            let (earlier, later) = (&self.rows[at.min(other)].value, &self.rows[at.max(other)].value);
+            // Two buckets that are in reach together differ in their classes.
+            let same = [equal(c, &earlier.class, &later.class), passed[at.min(other)], passed[at.max(other)]];
+            let (is_rival, falls) = (word::all(c, &same), less(c, &later.within, &earlier.within));
+            let is_beaten = c.and(is_rival, falls);
+            let is_beaten = if at > other { is_beaten } else { c.xor(is_rival, is_beaten) };
+            tests[0].push(!is_beaten);
+            tests[1].push(!c.xor(is_rival, is_beaten));
+        }
+        tests.map(|tests| word::all(c, &tests))
+    }
+}
+
+impl Offers {
+    /// A greater offer is in more bands. Of ordered sources, only the last and the first of a bucket make one.
+    fn new(c: &mut Circuit, timeline: &Timeline, band: &Band, value: &Place) -> Offers {
+        let place_bits = bits_for(band.width);
+        let places = [
+            add(c, &value.within, &[Wire::ONE], place_bits),
+            word::not(&word::resize(&value.within, place_bits)),
+        ];
+        if !band.is_ordered {
+            return Offers { ends: places, place_bits };
+        }
+        let runs = timeline.keys.split_by(c, &value.bucket);
+        let mut end = |direction: Direction, place: &[Wire]| {
+            let outermost = runs.first_with(c, direction, band.sources);
+            let mut offer = word::mask(c, outermost, place);
+            // If two neighbours in a band differ, one of them differs from the target.
+            if let Some([theirs, _]) = &band.differs {
+                let met = runs.before(
+                    c,
+                    direction,
+                    Op::nearest(direction),
+                    &[&[band.sources], &theirs[..]].concat(),
+                );
+                let is_same = equal(c, &met[1..], theirs);
+                let changes = word::all(c, &[band.sources, met[0], !is_same]);
+                let first_change = runs.first_with(c, direction, changes);
+                offer.extend([word::mask(c, first_change, place), word::mask(c, outermost, theirs)].concat());
+            }
+            offer
+        };
+        Offers {
+            ends: [end(Direction::Backward, &places[0]), end(Direction::Forward, &places[1])],
+            place_bits,
+        }
+    }
+}
+
+/// A class, as a flag for each value of its low bits and one for each of its high bits.
+struct Decoded {
+    low: Vec<Wire>,
+    high: Vec<Wire>,
+}
+
+impl Decoded {
+    /// Cut so that it is cheapest to go with entries of so many `bits`.
+    fn new(c: &mut Circuit, class: &[Wire], classes: usize, bits: usize) -> Decoded {
+        let gates = |&low_bits: &usize| match classes.div_ceil(1 << low_bits) {
+            1 => classes,
+            groups => (1 << low_bits) + groups * (bits + 1),
+        };
+        let (low, high) = class.split_at((0..=class.len()).min_by_key(gates).expect("there is a cut"));
+        let low = word::one_hot(c, Wire::ONE, low, classes.min(1 << low.len()));
+        let high = word::one_hot(c, Wire::ONE, high, classes.div_ceil(low.len()));
+        Decoded { low, high }
+    }
+
+    /// The class's entry.
+    fn select(&self, c: &mut Circuit, entries: &[Vec<Wire>]) -> Vec<Wire> {
+        let select = |c: &mut Circuit, flags: &[Wire], entries: &[Vec<Wire>]| {
+            word::select(c, &flags.iter().copied().zip(entries.iter().map(Vec::as_slice)).collect::<Vec<_>>())
+        };
+        let groups: Vec<Vec<Wire>> =
+            entries.chunks(self.low.len()).map(|group| select(c, &self.low, group)).collect();
+        select(c, &self.high, &groups)
+    }
+
+    /// Adds to each bit of each class's entry the product that is that bit of `word`, if the class is this one.
+    fn scatter(&self, c: &mut Circuit, word: &[Wire], terms: &mut [Vec<Vec<(Wire, Wire)>>]) {
+        for (&is_in_group, group) in self.high.iter().zip(terms.chunks_mut(self.low.len())) {
+            let word = word::mask(c, is_in_group, word);
+            for (&is_this, entry) in self.low.iter().zip(group) {
+                entry.iter_mut().zip(&word).for_each(|(terms, &bit)| terms.push((is_this, bit)));
+            }
+        }
+    }
+}
+
+/// The quotient, and the bits of the remainder.
+fn divided(c: &mut Circuit, number: &Number, divisor: u128) -> (Number, Vec<Wire>) {
+    let (quotient, rest) = number.divided(c, &Number::constant(divisor));
+    (quotient, word::resize(&rest.binary(c), bits_for(divisor - 1)))
+}

@@ -1,0 +1,217 @@
+//! A value of the source that must lie in a band of fixed width, which the target places.
+
+use trefoil_operators::dated::{Bounds, Interval};
+use trefoil_sql::{Comparison, Scalar, Type};
+
+use super::{Because, Context, NotApplicable, OtherShape, Rule};
+use crate::timeline::logical::form::{Band, Definition, Form, Kind};
+use crate::timeline::logical::linear::{Linear, days_of};
+use crate::timeline::logical::lookup::Lookup;
+use crate::timeline::logical::scalars::{is_true, not_null, rises_with};
+
+/// So many offsets may reach the target's own day. Each is a plain window of its own.
+const MAX_EARLY: i128 = 16;
+
+/// `Exists(s: 0 <= f(s) - g(t) < width)` is the operator `AnyInBand`. It covers the days after a discharge, the days
+/// after any earlier discharge, and an age at a visit, however many years of birth a key has.
+///
+/// Where `f` and `g` are dates with offsets, most offsets put the source on one side of the target, and need one scan.
+/// The few others are plain windows.
+pub struct ValueInBand;
+
+impl Rule for ValueInBand {
+    fn name(&self) -> &'static str {
+        "value in a band"
+    }
+
+    fn apply(&self, cx: &mut Context<'_>, lookup: &Lookup) -> Result<Scalar, NotApplicable> {
+        let test = Test::of(cx.form, lookup).ok_or(OtherShape)?;
+        if test.width <= 0 {
+            return cx.fold_over(lookup, Vec::new());
+        }
+        if lookup.kind != Kind::Exists {
+            return Err(Because("a band that varies from row to row has a rule only under EXISTS"));
+        }
+        let Some((theirs, own)) = test.offsets(cx.form, lookup) else { return among_all(cx, lookup, &test) };
+        let (first, last) = cx.domain(lookup.source, &lookup.own, &theirs)?.bounds.ok_or(OtherShape)?;
+        let (least, most) = cx.domain(lookup.target, &[], &own)?.bounds.ok_or(OtherShape)?;
+        let offsets = Offsets { theirs, own, source: (first, last), target: (least, most) };
+        if let Some(value) =
+            after_target(cx, lookup, &test, &offsets).or_else(|| before_target(cx, lookup, &test, &offsets))
+        {
+            return Ok(value);
+        }
+        if lookup.days.and(offsets.days(test.width)) != offsets.days(test.width) {
+            return Err(Because("the band is cut short by a second window of days"));
+        }
+        Ok(test.operator(cx.form, lookup, offsets.bounds(test.width), offsets.days(test.width)))
+    }
+}
+
+/// `low <= value < low + width`, and perhaps that a value of the source differs from one of the target.
+struct Test {
+    value: Linear,
+    low: Linear,
+    width: i128,
+    differs: Option<[Scalar; 2]>,
+}
+
+/// The test's `value` and `low`, less their rows' dates, and the ranges of those.
+struct Offsets {
+    theirs: Scalar,
+    own: Scalar,
+    source: (i128, i128),
+    target: (i128, i128),
+}
+
+impl Offsets {
+    /// The days from a target to a source that passes.
+    fn days(&self, width: i128) -> Interval {
+        Interval {
+            low: Some(self.target.0 - self.source.1),
+            high: Some(self.target.1 + width - 1 - self.source.0),
+        }
+    }
+
+    fn bounds(&self, width: i128) -> Bounds {
+        Bounds::NearDate(self.source.0.min(self.target.0), self.source.1.max(self.target.1 + width - 1))
+    }
+}
+
+impl Test {
+    /// The lookup's predicates, if they say no more than that.
+    fn of(form: &Form, lookup: &Lookup) -> Option<Test> {
+        let (mut slacks, mut differs) = (Vec::new(), None);
+        for term in &lookup.residual {
+            match lookup.inequality(form, term) {
+                _ if term.can_fail() => return None,
+                Some(sides) if differs.is_none() => differs = Some(sides),
+                _ => slacks.extend(Linear::inequalities(term)?),
+            }
+        }
+        let is_theirs = |term: &Scalar| form.reads(term, lookup.source);
+        let rising = slacks.iter().find(|slack| slack.split(is_theirs).0.terms.values().next() > Some(&0))?;
+        let (mut from, mut to) = (None, None);
+        for slack in &slacks {
+            if slack.terms == rising.terms {
+                from = from.max(Some(-slack.constant));
+            } else if slack.negated().terms == rising.terms {
+                to = Some(to.unwrap_or(slack.constant).min(slack.constant));
+            } else {
+                return None;
+            }
+        }
+        let (value, rest) = rising.split(is_theirs);
+        let low = Linear { constant: from?, ..rest.negated() };
+        let is_apart = value.terms.keys().all(|term| form.reads_only(term, lookup.source))
+            && low.terms.keys().all(|term| form.reads_only(term, lookup.target));
+        is_apart.then_some(Test { value, low, width: to? - from? + 1, differs })
+    }
+
+    /// If the two sides are their rows' dates plus something, that.
+    fn offsets(&self, form: &mut Form, lookup: &Lookup) -> Option<(Scalar, Scalar)> {
+        let (theirs, own) = lookup.dates(form)?;
+        let (mut value, mut low) = (self.value.clone(), self.low.clone());
+        let has_dates = (value.terms.remove(&theirs), low.terms.remove(&own)) == (Some(1), Some(1));
+        has_dates.then(|| (value.to_scalar(), low.to_scalar()))
+    }
+
+    /// The test as one column, for a lookup whose own window makes no difference.
+    fn operator(&self, form: &mut Form, lookup: &Lookup, bounds: Bounds, days: Interval) -> Scalar {
+        let (value, is_ordered) = match self.value.as_shifted() {
+            Some((term, 0)) => (days_of(term.clone()), form.date_of(rises_with(term)).is_some()),
+            _ => (self.value.to_scalar(), false),
+        };
+        let (low, differs) = (self.low.to_scalar(), self.differs.clone());
+        let [theirs, own] =
+            [0, 1].map(|side| differs.iter().map(|sides| not_null(sides[side].clone())).collect::<Vec<_>>());
+        let present = |sum: &Linear| sum.terms.keys().cloned().map(not_null).collect::<Vec<_>>();
+        let filter = form.conjuncts([&lookup.own[..], &present(&self.value), &theirs].concat());
+        let (row, source, width) = (lookup.target, lookup.source, self.width.unsigned_abs());
+        let band = Band { row, source, filter, value, low, width, bounds, days, is_ordered, differs };
+        let found = form.define(Definition::AnyInBand(Box::new(band)), Type::Boolean);
+        Scalar::all(form.conjuncts([present(&self.low), own].concat()).into_iter().chain([found]))
+    }
+
+    /// Whether a source lies in the band that begins so many days from the target's date.
+    fn plain_window(&self, cx: &mut Context<'_>, lookup: &Lookup, start: i128, condition: Scalar) -> Scalar {
+        let window = lookup.days.and(Interval { low: Some(start), high: Some(start + self.width - 1) });
+        let differs =
+            self.differs.iter().map(|[theirs, own]| theirs.clone().compare(Comparison::Ne, own.clone()));
+        let select = lookup.select(cx.form, window, &Vec::from_iter(differs));
+        cx.exists(select.and([condition]))
+    }
+}
+
+/// A band of values that are not near the rows' dates. Its sources may lie anywhere in the key.
+fn among_all(cx: &mut Context<'_>, lookup: &Lookup, test: &Test) -> Result<Scalar, NotApplicable> {
+    if lookup.days != Interval::ALL {
+        return Err(OtherShape);
+    }
+    let mut bounds = (0, 0);
+    for (term, &factor) in &test.value.terms {
+        let (least, most) = cx.domain(lookup.source, &lookup.own, term)?.bounds.ok_or(OtherShape)?;
+        bounds =
+            (bounds.0 + (least * factor).min(most * factor), bounds.1 + (least * factor).max(most * factor));
+    }
+    Ok(test.operator(cx.form, lookup, Bounds::Fixed(bounds.0, bounds.1), Interval::ALL))
+}
+
+/// If only the target has an offset, and all but a few put its band after its own day.
+fn after_target(cx: &mut Context<'_>, lookup: &Lookup, test: &Test, offsets: &Offsets) -> Option<Scalar> {
+    let ((least, most), first_plain) = (offsets.target, lookup.days.low.unwrap_or(1).max(1));
+    let is_cut = lookup.days.high.is_some_and(|high| high < most + test.width - 1);
+    if test.value.terms.len() > 1 || first_plain - least > MAX_EARLY || is_cut {
+        return None;
+    }
+    let is_at = |how, day| offsets.own.clone().compare(how, Scalar::integer(day));
+    let mut found: Vec<Scalar> = (least..first_plain.min(most + 1))
+        .map(|day| test.plain_window(cx, lookup, day, is_at(Comparison::Eq, day)))
+        .collect();
+    if most >= first_plain {
+        let any = test.operator(cx.form, lookup, Bounds::NearDate(0, most + test.width - 1), Interval::AFTER);
+        found.push(Scalar::all([is_at(Comparison::Ge, first_plain), any]));
+    }
+    Some(is_true(Scalar::any(found)))
+}
+
+/// If only the source has an offset, and all but a few can only reach targets of later days.
+fn before_target(cx: &mut Context<'_>, lookup: &Lookup, test: &Test, offsets: &Offsets) -> Option<Scalar> {
+    let ((least, most), start) = (offsets.source, test.low.constant);
+    let first_plain = start + test.width - 1 - lookup.days.high.unwrap_or(-1).min(-1);
+    let is_cut = lookup.days.low.is_some_and(|low| low > start - most);
+    if test.low.terms.len() > 1 || first_plain - least > MAX_EARLY || is_cut {
+        return None;
+    }
+    let is_at = |how, days| offsets.theirs.clone().compare(how, Scalar::integer(days));
+    let mut found: Vec<Scalar> = (least..first_plain.min(most + 1))
+        .map(|days| test.plain_window(cx, lookup, start - days, is_at(Comparison::Eq, days)))
+        .collect();
+    if most >= first_plain {
+        let plain = Lookup {
+            own: [&lookup.own[..], &[is_at(Comparison::Ge, first_plain)]].concat(),
+            ..lookup.clone()
+        };
+        found.push(test.operator(cx.form, &plain, offsets.bounds(test.width), Interval::BEFORE));
+    }
+    Some(is_true(Scalar::any(found)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::timeline::rules::testing::before_and_after;
+
+    #[test]
+    fn rewrites_the_days_after_a_discharge() {
+        let sql = "EXISTS (SELECT 1 FROM s WHERE s.k = t.k AND s.d BETWEEN t.d + t.n AND t.d + t.n + 30)";
+        insta::assert_snapshot!(before_and_after(&ValueInBand, sql), @"");
+    }
+
+    #[test]
+    fn rewrites_an_age_at_a_visit() {
+        let sql =
+            "EXISTS (SELECT 1 FROM p WHERE p.k = t.k AND EXTRACT(YEAR FROM t.d) - p.born BETWEEN 18 AND 64)";
+        insta::assert_snapshot!(before_and_after(&ValueInBand, sql), @"");
+    }
+}
