@@ -415,3 +415,59 @@ SELECT e.enc_type, COUNT(*) FROM encounters e WHERE e.dx_group=3 AND patient_id 
 SELECT COUNT(DISTINCT patient_id) FROM encounters e WHERE e.dx_group=3 AND patient_id IN (SELECT patient_id FROM medications GROUP BY 1 HAVING COUNT(DISTINCT drug_id) >= 3);
 WITH f AS (SELECT patient_id, start_date, start_date - LAG(start_date) OVER (PARTITION BY patient_id, drug_id ORDER BY start_date) gap FROM medications WHERE drug_id IN (21, 14, 7)) SELECT COUNT(DISTINCT f.patient_id) FROM f JOIN encounters e ON e.patient_id=f.patient_id AND e.admit_date BETWEEN f.start_date AND f.start_date+30 WHERE gap > 6 AND e.enc_type='ED';
 SELECT p.sex, COUNT(DISTINCT patient_id) FROM patients p WHERE patient_id IN (SELECT patient_id FROM medications WHERE drug_id = 21 GROUP BY 1 HAVING COUNT(*) >= 3) GROUP BY 1;
+SELECT LEFT(dx_code, 1), COUNT(DISTINCT patient_id) FROM encounters WHERE dx_code BETWEEN 'C' AND 'E05' GROUP BY 1;
+SELECT LEFT(dx_code, 3), COUNT(*) FROM encounters WHERE dx_code LIKE 'E04%' OR LEFT(dx_code, 4) = 'D031' GROUP BY 1;
+SELECT COUNT(*) FILTER (WHERE LEFT(dx_code, 4) = 'E04'), COUNT(*) FILTER (WHERE LEFT(dx_code, 3) <= 'E04'), COUNT(*) FILTER (WHERE LEFT(dx_code, 3) > 'D031'),
+    COUNT(*) FILTER (WHERE LEFT(dx_code, 2) NOT IN ('E04', 'D0', '')), COUNT(*) FILTER (WHERE LEFT(LEFT(dx_code, 4), 1) LIKE 'E0%') FROM encounters;
+SELECT COUNT(*) FILTER (WHERE DATE_TRUNC('month', admit_date) = DATE '2020-01-02'), COUNT(*) FILTER (WHERE DATE_TRUNC('quarter', admit_date) <= DATE '2020-01-01'),
+    COUNT(*) FILTER (WHERE admit_date + INTERVAL '1 month' = DATE '2020-02-29'), COUNT(*) FILTER (WHERE admit_date - INTERVAL '1 year' > DATE '2019-02-28') FROM encounters;
+SELECT p.race, COUNT(*) FROM (SELECT c.patient_id, race, MAX(birth_year) AS y FROM (SELECT DISTINCT patient_id FROM medications) c
+    LEFT JOIN patients USING (patient_id) GROUP BY 1, 2) p WHERE y IS NULL OR y > 1960 GROUP BY 1;
+SELECT COUNT(*), SUM(n) FROM (SELECT admit_date, FIRST_VALUE(admit_date) OVER (PARTITION BY patient_id ORDER BY admit_date DESC) AS last,
+    COUNT(charge) OVER (PARTITION BY patient_id) AS n FROM encounters WHERE dx_group <= 3) w WHERE admit_date >= last - 30;
+SELECT n >= 3, COUNT(*), SUM(n), AVG(total), SUM(COALESCE(days, 0)) FROM (
+    SELECT patient_id, COUNT(*) AS n, SUM(charge) AS total, SUM(length_of_stay) FILTER (WHERE enc_type = 'IP') AS days FROM encounters GROUP BY 1) t GROUP BY 1;
+SELECT has_fill, SUM(total) FROM (SELECT patient_id, SUM(charge) AS total, patient_id IN (SELECT patient_id FROM medications) AS has_fill
+    FROM encounters GROUP BY 1) t WHERE total IS NOT NULL GROUP BY 1;
+SELECT enc_type, COUNT(*), SUM(n), SUM(total) FROM (SELECT patient_id, enc_type, COUNT(*) AS n, SUM(charge) AS total FROM encounters GROUP BY 1, 2) t GROUP BY 1;
+SELECT EXTRACT(YEAR FROM t0), COUNT(*), SUM((SELECT SUM(charge) FROM encounters e WHERE e.patient_id = i.patient_id AND e.admit_date > i.t0))
+    FROM (SELECT patient_id, MIN(start_date) AS t0 FROM medications GROUP BY 1) i WHERE t0 BETWEEN DATE '2019-01-01' AND DATE '2021-12-31' GROUP BY 1;
+SELECT enc_type, COUNT(DISTINCT patient_id), AVG(length_of_stay), PERCENTILE_CONT(0.25) WITHIN GROUP (ORDER BY length_of_stay), COUNT(DISTINCT hospital_id) FROM encounters GROUP BY 1;
+SELECT COUNT(DISTINCT patient_id), PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY admit_date) FROM encounters WHERE dx_group = 3;
+
+-- age at the visit, from a table in which a patient can have many years of birth
+SELECT CASE WHEN EXTRACT(YEAR FROM e.admit_date) - p.birth_year < 18 THEN 'child'
+            WHEN EXTRACT(YEAR FROM e.admit_date) - p.birth_year < 45 THEN 'young'
+            WHEN EXTRACT(YEAR FROM e.admit_date) - p.birth_year < 65 THEN 'middle' ELSE 'old' END,
+       p.sex, COUNT(DISTINCT p.patient_id)
+FROM patients p JOIN encounters e USING (patient_id) GROUP BY 1, 2;
+
+-- death within a year of a stay, from the same table
+SELECT COUNT(DISTINCT e.patient_id) FROM encounters e JOIN patients p USING (patient_id)
+WHERE e.admit_date BETWEEN DATE '2019-01-01' AND DATE '2022-12-31' AND p.death_date - e.admit_date BETWEEN 0 AND 365;
+
+-- a visit soon after any discharge
+SELECT b.enc_type, COUNT(*) FROM encounters b WHERE EXISTS (SELECT 1 FROM encounters a
+    WHERE a.patient_id = b.patient_id AND a.length_of_stay < 100 AND b.admit_date - (a.admit_date + a.length_of_stay) BETWEEN 0 AND 30)
+GROUP BY 1;
+
+-- a transfer: another hospital's stay begins on the day of a discharge, or in the next month
+SELECT COUNT(*) FROM encounters a WHERE EXISTS (SELECT 1 FROM encounters b WHERE b.patient_id = a.patient_id
+    AND b.hospital_id <> a.hospital_id AND b.admit_date - (a.admit_date + a.length_of_stay) BETWEEN 0 AND 30);
+
+-- any two drugs at once
+SELECT COUNT(DISTINCT a.patient_id) FROM medications a JOIN medications b USING (patient_id)
+WHERE a.drug_id <> b.drug_id AND a.start_date <= b.start_date AND b.start_date < a.start_date + a.days_supply;
+
+-- refill_gap: more than the date is moved, and the tie-breaker has many values
+SELECT COUNT(*) FROM (
+    SELECT start_date - LAG(start_date + days_supply) OVER (PARTITION BY patient_id ORDER BY start_date, days_supply) AS gap
+    FROM medications) t WHERE gap > 30;
+
+-- eras, with a day's fills in the order of their ends
+WITH fills AS (SELECT patient_id, start_date, start_date + COALESCE(days_supply, 30) AS stop FROM medications),
+covered AS (SELECT *, MAX(stop) OVER (PARTITION BY patient_id ORDER BY start_date, stop
+                                      ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS covered_to FROM fills),
+numbered AS (SELECT *, SUM(CASE WHEN covered_to IS NULL OR start_date > covered_to + 10 THEN 1 ELSE 0 END)
+                       OVER (PARTITION BY patient_id ORDER BY start_date, stop) AS era FROM covered)
+SELECT COUNT(*), SUM(days) FROM (SELECT MAX(stop) - MIN(start_date) AS days FROM numbered GROUP BY patient_id, era) eras;

@@ -9,11 +9,9 @@ use trefoil_circuits::word::{self, bits_for};
 use trefoil_gates::{Circuit, Wire};
 use trefoil_schema::DerivedColumn;
 
-use super::{Interval, Side, Timeline, Window, met_by_others};
+use super::{Band, Bounds, Interval, Side, Timeline, Window, met_by_others};
+use crate::Number;
 use crate::segments::{Op, Segments};
-
-/// Looking at more classes of buckets than this costs more than a merge.
-const MAX_CLASSES: u128 = 32;
 
 impl Timeline {
     /// Whether any row of `source` lies in each target row's window. If `is_single`, no key has two.
@@ -117,7 +115,7 @@ impl Timeline {
                 self.days.spread(c, direction, &[met])[0]
             }
             _ if near <= far - near + 2 => self.any_by_runs(c, side, source, near, far),
-            _ => self.any_by_classes(c, side, source, near, far).unwrap_or_else(|| {
+            _ => self.any_far_off(c, direction, source, near, far).unwrap_or_else(|| {
                 let met = self.fold_shifted(
                     c,
                     direction,
@@ -171,27 +169,22 @@ impl Timeline {
         c.mux(is_too_near, is_still_covered, is_in_reach)
     }
 
-    /// A window at least a bucket wide that holds a source holds the first or the last of some bucket.
-    /// Buckets are dealt into so many classes that no two of one class are both in reach.
-    fn any_by_classes(
+    /// A window that begins further off than it is wide, as a band. `None` if it is too narrow for that.
+    fn any_far_off(
         &self,
         c: &mut Circuit,
-        side: Side,
-        source: Wire,
+        direction: Direction,
+        sources: Wire,
         near: u128,
         far: u128,
     ) -> Option<Wire> {
-        let bucket_bits = (far - near + 1).ilog2() as usize;
-        let classes = (far.div_ceil(1 << bucket_bits) + 1).next_power_of_two();
-        if classes > MAX_CLASSES {
-            return None;
-        }
-        let bucket = &self.date[bucket_bits..];
-        let firsts = self.keys.split_by(c, bucket).first_with(c, side.direction, source);
-        let class = word::resize(bucket, classes.ilog2() as usize);
-        let sources = [source, firsts].map(|rows| word::one_hot(c, rows, &class, classes as usize)).concat();
-        let found: Vec<Wire> =
-            sources.into_iter().map(|rows| self.nearest_in(c, side, rows, near, far)).collect();
-        Some(word::any(c, &found))
+        let (date, width, far) = (Number::unsigned(&self.date), far - near + 1, i128::try_from(far).ok()?);
+        let (low, bounds) = match direction {
+            Direction::Forward => (date.offset(-far), Bounds::NearDate(-far, 0)),
+            Direction::Backward => (date.offset(near), Bounds::NearDate(0, far)),
+        };
+        let band =
+            Band { sources, value: date, low, width, bounds, first_date: 0, is_ordered: true, differs: None };
+        self.any_in_band(c, &band, &[direction])
     }
 }

@@ -5,6 +5,7 @@
 
 mod band;
 mod gaps;
+mod regroup;
 mod shifted;
 
 use trefoil_circuits::add::subtract;

@@ -29,6 +29,8 @@ pub(crate) enum Obstacle {
     WindowFrame,
     /// Groups or partitions within a key, by a column with many values.
     WidePartition,
+    /// A join on the key, and also on a column with many values.
+    WideEquality,
     /// An aggregate that cannot be put together from parts, such as a median for each key.
     Holistic,
     /// Scans would cost more than a sort.
@@ -70,6 +72,9 @@ impl Obstacle {
             Obstacle::WindowOrder => "order by the indexed date alone, after grouping each day's rows",
             Obstacle::WindowFrame => "use a frame that begins at UNBOUNDED PRECEDING, or a shorter one",
             Obstacle::WidePartition => "restrict the column to a list of values, or group it into bands",
+            Obstacle::WideEquality => {
+                "match the rows of a key by their dates, if that tells which belong together"
+            }
             Obstacle::Holistic => "take the percentile over all keys, or use a mean for each key",
             Obstacle::TooExpensive => "narrow the columns that two rows are compared on with a filter",
             Obstacle::FarWindow => "compare the count with a small constant, or measure from one index date",
@@ -103,6 +108,7 @@ impl Display for Obstacle {
             Obstacle::WindowOrder => "the window's order is not that of the indexed date",
             Obstacle::WindowFrame => "the window's frame or offset is one that scans cannot follow",
             Obstacle::WidePartition => "the rows of a key are grouped by a column with many values",
+            Obstacle::WideEquality => "the rows of a key are matched by a column with many values",
             Obstacle::Holistic => "a percentile or a variance needs the rows of each group in order",
             Obstacle::TooExpensive => "scans would cost more than a sort",
             Obstacle::FarWindow => {

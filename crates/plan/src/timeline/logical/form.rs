@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use trefoil_operators::dated::{Bounds, Interval, TagRange};
-use trefoil_sql::{ColumnId, ColumnIds, Scalar, Type, WindowFunction};
+use trefoil_sql::{Bound, ColumnId, ColumnIds, Frame, FrameUnit, Scalar, Type, WindowFunction};
 
 use super::signature::Signatures;
 
@@ -115,6 +115,9 @@ pub struct Fold {
     pub argument: Scalar,
 }
 
+/// A row and all after it.
+pub const ONWARD: Frame = Frame { unit: FrameUnit::Rows, start: Bound::Offset(0), end: Bound::Unbounded };
+
 /// One key of a window's order.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ordering {
@@ -133,6 +136,8 @@ pub struct Window {
     pub function: WindowFunction,
     /// A count or a rank may stop anywhere from this number on.
     pub cap: Option<u128>,
+    /// Whether a row that has a peer of its date on the side that the function looks at may see itself instead.
+    pub skips_peers: bool,
 }
 
 /// Whether any row `source` that passes `filter` has `low <= value < low + width`, where `low` is that of `row`.

@@ -5,6 +5,7 @@
 pub mod algebra;
 pub mod cases;
 pub mod display;
+pub mod duplicates;
 pub mod form;
 pub mod layers;
 pub mod linear;
@@ -13,6 +14,7 @@ pub mod parts;
 pub mod scalars;
 mod signature;
 pub mod strength;
+pub mod totals;
 
 use form::Row;
 use trefoil_sql::{Constant, Scalar};

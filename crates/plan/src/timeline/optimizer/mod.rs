@@ -8,6 +8,7 @@ mod folds;
 mod layers;
 mod memo;
 mod projections;
+mod sorted;
 mod windows;
 
 use std::collections::BTreeMap;
@@ -23,9 +24,13 @@ use super::logical::layers::AccessPath;
 use super::logical::scalars::{assuming, replaced, size, without_repeats};
 use super::logical::strength::{reduce, reduce_filter};
 use super::physical::{Expression, Node, NodeId, Operator};
+use super::rules::skip_peers;
 use super::{Obstacle, Planned};
 pub use layers::FEW_CASES;
 pub use memo::Memo;
+
+/// Columns may be defined by others to this depth. It bounds the stack, even if rules were to rewrite for ever.
+const MAX_DEPTH: usize = 128;
 
 /// Finds nodes on one access path.
 pub struct Optimizer<'o, 'a> {
@@ -74,6 +79,7 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         let member = self.form.range(row).member.clone();
         let terms = self.form.conjuncts([member].into_iter().chain(filter.iter().cloned()));
         let simplest = self.form.conjuncts(without_repeats(terms.clone()));
+        let simplest = self.with_context(|cx| skip_peers::in_filter(cx, simplest));
         let reduced = reduce_filter(self.form, simplest, row);
         let (risky, safe): (Vec<_>, Vec<_>) = reduced.into_iter().partition(Scalar::can_fail);
         let (valid, safe) = projections::place_filter(self, row, safe)?;
@@ -97,6 +103,7 @@ impl<'o, 'a> Optimizer<'o, 'a> {
     /// The value of an expression that reads no row but that of `rows`.
     fn value(&mut self, rows: &RowSet, scalar: &Scalar) -> Planned<NodeId> {
         let simplest = assuming(scalar.clone(), &rows.known);
+        let simplest = self.with_context(|cx| skip_peers::in_value(cx, simplest, &rows.known));
         let (reduced, mut inputs) = (reduce(self.form, simplest, rows.row), BTreeMap::new());
         let reduced = projections::with_imports(self, rows, reduced, &mut inputs)?;
         let value = self.compute(rows, reduced, inputs)?;
@@ -160,12 +167,17 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         if let Some(best) = self.memo.best.get(&(column, row, self.path)) {
             return best.clone();
         }
+        if self.memo.depth == MAX_DEPTH {
+            return Err(Obstacle::TooExpensive);
+        }
+        self.memo.depth += 1;
         // A rule that leads back to the same column has gained nothing.
         self.memo.best.insert((column, row, self.path), Err(Obstacle::TooExpensive));
         let best = match projections::is_foreign(self, column) {
             true => projections::import(self, row, |timeline, row| timeline.column(column, row)),
             false => self.native_column(column, row),
         };
+        self.memo.depth -= 1;
         self.memo.best.insert((column, row, self.path), best.clone());
         best
     }

@@ -6,16 +6,19 @@ use trefoil_sql::{AggregateFunction, Bound, Comparison, DatePart, Function, Scal
 
 use super::Optimizer;
 use super::folds::derived_plane;
+use super::sorted::unless_scans_are_cheaper;
 use crate::timeline::logical::algebra::UNORDERED;
 use crate::timeline::logical::form::{Definition, Form, Ordering, Row, Window};
 use crate::timeline::logical::linear::Linear;
 use crate::timeline::logical::scalars::rises_with;
 use crate::timeline::logical::strength::{direction_of, neighbour_direction};
 use crate::timeline::physical::{Cut, NodeId, Operator, Runs, TieBreaker, WindowScan};
+use crate::timeline::rules::skip_peers;
 use crate::timeline::{Obstacle, Planned};
 
 /// The value of a window function, in the rows that pass its filter.
 pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
+    let window = &simplest(o, window);
     let rows = o.rows(window.row, &window.filter)?;
     let (mut partitions, mut growing, mut classes) = (Runs::default(), Vec::new(), Vec::new());
     for value in &window.partition {
@@ -42,7 +45,7 @@ pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
     let tie_breakers = rest.iter().map(tie_breaker).collect::<Planned<_>>()?;
     let arguments = window.function.scalars().into_iter().map(|scalar| o.value(&rows, scalar));
     let arguments = arguments.collect::<Planned<_>>()?;
-    o.add(Operator::Window(Box::new(WindowScan {
+    let scan = Box::new(WindowScan {
         function: window.function.clone(),
         arguments,
         cap: window.cap,
@@ -53,8 +56,19 @@ pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
         direction,
         tie_breakers,
         is_argument_shared,
+        skips_peers: window.skips_peers && !is_argument_shared,
         max_rows: o.form.range(window.row).max_rows,
-    })))
+    });
+    if scan.classes.is_empty() && scan.tie_breakers.is_empty() {
+        return o.add(Operator::Window(scan));
+    }
+    let (by_scans, by_sorting) = (Operator::Window(scan.clone()), Operator::SortedWindow(scan));
+    unless_scans_are_cheaper(o, |o| o.add(by_scans), |o| o.add(by_sorting))
+}
+
+/// The same function, without tie-breakers that make no difference.
+fn simplest(o: &mut Optimizer<'_, '_>, window: &Window) -> Window {
+    o.with_context(|cx| skip_peers::running_sum(cx, window)).unwrap_or_else(|| window.clone())
 }
 
 /// If `value` only changes with the date, and never back, `runs` cut wherever it does.
@@ -78,6 +92,7 @@ pub fn periods(o: &mut Optimizer<'_, '_>, runs: &Runs, value: &Scalar, row: Row)
 /// Whether `value` is a running count, such as the number of an episode. Equal ones lie together.
 fn only_grows(o: &mut Optimizer<'_, '_>, value: &Scalar) -> bool {
     let Some(Definition::Window(window)) = o.form.definition_of(value).cloned() else { return false };
+    let window = simplest(o, &window);
     let WindowFunction::Aggregate(call, frame) = &window.function else { return false };
     let is_by_date = matches!(&window.order[..], [key] if is_date(o.form, &key.value));
     if !window.partition.is_empty() || !is_by_date || frame.start != Bound::Unbounded {

@@ -74,6 +74,12 @@ impl Printer<'_> {
             }
             Operator::Scan(ref scan) => self.scan(scan),
             Operator::Window(ref window) => self.window(window),
+            Operator::SortedWindow(ref window) => format!("sorted {}", self.window(window)),
+            Operator::SortedScan(ref sorted) => {
+                let equal = sorted.equal.iter().map(|&[a, b]| format!("{} = {}", self.name(a), self.name(b)));
+                let equal = equal.collect::<Vec<_>>().join(", ");
+                format!("sorted {} where {equal}", self.scan(&sorted.scan))
+            }
             Operator::Gap { rows, direction, bits, .. } => {
                 format!("gap to {} {direction:?} in {bits} bits", self.name(rows))
             }

@@ -2,8 +2,8 @@
 
 use trefoil_circuits::scan::Direction;
 use trefoil_gates::{Circuit, Wire};
-use trefoil_operators::dated::{Band, Interval, TagRange};
-use trefoil_operators::segments::{self, Op};
+use trefoil_operators::dated::{Band, Interval, TagRange, Timeline};
+use trefoil_operators::segments::{self, Op, Segments};
 use trefoil_operators::{Number, Partial, Value};
 use trefoil_sql::Type;
 
@@ -18,18 +18,8 @@ pub fn scan(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &Scan) -> Pla
     let (sources, argument) = (emitter.flag(scan.sources)?, emitter.value(scan.argument)?);
     let has_date = scan.has_date.map_or(Ok(Wire::ONE), |has_date| emitter.flag(has_date))?;
     let periods = scan.periods.as_ref().map(|runs| emitter.segments(path, runs)).transpose()?;
-    let (timeline, window) = (emitter.timeline(path), scan.window);
-    let reach = |c: &mut Circuit, op: Op, bits: &[Wire]| {
-        let folded = match (periods, op, bits) {
-            (Some(periods), ..) => periods.whole(c, op, bits),
-            (None, Op::Max, &[flag]) => vec![timeline.any(c, window, flag, scan.is_single)],
-            _ if scan.takes_nearest => timeline.first_in_key(c, window, bits),
-            _ => timeline.fold(c, window, op, bits)?,
-        };
-        Some(op.mask(c, has_date, &folded))
-    };
-    let c = &mut emitter.lowering.circuit;
-    let value = fold(c, scan, &argument, sources, &reach).ok_or(Obstacle::SlidingExtreme)?;
+    let (timeline, window, c) = (emitter.timeline(path), scan.window, &mut emitter.lowering.circuit);
+    let value = along(c, &timeline, scan, &Inputs { argument, sources, has_date, periods })?;
     if scan.kind == Kind::Exists
         && window.days == Interval::ALL
         && periods.is_none()
@@ -39,6 +29,28 @@ pub fn scan(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &Scan) -> Pla
         emitter.emitted.flagged_keys.insert(c.and(timeline.keys.first, has_any), (timeline.keys, sources));
     }
     Ok(value)
+}
+
+/// The values of a [`Scan`]'s nodes.
+pub struct Inputs {
+    pub argument: Value,
+    pub sources: Wire,
+    pub has_date: Wire,
+    pub periods: Option<Segments>,
+}
+
+/// The scan along any timeline, given its inputs there.
+pub fn along(c: &mut Circuit, timeline: &Timeline, scan: &Scan, inputs: &Inputs) -> Planned<Value> {
+    let reach = |c: &mut Circuit, op: Op, bits: &[Wire]| {
+        let folded = match (inputs.periods, op, bits) {
+            (Some(periods), ..) => periods.whole(c, op, bits),
+            (None, Op::Max, &[flag]) => vec![timeline.any(c, scan.window, flag, scan.is_single)],
+            _ if scan.takes_nearest => timeline.first_in_key(c, scan.window, bits),
+            _ => timeline.fold(c, scan.window, op, bits)?,
+        };
+        Some(op.mask(c, inputs.has_date, &folded))
+    };
+    fold(c, scan, &inputs.argument, inputs.sources, &reach).ok_or(Obstacle::SlidingExtreme)
 }
 
 fn fold(

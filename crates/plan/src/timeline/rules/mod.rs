@@ -9,6 +9,7 @@ mod any_different;
 mod compare_with_extreme;
 mod count_by_maxima;
 mod decide_by_ranges;
+mod differ_in_some_bit;
 mod distribute_total;
 pub mod enumerate_values;
 mod expand_least;
@@ -18,6 +19,7 @@ mod nearest_in_window;
 pub mod nest_join;
 mod pick_the_extreme;
 mod same_day_as_nearest;
+pub mod skip_peers;
 mod split_disjunction;
 mod split_window;
 #[cfg(test)]
@@ -61,7 +63,12 @@ pub const FOR_RESIDUALS: &[&[&dyn Rule]] = &[
         &split_window::SplitWindow::InThree,
         &month_lengths::MonthLengths,
     ],
-    &[&any_different::AnyDifferent, &split_disjunction::SplitDisjunction, &distribute_total::DistributeTotal],
+    &[
+        &any_different::AnyDifferent,
+        &differ_in_some_bit::DifferInSomeBit,
+        &split_disjunction::SplitDisjunction,
+        &distribute_total::DistributeTotal,
+    ],
 ];
 
 /// The rules that replace the scan of a plain lookup, wherever they apply.

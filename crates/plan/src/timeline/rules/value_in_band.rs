@@ -205,13 +205,19 @@ mod tests {
     #[test]
     fn rewrites_the_days_after_a_discharge() {
         let sql = "EXISTS (SELECT 1 FROM s WHERE s.k = t.k AND s.d BETWEEN t.d + t.n AND t.d + t.n + 30)";
-        insta::assert_snapshot!(before_and_after(&ValueInBand, sql), @"");
+        insta::assert_snapshot!(before_and_after(&ValueInBand, sql), @r"
+        Exists(s2: s2.date >= (t1.date + t1.n) AND s2.date <= ((t1.date + t1.n) + 30))
+        = CASE WHEN (((0 + t1.n) = 0 AND Exists(s2: (s2.date - t1.date) >= 0 AND (s2.date - t1.date) <= 30)) OR ((0 + t1.n) >= 1 AND AnyInBand((s2.date - 1970-01-01) in 31 values from ((0 + (t1.date - 1970-01-01)) + t1.n)))) THEN true ELSE false END
+        ");
     }
 
     #[test]
     fn rewrites_an_age_at_a_visit() {
         let sql =
             "EXISTS (SELECT 1 FROM p WHERE p.k = t.k AND EXTRACT(YEAR FROM t.d) - p.born BETWEEN 18 AND 64)";
-        insta::assert_snapshot!(before_and_after(&ValueInBand, sql), @"");
+        insta::assert_snapshot!(before_and_after(&ValueInBand, sql), @r"
+        Exists(p2: (Extract(Year)(t1.date) - p2.born) >= 18 AND (Extract(Year)(t1.date) - p2.born) <= 64)
+        = AnyInBand(p2.born in 47 values from (-64 + Extract(Year)(t1.date)))
+        ");
     }
 }
