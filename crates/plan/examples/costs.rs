@@ -2,6 +2,7 @@
 //!
 //!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--physical] [--guarded] workload/queries/cohort/*.sql
 //!
+//! `--guarded` counts them for an approved researcher who asks for suppression, and `--self-service` for another.
 //! A comment such as `-- weight: 5` says how often a query is asked, which the 95th percentile takes into account.
 
 use std::error::Error;
@@ -26,7 +27,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (flags, files): (Vec<_>, Vec<_>) =
         std::env::args().skip(1).partition(|argument| argument.starts_with("--"));
     let has = |flag| flags.iter().any(|given| given == flag);
-    let disclosure = has("--guarded").then_some(Disclosure { min_cell: 11, suppresses: false });
+    let disclosure = match (has("--guarded"), has("--self-service")) {
+        (true, _) => Some(Disclosure { suppresses: true, ..Disclosure::approved(11) }),
+        (_, true) => Some(Disclosure { suppresses: true, ..Disclosure::self_service(11) }),
+        _ => None,
+    };
     let options = Options { disclosure, prints_plans: has("--physical"), ..Options::default() };
 
     println!(

@@ -6,24 +6,23 @@ mod explain;
 mod general;
 mod lower;
 mod narrow;
-mod policy;
 mod rewrite;
 mod settings;
 mod timeline;
 
 use trefoil_budget as budget;
 use trefoil_gates::Graph;
-use trefoil_operators::{Finished, Page, Withholding, finish};
+use trefoil_operators::{CellChecks, Finished, OnSmall, Page, finish};
 use trefoil_schema::{Schema, Sizes};
-use trefoil_sql::{ColumnSet, Field, Rel, Statement};
+use trefoil_sql::{Field, Rel, Statement};
 
 pub use explain::{Operator, Purpose, Sort};
 pub use general::SortOptions;
 use lower::{Lowering, NeedsRewriting};
-pub use policy::Disclosure;
-use policy::Guarded;
 pub use trefoil_gates::rows::Shuffles;
 pub use trefoil_operators::{DataError, ResultLayout, Rows};
+use trefoil_policy::Guarded;
+pub use trefoil_policy::{Clearance, Disclosure};
 pub use trefoil_sql::SqlError as PlanError;
 
 /// What steers the planner. All parties must use the same.
@@ -86,15 +85,27 @@ pub fn compile(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) ->
         budget::within(MAX_STEPS / 2, || plan(schema, sizes, text, &options))
     };
     let planned = budget::within(MAX_STEPS, || plan(schema, sizes, text, options)).or_else(by_sorting);
-    planned.unwrap_or_else(|budget::Exhausted| {
-        Err(PlanError {
-            message: "the query is too large to plan".to_owned(),
-            span: None,
-            help: Some(
-                "split it into several queries, or make it compute on fewer or narrower values".to_owned(),
-            ),
-        })
-    })
+    planned.unwrap_or_else(|budget::Exhausted| Err(too_large()))
+}
+
+fn too_large() -> PlanError {
+    PlanError {
+        message: "the query is too large to plan".to_owned(),
+        span: None,
+        help: Some(
+            "split it into several queries, or make it compute on fewer or narrower values".to_owned(),
+        ),
+    }
+}
+
+/// Refuses a query that the policy would refuse on `schema`, or in whose answer it would mask an identifier.
+pub fn check_policy(schema: &Schema, text: &str, disclosure: Disclosure) -> Result<(), PlanError> {
+    let check = || {
+        let (text, _) = settings::take(text, &Options::default())?;
+        let Statement { rel, fields, mut ids } = trefoil_sql::parse(schema, &text)?;
+        Disclosure { suppresses: false, ..disclosure }.guard(rel, &fields, schema, &mut ids).map(drop)
+    };
+    budget::within(MAX_STEPS, check).unwrap_or_else(|budget::Exhausted| Err(too_large()))
 }
 
 fn plan(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) -> Result<Query, PlanError> {
@@ -102,42 +113,41 @@ fn plan(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) -> Result
     let Statement { rel, fields, mut ids } = trefoil_sql::parse(schema, &text)?;
     let query = match options.disclosure {
         Some(disclosure) => disclosure.guard(rel, &fields, schema, &mut ids)?,
-        None => Guarded { rel, small: None, alarms: Vec::new() },
+        None => Guarded::open(rel),
     };
     let query = Guarded { rel: narrow::keys(query.rel), ..query };
     let as_written = build(Lowering::new(schema, sizes, &options, ids.clone(), false), &query, &fields);
     Ok(as_written.unwrap_or_else(|NeedsRewriting| {
-        let mut rewrite = |rel| rewrite::rewrite(rel, &mut ids, schema, sizes);
-        let query = Guarded {
-            rel: rewrite(query.rel),
-            alarms: query.alarms.into_iter().map(rewrite).collect(),
-            ..query
-        };
+        let query = Guarded { rel: rewrite::rewrite(query.rel, &mut ids, schema, sizes), ..query };
         let rewritten = build(Lowering::new(schema, sizes, &options, ids, true), &query, &fields);
         rewritten.unwrap_or_else(|NeedsRewriting| unreachable!("any join can be sorted"))
     }))
 }
 
 fn build(mut lowering: Lowering<'_>, query: &Guarded, fields: &[Field]) -> Result<Query, NeedsRewriting> {
-    let (rel, disclosure) = (&query.rel, lowering.options.disclosure);
-    let withholding =
-        disclosure.map(|disclosure| Withholding { small: query.small, message: disclosure.message() });
+    let rel = &query.rel;
+    let checks = lowering.options.disclosure.map(|disclosure| CellChecks {
+        small_row: query.small_row,
+        action: match disclosure.suppresses {
+            true => {
+                OnSmall::Suppress { small_cells: query.small_cells.clone(), min_cell: disclosure.min_cell }
+            }
+            false => OnSmall::Withhold {
+                if_empty: query.withholds_nothing_found,
+                message: disclosure.withheld_message(),
+            },
+        },
+    });
     let (rows, page) = match rel {
         Rel::Sort { input, keys, offset, limit } => (&**input, Page { keys, offset: *offset, limit: *limit }),
         rows => (rows, Page::default()),
     };
     let step = lowering.begin("result".to_owned(), Purpose::Order);
     let needed = fields.iter().map(|field| field.column).chain(page.keys.iter().map(|key| key.column));
-    let table = lowering.lower(rows, &needed.chain(query.small).collect())?;
+    let table = lowering.lower(rows, &needed.chain(query.flags()).collect())?;
     let table = lowering.general().tightened(rows, table);
-    for (alarm, Withholding { message, .. }) in query.alarms.iter().zip(withholding.iter().cycle()) {
-        let step = lowering.begin("look for small cells".to_owned(), Purpose::Group);
-        let small = lowering.lower(alarm, &ColumnSet::new())?;
-        lowering.faults.raise(small.shape, small.valid, message);
-        lowering.end(step, [small.valid]);
-    }
     let Finished { shape, wires, layout } =
-        finish(&mut lowering.circuit, &lowering.faults, &table, fields, page, withholding.as_ref());
+        finish(&mut lowering.circuit, &lowering.faults, &table, fields, page, checks.as_ref());
     lowering.end(step, wires.iter().copied());
     let sorted_rows = lowering.circuit.sorted_rows();
     let graph = lowering.circuit.finish(&[(shape, wires)]);

@@ -55,3 +55,6 @@ SELECT k, d, v, w FROM (SELECT *, LEAD(d) OVER o AS e, LEAD(v) OVER o AS w FROM 
 SELECT k, d, v, CASE WHEN d <= LAG(d + v) OVER (PARTITION BY k ORDER BY d, v * 1000) + 3 THEN 0 ELSE 1 END FROM a WHERE v IS NOT NULL;
 SELECT k, d, v, CASE WHEN d > LAG(d + v) OVER (PARTITION BY k ORDER BY d DESC, v * 1000) + 2 THEN 0 ELSE 1 END FROM a;
 SELECT k, MIN(v + 3), MAX(d + v), MIN(v * 1000) FROM b WHERE v <> 2 GROUP BY k;
+
+-- An argument that can raise an error, over a window of months.
+SELECT MIN(100 / (ABS(y.v) + 1)) FROM a x JOIN b y ON y.k = x.k AND y.d >= x.d AND y.d < x.d + INTERVAL '2' MONTH;

@@ -1,0 +1,41 @@
+# Counting the patients behind each cell
+
+**The problem.** The policy needs to know whether 11 distinct patients stand behind each cell. `COUNT(DISTINCT patient)` takes about three gates a row for each
+group, where a count of rows takes a fraction of one. It made two top tens five times as expensive, and `possession_ratio` almost seven. Masking cells needs
+more such counts than dropping rows did.
+
+AND gates a stored row, at 75 million rows, for an approved researcher with suppression (`--example costs -- --guarded`):
+
+| query | open | first policy | the query's own counts | and blocks |
+| --- | --- | --- | --- | --- |
+| possession_ratio | 193 | 1,289 | within 3% | within 3% |
+| polypharmacy | 1,431 | 2,373 | within 3% | within 3% |
+| comorbidity | 109 | 550 | 550 | within 3% |
+| top_inpatient_groups | 103 | 544 | 544 | within 3% |
+| readmission | 70 | 138 | 184 | within 3% |
+| cost_by_exposure | 137 | 292 | 299 | within 3% |
+| median_stay | 494 | 1,028 | 1,018 | within 3% |
+| telehealth_share | 26 | 40 | 51 | within 3% |
+| readmission_with_transfers | 13,666 | 19,841 | 17,722 | 17,723 |
+| matched_counts | 117 | 172 | 170 | 170 |
+| all 38, over open: geometric mean | | | 1.26 | 1.03 |
+| worst | | 6.7 | 5.3 | 1.45 |
+
+**The query's own counts.** If it counts distinct patients, that is the count. If each patient has one row, a count of rows is, and its plane is usually one that
+the query sums anyway.
+
+**A lower bound is enough** to show a cell, so the policy asks for `COUNT(DISTINCT bucket(patient))`, and the planner chooses the bucket. We weighed these on paper:
+
+| bucket | gates a row for each condition | what it masks wrongly |
+| --- | --- | --- |
+| each patient's first row alone | 16 for 18 groups, 60 for 530 | whole groups: nobody's first row is a second visit |
+| one sampled row in each 16 to 256 | 9 to 17 | cells of up to a few hundred patients, in a dense table |
+| the chunk | 0 | everything at 15 million rows, which is 18 chunks |
+| **a block of 2,048 to 8,192 rows** | under 1 | a cell of 11 about one time in ten |
+
+The histogram already counts in runs. Undoing its transform in each block, for the conditions' planes alone, says which blocks have a row of each group.
+Two such blocks share no patient if one begins between them (`circuits/src/histogram/keys.rs`). In a secondary index the blocks are its own nine to a chunk,
+so the bound is coarser there. The bound assumes nothing for safety. For closeness it assumes that a cell's patients are not neighbours in the order of
+identifiers, which holds for linkage tokens and may not for serial numbers. So it is used only with suppression, where a miss costs one cell, and can be turned off.
+
+After a sort there are no blocks. There the bucket is the identifier folded to 12 bits by XOR, which is free and shortens the sort's key by 52 bits.
