@@ -2,10 +2,12 @@
 
 mod config;
 pub mod dev;
+pub mod meter;
 pub mod monitor;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
+use std::time::{Duration, Instant};
 
 pub use config::{Config, CoordinatorConfig, Duty, Quota, Retention, WorkerConfig};
 pub use monitor::Monitor;
@@ -14,6 +16,9 @@ use trefoil_wire::WireError;
 
 /// The release of this program.
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
+
+/// A probe of a port is given up after this long.
+const PORT_TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// Why a node has stopped.
 #[derive(Debug, thiserror::Error)]
@@ -54,4 +59,13 @@ pub fn listen(address: SocketAddr) -> Result<(TcpListener, SocketAddr), NodeErro
 pub fn asynchronous(listener: TcpListener) -> Result<tokio::net::TcpListener, WireError> {
     listener.set_nonblocking(true)?;
     Ok(tokio::net::TcpListener::from_std(listener)?)
+}
+
+/// How long it takes to open a TCP connection to `address`, or `None` if that cannot be done. Nothing is sent on it.
+pub async fn probe_port(address: &str) -> Option<Duration> {
+    let began = Instant::now();
+    let stream = tokio::time::timeout(PORT_TIMEOUT, tokio::net::TcpStream::connect(address)).await.ok()?.ok()?;
+    // A reset leaves no state behind, at either end or in a firewall.
+    _ = socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO));
+    Some(began.elapsed())
 }

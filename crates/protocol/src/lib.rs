@@ -2,6 +2,7 @@
 
 pub mod audit;
 pub mod job;
+pub mod links;
 pub mod parcel;
 pub mod planning;
 pub mod query;

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_wire::{PARTIES, mesh};
 
 use crate::job::JobId;
+use crate::links::ImpairedLink;
 use crate::summary::TaskIndex;
 
 /// One run of one worker.
@@ -94,6 +95,8 @@ pub enum Report {
     Heartbeat,
     Member(Member),
     Gone(WorkerId),
+    /// All of a worker's links that are not sound.
+    Links(WorkerId, Vec<ImpairedLink>),
     Opened(Opened),
     Closed(JobId),
     Progress(JobId, AttemptName, Progress),

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_mpc::AttemptId;
 
 use crate::job::{Delivery, JobId};
+use crate::links::{ImpairedLink, Neighbour};
 use crate::parcel::Parcel;
 use crate::schedule::{AttemptName, Capacity, Placement, Progress, WorkerId};
 use crate::status::Pace;
@@ -29,6 +30,8 @@ pub enum Command {
     End(JobId),
     /// The worker that took fetches at this address has been given up: stop waiting for it.
     Forget(SocketAddr),
+    /// The workers of all three parties, whose links it should watch.
+    Neighbours(Vec<Neighbour>),
 }
 
 /// An attempt that the coordinator has checked against its party's plan.
@@ -61,6 +64,8 @@ pub enum WorkerEvent {
         draining: bool,
         pace: Pace,
     },
+    /// All its links that are not sound: after a hello, and whenever that changes.
+    Links(Vec<ImpairedLink>),
     /// `sent_bytes`: what the attempt has sent since the last news of it.
     Attempt {
         job: JobId,

@@ -9,6 +9,7 @@
 
 mod fleet;
 mod job;
+mod links;
 #[cfg(test)]
 mod simulation;
 
@@ -23,6 +24,7 @@ use trefoil_wire::{PARTIES, Party};
 
 use self::fleet::{Fleet, Need};
 use self::job::Job;
+use self::links::Links;
 
 /// The party whose coordinator runs the scheduler.
 pub const SCHEDULING_PARTY: Party = 0;
@@ -44,6 +46,7 @@ const STAGES_AHEAD: u32 = 4;
 pub struct Scheduler {
     connected: [bool; PARTIES],
     fleet: Fleet,
+    links: Links,
     jobs: BTreeMap<JobId, Job>,
     favoured: Option<JobId>,
     next_serial: u64,
@@ -58,6 +61,7 @@ impl Scheduler {
         Self {
             connected: [false; PARTIES],
             fleet,
+            links: Links::default(),
             jobs,
             favoured,
             next_serial: first_serial,
@@ -80,6 +84,7 @@ impl Scheduler {
     }
 
     pub fn report(&mut self, party: Party, report: Report, now: Time) {
+        self.links.observe(party, &report);
         match report {
             Report::Hello { members, jobs } => {
                 self.connected[party] = true;
@@ -88,7 +93,7 @@ impl Scheduler {
                 self.jobs.values_mut().for_each(|job| job.open[party] = false);
                 jobs.into_iter().for_each(|opened| self.report(party, Report::Opened(opened), now));
             }
-            Report::Heartbeat => {}
+            Report::Heartbeat | Report::Links(..) => {}
             Report::Member(member) => self.fleet.update(party, member),
             Report::Gone(worker) => self.fleet.remove(party, worker),
             Report::Opened(opened) => {
@@ -111,9 +116,9 @@ impl Scheduler {
         self.connected[party] = false;
     }
 
-    /// Whether all three parties are connected, and each has a worker.
+    /// Whether all three parties are connected, and each has a worker that can reach the others.
     fn is_ready(&self) -> bool {
-        self.connected == [true; PARTIES] && self.fleet.is_manned()
+        self.connected == [true; PARTIES] && self.fleet.is_manned() && !self.links.is_blocked()
     }
 
     /// Tells the parties which jobs are worth waiting for.
@@ -124,6 +129,7 @@ impl Scheduler {
 
     /// What all three parties should do now. Call it after each burst of reports, and now and then.
     pub fn commands(&mut self, now: Time) -> Vec<SchedulerCommand> {
+        self.links.steer(&mut self.fleet);
         let ready = self.is_ready();
         self.jobs.retain(|_, job| job.open.contains(&true));
         self.fleet.begin_pass(now);

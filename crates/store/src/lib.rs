@@ -48,6 +48,16 @@ fn create_folder(folder: &Path) -> io::Result<()> {
     folder.ancestors().skip(1).take(new).try_for_each(|above| File::open(above)?.sync_all())
 }
 
+/// The `host:port` that a node connects to for the store at `location`; or `None` if that is a folder, or if the way
+/// there may lead through a proxy.
+pub fn server_address(location: &str) -> Option<String> {
+    let url = http_url(location)?;
+    let proxies = [format!("{}_proxy", url.scheme()), "all_proxy".into(), "aws_proxy_url".into()];
+    let is_set = |name: &str| std::env::var_os(name).is_some_and(|value| !value.is_empty());
+    let has_proxy = proxies.iter().any(|name| is_set(name) || is_set(&name.to_uppercase()));
+    if has_proxy { None } else { Some(format!("{}:{}", url.host_str()?, url.port_or_known_default()?)) }
+}
+
 /// `location` as a URL, if it names a server and not a folder.
 fn http_url(location: &str) -> Option<reqwest::Url> {
     reqwest::Url::parse(location).ok().filter(|url| ["http", "https"].contains(&url.scheme()))

@@ -74,6 +74,11 @@ impl Siblings {
         }
     }
 
+    /// Whether a call to the worker at `address` waits for its answer.
+    pub fn is_called(&self, address: SocketAddr) -> bool {
+        self.known.lock().get(&address).is_some_and(|sibling| Arc::strong_count(sibling) > 1)
+    }
+
     async fn ask(&self, holder: SocketAddr, request: Request) -> Result<Answer, Fault> {
         let connect = || {
             let peer = Peer { party: self.endpoint.party(), role: Role::Worker };

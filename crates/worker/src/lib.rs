@@ -6,6 +6,7 @@ pub mod checkpoint;
 mod fetch;
 mod inputs;
 mod link;
+mod links;
 mod pace;
 mod seeds;
 mod settled;
@@ -23,6 +24,7 @@ use tokio::task::JoinSet;
 use trefoil_node::monitor::{Condition, Monitor};
 use trefoil_node::{Config, NodeError, WorkerConfig, monitor};
 use trefoil_protocol::job::{JobId, Plan};
+use trefoil_protocol::links::Neighbour;
 use trefoil_protocol::parcel::Parcel;
 use trefoil_protocol::schedule::{AttemptName, Capacity};
 use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
@@ -34,6 +36,7 @@ use trefoil_wire::{Endpoint, Sender, Service};
 use self::attempt::Attempt;
 use self::cache::StoredPlanes;
 use self::fetch::Siblings;
+use self::links::Links;
 use self::pace::Stopwatch;
 
 /// How often a worker tells its coordinator that it is alive.
@@ -54,6 +57,7 @@ struct Worker {
     stored: StoredPlanes,
     scratch: Scratch,
     siblings: Siblings,
+    links: Links,
     monitor: Monitor,
     stopwatch: Stopwatch,
     holdings: Mutex<Holdings>,
@@ -69,6 +73,8 @@ struct Holdings {
     /// Under the same lock as the attempts, so that no news falls between a hello and what follows it.
     coordinator: Option<Sender>,
     last_heard: Option<Instant>,
+    /// The party's other workers.
+    siblings: Vec<Neighbour>,
     jobs: HashMap<JobId, Arc<EncodedPlan>>,
     attempts: HashMap<(JobId, AttemptName), Arc<Attempt>>,
 }
@@ -105,6 +111,7 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
         stored: StoredPlanes::open(&config.store, &endpoint, cache_bytes)?,
         scratch: Scratch::open(&config.store)?,
         siblings: Siblings::new(&endpoint),
+        links: Links::new(endpoint.party(), trefoil_store::server_address(&config.store)),
         monitor: monitor.clone(),
         stopwatch: Stopwatch::new(),
         holdings: Mutex::default(),
@@ -123,7 +130,8 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
     };
     let (commands, fetches) = (worker.take_commands(), fetch::serve(&worker, fetches));
     let work = async {
-        tokio::join!(commands, worker.forget_when_orphaned(), worker.keep_reporting(), record, fetches)
+        let upkeep = async { tokio::join!(worker.forget_when_orphaned(), worker.watch_links()) };
+        tokio::join!(commands, upkeep, worker.keep_reporting(), record, fetches)
     };
     tokio::select! {
         _ = work => {}
@@ -229,6 +237,7 @@ impl Worker {
             jobs: holdings.jobs.keys().copied().collect(),
             attempts: attempts.collect(),
         }));
+        coordinator.post(&WorkerEvent::Links(self.links.impaired()));
         holdings.coordinator = Some(coordinator);
     }
 
@@ -261,6 +270,12 @@ impl Worker {
             }
             Command::Favour(job) => *self.favoured.lock() = job,
             Command::Forget(sibling) => self.siblings.forget(sibling),
+            Command::Neighbours(mut all) => {
+                all.retain(|other| other.id != self.mesh.address());
+                self.links.set_neighbours(all.iter().copied());
+                all.retain(|other| other.party == self.endpoint.party());
+                holdings.siblings = all;
+            }
             Command::End(job) => holdings.end(|other| *other == job),
         }
     }

@@ -94,6 +94,12 @@ impl Mesh {
         self.address
     }
 
+    /// Breaks all lines to a worker, and gives up the connections to it. Later lines dial afresh.
+    pub fn hang_up(&self, party: Party, worker: Address) {
+        self.pools.lock().remove(&(party, worker));
+        self.inboxes.lost(party, worker);
+    }
+
     /// Opens the line of the attempt `tag` to `workers`, one of each party. A peer that gets more than
     /// `ahead_bytes` ahead of what was read breaks it.
     pub fn open(&self, tag: Tag, workers: [Address; PARTIES], ahead_bytes: usize) -> Line {

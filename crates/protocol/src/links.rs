@@ -1,0 +1,41 @@
+//! What nodes find out about the links between them. It steers work, and no party trusts it for anything else.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use trefoil_wire::Party;
+
+use crate::schedule::WorkerId;
+
+/// The far end of one of a worker's links.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Target {
+    /// A worker of this party or of another.
+    Worker(Party, WorkerId),
+    /// The worker's own party's object store.
+    Store,
+}
+
+/// What is wrong with a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Impairment {
+    /// It is much slower than its like or loses packets, or it has only just recovered.
+    Slow,
+    /// Nothing gets through.
+    Dead,
+}
+
+/// A link that is not as it should be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImpairedLink {
+    pub to: Target,
+    pub impairment: Impairment,
+}
+
+/// Another worker, and the address at which a worker would call it: for fetches inside a party, and else for gates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Neighbour {
+    pub party: Party,
+    pub id: WorkerId,
+    pub address: SocketAddr,
+}

@@ -1,0 +1,255 @@
+//! Which of a worker's links are dead, slow or lossy.
+//!
+//! A probe opens a TCP connection to the very port that the work would use, and resets it. The other machine's
+//! kernel answers, so a worker that is merely busy is not taken for a dead link. The worker only reports what it
+//! finds: the scheduler decides how to go round it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use trefoil_node::meter::{Meter, PROBE_PERIOD};
+use trefoil_node::probe_port;
+use trefoil_protocol::links::{ImpairedLink, Impairment, Neighbour, Target};
+use trefoil_protocol::work::AttemptState::Going;
+use trefoil_protocol::work::WorkerEvent;
+use trefoil_wire::{PARTIES, Party};
+
+use crate::Worker;
+
+/// The most probes in one period, however many workers there are.
+const MAX_PROBES: usize = 32;
+/// A link is slow if it takes twice as long as the best of its like, and this much more.
+const SLOW_SLACK: Duration = Duration::from_millis(50);
+/// How long a link that has recovered is still avoided. A narrow link seems sound as soon as it carries no work, so
+/// the time doubles with each relapse.
+const FIRST_PROBATION: Duration = Duration::from_secs(4);
+const MAX_PROBATION: Duration = Duration::from_secs(120);
+
+struct Link {
+    /// `host:port`.
+    address: String,
+    meter: Meter,
+    last_probed: Option<Instant>,
+    impairment: Option<Impairment>,
+    /// When the probes last showed something wrong, and for how long that counts against the link.
+    probation: Option<(Instant, Duration)>,
+}
+
+impl Link {
+    fn new(address: String) -> Self {
+        Self { address, meter: Meter::default(), last_probed: None, impairment: None, probation: None }
+    }
+
+    fn judge(&mut self, limit: Duration, now: Instant) {
+        let found = match self.meter.is_dead(now) {
+            true => Some(Impairment::Dead),
+            false => self.meter.is_slower_than(limit).then_some(Impairment::Slow),
+        };
+        if found.is_some() {
+            let length = match self.probation {
+                Some((_, length)) if self.impairment.is_some() => length,
+                Some((last, length)) if now - last < 2 * MAX_PROBATION => MAX_PROBATION.min(2 * length),
+                _ => FIRST_PROBATION,
+            };
+            self.probation = Some((now, length));
+        }
+        let is_on_probation = self.probation.is_some_and(|(last, length)| now - last < length);
+        self.impairment = found.or(is_on_probation.then_some(Impairment::Slow));
+    }
+}
+
+/// All of one worker's links.
+pub struct Links {
+    party: Party,
+    links: Mutex<BTreeMap<Target, Link>>,
+}
+
+impl Links {
+    /// `store` is the address of the party's store, if that is a server.
+    pub fn new(party: Party, store: Option<String>) -> Self {
+        let links = store.map(|address| (Target::Store, Link::new(address)));
+        Self { party, links: Mutex::new(links.into_iter().collect()) }
+    }
+
+    /// Takes the list of all other workers.
+    pub fn set_neighbours(&self, neighbours: impl Iterator<Item = Neighbour>) {
+        let listed: BTreeMap<_, _> =
+            neighbours.map(|other| (Target::Worker(other.party, other.id), other.address)).collect();
+        let mut links = self.links.lock();
+        links.retain(|target, _| *target == Target::Store || listed.contains_key(target));
+        for (target, address) in listed {
+            links.entry(target).or_insert_with(|| Link::new(address.to_string()));
+        }
+    }
+
+    /// The links that were not sound at the last review.
+    pub fn impaired(&self) -> Vec<ImpairedLink> {
+        let links = self.links.lock();
+        links.iter().filter_map(|(&to, link)| Some(ImpairedLink { to, impairment: link.impairment? })).collect()
+    }
+
+    /// The party that a link leads into.
+    fn party_of(&self, target: &Target) -> Party {
+        match target {
+            Target::Worker(party, _) => *party,
+            Target::Store => self.party,
+        }
+    }
+
+    /// Judges every link, and returns those to probe now: one in turn, those `in_use`, and all that lead into a party
+    /// to which some link is in doubt. So an idle worker sends four probes a second.
+    fn review(&self, in_use: &BTreeSet<Target>, now: Instant) -> Vec<(Target, String)> {
+        let mut links = self.links.lock();
+        let (mut best, mut in_doubt) = ([Duration::MAX; PARTIES], [false; PARTIES]);
+        for (target, link) in links.iter() {
+            // A link inside the party should be no slower than any other.
+            for party in [self.party_of(target), self.party] {
+                best[party] = best[party].min(link.meter.mean_delay().unwrap_or(Duration::MAX));
+            }
+        }
+        for (target, link) in links.iter_mut() {
+            let party = self.party_of(target);
+            let limit = best[party].saturating_mul(2).saturating_add(SLOW_SLACK);
+            link.judge(limit, now);
+            in_doubt[party] |= link.meter.is_awaited() || link.meter.has_exceeded(limit);
+        }
+
+        let mut queue: Vec<_> = links.iter_mut().collect();
+        queue.sort_by_key(|(_, link)| link.last_probed);
+        let mut due: Vec<_> = (queue.into_iter().enumerate())
+            .filter(|(place, (target, _))| {
+                *place == 0 || in_use.contains(target) || in_doubt[self.party_of(target)]
+            })
+            .map(|(_, link)| link)
+            .collect();
+        // Those that are about to be decided come first.
+        due.sort_by_key(|(_, link)| !link.meter.is_awaited() || link.meter.is_dead(now));
+        due.truncate(MAX_PROBES);
+        let send = |(target, link): (&Target, &mut Link)| {
+            link.meter.sent(now);
+            link.last_probed = Some(now);
+            (*target, link.address.clone())
+        };
+        due.into_iter().map(send).collect()
+    }
+
+    fn record(&self, target: Target, delay: Option<Duration>) {
+        match (self.links.lock().get_mut(&target), delay) {
+            (Some(link), Some(delay)) => link.meter.answered(delay),
+            (Some(link), None) => link.meter.lost(),
+            (None, _) => {}
+        }
+    }
+}
+
+impl Worker {
+    /// Probes the worker's links for ever, and tells the coordinator of each change.
+    pub(crate) async fn watch_links(&self) {
+        let (mut probes, mut known) = (JoinSet::new(), Vec::new());
+        loop {
+            tokio::time::sleep(PROBE_PERIOD).await;
+            while let Some(Ok((target, delay))) = probes.try_join_next() {
+                self.links.record(target, delay);
+            }
+            for (target, address) in self.links.review(&self.links_in_use(), Instant::now()) {
+                probes.spawn(async move { (target, probe_port(&address).await) });
+            }
+            let impaired = self.links.impaired();
+            for link in impaired.iter().filter(|link| !known.contains(*link)) {
+                tracing::warn!(to = ?link.to, impairment = ?link.impairment, "a link is impaired");
+            }
+            if impaired != known {
+                self.holdings.lock().tell(&WorkerEvent::Links(impaired.clone()));
+                known = impaired;
+            }
+            known.iter().for_each(|link| self.hang_up_if_dead(link));
+        }
+    }
+
+    fn links_in_use(&self) -> BTreeSet<Target> {
+        let (holdings, own) = (self.holdings.lock(), self.endpoint.party());
+        let mut in_use = BTreeSet::new();
+        for attempt in holdings.attempts.values().filter(|attempt| matches!(attempt.state(), Going(_))) {
+            let partners = attempt.placement.workers.iter().enumerate().filter(|(party, _)| *party != own);
+            in_use.extend(partners.map(|(party, &id)| Target::Worker(party, id)).chain([Target::Store]));
+        }
+        let called = holdings.siblings.iter().filter(|sibling| self.siblings.is_called(sibling.address));
+        in_use.extend(called.map(|sibling| Target::Worker(own, sibling.id)));
+        in_use
+    }
+
+    /// Whoever waits on a dead link is told so, and no stalled connection is used again when it has recovered.
+    fn hang_up_if_dead(&self, link: &ImpairedLink) {
+        let ImpairedLink { to: Target::Worker(party, id), impairment: Impairment::Dead } = *link else { return };
+        if party != self.endpoint.party() {
+            self.mesh.hang_up(party, id);
+        } else if let Some(sibling) = self.holdings.lock().siblings.iter().find(|sibling| sibling.id == id) {
+            self.siblings.forget(sibling.address);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_protocol::schedule::WorkerId;
+
+    use super::*;
+
+    fn worker(party: Party, run: u64) -> Neighbour {
+        let address = ([10, 0, party as u8, run as u8], 1).into();
+        Neighbour { party, id: WorkerId { run, socket: address }, address }
+    }
+
+    fn target(party: Party, run: u64) -> Target {
+        Target::Worker(party, worker(party, run).id)
+    }
+
+    /// A worker of party 0, among three in each party, in simulated time.
+    struct Bench(Links, Instant);
+
+    impl Bench {
+        fn new() -> Self {
+            let links = Links::new(0, Some("store:9000".into()));
+            links.set_neighbours((1..9).map(|number| worker(number / 3, number as u64 % 3)));
+            Self(links, Instant::now())
+        }
+
+        /// Returns how many probes were sent.
+        fn run(&mut self, seconds: u32, delay_ms: impl Fn(Target) -> Option<u64>) -> usize {
+            let period = |_| {
+                self.1 += PROBE_PERIOD;
+                let due = self.0.review(&BTreeSet::new(), self.1);
+                due.iter().for_each(|(to, _)| self.0.record(*to, delay_ms(*to).map(Duration::from_millis)));
+                due.len()
+            };
+            (0..4 * seconds).map(period).sum()
+        }
+
+        fn found(&self) -> Vec<(Target, Impairment)> {
+            self.0.impaired().into_iter().map(|link| (link.to, link.impairment)).collect()
+        }
+    }
+
+    #[test]
+    fn a_distant_party_is_not_slow_and_an_idle_worker_probes_little() {
+        let mut bench = Bench::new();
+        let probes = bench.run(60, |to| Some(if let Target::Worker(2, _) = to { 300 } else { 1 }));
+        assert_eq!((probes, bench.found()), (4 * 60, vec![]));
+    }
+
+    #[test]
+    fn dead_and_slow_links_are_named_and_later_forgiven() {
+        let mut bench = Bench::new();
+        bench.run(6, |to| match to {
+            Target::Store => None,
+            _ => Some(if to == target(1, 2) { 200 } else { 10 }),
+        });
+        assert_eq!(bench.found(), [(target(1, 2), Impairment::Slow), (Target::Store, Impairment::Dead)]);
+        bench.run(1, |_| Some(10));
+        assert_eq!(bench.found(), [(target(1, 2), Impairment::Slow), (Target::Store, Impairment::Slow)]);
+        bench.run(8, |_| Some(10));
+        assert_eq!(bench.found(), []);
+    }
+}
