@@ -8,6 +8,7 @@ pub mod ledger;
 mod probes;
 mod query;
 mod scheduling;
+mod self_test;
 #[cfg(test)]
 mod testing;
 #[cfg(test)]
@@ -16,13 +17,14 @@ mod tests;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use futures::future::join;
 use tokio::net::TcpListener;
+use tokio::sync::OnceCell;
 use trefoil_node::monitor::{Condition, Monitor};
 use trefoil_node::{Config, CoordinatorConfig, NodeError, RELEASE, monitor};
-use trefoil_protocol::status::{Probes, Status};
+use trefoil_protocol::status::{SelfTest, Status};
 use trefoil_scheduler::SCHEDULING_PARTY;
-use trefoil_store::catalog::{self, Term};
+use trefoil_store::catalog::{self, Catalog, Term};
 use trefoil_store::upload::Failure;
 use trefoil_store::{ObjectId, Scratch, Shares};
 use trefoil_wire::{Channel, Endpoint, Service, rpc};
@@ -30,16 +32,23 @@ use trefoil_wire::{Channel, Endpoint, Service, rpc};
 use crate::audit::Audit;
 use crate::jobs::Jobs;
 use crate::ledger::{Ledger, Parts, Pinned};
-use crate::probes::keep_probing;
+use crate::probes::{Challenger, Prober};
 use crate::query::{Detached, Queries};
 use crate::scheduling::SchedulerInbox;
+use crate::self_test::SelfTests;
 
 /// How long a standby waits for a sign of life before it takes over.
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(1500);
+const COMPACTION_PERIOD: Duration = Duration::from_secs(10);
+/// While its metrics are read, a coordinator tests itself this often.
+const SELF_TEST_PERIOD: Duration = Duration::from_secs(10);
 
 struct Coordinator {
     name: String,
-    probes: Mutex<Probes>,
+    term: Arc<Term>,
+    prober: Arc<Prober>,
+    self_tests: SelfTests,
+    store_warnings: OnceCell<Vec<String>>,
     jobs: Jobs,
     ledger: Arc<Ledger>,
     queries: Arc<Queries>,
@@ -51,27 +60,52 @@ struct Coordinator {
 /// Waits to be elected, and then runs a coordinator until it is drained or another has taken its place.
 pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) -> Result<(), NodeError> {
     let endpoint = config.endpoint()?;
+    let scratch = Scratch::open(&config.store)?;
+    let catalog = catalog::open(&own.catalog).await?;
+    let prober = Arc::new(Prober::new(&endpoint, &own.name));
+    tokio::select! {
+        _ = join(prober.run(&scratch, &*catalog), keep_compacting(&*catalog)) => unreachable!("neither ends"),
+        ended = stand_and_serve(config, own, monitor, &endpoint, catalog.clone(), &prober) => ended,
+    }
+}
+
+/// Standbys do it too, since nobody can be elected in a catalog that is full.
+async fn keep_compacting(catalog: &dyn Catalog) {
+    loop {
+        if let Err(error) = catalog.compact().await {
+            tracing::warn!(%error, "cannot compact the catalog");
+        }
+        tokio::time::sleep(COMPACTION_PERIOD).await;
+    }
+}
+
+async fn stand_and_serve(
+    config: &Config,
+    own: &CoordinatorConfig,
+    monitor: &Monitor,
+    endpoint: &Endpoint,
+    catalog: Arc<dyn Catalog>,
+    prober: &Arc<Prober>,
+) -> Result<(), NodeError> {
     let schema = Arc::new(trefoil_protocol::schema_of(&config.network)?);
-    let (shares, scratch) = (Shares::open(&config.store)?, Scratch::open(&config.store)?);
-    let stand = async {
-        let catalog = catalog::open(&own.catalog).await?;
-        monitor.note(Condition::Standby);
-        Ok::<_, NodeError>(Term::win(catalog, &own.name, ELECTION_TIMEOUT).await)
-    };
+    let shares = Shares::open(&config.store)?;
+    let mut challenger = Challenger::default();
+    let challenge = |note: &[u8]| challenger.should_take_over(prober, note);
     let term = tokio::select! {
-        term = stand => Arc::new(term?),
+        term = Term::contest(catalog, &own.name, ELECTION_TIMEOUT, challenge) => Arc::new(term),
+        () = monitor.keep_noting(|| Condition::Standby(prober.probes())) => unreachable!("it notes for ever"),
         () = monitor.drain_by(async {}) => return Ok(()),
     };
 
     let serve = async {
         let audit = Audit::open(term.clone(), own.quota.clone()).await?;
         let detached = Detached::open(term.clone(), &config.store, own.retention.clone()).await?;
-        let jobs = Jobs::new(&endpoint, &config.store)?;
+        let jobs = Jobs::new(endpoint, &config.store)?;
         let (endpoint, term, signing_key) = (endpoint.clone(), term.clone(), own.signing_key.clone());
         let parts = Parts {
             endpoint: endpoint.clone(),
             term: term.clone(),
-            shares,
+            shares: shares.clone(),
             schema: schema.clone(),
             signing_key,
             jobs: jobs.clone(),
@@ -88,7 +122,10 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) ->
         queries.resume_detached().await;
         let coordinator = Arc::new(Coordinator {
             name: own.name.clone(),
-            probes: Mutex::default(),
+            term: term.clone(),
+            prober: prober.clone(),
+            self_tests: SelfTests::default(),
+            store_warnings: OnceCell::new(),
             jobs,
             ledger,
             queries,
@@ -96,10 +133,10 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) ->
             scheduler,
         });
         tokio::select! {
-            () = coordinator.work(&endpoint, listener, schedule, &scratch, &term, monitor) => {}
-            () = monitor.drain_by(coordinator.finish()) => {}
+            () = coordinator.work(&endpoint, listener, schedule, &shares, monitor) => Ok(()),
+            () = prober.lead(&term, &coordinator.jobs, challenger.report) => Err(NodeError::Replaced),
+            () = monitor.drain_by(coordinator.finish()) => Ok(()),
         }
-        Ok::<_, NodeError>(())
     };
     tokio::select! {
         () = term.hold() => return Err(NodeError::Replaced),
@@ -117,28 +154,31 @@ impl Coordinator {
         endpoint: &Endpoint,
         listener: TcpListener,
         schedule: impl Future,
-        scratch: &Scratch,
-        term: &Term,
+        shares: &Shares,
         monitor: &Monitor,
     ) {
         let coordinator = self.clone();
         tokio::join!(
             endpoint.listen(listener, move |service, channel| coordinator.clone().serve(service, channel)),
             self.jobs.attend(endpoint),
-            self.jobs.keep_records(term),
+            self.jobs.keep_records(&self.term),
             schedule,
             self.ledger.run(),
             self.audit.keep_writing(),
             self.queries.sweep_detached(),
-            self.keep_reporting(monitor),
-            keep_probing(&self.probes, endpoint, scratch, term),
+            monitor.keep_noting(|| Condition::InCharge(Arc::new(
+                self.status(self.self_tests.last(2 * SELF_TEST_PERIOD))
+            ))),
+            self.keep_testing(monitor),
+            self.store_warnings.get_or_init(|| shares.inspect()),
         );
     }
 
     async fn serve(self: Arc<Self>, service: Service, channel: Channel) {
         match (service, &self.scheduler) {
-            (Service::Status, _) => channel.sender.post(&self.status()),
-            (Service::Ping, _) => rpc::serve(channel, async |(): ()| ()).await,
+            (Service::Status, _) => channel.sender.post(&self.status(None)),
+            (Service::SelfTest, _) => channel.sender.post(&self.status(Some(self.test().await))),
+            (Service::Ping, _) => self.prober.serve(channel, &self.jobs).await,
             (Service::Query, _) => self.queries.serve(channel).await,
             (Service::Keep, _) => self.queries.serve_retention(channel).await,
             (Service::Storage, _) => self.ledger.clone().serve(channel).await,
@@ -171,17 +211,26 @@ impl Coordinator {
         self.audit.flush().await;
     }
 
-    async fn keep_reporting(&self, monitor: &Monitor) {
+    async fn test(&self) -> SelfTest {
+        self.self_tests.run(&self.ledger, &self.term, self.status(None).ready).await
+    }
+
+    async fn keep_testing(&self, monitor: &Monitor) {
         loop {
-            monitor.note(Condition::InCharge(Arc::new(self.status())));
+            if monitor.is_watched()
+                && self.self_tests.last(SELF_TEST_PERIOD).is_none_or(|it| !it.has_passed())
+            {
+                self.test().await;
+            }
             tokio::time::sleep(4 * monitor::PERIOD).await;
         }
     }
 
-    fn status(&self) -> Status {
-        let status = self.jobs.status();
+    fn status(&self, self_test: Option<SelfTest>) -> Status {
+        let (status, probes) = (self.jobs.status(), self.prober.probes());
         let Pinned { position, sizes, .. } = self.ledger.newest_known();
-        let ready = status.ready && self.ledger.is_caught_up();
+        let is_tested = self_test.as_ref().is_none_or(SelfTest::has_passed);
+        let ready = status.ready && self.ledger.is_caught_up() && probes.are_answered() && is_tested;
         let (uploads, upload_wait) = self.ledger.backlog();
         Status {
             coordinator: self.name.clone(),
@@ -192,7 +241,9 @@ impl Coordinator {
             table_rows: sizes.table_rows,
             uploads,
             upload_wait_s: upload_wait.as_secs(),
-            probes: self.probes.lock().clone(),
+            probes,
+            self_test,
+            store_warnings: self.store_warnings.get().cloned().unwrap_or_default(),
             ..status
         }
     }

@@ -64,7 +64,8 @@ pub fn asynchronous(listener: TcpListener) -> Result<tokio::net::TcpListener, Wi
 /// How long it takes to open a TCP connection to `address`, or `None` if that cannot be done. Nothing is sent on it.
 pub async fn probe_port(address: &str) -> Option<Duration> {
     let began = Instant::now();
-    let stream = tokio::time::timeout(PORT_TIMEOUT, tokio::net::TcpStream::connect(address)).await.ok()?.ok()?;
+    let stream =
+        tokio::time::timeout(PORT_TIMEOUT, tokio::net::TcpStream::connect(address)).await.ok()?.ok()?;
     // A reset leaves no state behind, at either end or in a firewall.
     _ = socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO));
     Some(began.elapsed())

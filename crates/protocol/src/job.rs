@@ -62,6 +62,11 @@ pub enum Class {
     Background,
 }
 
+impl Class {
+    /// The query of a self-test, which is nobody's.
+    pub const SELF_TEST: Self = Self::Query(String::new());
+}
+
 /// This party's part of one chunk of one group of outputs. Its two shares are in the order of `shares_of`.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Delivery {

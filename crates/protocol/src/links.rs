@@ -1,5 +1,6 @@
 //! What nodes find out about the links between them. It steers work, and no party trusts it for anything else.
 
+use std::fmt;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
@@ -38,4 +39,19 @@ pub struct Neighbour {
     pub party: Party,
     pub id: WorkerId,
     pub address: SocketAddr,
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Worker(party, id) => write!(f, "party {party}'s worker {}", id.socket),
+            Self::Store => f.write_str("its store"),
+        }
+    }
+}
+
+impl fmt::Display for Impairment {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(if *self == Self::Dead { "dead" } else { "slow or lossy" })
+    }
 }

@@ -5,6 +5,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError};
 
+use crate::links::ImpairedLink;
+use crate::schedule::WorkerId;
+
 /// One party's view. All of it is public.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
@@ -12,7 +15,8 @@ pub struct Status {
     pub coordinator: String,
     /// Its release of the program.
     pub release: String,
-    /// Whether the scheduler hears from all three parties, and each has a worker.
+    /// Whether nothing is known to be in the way: the scheduler hears from all three parties, they have workers that
+    /// reach each other, every probe is answered, and the self-test, if there is one, has passed.
     pub ready: bool,
     /// The number of the party's newest snapshot.
     pub snapshot: u64,
@@ -32,6 +36,10 @@ pub struct Status {
     pub upload_wait_s: u64,
     /// How soon the party's coordinator is answered by all that it depends on.
     pub probes: Probes,
+    /// The last self-test, if it is recent.
+    pub self_test: Option<SelfTest>,
+    /// Why the party's store may lose writes that it has acknowledged.
+    pub store_warnings: Vec<String>,
     /// The failed proofs that this coordinator has seen, newest last.
     pub alarms: Vec<String>,
 }
@@ -51,11 +59,45 @@ pub struct Probes {
     pub catalog: Probe,
 }
 
+impl Probes {
+    /// Whether none has failed.
+    pub fn are_answered(&self) -> bool {
+        self.links.iter().chain([&self.store, &self.catalog]).all(|probe| !matches!(probe, Some(Err(_))))
+    }
+}
+
+/// Real work, done to see whether it can be.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SelfTest {
+    /// A small query on the newest snapshot, at all three parties. `None` if it was known not to get through.
+    pub query: Probe,
+    /// A durable write to the party's object store, which is read back.
+    pub store: Probe,
+    /// A write to its catalog.
+    pub catalog: Probe,
+}
+
+impl SelfTest {
+    /// After this long a step has failed.
+    pub const TIMEOUT: Duration = Duration::from_secs(8);
+
+    /// Each step, with its name.
+    pub fn steps(&self) -> [(&'static str, &Probe); 3] {
+        [("query", &self.query), ("store", &self.store), ("catalog", &self.catalog)]
+    }
+
+    pub fn has_passed(&self) -> bool {
+        self.steps().iter().all(|(_, step)| matches!(step, Some(Ok(_))))
+    }
+}
+
 /// One worker, as its coordinator sees it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WorkerStatus {
     /// Where it takes gate traffic.
     pub address: std::net::SocketAddr,
+    /// Tells it from earlier workers at that address.
+    pub run: u64,
     /// The processors that it counts on.
     pub cores: usize,
     /// Whether it has missed heartbeats.
@@ -66,6 +108,8 @@ pub struct WorkerStatus {
     pub attempts: usize,
     /// How fast it has been of late.
     pub pace: Pace,
+    /// Its links that are dead or slow.
+    pub impaired_links: Vec<ImpairedLink>,
 }
 
 /// The time that gates took, less all waiting for other parties. The three workers of an attempt do the same work
@@ -89,6 +133,10 @@ impl Pace {
 }
 
 impl WorkerStatus {
+    pub fn id(&self) -> WorkerId {
+        WorkerId { run: self.run, socket: self.address }
+    }
+
     /// `working`, `suspected` or `draining`.
     pub fn state(&self) -> &'static str {
         match (self.suspected, self.draining) {
@@ -100,10 +148,16 @@ impl WorkerStatus {
 }
 
 impl Status {
-    /// Asks the coordinator of `party`.
+    /// Asks the coordinator of `party` for what it knows already.
     pub async fn ask(endpoint: &Endpoint, party: Party, timeout: Duration) -> Result<Self, WireError> {
         let ask = async { endpoint.connect_coordinator(party, Service::Status).await?.receiver.recv().await };
         tokio::time::timeout(timeout, ask).await?
+    }
+
+    /// Has it make a self-test first, which may take [`SelfTest::TIMEOUT`] longer.
+    pub async fn test(endpoint: &Endpoint, party: Party, timeout: Duration) -> Result<Self, WireError> {
+        let dial = endpoint.connect_coordinator(party, Service::SelfTest);
+        tokio::time::timeout(timeout, dial).await??.receiver.recv_within(timeout + SelfTest::TIMEOUT).await
     }
 
     /// That of all the party's workers together.

@@ -87,7 +87,8 @@ impl Links {
         let mut kept = BTreeSet::from(conflicts.first_sound_triple(&candidates)?);
         let mut left_out = BTreeSet::new();
         for node in candidates {
-            match kept.contains(&node) || !without_store.contains(&node) && !conflicts.with_any(&node, &kept) {
+            match kept.contains(&node) || !without_store.contains(&node) && !conflicts.with_any(&node, &kept)
+            {
                 true => kept.insert(node),
                 false => left_out.insert(node),
             };
@@ -170,14 +171,22 @@ mod tests {
     }
 
     /// Who is left out when these links are impaired. A link to nobody is one to the store.
-    fn left_out(sizes: [u64; PARTIES], impaired: &[(Place, Option<Place>)], how: Impairment) -> Option<Vec<Place>> {
+    fn left_out(
+        sizes: [u64; PARTIES],
+        impaired: &[(Place, Option<Place>)],
+        how: Impairment,
+    ) -> Option<Vec<Place>> {
         let (mut links, capacity) = (Links::default(), Capacity { cores: 1, memory_bytes: 1 });
         for (party, run) in (0..PARTIES).flat_map(|party| (0..sizes[party]).map(move |run| (party, run))) {
             let member = Member { id: id(run), capacity, suspected: false, draining: false };
             let own = impaired.iter().filter(|(from, _)| *from == (party, run));
-            let to = own.map(|(_, to)| to.map_or(Target::Store, |(party, run)| Target::Worker(party, id(run))));
+            let to =
+                own.map(|(_, to)| to.map_or(Target::Store, |(party, run)| Target::Worker(party, id(run))));
             links.observe(party, &Report::Member(member));
-            links.observe(party, &Report::Links(id(run), to.map(|to| ImpairedLink { to, impairment: how }).collect()));
+            links.observe(
+                party,
+                &Report::Links(id(run), to.map(|to| ImpairedLink { to, impairment: how }).collect()),
+            );
         }
         links.steer(&mut Fleet::default());
         (!links.is_blocked()).then(|| links.left_out.iter().map(|(party, id)| (*party, id.run)).collect())

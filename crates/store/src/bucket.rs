@@ -19,20 +19,26 @@ const S3_TIMEOUT: Duration = Duration::from_secs(20);
 #[derive(Clone)]
 pub(crate) struct Bucket {
     pub(crate) objects: Arc<dyn ObjectStore>,
-    local_root: Option<PathBuf>,
+    pub(crate) local_root: Option<PathBuf>,
+    /// The S3 server, with no credentials.
+    pub(crate) origin: Option<String>,
 }
 
 impl Bucket {
     /// `location` is a folder, or `http(s)://[KEY:SECRET@]HOST/BUCKET`. S3 always writes durably.
     pub(crate) fn open(location: &str, durable: bool) -> Result<Self, StoreError> {
         if let Some(url) = crate::http_url(location) {
-            return Ok(Self { objects: Arc::new(s3(&url).build()?), local_root: None });
+            return Ok(Self {
+                objects: Arc::new(s3(&url).build()?),
+                local_root: None,
+                origin: Some(url.origin().ascii_serialization()),
+            });
         }
         crate::create_folder(location.as_ref()).map_err(|error| {
             StoreError::Configuration(format!("cannot make the folder {location}: {error}"))
         })?;
         let objects = Arc::new(LocalFileSystem::new_with_prefix(location)?.with_fsync(durable));
-        Ok(Self { objects, local_root: Some(location.into()) })
+        Ok(Self { objects, local_root: Some(location.into()), origin: None })
     }
 
     /// The names of the folders directly inside `folder`.

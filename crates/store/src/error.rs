@@ -11,6 +11,9 @@ pub enum StoreError {
     /// The object store failed, for instance because its disk is full.
     #[error("the object store failed: {0}")]
     Objects(#[from] object_store::Error),
+    /// The object store answered, but not as one must.
+    #[error("the object store {0}")]
+    Inconsistent(&'static str),
     /// The catalog could not be reached or written.
     #[error("the catalog failed: {0}")]
     Catalog(String),

@@ -6,6 +6,7 @@ pub mod commit;
 mod dataset;
 mod error;
 mod history;
+mod inspection;
 mod log;
 mod object;
 mod result_store;

@@ -52,6 +52,14 @@ impl Scratch {
         }
     }
 
+    /// The cheapest question that the store can answer.
+    pub async fn probe(&self) -> Result<(), StoreError> {
+        match self.0.objects.head(&Path::from("probe/absent")).await {
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
     /// The names of a job's files.
     pub async fn list(&self, job: &str) -> Result<Vec<String>, StoreError> {
         Ok(last_parts(self.0.files_in(&format!("{ROOT}/{job}")).await?))

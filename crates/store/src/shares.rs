@@ -13,7 +13,7 @@ use crate::{Commitment, Digest, Folder, Object, ObjectId, Salt, StoreError};
 
 /// Share objects, named by their commitments. Nothing is handed out unchecked.
 #[derive(Clone)]
-pub struct Shares(Bucket);
+pub struct Shares(pub(crate) Bucket);
 
 impl Shares {
     /// Opens the store at `location`: a folder, or `http(s)://[KEY:SECRET@]HOST/BUCKET` for S3.

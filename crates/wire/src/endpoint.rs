@@ -1,10 +1,12 @@
 //! One node's or client's way in and out.
 
+use std::collections::BTreeMap;
 use std::future::Future;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use rustls::{ClientConfig, ServerConfig};
 use serde::{Deserialize, Serialize};
@@ -19,6 +21,11 @@ use crate::{Channel, Credential, Network, Party, Peer, Profile, Revocations, Rol
 /// Changes whenever a message or a circuit does. Ends that differ refuse each other.
 pub const VERSION: u32 = 3;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A control connection on which the peer's machine acknowledges nothing for this long is closed.
+#[cfg(target_os = "linux")]
+const CONTROL_SILENCE: Duration = Duration::from_secs(4);
+/// How often the other addresses of a party are dialled again while one is silent.
+const STANDBY_REDIAL: Duration = Duration::from_millis(200);
 /// Anybody can be turned away, so that is logged at most this often.
 const WARNING_PERIOD: Duration = Duration::from_secs(1);
 
@@ -45,12 +52,14 @@ pub enum Service {
     Keep,
     /// A coordinator times the way to another.
     Ping,
+    /// Anyone has a coordinator try a query and a write, and say how it is.
+    SelfTest,
 }
 
 impl Service {
     fn admits(self, peer: &Peer, own_party: Party) -> bool {
         match self {
-            Self::Status => true,
+            Self::Status | Self::SelfTest => true,
             Self::Query | Self::Keep => matches!(peer.role, Role::Researcher(_)),
             Self::Storage => matches!(peer.role, Role::Hospital(_) | Role::Coordinator),
             Self::Work | Self::Fetch | Self::Repair => peer.role == Role::Worker && peer.party == own_party,
@@ -137,7 +146,7 @@ impl Endpoint {
     async fn dial(&self, peer: &Peer, address: &str) -> Result<Channel, WireError> {
         let handshake = async {
             let stream = TcpStream::connect(address).await?;
-            configure(socket2::SockRef::from(&stream))?;
+            configure_control(socket2::SockRef::from(&stream))?;
             TlsConnector::from(self.dialling[peer.party].clone())
                 .connect(tls::server_name(peer), stream)
                 .await
@@ -154,16 +163,24 @@ impl Endpoint {
     /// Connects to whichever of `party`'s coordinators answers first.
     pub async fn connect_coordinator(&self, party: Party, service: Service) -> Result<Channel, WireError> {
         let peer = Peer { party, role: Role::Coordinator };
-        let addresses = self.network.parties[party].coordinators.iter();
-        let mut tries: FuturesUnordered<_> =
-            addresses.map(|address| self.connect(&peer, address, service)).collect();
-        let mut errors = Vec::new();
-        while let Some(outcome) = tries.next().await {
+        let addresses = &self.network.parties[party].coordinators;
+        let dial = async |place: usize, pause: Option<Duration>| {
+            OptionFuture::from(pause.map(tokio::time::sleep)).await;
+            (place, self.connect(&peer, &addresses[place], service).await)
+        };
+        let mut tries: FuturesUnordered<_> = (0..addresses.len()).map(|place| dial(place, None)).collect();
+        let mut errors = BTreeMap::new();
+        while errors.len() < addresses.len()
+            && let Some((place, outcome)) = tries.next().await
+        {
             match outcome {
                 Ok(channel) => return Ok(channel),
-                Err(error) => errors.push(error),
-            }
+                Err(error) => errors.insert(place, error),
+            };
+            // While the old coordinator's address is silent, a standby may begin to listen at this one.
+            tries.push(dial(place, Some(STANDBY_REDIAL)));
         }
+        let mut errors: Vec<_> = errors.into_values().collect();
         // A stranger at a standby's address is no reason to give up on a coordinator that is restarting.
         errors.sort_by_key(WireError::is_transient);
         Err(match (errors.pop(), errors.first()) {
@@ -226,7 +243,7 @@ impl Endpoint {
 
     async fn accept(&self, stream: TcpStream) -> Result<(Service, Channel), WireError> {
         let (party, config) = self.server();
-        configure(socket2::SockRef::from(&stream))?;
+        configure_control(socket2::SockRef::from(&stream))?;
         let stream = TlsAcceptor::from(config.clone()).accept(stream).await?;
         let (peer, peer_key) = tls::authenticated(stream.get_ref().1)?;
         let mut channel = Channel::over(stream, peer, peer_key, self.shaper.clone());
@@ -263,6 +280,16 @@ pub(crate) fn configure(socket: socket2::SockRef) -> std::io::Result<()> {
     let probes =
         socket2::TcpKeepalive::new().with_time(Duration::from_secs(3)).with_interval(Duration::from_secs(1));
     socket.set_tcp_keepalive(&probes)?;
+    socket.set_tcp_nodelay(true)
+}
+
+/// A connection for control messages is given up sooner, since its caller can dial the node that has taken over.
+fn configure_control(socket: socket2::SockRef) -> std::io::Result<()> {
+    let second = Duration::from_secs(1);
+    socket.set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(second).with_interval(second))?;
+    // Otherwise a connection that was cut with bytes in flight would swallow messages for a quarter of an hour.
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(CONTROL_SILENCE))?;
     socket.set_tcp_nodelay(true)
 }
 

@@ -199,7 +199,8 @@ impl Worker {
         let (pace, holdings) = (self.stopwatch.pace(), self.holdings.lock());
         holdings.tell(&WorkerEvent::Condition { draining: self.monitor.is_draining(), pace });
         let has_coordinator = holdings.last_heard.is_some_and(|heard| heard.elapsed() < COORDINATOR_SILENCE);
-        self.monitor.note(Condition::Working { has_coordinator, attempts: holdings.attempts.len(), pace });
+        let (has_store, attempts) = (self.links.has_store(), holdings.attempts.len());
+        self.monitor.note(Condition::Working { has_coordinator, has_store, attempts, pace });
     }
 
     /// Asks for no more attempts, and waits until those that it has are done and their outputs read. One that is

@@ -87,7 +87,14 @@ impl Links {
     /// The links that were not sound at the last review.
     pub fn impaired(&self) -> Vec<ImpairedLink> {
         let links = self.links.lock();
-        links.iter().filter_map(|(&to, link)| Some(ImpairedLink { to, impairment: link.impairment? })).collect()
+        links
+            .iter()
+            .filter_map(|(&to, link)| Some(ImpairedLink { to, impairment: link.impairment? }))
+            .collect()
+    }
+
+    pub fn has_store(&self) -> bool {
+        self.links.lock().get(&Target::Store).is_none_or(|link| link.impairment != Some(Impairment::Dead))
     }
 
     /// The party that a link leads into.
@@ -158,7 +165,7 @@ impl Worker {
             }
             let impaired = self.links.impaired();
             for link in impaired.iter().filter(|link| !known.contains(*link)) {
-                tracing::warn!(to = ?link.to, impairment = ?link.impairment, "a link is impaired");
+                tracing::warn!("the link to {} is {}", link.to, link.impairment);
             }
             if impaired != known {
                 self.holdings.lock().tell(&WorkerEvent::Links(impaired.clone()));
@@ -182,7 +189,9 @@ impl Worker {
 
     /// Whoever waits on a dead link is told so, and no stalled connection is used again when it has recovered.
     fn hang_up_if_dead(&self, link: &ImpairedLink) {
-        let ImpairedLink { to: Target::Worker(party, id), impairment: Impairment::Dead } = *link else { return };
+        let ImpairedLink { to: Target::Worker(party, id), impairment: Impairment::Dead } = *link else {
+            return;
+        };
         if party != self.endpoint.party() {
             self.mesh.hang_up(party, id);
         } else if let Some(sibling) = self.holdings.lock().siblings.iter().find(|sibling| sibling.id == id) {

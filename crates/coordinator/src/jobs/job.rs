@@ -49,6 +49,8 @@ pub struct Job {
     pub view: watch::Sender<View>,
     /// Since when it has not been open and manned at all three parties.
     pub stalled_since: Option<Instant>,
+    /// When any of its attempts last moved on.
+    pub last_progress: Instant,
     pub has_scratch: bool,
     pub last_fault: Option<String>,
     /// By all attempts.
@@ -73,6 +75,7 @@ impl Job {
             attempts: HashMap::new(),
             view: watch::Sender::new(View { tasks: (0, needed), ..View::default() }),
             stalled_since: Some(Instant::now()),
+            last_progress: Instant::now(),
             last_fault: None,
             sent_bytes: 0,
             last_watched: Instant::now(),
@@ -145,6 +148,9 @@ impl Job {
     pub fn record(&mut self, placement: Placement, state: AttemptState) {
         let (name, settled) = (placement.name, matches!(state, AttemptState::Settled(_)));
         self.has_scratch |= placement.checkpoint;
+        if state.progress() > Some(Progress::Placed) {
+            self.last_progress = Instant::now();
+        }
         let before = self.attempts.insert(name, Entry { placement, state });
         if settled && !before.is_some_and(|before| matches!(before.state, AttemptState::Settled(_))) {
             let first = !std::mem::replace(&mut self.settled[name.task], true);

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
-use trefoil_protocol::job::{JobError, JobId, Plan, Sink};
+use trefoil_protocol::job::{Class, JobError, JobId, Plan, Sink};
+use trefoil_protocol::links::{ImpairedLink, Impairment, Neighbour, Target};
 use trefoil_protocol::parcel::Parcel;
 use trefoil_protocol::schedule::{
     AttemptName, Member, Placement, Progress, Report, SchedulerCommand, WorkerId,
@@ -29,6 +30,8 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 /// A longer gap between two ticks means that this process stood still, and silence proves nothing.
 const OWN_STALL: Duration = Duration::from_millis(60);
 const SCHEDULER_SILENCE: Duration = Duration::from_secs(1);
+/// While the store is down, a job in which nothing has moved for this long is taken to wait for it.
+const STARVING_AFTER: Duration = Duration::from_secs(1);
 const MAX_ALARMS: usize = 4096;
 
 struct Session {
@@ -38,6 +41,7 @@ struct Session {
     sender: Sender,
     last_heard: Instant,
     pace: Pace,
+    impaired_links: Vec<ImpairedLink>,
 }
 
 /// What workers have of a job that this coordinator has not been asked to run, or not yet.
@@ -62,6 +66,10 @@ pub struct JobTable {
     last_ready: Option<Instant>,
     last_tick: Instant,
     last_heartbeat: Instant,
+    /// What the workers were last told of each other, and of the other parties' workers.
+    neighbours: Vec<Neighbour>,
+    /// Whether the coordinator, or every worker, gets no answer from the store.
+    lacks_store: bool,
 }
 
 /// Jobs.
@@ -83,6 +91,8 @@ impl JobTable {
             last_ready,
             last_tick,
             last_heartbeat,
+            neighbours: Vec::new(),
+            lacks_store: false,
         }
     }
 
@@ -168,14 +178,17 @@ impl JobTable {
     }
 
     pub fn status(&self) -> Status {
-        let running = || self.jobs.values().filter(|job| job.view.borrow().ended.is_none());
+        let asked_for = || self.jobs.values().filter(|job| job.plan.spec.class != Class::SELF_TEST);
+        let running = || asked_for().filter(|job| job.view.borrow().ended.is_none());
         let going = running()
             .flat_map(|job| job.attempts.values())
             .filter(|e| matches!(e.state, AttemptState::Going(_)));
         let mut attempts = HashMap::<WorkerId, usize>::new();
         going.for_each(|entry| *attempts.entry(entry.placement.workers[self.party]).or_default() += 1);
-        let worker = |Session { member, pace, .. }: &Session| WorkerStatus {
+        let worker = |Session { member, pace, impaired_links, .. }: &Session| WorkerStatus {
             address: member.id.socket,
+            run: member.id.run,
+            impaired_links: impaired_links.clone(),
             cores: member.capacity.cores as usize,
             suspected: member.suspected,
             draining: member.draining,
@@ -216,7 +229,8 @@ impl JobTable {
         for id in stalled.collect::<Vec<_>>() {
             let why = match (self.workers.is_empty(), self.last_ready) {
                 (true, _) => "it has no worker",
-                (false, None) => "another party is down, or has no worker",
+                _ if self.lacks_store => "its store does not answer",
+                (false, None) => "a party is down, cut off or without workers; `trefoil status` says which",
                 (false, Some(_)) => "the other parties were not given the same job",
             };
             self.close(id, Some(JobError::Unavailable(why.into())));
@@ -235,6 +249,9 @@ impl JobTable {
             members,
             jobs: self.jobs.iter().map(|(&id, job)| job.opened(id)).collect(),
         });
+        for (&id, session) in &self.workers {
+            scheduler.post(&Report::Links(id, session.impaired_links.clone()));
+        }
         self.scheduler = Some(scheduler);
     }
 
@@ -266,7 +283,9 @@ impl JobTable {
         self.last_ready = active.is_some().then_some(now);
         let active: HashSet<_> = active.into_iter().flatten().collect();
         for (id, job) in &mut self.jobs {
-            job.stalled_since = (!active.contains(id)).then(|| job.stalled_since.unwrap_or(now));
+            // With no store, a job may still get all that it needs from the workers' caches.
+            let starves = self.lacks_store && now - job.last_progress > STARVING_AFTER;
+            job.stalled_since = (starves || !active.contains(id)).then(|| job.stalled_since.unwrap_or(now));
         }
     }
 
@@ -316,6 +335,24 @@ impl JobTable {
         self.workers.values().for_each(|session| session.sender.post(command));
     }
 
+    /// Tells the workers whose links to watch, given the other parties' `neighbours`. Returns where they take fetches.
+    pub fn set_neighbours(&mut self, mut neighbours: Vec<Neighbour>, lacks_store: bool) -> Vec<SocketAddr> {
+        let own = |(&id, session): (_, &Session)| Neighbour {
+            party: self.party,
+            id,
+            address: session.fetch_address,
+        };
+        neighbours.extend(self.workers.iter().map(own));
+        neighbours.sort_unstable();
+        if neighbours != self.neighbours {
+            self.command_all(&Command::Neighbours(neighbours.clone()));
+            self.neighbours = neighbours;
+        }
+        let dead = ImpairedLink { to: Target::Store, impairment: Impairment::Dead };
+        self.lacks_store = lacks_store || self.workers.values().all(|it| it.impaired_links.contains(&dead));
+        self.workers.values().map(|session| session.fetch_address).collect()
+    }
+
     /// Takes a worker in, and squares what it has with what it should have. Returns the session's number.
     pub fn welcome(&mut self, hello: Hello, sender: Sender) -> u64 {
         let now = Instant::now();
@@ -336,7 +373,9 @@ impl JobTable {
             sender,
             last_heard: now,
             pace: Pace::default(),
+            impaired_links: Vec::new(),
         };
+        session.sender.post(&Command::Neighbours(self.neighbours.clone()));
         self.workers.insert(member.id, session);
         self.report(Report::Member(member));
 
@@ -373,6 +412,10 @@ impl JobTable {
         let before = session.member;
         if let WorkerEvent::Condition { draining, pace } = event {
             (session.member.draining, session.pace) = (draining, pace);
+        }
+        if let WorkerEvent::Links(links) = &event {
+            session.impaired_links.clone_from(links);
+            self.scheduler.iter().for_each(|scheduler| scheduler.post(&Report::Links(worker, links.clone())));
         }
         if std::mem::take(&mut session.member.suspected) {
             tracing::info!(worker = %worker.socket, "a suspected worker is back");

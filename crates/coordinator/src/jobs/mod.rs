@@ -12,6 +12,7 @@ mod suspicion;
 #[cfg(test)]
 mod tests;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,9 +20,10 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use trefoil_gates::Outputs;
 use trefoil_protocol::job::{Class, JobError, JobId, JobSpec, Outcome, Plan, Sink};
+use trefoil_protocol::links::Neighbour;
 use trefoil_protocol::parcel;
 use trefoil_protocol::parcel::Parcel;
-use trefoil_protocol::schedule::SchedulerCommand;
+use trefoil_protocol::schedule::{SchedulerCommand, WorkerId};
 use trefoil_protocol::status::Status;
 use trefoil_protocol::summary::GraphSummary;
 use trefoil_protocol::work::WorkerEvent;
@@ -149,6 +151,16 @@ impl Jobs {
 
     pub(crate) fn status(&self) -> Status {
         self.job_table.lock().status()
+    }
+
+    pub(crate) fn worker_ids(&self) -> Vec<WorkerId> {
+        self.job_table.lock().worker_ids().into_iter().collect()
+    }
+
+    /// Takes in what the coordinator's probes have found: the other parties' workers, and whether its store is down.
+    /// Returns where this party's workers take fetches.
+    pub(crate) fn set_neighbours(&self, neighbours: Vec<Neighbour>, lacks_store: bool) -> Vec<SocketAddr> {
+        self.job_table.lock().set_neighbours(neighbours, lacks_store)
     }
 
     /// Listens to one of the party's workers until it hangs up.

@@ -23,6 +23,7 @@ mod repair;
 mod retained;
 mod running;
 pub(crate) mod sync;
+mod test_query;
 #[cfg(test)]
 pub(crate) mod tests;
 

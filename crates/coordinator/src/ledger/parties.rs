@@ -15,6 +15,7 @@ use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError, rpc};
 
 use super::check::CheckCommand;
 use super::merge::MergeCommand;
+use super::test_query::TestCommand;
 use super::{Ledger, POLL, RETRY_PAUSE};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -31,6 +32,8 @@ pub(crate) enum Request {
     Fetch { object: ObjectId, offset: usize },
     /// Run the check of a batch, and give the shares of its bit.
     Check { order: CheckCommand, round: u64 },
+    /// Run the query of a self-test.
+    TestQuery(TestCommand),
     /// From the proposer: has the hospital's wish with this digest arrived in full?
     Leases(Digest),
     /// From the proposer: open the bit of a check, and remember it.
@@ -80,6 +83,7 @@ impl Ledger {
                 Request::Log(number) => reply(self.standing(number).await),
                 Request::Fetch { object, offset } => reply(self.lend(asker, object, offset).await),
                 Request::Check { order, round } => reply(self.poll_check(order, round).await),
+                Request::TestQuery(command) => reply(self.run_test_query(command).await),
                 _ if asker != PROPOSER => Err(Failure::Refused("only the proposer may ask for that".into())),
                 Request::Leases(pending) => reply(Ok(self.intake.await_arrival(&pending).await)),
                 Request::Judge { order, round } => reply(self.poll_verdict(order, round).await),

@@ -10,12 +10,14 @@ use prometheus::{
     GaugeVec, Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry, TextEncoder,
     exponential_buckets,
 };
-use trefoil_protocol::status::{Pace, Probe, Status};
+use trefoil_protocol::status::{Pace, Probe, Probes, SelfTest, Status};
 use trefoil_wire::PROTOCOL_VERSION;
 
 use super::{Condition, Monitor};
 use crate::RELEASE;
 
+/// A cut between two large parties would otherwise make thousands of series.
+const MAX_LINKS: usize = 32;
 const WELL_FORMED: &str = "the metrics here are well formed, and each has its own name";
 
 /// What has happened since the process started.
@@ -88,7 +90,10 @@ pub(super) fn render(monitor: &Monitor) -> String {
     match condition {
         Condition::Starting => {}
         // So that a successor's first events show.
-        Condition::Standby => page.coordinator_events(),
+        Condition::Standby(probes) => {
+            page.coordinator_events();
+            page.probes(&probes);
+        }
         Condition::InCharge(status) => {
             page.coordinator_events();
             page.status(&status);
@@ -142,8 +147,37 @@ impl Page {
         });
         self.gauges("workers", "The party's workers.", "state", workers);
         self.pace("party_pace_ratio", status.pace());
+        self.probes(&status.probes);
+        self.impaired_links(status);
+        self.gauge(
+            "store_warnings",
+            "Reasons to doubt the store's durability.",
+            status.store_warnings.len() as f64,
+        );
+        let steps = status.self_test.iter().flat_map(SelfTest::steps);
+        let passed = steps.filter_map(|(step, ending)| Some((step.into(), ending.as_ref()?.is_ok().into())));
+        self.gauges(
+            "self_test_passed",
+            "Whether a real query or write has just gone through.",
+            "step",
+            passed,
+        );
+    }
 
-        let probes = &status.probes;
+    fn impaired_links(&self, status: &Status) {
+        let help = "Links from the party's workers that are dead or slow.";
+        let gauges = GaugeVec::new(Opts::new("impaired_link", help), &["from", "to", "impairment"]);
+        let gauges = gauges.expect(WELL_FORMED);
+        let links =
+            status.workers.iter().flat_map(|from| from.impaired_links.iter().map(move |link| (from, link)));
+        for (from, link) in links.take(MAX_LINKS) {
+            let labels = [from.address.to_string(), link.to.to_string(), link.impairment.to_string()];
+            gauges.with_label_values(&labels).set(1.0);
+        }
+        self.add(&gauges);
+    }
+
+    fn probes(&self, probes: &Probes) {
         let links = probes.links.iter().enumerate().map(|(party, probe)| (format!("party-{party}"), probe));
         let all: Vec<(String, &Probe)> =
             links.chain([("store".into(), &probes.store), ("catalog".into(), &probes.catalog)]).collect();

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use trefoil_protocol::status::{Pace, Status};
+use trefoil_protocol::status::{Pace, Probe, Probes, SelfTest, Status};
 
 use crate::Config;
 
@@ -15,6 +15,8 @@ use crate::Config;
 pub const PERIOD: Duration = Duration::from_millis(250);
 /// A node that has not said so for this long is stuck.
 const STUCK_AFTER: Duration = Duration::from_secs(30);
+/// For so long after its metrics were read, a node takes it that they will be again.
+const WATCHED_FOR: Duration = Duration::from_secs(600);
 
 /// What a node is doing.
 #[derive(Clone)]
@@ -22,10 +24,11 @@ pub enum Condition {
     /// It is opening its store or its catalog.
     Starting,
     /// A coordinator that waits to be elected.
-    Standby,
+    Standby(Probes),
     InCharge(Arc<Status>),
     Working {
         has_coordinator: bool,
+        has_store: bool,
         attempts: usize,
         pace: Pace,
     },
@@ -38,6 +41,7 @@ pub struct Monitor {
     /// Once it is told to drain: the most time that it may take.
     drain: watch::Sender<Option<Duration>>,
     certificate_expiry_s: Option<u64>,
+    metrics_read: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Monitor {
@@ -47,6 +51,7 @@ impl Monitor {
             condition: Arc::new(Mutex::new((Condition::Starting, Instant::now()))),
             drain: watch::Sender::new(None),
             certificate_expiry_s: expiry_s(config),
+            metrics_read: Arc::default(),
         }
     }
 
@@ -68,8 +73,11 @@ impl Monitor {
         match self.condition() {
             _ if self.is_draining() => Err("draining"),
             Condition::Starting => Err("starting"),
-            Condition::Standby => Ok("standing by"),
-            Condition::InCharge(_) => Ok("in charge"),
+            Condition::Standby(probes) => own_fault(&probes, None).map_or(Ok("standing by"), Err),
+            Condition::InCharge(status) => {
+                own_fault(&status.probes, status.self_test.as_ref()).map_or(Ok("in charge"), Err)
+            }
+            Condition::Working { has_store: false, .. } => Err("cannot reach its store"),
             Condition::Working { has_coordinator: true, .. } => Ok("working"),
             Condition::Working { .. } => Err("has no coordinator"),
         }
@@ -77,7 +85,21 @@ impl Monitor {
 
     /// In Prometheus's text format.
     pub fn metrics(&self) -> String {
+        *self.metrics_read.lock() = Some(Instant::now());
         metrics::render(self)
+    }
+
+    /// Whether somebody reads the metrics.
+    pub fn is_watched(&self) -> bool {
+        self.metrics_read.lock().is_some_and(|when| when.elapsed() < WATCHED_FOR)
+    }
+
+    /// Notes the node's condition now and again, for ever.
+    pub async fn keep_noting(&self, condition: impl Fn() -> Condition) {
+        loop {
+            self.note(condition());
+            tokio::time::sleep(4 * PERIOD).await;
+        }
     }
 
     pub fn note(&self, condition: Condition) {
@@ -102,6 +124,16 @@ impl Monitor {
     fn condition(&self) -> Condition {
         self.condition.lock().0.clone()
     }
+}
+
+/// What is wrong between a coordinator and its own party's storage.
+fn own_fault(probes: &Probes, self_test: Option<&SelfTest>) -> Option<&'static str> {
+    let reads = [(&probes.catalog, "cannot use its catalog"), (&probes.store, "cannot reach its store")];
+    let writes = self_test.into_iter().flat_map(|test| {
+        [(&test.catalog, "cannot write to its catalog"), (&test.store, "cannot write to its store")]
+    });
+    let has_failed = |(probe, _): &(&Probe, _)| matches!(probe, Some(Err(_)));
+    reads.into_iter().chain(writes).find(has_failed).map(|(_, fault)| fault)
 }
 
 fn expiry_s(config: &Config) -> Option<u64> {

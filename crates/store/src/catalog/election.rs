@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::{Catalog, Cell};
@@ -17,6 +18,8 @@ const TERM: &str = "election/term";
 const PULSE: &str = "election/pulse";
 /// How many pulses in a row must be missed before a standby takes over.
 const PULSES_MISSED: u32 = 6;
+/// A pulse begins with so many random bytes, and the rest is its holder's note.
+const NONCE_BYTES: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 struct Claim {
@@ -30,22 +33,43 @@ pub struct Term {
     catalog: Arc<dyn Catalog>,
     claim: Vec<u8>,
     pulse_period: Duration,
+    /// What the next pulse tells the standbys.
+    note: watch::Sender<Vec<u8>>,
+    /// When the last pulse was written.
+    renewed: watch::Sender<Instant>,
 }
 
 impl Term {
     /// Waits until `candidate` is in charge. A candidate that finds its own name there has been
     /// restarted, and does not wait. Failures of the catalog are waited out.
     pub async fn win(catalog: Arc<dyn Catalog>, candidate: &str, timeout: Duration) -> Self {
+        Self::contest(catalog, candidate, timeout, |_| false).await
+    }
+
+    /// As [`Term::win`], but it also takes over from a holder that is alive, if `challenge` says so of its note.
+    pub async fn contest(
+        catalog: Arc<dyn Catalog>,
+        candidate: &str,
+        timeout: Duration,
+        mut challenge: impl FnMut(&[u8]) -> bool,
+    ) -> Self {
         let claim = encode(&Claim { candidate: candidate.to_owned(), nonce: rand::random() });
-        let term = Self { catalog, claim, pulse_period: timeout / PULSES_MISSED };
-        while let Err(error) = term.campaign(candidate, timeout).await {
+        let (note, renewed) = (watch::Sender::default(), watch::Sender::new(Instant::now()));
+        let term = Self { catalog, claim, pulse_period: timeout / PULSES_MISSED, note, renewed };
+        while let Err(error) = term.campaign(candidate, timeout, &mut challenge).await {
             tracing::warn!(%error, "cannot stand for election yet");
             sleep(term.pulse_period).await;
         }
+        term.renewed.send_replace(Instant::now());
         term
     }
 
-    async fn campaign(&self, candidate: &str, timeout: Duration) -> Result<(), StoreError> {
+    async fn campaign(
+        &self,
+        candidate: &str,
+        timeout: Duration,
+        challenge: &mut impl FnMut(&[u8]) -> bool,
+    ) -> Result<(), StoreError> {
         let mut last = ((None, None), Instant::now());
         loop {
             let seen = (self.catalog.get(TERM).await?, self.catalog.get(PULSE).await?);
@@ -54,7 +78,11 @@ impl Term {
             }
             let ((term, pulse), since) = &last;
             let holder = term.as_deref().and_then(decode::<Claim>);
-            if holder.is_none_or(|holder| holder.candidate == candidate) || since.elapsed() >= timeout {
+            let is_vacant =
+                holder.is_none_or(|holder| holder.candidate == candidate) || since.elapsed() >= timeout;
+            if is_vacant
+                || pulse.as_ref().and_then(|pulse| pulse.get(NONCE_BYTES..)).is_some_and(&mut *challenge)
+            {
                 let expected = [(TERM, term.as_deref()), (PULSE, pulse.as_deref())];
                 if self.catalog.swap(&expected, &[(TERM, Some(&self.claim))]).await? {
                     return Ok(());
@@ -68,12 +96,23 @@ impl Term {
     pub async fn hold(&self) {
         loop {
             sleep(self.pulse_period).await;
-            match self.write(&[(PULSE, Some(&rand::random::<[u8; 8]>()))]).await {
-                Ok(()) => {}
+            let pulse = [&rand::random::<[u8; NONCE_BYTES]>()[..], &self.note.borrow()].concat();
+            match self.write(&[(PULSE, Some(&pulse))]).await {
+                Ok(()) => _ = self.renewed.send_replace(Instant::now()),
                 Err(StoreError::Fenced) => return,
                 Err(error) => tracing::warn!(%error, "cannot renew this coordinator's term"),
             }
         }
+    }
+
+    /// Has the next pulses carry `note` to the standbys.
+    pub fn set_note(&self, note: Vec<u8>) {
+        self.note.send_replace(note);
+    }
+
+    /// How long ago the catalog last took a pulse.
+    pub fn since_renewal(&self) -> Duration {
+        self.renewed.borrow().elapsed()
     }
 
     /// Ends the term, so that a standby need not wait to be sure that its holder has gone.

@@ -28,6 +28,12 @@ pub trait Catalog: Send + Sync {
     /// Makes all the `writes` if all the `expected` cells are as given, and otherwise none.
     /// `true` means that they were made. After a lost reply they may have been made all the same.
     async fn swap(&self, expected: &[Cell<'_>], writes: &[Cell<'_>]) -> Result<bool, StoreError>;
+
+    /// Frees the room of values that have been replaced, where that does not happen by itself. To be called every
+    /// few seconds.
+    async fn compact(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
 }
 
 /// Opens the catalog at `location`: a folder for the embedded one, or the URLs of etcd's members

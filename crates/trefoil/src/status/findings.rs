@@ -1,6 +1,9 @@
 //! Which party, worker or link is at fault, by comparing what the three say. Each speaks for itself, and a
 //! corrupt one can lie: this is a guide to where to look, and never evidence.
 
+use std::collections::BTreeMap;
+
+use trefoil_protocol::links::{Impairment, Target};
 use trefoil_protocol::status::Status;
 use trefoil_wire::PARTIES;
 
@@ -8,6 +11,7 @@ use trefoil_wire::PARTIES;
 const NOTABLE_RATIO: f64 = 2.0;
 /// A link must also be slower by this much.
 const NOTABLE_LINK_MS: f64 = 10.0;
+const MAX_LINKS_NAMED: usize = 12;
 const SLOW_STORAGE_MS: f64 = 250.0;
 
 /// One sentence for each thing that is wrong.
@@ -24,6 +28,7 @@ pub fn findings(statuses: &[Option<&Status>]) -> Vec<String> {
         ));
     }
     found.extend(slow_links(statuses));
+    found.extend(workers_links(statuses));
     found
 }
 
@@ -55,6 +60,55 @@ fn within(party: usize, status: &Status) -> Vec<String> {
             }
             _ => {}
         }
+    }
+    for (step, ending) in status.self_test.iter().flat_map(|test| test.steps()) {
+        match (step, ending) {
+            ("query", Some(Err(why))) => found.push(format!("Party {party}'s test query failed: {why}")),
+            (_, Some(Err(why))) => found.push(format!("Party {party} cannot write to its {step}: {why}")),
+            _ => {}
+        }
+    }
+    found.extend(
+        status.store_warnings.iter().map(|why| format!("Party {party}'s store may lose data: {why}")),
+    );
+    found
+}
+
+/// Each link is named once, though both its ends may report it. A cut between two parties is named as one.
+fn workers_links(statuses: &[Option<&Status>]) -> Vec<String> {
+    let crew =
+        |party: usize| statuses.get(party).copied().flatten().map_or(&[][..], |status| &status.workers);
+    let exists = |to: &Target| match to {
+        Target::Worker(party, id) => crew(*party).iter().any(|worker| worker.id() == *id),
+        Target::Store => true,
+    };
+    let mut links = BTreeMap::new();
+    for (party, worker) in
+        (0..PARTIES).flat_map(|party| crew(party).iter().map(move |worker| (party, worker)))
+    {
+        let from = Target::Worker(party, worker.id());
+        for link in worker.impaired_links.iter().filter(|link| exists(&link.to)) {
+            let worst = links.entry((from.min(link.to), from.max(link.to))).or_insert(link.impairment);
+            *worst = link.impairment.max(*worst);
+        }
+    }
+    let mut found = Vec::new();
+    for (a, b) in [(0, 1), (0, 2), (1, 2)] {
+        let is_between =
+            |ends: &_| matches!(*ends, (Target::Worker(x, _), Target::Worker(y, _)) if (x, y) == (a, b));
+        let dead = links.iter().filter(|(ends, how)| is_between(ends) && **how == Impairment::Dead).count();
+        if dead > 0 && dead == crew(a).len() * crew(b).len() {
+            links.retain(|ends, _| !is_between(ends));
+            found.push(format!("No worker of party {a} has a link to a worker of party {b}."));
+        }
+    }
+    let named = links.iter().take(MAX_LINKS_NAMED);
+    found.extend(named.map(|((from, to), how)| format!("The link between {from} and {to} is {how}.")));
+    if links.len() > MAX_LINKS_NAMED {
+        found.push(format!(
+            "{} more links are dead or slow; --json lists them.",
+            links.len() - MAX_LINKS_NAMED
+        ));
     }
     found
 }
@@ -93,6 +147,8 @@ mod tests {
     fn healthy() -> [Status; PARTIES] {
         let worker = |port| WorkerStatus {
             address: ([10, 0, 0, 1], port).into(),
+            run: 0,
+            impaired_links: Vec::new(),
             cores: 4,
             suspected: false,
             draining: false,

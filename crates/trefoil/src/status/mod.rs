@@ -5,7 +5,7 @@ mod findings;
 use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
-use trefoil_protocol::status::{Pace, Probe, Status};
+use trefoil_protocol::status::{Pace, Probe, SelfTest, Status};
 use trefoil_wire::{Endpoint, PARTIES};
 
 use crate::failure::{Exit, Failure};
@@ -15,7 +15,9 @@ use crate::output::grid;
 const TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
-#[command(after_help = "Exits with 4 if a party has an alarm, and otherwise with 3 if one cannot take work.")]
+#[command(
+    after_help = "Each party tries a small query and a write. Exits with 4 if one has an alarm, and otherwise with 3 if one cannot take work."
+)]
 pub struct Arguments {
     #[command(flatten)]
     profile: ProfileOption,
@@ -29,7 +31,7 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     let endpoint = Endpoint::client(&arguments.profile.load()?)?;
-    let answers = join_all((0..PARTIES).map(|party| Status::ask(&endpoint, party, TIMEOUT))).await;
+    let answers = join_all((0..PARTIES).map(|party| Status::test(&endpoint, party, TIMEOUT))).await;
     let statuses: Vec<Option<&Status>> = answers.iter().map(|answer| answer.as_ref().ok()).collect();
     if arguments.json {
         println!("{:#}", serde_json::json!(statuses));
@@ -60,7 +62,7 @@ type Cell<'a> = &'a dyn Fn(&Status) -> String;
 fn parties(statuses: &[Option<&Status>]) -> String {
     let newest = statuses.iter().flatten().map(|status| status.snapshot).max().unwrap_or(0);
     let link = |party: usize| move |status: &Status| time(&status.probes.links[party]);
-    let lines: [(&str, Cell); 15] = [
+    let lines: [(&str, Cell); 18] = [
         ("state", &|status| if status.ready { "ready" } else { "not ready" }.into()),
         ("coordinator", &|status| format!("{} ({})", status.coordinator, status.release)),
         ("workers", &crew),
@@ -78,6 +80,9 @@ fn parties(statuses: &[Option<&Status>]) -> String {
         ("link to party 2", &link(2)),
         ("store", &|status| time(&status.probes.store)),
         ("catalog", &|status| time(&status.probes.catalog)),
+        ("test query", &|status| tested(status, |test| &test.query)),
+        ("test write to store", &|status| tested(status, |test| &test.store)),
+        ("test write to catalog", &|status| tested(status, |test| &test.catalog)),
         ("alarms", &|status| status.alarms.len().to_string()),
     ];
     let rows = lines.into_iter().map(|(title, cell)| {
@@ -120,6 +125,14 @@ fn time(probe: &Probe) -> String {
         None => String::new(),
         Some(Ok(ms)) => format!("{ms:.1} ms"),
         Some(Err(_)) => "down".into(),
+    }
+}
+
+fn tested(status: &Status, step: fn(&SelfTest) -> &Probe) -> String {
+    match status.self_test.as_ref().and_then(|test| step(test).as_ref()) {
+        None => "not tried".into(),
+        Some(Ok(ms)) => format!("{ms:.1} ms"),
+        Some(Err(_)) => "failed".into(),
     }
 }
 

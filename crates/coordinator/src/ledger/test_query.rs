@@ -1,0 +1,81 @@
+//! The query of a self-test. It goes the way of any other: the scheduler places it, and three workers read stored
+//! planes of the newest snapshot, multiply them and prove it. But its result is thrown away unopened, so it tells
+//! nobody anything, and needs no policy and no place in the audit log.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use trefoil_gates::{Circuit, Shape, Wire};
+use trefoil_protocol::job::{Class, JobSpec, Sink};
+use trefoil_store::upload::Failure;
+use trefoil_store::{Dataset, Digest, StoreError};
+use trefoil_wire::{PARTIES, random_bytes};
+
+use super::parties::Request;
+use super::{Ledger, Pinned};
+
+/// Any party's word to run the query.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct TestCommand {
+    snapshot: u64,
+    nonce: u64,
+}
+
+impl Ledger {
+    /// Has all three parties run the query, and looks whether this one has all of the newest snapshot.
+    pub(crate) async fn test_query(self: &Arc<Self>) -> Result<(), Failure> {
+        let newest = self.pin_newest().await?;
+        let command =
+            TestCommand { snapshot: newest.position.number, nonce: u64::from_le_bytes(random_bytes()) };
+        let request = Request::TestQuery(command);
+        try_join_all((0..PARTIES).map(|party| self.ask::<()>(party, &request))).await?;
+        let is_whole =
+            self.restore(&newest.timelines).await.map_err(|_| unavailable("its store cannot be read"))?;
+        if is_whole { Ok(()) } else { Err(unavailable("both copies of a part of a timeline are lost")) }
+    }
+
+    /// Writes an object as durably as a share, and reads it back.
+    pub(crate) async fn test_store(&self) -> Result<(), StoreError> {
+        self.parts.shares.test_writing("self-test").await
+    }
+
+    pub(super) async fn run_test_query(self: &Arc<Self>, command: TestCommand) -> Result<(), Failure> {
+        // The asker's log may be one entry behind. No older snapshot is sure to be stored.
+        if command.snapshot.saturating_add(1) < self.pin_newest().await?.position.number {
+            return Err(unavailable("that snapshot has been replaced"));
+        }
+        let snapshot = self.pin(command.snapshot).await?;
+        self.parts.jobs.run(job(&snapshot, command)).await?;
+        Ok(())
+    }
+}
+
+/// One gate on one chunk of each timeline.
+fn job(snapshot: &Pinned, command: TestCommand) -> JobSpec {
+    let one_chunk = |timeline: &Dataset| {
+        let chunk = command.nonce.checked_rem(timeline.chunks.len() as u64)?;
+        Some(Dataset { chunks: vec![timeline.chunks[chunk as usize]], ..timeline.clone() })
+    };
+    let datasets: Vec<Dataset> = snapshot.timelines.iter().filter_map(one_chunk).collect();
+    // With no data yet, three workers still have to meet.
+    let (mut c, mut outputs) = (Circuit::new(), vec![(Shape::single(1), vec![Wire::ZERO])]);
+    for (number, Dataset { size, .. }) in datasets.iter().enumerate() {
+        let shape = Shape::single(size.rows);
+        let [first, last] = [0, size.planes - 1].map(|plane| c.stored(number, plane, shape));
+        outputs.push((shape, vec![c.and(first, last)]));
+    }
+    let label = Digest::of("trefoil test query", &(snapshot.position, command));
+    JobSpec {
+        label,
+        account: label,
+        graph: c.finish(&outputs),
+        datasets,
+        sink: Sink::Return,
+        class: Class::SELF_TEST,
+    }
+}
+
+fn unavailable(why: &str) -> Failure {
+    Failure::Unavailable(why.into())
+}
