@@ -25,7 +25,6 @@ use trefoil_node::{Config, CoordinatorConfig, NodeError, RELEASE, monitor};
 use trefoil_protocol::status::{SelfTest, Status};
 use trefoil_scheduler::SCHEDULING_PARTY;
 use trefoil_store::catalog::{self, Catalog, Term};
-use trefoil_store::upload::Failure;
 use trefoil_store::{ObjectId, Scratch, Shares};
 use trefoil_wire::{Channel, Endpoint, Service, rpc};
 
@@ -98,7 +97,7 @@ async fn stand_and_serve(
     };
 
     let serve = async {
-        let audit = Audit::open(term.clone(), own.quota.clone()).await?;
+        let audit = Audit::open(term.clone(), &config.store, own.quota.clone()).await?;
         let detached = Detached::open(term.clone(), &config.store, own.retention.clone()).await?;
         let jobs = Jobs::new(endpoint, &config.store)?;
         let (endpoint, term, signing_key) = (endpoint.clone(), term.clone(), own.signing_key.clone());
@@ -165,10 +164,10 @@ impl Coordinator {
             schedule,
             self.ledger.run(),
             self.audit.keep_writing(),
+            self.audit.keep_archiving(),
+            audit::keep_restoring(&self.audit, endpoint),
             self.queries.sweep_detached(),
-            monitor.keep_noting(|| Condition::InCharge(Arc::new(
-                self.status(self.self_tests.last(2 * SELF_TEST_PERIOD))
-            ))),
+            monitor.keep_noting(|| self.condition()),
             self.keep_testing(monitor),
             self.store_warnings.get_or_init(|| shares.inspect()),
         );
@@ -193,7 +192,7 @@ impl Coordinator {
             (Service::Audit, _) => {
                 let read = |page: u64| {
                     let audit = self.audit.clone();
-                    async move { audit.page(page).await.map_err(Failure::from) }
+                    async move { audit.page(page).await }
                 };
                 rpc::serve(channel, read).await;
             }
@@ -224,6 +223,10 @@ impl Coordinator {
             }
             tokio::time::sleep(4 * monitor::PERIOD).await;
         }
+    }
+
+    fn condition(&self) -> Condition {
+        Condition::InCharge(Arc::new(self.status(self.self_tests.last(2 * SELF_TEST_PERIOD))))
     }
 
     fn status(&self, self_test: Option<SelfTest>) -> Status {

@@ -31,6 +31,7 @@ async fn s3_is_a_store() {
     let shares = Shares::open(&servers.store()).unwrap();
     until_ok(|| shares.folders()).await;
     is_a_store(&servers.store()).await;
+    assert!(matches!(&shares.inspect().await[..], [warning] if warning.contains("SeaweedFS")));
 }
 
 #[tokio::test]
@@ -46,6 +47,30 @@ async fn etcd_is_a_catalog_even_with_a_member_down() {
     let catalog = open(&servers.catalog()).await;
     until_ok(|| catalog.get("anything")).await;
     is_a_catalog(&servers.catalog()).await;
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn etcd_that_is_full_of_old_values_recovers_and_stays_small() {
+    let (folder, servers) = (TempDir::new().unwrap(), servers());
+    let _members = [0, 1, 2].map(|member| {
+        let mut command = servers.etcd(member, folder.path());
+        command.arg("--quota-backend-bytes=4000000");
+        Server::start(command)
+    });
+    let (catalog, value) = (open(&servers.catalog()).await, vec![7; 20_000]);
+    let write = async || catalog.swap(&[], &[("pulse", Some(&value))]).await;
+    until_ok(write).await;
+    while write().await.is_ok() {}
+    until_ok(|| async { catalog.compact().await.and(write().await) }).await;
+    for _ in 0..30 {
+        catalog.compact().await.unwrap();
+        // etcd compacts in the background.
+        sleep(TIMEOUT).await;
+        for _ in 0..10 {
+            write().await.unwrap();
+        }
+    }
 }
 
 #[tokio::test]
@@ -79,6 +104,7 @@ async fn is_a_store(location: &str) {
     shares.retain(upload, &BTreeSet::new()).await.unwrap();
     assert_eq!(shares.list(upload).await.unwrap(), BTreeSet::new());
     assert!(matches!(shares.read(&raw, &[0]).await, Err(StoreError::Damaged(_))));
+    shares.test_writing("test").await.unwrap();
     has_scratch_space(&Scratch::open(location).unwrap()).await;
 }
 
