@@ -226,7 +226,7 @@ impl Coordinator {
     }
 
     fn condition(&self) -> Condition {
-        Condition::InCharge(Arc::new(self.status(self.self_tests.last(2 * SELF_TEST_PERIOD))))
+        Condition::InCharge(Arc::new(self.status(self.self_tests.last(3 * SELF_TEST_PERIOD))))
     }
 
     fn status(&self, self_test: Option<SelfTest>) -> Status {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use trefoil_protocol::status::{Probe, SelfTest};
 use trefoil_store::catalog::Term;
 use trefoil_wire::random_bytes;
@@ -19,7 +19,7 @@ const MIN_PERIOD: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct SelfTests {
-    /// The last test, and when it ended.
+    /// The last test, and when it began.
     last: Mutex<Option<(Instant, SelfTest)>>,
     one_at_a_time: tokio::sync::Mutex<()>,
 }
@@ -27,16 +27,20 @@ pub struct SelfTests {
 impl SelfTests {
     /// The last test, unless it is older than `max_age`.
     pub fn last(&self, max_age: Duration) -> Option<SelfTest> {
-        self.last.lock().clone().filter(|(ended, _)| ended.elapsed() <= max_age).map(|(_, test)| test)
+        self.last.lock().clone().filter(|(began, _)| began.elapsed() <= max_age).map(|(_, test)| test)
     }
 
-    /// Makes a test, or joins the one that is under way. The query is left out if it is known not to get through.
+    /// Makes a test, or shares one that began after this call. The query is left out if it is known not to get through.
     pub async fn run(&self, ledger: &Arc<Ledger>, term: &Term, can_take_work: bool) -> SelfTest {
         let asked = Instant::now();
         let _turn = self.one_at_a_time.lock().await;
-        if let Some(test) = self.last(asked.elapsed() + MIN_PERIOD) {
-            return test;
+        let last = self.last.lock().clone();
+        match last {
+            Some((began, test)) if began >= asked => return test,
+            Some((began, _)) => sleep(MIN_PERIOD.saturating_sub(began.elapsed())).await,
+            None => {}
         }
+        let began = Instant::now();
         let query = async {
             match can_take_work {
                 true => {
@@ -50,7 +54,7 @@ impl SelfTests {
             timed(async { term.write(&[("probe", Some(&random_bytes::<8>()))]).await.map_err(withheld) });
         let (query, store, catalog) = tokio::join!(query, store, catalog);
         let test = SelfTest { query, store, catalog };
-        *self.last.lock() = Some((Instant::now(), test.clone()));
+        *self.last.lock() = Some((began, test.clone()));
         test
     }
 }

@@ -154,10 +154,14 @@ impl Status {
         tokio::time::timeout(timeout, ask).await?
     }
 
-    /// Has it make a self-test first, which may take [`SelfTest::TIMEOUT`] longer.
+    /// Has it make a self-test first, after any that is under way.
     pub async fn test(endpoint: &Endpoint, party: Party, timeout: Duration) -> Result<Self, WireError> {
         let dial = endpoint.connect_coordinator(party, Service::SelfTest);
-        tokio::time::timeout(timeout, dial).await??.receiver.recv_within(timeout + SelfTest::TIMEOUT).await
+        tokio::time::timeout(timeout, dial)
+            .await??
+            .receiver
+            .recv_within(timeout + 2 * SelfTest::TIMEOUT)
+            .await
     }
 
     /// That of all the party's workers together.

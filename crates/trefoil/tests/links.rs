@@ -30,7 +30,8 @@ fn is_inside() -> bool {
     }
     let name = std::thread::current().name().unwrap().to_owned();
     let mut again = unshare();
-    Ended::of(again.arg(std::env::current_exe().unwrap()).args(["--exact", &name]).env(INSIDE, "1")).succeeds();
+    Ended::of(again.arg(std::env::current_exe().unwrap()).args(["--exact", &name]).env(INSIDE, "1"))
+        .succeeds();
     false
 }
 
@@ -64,7 +65,8 @@ fn gate_ports(network: &Network, party: usize) -> Vec<u16> {
 
 /// The ports on which a party's nodes of one role listen, in the order of the nodes.
 fn ports(network: &Network, party: usize, role: &str) -> Vec<u16> {
-    let nodes: Vec<Value> = serde_json::from_str(&Ended::of(network.dev("ps").arg("--json")).succeeds()).unwrap();
+    let nodes: Vec<Value> =
+        serde_json::from_str(&Ended::of(network.dev("ps").arg("--json")).succeeds()).unwrap();
     let listeners = run("ss --listening --tcp --numeric --processes --no-header");
     let of_node = |node: &Value| {
         let owner = format!("pid={},", node["pid"]);
@@ -78,7 +80,9 @@ fn ports(network: &Network, party: usize, role: &str) -> Vec<u16> {
 fn count(network: &Network) -> Ended {
     let query = network.client("query", "researcher");
     let mut bounded = Command::new("timeout");
-    Ended::of(bounded.arg("120").arg(query.get_program()).args(query.get_args()).args(["--format", "csv", COUNT]))
+    Ended::of(
+        bounded.arg("120").arg(query.get_program()).args(query.get_args()).args(["--format", "csv", COUNT]),
+    )
 }
 
 fn assert_works(network: &Network, batch: &str) {
@@ -103,7 +107,8 @@ fn work_goes_round_dead_links_between_workers_and_status_names_them() {
     cut(ports(&network, 1, "worker").into_iter().filter(|port| !gates.contains(port)));
     assert_works(&network, "with no fetches");
     let [a, b] = gates[..] else { panic!("there are two workers") };
-    let names_both = |line: &str| [format!(":{a}"), format!(":{b}"), "is dead".into()].iter().all(|it| line.contains(it));
+    let names_both =
+        |line: &str| [format!(":{a}"), format!(":{b}"), "is dead".into()].iter().all(|it| line.contains(it));
     eventually(|| status(&network).stdout.lines().any(names_both));
     status(&network).succeeds();
 
@@ -156,7 +161,9 @@ fn a_full_disk_refuses_uploads_and_shows_in_status_while_queries_go_on() {
     let network = Network::loaded(&[]);
     Ended::of(&mut network.dev("down")).succeeds();
     let store = network.path().join("party-1/store").display().to_string();
-    run(&format!("mv {store} {store}.old; mkdir {store}; mount -t tmpfs -o size=8m disk {store}; cp -a {store}.old/. {store}"));
+    run(&format!(
+        "mv {store} {store}.old; mkdir {store}; mount -t tmpfs -o size=8m disk {store}; cp -a {store}.old/. {store}"
+    ));
     Ended::of(&mut network.dev("up")).succeeds();
     eventually(|| status(&network).stdout.contains("Party 1's store may lose data: its folder is on tmpfs"));
 

@@ -72,6 +72,9 @@ impl UploadSession {
         ledger.await_caught_up().await?;
         let pending = PendingChange::Add(batch.clone());
         let is_settled = pending.is_settled_in(&ledger.log.history());
+        if !is_settled && ledger.intake.look_up(&pending.digest()).is_none() {
+            ledger.check_room(&batch)?;
+        }
         let is_arriving =
             !is_settled && ledger.intake.enter(pending.clone(), Stage::Arriving)? == Stage::Arriving;
         ledger.intake.announce(self.connection, false);
@@ -114,7 +117,7 @@ impl UploadSession {
             if self.ledger.intake.drop_if_arriving(&pending) {
                 self.ledger.discard(id.folder).await?;
             }
-            return Err(error.into());
+            return Err(Failure::Unavailable("its store refuses the shares, and may be full".into()));
         }
         Ok(())
     }
@@ -164,7 +167,7 @@ impl UploadSession {
             _ = settled => self.receipt(pending.name()).await,
             failure = self.ledger.intake.await_failure(&digest) => Err(failure),
             () = tokio::time::sleep(POLL) => match self.ledger.parts.jobs.status().ready {
-                true => Ok(Reply::Noted),
+                true => self.ledger.check_writable().map(|()| Reply::Noted),
                 false => Err(Failure::Unavailable("some party is out of reach, or has no worker".into())),
             },
         }

@@ -21,6 +21,7 @@ mod pins;
 pub(crate) mod proposer;
 mod repair;
 mod retained;
+mod room;
 mod running;
 pub(crate) mod sync;
 mod test_query;
@@ -88,6 +89,8 @@ pub struct Ledger {
     caught_up: watch::Sender<bool>,
     /// Whether the objects that the log lists have been looked for, and fetched if missing.
     restored: watch::Sender<bool>,
+    /// Whether the store has just refused a write, while uploads wait.
+    refuses_writes: watch::Sender<bool>,
     repairing: repair::Repairing,
     /// Bounds the memory of objects on their way to a peer.
     lending: Semaphore,
@@ -112,6 +115,7 @@ impl Ledger {
             signed_folders: Mutex::default(),
             caught_up: watch::Sender::new(false),
             restored: watch::Sender::new(false),
+            refuses_writes: watch::Sender::new(false),
             repairing: repair::Repairing::default(),
             lending: Semaphore::new(repair::OBJECTS_AT_ONCE),
             damage_found: Notify::new(),
@@ -125,6 +129,7 @@ impl Ledger {
         tokio::select! {
             never = self.keep_level_and_collect() => never,
             never = self.restore_and_scrub() => never,
+            never = self.watch_writes() => never,
             never = self.admit_pending_changes(), if self.party == PROPOSER => never,
             never = self.propose_snapshots(), if self.party == PROPOSER => never,
         }

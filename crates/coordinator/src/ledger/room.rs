@@ -1,0 +1,54 @@
+//! Telling hospitals that the store is full, where they would otherwise wait for a merge that cannot end.
+
+use std::convert::Infallible;
+
+use trefoil_store::upload::Failure;
+use trefoil_store::{Batch, Dataset};
+
+use super::{Ledger, POLL};
+
+const MIB: u64 = 1 << 20;
+
+impl Ledger {
+    /// Refuses a new batch if the store is known not to have room for it and for the timelines that it would replace.
+    pub(super) fn check_room(&self, batch: &Batch) -> Result<(), Failure> {
+        let Some(free_bytes) = self.parts.shares.free_bytes() else { return Ok(()) };
+        let newest = self.newest_known();
+        let touched = batch.datasets.iter().enumerate().filter(|(_, raw)| !raw.chunks.is_empty());
+        let with_timeline =
+            |(group, raw)| 2 * least_bytes(raw) + newest.timelines.get(group).map_or(0, least_bytes);
+        let needed_bytes: u64 = touched.map(with_timeline).sum();
+        if needed_bytes > free_bytes {
+            let (free, needed) = (free_bytes / MIB, needed_bytes.div_ceil(MIB));
+            return Err(Failure::Unavailable(format!(
+                "its store has {free} MiB free, and the upload needs {needed}"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Fails if uploads have been waiting, and the store has just refused a write.
+    pub(super) fn check_writable(&self) -> Result<(), Failure> {
+        if *self.refuses_writes.borrow() {
+            return Err(Failure::Unavailable("its store refuses writes, and may be full".into()));
+        }
+        Ok(())
+    }
+
+    /// Tries a write now and again while uploads wait. A store that is only slow does not fail it.
+    pub(super) async fn watch_writes(&self) -> Infallible {
+        loop {
+            let (_, longest_wait) = self.backlog();
+            let written =
+                if longest_wait > POLL { self.parts.shares.test_writing("upload").await } else { Ok(()) };
+            let refusal = written.inspect_err(|error| tracing::warn!(%error, "the store refuses writes"));
+            self.refuses_writes.send_replace(refusal.is_err());
+            tokio::time::sleep(POLL).await;
+        }
+    }
+}
+
+/// The least that a dataset takes at any party. Of each chunk's three shares one is written out, for two parties.
+fn least_bytes(dataset: &Dataset) -> u64 {
+    (dataset.chunks.len() * 2 / 3 * dataset.size.object_bytes()) as u64
+}
