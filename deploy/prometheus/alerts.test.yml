@@ -45,7 +45,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: trefoil, severity: critical, instance: a}
             exp_annotations:
-              summary: Some party is out of reach or has no worker. `trefoil status` says which.
+              summary: Some party is out of reach, has no worker, or fails its self-test. `trefoil status` says which.
   - interval: 1m
     input_series:
       - {series: 'up{job="trefoil", instance="a"}', values: 1 0x9}
@@ -155,7 +155,7 @@ tests:
       - eval_time: 2m
         alertname: TrefoilStoreLosesData
         exp_alerts:
-          - exp_labels: {job: trefoil, severity: warning, instance: a, ending: mended}
+          - exp_labels: {job: trefoil, severity: warning, instance: a, ending: repaired}
             exp_annotations:
               summary: Objects were missing or damaged, and have been fetched again. Find out why.
   - interval: 1m
@@ -181,3 +181,36 @@ tests:
           - exp_labels: {job: trefoil, severity: warning, instance: a}
             exp_annotations:
               summary: A node's certificate expires within three weeks. Make its settings again.
+  - interval: 1m
+    input_series:
+      - {series: 'trefoil_self_test_passed{job="trefoil", instance="a", step="store"}', values: 1 0x5}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: TrefoilSelfTestFails}
+      - eval_time: 2m
+        alertname: TrefoilSelfTestFails
+        exp_alerts:
+          - exp_labels: {job: trefoil, instance: a, severity: critical, step: store}
+            exp_annotations:
+              summary: The self-test's store step fails. The coordinator's log says why.
+  - interval: 1m
+    input_series:
+      - {series: 'trefoil_impaired_link{job="trefoil", instance="a", from="w1", to="its store", impairment="dead"}', values: 1x5}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: TrefoilImpairedLink}
+      - eval_time: 2m
+        alertname: TrefoilImpairedLink
+        exp_alerts:
+          - exp_labels: {job: trefoil, instance: a, severity: warning, from: w1, to: its store, impairment: dead}
+            exp_annotations:
+              summary: The link from worker w1 to its store is dead.
+  - interval: 1m
+    input_series:
+      - {series: 'trefoil_store_warnings{job="trefoil", instance="a"}', values: 0 1x5}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: TrefoilStoreMayLoseData}
+      - eval_time: 1m
+        alertname: TrefoilStoreMayLoseData
+        exp_alerts:
+          - exp_labels: {job: trefoil, instance: a, severity: info}
+            exp_annotations:
+              summary: The store may lose writes in a power cut. `trefoil status` says why.
