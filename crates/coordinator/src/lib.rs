@@ -22,10 +22,12 @@ use tokio::net::TcpListener;
 use tokio::sync::OnceCell;
 use trefoil_node::monitor::{Condition, Monitor};
 use trefoil_node::{Config, CoordinatorConfig, NodeError, RELEASE, monitor};
+use trefoil_protocol::schema::definition_of;
 use trefoil_protocol::status::{SelfTest, Status};
 use trefoil_scheduler::SCHEDULING_PARTY;
+use trefoil_schema::SchemaVersion;
 use trefoil_store::catalog::{self, Catalog, Term};
-use trefoil_store::{ObjectId, Scratch, Shares};
+use trefoil_store::{ObjectId, RecordedSchema, Scratch, Shares};
 use trefoil_wire::{Channel, Endpoint, Service, rpc};
 
 use crate::audit::Audit;
@@ -86,7 +88,7 @@ async fn stand_and_serve(
     catalog: Arc<dyn Catalog>,
     prober: &Arc<Prober>,
 ) -> Result<(), NodeError> {
-    let schema = Arc::new(trefoil_protocol::schema_of(&config.network)?);
+    let schema = Arc::new(RecordedSchema::new(SchemaVersion::first(definition_of(&config.network))?));
     let shares = Shares::open(&config.store)?;
     let mut challenger = Challenger::default();
     let challenge = |note: &[u8]| challenger.should_take_over(prober, note);
@@ -97,6 +99,7 @@ async fn stand_and_serve(
     };
 
     let serve = async {
+        term.check_format().await?;
         let audit = Audit::open(term.clone(), &config.store, own.quota.clone()).await?;
         let detached = Detached::open(term.clone(), &config.store, own.retention.clone()).await?;
         let jobs = Jobs::new(endpoint, &config.store)?;
@@ -105,7 +108,7 @@ async fn stand_and_serve(
             endpoint: endpoint.clone(),
             term: term.clone(),
             shares: shares.clone(),
-            schema: schema.clone(),
+            schema,
             signing_key,
             jobs: jobs.clone(),
         };
@@ -117,7 +120,7 @@ async fn stand_and_serve(
         let (inbox, schedule) = scheduling::start(jobs.clone());
         let scheduler = (endpoint.party() == SCHEDULING_PARTY).then_some(inbox);
         let policy = config.network.policy;
-        let queries = Queries::new(jobs.clone(), ledger.clone(), audit.clone(), detached, schema, policy);
+        let queries = Queries::new(jobs.clone(), ledger.clone(), audit.clone(), detached, policy);
         queries.resume_detached().await;
         let coordinator = Arc::new(Coordinator {
             name: own.name.clone(),
@@ -178,6 +181,9 @@ impl Coordinator {
             (Service::Status, _) => channel.sender.post(&self.status(None)),
             (Service::SelfTest, _) => channel.sender.post(&self.status(Some(self.test().await))),
             (Service::Ping, _) => self.prober.serve(channel, &self.jobs).await,
+            (Service::Schema, _) => {
+                rpc::serve(channel, |request| self.ledger.clone().describe(request)).await
+            }
             (Service::Query, _) => self.queries.serve(channel).await,
             (Service::Keep, _) => self.queries.serve_retention(channel).await,
             (Service::Storage, _) => self.ledger.clone().serve(channel).await,
@@ -231,7 +237,7 @@ impl Coordinator {
 
     fn status(&self, self_test: Option<SelfTest>) -> Status {
         let (status, probes) = (self.jobs.status(), self.prober.probes());
-        let Pinned { position, sizes, .. } = self.ledger.newest_known();
+        let Pinned { position, manifest, .. } = self.ledger.newest_known();
         let is_tested = self_test.as_ref().is_none_or(SelfTest::has_passed);
         let ready = status.ready && self.ledger.is_caught_up() && probes.are_answered() && is_tested;
         let (uploads, upload_wait) = self.ledger.backlog();
@@ -241,7 +247,9 @@ impl Coordinator {
             ready,
             snapshot: position.number,
             snapshot_time_s: self.ledger.time_of(position.number),
-            table_rows: sizes.table_rows,
+            table_rows: manifest.sizes.table_rows,
+            schema_version: manifest.schema.version,
+            schema_change: self.ledger.schema_change(manifest.schema),
             uploads,
             upload_wait_s: upload_wait.as_secs(),
             probes,

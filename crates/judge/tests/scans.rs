@@ -4,7 +4,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use trefoil_ingest::Timeline;
 use trefoil_judge::{Data, Method, Oracle, SCHEMA, Verdict};
-use trefoil_plan::{Operator, Options, Query, compile};
+use trefoil_plan::{Options, Purpose, Query, compile};
 use trefoil_schema::{Datum, Schema, Sizes};
 
 fn queries(file: &str) -> impl Iterator<Item = &str> {
@@ -15,7 +15,7 @@ fn judge_all(file: &str, is_expected: impl Fn(Method) -> bool) {
     let mut oracle = Oracle::open().unwrap();
     for seed in 0..4 {
         oracle.load(&Data::hostile(&oracle.schema, seed, 1)).unwrap();
-        oracle.plain.options.prefers_copies = seed % 2 == 1;
+        oracle.plain.options.prefers_projections = seed % 2 == 1;
         for sql in queries(file) {
             let verdict = oracle.judge(sql).unwrap();
             assert!(
@@ -105,7 +105,7 @@ const ODD_SCHEMA: &str = "
 struct Odd {
     schema: Schema,
     timeline: Timeline,
-    prefers_copies: bool,
+    prefers_projections: bool,
 }
 
 impl Odd {
@@ -135,12 +135,12 @@ impl Odd {
         Odd {
             timeline: Timeline::from_rows(&schema, &tables, 1, 16).unwrap(),
             schema,
-            prefers_copies: rng.random(),
+            prefers_projections: rng.random(),
         }
     }
 
     fn answer(&self, sql: &str, scans: bool) -> (Query, Vec<Vec<Datum>>) {
-        let options = Options { scans, prefers_copies: self.prefers_copies, ..Options::default() };
+        let options = Options { scans, prefers_projections: self.prefers_projections, ..Options::default() };
         let query = compile(&self.schema, &self.timeline.sizes, sql, &options).unwrap();
         let planes = trefoil_gates::plain::evaluate(&query.graph, |table_group, plane, chunk| {
             self.timeline.plane(table_group, plane, chunk)
@@ -154,10 +154,7 @@ impl Odd {
     fn check(&self, sql: &str) -> bool {
         let (query, rows) = self.answer(sql, true);
         assert_eq!(rows, self.answer(sql, false).1, "{sql}");
-        let is_join = |step: &&Operator| {
-            ["join", "subquery", "for matches"].iter().any(|word| step.description.contains(word))
-        };
-        query.operators.iter().filter(is_join).all(|step| step.description.contains("by scans"))
+        query.sorts().all(|sort| sort.purpose != Purpose::Join)
     }
 }
 

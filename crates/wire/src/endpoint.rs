@@ -54,12 +54,14 @@ pub enum Service {
     Ping,
     /// Anyone has a coordinator try a query and a write, and say how it is.
     SelfTest,
+    /// Anyone asks a coordinator for the schema in force.
+    Schema,
 }
 
 impl Service {
     fn admits(self, peer: &Peer, own_party: Party) -> bool {
         match self {
-            Self::Status | Self::SelfTest => true,
+            Self::Status | Self::SelfTest | Self::Schema => true,
             Self::Query | Self::Keep => matches!(peer.role, Role::Researcher(_)),
             Self::Storage => matches!(peer.role, Role::Hospital(_) | Role::Coordinator),
             Self::Work | Self::Fetch | Self::Repair => peer.role == Role::Worker && peer.party == own_party,

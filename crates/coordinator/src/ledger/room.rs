@@ -14,9 +14,9 @@ impl Ledger {
     pub(super) fn check_room(&self, batch: &Batch) -> Result<(), Failure> {
         let Some(free_bytes) = self.parts.shares.free_bytes() else { return Ok(()) };
         let newest = self.newest_known();
-        let touched = batch.datasets.iter().enumerate().filter(|(_, raw)| !raw.chunks.is_empty());
+        let touched = batch.manifest.datasets.iter().enumerate().filter(|(_, raw)| !raw.chunks.is_empty());
         let with_timeline =
-            |(group, raw)| 2 * least_bytes(raw) + newest.timelines.get(group).map_or(0, least_bytes);
+            |(group, raw)| 2 * least_bytes(raw) + newest.manifest.datasets.get(group).map_or(0, least_bytes);
         let needed_bytes: u64 = touched.map(with_timeline).sum();
         if needed_bytes > free_bytes {
             let (free, needed) = (free_bytes / MIB, needed_bytes.div_ceil(MIB));

@@ -28,10 +28,13 @@ impl Ledger {
         let newest = self.pin_newest().await?;
         let command =
             TestCommand { snapshot: newest.position.number, nonce: u64::from_le_bytes(random_bytes()) };
+        self.schema_of(&newest.manifest).await?;
         let request = Request::TestQuery(command);
         try_join_all((0..PARTIES).map(|party| self.ask::<()>(party, &request))).await?;
-        let is_whole =
-            self.restore(&newest.timelines).await.map_err(|_| unavailable("its store cannot be read"))?;
+        let is_whole = self
+            .restore(&newest.manifest.datasets)
+            .await
+            .map_err(|_| unavailable("its store cannot be read"))?;
         if is_whole { Ok(()) } else { Err(unavailable("both copies of a part of a timeline are lost")) }
     }
 
@@ -57,7 +60,7 @@ fn job(snapshot: &Pinned, command: TestCommand) -> JobSpec {
         let chunk = command.nonce.checked_rem(timeline.chunks.len() as u64)?;
         Some(Dataset { chunks: vec![timeline.chunks[chunk as usize]], ..timeline.clone() })
     };
-    let datasets: Vec<Dataset> = snapshot.timelines.iter().filter_map(one_chunk).collect();
+    let datasets: Vec<Dataset> = snapshot.manifest.datasets.iter().filter_map(one_chunk).collect();
     // With no data yet, three workers still have to meet.
     let (mut c, mut outputs) = (Circuit::new(), vec![(Shape::single(1), vec![Wire::ZERO])]);
     for (number, Dataset { size, .. }) in datasets.iter().enumerate() {

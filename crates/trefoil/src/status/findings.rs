@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use trefoil_protocol::links::{Impairment, Target};
+use trefoil_protocol::schema::SchemaChange;
 use trefoil_protocol::status::Status;
 use trefoil_wire::PARTIES;
 
@@ -47,6 +48,7 @@ fn within(party: usize, status: &Status) -> Vec<String> {
             "Party {party}'s worker {address} is slow: it takes {times:.1} times as long as the others."
         ));
     }
+    found.extend(schema_change(party, &status.schema_change));
     for (peer, probe) in status.probes.links.iter().enumerate() {
         if let Some(Err(why)) = probe {
             found.push(format!("Party {party} cannot reach party {peer}: {why}"));
@@ -111,6 +113,16 @@ fn workers_links(statuses: &[Option<&Status>]) -> Vec<String> {
         ));
     }
     found
+}
+
+fn schema_change(party: usize, change: &SchemaChange) -> Option<String> {
+    let state = match change {
+        SchemaChange::None => return None,
+        SchemaChange::Pending => "The data follows once all three parties have it.".to_owned(),
+        SchemaChange::Failed(why) => format!("The data has not followed yet, and that is tried again: {why}"),
+        SchemaChange::Refused(why) => format!("It is not applied: {why}"),
+    };
+    Some(format!("Party {party}'s network file has another schema than its newest snapshot. {state}"))
 }
 
 /// Those that are notably greater than the median, and by what factor. Of two, the median is the lesser.
