@@ -179,15 +179,27 @@ impl Pass {
                 stretches.push(Stretch::Least(lines.len() * width - places.len()));
             }
         }
-        let loaded = pool.load(c, &stretches, Shape::new(tiles.len(), self.read.len() * width));
-        let table = pool.add(self.layers(c, loaded, width));
+        let together = self.tiles_per_task(tiles.len(), width, tiling);
+        let shape = Shape::new(tiles.len().div_ceil(together), together * self.read.len() * width);
+        let loaded = pool.load(c, &stretches, shape);
+        let loaded = interleave(c, loaded, together);
+        let merged = self.layers(c, loaded, together * width);
+        let table = pool.add(deinterleave(c, merged, together));
 
-        for (chunk, Tile { merge, origin, strip }) in tiles.iter().enumerate() {
+        for (tile, Tile { merge, origin, strip }) in tiles.iter().enumerate() {
             for (lines, places) in self.lines_of(&merges[*merge], *origin, &self.kept, strip) {
-                let line = chunk * self.kept.len() + lines.start.abs_diff(self.kept.start);
+                let line = tile * self.kept.len() + lines.start.abs_diff(self.kept.start);
                 merges[*merge].run.moved(places, table, line * width);
             }
         }
+    }
+
+    /// Small merges share a task, as its columns. Otherwise years of small batches would each cost one. It is a power
+    /// of two, and leaves so many tasks that little is wasted in the last.
+    fn tiles_per_task(&self, tiles: usize, width: usize, tiling: Tiling) -> usize {
+        const MIN_TASKS: usize = 8;
+        let most = (tiling.rows / self.read.len()).min(tiles / MIN_TASKS);
+        if width == 1 { 1 << most.max(1).ilog2() } else { 1 }
     }
 
     /// The places of a strip's `lines`, in stretches that are as long as can be.
@@ -241,6 +253,27 @@ impl Pass {
         }
         rows.window(c, kept.start - held.start..kept.end - held.start)
     }
+}
+
+/// Turns `count` sequences that lie end to end in each chunk into the columns of a matrix. Each perfect shuffle moves
+/// one bit of the sequence's number from the top of a row's place to the bottom.
+fn interleave(c: &mut Circuit, rows: Lanes, count: usize) -> Lanes {
+    let (half, end) = (rows.shape.len as isize / 2, rows.shape.len as isize);
+    (0..count.ilog2()).fold(rows, |rows, _| {
+        let (first, second) = (rows.window(c, 0..half), rows.window(c, half..end));
+        first.zip(c, &second, 1)
+    })
+}
+
+/// The inverse of [`interleave`].
+fn deinterleave(c: &mut Circuit, rows: Lanes, count: usize) -> Lanes {
+    let (shape, half) = (rows.shape, rows.shape.len / 2);
+    (0..count.ilog2()).fold(rows, |rows, _| {
+        rows.map(shape.len, |wire| {
+            let (even, odd) = c.unzip(wire, 1);
+            c.concat(shape.chunks, &[(even, half), (odd, half)])
+        })
+    })
 }
 
 /// In chunks whose first row has the place `first`, compares each odd block of `stride` places with

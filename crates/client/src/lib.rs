@@ -7,6 +7,7 @@ pub mod export;
 pub mod files;
 pub mod notes;
 pub mod query;
+pub mod remerge;
 pub mod retention;
 pub mod schema;
 pub mod synth;

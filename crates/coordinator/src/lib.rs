@@ -184,6 +184,7 @@ impl Coordinator {
             (Service::Schema, _) => {
                 rpc::serve(channel, |request| self.ledger.clone().describe(request)).await
             }
+            (Service::Remerge, _) => rpc::serve(channel, |after| self.ledger.clone().remerge(after)).await,
             (Service::Query, _) => self.queries.serve(channel).await,
             (Service::Keep, _) => self.queries.serve_retention(channel).await,
             (Service::Storage, _) => self.ledger.clone().serve(channel).await,

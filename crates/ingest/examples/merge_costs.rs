@@ -29,6 +29,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     report("first load", || merge(&schema, &empty, &history).graph);
     report("night", || merge(&schema, &loaded, &night).graph);
     report("one nightly batch", || merge(&schema, &loaded, &night[night.len() - 1..]).graph);
+    for nights in [30, 365] {
+        let all: Vec<Sizes> =
+            history.iter().chain(night.iter().cycle().take(nights * night.len())).cloned().collect();
+        report(&format!("a withdrawal after {nights} nights"), || merge(&schema, &empty, &all).graph);
+    }
 
     let wider = Schema::parse(&TIDEWATER.replace("'AV',", "'AV', 'DC',").replace("1990-", "1980-"), 100)?;
     report("a code, earlier dates and 100 hospitals", || merge(&wider, &loaded, &[]).graph);

@@ -13,6 +13,7 @@ mod output;
 mod progress;
 mod proxy;
 mod query;
+mod remerge;
 mod serve;
 mod setup;
 mod shell;
@@ -75,6 +76,8 @@ enum Command {
     Network(setup::network::Command),
     /// Show each party's nodes, queue, snapshot and alarms, and what is slow
     Status(status::Arguments),
+    /// Make the timelines anew from the raw batches, with an auditor's profile
+    Remerge(ProfileOption),
     /// Run one coordinator or worker
     Node(serve::Arguments),
     /// Stop a node on this machine without failing a query
@@ -110,6 +113,7 @@ impl Command {
             Command::Party(command) => setup::party::run(command),
             Command::Network(command) => setup::network::run(command),
             Command::Status(arguments) => status::run(arguments).await,
+            Command::Remerge(profile) => remerge::run(profile).await,
             Command::Node(arguments) => serve::run(arguments).await,
             Command::Drain(arguments) => serve::drain::run(arguments).await,
             Command::Dev(command) => dev::run(command).await,

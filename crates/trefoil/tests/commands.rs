@@ -70,3 +70,19 @@ fn a_party_that_is_down_gives_exit_3_and_loses_nothing() {
     Ended::of(network.client("withdraw", "hospital-2").args(["--batch", "first"])).succeeds();
     assert_eq!(query(&network, COUNT).succeeds(), "n\n3\n");
 }
+
+#[test]
+fn timelines_are_merged_anew_on_request_and_when_all_copies_are_lost() {
+    let network = Network::loaded(&[]);
+    Ended::of(&mut network.client("remerge", "researcher")).fails(2, &["may not"]);
+    assert!(Ended::of(&mut network.client("remerge", "auditor")).succeeds().contains("Snapshot 3"));
+    assert_eq!(query(&network, COUNT).succeeds(), "n\n4\n");
+
+    Ended::of(&mut network.dev("down")).succeeds();
+    for party in 0..3 {
+        std::fs::remove_dir_all(network.path().join(format!("party-{party}/store/timelines"))).unwrap();
+    }
+    Ended::of(&mut network.dev("up")).succeeds();
+    support::eventually(|| Ended::of(&mut network.client("status", "researcher")).code == Some(0));
+    assert_eq!(query(&network, COUNT).succeeds(), "n\n4\n");
+}

@@ -56,6 +56,8 @@ pub enum Service {
     SelfTest,
     /// Anyone asks a coordinator for the schema in force.
     Schema,
+    /// An auditor has the timelines merged anew from the raw batches.
+    Remerge,
 }
 
 impl Service {
@@ -66,6 +68,7 @@ impl Service {
             Self::Storage => matches!(peer.role, Role::Hospital(_) | Role::Coordinator),
             Self::Work | Self::Fetch | Self::Repair => peer.role == Role::Worker && peer.party == own_party,
             Self::Audit => matches!(peer.role, Role::Auditor(_) | Role::Coordinator),
+            Self::Remerge => matches!(peer.role, Role::Auditor(_)),
             Self::Schedule | Self::Ping => peer.role == Role::Coordinator,
         }
     }

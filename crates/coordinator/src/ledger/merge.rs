@@ -24,6 +24,8 @@ pub(crate) struct MergeCommand {
     pub(crate) parent: Position,
     pub(crate) pending_changes: Vec<Digest>,
     pub(crate) schema: SchemaId,
+    /// Whether to make the timelines from the raw batches, and read none of the old ones. It changes no row.
+    pub(crate) anew: bool,
     pub(super) time_s: u64,
     pub(super) nonce: u64,
 }
@@ -127,7 +129,7 @@ impl Ledger {
         if !self.restore(&raw).await? {
             return Err(Failure::Unavailable("some shares of a new batch are lost".into()));
         }
-        let (sources, target) = (self.sources(&parent, &change, &schema).await?, schema.clone());
+        let (sources, target) = (self.sources(&parent, &change, &schema, order.anew).await?, schema.clone());
         let datasets = sources.datasets();
         let merge = blocking(move || sources.merge_into(&target)).await?;
         let timelines = timelines_after(&merge, &datasets, order.folder());
@@ -185,7 +187,7 @@ impl Ledger {
                 PendingChange::Withdraw(name) => change.withdrawn.push(name),
             }
         }
-        let changes_nothing = names.is_empty() && order.schema == parent.manifest.schema;
+        let changes_nothing = names.is_empty() && !order.anew && order.schema == parent.manifest.schema;
         if changes_nothing { stale("that changes nothing") } else { Ok(change) }
     }
 
@@ -195,9 +197,10 @@ impl Ledger {
         parent: &Pinned,
         change: &Change,
         target: &Arc<RecordedSchema>,
+        anew: bool,
     ) -> Result<Sources, Failure> {
         let mut manifests = vec![parent.manifest.clone()];
-        if !change.withdrawn.is_empty() {
+        if anew || !change.withdrawn.is_empty() {
             let history = self.log.history();
             let kept = history.live_batches().filter(|batch| !change.withdrawn.contains(&batch.name));
             manifests =

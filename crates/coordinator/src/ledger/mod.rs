@@ -20,6 +20,7 @@ pub(crate) mod merge;
 pub(crate) mod parties;
 mod pins;
 pub(crate) mod proposer;
+mod remerge;
 mod repair;
 mod retained;
 mod room;
@@ -94,6 +95,7 @@ pub struct Ledger {
     restored: watch::Sender<bool>,
     /// Whether the store has just refused a write, while uploads wait.
     refuses_writes: watch::Sender<bool>,
+    remerges: remerge::Remerges,
     repairing: repair::Repairing,
     /// Bounds the memory of objects on their way to a peer.
     lending: Semaphore,
@@ -120,6 +122,7 @@ impl Ledger {
             caught_up: watch::Sender::new(false),
             restored: watch::Sender::new(false),
             refuses_writes: watch::Sender::new(false),
+            remerges: remerge::Remerges::default(),
             repairing: repair::Repairing::default(),
             lending: Semaphore::new(repair::OBJECTS_AT_ONCE),
             damage_found: Notify::new(),

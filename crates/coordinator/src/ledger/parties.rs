@@ -34,6 +34,8 @@ pub(crate) enum Request {
     Check { order: CheckCommand, round: u64 },
     /// Run the query of a self-test.
     TestQuery(TestCommand),
+    /// To the proposer: both copies of a part of this snapshot's timelines are lost.
+    Remerge(u64),
     /// From the proposer: has the hospital's wish with this digest arrived in full?
     Leases(Digest),
     /// From the proposer: open the bit of a check, and remember it.
@@ -89,6 +91,7 @@ impl Ledger {
                 Request::Check { order, round } => reply(self.poll_check(order, round).await),
                 Request::TestQuery(command) => reply(self.run_test_query(command).await),
                 Request::SchemaRecord(id) => reply(self.own_record(id)),
+                Request::Remerge(snapshot) => reply(self.clone().remerge(snapshot).await),
                 _ if asker != PROPOSER => Err(Failure::Refused("only the proposer may ask for that".into())),
                 Request::Leases(pending) => reply(Ok(self.intake.await_arrival(&pending).await)),
                 Request::Judge { order, round } => reply(self.poll_verdict(order, round).await),

@@ -90,6 +90,7 @@ impl Ledger {
             let began = Instant::now();
             let attempt = || async {
                 match self.commit(&order).await {
+                    Err(Failure::Unavailable(_)) if self.remerges.is_wanted() && !order.anew => Ok(false),
                     Err(Failure::Unavailable(_)) if self.readmit_forgotten(&order).await => Ok(false),
                     Err(Failure::Unavailable(_)) if self.is_draft_lost(&order).await => Ok(false),
                     ending => ending.map(|()| true),
@@ -99,6 +100,7 @@ impl Ledger {
                 Ok(false) => self.call_off(order).await,
                 Ok(true) => {
                     count(&EVENTS.merges, "made");
+                    self.remerges.note_ending(&order, Ok(()));
                     let (snapshot, pending_changes) =
                         (self.log.history().head().number, order.pending_changes.len());
                     tracing::info!(
@@ -118,7 +120,8 @@ impl Ledger {
                     });
                 }
                 Err(failure) => {
-                    if order.pending_changes.is_empty() {
+                    self.remerges.note_ending(&order, Err(failure.clone()));
+                    if order.pending_changes.is_empty() && !order.anew {
                         schema_failed_at = Some(Instant::now());
                         self.schemas.note_failure(Some(failure.clone()));
                     }
@@ -153,12 +156,14 @@ impl Ledger {
             }
             self.gather().await
         };
-        let (pending_changes, schema) = tokio::select! {
-            schema = self.await_agreement_on(next_version, schema_failed_at) => (Vec::new(), schema),
-            pending_changes = gathered => (pending_changes, targets.unchanged.id),
+        let (pending_changes, schema, anew) = tokio::select! {
+            biased;
+            () = self.remerges.await_request() => (Vec::new(), targets.unchanged.id, true),
+            schema = self.await_agreement_on(next_version, schema_failed_at) => (Vec::new(), schema, false),
+            pending_changes = gathered => (pending_changes, targets.unchanged.id, false),
         };
         let time_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
-        MergeCommand { parent, pending_changes, schema, time_s, nonce: random_number() }
+        MergeCommand { parent, pending_changes, schema, anew, time_s, nonce: random_number() }
     }
 
     /// Waits until both other parties' network files ask for the `next` version too, which may be never.

@@ -84,6 +84,7 @@ impl Ledger {
             tracing::error!(%id, holder, "an object is damaged, and its other holder has no sound copy");
             count(&EVENTS.damaged_objects, "lost");
             self.intake.await_again(id.folder);
+            self.remerge_if_newest(id.folder);
             return Ok(Condition::Lost);
         };
         self.parts.shares.put(id.folder, &object).await?;

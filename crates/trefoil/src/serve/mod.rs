@@ -100,7 +100,9 @@ fn settings(arguments: &Arguments) -> Result<Config, Failure> {
 }
 
 fn start_log(format: LogFormat) {
-    let filter = EnvFilter::try_from_env("TREFOIL_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    // The S3 client notes every retry, and a store that is down is probed four times a second.
+    let usual = || EnvFilter::new("info,object_store=warn");
+    let filter = EnvFilter::try_from_env("TREFOIL_LOG").unwrap_or_else(|_| usual());
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
     match format {
         LogFormat::Text => log.with_ansi(stderr().is_terminal()).init(),

@@ -191,6 +191,7 @@ async fn a_cheating_proposer_gets_no_merge_and_no_signature() {
     ] {
         for (parent, follower) in [snapshot.position(), snapshot.parent].into_iter().zip([1, 2]) {
             let order = MergeCommand {
+                anew: false,
                 parent,
                 pending_changes: vec![pending.digest()],
                 schema: cluster.first_schema,
@@ -230,6 +231,7 @@ async fn a_cheating_proposer_cannot_have_signed_shares_deleted() {
     let (parent, withdrawal) =
         (cluster.newest(0).await.position(), upload::Request::Withdraw(name.name.clone()));
     let order = MergeCommand {
+        anew: false,
         parent,
         pending_changes: vec![PendingChange::Withdraw(name).digest()],
         schema: cluster.first_schema,

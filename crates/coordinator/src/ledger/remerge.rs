@@ -1,0 +1,93 @@
+//! Making the timelines anew from the raw batches: when an operator asks, or when both copies of a part are lost.
+//!
+//! It changes no row, so the proposer alone decides on it, and the other parties do it on its word.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+use trefoil_store::Folder;
+use trefoil_store::commit::PROPOSER;
+use trefoil_store::upload::Failure;
+
+use super::merge::MergeCommand;
+use super::parties::Request;
+use super::{Ledger, POLL};
+
+/// After a failure, requests get that failure for this long. So a raw batch that is lost too does not keep the
+/// proposer from all else.
+const FAILURE_STANDS: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+struct State {
+    is_wanted: bool,
+    /// The newest snapshot that this coordinator has had made anew, or 0.
+    made: u64,
+    failed: Option<(Instant, Failure)>,
+}
+
+impl State {
+    /// The answer to a request for a snapshot after number `after`, if there is one yet.
+    fn answer(&self, after: u64) -> Option<Result<u64, Failure>> {
+        let failed = self.failed.as_ref().filter(|(when, _)| when.elapsed() < FAILURE_STANDS);
+        if self.made > after { Some(Ok(self.made)) } else { failed.map(|(_, failure)| Err(failure.clone())) }
+    }
+}
+
+/// What the proposer knows of them. Whoever asks is the memory, and asks again.
+#[derive(Default)]
+pub(super) struct Remerges(watch::Sender<State>);
+
+impl Remerges {
+    pub(super) fn is_wanted(&self) -> bool {
+        self.0.borrow().is_wanted
+    }
+
+    pub(super) async fn await_request(&self) {
+        // It cannot fail: the sender is ours.
+        _ = self.0.subscribe().wait_for(|state| state.is_wanted).await;
+    }
+
+    pub(super) fn note_ending(&self, order: &MergeCommand, ending: Result<(), Failure>) {
+        if order.anew {
+            self.0.send_modify(|state| {
+                state.is_wanted = false;
+                match ending {
+                    Ok(()) => state.made = order.parent.number + 1,
+                    Err(failure) => state.failed = Some((Instant::now(), failure)),
+                }
+            });
+        }
+    }
+}
+
+impl Ledger {
+    /// Asks for a snapshot after number `after` that is made anew, and waits a moment for its number.
+    pub(crate) async fn remerge(self: Arc<Self>, after: u64) -> Result<Option<u64>, Failure> {
+        if self.party != PROPOSER {
+            return Err(Failure::Refused(format!("party {PROPOSER} decides on merges")));
+        }
+        if after > self.pin_newest().await?.position.number {
+            return Err(Failure::Unavailable(format!("there is no snapshot {after} yet")));
+        }
+        let state = &self.remerges.0;
+        state.send_modify(|state| state.is_wanted |= state.answer(after).is_none());
+        _ = timeout(POLL, state.subscribe().wait_for(|state| state.answer(after).is_some())).await;
+        let answer = state.borrow().answer(after).transpose()?;
+        if answer.is_none() && !self.parts.jobs.status().ready {
+            return Err(Failure::Unavailable("some party is out of reach, or has no worker".into()));
+        }
+        Ok(answer)
+    }
+
+    /// Both copies of an object in `folder` are lost. If queries need it, they need not wait for an operator.
+    pub(super) fn remerge_if_newest(self: &Arc<Self>, folder: Folder) {
+        let newest = self.newest_known();
+        if newest.manifest.datasets.iter().any(|timeline| timeline.folder == folder) {
+            let (ledger, request) = (self.clone(), Request::Remerge(newest.position.number));
+            // If it does not get through, the next reader of the object asks again.
+            tokio::spawn(async move { ledger.ask::<Option<u64>>(PROPOSER, &request).await });
+        }
+    }
+}
