@@ -32,7 +32,7 @@ use trefoil_wire::{Channel, Endpoint, Service, rpc};
 
 use crate::audit::Audit;
 use crate::jobs::Jobs;
-use crate::ledger::{Ledger, Parts, Pinned};
+use crate::ledger::{Ledger, Parts, Pinned, Schemas};
 use crate::probes::{Challenger, Prober};
 use crate::query::{Detached, Queries};
 use crate::scheduling::SchedulerInbox;
@@ -88,7 +88,8 @@ async fn stand_and_serve(
     catalog: Arc<dyn Catalog>,
     prober: &Arc<Prober>,
 ) -> Result<(), NodeError> {
-    let schema = Arc::new(RecordedSchema::new(SchemaVersion::first(definition_of(&config.network))?));
+    let schema = RecordedSchema::new(SchemaVersion::first(definition_of(&config.network))?);
+    let schemas = Schemas::open(&config.store, schema)?;
     let shares = Shares::open(&config.store)?;
     let mut challenger = Challenger::default();
     let challenge = |note: &[u8]| challenger.should_take_over(prober, note);
@@ -108,7 +109,7 @@ async fn stand_and_serve(
             endpoint: endpoint.clone(),
             term: term.clone(),
             shares: shares.clone(),
-            schema,
+            schemas,
             signing_key,
             jobs: jobs.clone(),
         };

@@ -101,6 +101,27 @@ fn wide_strips_merge() {
 }
 
 #[test]
+fn many_small_runs_merge_in_few_tasks() {
+    for count in [33, 70, 301] {
+        let (mut rng, mut bench) = (StdRng::seed_from_u64(count), Bench::default());
+        let (mut tables, mut all) = (Vec::new(), Vec::new());
+        for len in (0..count as usize).map(|run| 3 + run % 7) {
+            let mut values = random_rows(&mut rng, len, 6, all.len());
+            values.sort_unstable();
+            all.extend(&values);
+            tables.push((input(&mut bench, Shape::single(len), 6, &values), len));
+        }
+        let runs: Vec<_> = tables.iter().map(|(rows, len)| (rows, *len)).collect();
+        let merged = merge(&mut bench.circuit, &runs, Shape::single(all.len()));
+        assert_smallest(output(bench, merged), all);
+    }
+    let graph = compile(&[Shape::single(40); 2000], |c, rows| {
+        merge(c, &rows.iter().map(|rows| (rows, 40)).collect::<Vec<_>>(), Shape::single(80_000))
+    });
+    assert!(graph.stages.iter().map(|stage| stage.chunks).sum::<usize>() < 200);
+}
+
+#[test]
 fn constants_and_repeats_do_not_travel() {
     let (mut bench, shape) = (Bench::default(), Shape::new(2, 2));
     let [a, b] = bench.number(shape, 2, &[3, 1, 2, 0])[..] else { unreachable!() };

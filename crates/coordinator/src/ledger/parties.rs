@@ -90,7 +90,7 @@ impl Ledger {
                 Request::Fetch { object, offset } => reply(self.lend(asker, object, offset).await),
                 Request::Check { order, round } => reply(self.poll_check(order, round).await),
                 Request::TestQuery(command) => reply(self.run_test_query(command).await),
-                Request::SchemaRecord(id) => reply(self.own_record(id)),
+                Request::SchemaRecord(id) => reply(self.parts.schemas.record(id).await),
                 Request::Remerge(snapshot) => reply(self.clone().remerge(snapshot).await),
                 _ if asker != PROPOSER => Err(Failure::Refused("only the proposer may ask for that".into())),
                 Request::Leases(pending) => reply(Ok(self.intake.await_arrival(&pending).await)),

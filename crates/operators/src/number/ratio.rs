@@ -173,6 +173,15 @@ impl Ratio {
         doubled.over(c, &twice, &self.low * &unit, &self.high * unit)
     }
 
+    /// The nearest whole number, with halves going to the even one.
+    pub fn round_half_to_even(&self, c: &mut Circuit) -> Number {
+        let raised = self.sum(c, &Ratio::new(Number::constant(1), Number::constant(2)), 1);
+        let above = raised.floor(c, 0);
+        let (is_half, is_odd) = (raised.equals(c, &Ratio::decimal(above.clone(), 0)), above.is_odd());
+        let down = Number::unsigned(&[c.and(is_half, is_odd)]);
+        Sum::of(&above).plus(&down, -1).finish_within(c, self.low.clone(), self.high.clone())
+    }
+
     /// Nearly the same fraction over a public denominator, so that numerators add and compare.
     pub fn settled(&self, c: &mut Circuit) -> Ratio {
         if self.denominator.as_constant().is_some() { self.clone() } else { self.divided_out(c) }

@@ -21,6 +21,11 @@ pub(super) fn evaluate(node: &Scalar) -> Option<Constant> {
         (Scalar::Call(Function::Concat, _), [Constant::Text(a), Constant::Text(b)]) => {
             Some(Constant::Text(format!("{a}{b}")))
         }
+        (Scalar::Call(Function::Field { skip }, _), [Constant::Text(text), Constant::Text(separator)])
+            if !separator.is_empty() =>
+        {
+            Some(Constant::Text(text.split(separator).nth(*skip as usize).unwrap_or_default().to_owned()))
+        }
         (Scalar::Call(function, _), [Constant::Text(text)]) => of_text(*function, text),
         (Scalar::Like(_, pattern), [Constant::Text(text)]) => truth(is_like(text, pattern)),
         _ if node.ty() == Type::Double => None,
@@ -99,6 +104,7 @@ fn of_text(function: Function, text: &str) -> Option<Constant> {
     let length = text.chars().count();
     Some(Constant::Text(match function {
         Function::Length => return Some(Constant::Number(length as i128)),
+        Function::ReadInteger => return text.trim_matches(' ').parse().ok().map(Constant::Number),
         Function::Upper => text.to_ascii_uppercase(),
         Function::Lower => text.to_ascii_lowercase(),
         Function::Substring { skip, take } => {
