@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_wire::{PrivateKey, PublicKey, Signature};
 
-use crate::{Batch, BatchName, Dataset, Position, Snapshot, encode};
+use crate::{Batch, BatchName, Dataset, Folder, Position, Snapshot, encode};
 
 const SIGNING_CONTEXT: &str = "trefoil snapshot signature";
 
@@ -50,6 +50,8 @@ pub struct History {
     entries: Vec<(Position, Entry)>,
     /// Each batch's fate, and its place among those that came with it.
     batches: BTreeMap<BatchName, (Fate, usize)>,
+    /// Which batch lies in each folder.
+    uploads: BTreeMap<Folder, BatchName>,
 }
 
 impl History {
@@ -110,6 +112,20 @@ impl History {
         timelines.chain(self.batches().filter(kept).flat_map(|(batch, _)| &batch.manifest.datasets))
     }
 
+    /// Those of [`History::datasets_since`] that lie in `folder`, found without a look at every batch.
+    pub fn datasets_in(&self, folder: Folder, oldest: u64) -> impl Iterator<Item = &Dataset> {
+        let batch = self.uploads.get(&folder).and_then(|name| self.batch(name));
+        let raw = batch.filter(|(_, fate)| fate.withdrawn.is_none_or(|gone| gone.number > oldest));
+        // A timeline is in no snapshot before the one that it was made for.
+        let first = match folder {
+            Folder::Timelines { snapshot, .. } => oldest.max(snapshot).saturating_sub(1),
+            Folder::Upload(_) => self.head().number,
+        };
+        let manifests = self.after(first).map(|entry| &entry.snapshot.manifest);
+        let manifests = manifests.chain(raw.map(|(batch, _)| &batch.manifest));
+        manifests.flat_map(|manifest| &manifest.datasets).filter(move |dataset| dataset.folder == folder)
+    }
+
     fn look_up(&self, &(fate, index): &(Fate, usize)) -> (&Batch, Fate) {
         let snapshot = self.snapshot(fate.added.number).expect("a batch is indexed with its entry");
         (&snapshot.change.added[index], fate)
@@ -120,6 +136,7 @@ impl History {
         let (position, change) = (entry.snapshot.position(), &entry.snapshot.change);
         for (index, batch) in change.added.iter().enumerate() {
             self.batches.insert(batch.name.clone(), (Fate { added: position, withdrawn: None }, index));
+            self.uploads.insert(batch.folder(), batch.name.clone());
         }
         for name in &change.withdrawn {
             self.batches.entry(name.clone()).and_modify(|(fate, _)| fate.withdrawn = Some(position));

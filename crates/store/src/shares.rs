@@ -11,6 +11,9 @@ use crate::bucket::Bucket;
 use crate::object::Header;
 use crate::{Commitment, Digest, Folder, Object, ObjectId, Salt, StoreError};
 
+/// More folders than one merge ever takes in.
+const MAX_SINGLE_LISTINGS: usize = 200;
+
 /// Share objects, named by their commitments. Nothing is handed out unchecked.
 #[derive(Clone)]
 pub struct Shares(pub(crate) Bucket);
@@ -96,6 +99,27 @@ impl Shares {
     pub async fn list(&self, folder: Folder) -> Result<BTreeSet<Commitment>, StoreError> {
         let files = self.0.files_in(&folder.to_string()).await?;
         Ok(files.iter().filter_map(|file| Digest::parse(file.filename()?)).collect())
+    }
+
+    /// The names of the objects in these folders, and perhaps in others. Years of uploads are listed in one sweep.
+    pub async fn list_all(
+        &self,
+        folders: BTreeSet<Folder>,
+    ) -> Result<BTreeSet<(Folder, Commitment)>, StoreError> {
+        let is_sweep = folders.len() > MAX_SINGLE_LISTINGS;
+        let prefix = |folder: Folder| match folder {
+            Folder::Upload(_) if is_sweep => Folder::UPLOADS.to_owned(),
+            _ => folder.to_string(),
+        };
+        let parse = |file: &Path| {
+            let (folder, name) = file.as_ref().rsplit_once('/')?;
+            Some((Folder::parse(folder)?, Digest::parse(name)?))
+        };
+        let mut found = BTreeSet::new();
+        for prefix in folders.into_iter().map(prefix).collect::<BTreeSet<_>>() {
+            found.extend(self.0.files_in(&prefix).await?.iter().filter_map(parse));
+        }
+        Ok(found)
     }
 
     /// Deletes the objects of a folder that are not to be kept, and the folder if none is.

@@ -97,6 +97,11 @@ async fn is_a_store(location: &str) {
         assert_eq!(shares.get(&id).await.unwrap().commitment(), id.commitment);
     }
     assert_eq!(BTreeSet::from_iter(shares.folders().await.unwrap()), [upload, timelines].into());
+    let many = (0..=u8::MAX).map(|byte| Folder::Upload(Digest([byte; 32])));
+    for folders in [[upload, timelines].into(), many.chain([timelines]).collect()] {
+        let all = [written, seeded, raw].map(|id| (id.folder, id.commitment));
+        assert_eq!(shares.list_all(folders).await.unwrap(), all.into());
+    }
     notices_damage(location, &shares, written).await;
 
     shares.retain(timelines, &[seeded.commitment].into()).await.unwrap();

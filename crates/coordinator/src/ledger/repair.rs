@@ -1,6 +1,6 @@
 //! Making good a lost or damaged object from its other holder, against the signed commitment.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -136,21 +136,15 @@ impl Ledger {
         let share = common.expect("any two parties have a share in common");
         let lists =
             |set: &Dataset| set.folder == id.folder && set.objects_of_share(share).any(|it| it == *id);
-        self.intake.datasets().iter().any(lists) || self.log.history().datasets_since(0).any(lists)
+        self.intake.datasets().iter().any(lists) || self.log.history().datasets_in(id.folder, 0).any(lists)
     }
 
     /// This party's objects of `datasets` that have no file. The files are not read.
     pub(super) async fn missing(&self, datasets: &[Dataset]) -> Result<Vec<ObjectId>, StoreError> {
-        let mut wanted = BTreeMap::<_, Vec<_>>::new();
-        for (_, id) in datasets.iter().flat_map(|dataset| dataset.objects_of_party(self.party)) {
-            wanted.entry(id.folder).or_default().push(id);
-        }
-        let mut missing = Vec::new();
-        for (folder, ids) in wanted {
-            let present = self.parts.shares.list(folder).await?;
-            missing.extend(ids.into_iter().filter(|id| !present.contains(&id.commitment)));
-        }
-        Ok(missing)
+        let wanted =
+            || datasets.iter().flat_map(|dataset| dataset.objects_of_party(self.party)).map(|(_, id)| id);
+        let present = self.parts.shares.list_all(wanted().map(|id| id.folder).collect()).await?;
+        Ok(wanted().filter(|id| !present.contains(&(id.folder, id.commitment))).collect())
     }
 
     /// Fetches the objects of `datasets` that have no file. Returns whether all could be had.
@@ -206,6 +200,6 @@ impl Ledger {
             return true;
         }
         let history = self.log.history();
-        history.datasets_since(history.head().number).any(|newest| newest.folder == dataset.folder)
+        history.datasets_in(dataset.folder, history.head().number).next().is_some()
     }
 }
