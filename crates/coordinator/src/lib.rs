@@ -27,7 +27,7 @@ use trefoil_protocol::status::{SelfTest, Status};
 use trefoil_scheduler::SCHEDULING_PARTY;
 use trefoil_schema::SchemaVersion;
 use trefoil_store::catalog::{self, Catalog, Term};
-use trefoil_store::{ObjectId, RecordedSchema, Scratch, Shares};
+use trefoil_store::{ObjectId, RecordedSchema, Scratch, Shares, StoreError};
 use trefoil_wire::{Channel, Endpoint, Service, rpc};
 
 use crate::audit::Audit;
@@ -99,11 +99,15 @@ async fn stand_and_serve(
         () = monitor.drain_by(async {}) => return Ok(()),
     };
 
+    let jobs = Jobs::new(endpoint, &config.store)?;
     let serve = async {
         term.check_format().await?;
+        while let Err(error) = shares.folders().await {
+            tracing::warn!(%error, "waiting for the object store");
+            tokio::time::sleep(ELECTION_TIMEOUT / 3).await;
+        }
         let audit = Audit::open(term.clone(), &config.store, own.quota.clone()).await?;
         let detached = Detached::open(term.clone(), &config.store, own.retention.clone()).await?;
-        let jobs = Jobs::new(endpoint, &config.store)?;
         let (endpoint, term, signing_key) = (endpoint.clone(), term.clone(), own.signing_key.clone());
         let parts = Parts {
             endpoint: endpoint.clone(),
@@ -113,9 +117,10 @@ async fn stand_and_serve(
             signing_key,
             jobs: jobs.clone(),
         };
-        let ledger = Ledger::open(parts).await?;
+        let ledger = Ledger::open(parts, &config.store).await?;
         // Only the coordinator in charge listens, which is how everyone finds it.
         let listener = trefoil_node::asynchronous(trefoil_node::listen(own.listen)?.0)?;
+        prober.note_listening();
         tracing::info!(address = %own.listen, "in charge");
 
         let (inbox, schedule) = scheduling::start(jobs.clone());
@@ -129,20 +134,21 @@ async fn stand_and_serve(
             prober: prober.clone(),
             self_tests: SelfTests::default(),
             store_warnings: OnceCell::new(),
-            jobs,
+            jobs: jobs.clone(),
             ledger,
             queries,
             audit,
             scheduler,
         });
         tokio::select! {
-            () = coordinator.work(&endpoint, listener, schedule, &shares, monitor) => Ok(()),
-            () = prober.lead(&term, &coordinator.jobs, challenger.report) => Err(NodeError::Replaced),
-            () = monitor.drain_by(coordinator.finish()) => Ok(()),
+            () = coordinator.work(&endpoint, listener, schedule, &shares, monitor) => {}
+            () = monitor.drain_by(coordinator.finish()) => {}
         }
+        Ok::<_, NodeError>(())
     };
     tokio::select! {
-        () = term.hold() => return Err(NodeError::Replaced),
+        lost = term.hold() => return Err(lost.into()),
+        () = prober.lead(&term, &jobs, challenger.report) => return Err(StoreError::Fenced.into()),
         drained = serve => drained?,
     }
     // A standby takes over anyway, a moment later.
@@ -238,7 +244,8 @@ impl Coordinator {
     }
 
     fn status(&self, self_test: Option<SelfTest>) -> Status {
-        let (status, probes) = (self.jobs.status(), self.prober.probes());
+        let (mut status, probes) = (self.jobs.status(), self.prober.probes());
+        status.alarms.extend(self.ledger.conflict());
         let Pinned { position, manifest, .. } = self.ledger.newest_known();
         let is_tested = self_test.as_ref().is_none_or(SelfTest::has_passed);
         let ready = status.ready && self.ledger.is_caught_up() && probes.are_answered() && is_tested;
@@ -255,6 +262,7 @@ impl Coordinator {
             uploads,
             upload_wait_s: upload_wait.as_secs(),
             probes,
+            standbys: self.prober.standbys(),
             self_test,
             store_warnings: self.store_warnings.get().cloned().unwrap_or_default(),
             ..status

@@ -1,5 +1,8 @@
 //! How a party is, as its coordinator tells anyone who is enrolled.
 
+use std::collections::BTreeSet;
+use std::fmt;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -31,6 +34,8 @@ pub struct Status {
     pub schema_change: SchemaChange,
     /// The party's workers.
     pub workers: Vec<WorkerStatus>,
+    /// Workers that have died or been cut off within the last hour, and have not come back.
+    pub lost_workers: Vec<SocketAddr>,
     /// Queries that run or wait.
     pub queries: usize,
     /// Batch checks and merges that run or wait.
@@ -41,6 +46,8 @@ pub struct Status {
     pub upload_wait_s: u64,
     /// How soon the party's coordinator is answered by all that it depends on.
     pub probes: Probes,
+    /// The other parties' standbys. Only a coordinator in charge can be asked, so they speak through this one.
+    pub standbys: Vec<Standby>,
     /// The last self-test, if it is recent.
     pub self_test: Option<SelfTest>,
     /// Why the party's store may lose writes that it has acknowledged.
@@ -65,10 +72,43 @@ pub struct Probes {
 }
 
 impl Probes {
+    /// Each, with what it is of.
+    pub fn all(&self) -> impl Iterator<Item = (Dependency, &Probe)> {
+        let links = self.links.iter().enumerate().map(|(party, probe)| (Dependency::Party(party), probe));
+        links.chain([(Dependency::Store, &self.store), (Dependency::Catalog, &self.catalog)])
+    }
+
     /// Whether none has failed.
     pub fn are_answered(&self) -> bool {
-        self.links.iter().chain([&self.store, &self.catalog]).all(|probe| !matches!(probe, Some(Err(_))))
+        self.all().all(|(_, probe)| !matches!(probe, Some(Err(_))))
     }
+}
+
+/// Something that a coordinator must reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Dependency {
+    Party(Party),
+    Store,
+    Catalog,
+}
+
+impl fmt::Display for Dependency {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Party(party) => write!(f, "party {party}"),
+            Self::Store => f.write_str("its store"),
+            Self::Catalog => f.write_str("its catalog"),
+        }
+    }
+}
+
+/// A coordinator that is not in charge, by its own account.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Standby {
+    pub party: Party,
+    pub name: String,
+    /// What it cannot reach.
+    pub missing: BTreeSet<Dependency>,
 }
 
 /// Real work, done to see whether it can be.
@@ -100,7 +140,7 @@ impl SelfTest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WorkerStatus {
     /// Where it takes gate traffic.
-    pub address: std::net::SocketAddr,
+    pub address: SocketAddr,
     /// Tells it from earlier workers at that address.
     pub run: u64,
     /// The processors that it counts on.

@@ -6,15 +6,18 @@ pub mod commit;
 mod dataset;
 mod error;
 mod files;
+pub mod fork;
 mod history;
 mod inspection;
 mod log;
+mod log_copy;
 mod manifest;
 mod object;
 mod scratch;
 mod servers;
 mod shares;
 mod snapshot;
+mod stored_log;
 pub mod upload;
 
 use std::fs::File;
@@ -24,14 +27,16 @@ use std::path::Path;
 pub use dataset::{ChunkSize, Commitment, Dataset, Digest, Folder, ObjectId, holders_of, shares_of};
 pub use error::StoreError;
 pub use files::Files;
-pub use history::{Entry, Fate, History};
-pub use log::{Excerpt, Log, LogError};
+pub use history::{BadSignature, Entry, Fate, History};
+pub use log::{Excerpt, Log, LogError, LogParts};
+pub use log_copy::LogCopy;
 pub use manifest::{Manifest, RecordError, RecordedSchema, SchemaId};
 pub use object::{Object, Salt, Seed};
 pub use scratch::Scratch;
 pub use servers::Servers;
 pub use shares::Shares;
 pub use snapshot::{Batch, BatchName, Change, Position, Snapshot};
+pub use stored_log::StoredLog;
 
 /// The canonical encoding of what is hashed, signed or kept in the catalog.
 pub fn encode(value: &impl serde::Serialize) -> Vec<u8> {

@@ -9,6 +9,7 @@ mod failure;
 mod files;
 mod hospital;
 mod keeping;
+mod log;
 mod output;
 mod progress;
 mod proxy;
@@ -74,6 +75,9 @@ enum Command {
     /// Draft, sign or verify the network file
     #[command(subcommand)]
     Network(setup::network::Command),
+    /// Compare the parties' snapshot logs, and resolve a fork
+    #[command(subcommand)]
+    Log(log::Command),
     /// Show each party's nodes, queue, snapshot and alarms, and what is slow
     Status(status::Arguments),
     /// Make the timelines anew from the raw batches, with an auditor's profile
@@ -112,6 +116,7 @@ impl Command {
             Command::Enrol(command) => setup::enrol::run(command),
             Command::Party(command) => setup::party::run(command),
             Command::Network(command) => setup::network::run(command),
+            Command::Log(command) => log::run(command).await,
             Command::Status(arguments) => status::run(arguments).await,
             Command::Remerge(profile) => remerge::run(profile).await,
             Command::Node(arguments) => serve::run(arguments).await,

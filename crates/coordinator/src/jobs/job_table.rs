@@ -32,6 +32,8 @@ const OWN_STALL: Duration = Duration::from_millis(60);
 const SCHEDULER_SILENCE: Duration = Duration::from_secs(1);
 /// While the store is down, a job in which nothing has moved for this long is taken to wait for it.
 const STARVING_AFTER: Duration = Duration::from_secs(1);
+/// A status names a worker that has gone for this long, unless another has come from its machine.
+const MISSED_FOR: Duration = Duration::from_secs(3600);
 const MAX_ALARMS: usize = 4096;
 
 struct Session {
@@ -68,6 +70,8 @@ pub struct JobTable {
     last_heartbeat: Instant,
     /// What the workers were last told of each other, and of the other parties' workers.
     neighbours: Vec<Neighbour>,
+    /// The workers that left without being drained, and when; the oldest first.
+    lost_workers: VecDeque<(SocketAddr, Instant)>,
     /// Whether the coordinator, or every worker, gets no answer from the store.
     lacks_store: bool,
 }
@@ -92,6 +96,7 @@ impl JobTable {
             last_tick,
             last_heartbeat,
             neighbours: Vec::new(),
+            lost_workers: VecDeque::new(),
             lacks_store: false,
         }
     }
@@ -200,6 +205,7 @@ impl JobTable {
         Status {
             ready: self.last_ready.is_some(),
             workers,
+            lost_workers: self.lost_workers.iter().map(|(address, _)| *address).collect(),
             queries: running().filter(|job| !job.is_background()).count(),
             background_jobs: running().filter(|job| job.is_background()).count(),
             alarms: self.alarms.iter().map(|(job, why)| format!("job {job:?}: {why}")).collect(),
@@ -219,6 +225,7 @@ impl JobTable {
             self.command_all(&Command::Heartbeat);
         }
         self.watch_workers(now);
+        self.lost_workers.pop_front_if(|(_, since)| now - *since > MISSED_FOR);
         if self.last_ready.is_some_and(|when| now - when > SCHEDULER_SILENCE) {
             self.mark_active(None);
         }
@@ -365,6 +372,10 @@ impl JobTable {
         for &id in hello.jobs.iter().filter(|id| !self.jobs.contains_key(id)) {
             self.orphans.entry(id).or_insert_with(|| Orphan { since: now, attempts: HashMap::new() });
         }
+        if let Some(place) = self.lost_workers.iter().position(|(lost, _)| lost.ip() == hello.id.socket.ip())
+        {
+            self.lost_workers.remove(place);
+        }
         self.sessions += 1;
         let session = Session {
             number: self.sessions,
@@ -469,6 +480,10 @@ impl JobTable {
             self.report(Report::Gone(worker));
             if let Some(session) = self.workers.remove(&worker) {
                 self.command_all(&Command::Forget(session.fetch_address));
+                let is_replaced = self.workers.keys().any(|other| other.socket == worker.socket);
+                if !session.member.draining && !is_replaced {
+                    self.lost_workers.push_back((worker.socket, Instant::now()));
+                }
             }
         }
     }

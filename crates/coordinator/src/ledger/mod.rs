@@ -22,6 +22,7 @@ mod pins;
 pub(crate) mod proposer;
 mod remerge;
 mod repair;
+pub mod resolve;
 mod retained;
 mod room;
 mod running;
@@ -47,7 +48,7 @@ use tokio::sync::{Mutex, Notify, Semaphore, watch};
 use trefoil_store::catalog::Term;
 use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Folder, Log, Shares, StoreError};
+use trefoil_store::{Folder, Log, LogCopy, LogParts, Shares, StoreError};
 use trefoil_wire::{Channel, Endpoint, Party, PrivateKey, Role, rpc};
 
 use crate::jobs::Jobs;
@@ -90,6 +91,8 @@ pub struct Ledger {
     signed_folders: Mutex<BTreeSet<Folder>>,
     /// Whether the log has been compared with both peers' since the start.
     caught_up: watch::Sender<bool>,
+    /// Why the parties' logs do not agree, for as long as they do not.
+    conflict: watch::Sender<Option<String>>,
     /// Whether the objects that the log lists have been looked for, and fetched if missing.
     restored: watch::Sender<bool>,
     /// Whether the store has just refused a write, while uploads wait.
@@ -103,13 +106,14 @@ pub struct Ledger {
 
 impl Ledger {
     /// Reads what the catalog has. Nothing is signed or answered until [`Ledger::run`] has caught up.
-    pub async fn open(parts: Parts) -> Result<Arc<Self>, StoreError> {
+    pub async fn open(parts: Parts, store: &str) -> Result<Arc<Self>, StoreError> {
         let party = parts.endpoint.party();
-        let keys = parts.endpoint.network().parties.each_ref().map(|party| party.signing_keys());
+        let (term, key, keys) =
+            (parts.term.clone(), parts.signing_key.clone(), parts.endpoint.network().signing_keys());
         Ok(Arc::new(Self {
             party,
             parties: Parties::new(&parts.endpoint),
-            log: Log::open(parts.term.clone(), party, parts.signing_key.clone(), keys).await?,
+            log: Log::open(LogParts { term, copy: LogCopy::open(store)?, party, key, keys }).await?,
             pins: Pins::default(),
             retained: Retained::open(&parts.term).await?,
             intake: Intake::open(parts.term.clone()).await?,
@@ -118,6 +122,7 @@ impl Ledger {
             merges: Running::default(),
             signed_folders: Mutex::default(),
             caught_up: watch::Sender::new(false),
+            conflict: watch::Sender::new(None),
             restored: watch::Sender::new(false),
             refuses_writes: watch::Sender::new(false),
             remerges: remerge::Remerges::default(),
@@ -133,6 +138,7 @@ impl Ledger {
         self.catch_up().await;
         tokio::select! {
             never = self.keep_level_and_collect() => never,
+            never = self.keep_log_copied() => never,
             never = self.restore_and_scrub() => never,
             never = self.watch_writes() => never,
             never = self.keep_schemas() => never,
@@ -161,6 +167,11 @@ impl Ledger {
         *self.caught_up.borrow()
     }
 
+    /// The alarm that stands while some party shows a forked or forged log.
+    pub(crate) fn conflict(&self) -> Option<String> {
+        self.conflict.borrow().clone()
+    }
+
     /// The batches and withdrawals that have arrived and are in no snapshot, and the longest wait among them.
     pub(crate) fn backlog(&self) -> (usize, Duration) {
         let arrived = self.intake.arrived();
@@ -179,6 +190,9 @@ impl Ledger {
     }
 
     async fn await_caught_up(&self) -> Result<(), Failure> {
+        if let Some(why) = self.conflict() {
+            return Err(Failure::Tampered(why));
+        }
         await_flag(&self.caught_up, "it has not yet heard from both other parties since it started").await
     }
 

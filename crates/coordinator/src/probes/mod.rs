@@ -5,7 +5,7 @@
 
 mod takeover;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use trefoil_node::meter::{Meter, PROBE_PERIOD};
 use trefoil_protocol::links::Neighbour;
 use trefoil_protocol::schedule::WorkerId;
-use trefoil_protocol::status::{Probe, Probes};
+use trefoil_protocol::status::{Dependency, Probe, Probes, Standby};
 use trefoil_store::catalog::{Catalog, Term};
 use trefoil_store::{Scratch, StoreError, encode};
 use trefoil_wire::{Channel, Endpoint, PARTIES, Party, Peer, Role, Service, rpc};
@@ -46,7 +46,8 @@ const NO_ANSWER: &str = "no answer in time";
 struct Ping {
     name: String,
     is_in_charge: bool,
-    has_catalog: bool,
+    /// What it cannot reach.
+    missing: BTreeSet<Dependency>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -100,9 +101,12 @@ impl Contact {
 
     /// A party with no coordinator in charge cannot be asked, so its reason is told by the others.
     fn probe(&self, now: Instant) -> Probe {
-        let without_catalog = self.recent_pings(now).find(|ping| !ping.has_catalog);
-        match (self.gauge.probe(now), without_catalog) {
-            (Some(Err(_)), Some(ping)) => Some(Err(format!("its {} cannot reach its catalog", ping.name))),
+        let lacks = |ping: &Ping| {
+            let storage = ping.missing.iter().find(|missing| !matches!(missing, Dependency::Party(_)))?;
+            Some(format!("its {} cannot reach {storage}", ping.name))
+        };
+        match (self.gauge.probe(now), self.recent_pings(now).find_map(lacks)) {
+            (Some(Err(_)), Some(why)) => Some(Err(why)),
             (Some(Ok(_)), _) if self.is_one_way(now) => Some(Err("it can be called, but cannot call".into())),
             (probe, _) => probe,
         }
@@ -114,8 +118,9 @@ struct State {
     parties: [Contact; PARTIES],
     store: Gauge,
     catalog: Gauge,
-    /// Set once this coordinator is in charge and listens.
+    /// Set once this coordinator is in charge.
     term: Option<Arc<Term>>,
+    is_listening: bool,
     /// When another party last said that a rival is in charge here.
     rival_reported: Option<Instant>,
     /// The workers that the coordinator in charge has lost, and when a standby last reached one of them.
@@ -194,8 +199,29 @@ impl Prober {
     }
 
     fn ping(&self) -> Ping {
-        let has_catalog = !matches!(self.probes().catalog, Some(Err(_)));
-        Ping { name: self.name.clone(), is_in_charge: self.state.lock().term.is_some(), has_catalog }
+        let probes = self.probes();
+        let missing =
+            probes.all().filter(|(_, probe)| matches!(probe, Some(Err(_)))).map(|(target, _)| target);
+        Ping {
+            name: self.name.clone(),
+            is_in_charge: self.state.lock().term.is_some(),
+            missing: missing.collect(),
+        }
+    }
+
+    /// From now on, the other parties' pings should arrive.
+    pub fn note_listening(&self) {
+        self.state.lock().is_listening = true;
+    }
+
+    /// The other parties' standbys that have called lately.
+    pub fn standbys(&self) -> Vec<Standby> {
+        let (state, now) = (self.state.lock(), Instant::now());
+        let of_party = |party: Party| {
+            let pings = state.parties[party].recent_pings(now).filter(|ping| !ping.is_in_charge);
+            pings.map(move |ping| Standby { party, name: ping.name.clone(), missing: ping.missing.clone() })
+        };
+        self.other_parties().flat_map(of_party).collect()
     }
 
     async fn ping_party(&self, party: Party) {
@@ -205,7 +231,7 @@ impl Prober {
                 client.call(&self.ping(), PING_TIMEOUT).await.map_err(|error| error.to_string())?;
             let (mut state, now) = (self.state.lock(), Instant::now());
             state.rival_reported = pong.has_rival.then_some(now).or(state.rival_reported);
-            let listens = state.term.is_some();
+            let listens = state.is_listening;
             let contact = &mut state.parties[party];
             pong.workers.truncate(MAX_WORKERS);
             contact.workers = pong.workers;
@@ -221,6 +247,7 @@ impl Prober {
         let answer = |mut ping: Ping| {
             let (workers, now) = (jobs.worker_ids(), Instant::now());
             ping.name = ping.name.chars().take(MAX_NAME_CHARS).collect();
+            ping.missing.retain(|missing| !matches!(missing, Dependency::Party(PARTIES..)));
             let contact = &mut self.state.lock().parties[party];
             contact.one_way_since = None;
             contact.pings.retain(|_, (when, _)| now - *when < RECENT);
@@ -284,9 +311,10 @@ impl Prober {
                 sleep(PROBE_PERIOD).await;
                 let own = jobs.set_neighbours(self.neighbours(), matches!(self.probes().store, Some(Err(_))));
                 last_workers = if own.is_empty() { last_workers } else { own.clone() };
+                let has_lost_all = own.is_empty() && self.state.lock().is_listening;
                 report.update(
                     self.reach(),
-                    if own.is_empty() { &last_workers } else { &[] },
+                    if has_lost_all { &last_workers } else { &[] },
                     self.endpoint.party(),
                 );
                 term.set_note(encode(&report));

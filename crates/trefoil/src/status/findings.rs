@@ -1,11 +1,11 @@
 //! Which party, worker or link is at fault, by comparing what the three say. Each speaks for itself, and a
 //! corrupt one can lie: this is a guide to where to look, and never evidence.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_protocol::links::{Impairment, Target};
 use trefoil_protocol::schema::SchemaChange;
-use trefoil_protocol::status::Status;
+use trefoil_protocol::status::{Standby, Status};
 use trefoil_wire::PARTIES;
 
 /// So many times slower than is usual among its like, a party, worker or link is named.
@@ -30,6 +30,7 @@ pub fn findings(statuses: &[Option<&Status>]) -> Vec<String> {
     }
     found.extend(slow_links(statuses));
     found.extend(workers_links(statuses));
+    found.extend(standbys_links(statuses));
     found
 }
 
@@ -37,6 +38,9 @@ fn within(party: usize, status: &Status) -> Vec<String> {
     let mut found = Vec::new();
     if status.workers.is_empty() {
         found.push(format!("Party {party} has no worker."));
+    }
+    for address in &status.lost_workers {
+        found.push(format!("Party {party}'s worker {address} has died, or has no link to its coordinator."));
     }
     for worker in status.workers.iter().filter(|worker| worker.suspected || worker.draining) {
         found.push(format!("Party {party}'s worker {} is {}.", worker.address, worker.state()));
@@ -73,6 +77,17 @@ fn within(party: usize, status: &Status) -> Vec<String> {
     found.extend(
         status.store_warnings.iter().map(|why| format!("Party {party}'s store may lose data: {why}")),
     );
+    found
+}
+
+/// After a takeover, it is the standby that has the dead link.
+fn standbys_links(statuses: &[Option<&Status>]) -> BTreeSet<String> {
+    let mut found = BTreeSet::new();
+    for Standby { party, name, missing } in statuses.iter().flatten().flat_map(|status| &status.standbys) {
+        found.extend(
+            missing.iter().map(|what| format!("Party {party}'s standby {name} cannot reach {what}.")),
+        );
+    }
     found
 }
 
