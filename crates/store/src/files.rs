@@ -1,4 +1,4 @@
-//! Named files in a party's store: results that wait to be fetched, full pages of the audit log, and schemas.
+//! Named files in a party's store: results that wait to be fetched, full pages of the two logs, and schemas.
 
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -22,6 +22,11 @@ impl Files {
     /// Its archive of the audit log.
     pub fn audit_archive(location: &str) -> Result<Self, StoreError> {
         Ok(Self { bucket: Bucket::open(location, true)?, root: "audit" })
+    }
+
+    /// Its archive of the snapshot log.
+    pub fn log_archive(location: &str) -> Result<Self, StoreError> {
+        Ok(Self { bucket: Bucket::open(location, true)?, root: "log-pages" })
     }
 
     /// Its records of the schema's versions.

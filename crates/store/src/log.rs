@@ -9,7 +9,7 @@ use trefoil_wire::{PrivateKey, Signature, SigningKeys};
 
 use crate::catalog::Term;
 use crate::commit::{Answer, ENTRIES_PER_ANSWER, Fork, PROPOSER, Question, Refusal, Replica};
-use crate::stored_log::key_of;
+use crate::stored_log::{PAGE_ENTRIES, key_of};
 use crate::{BadSignature, Entry, History, LogCopy, Position, Snapshot, StoreError, StoredLog, encode};
 
 /// Why the log did not do what was asked.
@@ -95,6 +95,8 @@ pub struct Log {
     round: Mutex<()>,
     /// The entries up to this number are in the second copy. `None` until that has been looked at.
     copied: Mutex<Option<u64>>,
+    /// So many pages have been archived, or found to be, since the start.
+    archived: Mutex<u64>,
     history: watch::Sender<History>,
 }
 
@@ -104,8 +106,8 @@ impl Log {
         let history = parts.stored().history(&parts.keys).await?;
         let replica = Replica::recover(parts.party, history.positions().collect());
         let state = Mutex::new(State { replica, unsettled: None });
-        let (round, copied) = Default::default();
-        Ok(Self { parts, state, round, copied, history: watch::Sender::new(history) })
+        let (round, copied, archived) = Default::default();
+        Ok(Self { parts, state, round, copied, archived, history: watch::Sender::new(history) })
     }
 
     /// The stored entries. The log cannot grow while this is held, so it must not be held for long.
@@ -192,6 +194,18 @@ impl Log {
             *copied = Some(position.number);
         }
         copied.get_or_insert(0);
+        Ok(())
+    }
+
+    /// Moves full pages from the catalog to the store. At least a page of the newest entries stays.
+    pub async fn archive(&self) -> Result<(), StoreError> {
+        let mut archived = self.archived.lock().await;
+        while (*archived + 2) * PAGE_ENTRIES <= self.history().head().number {
+            let entries: Vec<_> =
+                self.history().after(*archived * PAGE_ENTRIES).take(PAGE_ENTRIES as usize).cloned().collect();
+            self.parts.stored().archive(&self.parts.term, *archived, &entries).await?;
+            *archived += 1;
+        }
         Ok(())
     }
 

@@ -9,17 +9,21 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
 use crate::bucket::Bucket;
-use crate::{Digest, Entry, Position, StoreError, decode, encode};
+use crate::{Digest, Entry, Files, Position, StoreError, decode, encode};
 
 const ROOT: &str = "log";
 
 /// Entries, each in a file that is named by its position.
-pub struct LogCopy(Bucket);
+pub struct LogCopy {
+    bucket: Bucket,
+    /// The oldest entries once more, in place of the catalog's, and so many to a file that a start reads few.
+    pub(crate) pages: Files,
+}
 
 impl LogCopy {
     /// Opens the copy in the store at `location`, as given to [`crate::Shares::open`].
     pub fn open(location: &str) -> Result<Self, StoreError> {
-        Bucket::open(location, true).map(Self)
+        Ok(Self { bucket: Bucket::open(location, true)?, pages: Files::log_archive(location)? })
     }
 
     pub(crate) async fn positions(&self) -> Result<BTreeSet<Position>, StoreError> {
@@ -27,17 +31,17 @@ impl LogCopy {
             let (number, digest) = file.filename()?.split_once('-')?;
             Some(Position { number: number.parse().ok()?, digest: Digest::parse(digest)? })
         };
-        Ok(self.0.files_in(ROOT).await?.iter().filter_map(parse).collect())
+        Ok(self.bucket.files_in(ROOT).await?.iter().filter_map(parse).collect())
     }
 
     pub(crate) async fn put(&self, entry: &Entry) -> Result<(), StoreError> {
-        self.0.objects.put(&path(entry.snapshot.position()), encode(entry).into()).await?;
+        self.bucket.objects.put(&path(entry.snapshot.position()), encode(entry).into()).await?;
         Ok(())
     }
 
     /// The entry at this position, or `None` if its file is lost or damaged. Its signatures are not checked.
     pub(crate) async fn get(&self, position: Position) -> Result<Option<Entry>, StoreError> {
-        let bytes = match self.0.objects.get(&path(position)).await {
+        let bytes = match self.bucket.objects.get(&path(position)).await {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
             found => found?.bytes().await?,
         };
@@ -45,7 +49,7 @@ impl LogCopy {
     }
 
     pub(crate) async fn delete(&self, positions: impl Iterator<Item = Position>) -> Result<(), StoreError> {
-        self.0.delete(positions.map(path).collect()).await
+        self.bucket.delete(positions.map(path).collect()).await
     }
 }
 

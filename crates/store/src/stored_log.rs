@@ -1,11 +1,18 @@
 //! The snapshot log as it lies on a party's disks.
+//!
+//! The catalog keeps only the newest entries, so that it stays small. Older ones move to the store, a page at a time.
+//! A page that is lost is like any other damage: the log is fetched again from there on.
 
+use futures::StreamExt;
 use trefoil_wire::SigningKeys;
 
 use crate::catalog::{Catalog, Term};
-use crate::{BadSignature, Entry, History, LogCopy, Position, StoreError, decode};
+use crate::{BadSignature, Entry, History, LogCopy, Position, StoreError, decode, encode};
 
 const PREFIX: &str = "log/";
+/// Few enough to be deleted in one transaction of etcd.
+pub(crate) const PAGE_ENTRIES: u64 = 64;
+const PAGES_AT_ONCE: usize = 8;
 
 /// The catalog's key for the entry with this number.
 pub(crate) fn key_of(number: u64) -> String {
@@ -22,10 +29,11 @@ pub struct StoredLog<'a> {
 }
 
 impl StoredLog<'_> {
-    /// Reads the catalog's log as far as it is sound.
+    /// Reads the pages and then the catalog's entries, as far as they are sound.
     pub(crate) async fn history(self, keys: &[SigningKeys; 3]) -> Result<History, StoreError> {
-        let mut history = History::default();
-        for (name, bytes) in self.catalog.list(PREFIX).await? {
+        let mut history = self.paged_history(keys).await?;
+        let paged = key_of(history.head().number);
+        for (name, bytes) in self.catalog.list(PREFIX).await?.into_iter().filter(|(name, _)| *name > paged) {
             let entry = decode::<Entry>(&bytes).filter(|entry| entry.snapshot.parent == history.head());
             match entry.map(|entry| entry.check_signatures(keys).map(|()| entry)) {
                 Some(Ok(entry)) => history.push(entry),
@@ -42,6 +50,36 @@ impl StoredLog<'_> {
             }
         }
         Ok(history)
+    }
+
+    /// The signatures of a page's last entry cover all entries before it, so they alone are checked.
+    async fn paged_history(self, keys: &[SigningKeys; 3]) -> Result<History, StoreError> {
+        let mut pages = futures::stream::iter(0..).map(|number| self.page(number)).buffered(PAGES_AT_ONCE);
+        let mut history = History::default();
+        while let Some(entries) = pages.next().await.transpose()?.flatten() {
+            let follows =
+                |head, entry: &Entry| (entry.snapshot.parent == head).then(|| entry.snapshot.position());
+            let is_chained = entries.iter().try_fold(history.head(), follows).is_some();
+            if !is_chained || entries.last().is_none_or(|last| last.check_signatures(keys).is_err()) {
+                break;
+            }
+            entries.into_iter().for_each(|entry| history.push(entry));
+        }
+        Ok(history)
+    }
+
+    async fn page(self, number: u64) -> Result<Option<Vec<Entry>>, StoreError> {
+        Ok(self.copy.pages.get(&number.to_string()).await?.as_deref().and_then(decode))
+    }
+
+    /// Makes sure that the store has this page, and then takes its entries out of the catalog.
+    pub(crate) async fn archive(self, term: &Term, number: u64, entries: &[Entry]) -> Result<(), StoreError> {
+        let (name, bytes) = (number.to_string(), encode(&entries));
+        if self.copy.pages.get(&name).await?.as_ref() != Some(&bytes) {
+            self.copy.pages.put(&name, bytes).await?;
+        }
+        let keys: Vec<_> = (1..=PAGE_ENTRIES).map(|place| key_of(number * PAGE_ENTRIES + place)).collect();
+        term.write(&keys.iter().map(|key| (&key[..], None)).collect::<Vec<_>>()).await
     }
 
     /// Up to `limit` sound entries of the second copy that follow `head`.
@@ -78,6 +116,11 @@ impl StoredLog<'_> {
         for (name, _) in self.catalog.list(PREFIX).await?.iter().rev() {
             if *name > key_of(last) {
                 term.write(&[(name, None)]).await?;
+            }
+        }
+        for name in self.copy.pages.list().await? {
+            if name.parse().is_ok_and(|page: u64| page >= last / PAGE_ENTRIES) {
+                self.copy.pages.delete(&name).await?;
             }
         }
         let copied = self.copy.positions().await?;

@@ -245,17 +245,41 @@ async fn keeps_a_log_and_repairs_it(location: &str, term: Arc<Term>) {
     logs[0] = log(0, term.clone()).await.unwrap();
     assert_eq!(logs[0].history().head().number, 0);
     exchange(&logs).await;
-    assert_eq!(log(0, term).await.unwrap().history().head(), head);
+    assert_eq!(log(0, term.clone()).await.unwrap().history().head(), head);
+
+    // However long the log gets, the catalog keeps little of it, and a page that is lost comes back.
+    for _ in 0..200 {
+        let snapshot = Snapshot { parent: logs[0].history().head(), ..Snapshot::default() };
+        let signatures = [logs[1].sign(&snapshot).await.unwrap(), logs[2].sign(&snapshot).await.unwrap()];
+        logs[0].propose(async { Ok::<_, LogError>((snapshot, signatures)) }).await.unwrap();
+        exchange(&logs).await;
+    }
+    let head = logs[0].history().head();
+    for _ in 0..2 {
+        logs[0].archive().await.unwrap();
+        assert_eq!(open(location).await.list("log/").await.unwrap().len(), 202 - 128);
+        assert_eq!(log(0, term.clone()).await.unwrap().history().head(), head);
+        std::fs::write(folders[0].path().join("log-pages/1/content"), "damage").unwrap();
+        logs[0] = log(0, term.clone()).await.unwrap();
+        assert_eq!(logs[0].history().head().number, 64);
+        while logs[0].history().head() != head {
+            run_round(&logs, 0).await;
+        }
+    }
 }
 
 async fn exchange(logs: &[Log]) {
     for party in [0, 1, 2, 0, 1, 2] {
-        let ask = async |question| {
-            let [a, b] = [1, 2].map(|step| (party + step) % 3);
-            Ok::<_, LogError>([(a, logs[a].excerpt(question).await?), (b, logs[b].excerpt(question).await?)])
-        };
-        assert!(logs[party].run_round(ask).await.unwrap());
+        assert!(run_round(logs, party).await);
     }
+}
+
+async fn run_round(logs: &[Log], party: usize) -> bool {
+    let ask = async |question| {
+        let [a, b] = [1, 2].map(|step| (party + step) % 3);
+        Ok::<_, LogError>([(a, logs[a].excerpt(question).await?), (b, logs[b].excerpt(question).await?)])
+    };
+    logs[party].run_round(ask).await.unwrap()
 }
 
 async fn open(location: &str) -> Arc<dyn Catalog> {

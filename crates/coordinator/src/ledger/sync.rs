@@ -148,7 +148,8 @@ impl Ledger {
     pub(super) async fn keep_log_copied(&self) -> Infallible {
         let mut grown = self.log.subscribe();
         loop {
-            match self.log.update_copy().await {
+            let copy = async { self.log.update_copy().await.and(self.log.archive().await) };
+            match copy.await {
                 Ok(()) => grown.changed().await.expect("the log outlives this call"),
                 Err(error) => {
                     tracing::warn!(%error, "cannot copy the snapshot log to the store");
