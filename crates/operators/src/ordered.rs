@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use trefoil_circuits::compact::prefix_sum;
 use trefoil_circuits::merge::merge;
 use trefoil_circuits::scan::{Direction, latest};
-use trefoil_circuits::sort::{Rows, sort, sort_blocks, sort_thinned};
+use trefoil_circuits::sort::{Rows, sort, sort_blocks, sort_stably, sort_thinned};
 use trefoil_circuits::word::{self, bits_for};
 use trefoil_gates::{Circuit, Route, Shape, Wire};
 
@@ -32,6 +32,11 @@ impl Ordered {
     /// Sorts `table`. Rows that are not valid lie anywhere, which saves a bit of the key.
     pub fn sort(c: &mut Circuit, table: &Table, keys: &[Vec<Wire>]) -> Ordered {
         Ordered::sort_by(table, keys, &[], |rows| sort(c, rows))
+    }
+
+    /// As [`Ordered::sort`], by [`sort_stably`].
+    pub fn sort_stably(c: &mut Circuit, table: &Table, keys: &[Vec<Wire>]) -> Ordered {
+        Ordered::sort_by(table, keys, &[], |rows| sort_stably(c, rows).0)
     }
 
     /// Sorts a table whose valid rows fit in `most`, into about that shape, if [`sort_thinned`] can.

@@ -66,6 +66,10 @@ impl ProfileOption {
         Ok(Profile::load(&self.profile)?)
     }
 
+    pub fn path(&self) -> &Path {
+        &self.profile
+    }
+
     pub fn notes(&self) -> Notes {
         Notes::beside(&self.profile)
     }

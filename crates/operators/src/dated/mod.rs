@@ -5,6 +5,7 @@
 
 mod gaps;
 mod offset;
+mod regroup;
 mod shifted;
 
 use trefoil_circuits::add::subtract;

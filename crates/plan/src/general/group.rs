@@ -24,7 +24,11 @@ impl General<'_> {
         keys: &[ColumnId],
         aggregates: &[(ColumnId, Aggregate)],
     ) -> Table {
-        if let Some(table) = self.count_groups(&input.table, keys, aggregates) {
+        let aggregates = &self.without_ordered_distincts(&mut input, keys, aggregates);
+        let order = self.orders.arrange(&input.table, keys);
+        if !self.was_sorted_by(&input.table, &order)
+            && let Some(table) = self.count_groups(&input.table, keys, aggregates)
+        {
             return table;
         }
         let aggregates = self.with_arguments(&mut input.table, aggregates);
@@ -33,10 +37,10 @@ impl General<'_> {
         }
         let domain = |key: &ColumnId| input.table.columns[key].domain_size().unwrap_or(usize::MAX);
         let max_groups = keys.iter().map(domain).fold(1, usize::saturating_mul).min(input.rows);
-        let order = self.orders.arrange(&input.table, keys);
         let values: Vec<Value> = order.iter().map(|key| input.table.columns[&key.column].clone()).collect();
         let block = max_groups.next_power_of_two() * ROWS_PER_GROUP;
-        if block <= self.options.chunk_len.min(input.rows / LEAST_BLOCKS)
+        if !self.was_sorted_by(&input.table, &order)
+            && block <= self.options.chunk_len.min(input.rows / LEAST_BLOCKS)
             && (block <= CHEAP_BLOCK_ROWS || !self.is_shuffled(input.table.shape))
             && self.orders.depth(&order, &values) < keys.len()
         {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use trefoil_circuits::compact::prefix_sum;
 use trefoil_circuits::word::bits_for;
 use trefoil_gates::{Circuit, Shape, Wire};
+use trefoil_operators::segments::Segments;
 use trefoil_operators::{Ordered, Table, Value};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{ColumnId, ColumnIds, Scalar, SortKey, Type};
@@ -26,6 +27,8 @@ pub struct Orders {
     timelines: Vec<(Vec<Wire>, Shape, Wire)>,
     /// For each stored table, its table group and the plane that marks its rows.
     tags: Vec<(usize, Wire)>,
+    /// The keys of the stable sorts so far. Another sort by one of them takes no comparisons.
+    stable_sorts: Vec<Vec<Wire>>,
 }
 
 impl Orders {
@@ -72,6 +75,11 @@ impl Orders {
             None
         };
         matches!(tables.map(tag_of), [Some(a), Some(b)] if a.0 == b.0 && a.1 != b.1)
+    }
+
+    /// Says that there is a stable sort by these bits, the least significant first.
+    pub fn note_stable_sort(&mut self, key: Vec<Wire>) {
+        self.stable_sorts.push(key);
     }
 
     pub fn note(&mut self, table: &Table, keys: &[SortKey]) {
@@ -138,6 +146,11 @@ impl Keyed<'_> {
 impl General<'_> {
     /// Sorts by `keys`, unless the rows are known to be in that order.
     pub(super) fn order(&mut self, side: &Side<'_>, keys: &[SortKey]) -> Ordered {
+        if self.was_sorted_by(&side.table, keys) {
+            let mut table = side.without_derived_columns();
+            let bits = self.sort_keys(&mut table, keys);
+            return Ordered::sort_stably(self.c, &table, &bits);
+        }
         let values: Vec<Value> = keys.iter().map(|key| side.table.columns[&key.column].clone()).collect();
         let depth = self.orders.depth(keys, &values);
         let (mut side, mut narrow) = (side.clone(), keys.to_vec());
@@ -155,15 +168,37 @@ impl General<'_> {
         ordered
     }
 
+    /// Whether the comparisons that put the table in the order of `keys` have been made already.
+    pub(super) fn was_sorted_by(&mut self, table: &Table, keys: &[SortKey]) -> bool {
+        if self.orders.stable_sorts.is_empty() {
+            return false;
+        }
+        let bits = self.sort_keys(&mut table.clone(), keys);
+        self.orders.stable_sorts.contains(&bits.into_iter().rev().flatten().collect())
+    }
+
+    /// If the valid rows are known to be in order of `column`, runs in which they have one value of it.
+    pub(super) fn known_runs(&mut self, table: &Table, column: ColumnId) -> Option<Segments> {
+        let value = &table.columns[&column];
+        let name = name(value)?;
+        if let Some(&(_, shape, first)) = self.orders.timelines.iter().find(|timeline| timeline.0 == name) {
+            return Some(Segments::new(shape, first));
+        }
+        if self.orders.depth(&[ascending(column)], std::slice::from_ref(value)) == 0 {
+            return None;
+        }
+        let key = value.equality_key(self.c);
+        Some(Ordered::sort_within(self.c, table, &[key], 1).runs(self.c, 1))
+    }
+
     /// If the rows are in order of a wide column: a narrow number with the same order.
     fn run_number(&mut self, table: &Table, column: ColumnId) -> Option<Value> {
-        let (value, width) = (&table.columns[&column], bits_for(table.shape.rows() as u128));
-        let is_in_order = self.orders.depth(&[ascending(column)], std::slice::from_ref(value)) == 1;
-        (is_in_order && value.wires().len() > 2 * width).then(|| {
-            let key = value.equality_key(self.c);
-            let firsts = Ordered::sort_within(self.c, table, &[key], 1).runs(self.c, 1).first;
-            unsigned(&prefix_sum(self.c, table.shape, &[firsts], width).through)
-        })
+        let width = bits_for(table.shape.rows() as u128);
+        if table.columns[&column].wires().len() <= 2 * width {
+            return None;
+        }
+        let firsts = self.known_runs(table, column)?.first;
+        Some(unsigned(&prefix_sum(self.c, table.shape, &[firsts], width).through))
     }
 
     pub(super) fn order_keyed(&mut self, keyed: &Keyed<'_>) -> Ordered {

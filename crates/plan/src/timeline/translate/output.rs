@@ -1,16 +1,20 @@
 //! Leaving the timeline: a relation's rows as a table, or their aggregates over all keys.
 
+use std::collections::BTreeMap;
+
 use trefoil_gates::Wire;
 use trefoil_operators::Value;
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnSet, Rel, Scalar, Type};
 
-use super::groups::apart;
+use super::buckets::Bucketed;
 use super::{Branch, Translator};
 use crate::timeline::logical::algebra::function_of;
+use crate::timeline::logical::duplicates::apart;
 use crate::timeline::logical::form::{Definition, Kind, Select};
 use crate::timeline::logical::layers::{self, AccessPath, Contribution, Layer};
-use crate::timeline::logical::parts::Parts;
+use crate::timeline::logical::parts::{Part, Parts};
 use crate::timeline::logical::scalars::{guarded, is_null, unguarded};
+use crate::timeline::logical::totals;
 use crate::timeline::optimizer::FEW_CASES;
 use crate::timeline::physical::{NodeId, Relation, Totals};
 use crate::timeline::{Obstacle, Planned};
@@ -48,65 +52,151 @@ impl Translator<'_, '_> {
         keys: &[ColumnId],
         aggregates: &[(ColumnId, Aggregate)],
     ) -> Planned<Relation> {
-        let (mut parts, mut whole) = (Parts::default(), Vec::new());
+        let (mut parts, mut holistic) = (Parts::default(), Vec::new());
+        let Bucketed { aggregates, key_counts } = &self.take_buckets(branches, keys, aggregates, &mut parts);
         for (id, aggregate) in aggregates {
             let has_parts = !aggregate.distinct
                 || branches.iter().all(|branch| self.is_key_or_null(branch, &aggregate.argument));
             if !(has_parts && parts.add(&mut self.lowering.ids, *id, aggregate)) {
-                whole.push((*id, aggregate));
+                holistic.push((*id, aggregate));
             }
         }
-        let mut contributions = self.contributions(branches, keys, &parts)?;
-        let mut columns = keys.to_vec();
-        let mut calls: Vec<_> = parts
-            .parts
-            .iter()
-            .map(|part| (part.id, Aggregate::new(function_of(part.kind), part.id.into())))
-            .collect();
-        for &(id, aggregate) in &whole {
-            let argument = self.lowering.ids.fresh(aggregate.argument.ty());
-            bring_argument(&mut contributions, branches, aggregate)?;
-            columns.push(argument);
-            calls.push((
-                id,
-                Aggregate { argument: argument.into(), filter: Scalar::TRUE, ..aggregate.clone() },
-            ));
-        }
-        let is_covered = |(_, value): &(ColumnId, Scalar)| {
-            !self.form.is_key_nullable && branches.iter().all(|branch| self.is_key(branch, value))
-        };
-        if whole.is_empty()
-            && parts.parts.iter().all(|part| part.once_for.is_some())
-            && (keys.is_empty() || parts.distinct.iter().any(is_covered))
-        {
-            contributions.retain(|contribution| !contribution.is_plain);
-        }
-
-        if whole.is_empty() {
-            contributions =
-                contributions.into_iter().flat_map(|contribution| self.by_size(contribution)).collect();
-        }
-        let layers = self.cheapest_layers(contributions, &columns, &parts)?;
-        let layers = self.merged(layers, &parts, whole.is_empty());
-        let sums = parts.parts.iter().filter(|part| part.kind == Kind::Total).map(|part| part.id).collect();
-        let totals = Totals { keys: keys.to_vec(), calls, sums };
-        let input = if layers.len() > 1 && whole.is_empty() {
-            if layers.len() > FEW_CASES {
-                let first = self.totals(&layers[..1], &columns, &parts, &totals)?;
-                self.optimizer().estimate(&first)?;
-                let sample = self.optimizer().begin_sample(layers.len());
-                let middle = self.totals(&layers[layers.len() / 2..][..1], &columns, &parts, &totals)?;
-                self.optimizer().extrapolate(sample, &middle)?;
-            }
-            let each = layers.chunks(1).map(|layer| self.totals(layer, &columns, &parts, &totals));
-            let each = each.collect::<Planned<Vec<_>>>()?;
-            Relation::Aggregate { input: Box::new(Relation::Append(each)), max_rows: usize::MAX, totals }
-        } else {
-            self.totals(&layers, &columns, &parts, &totals)?
+        let totals = Totals { key_counts: key_counts.clone(), ..totals_of(keys, &parts) };
+        let input = match (&holistic[..], &parts.distinct[..]) {
+            ([], _) => self.totals_of_parts(branches, &parts, &totals)?,
+            (_, []) => self.totals_of_rows(branches, &parts, totals, &holistic)?,
+            _ => self.totals_apart(branches, &parts, &totals, &holistic)?,
         };
         let dropped = parts.parts.iter().map(|part| part.id).collect();
         let means = self.means(branches, aggregates);
         Ok(Relation::Finish { input: Box::new(input), results: parts.results, dropped, means })
+    }
+
+    /// The groups, where all aggregates have parts. Each layer is then added up by itself.
+    fn totals_of_parts(&mut self, branches: &[Branch], parts: &Parts, totals: &Totals) -> Planned<Relation> {
+        let keys = &totals.keys;
+        let mut contributions = self.contributions(branches, keys, parts)?;
+        let is_covered = |(_, value): &(ColumnId, Scalar)| {
+            !self.form.is_key_nullable && branches.iter().all(|branch| self.is_key(branch, value))
+        };
+        if parts.parts.iter().all(|part| part.once_for.is_some())
+            && (keys.is_empty() || parts.distinct.iter().any(is_covered))
+        {
+            contributions.retain(|contribution| !contribution.is_plain);
+        }
+        let layers = self.layers_to_total(contributions, keys, parts)?;
+        if layers.len() <= 1 {
+            return self.totals(&layers, keys, parts, totals);
+        }
+        if layers.len() > FEW_CASES {
+            let first = self.totals(&layers[..1], keys, parts, totals)?;
+            self.optimizer().estimate(&first)?;
+            let sample = self.optimizer().begin_sample(layers.len());
+            let middle = self.totals(&layers[layers.len() / 2..][..1], keys, parts, totals)?;
+            self.optimizer().extrapolate(sample, &middle)?;
+        }
+        let each = layers.chunks(1).map(|layer| self.totals(layer, keys, parts, totals));
+        Ok(put_together(each.collect::<Planned<_>>()?, totals, &[]))
+    }
+
+    /// The layers for some contributions. Totals of totals are taken at the rows themselves, where that costs less.
+    fn layers_to_total(
+        &mut self,
+        contributions: Vec<Contribution>,
+        keys: &[ColumnId],
+        parts: &Parts,
+    ) -> Planned<Vec<Layer>> {
+        let (mut outer, mut inner, mut told) = (contributions.clone(), Vec::new(), Vec::new());
+        for contribution in &mut outer {
+            let taken = totals::take_inner(&self.form, contribution, parts);
+            match contribution.select.rows.is_empty() && !taken.is_empty() {
+                true => told.extend(totals::told_by_key(&mut self.form, contribution, &taken, parts)),
+                false => told.extend_from_slice(&taken),
+            }
+            inner.extend(taken);
+        }
+        let as_written = self.merged_layers(contributions, keys, parts);
+        if inner.is_empty() {
+            return as_written;
+        }
+        let Ok(outer) = self.merged_layers(outer, keys, parts) else { return as_written };
+        let mut sets = Vec::from_iter(as_written.clone());
+        for inner in [inner, told] {
+            if let Ok(inner) = self.merged_layers(inner, keys, parts) {
+                sets.push(self.merged_by_row([&outer[..], &inner].concat(), parts));
+            }
+        }
+        if sets.is_empty() { as_written } else { self.optimizer().cheapest_of_sets(sets, keys, parts) }
+    }
+
+    fn merged_layers(
+        &mut self,
+        contributions: Vec<Contribution>,
+        keys: &[ColumnId],
+        parts: &Parts,
+    ) -> Planned<Vec<Layer>> {
+        let contributions =
+            contributions.into_iter().flat_map(|contribution| self.by_size(contribution)).collect();
+        let layers = self.cheapest_layers(contributions, keys, parts)?;
+        let merge = |layers: Vec<Layer>| match layers::merge(&mut self.form, layers.clone(), parts) {
+            Some(layer) => vec![layer],
+            None => self.merged_by_row(layers, parts),
+        };
+        Ok(apart(layers, |layer| &layer.keys).into_iter().flat_map(merge).collect())
+    }
+
+    /// One layer for all those that have the same rows and groups.
+    fn merged_by_row(&mut self, layers: Vec<Layer>, parts: &Parts) -> Vec<Layer> {
+        let mut alike: BTreeMap<_, Vec<Layer>> = BTreeMap::new();
+        for layer in layers {
+            alike.entry((layer.row, layer.path, layer.keys.clone())).or_default().push(layer);
+        }
+        let merge = |layers| layers::merge(&mut self.form, layers, parts).expect("layers of one row merge");
+        alike.into_values().map(merge).collect()
+    }
+
+    /// The groups, where some aggregates need the rows themselves. No part may be of distinct values.
+    fn totals_of_rows(
+        &mut self,
+        branches: &[Branch],
+        parts: &Parts,
+        mut totals: Totals,
+        holistic: &[(ColumnId, &Aggregate)],
+    ) -> Planned<Relation> {
+        let mut columns = totals.keys.clone();
+        let mut contributions = self.contributions(branches, &columns, parts)?;
+        for &(id, aggregate) in holistic {
+            let argument = self.lowering.ids.fresh(aggregate.argument.ty());
+            bring_argument(&mut contributions, branches, aggregate)?;
+            columns.push(argument);
+            totals.calls.push((
+                id,
+                Aggregate { argument: argument.into(), filter: Scalar::TRUE, ..aggregate.clone() },
+            ));
+        }
+        let layers = self.cheapest_layers(contributions, &columns, parts)?;
+        self.totals(&layers, &columns, parts, &totals)
+    }
+
+    /// The groups are made twice and put together, so that the distinct values do not lengthen the rows' own table.
+    fn totals_apart(
+        &mut self,
+        branches: &[Branch],
+        parts: &Parts,
+        totals: &Totals,
+        holistic: &[(ColumnId, &Aggregate)],
+    ) -> Planned<Relation> {
+        let (no_parts, ids) = (Parts::default(), Vec::from_iter(holistic.iter().map(|(id, _)| *id)));
+        let of_parts = self.totals_of_parts(branches, parts, totals)?;
+        let of_rows =
+            self.totals_of_rows(branches, &no_parts, totals_of(&totals.keys, &no_parts), holistic)?;
+        let others =
+            totals.calls.iter().map(|(id, _)| *id).chain(totals.key_counts.iter().map(|(id, _)| *id));
+        let both = vec![
+            Relation::WithNulls { input: Box::new(of_parts), columns: ids.clone() },
+            Relation::WithNulls { input: Box::new(of_rows), columns: others.collect() },
+        ];
+        Ok(put_together(both, totals, &ids))
     }
 
     /// For each mean that is of one row's values, those values in each branch. It lies within their domain.
@@ -165,18 +255,6 @@ impl Translator<'_, '_> {
         Ok(layers)
     }
 
-    /// Fewer layers with the same aggregates, if `can_merge`.
-    fn merged(&mut self, layers: Vec<Layer>, parts: &Parts, can_merge: bool) -> Vec<Layer> {
-        let merge = |layers: Vec<Layer>| match can_merge
-            .then(|| layers::merge(&mut self.form, layers.clone(), parts))
-            .flatten()
-        {
-            Some(layer) => vec![layer],
-            None => layers,
-        };
-        apart(layers, |layer| &layer.keys).into_iter().flat_map(merge).collect()
-    }
-
     /// The `totals` of the rows of all the layers.
     fn totals(
         &mut self,
@@ -228,6 +306,28 @@ impl Translator<'_, '_> {
     }
 }
 
+/// The aggregation that adds up `parts` by `keys`.
+fn totals_of(keys: &[ColumnId], parts: &Parts) -> Totals {
+    let call = |part: &Part| (part.id, Aggregate::new(function_of(part.kind), part.id.into()));
+    let sums = parts.parts.iter().filter(|part| part.kind == Kind::Total).map(|part| part.id).collect();
+    Totals {
+        keys: keys.to_vec(),
+        calls: parts.parts.iter().map(call).collect(),
+        sums,
+        key_counts: Vec::new(),
+    }
+}
+
+/// The groups of several tables of `totals`, in which only one table has a value in each of the columns `whole`.
+fn put_together(tables: Vec<Relation>, totals: &Totals, whole: &[ColumnId]) -> Relation {
+    // The same key may be in several tables, so its counts are not added.
+    let greatest = totals.key_counts.iter().map(|(id, _)| id).chain(whole);
+    let greatest = greatest.map(|&id| (id, Aggregate::new(AggregateFunction::Max, id.into())));
+    let calls = totals.calls.iter().cloned().chain(greatest).collect();
+    let totals = Totals { calls, key_counts: Vec::new(), ..totals.clone() };
+    Relation::Aggregate { input: Box::new(Relation::Append(tables)), max_rows: usize::MAX, totals }
+}
+
 /// Adds to the contributions' keys the argument of an aggregate that has no parts, and so needs the rows themselves.
 fn bring_argument(
     contributions: &mut [Contribution],
@@ -238,10 +338,8 @@ fn bring_argument(
         return Err(Obstacle::ListsPairs);
     }
     let argument = guarded(aggregate.filter.conjuncts().to_vec(), aggregate.argument.clone());
-    for (place, contribution) in contributions.iter_mut().enumerate() {
-        contribution
-            .keys
-            .push(branches.get(place).map_or(Scalar::null(argument.ty()), |branch| branch.read(&argument)));
+    for (contribution, branch) in contributions.iter_mut().zip(branches) {
+        contribution.keys.push(branch.read(&argument));
     }
     Ok(())
 }

@@ -1,0 +1,60 @@
+//! Bringing each segment's rows of one value together, for values that are too many to scan for one by one.
+//!
+//! The rows are sorted by the value alone. The sort is stable, so those of one value are still in the order of their
+//! segments, and nothing has to be compared but the value. What scans then find is moved back to where the rows were.
+
+use std::collections::BTreeMap;
+
+use trefoil_circuits::compact::prefix_sum;
+use trefoil_circuits::sort::{Rows, sort_stably, unsort};
+use trefoil_circuits::word::bits_for;
+use trefoil_gates::{Circuit, Shape, Wire};
+
+use super::Segments;
+use crate::Value;
+
+/// Some wires in the order of a key, and the way back.
+pub struct Regrouped {
+    shape: Shape,
+    /// For each wire that was moved, where it is now.
+    moved: BTreeMap<Wire, Wire>,
+    origins: Vec<Wire>,
+}
+
+impl Segments {
+    /// A number that is the same throughout each segment, and greater in the next.
+    pub fn numbers(self, c: &mut Circuit) -> Vec<Wire> {
+        prefix_sum(c, self.shape, &[self.first], bits_for(self.shape.rows() as u128)).through
+    }
+}
+
+impl Regrouped {
+    /// Sorts by `key`, least significant bit first. The key and the `payload` can then be read in the new order.
+    pub fn new(c: &mut Circuit, shape: Shape, key: &[Wire], payload: &[Wire]) -> Regrouped {
+        let rows = Rows { shape, key: key.to_vec(), payload: payload.to_vec() };
+        let (sorted, origins) = sort_stably(c, &rows);
+        let moved = key.iter().chain(payload).copied().zip(sorted.key.into_iter().chain(sorted.payload));
+        Regrouped { shape, moved: moved.collect(), origins }
+    }
+
+    /// A wire of the key or the payload, in the new order.
+    pub fn wire(&self, wire: Wire) -> Wire {
+        self.moved[&wire]
+    }
+
+    /// A value whose wires are all in the key or the payload, in the new order.
+    pub fn value(&self, value: &Value) -> Value {
+        value.map_wires(|wire| self.wire(wire))
+    }
+
+    /// The runs, in the new order, of rows that agree in `wires`.
+    pub fn runs(&self, c: &mut Circuit, wires: &[Wire]) -> Segments {
+        let moved: Vec<Wire> = wires.iter().map(|&wire| self.wire(wire)).collect();
+        Segments::of_equal(c, self.shape, &moved)
+    }
+
+    /// A value of the new order, in the old.
+    pub fn back(&self, c: &mut Circuit, value: &Value) -> Value {
+        value.with_wires(&unsort(c, self.shape, &self.origins, &value.wires()))
+    }
+}
