@@ -13,6 +13,7 @@ use reqwest::{Certificate, Client, Identity, Url};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Catalog, Cell};
@@ -27,6 +28,8 @@ const ASK_NEXT_AFTER: Duration = Duration::from_millis(300);
 const PAUSE: Duration = Duration::from_millis(50);
 /// Enough to rewrite a database as large as etcd allows.
 const DEFRAGMENT_TIMEOUT: Duration = Duration::from_secs(300);
+/// It stops a member while it lasts, and is of no use if etcd is full of live values.
+const DEFRAGMENT_PERIOD: Duration = Duration::from_secs(600);
 const KEYS_PER_PAGE: usize = 256;
 /// Names a PEM file with the authority of etcd's certificates.
 const AUTHORITY_VARIABLE: &str = "TREFOIL_ETCD_CA";
@@ -40,6 +43,7 @@ pub(super) struct Etcd {
     favourite: AtomicUsize,
     /// The revision that was compacted last.
     compacted: AtomicU64,
+    defragmented: watch::Sender<Option<Instant>>,
 }
 
 /// etcd writes its long numbers as strings, and leaves out those that are zero.
@@ -59,13 +63,8 @@ struct Header {
 }
 
 #[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
 struct StatusReply {
     header: Header,
-    #[serde(default)]
-    db_size: Number,
-    #[serde(default)]
-    db_size_in_use: Number,
     /// Alarms, among other things.
     #[serde(default)]
     errors: Vec<String>,
@@ -109,7 +108,13 @@ impl Etcd {
             builder = builder.identity(Identity::from_pem(&pem).map_err(StoreError::catalog)?);
         }
         let http = builder.build().map_err(StoreError::catalog)?;
-        Ok(Self { http, members, favourite: AtomicUsize::new(0), compacted: AtomicU64::new(0) })
+        Ok(Self {
+            http,
+            members,
+            favourite: AtomicUsize::new(0),
+            compacted: AtomicU64::new(0),
+            defragmented: watch::Sender::new(None),
+        })
     }
 
     async fn post<T: DeserializeOwned>(
@@ -174,6 +179,7 @@ impl Etcd {
             alarm["action"] = "DEACTIVATE".into();
             self.call::<Value>("/v3/maintenance/alarm", &alarm).await?;
         }
+        self.defragmented.send_replace(Some(Instant::now()));
         Ok(())
     }
 }
@@ -238,7 +244,8 @@ impl Catalog for Etcd {
         let status: StatusReply = self.call("/v3/maintenance/status", &json!({})).await?;
         let revision = status.header.revision.get();
         if self.compacted.swap(revision, Ordering::Relaxed) != revision {
-            let (member, request) = (self.favourite.load(Ordering::Relaxed), json!({ "revision": revision }));
+            let (member, request) =
+                (self.favourite.load(Ordering::Relaxed), json!({ "revision": revision, "physical": true }));
             match self.post::<Value>(member, "/v3/kv/compaction", &request, CALL_TIMEOUT).await {
                 // Another coordinator has done it, or etcd itself.
                 Err(error) if error.to_string().contains("has been compacted") => {}
@@ -250,7 +257,7 @@ impl Catalog for Etcd {
             }
         }
         let is_full = status.errors.iter().any(|error| error.contains("NOSPACE"));
-        let would_shrink = status.db_size_in_use.get() < status.db_size.get() / 4 * 3;
-        if is_full && would_shrink { self.recover_from_full().await } else { Ok(()) }
+        let is_due = self.defragmented.borrow().is_none_or(|when| when.elapsed() > DEFRAGMENT_PERIOD);
+        if is_full && is_due { self.recover_from_full().await } else { Ok(()) }
     }
 }
