@@ -1,28 +1,42 @@
 # The disclosure policy
 
-The rules are in docs/policy.md. This is why they are so.
+The rules are in docs/policy.md. This is why they are so. [counting-patients](counting-patients.md) has what they cost.
 
-**Where.** The policy rewrites the normal form: it adds `COUNT(DISTINCT patient)` aggregates and a column that says "small". So it needs no
-circuits of its own, every plan rule serves it, and however a query is spelled it is judged in one form. The alternative, counting
-inside each operator, would have had to be right in both planners.
+**The first policy failed both ways.** It was one list of known attacks for everybody. One query under it returned 96,599 of 99,906 encounters: each row was
+packed into a number, spread over 200,003 groups, and the same 11 decoys were added to each. And it withheld `SELECT enc_type, COUNT(*), AVG(length_of_stay)`
+at any size; at 5 million rows it answered 46 of 60 ordinary queries. Our wrong guess was that one set of rules could be tight enough for a stranger and loose
+enough for a study. So there are two now, with a person between them, and a bound on output that holds whatever the rules miss.
 
-**Whom to count.** Counting the rows' patient is not enough. `FROM patients p, patients v WHERE v.<the person> GROUP BY v.zip3` has thousands
-of `p` behind the cell and one `v`. So each side of a join that is not on an identifier is counted separately, and operators that would lose
-a side (a semi join, a window over everybody) are refused. `SUM(CASE WHEN rare THEN 1 ELSE 0 END)` made us leave zeros out of the count. No such
-rule stops weighting, and we say so and did not pile up more.
+**Where.** The policy rewrites the normal form: it adds counts of patients, and columns that say "small". So it needs few circuits of its own, every plan rule
+serves it, and however a query is spelled it is judged in one form. The allow-list is a separate pass that only reads, so an auditor can read it alone.
 
-Our first version let any group with an identifier among its keys pass for one patient's. But an identifier can be made NULL, and twenty such
-groups, each of the victim and one other patient, then carried the victim's value to twenty patients. We found this by reading; it is now a test.
+**Whom to count.** `FROM patients p, patients v WHERE v.<the person> GROUP BY v.zip3` has thousands of `p` behind the cell and one `v`, so each side of a join that
+is not on the patient is counted separately. `SUM(CASE WHEN rare THEN 1 ELSE 0 END)` made us leave zeros out of the count; but in a stored amount a zero is
+a value, and leaving those out cost 30 gates for a charge and masked honest means. Self-service first allowed joins on any identifier. A doctor's identifier
+joins many patients, and nothing public tells it from a visit's, so now only the patient will do.
 
-**Which rows.** Checking every group before `HAVING` and `LIMIT` would withhold a top ten for its 500th group. Only shown rows are checked. But
-`OFFSET`, or a `LIMIT` with a filter above it, tells how many hidden rows came first, so there every row is checked.
+**Supports, not flags.** We once gave up masking cells, because `COALESCE(<masked>, 0)` shows a wrong 0 and a total over masked cells is wrong without saying so.
+The mistake was to mask early. Now every value is computed in full, carries the counts that it rests on, and is masked last. We carry counts and not flags
+because a total of small rows can be large: their counts add up where each patient has one row, and elsewhere the greatest is a lower bound. A count of zero is
+carried as NULL where zeros are shown. Carrying it as "large" would have let `0 + 3` pass.
 
-**Suppression drops rows.** We first meant to show a small cell as NULL. Then `COALESCE(COUNT(..), 0)`, which is what a correlated count becomes,
-shows a wrong 0, and a total over suppressed cells is wrong without saying so. So whole rows are dropped, and only from the answer itself.
+**Rows are left out after `LIMIT`.** Leaving them out first moved the eleventh row into a top ten, which is a wrong answer. The price is that a short page
+tells that a small group came first. A row whose sort key is masked is left out too: as NULL it would be out of order, and in its true place it would tell its value.
 
-**Errors.** `SUM(1 / (birth_year - 1900))` asks one yes-or-no question about one person, and each kind of error is one more bit. Rows must be seen
-not to fail, and what remains (a join's bound, errors on cells) shares the flag of a small cell. The message is vaguer for it.
+**Complements.** We check three: within the group, the other groups, and each table's filter. We considered checking every term of every condition, which would
+catch `women OR <the person>`. It would also withhold each code list with a rare code, and `A AND B` less `A AND B AND NOT C` still singles one out.
+Secondary suppression has the same fault: another query gives the hidden cell. So subtraction remains, and the budget bounds it.
 
-**Cost.** Over the nine cohort queries at 75 million rows, 100 gates a row become 131 (geometric mean), with 6 to 56 more rounds. Six pay no gates, as
-they count patients already. A count that another implies is skipped. `comorbidity` pays most, 253 to 1,028, for distinct patients in
-each of 530 groups; counting only for the ten that are shown would need a second pass over the rows, and was not built.
+**Approvals travel with the query.** Lodging them at the parties would need a way to restore them after a lost disk, and `explain` would have to fetch them.
+Only what restricts is stored, such as a withdrawal: for that, one party that remembers is enough. Stewards are listed in the network file, since one who was
+merely certified could be made by the parties one at a time, unseen by the clients. A release names a digest of the text, because a ticket is the researcher's
+choice and could be reused for another query after the review.
+
+**Budgets count padded bits,** since the true size is secret. The first version gave back the bits of an abandoned query. But any two parties' shares open a
+result, so a researcher could leave each party in turn, and get half as much again.
+
+**Declarations are comments,** which PostgreSQL and DuckDB both load. Guessing from names let `MAX(person_source_value)` return a record number. An undeclared
+column is now judged by its width alone, even when others are declared, so that a new column starts out restricted.
+
+**Not done.** A percentile that picks its rows by `ROW_NUMBER` in `WHERE` rests on one or two patients, and is masked. Cells that are joined back to rows on their
+keys are trusted under a study.
