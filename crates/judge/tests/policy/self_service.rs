@@ -78,8 +78,19 @@ fn an_error_does_not_tell_about_a_row() {
         "SELECT COUNT(*) FROM encounters WHERE 1 / CAST(NULLIF(charge, 0) AS INTEGER) > 0",
         "SELECT COUNT(CAST(RIGHT(dx_code, 3) AS INTEGER)) FROM encounters",
         "SELECT COUNT(SQRT(birth_year - 1901)) FROM patients",
+        "SELECT COUNT(LN(length_of_stay)) FROM encounters",
+        "SELECT COUNT(LN(GREATEST(length_of_stay, dx_group - 3) + 1)) FROM encounters",
+        "SELECT COUNT(EXP(length_of_stay)) FROM encounters",
+        "SELECT COUNT(POWER(dx_group - 3, charge)) FROM encounters",
         "SELECT COUNT(MAKE_DATE(birth_year, 2, 29)) FROM patients",
         "SELECT COUNT((SELECT charge FROM encounters e WHERE e.patient_id = p.patient_id)) FROM patients p",
+    ]);
+}
+
+#[test]
+fn a_logarithm_or_a_root_that_cannot_fail_is_answered() {
+    network().answers(&[
+        "SELECT COUNT(*) FROM encounters WHERE LN(charge + 1) + SQRT(dx_group) + LOG(dx_group) > 0",
     ]);
 }
 

@@ -4,7 +4,7 @@
 
 use trefoil_schema::{Column, Domain, Schema};
 use trefoil_sql::{
-    Aggregate, Arithmetic, ColumnId, ColumnSet, Comparison, Constant, Function, JoinKind, Rel, Scalar, Type,
+    Aggregate, Arithmetic, ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel, Scalar, Type,
 };
 
 use super::needs_steward;
@@ -15,6 +15,8 @@ use crate::Result;
 pub(super) struct Failures {
     /// The columns that are never zero.
     never_zero: ColumnSet,
+    /// The stored columns whose domain has no negative number.
+    never_negative: ColumnSet,
     /// The columns that always hold a year of the calendar.
     years: ColumnSet,
 }
@@ -50,17 +52,16 @@ impl Failures {
                 (self.is_never_zero(&operands[1]), ("a division", "divide by NULLIF(x, 0)"))
             }
             Scalar::Call(Function::Ln, of) => (
-                self.is_always_positive(&of[0]),
+                self.is_never_negative(&of[0]) && self.is_never_zero(&of[0]),
                 ("a logarithm", "write LN(GREATEST(x, 0.01)) or LN(NULLIF(ABS(x), 0))"),
             ),
             Scalar::Call(Function::Exp, of) => {
                 (is_small_exponent(&of[0]), ("EXP", "write EXP(LEAST(x, 80))"))
             }
             Scalar::Call(Function::Power, _) => (false, ("a power", "write it with EXP and LN")),
-            Scalar::Call(Function::Sqrt, of) => (
-                matches!(uncast(&of[0]), Scalar::Call(Function::Abs, _)),
-                ("a square root", "write SQRT(ABS(x))"),
-            ),
+            Scalar::Call(Function::Sqrt, of) => {
+                (self.is_never_negative(&of[0]), ("a square root", "write SQRT(ABS(x))"))
+            }
             Scalar::Call(Function::MakeDate, parts) => (
                 self.is_always_a_date(parts),
                 ("MAKE_DATE", "give it a stored year, a constant month, and a constant day up to 28"),
@@ -80,7 +81,11 @@ impl Failures {
             {
                 self.is_never_zero(from)
             }
-            Scalar::Arithmetic(Arithmetic::Multiply, a, b) => self.is_never_zero(a) && self.is_never_zero(b),
+            // A tiny product of doubles may be rounded to zero.
+            Scalar::Arithmetic(Arithmetic::Multiply, a, b) if value.ty() != Type::Double => {
+                self.is_never_zero(a) && self.is_never_zero(b)
+            }
+            Scalar::Arithmetic(Arithmetic::Add, a, b) => self.is_never_negative(a) && is_positive(b),
             Scalar::Call(Function::Greatest, choices) => choices.iter().any(is_positive),
             // The divisor of LOG.
             Scalar::Call(Function::Ln, of) => of[0].ty() == Type::Integer && of[0].as_number() > Some(1),
@@ -92,13 +97,25 @@ impl Failures {
         }
     }
 
-    /// `GREATEST(x, c)` for a positive `c`, or `NULLIF(ABS(x), 0)`.
-    fn is_always_positive(&self, value: &Scalar) -> bool {
-        let has_no_sign = match value.children()[..] {
-            [_, Scalar::Literal(Constant::Null, _), Scalar::Call(Function::Abs, _)] => true,
-            _ => matches!(value, Scalar::Call(Function::Greatest, _)),
-        };
-        has_no_sign && self.is_never_zero(value)
+    fn is_never_negative(&self, value: &Scalar) -> bool {
+        match value {
+            Scalar::Literal(..) => value.as_number().is_none_or(|number| number >= 0),
+            Scalar::Column(id) => self.never_negative.contains(id),
+            Scalar::Cast(from, _) => self.is_never_negative(from),
+            Scalar::Arithmetic(Arithmetic::Add | Arithmetic::Multiply, a, b) => {
+                self.is_never_negative(a) && self.is_never_negative(b)
+            }
+            Scalar::Call(Function::Abs, _) => true,
+            // Only a constant is sure not to be skipped for being NULL.
+            Scalar::Call(Function::Greatest, choices) => {
+                choices.iter().any(|choice| choice.as_number() >= Some(0))
+            }
+            Scalar::Case { branches, otherwise } => {
+                branches.iter().all(|(_, then)| self.is_never_negative(then))
+                    && self.is_never_negative(otherwise)
+            }
+            _ => false,
+        }
     }
 
     fn is_always_a_date(&self, parts: &[Scalar]) -> bool {
@@ -113,6 +130,8 @@ impl Failures {
                 for &(id, place) in columns {
                     let Column { domain, .. } = &schema.tables[*table].columns[place];
                     self.never_zero.extend((!domain.has_ordinal(0)).then_some(id));
+                    self.never_negative
+                        .extend(matches!(domain, Domain::Range { min: 0.., .. }).then_some(id));
                     self.years
                         .extend(matches!(domain, Domain::Range { min: 1.., max: ..=9999 }).then_some(id));
                 }
