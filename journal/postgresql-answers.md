@@ -13,6 +13,9 @@ from PostgreSQL; now it runs them each time, and an error of ours must be its er
 The change of judge alone found that the console's cohort builder wrote a `UNION` that PostgreSQL rejects. Fifteen of the 119 hand-written queries use
 DuckDB's spellings, and now carry their meaning in a comment.
 
+At 39740d1, `judge random --count 7000` and `judge random --class general --count 3000` gave PostgreSQL's answer 10,000 times, with none refused and none
+that PostgreSQL could not answer. Three in ten have no rows. The same seeds had first found what the last section lists.
+
 ## A number's type is kept apart from how it is held
 
 | option | |
