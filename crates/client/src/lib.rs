@@ -6,6 +6,7 @@ mod explanation;
 pub mod export;
 pub mod files;
 pub mod notes;
+mod persist;
 pub mod query;
 pub mod remerge;
 pub mod retention;

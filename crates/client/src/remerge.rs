@@ -3,27 +3,26 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tokio::time::{Instant, sleep};
 use trefoil_protocol::status::Status;
 use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
 use trefoil_wire::{Endpoint, PARTIES, Profile, Service, rpc};
 
-/// How long a party may be unavailable before the caller gives up. It covers a restart.
-const TIMEOUT: Duration = Duration::from_secs(15);
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
+use crate::persist::persist;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns the number of the new snapshot, once all three parties have it. It has the rows of the one before.
 pub async fn remerge(profile: &Profile) -> Result<u64, Failure> {
     let endpoint = &Endpoint::client(profile)?;
     let newest_at = async |party| {
-        let status = Status::ask(endpoint, party, TIMEOUT).await;
+        let status = Status::ask(endpoint, party, CALL_TIMEOUT).await;
         status.map(|status| status.snapshot).map_err(|error| Failure::from(error).at(party))
     };
     let after = persist(async || newest_at(PROPOSER).await.map(Some)).await?;
     let proposer =
         rpc::Client::<u64, Result<Option<u64>, Failure>>::coordinator(endpoint, PROPOSER, Service::Remerge);
-    let made = persist(async || proposer.call(&after, TIMEOUT).await?).await?;
+    let made = persist(async || proposer.call(&after, CALL_TIMEOUT).await?).await?;
     let await_at = |party| {
         persist(async move || match newest_at(party).await? >= made {
             true => Ok(Some(())),
@@ -32,17 +31,4 @@ pub async fn remerge(profile: &Profile) -> Result<u64, Failure> {
     };
     try_join_all((0..PARTIES).map(await_at)).await?;
     Ok(made)
-}
-
-/// Repeats `step` until it has a result, or has been unavailable for too long.
-async fn persist<T>(step: impl AsyncFn() -> Result<Option<T>, Failure>) -> Result<T, Failure> {
-    let mut last_success = Instant::now();
-    loop {
-        match step().await {
-            Ok(Some(result)) => return Ok(result),
-            Ok(None) => last_success = Instant::now(),
-            Err(Failure::Unavailable(_)) if last_success.elapsed() < TIMEOUT => sleep(RETRY_PAUSE).await,
-            Err(failure) => return Err(failure),
-        }
-    }
 }

@@ -6,19 +6,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use trefoil_store::ObjectId;
 use trefoil_store::upload::{Failure, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Reply, Request, SignedReceipt};
 use trefoil_wire::{Endpoint, Party, Service, SigningKeys, rpc};
 
 use super::sharing::SharedBatch;
+use crate::persist::persist;
 
-/// How long a party may be out of reach before the hospital gives up. It covers a restart.
-const TIMEOUT: Duration = Duration::from_secs(15);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Enough for one part at 1 Mbit/s.
 const PART_TIMEOUT: Duration = Duration::from_secs(90);
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const ANNOUNCE_PERIOD: Duration = Duration::from_millis(500);
 
 pub(super) struct Conversation {
@@ -67,13 +65,13 @@ impl Conversation {
                 sent => sent.map(|()| None),
             }
         };
-        self.persist(step).await
+        persist(step).await
     }
 
     /// Asks for a batch to be withdrawn, and waits for the receipt.
     pub(super) async fn withdraw(&self, name: &str) -> Result<SignedReceipt, Failure> {
         let request = Request::Withdraw(name.to_owned());
-        self.persist(|| async { self.receipt_in(self.call(&request, CALL_TIMEOUT).await?) }).await
+        persist(|| async { self.receipt_in(self.call(&request, CALL_TIMEOUT).await?) }).await
     }
 
     /// The party's receipts for all of the hospital's batches.
@@ -81,28 +79,12 @@ impl Conversation {
         let mut all: Vec<SignedReceipt> = Vec::new();
         loop {
             let request = Request::List(all.last().map(|last| last.receipt.name.name.clone()));
-            match self.persist(|| async { self.call(&request, CALL_TIMEOUT).await.map(Some) }).await? {
+            match persist(|| async { self.call(&request, CALL_TIMEOUT).await.map(Some) }).await? {
                 Reply::Receipts(page) if page.is_empty() => return Ok(all),
                 Reply::Receipts(page) if page.iter().all(|one| one.is_signed_by(&self.keys)) => {
                     all.extend(page)
                 }
                 _ => return Err(self.cheated("sent a list that it had not signed")),
-            }
-        }
-    }
-
-    /// Repeats `step` until it has a result, or has been unavailable for too long.
-    async fn persist<T, F>(&self, step: impl Fn() -> F) -> Result<T, Failure>
-    where
-        F: Future<Output = Result<Option<T>, Failure>>,
-    {
-        let mut last_success = Instant::now();
-        loop {
-            match step().await {
-                Ok(Some(result)) => return Ok(result),
-                Ok(None) => last_success = Instant::now(),
-                Err(Failure::Unavailable(_)) if last_success.elapsed() < TIMEOUT => sleep(RETRY_PAUSE).await,
-                Err(failure) => return Err(failure),
             }
         }
     }

@@ -1,0 +1,26 @@
+//! Waiting for work that takes as long as it takes, at a party that may be restarted meanwhile.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use trefoil_store::upload::Failure;
+
+/// How long a party may be out of reach before the client gives up. It covers a restart.
+const TIMEOUT: Duration = Duration::from_secs(15);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// Repeats `step` until it has a result, or has been unavailable for too long.
+pub(crate) async fn persist<T, F>(step: impl Fn() -> F) -> Result<T, Failure>
+where
+    F: Future<Output = Result<Option<T>, Failure>>,
+{
+    let mut last_success = Instant::now();
+    loop {
+        match step().await {
+            Ok(Some(result)) => return Ok(result),
+            Ok(None) => last_success = Instant::now(),
+            Err(Failure::Unavailable(_)) if last_success.elapsed() < TIMEOUT => sleep(RETRY_PAUSE).await,
+            Err(failure) => return Err(failure),
+        }
+    }
+}
