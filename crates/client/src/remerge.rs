@@ -23,12 +23,10 @@ pub async fn remerge(profile: &Profile) -> Result<u64, Failure> {
     let proposer =
         rpc::Client::<u64, Result<Option<u64>, Failure>>::coordinator(endpoint, PROPOSER, Service::Remerge);
     let made = persist(async || proposer.call(&after, CALL_TIMEOUT).await?).await?;
-    let await_at = |party| {
-        persist(async move || match newest_at(party).await? >= made {
-            true => Ok(Some(())),
-            false => Err(Failure::Unavailable(format!("it has yet to store snapshot {made}")).at(party)),
-        })
+    let has_stored = &async |party| match newest_at(party).await? >= made {
+        true => Ok(Some(())),
+        false => Err(Failure::Unavailable(format!("it has yet to store snapshot {made}")).at(party)),
     };
-    try_join_all((0..PARTIES).map(await_at)).await?;
+    try_join_all((0..PARTIES).map(|party| persist(move || has_stored(party)))).await?;
     Ok(made)
 }
