@@ -80,9 +80,10 @@ impl Secrets {
     }
 
     /// Salts, seeds, planes and the hashes of planes. A checkpoint's record also holds the salted commitments
-    /// that objects are named by. Those are in the signed log, and public.
+    /// that objects are named by. Those are in the signed log, and public. So is the schema's text.
     fn add_shares(&mut self, network: &Network) {
-        let files = files_in(network, "store");
+        let (mut files, schemas) = (files_in(network, "store"), files_in(network, "store/schemas"));
+        files.retain(|file| !schemas.contains(file));
         let name = |file: &PathBuf| from_hex(file.file_name()?.to_str()?, 0).try_into().ok();
         let public: HashSet<[u8; 32]> = files.iter().filter_map(name).collect();
         for object in files.iter().filter_map(|file| fs::read(file).ok()) {
