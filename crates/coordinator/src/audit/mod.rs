@@ -29,7 +29,7 @@ const RECORDS_PER_WRITE: usize = 100;
 const MAX_REASON_CHARS: usize = 500;
 /// With so many records waiting for the catalog, no more queries are taken.
 const MAX_UNWRITTEN: usize = 1024;
-const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
