@@ -434,3 +434,40 @@ SELECT EXTRACT(YEAR FROM t0), COUNT(*), SUM((SELECT SUM(charge) FROM encounters 
     FROM (SELECT patient_id, MIN(start_date) AS t0 FROM medications GROUP BY 1) i WHERE t0 BETWEEN DATE '2019-01-01' AND DATE '2021-12-31' GROUP BY 1;
 SELECT enc_type, COUNT(DISTINCT patient_id), AVG(length_of_stay), PERCENTILE_CONT(0.25) WITHIN GROUP (ORDER BY length_of_stay), COUNT(DISTINCT hospital_id) FROM encounters GROUP BY 1;
 SELECT COUNT(DISTINCT patient_id), PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY admit_date) FROM encounters WHERE dx_group = 3;
+
+-- age at the visit, from a table in which a patient can have many years of birth
+SELECT CASE WHEN EXTRACT(YEAR FROM e.admit_date) - p.birth_year < 18 THEN 'child'
+            WHEN EXTRACT(YEAR FROM e.admit_date) - p.birth_year < 45 THEN 'young'
+            WHEN EXTRACT(YEAR FROM e.admit_date) - p.birth_year < 65 THEN 'middle' ELSE 'old' END,
+       p.sex, COUNT(DISTINCT p.patient_id)
+FROM patients p JOIN encounters e USING (patient_id) GROUP BY 1, 2;
+
+-- death within a year of a stay, from the same table
+SELECT COUNT(DISTINCT e.patient_id) FROM encounters e JOIN patients p USING (patient_id)
+WHERE e.admit_date BETWEEN DATE '2019-01-01' AND DATE '2022-12-31' AND p.death_date - e.admit_date BETWEEN 0 AND 365;
+
+-- a visit soon after any discharge
+SELECT b.enc_type, COUNT(*) FROM encounters b WHERE EXISTS (SELECT 1 FROM encounters a
+    WHERE a.patient_id = b.patient_id AND a.length_of_stay < 100 AND b.admit_date - (a.admit_date + a.length_of_stay) BETWEEN 0 AND 30)
+GROUP BY 1;
+
+-- a transfer: another hospital's stay begins on the day of a discharge, or in the next month
+SELECT COUNT(*) FROM encounters a WHERE EXISTS (SELECT 1 FROM encounters b WHERE b.patient_id = a.patient_id
+    AND b.hospital_id <> a.hospital_id AND b.admit_date - (a.admit_date + a.length_of_stay) BETWEEN 0 AND 30);
+
+-- any two drugs at once
+SELECT COUNT(DISTINCT a.patient_id) FROM medications a JOIN medications b USING (patient_id)
+WHERE a.drug_id <> b.drug_id AND a.start_date <= b.start_date AND b.start_date < a.start_date + a.days_supply;
+
+-- refill_gap: more than the date is moved, and the tie-breaker has many values
+SELECT COUNT(*) FROM (
+    SELECT start_date - LAG(start_date + days_supply) OVER (PARTITION BY patient_id ORDER BY start_date, days_supply) AS gap
+    FROM medications) t WHERE gap > 30;
+
+-- eras, with a day's fills in the order of their ends
+WITH fills AS (SELECT patient_id, start_date, start_date + COALESCE(days_supply, 30) AS stop FROM medications),
+covered AS (SELECT *, MAX(stop) OVER (PARTITION BY patient_id ORDER BY start_date, stop
+                                      ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) AS covered_to FROM fills),
+numbered AS (SELECT *, SUM(CASE WHEN covered_to IS NULL OR start_date > covered_to + 10 THEN 1 ELSE 0 END)
+                       OVER (PARTITION BY patient_id ORDER BY start_date, stop) AS era FROM covered)
+SELECT COUNT(*), SUM(days) FROM (SELECT MAX(stop) - MIN(start_date) AS days FROM numbered GROUP BY patient_id, era) eras;
