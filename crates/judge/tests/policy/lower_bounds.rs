@@ -22,7 +22,7 @@ fn many_rows(schema: &Schema) -> Data {
             _ => (9, 0),
         };
         // In the order of their numbers, and unlike in their low bits.
-        let patient = number << 5 | number / 2100;
+        let patient = 32 * number + number / 2100;
         for (visit, group) in [9, 9].into_iter().chain(std::iter::repeat_n(group, rows)).enumerate() {
             let id = number << 16 | visit as u64;
             add(1, format!("{patient},1,{id},2020-01-01,1,IP,{group},E041,7,1.00"));
