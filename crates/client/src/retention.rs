@@ -11,7 +11,7 @@ pub use trefoil_protocol::retention::{Lease, Stage, StoredResult, Ticket, Waitin
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
 use trefoil_protocol::status::Status;
 use trefoil_store::upload::Failure;
-use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Service, rpc};
+use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Service, Withdrawal, rpc};
 
 use crate::query::{Answer, QueryError, alike};
 
@@ -144,8 +144,8 @@ impl RetentionClient {
     }
 
     /// For a steward: ends every approval of a study.
-    pub async fn withdraw_study(&self, study: String) -> Result<(), Failure> {
-        self.all::<()>(&RetentionRequest::WithdrawStudy(study)).await.map(drop)
+    pub async fn withdraw_study(&self, withdrawal: Withdrawal) -> Result<(), Failure> {
+        self.all::<()>(&RetentionRequest::WithdrawStudy(withdrawal)).await.map(drop)
     }
 
     pub(crate) async fn all<T: DeserializeOwned>(

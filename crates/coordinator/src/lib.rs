@@ -178,6 +178,7 @@ impl Coordinator {
             self.audit.keep_archiving(),
             audit::keep_restoring(&self.audit, endpoint),
             self.queries.sweep_detached(),
+            self.queries.keep_learning_withdrawals(endpoint),
             monitor.keep_noting(|| self.condition()),
             self.keep_testing(monitor),
             self.store_warnings.get_or_init(|| shares.inspect()),

@@ -105,6 +105,11 @@ fn too_large() -> PlanError {
     }
 }
 
+/// The text that [`compile`] parses: without the settings before it, if those are valid.
+pub fn without_settings(text: &str) -> Option<String> {
+    settings::take(text, &Options::default()).ok().map(|(query, _)| query)
+}
+
 /// Refuses a query that the policy would refuse on `schema`, or in whose answer it would mask an identifier.
 pub fn check_policy(schema: &Schema, text: &str, disclosure: Disclosure) -> Result<(), PlanError> {
     let check = || {

@@ -34,7 +34,9 @@ pub fn take(text: &str, options: &Options) -> Result<(String, Options), PlanErro
 fn apply(setting: &str, options: &mut Options) -> Option<()> {
     let setting = setting.to_ascii_lowercase();
     let (name, value) = setting.split_once('=')?;
-    match (name.trim(), value.trim().trim_matches('\'')) {
+    let value = value.trim();
+    let value = value.strip_prefix('\'').and_then(|quoted| quoted.strip_suffix('\'')).unwrap_or(value);
+    match (name.trim(), value) {
         ("join_rows", rows) => {
             options.sort.join_rows =
                 Some(rows.parse().ok().filter(|rows| (1..=MAX_JOIN_ROWS).contains(rows))?);

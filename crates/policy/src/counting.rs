@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 
 use trefoil_sql::{
-    Aggregate, AggregateFunction, ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel, Scalar, Type,
-    simplify,
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel,
+    Scalar, Type, simplify,
 };
 
 use crate::cells::{Cells, as_group_join};
@@ -174,7 +174,10 @@ impl Guard<'_> {
             (AggregateFunction::Count, _) => !value.clone().is_null(),
             (AggregateFunction::Max, Type::Boolean) => value.clone(),
             (AggregateFunction::Min, Type::Boolean) => !value.clone(),
-            _ => Scalar::all([self.is_present(value), is_from_the_row(value)]),
+            _ => {
+                let value = without_offset(value);
+                Scalar::all([self.is_present(value), is_from_the_row(value)])
+            }
         }
     }
 
@@ -235,5 +238,16 @@ fn is_from_the_row(value: &Scalar) -> Scalar {
         }
         Scalar::Cast(from, _) => is_from_the_row(from),
         _ => Scalar::TRUE,
+    }
+}
+
+/// In `1 + rare`, the constant is no contribution.
+fn without_offset(value: &Scalar) -> &Scalar {
+    match value {
+        Scalar::Arithmetic(Arithmetic::Add, a, b) if a.columns().is_empty() => without_offset(b),
+        Scalar::Arithmetic(Arithmetic::Add | Arithmetic::Subtract, a, b) if b.columns().is_empty() => {
+            without_offset(a)
+        }
+        _ => value,
     }
 }

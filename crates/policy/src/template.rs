@@ -6,7 +6,8 @@ use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::tokenizer::{Token, Tokenizer};
 
 /// Whether `sql` is `template` with a number or a string for each placeholder, the same wherever it recurs.
-/// Spaces, comments, the case of unquoted words and the settings before the query do not count.
+/// Spaces, comments and the case of unquoted words do not count. `sql` must be exactly the text that is parsed: a
+/// second reading of its settings could disagree with the first on where the query begins.
 pub fn matches(template: &str, sql: &str) -> bool {
     let (Some(template), Some(sql)) = (tokens(template), tokens(sql)) else { return false };
     let (mut rest, mut constants) = (&sql[..], BTreeMap::new());
@@ -27,7 +28,7 @@ pub fn matches(template: &str, sql: &str) -> bool {
     rest.is_empty()
 }
 
-/// The tokens of the one statement in `text` that is not a setting.
+/// The tokens of `text`, less a last semicolon.
 fn tokens(text: &str) -> Option<Vec<Token>> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize().ok()?;
     let folded = |token| match token {
@@ -37,11 +38,9 @@ fn tokens(text: &str) -> Option<Vec<Token>> {
         }
         other => Some(other),
     };
-    let tokens: Vec<Token> = tokens.into_iter().filter_map(folded).collect();
-    let statements = tokens.split(|token| *token == Token::SemiColon).filter(|tokens| !tokens.is_empty());
-    let mut queries = statements.skip_while(|tokens| tokens[0] == Token::make_word("set", None));
-    let query = queries.next()?.to_vec();
-    queries.next().is_none().then_some(query)
+    let mut tokens: Vec<Token> = tokens.into_iter().filter_map(folded).collect();
+    tokens.pop_if(|last| *last == Token::SemiColon);
+    Some(tokens)
 }
 
 #[cfg(test)]
@@ -52,9 +51,7 @@ mod tests {
     fn a_placeholder_takes_one_constant_and_nothing_else() {
         let template = "SELECT MAX(a) FROM t WHERE b = $1 AND c = $2 AND d = $1";
         let with = |b: &str, c: &str, d: &str| {
-            let sql = format!(
-                "SET small_cells = 'suppress'; select max(a) -- note\nfrom T where b={b} and c={c} and d={d};"
-            );
+            let sql = format!("select max(a) -- note\nfrom T where b={b} and c={c} and d={d};");
             matches(template, &sql)
         };
         assert!(with("7", "'x'", "7") && with("-1.5", "'it''s'", "-1.5"));

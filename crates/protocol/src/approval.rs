@@ -103,7 +103,12 @@ pub fn check(
         return Err(Unapproved::Expired);
     }
     match (&terms.template, sql) {
-        (Some(template), Some(sql)) if !template::matches(template, sql) => Err(Unapproved::OtherQuery),
+        (Some(template), Some(sql)) if !is_instance(template, sql) => Err(Unapproved::OtherQuery),
         _ => Ok(()),
     }
+}
+
+fn is_instance(template: &str, sql: &str) -> bool {
+    let [template, sql] = [template, sql].map(trefoil_plan::without_settings);
+    template.zip(sql).is_some_and(|(template, sql)| template::matches(&template, &sql))
 }

@@ -31,7 +31,7 @@ pub fn plan(schema: &Schema, sizes: &Sizes, sql: &str, permit: &Permit) -> Resul
     }
 }
 
-/// Refuses a query on a retained snapshot that the `newest` schema's declarations forbid. It changes no plan, so the
+/// Refuses a query on an older snapshot that the `newest` schema's declarations forbid. It changes no plan, so the
 /// parties need not agree on which schema is the newest.
 pub fn check_newest(newest: &Schema, sql: &str, permit: &Permit) -> Result<(), Refusal> {
     let Some(disclosure) = permit.disclosure else { return Ok(()) };

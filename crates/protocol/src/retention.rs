@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
+use trefoil_wire::Withdrawal;
 
 use crate::audit::Question;
 use crate::query::{Progress, Refusal, Request};
@@ -76,7 +77,9 @@ pub enum RetentionRequest {
     /// For a steward: let the result with this [`Question::release_name`] be fetched.
     ReleaseResult(String),
     /// For a steward: admit no more queries of this study.
-    WithdrawStudy(String),
+    WithdrawStudy(Withdrawal),
+    /// For a steward or another party: gives every [`Withdrawal`].
+    Withdrawals,
 }
 
 /// The encoding of what a retention request gives.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use trefoil_client::retention::{RetentionClient, Waiting};
 use trefoil_protocol::approval;
-use trefoil_wire::{Approval, Budget, Profile, Role, Terms};
+use trefoil_wire::{Approval, Budget, Profile, Role, Terms, Withdrawal};
 
 use crate::failure::{Blame, Failure};
 use crate::files::{self, ProfileOption};
@@ -66,7 +66,9 @@ pub struct Approve {
 pub async fn run(command: Command) -> Result<(), Failure> {
     match command {
         Command::Approve(arguments) => approve(arguments)?,
-        Command::Withdraw { profile, study } => client(&profile)?.withdraw_study(study).await?,
+        Command::Withdraw { profile, study } => {
+            client(&profile)?.withdraw_study(Withdrawal::new(study, &profile.load()?.key)).await?
+        }
         Command::Waiting(profile) => {
             let waiting = client(&profile)?.waiting().await?;
             waiting.iter().for_each(show);

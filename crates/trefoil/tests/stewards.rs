@@ -2,7 +2,11 @@
 
 mod support;
 
+use std::time::Duration;
+
 use support::{Ended, Network, SCHEMA, eventually};
+use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
+use trefoil_wire::{Service, Withdrawal, rpc};
 
 const MOST: &str = "SELECT MAX(cost) AS most FROM visits WHERE ward = 'a'";
 const NOT_SELF_SERVICE: [&str; 3] =
@@ -36,6 +40,19 @@ fn restart_without_catalog(network: &Network, party: usize) {
     Ended::of(&mut network.dev("up")).succeeds();
 }
 
+/// How many withdrawals a party knows of.
+fn withdrawals_at(network: &Network, party: usize) -> usize {
+    let profile = trefoil_wire::Profile::load(&network.path().join("profiles/steward.toml")).unwrap();
+    let endpoint = trefoil_wire::Endpoint::client(&profile).unwrap();
+    let reply = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let party = rpc::Client::<_, RetentionReply>::coordinator(&endpoint, party, Service::Keep);
+        party.call(&RetentionRequest::Withdrawals, Duration::from_secs(60)).await
+    });
+    let withdrawals =
+        reply.ok().and_then(Result::ok).and_then(|reply| trefoil_store::decode::<Vec<Withdrawal>>(&reply));
+    withdrawals.map_or(0, |withdrawals| withdrawals.len())
+}
+
 #[test]
 fn a_template_allows_its_own_query_until_it_is_withdrawn() {
     let network = loaded();
@@ -51,6 +68,12 @@ fn a_template_allows_its_own_query_until_it_is_withdrawn() {
     approve(&network, "costs", &["--query", "template.sql"]);
     assert_eq!(ask(&network, "researcher", MOST).succeeds(), "most\n30.00\n");
     ask(&network, "researcher", &format!("{MOST} AND cost < 20")).fails(2, &NOT_SELF_SERVICE);
+    assert_eq!(
+        ask(&network, "researcher", &format!("SET small_cells = 'suppress'; {MOST}")).succeeds(),
+        "most\n30.00\n"
+    );
+    let smuggled = format!("SET small_cells = 'suppress; SELECT MIN(cost) FROM visits --'; {MOST}");
+    ask(&network, "researcher", &smuggled).fails(2, &["this setting is not understood"]);
     run(&network, "approvals add", "approved", &["approval.toml"])
         .fails(2, &["for the researcher researcher"]);
     run(&network, "steward withdraw", "researcher", &["costs"]).fails(2, &["not the profile of a steward"]);
@@ -67,7 +90,10 @@ fn a_template_allows_its_own_query_until_it_is_withdrawn() {
     ask(&network, "forger", MOST).fails(2, &["no steward of this network has signed it"]);
 
     run(&network, "steward withdraw", "steward", &["costs"]).succeeds();
-    restart_without_catalog(&network, 1);
+    for party in 0..3 {
+        restart_without_catalog(&network, party);
+        eventually(|| withdrawals_at(&network, party) == 1);
+    }
     ask(&network, "researcher", MOST).fails(2, &["withdrawn the study costs"]);
     assert_eq!(ask(&network, "approved", MOST).succeeds(), "most\n30.00\n");
     assert!(run(&network, "audit", "auditor", &[]).succeeds().contains("costs"));
@@ -105,15 +131,10 @@ fn a_result_waits_in_shares_until_a_steward_releases_it() {
     // Nor do the parties give their shares to a client that asks all the same.
     let profile = trefoil_wire::Profile::load(&network.path().join("profiles/researcher.toml")).unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
-        use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
         let endpoint = trefoil_wire::Endpoint::client(&profile).unwrap();
-        let party = trefoil_wire::rpc::Client::<_, RetentionReply>::coordinator(
-            &endpoint,
-            1,
-            trefoil_wire::Service::Keep,
-        );
+        let party = rpc::Client::<_, RetentionReply>::coordinator(&endpoint, 1, Service::Keep);
         for request in [RetentionRequest::Fetch(ticket.trim().parse().unwrap()), RetentionRequest::Waiting] {
-            assert!(party.call(&request, std::time::Duration::from_secs(60)).await.unwrap().is_err());
+            assert!(party.call(&request, Duration::from_secs(60)).await.unwrap().is_err());
         }
     });
 

@@ -65,7 +65,7 @@ impl Service {
         match self {
             Self::Status | Self::SelfTest | Self::Schema => true,
             Self::Query => matches!(peer.role, Role::Researcher(_)),
-            Self::Keep => matches!(peer.role, Role::Researcher(_) | Role::Steward(_)),
+            Self::Keep => matches!(peer.role, Role::Researcher(_) | Role::Steward(_) | Role::Coordinator),
             Self::Storage => matches!(peer.role, Role::Hospital(_) | Role::Coordinator),
             Self::Work | Self::Fetch | Self::Repair => peer.role == Role::Worker && peer.party == own_party,
             Self::Audit => matches!(peer.role, Role::Auditor(_) | Role::Coordinator),

@@ -35,7 +35,7 @@ pub use identity::{Peer, Role};
 pub use keys::{Authority, Credential, PrivateKey, PublicKey, Signature, random_bytes};
 pub use network::{Network, PartyInfo, Profile, SigningKey, SigningKeys};
 pub use network_file::NetworkFile;
-pub use policy::{Approval, Budget, Policy, Rules, Steward, Terms, Zeros};
+pub use policy::{Approval, Budget, Policy, Rules, Steward, Terms, Withdrawal, Zeros};
 pub use revocation::Revocations;
 pub use shaping::Shaping;
 

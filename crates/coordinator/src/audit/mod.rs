@@ -251,9 +251,6 @@ impl Trail {
 impl Drop for Trail {
     fn drop(&mut self) {
         let (mut state, ending) = (self.audit.state.lock(), self.ending.get_mut().clone());
-        if matches!(ending, Ending::NotAnswered(_)) {
-            state.usage.entry(self.researcher.clone()).or_default().refund(self.asked);
-        }
         self.audit.append(&mut state, Event::Ended { asked: self.asked, ending });
     }
 }

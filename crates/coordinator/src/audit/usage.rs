@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_protocol::audit::{Ending, Entry, Output, Question};
+use trefoil_protocol::audit::{Entry, Output, Question};
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
 
@@ -32,12 +32,10 @@ impl Usage {
         self.askings.insert(number, Asking { identity, time_s, text_bytes, output_bits: 0, study: None });
     }
 
-    /// Adds what the log says was used. After a crash the shares may have left, so only a recorded failure is free.
+    /// Adds what the log says was used. A query that failed here counts too, since any two parties can answer it.
     pub fn add_entry(&mut self, number: u64, entry: &Entry) {
         self.add(number, &entry.question, entry.time_s);
-        if let (Some(output), None | Some(Ending::Answered | Ending::Abandoned)) =
-            (&entry.output, &entry.ending)
-        {
+        if let Some(output) = &entry.output {
             self.set_output(number, output);
         }
     }
@@ -46,11 +44,6 @@ impl Usage {
         if let Some(asking) = self.askings.get_mut(&number) {
             (asking.output_bits, asking.study) = (output.bits, output.study.clone());
         }
-    }
-
-    /// Gives back the bits of a query that failed. One that is abandoned here may have been answered by the others.
-    pub fn refund(&mut self, number: u64) {
-        self.askings.entry(number).and_modify(|asking| asking.output_bits = 0);
     }
 
     /// Checks that one more question is within the quota.

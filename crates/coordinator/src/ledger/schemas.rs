@@ -188,6 +188,14 @@ impl Ledger {
         Ok(schema)
     }
 
+    /// The schema in this party's own network file, if the newest snapshot's has yet to change to it.
+    pub(crate) fn pending_schema(&self, newest: &RecordedSchema) -> Option<Arc<RecordedSchema>> {
+        let own = &self.parts.schemas.first;
+        let is_pending = !newest.version.has_definition(&own.version.definition)
+            && newest.version.definition.changes_to(&own.version.definition).is_ok();
+        is_pending.then(|| own.clone())
+    }
+
     /// Whether a batch may be encoded under this schema: it is in force, or has been. Every version admits all the
     /// rows of those before it, so a merge can convert the batch.
     pub(super) fn has_been_in_force(&self, id: SchemaId) -> bool {

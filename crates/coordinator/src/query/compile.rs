@@ -23,10 +23,11 @@ impl Queries {
     ) -> Result<(Prepared, ResultLayout), Refusal> {
         let schema = self.ledger.schema_of(&snapshot.manifest).await?.version.schema.clone();
         let newest = self.ledger.pin_newest().await?.manifest.clone();
-        let newer_schema = match newest.schema == snapshot.manifest.schema {
-            true => None,
-            false => Some(self.ledger.schema_of(&newest).await?.version.schema.clone()),
-        };
+        let newest_schema = self.ledger.schema_of(&newest).await?;
+        // Another party can put off a change of schema, but not the declarations that come with it.
+        let pending = self.ledger.pending_schema(&newest_schema);
+        let later_schemas =
+            pending.into_iter().chain((newest.schema != snapshot.manifest.schema).then_some(newest_schema));
         let turn = self.compilers.take(&query.researcher).await;
         let sql = query.request.sql.clone();
         let Manifest { schema: schema_id, sizes, datasets, .. } = snapshot.manifest.clone();
@@ -36,7 +37,9 @@ impl Queries {
         let class = Class::Query(query.researcher.clone());
         let compile = move || {
             let _turn = turn;
-            newer_schema.map_or(Ok(()), |newer| check_newest(&newer, &sql, &permit))?;
+            for later in later_schemas {
+                check_newest(&later.version.schema, &sql, &permit)?;
+            }
             let Plan { graph, result: layout, .. } = plan(&schema, &sizes, &sql, &permit)?;
             Ok((
                 Prepared::new(JobSpec { label, account, graph, datasets, sink: Sink::Return, class }),

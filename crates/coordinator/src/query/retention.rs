@@ -19,6 +19,9 @@ impl Queries {
             let reply = match &peer.role {
                 Role::Researcher(researcher) => self.run_retention_request(researcher, request).await,
                 Role::Steward(steward) => self.run_steward_request(steward, peer_key, request).await,
+                Role::Coordinator if matches!(request, RetentionRequest::Withdrawals) => {
+                    Ok(encode(&self.withdrawn.all()).into())
+                }
                 _ => return,
             };
             if sender.send(&(call, reply)).await.is_err() {
@@ -48,7 +51,8 @@ impl Queries {
             RetentionRequest::Discard(ticket) => encode(&detached.discard(researcher, ticket).await?),
             RetentionRequest::Waiting
             | RetentionRequest::ReleaseResult(_)
-            | RetentionRequest::WithdrawStudy(_) => {
+            | RetentionRequest::WithdrawStudy(_)
+            | RetentionRequest::Withdrawals => {
                 return Err(Failure::Refused("only a steward can ask that".into()));
             }
         };

@@ -53,6 +53,7 @@ fn one_patients_value_is_masked_however_it_is_reached() {
         ("SELECT MAX(CASE WHEN VICTIM THEN zip3 ELSE -1 END) FROM patients", "?"),
         ("SELECT MAX(COALESCE(CASE WHEN VICTIM THEN birth_year END, -1)) FROM patients", "?"),
         ("SELECT COUNT(*), MIN(patient_id), MAX(encounter_id) FROM encounters", "150 ? ?"),
+        ("SELECT SUM(1 + CASE WHEN VICTIM THEN 40000 ELSE 0 END) FROM patients", "?"),
         ("SELECT MAX(charge) FROM encounters WHERE patient_id = 7", "?"),
         ("SELECT v.zip3, COUNT(DISTINCT p.patient_id) FROM patients p, patients v WHERE v.VICTIM GROUP BY 1", ""),
         ("SELECT (SELECT MAX(zip3) FROM patients WHERE VICTIM), COUNT(*) FROM patients", "? 40"),

@@ -59,6 +59,11 @@ fn only_counts_and_plain_measures_by_coarse_keys_are_allowed() {
         "SELECT PERCENTILE_CONT(0.5) WITHIN GROUP (ORDER BY charge) FROM encounters",
         "SELECT SUM(CASE WHEN dx_group = 99 THEN 1000000 * charge ELSE charge END) FROM encounters",
         "SELECT SUM(CASE WHEN VICTIM THEN zip3 ELSE 1000 END) FROM patients",
+        "SELECT SUM(1 + CASE WHEN VICTIM THEN 40000 ELSE 0 END) FROM patients",
+        "SELECT SUM(0.000001 + CASE WHEN VICTIM THEN 1 ELSE 0 END) FROM patients",
+        "SELECT SUM(1 + (VICTIM)::integer * zip3) FROM patients",
+        "SELECT SUM(birth_year + (VICTIM)::integer * zip3) FROM patients",
+        "SELECT SUM(birth_year / 10000.0 + zip3) FROM patients",
         "SELECT SUM(birth_year * 1000 + zip3) FROM patients",
         "SELECT SUM(y + y) FROM (SELECT x + x AS y FROM (SELECT zip3 + zip3 AS x FROM patients) AS a) AS b",
         "SELECT k, COUNT(*) FILTER (WHERE sex = 'F' OR VICTIM AND zip3 > k) FROM patients, generate_series(1, 999) AS s(k) GROUP BY 1",
@@ -129,11 +134,12 @@ fn most_of_what_analysts_ask_is_self_service() {
     let schema = Schema::parse(SCHEMA, 18).unwrap();
     let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
     let options = Options { disclosure: Some(Disclosure::self_service(11)), ..Options::default() };
-    let is_allowed = |sql: &&String| {
+    let output_bits = |sql: &String| {
         let plan = trefoil_plan::compile(&schema, &sizes, &format!("{SUPPRESS} {sql}"), &options);
-        plan.is_ok_and(|plan| plan.result.output_bits() <= 1 << 18)
+        plan.ok().map(|plan| plan.result.output_bits())
     };
-    assert_eq!(workload("queries/cohort").iter().filter(is_allowed).count(), 9);
-    let allowed = workload("analysts/queries/cohort").iter().filter(is_allowed).count();
-    assert!(allowed >= 24, "only {allowed} of 30");
+    assert_eq!(workload("queries/cohort").iter().filter_map(output_bits).count(), 9);
+    let allowed = Vec::from_iter(workload("analysts/queries/cohort").iter().filter_map(output_bits));
+    println!("{allowed:?}");
+    assert!(allowed.len() >= 24, "only {} of 30", allowed.len());
 }

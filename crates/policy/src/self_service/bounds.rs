@@ -1,7 +1,7 @@
 //! How many values an expression can take, and whether it is a plain measure, from public domains alone.
 //!
-//! A plain measure gives no row a weight. With weights, one sum would hold one patient's value in its high digits
-//! and everybody else's in its low ones.
+//! A plain measure gives no row a weight that can be seen in the text. With weights, one sum would hold one patient's
+//! value in its high digits and everybody else's in its low ones. Two sums and a subtraction still can.
 
 use std::collections::BTreeMap;
 
@@ -28,15 +28,19 @@ pub(super) struct Bound {
     pub values: f64,
     /// If it is a plain measure, how many values are added up in it.
     terms: Option<u32>,
+    /// Whether it has been scaled, or made zero for some rows. Added to another value, it would then be a weight.
+    is_weighed: bool,
 }
 
 impl Bound {
-    const UNKNOWN: Bound = Bound { low: f64::MIN, high: f64::MAX, values: f64::MAX, terms: None };
-    const NULL: Bound = Bound { low: f64::MAX, high: f64::MIN, values: 0.0, terms: Some(0) };
+    const UNKNOWN: Bound =
+        Bound { low: f64::MIN, high: f64::MAX, values: f64::MAX, terms: None, is_weighed: false };
+    const NULL: Bound =
+        Bound { low: f64::MAX, high: f64::MIN, values: 0.0, terms: Some(0), is_weighed: false };
     const COUNT: Bound = Bound { low: 0.0, terms: Some(1), ..Bound::UNKNOWN };
 
     fn whole(low: f64, high: f64) -> Bound {
-        Bound { low, high, values: high - low + 1.0, terms: Some(1) }
+        Bound { low, high, values: high - low + 1.0, terms: Some(1), is_weighed: false }
     }
 
     fn either(self, other: Bound) -> Bound {
@@ -45,6 +49,7 @@ impl Bound {
             high: self.high.max(other.high),
             values: self.values + other.values,
             terms: self.terms.zip(other.terms).map(|(a, b)| a.max(b)),
+            is_weighed: self.is_weighed || other.is_weighed,
         }
     }
 
@@ -120,7 +125,7 @@ impl Bounds {
     pub fn of(&self, value: &Scalar) -> Bound {
         let bound = match value {
             Scalar::Literal(constant, ty) => literal(constant, *ty),
-            _ if value.ty() == Type::Boolean => Bound::whole(0.0, 1.0),
+            _ if value.ty() == Type::Boolean => Bound { is_weighed: true, ..Bound::whole(0.0, 1.0) },
             Scalar::Column(id) => self.0.get(id).copied().unwrap_or(Bound::UNKNOWN),
             Scalar::Cast(from, _) => self.of(from),
             Scalar::Arithmetic(operator, a, b) => self.arithmetic(*operator, a, b),
@@ -138,23 +143,33 @@ impl Bounds {
     fn chosen<'s>(&self, values: impl IntoIterator<Item = &'s Scalar>) -> Bound {
         let bounds: Vec<Bound> = values.into_iter().map(|value| self.of(value)).collect();
         let all = bounds.iter().copied().fold(Bound::NULL, Bound::either);
+        let is_weighed =
+            all.is_weighed || bounds.iter().any(|bound| bound.terms == Some(0) && bound.values > 0.0);
         let mut nonzero = bounds.iter().filter(|bound| bound.low < 0.0 || bound.high > 0.0);
         let first = nonzero.next();
         let are_alike =
             nonzero.all(|bound| first.is_some_and(|it| (it.low, it.high) == (bound.low, bound.high)));
-        Bound { terms: all.terms.filter(|_| are_alike), ..all }
+        Bound { terms: all.terms.filter(|_| are_alike).map(|terms| terms.max(1)), is_weighed, ..all }
     }
 
     fn arithmetic(&self, operator: Arithmetic, left: &Scalar, right: &Scalar) -> Bound {
         let (a, b) = (self.of(left), self.of(right));
         let added = a.terms.zip(b.terms).map(|(a, b)| a.saturating_add(b));
+        // Indicators may be added up to a score, or taken from 1.
+        let is_tally = |it: Bound, value: &Scalar| {
+            it.high <= f64::from(it.terms.unwrap_or(0)) && it.low >= 0.0 && value.ty() == Type::Integer
+        };
+        let is_negation =
+            operator == Arithmetic::Subtract && left.as_number() == Some(1) && left.ty() == Type::Integer;
+        let is_score = (is_tally(a, left) || is_negation) && is_tally(b, right);
+        let summed = added.filter(|_| is_score || !a.is_weighed && !b.is_weighed);
         let corners = |of: fn(f64, f64) -> f64| {
             let ends = [of(a.low, b.low), of(a.low, b.high), of(a.high, b.low), of(a.high, b.high)];
             (ends.into_iter().fold(f64::MAX, f64::min), ends.into_iter().fold(f64::MIN, f64::max))
         };
         let ((low, high), terms) = match operator {
-            Arithmetic::Add => (corners(|a, b| a + b), added),
-            Arithmetic::Subtract => (corners(|a, b| a - b), added),
+            Arithmetic::Add => (corners(|a, b| a + b), summed),
+            Arithmetic::Subtract => (corners(|a, b| a - b), summed),
             Arithmetic::Multiply => {
                 (corners(|a, b| a * b), added.filter(|_| a.is_indicator() || b.is_indicator()))
             }
@@ -170,6 +185,9 @@ impl Bounds {
             high: high.min(f64::MAX),
             values: (a.values * b.values).min(f64::MAX),
             terms,
+            is_weighed: a.is_weighed
+                || b.is_weighed
+                || !matches!(operator, Arithmetic::Add | Arithmetic::Subtract),
         }
     }
 
@@ -220,8 +238,12 @@ impl Bounds {
             Count => Bound::COUNT,
             Min | Max | PercentileDisc { .. } => argument,
             Avg | PercentileCont { .. } => Bound { values: f64::MAX, ..argument },
-            Sum if argument.low >= 0.0 => Bound { terms: argument.terms, ..Bound::COUNT },
-            Sum => Bound { terms: argument.terms, ..Bound::UNKNOWN },
+            Sum if argument.low >= 0.0 => Bound {
+                terms: argument.terms,
+                is_weighed: argument.is_weighed && argument.high > 1.0,
+                ..Bound::COUNT
+            },
+            Sum => Bound { terms: argument.terms, is_weighed: argument.is_weighed, ..Bound::UNKNOWN },
             _ => Bound::UNKNOWN,
         }
     }
@@ -253,7 +275,8 @@ fn literal(constant: &Constant, ty: Type) -> Bound {
                 low: number,
                 high: number,
                 values: 1.0,
-                terms: (number.abs() <= MAX_CONSTANT).then_some(0),
+                terms: (number.abs() <= MAX_CONSTANT && number.fract() == 0.0).then_some(0),
+                is_weighed: false,
             }
         }
     }
@@ -273,5 +296,6 @@ fn stored(column: &Column) -> Bound {
         high: high / unit,
         values,
         terms: (high - low < MAX_MEASURE_VALUES).then_some(1),
+        is_weighed: false,
     }
 }
