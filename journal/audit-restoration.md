@@ -25,3 +25,12 @@ text. It does need trust in the name: a certificate is good at one party only, s
 
 **A wrong guess.** Queries that had not ended were left for the next pass, in case they were still on their way to this party. A test that
 rebuilt all three parties within two seconds lost 4 of 30 queries that way. After a loss they are now copied at once; a duplicate does no harm.
+
+**What an attack on it found**, by reading. The first three are mended.
+
+- A corrupt party could make two witnesses of itself: one honest party took its word after a loss, and the other then read that copy. A copy
+  with one witness no longer counts as a witness.
+- It could serve empty pages slowly for ever, and so keep the honest party's entries from being used. Each party's log now has a deadline.
+- Of two accounts the earlier time was taken, so it could date a query out of the day's budget. Now the later one is.
+- It can still fill the log of a party that has lost records with invented queries, marked as its word alone, and name the wrong study for a lost
+  query. A limit on the first would lose real entries when two parties lose long logs together, so we left it.
