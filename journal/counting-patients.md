@@ -31,7 +31,7 @@ the query sums anyway.
 | each patient's first row alone | 16 for 18 groups, 60 for 530 | whole groups: nobody's first row is a second visit |
 | one sampled row in each 16 to 256 | 9 to 17 | cells of up to a few hundred patients, in a dense table |
 | the chunk | 0 | everything at 15 million rows, which is 18 chunks |
-| **a block of 2,048 to 8,192 rows** | under 1 | a cell of 11 about one time in ten |
+| **a block of 2,048 to 8,192 rows** | about 1 | a cell of 11 about one time in ten |
 
 The histogram already counts in runs. Undoing its transform in each block, for the conditions' planes alone, says which blocks have a row of each group.
 Two such blocks share no patient if one begins between them (`circuits/src/histogram/keys.rs`). In a secondary index the blocks are its own nine to a chunk,

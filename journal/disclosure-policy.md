@@ -33,10 +33,25 @@ merely certified could be made by the parties one at a time, unseen by the clien
 choice and could be reused for another query after the review.
 
 **Budgets count padded bits,** since the true size is secret. The first version gave back the bits of an abandoned query. But any two parties' shares open a
-result, so a researcher could leave each party in turn, and get half as much again.
+result, so a researcher could leave each party in turn, and get half as much again. The second gave back only those of a failed query, and a corrupt party can make
+one fail at each honest party in turn. Now nothing is given back.
 
 **Declarations are comments,** which PostgreSQL and DuckDB both load. Guessing from names let `MAX(person_source_value)` return a record number. An undeclared
 column is now judged by its width alone, even when others are declared, so that a new column starts out restricted.
+
+**An attack on the new policy,** by somebody who had read the code and had no part in it, found:
+
+| what | why | now |
+| --- | --- | --- |
+| an approval for one query allowed any | the template was matched by a tokenizer, and the settings were cut off at a semicolon; an open quote made them disagree | the template is matched with the text that is parsed |
+| 33,201 of 100,000 encounters in a day of self-service, in 15 queries | `SUM(1 + m * x) - COUNT(*)` by a hash of the row is an invertible Bloom table | that sum is refused, and the day's budget is a quarter |
+| `SUM(0.000001 + <one person>)` showed a cell of 1 | the constant made every row contribute | added constants do not contribute, and weights cannot be added |
+| a withdrawn study came back | each catalog was lost in turn | withdrawals are signed, and passed on |
+| one party could keep a column from becoming sensitive | it never installed the new schema | each party also checks against its own network file |
+
+The second is the one that matters: nearly every bit of the budget can be made to carry a secret. We had guessed that a count's 26 bits would carry one or two, and forgot
+that arithmetic on cells packs them. Charging 32 bits for each aggregate would take back a factor of six from that query, but a window over the cells packs them again.
+The 26 self-service queries of `workload/analysts` take 180,000 bits together, and the largest 96,000, so the default for a day is 2^19.
 
 **Not done.** A percentile that picks its rows by `ROW_NUMBER` in `WHERE` rests on one or two patients, and is masked. Cells that are joined back to rows on their
 keys are trusted under a study.

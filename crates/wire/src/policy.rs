@@ -57,10 +57,11 @@ pub struct Budget {
     pub day_bits: u64,
 }
 
-/// A query may count by every drug of a formulary, and a day holds some hundreds of ordinary tables.
+/// A query may count by every drug of a formulary, and a day holds the self-service queries of
+/// `workload/analysts` twice over.
 impl Default for Budget {
     fn default() -> Budget {
-        Budget { query_bits: 1 << 18, day_bits: 1 << 21 }
+        Budget { query_bits: 1 << 18, day_bits: 1 << 19 }
     }
 }
 

@@ -188,12 +188,12 @@ impl Ledger {
         Ok(schema)
     }
 
-    /// The schema in this party's own network file, if the newest snapshot's has yet to change to it.
-    pub(crate) fn pending_schema(&self, newest: &RecordedSchema) -> Option<Arc<RecordedSchema>> {
-        let own = &self.parts.schemas.first;
-        let is_pending = !newest.version.has_definition(&own.version.definition)
-            && newest.version.definition.changes_to(&own.version.definition).is_ok();
-        is_pending.then(|| own.clone())
+    /// The version that this party's own network file asks for, if the snapshot with `manifest` has yet to change to it.
+    pub(crate) async fn pending_schema(
+        self: &Arc<Self>,
+        manifest: &Manifest,
+    ) -> Result<Option<Arc<RecordedSchema>>, Failure> {
+        Ok(self.targets_after(manifest).await?.next_version().cloned())
     }
 
     /// Whether a batch may be encoded under this schema: it is in force, or has been. Every version admits all the

@@ -25,7 +25,7 @@ impl Queries {
         let newest = self.ledger.pin_newest().await?.manifest.clone();
         let newest_schema = self.ledger.schema_of(&newest).await?;
         // Another party can put off a change of schema, but not the declarations that come with it.
-        let pending = self.ledger.pending_schema(&newest_schema);
+        let pending = self.ledger.pending_schema(&newest).await?;
         let later_schemas =
             pending.into_iter().chain((newest.schema != snapshot.manifest.schema).then_some(newest_schema));
         let turn = self.compilers.take(&query.researcher).await;

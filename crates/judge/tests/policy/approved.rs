@@ -68,11 +68,10 @@ fn ordinary_queries_are_neither_refused_nor_withheld() {
     let network = network();
     let ordinary = include_str!("ordinary.sql").lines().map(str::to_owned);
     for sql in ordinary.chain(workload("queries/cohort")).chain(workload("analysts/queries/cohort")) {
+        // The life table takes the logarithm of 0 on so few patients, under any policy.
+        let fails_anyway = sql.contains("LN(") && network.plain.run_with(&sql, &Options::default()).is_err();
         let outcome = network.ask(&format!("{SUPPRESS} {sql}"));
-        assert!(
-            !outcome.as_ref().is_err_and(|error| error.contains("the disclosure policy")),
-            "{sql}: {outcome:?}"
-        );
+        assert!(outcome.is_ok() || fails_anyway, "{sql}: {outcome:?}");
     }
 }
 

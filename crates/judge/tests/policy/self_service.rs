@@ -1,5 +1,6 @@
 //! The allow-list, and the complements.
 
+use trefoil_judge::{Choices, Class, Run, query};
 use trefoil_schema::Sizes;
 
 use super::*;
@@ -140,6 +141,35 @@ fn most_of_what_analysts_ask_is_self_service() {
     };
     assert_eq!(workload("queries/cohort").iter().filter_map(output_bits).count(), 9);
     let allowed = Vec::from_iter(workload("analysts/queries/cohort").iter().filter_map(output_bits));
-    println!("{allowed:?}");
     assert!(allowed.len() >= 24, "only {} of 30", allowed.len());
+    assert!(
+        allowed.iter().sum::<u64>() <= 1 << 18,
+        "together they are over the budget for one query: {allowed:?}"
+    );
+}
+
+#[test]
+fn self_service_never_changes_an_answer() {
+    let schema = Schema::parse(SCHEMA, 18).unwrap();
+    let mut answered = 0;
+    for seed in 0..80 {
+        let plain = Plain::new(&schema, &Data::hostile(&schema, seed / 10, 2)).unwrap();
+        let sql =
+            query(&mut Choices::random(seed), if seed % 3 == 0 { Class::General } else { Class::Cohort });
+        let disclosure = Disclosure { shows_zeros: seed % 2 == 0, ..Disclosure::self_service(2) };
+        let whole = || plain.run_with(&sql, &plain.options).map(|run| run.rows);
+        match plain.run_with(&sql, &Options { disclosure: Some(disclosure), ..plain.options.clone() }) {
+            Ok(Run { mut rows, .. }) => {
+                let mut whole = whole().unwrap();
+                [&mut rows, &mut whole].into_iter().for_each(|rows| rows.sort());
+                assert_eq!(rows, whole, "seed {seed}: {sql}");
+                answered += 1;
+            }
+            Err(error) => assert!(
+                error.to_string().contains("the disclosure policy") || whole().is_err(),
+                "seed {seed}: {error}"
+            ),
+        }
+    }
+    assert!(answered > 0);
 }
