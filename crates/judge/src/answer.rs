@@ -10,6 +10,9 @@ const TOLERANCE: f64 = 1e-12;
 /// PostgreSQL gives a quotient or a root at least 16 digits. A number with fewer than this is taken as exact.
 const DIGITS_OF_A_ROUNDED_NUMBER: usize = 15;
 
+/// A number with no more digits after the point may differ only by one in its last.
+const MAX_PLACES_OF_A_SUM: usize = 6;
+
 /// The right answer to a query.
 pub struct Answer {
     pub rows: Rows,
@@ -44,7 +47,7 @@ fn same(got: &Option<String>, wanted: &Option<String>, ty: &Type) -> bool {
     let (Some(got), Some(wanted)) = (got, wanted) else { return got == wanted };
     match *ty {
         Type::FLOAT8 => is_close(got, wanted),
-        Type::NUMERIC if is_rounded(got) || is_rounded(wanted) => is_close(got, wanted),
+        Type::NUMERIC if is_rounded(wanted) => is_close(got, wanted) && agrees_to_last_place(got, wanted),
         Type::NUMERIC => without_trailing_zeros(got) == without_trailing_zeros(wanted),
         // DATE_TRUNC of a date has a time zone, which here is UTC.
         Type::TIMESTAMPTZ => format!("{got}+00") == *wanted,
@@ -54,6 +57,14 @@ fn same(got: &Option<String>, wanted: &Option<String>, ty: &Type) -> bool {
 
 fn is_rounded(number: &str) -> bool {
     number.contains('.') && number.bytes().filter(u8::is_ascii_digit).count() >= DIGITS_OF_A_ROUNDED_NUMBER
+}
+
+/// A large sum has many digits without having been rounded, and must not pass for close.
+fn agrees_to_last_place(got: &str, wanted: &str) -> bool {
+    let places = wanted.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+    let (Ok(got), Ok(wanted)) = (got.parse::<f64>(), wanted.parse::<f64>()) else { return false };
+    let allowed = 1.5 * 0.1_f64.powi(places as i32) + 4.0 * f64::EPSILON * wanted.abs();
+    places > MAX_PLACES_OF_A_SUM || (got - wanted).abs() <= allowed
 }
 
 fn is_close(got: &str, wanted: &str) -> bool {

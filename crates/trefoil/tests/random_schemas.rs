@@ -107,11 +107,9 @@ impl Question {
     const ALL: [Question; 3] = [Question::Everything, Question::ByPerson, Question::ByYear];
 
     fn ask(self, network: &Network, table: &Table, snapshot: Option<u64>) -> Answer {
-        // An answer cannot show a time of day, so a column that may have come to have one is split in two.
+        // A date may have become a timestamp by the time of the answer.
         let shown = |Column { name, ty, .. }: &Column| match ty {
-            Type::Date | Type::Timestamp => {
-                format!("CAST({name} AS DATE) AS {name}, {name} > CAST({name} AS DATE) AS {name}_late")
-            }
+            Type::Date | Type::Timestamp => format!("CAST({name} AS TIMESTAMP) AS {name}"),
             _ => name.clone(),
         };
         let (name, columns) = (&table.name, table.columns.iter().map(shown).collect::<Vec<_>>().join(", "));
@@ -146,8 +144,7 @@ impl Question {
             let last = days.into_iter().filter(|day| *day != Datum::Null).max().unwrap_or(Datum::Null);
             if let Question::ByYear = self { line(&[key, count]) } else { line(&[key, count, last]) }
         };
-        let whole =
-            |row: &Vec<Datum>| line(&table.columns.iter().zip(row).flat_map(shown).collect::<Vec<_>>());
+        let whole = |row: &Vec<Datum>| line(&row.iter().map(timestamp_of).collect::<Vec<_>>());
         match self {
             Question::Everything => rows.iter().map(whole).collect(),
             Question::ByPerson | Question::ByYear => groups.into_iter().map(group).collect(),
@@ -155,13 +152,10 @@ impl Question {
     }
 }
 
-fn shown((column, value): (&Column, &Datum)) -> Vec<Datum> {
-    match (column.ty, value) {
-        (Type::Date | Type::Timestamp, Datum::Null) => vec![Datum::Null; 2],
-        (Type::Date | Type::Timestamp, _) => {
-            vec![date_of(value), Datum::Boolean(Type::Date.ordinal(value).is_none())]
-        }
-        _ => vec![value.clone()],
+fn timestamp_of(value: &Datum) -> Datum {
+    match *value {
+        Datum::Date(day) => Datum::Timestamp(i64::from(day) * calendar::MICROS_PER_DAY),
+        _ => value.clone(),
     }
 }
 

@@ -252,4 +252,15 @@ fn the_audit_log_outlasts_the_loss_of_each_party_in_turn(site: &mut Site) {
     }
     site.expect("audit --profile eve --heads heads", 0, "it has restored queries");
     assert_eq!(shown(site, "--heads heads"), 30);
+
+    // If all three lose their logs at once, nothing restores them, and the auditor's own file shows that.
+    for party in 0..3 {
+        site.nodes.get_mut(&format!("coordinator-{party}")).map(stop);
+        for folder in [format!("catalog-{party}"), format!("store-{party}/audit")] {
+            _ = fs::remove_dir_all(site.folder.path().join(folder));
+        }
+    }
+    (0..3).for_each(|party| drop(site.start(party, "coordinator")));
+    site.ok(&format!("{COUNT} late"));
+    site.expect("audit --profile eve --heads heads", 4, "party 0");
 }
