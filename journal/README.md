@@ -74,4 +74,5 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 - [fuzzing](fuzzing.md): four targets for an hour, and a budget of steps for the planner.
 - [cheating-party](cheating-party.md): a relay with everybody's keys, which forges messages and records traffic.
 - [floods-and-tries](floods-and-tries.md): floods, the count of tries for a whole query, new root keys, and weighted sums.
-- [security-review](security-review.md): a complete break and its remedy; three readings, what they found, and the attacks that failed.
+- [security-review](security-review.md): a complete break and its remedy; four readings, what they found, and the attacks that failed.
+- [policy-attack](policy-attack.md): a third of 100,000 rows in one day's budget, and the rules that broke.

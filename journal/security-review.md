@@ -170,3 +170,67 @@ ways) were caught only by the first test above. **Five passed every test**, all 
 pads that ignore a partner's lies, and no mask on the witness's vector. Three more tests now catch all five.
 
 Not read: the SIMD backends, and the planner's new rules. Not measured: whether a mover's timing tells the witness anything about its pass.
+
+## A fourth reading
+
+It covered what had been built since: the [chained commit](chained-commit.md), changes of the schema, the restoring of the audit log, undoing a sort, the procedures for
+keys, and the bit that blocks open. The reader had written none of it. [The disclosure policy](policy-attack.md) has an entry of its own. Nothing was found in the MPC.
+All that follows is by reading, unless it says that it was run.
+
+### Found
+
+| | severity | how |
+| --- | --- | --- |
+| A party that had lost its keys believed any network file | high; run | `party init --lost-from` took a file in which party 0 had made up all three entries. The next file then needed no confirmation, and gave settings that name a false party 2 |
+| An abandoned draft could be completed later | medium; run | Party 0 drafted version 4294967295, and held back its own signature. After version 2 it signed, and the old draft was put in force without a word. No file can follow that one, so no root could have been retired |
+| A revocation during a change of root missed old profiles | medium | The new root signs it. A client that knows only the old root ignores it, while all parties still list the old one |
+| One party made two witnesses of an invented query | medium | A new network counts as one after a loss until a pass succeeds, which the cheat prevents. One honest party copies the invention, and the other took that copy for a second witness. Mended in `d9177f3` |
+| One party stalled the restoring of the audit log | medium | It served millions of empty pages slowly, and the honest party's entries waited for that. Mended in `d9177f3` |
+| One party fills another's audit log | medium | While it keeps the passes failing, each takes 256 MB of invented queries on its word alone |
+| The false witness chooses a restored query's study | low | The account with more bits wins. The other honest party still enforces the budget |
+| `log resolve` without receipts can drop both sides | low | It takes a restored rival entry, and a cheat who shows each honest party the other's log. Each is then outvoted |
+| The second copy of an entry gives way too early | low | A restored catalog with a rival entry has the copy deleted before any peer is asked |
+| A retired root is checked only when a client dials | low | An upload that is under way goes on |
+| `tune` publishes an exact percentage | low | It has no noise, and a hospital can force a new tuning. That is one bit for each, at a threshold that is hard to aim at |
+
+Most of these have one cause. A rule checks that a thing is *consistent* or *newer*, where it should check that this party has seen it for itself.
+
+### Attacked, and held
+
+| the log | |
+| --- | --- |
+| a false length, to make an honest party recover and take entries from anybody | it still hears the other honest party first, and every entry needs all three signatures |
+| a rival entry for a party that restarts during another's round | its question voids that round |
+| entries with false numbers, or a question past the end | an alarm, or an empty answer |
+| a catalog that goes back; a write whose reply is lost; two terms with one count | the revision's writer and nonce tell them apart |
+
+| the schema | |
+| --- | --- |
+| a proposer that names a schema of its own, or a false record of one | each party works out the only two that it will sign, and records go by digest |
+| hospital 33 uploads under a version with 18, so that its number wraps round to 1 | the check asks whether that version's domain has the number |
+| an old batch, to get round a new `CHECK` | such a check must hold where the new columns are NULL |
+| a shuffle whose seeds a hospital knows | a merge shuffles only with no batch. A withdrawal or a new merge reads batches, and a worker refuses them seeds in any case |
+
+| undoing a sort | |
+| --- | --- |
+| one permutation for the sort and for its undoing | a shuffle is named after its key's wires, and the numbers are other wires |
+| numbers that repeat, so that the opening tells something | they are a permutation for all data, since added rows sort last. To change one takes a false gate, which is caught before any opening |
+| a retry; the spare places of a slot | the same seeds open the same numbers; a spare place repeats a number that is open already |
+
+| keys | |
+| --- | --- |
+| a root beside another party's; one holder in two places; a revocation in another's name | refused |
+| a flood of revocations, to crowd out a true one | the limit is for each signer |
+| a revoked worker, dialled or already connected | checked at the handshake and at each message |
+| borrowing the third share | a party lends only the share that it has in common with the asker |
+
+| the bit of the blocks | |
+| --- | --- |
+| many tries, for many draws of the noise | the job is named after the snapshot alone |
+| learning a no, and breaking off | whatever follows a snapshot that is due, but a packing, ends the declaration |
+| endless tests, by merging anew | the bound of `d / s` is for any number of them. We worked it through again |
+| the coins come from a public pool | each party lacks one of the three passes, and nothing of the pool is opened |
+
+The bound counts all blocks in which two worlds differ. On the smallest network, a record of a thousand rows is not hidden by it.
+
+Not tried: any of the attacks on the log or on the audit log with a running cheat. The model's corrupt party shows only true logs, and never lies about a length.
