@@ -9,6 +9,7 @@
 //! a loop by a secret.
 
 mod circuit;
+mod cutting;
 mod digest;
 mod graph;
 mod linear;

@@ -213,6 +213,36 @@ impl Program {
         Ok(self.outputs.iter().map(|&slot| slots[slot as usize].clone().expect("outputs are kept")).collect())
     }
 
+    pub(crate) fn steps(&self) -> &[Step] {
+        &self.steps
+    }
+
+    pub(crate) fn outputs(&self) -> &[Slot] {
+        &self.outputs
+    }
+
+    /// The length of each slot's value, in bits.
+    pub(crate) fn slot_lens(&self) -> Vec<usize> {
+        let (mut lens, mut queued) = (vec![0; self.slots], Vec::new());
+        for step in &self.steps {
+            match step {
+                Step::Input { to, index } => lens[*to as usize] = self.input_lens[*index],
+                Step::Public { to, len, .. } => lens[*to as usize] = *len,
+                Step::Linear { to, op, from } => {
+                    let operands: SmallVec<[_; 4]> = from.iter().map(|&slot| lens[slot as usize]).collect();
+                    lens[*to as usize] = op.result_len(&operands);
+                }
+                Step::Multiply { len, .. } => queued.push(*len),
+                Step::FinishRound { to } => {
+                    to.iter().zip(queued.drain(..)).for_each(|(&slot, len)| lens[slot as usize] = len);
+                }
+                Step::Rows(step) => step.to.iter().for_each(|&slot| lens[slot as usize] = step.len),
+                Step::Release(_) => {}
+            }
+        }
+        lens
+    }
+
     /// The length of each input, in bits.
     pub fn input_lens(&self) -> &[usize] {
         &self.input_lens

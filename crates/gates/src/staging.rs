@@ -75,7 +75,7 @@ impl Circuit {
             .collect();
         let outputs =
             groups.into_iter().map(|(key, indices)| Outputs { stage: numbers[&key], indices }).collect();
-        Graph { stages, outputs }
+        Graph { stages, outputs }.with_long_stages_cut()
     }
 }
 

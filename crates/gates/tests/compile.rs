@@ -118,3 +118,39 @@ fn the_digest_survives_a_message_and_tells_graphs_apart() {
     assert_eq!(sent.digest(), two_stage_graph(2).digest());
     assert_ne!(sent.digest(), two_stage_graph(3).digest());
 }
+
+#[test]
+fn a_stage_of_many_rounds_is_cut_into_pieces_that_compute_the_same() {
+    const ROUNDS: usize = 1500;
+    let (mut bench, shape) = (Bench::default(), Shape::new(3, 8));
+    let mut made: Vec<(Wire, Bits)> = Vec::new();
+    for seed in [0x5a_c396_u32, 0x3c_7e11, 0xe1_0fb4] {
+        let bits: Bits = (0..shape.rows()).map(|i| seed >> i & 1 == 1).collect();
+        made.push((bench.bit(shape, |i| bits[i]), bits));
+    }
+    let c = &mut bench.circuit;
+    made.push(step(c, shape, 1, [&made[0], &made[1]], 0));
+    // From another stage, and first read in the last piece.
+    let late = step(c, shape, 5, [&made[3], &made[3]], 0);
+    made.push(step(c, shape, 4, [&made[3], &made[3]], 30));
+    for round in 0..ROUNDS {
+        let product = step(c, shape, 1, [&made[made.len() - 1], &made[made.len() - 2]], 0);
+        let mixed = step(c, shape, 0, [&product, &made[round / 2]], 0);
+        made.push(step(c, shape, 3, [&mixed, &mixed], if round % 2 == 0 { 20 } else { 28 }));
+    }
+    let last = step(c, shape, 0, [&made[made.len() - 1], &late], 0);
+    let reader = step(c, shape, 5, [&made[700], &made[700]], 0);
+    let outputs = [&made[9], &last, &reader];
+    let groups = outputs.map(|output| (shape, vec![output.0]));
+
+    let stored: Vec<Bits> = made[..3].iter().map(|input| input.1.clone()).collect();
+    let graph = bench.circuit.finish(&groups);
+    assert!(graph.stages.iter().all(|stage| stage.program.rounds() < ROUNDS / 6));
+    assert_eq!(graph.cost().rounds as usize, ROUNDS + 1);
+    let got = trefoil_gates::plain::evaluate(&graph, |_, plane, chunk| {
+        trefoil_bits::Plane::from_fn(shape.len, |i| stored[plane][chunk * shape.len + i])
+    });
+    for (got, (_, want)) in got.iter().zip(outputs) {
+        assert_eq!(&(0..shape.rows()).map(|i| got[0].get(i)).collect::<Bits>(), want);
+    }
+}

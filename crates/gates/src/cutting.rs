@@ -1,0 +1,140 @@
+//! Cutting a stage of many rounds into several stages.
+//!
+//! A task that is lost starts again from its inputs, and holds its memory until it ends. One task of a sort can take
+//! most of the job's rounds, so such a stage is cut between two rounds. Each piece hands all that is still needed to
+//! the next, and the last has the outputs of the whole.
+
+use std::ops::Range;
+
+use crate::program::{Slot, Step};
+use crate::{Graph, Input, Origin, Program, Stage};
+
+/// A piece has about this part of the job's rounds, which is what the loss of a worker costs at most.
+const PIECES_PER_JOB: usize = 14;
+/// A cut costs a proof's flights and a placement, so no piece is meant to be shorter than this.
+const MIN_PIECE_ROUNDS: usize = 200;
+/// A job of fewer rounds is soon run again, and is left as it is.
+const MIN_JOB_ROUNDS: usize = 1000;
+
+/// A place between two rounds of a program.
+#[derive(Clone, Copy)]
+struct Boundary {
+    /// The first step after it.
+    step: usize,
+    rounds_before: usize,
+    live_bits: usize,
+}
+
+impl Graph {
+    /// The same computation, in which no stage has a large part of a long job's rounds.
+    pub(crate) fn with_long_stages_cut(self) -> Graph {
+        match self.cost().rounds as usize {
+            ..MIN_JOB_ROUNDS => self,
+            rounds => self.cut_at(MIN_PIECE_ROUNDS.max(rounds / PIECES_PER_JOB)),
+        }
+    }
+
+    fn cut_at(self, piece_rounds: usize) -> Graph {
+        let (mut stages, mut last_pieces) = (Vec::new(), Vec::new());
+        for mut stage in self.stages {
+            for origin in stage.inputs.iter_mut().flat_map(|input| &mut input.origins) {
+                if let Origin::Output { stage, .. } = origin {
+                    *stage = last_pieces[*stage];
+                }
+            }
+            match stage.program.rounds().div_ceil(piece_rounds) {
+                ..=1 => stages.push(stage),
+                count => Cutter::new(&stage).append_pieces(count, &mut stages),
+            }
+            last_pieces.push(stages.len() - 1);
+        }
+        let mut outputs = self.outputs;
+        outputs.iter_mut().for_each(|group| group.stage = last_pieces[group.stage]);
+        Graph { stages, outputs }
+    }
+}
+
+/// One stage, with the life of each of its values.
+struct Cutter<'a> {
+    stage: &'a Stage,
+    /// Without the releases.
+    steps: Vec<&'a Step>,
+    lens: Vec<usize>,
+    /// For each slot, from the step that writes it to the last that reads it. An output lives beyond the last step.
+    lives: Vec<Range<usize>>,
+}
+
+impl<'a> Cutter<'a> {
+    fn new(stage: &'a Stage) -> Self {
+        let program = &stage.program;
+        let steps: Vec<_> = program.steps().iter().filter(|step| !matches!(step, Step::Release(_))).collect();
+        let lens = program.slot_lens();
+        let mut lives = vec![0..0; lens.len()];
+        for (at, step) in steps.iter().enumerate() {
+            step.reads().iter().for_each(|&slot| lives[slot as usize].end = at);
+            step.writes().iter().for_each(|&slot| lives[slot as usize] = at..at);
+        }
+        program.outputs().iter().for_each(|&slot| lives[slot as usize].end = steps.len());
+        Self { stage, steps, lens, lives }
+    }
+
+    fn boundaries(&self) -> Vec<Boundary> {
+        let mut dying_bits = vec![0; self.steps.len() + 1];
+        self.lives.iter().zip(&self.lens).for_each(|(life, len)| dying_bits[life.end] += len);
+        let (mut boundaries, mut rounds_before, mut live_bits) = (Vec::new(), 0, 0);
+        for (at, step) in self.steps.iter().enumerate() {
+            live_bits += step.writes().iter().map(|&slot| self.lens[slot as usize]).sum::<usize>();
+            live_bits -= dying_bits[at];
+            rounds_before += match step {
+                Step::FinishRound { .. } => 1,
+                Step::Rows(step) => step.op.flights() as usize,
+                _ => continue,
+            };
+            boundaries.push(Boundary { step: at + 1, rounds_before, live_bits });
+        }
+        boundaries
+    }
+
+    /// Near each of the places that would give `count` equal pieces, the step before which least is alive.
+    fn cuts(&self, count: usize) -> Vec<usize> {
+        let (boundaries, piece_rounds) = (self.boundaries(), self.stage.program.rounds() / count);
+        let best_near = |number: usize| {
+            let is_near = |it: &&Boundary| it.rounds_before.abs_diff(number * piece_rounds) <= piece_rounds / 8;
+            boundaries.iter().filter(is_near).min_by_key(|it| it.live_bits).map(|it| it.step)
+        };
+        (1..count).filter_map(best_near).collect()
+    }
+
+    fn append_pieces(&self, count: usize, stages: &mut Vec<Stage>) {
+        let (mut start, mut handed_over) = (0, Vec::new());
+        for end in self.cuts(count) {
+            let crosses = |&slot: &Slot| self.lives[slot as usize].start < end && end <= self.lives[slot as usize].end;
+            let live: Vec<Slot> = (0..self.lens.len() as Slot).filter(crosses).collect();
+            stages.push(self.piece(start..end, (stages.len(), &handed_over), &live));
+            (start, handed_over) = (end, live);
+        }
+        let outputs = self.stage.program.outputs();
+        stages.push(self.piece(start..self.steps.len(), (stages.len(), &handed_over), outputs));
+    }
+
+    /// The stage with this `number` that runs `steps`, on the slots that the one before it has `handed_over`.
+    fn piece(&self, steps: Range<usize>, (number, handed_over): (usize, &[Slot]), outputs: &[Slot]) -> Stage {
+        let (mut own_steps, mut inputs) = (Vec::new(), Vec::new());
+        for (index, &to) in handed_over.iter().enumerate() {
+            own_steps.push(Step::Input { to, index });
+            let origins = vec![Origin::Output { stage: number - 1, index }];
+            inputs.push(Input { origins, route: None, len: self.lens[to as usize] });
+        }
+        for &step in &self.steps[steps] {
+            if let Step::Input { to, index } = *step {
+                own_steps.push(Step::Input { to, index: inputs.len() });
+                inputs.push(self.stage.inputs[index].clone());
+            } else {
+                own_steps.push(step.clone());
+            }
+        }
+        let routes = if inputs.iter().any(Input::is_routed) { self.stage.routes.clone() } else { Vec::new() };
+        let program = Program::new(own_steps, &self.lens, outputs.to_vec());
+        Stage { chunks: self.stage.chunks, inputs, program, routes }
+    }
+}
