@@ -34,7 +34,7 @@ const WORKER: Member = Member {
         run: 0,
         socket: std::net::SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::UNSPECIFIED), 0),
     },
-    capacity: Capacity { cores: 2, memory_bytes: 1 << 30 },
+    capacity: Capacity { cores: 2, memory_bytes: 1 << 30, link_mbit: None },
     suspected: false,
     draining: false,
 };

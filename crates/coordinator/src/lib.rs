@@ -126,6 +126,7 @@ impl Coordinator {
             endpoint.listen(listener, move |service, channel| coordinator.clone().serve(service, channel)),
             self.jobs.attend(endpoint),
             self.jobs.keep_records(term),
+            self.jobs.watch_store_room(self.queries.retention().checkpoints_mib),
             schedule,
             self.ledger.run(),
             self.audit.keep_writing(),

@@ -79,7 +79,7 @@ impl Service {
             burst.drain(..).for_each(|event| self.on_event(event));
             let mut commands = self.scheduler.commands(self.started.elapsed());
             if last_heartbeat.elapsed() >= COORDINATOR_HEARTBEAT {
-                commands.push(self.scheduler.heartbeat());
+                commands.push(self.scheduler.heartbeat(self.started.elapsed()));
                 last_heartbeat = Instant::now();
             }
             // The far parties first.

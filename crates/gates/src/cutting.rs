@@ -99,7 +99,8 @@ impl<'a> Cutter<'a> {
     fn cuts(&self, count: usize) -> Vec<usize> {
         let (boundaries, piece_rounds) = (self.boundaries(), self.stage.program.rounds() / count);
         let best_near = |number: usize| {
-            let is_near = |it: &&Boundary| it.rounds_before.abs_diff(number * piece_rounds) <= piece_rounds / 8;
+            let is_near =
+                |it: &&Boundary| it.rounds_before.abs_diff(number * piece_rounds) <= piece_rounds / 8;
             boundaries.iter().filter(is_near).min_by_key(|it| it.live_bits).map(|it| it.step)
         };
         (1..count).filter_map(best_near).collect()
@@ -108,7 +109,8 @@ impl<'a> Cutter<'a> {
     fn append_pieces(&self, count: usize, stages: &mut Vec<Stage>) {
         let (mut start, mut handed_over) = (0, Vec::new());
         for end in self.cuts(count) {
-            let crosses = |&slot: &Slot| self.lives[slot as usize].start < end && end <= self.lives[slot as usize].end;
+            let crosses =
+                |&slot: &Slot| self.lives[slot as usize].start < end && end <= self.lives[slot as usize].end;
             let live: Vec<Slot> = (0..self.lens.len() as Slot).filter(crosses).collect();
             stages.push(self.piece(start..end, (stages.len(), &handed_over), &live));
             (start, handed_over) = (end, live);

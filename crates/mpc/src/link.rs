@@ -26,6 +26,12 @@ pub trait Link: Send + Sync {
 
     /// Waits for the next message. It must fail once the peer is lost or the attempt is cancelled.
     fn recv(&self, from: Peer, lane: u8) -> Result<Bytes, LinkError>;
+
+    /// The calling thread is about to wait for another thread of the attempt, and has no use for a processor.
+    fn pause(&self) {}
+
+    /// The calling thread is about to compute. This may wait while more urgent work has the processors.
+    fn resume(&self) {}
 }
 
 /// One lane of a link. Both ends know the length of every message beforehand, and it is checked.
@@ -47,6 +53,22 @@ impl Lane {
     pub fn sibling(&self, number: usize) -> Lane {
         assert!(number < LANES);
         Lane { number: number as u8, ..self.clone() }
+    }
+
+    /// Runs `wait`, which blocks on another thread of the attempt.
+    pub fn paused<T>(&self, wait: impl FnOnce() -> T) -> T {
+        self.link.pause();
+        let result = wait();
+        self.link.resume();
+        result
+    }
+
+    /// Runs `compute` on a thread that is otherwise idle.
+    pub fn resumed<T>(&self, compute: impl FnOnce() -> T) -> T {
+        self.link.resume();
+        let result = compute();
+        self.link.pause();
+        result
     }
 
     /// The bytes sent so far, on all lanes.

@@ -89,11 +89,21 @@ pub struct Retention {
     pub results_each: usize,
     /// How long after its start a detached query is deleted.
     pub result_days: u32,
+    /// The room in the store for the checkpoints of running queries. By default it is 30% of a folder's free space,
+    /// and has no bound in S3.
+    pub checkpoints_mib: Option<u64>,
 }
 
 impl Default for Retention {
     fn default() -> Self {
-        Self { snapshots: 4, snapshots_each: 2, snapshot_days: 730, results_each: 32, result_days: 7 }
+        Self {
+            snapshots: 4,
+            snapshots_each: 2,
+            snapshot_days: 730,
+            results_each: 32,
+            result_days: 7,
+            checkpoints_mib: None,
+        }
     }
 }
 
@@ -113,4 +123,7 @@ pub struct WorkerConfig {
     pub cores: usize,
     /// For running tasks, their outputs, and the cache of stored planes.
     pub memory_mib: u64,
+    /// What it can send to each other party, in Mbit/s. If it is told, urgent queries get the links first.
+    #[serde(default)]
+    pub link_mbit: Option<u32>,
 }

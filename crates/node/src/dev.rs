@@ -88,7 +88,14 @@ impl DevNetwork {
         party_dir: &Path,
     ) -> Result<Config, WireError> {
         let host = Ipv4Addr::LOCALHOST.into();
-        let duty = Duty::Worker(WorkerConfig { host, gate_port: 0, fetch_port: 0, cores, memory_mib });
+        let duty = Duty::Worker(WorkerConfig {
+            host,
+            gate_port: 0,
+            fetch_port: 0,
+            cores,
+            memory_mib,
+            link_mbit: None,
+        });
         self.node(party, Role::Worker, duty, party_dir)
     }
 

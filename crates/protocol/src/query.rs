@@ -102,6 +102,8 @@ pub struct Progress {
     pub done: usize,
     /// All tasks, or 0 while the query is compiled.
     pub total: usize,
+    /// While it waits for room to begin: how many jobs come before it.
+    pub queued_behind: Option<usize>,
 }
 
 /// What one party has made of a request.

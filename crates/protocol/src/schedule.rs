@@ -1,5 +1,7 @@
 //! What the scheduler and the three coordinators say to each other.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use trefoil_wire::{PARTIES, mesh};
 
@@ -63,6 +65,37 @@ pub struct Capacity {
     pub cores: u32,
     /// For attempts and their outputs.
     pub memory_bytes: u64,
+    /// What it can send to each other party, if that is known.
+    pub link_mbit: Option<u32>,
+}
+
+/// What a party's store offers for checkpoints.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreRoom {
+    /// For those of all queries together.
+    pub bytes: u64,
+    /// Whether it is S3, which is far slower to read than a folder.
+    pub is_remote: bool,
+}
+
+impl Default for StoreRoom {
+    fn default() -> Self {
+        Self { bytes: u64::MAX, is_remote: false }
+    }
+}
+
+/// How a job stands among the others. It is the scheduler's advice, and changes nothing but speed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Priority {
+    pub job: JobId,
+    /// Jobs of rank 0 lead. Any other gets the processors and links that those of lower numbers leave.
+    pub rank: u32,
+    /// Whether its threads should lower their priority with the operating system, which cannot be undone.
+    pub yields: bool,
+    /// Whether it is far more expensive than most queries. It then pushes nothing out of a cache.
+    pub is_long: bool,
+    /// Whether it has yet to be admitted.
+    pub is_queued: bool,
 }
 
 /// A worker that is connected to its coordinator.
@@ -92,6 +125,9 @@ pub enum Report {
         jobs: Vec<Opened>,
     },
     Heartbeat,
+    /// Answers the scheduler's heartbeat that was sent at this time.
+    Echo(Duration),
+    Store(StoreRoom),
     Member(Member),
     Gone(WorkerId),
     Opened(Opened),
@@ -107,9 +143,11 @@ pub enum SchedulerCommand {
     /// The jobs that all three parties have opened; or `None` if a party is not connected, or has no worker.
     Heartbeat {
         active: Option<Vec<JobId>>,
+        /// By the scheduler's clock, which times the way to each party and back.
+        sent_at: Duration,
     },
-    /// The query whose attempts get the processors first.
-    Favour(Option<JobId>),
+    /// All jobs that run or wait, the most urgent first.
+    Prioritise(Vec<Priority>),
     Place(JobId, Placement),
     /// Stop the attempt, and free its outputs.
     Drop(JobId, AttemptName),

@@ -38,6 +38,8 @@ pub struct TaskCost {
     pub output_bytes: u64,
     /// Roughly, nanoseconds of a processor.
     pub work: u64,
+    /// What it sends to the other parties.
+    pub sent_bytes: u64,
     /// The flights of its gates.
     pub rounds: u32,
     /// The flights from its last gate to its last verdict.
@@ -73,6 +75,7 @@ impl TaskCost {
             working_bytes: Self::FIXED_BYTES + copied_bytes + cost.peak_memory_bytes.max(loading_bytes),
             output_bytes,
             work: program.products() + input_bytes + output_bytes,
+            sent_bytes: cost.bytes,
             rounds: cost.rounds,
             proof_flights: cost.proof_flights,
         }
@@ -137,6 +140,17 @@ impl GraphSummary {
     /// The sum of all tasks' work.
     pub fn work(&self) -> u64 {
         self.stages.iter().map(|stage| stage.tasks.len() as u64 * stage.cost.work).sum()
+    }
+
+    /// The flights of the gates on the longest path of tasks.
+    pub fn rounds(&self) -> u32 {
+        let mut done_at = vec![0; self.stages.len()];
+        for task in &self.tasks {
+            let ready_at = task.inputs.iter().map(|&input| done_at[self.tasks[input].stage]).max();
+            let end = ready_at.unwrap_or(0) + self.stages[task.stage].cost.rounds;
+            done_at[task.stage] = done_at[task.stage].max(end);
+        }
+        done_at.into_iter().max().unwrap_or(0)
     }
 
     /// The most bytes of outputs that wait for a reader at once, if the stages run in order.

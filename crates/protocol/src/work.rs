@@ -7,7 +7,7 @@ use trefoil_mpc::AttemptId;
 
 use crate::job::{Delivery, JobId};
 use crate::parcel::Parcel;
-use crate::schedule::{AttemptName, Capacity, Placement, Progress, WorkerId};
+use crate::schedule::{AttemptName, Capacity, Placement, Priority, Progress, WorkerId};
 use crate::status::Pace;
 
 /// From a job's opening, or an input's end, to the first gate of an attempt that is placed only then: a report to
@@ -20,8 +20,8 @@ pub enum Command {
     Heartbeat,
     /// A job's plan. It comes before any attempt of the job.
     Job(JobId, Parcel),
-    /// The query whose attempts get the processors first.
-    Favour(Option<JobId>),
+    /// Of all jobs that have begun.
+    Prioritise(Vec<Priority>),
     Start(JobId, Assignment),
     /// Stop the attempt, and free its outputs.
     Drop(JobId, AttemptName),

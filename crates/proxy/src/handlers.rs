@@ -96,9 +96,11 @@ async fn respond(
         if let Ok(outcome) = tokio::time::timeout(NOTICE_EVERY, &mut running).await {
             break outcome?;
         }
-        let Progress { done, total } = *progress.borrow();
-        let notice =
-            ErrorInfo::new("NOTICE".into(), "00000".into(), format!("{done} of {total} tasks are done"));
+        let text = match *progress.borrow() {
+            Progress { queued_behind: Some(ahead), .. } => format!("waiting behind {ahead} other jobs"),
+            Progress { done, total, .. } => format!("{done} of {total} tasks are done"),
+        };
+        let notice = ErrorInfo::new("NOTICE".into(), "00000".into(), text);
         if client.send(Message::NoticeResponse(notice.into())).await.is_err() {
             return Ok(Response::EmptyQuery);
         }

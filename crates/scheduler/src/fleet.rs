@@ -1,20 +1,25 @@
 //! The three parties' workers: who has room, and who has which chunk in its cache.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use trefoil_protocol::job::JobId;
-use trefoil_protocol::schedule::{Member, WorkerId};
+use trefoil_protocol::schedule::{Capacity, Member, StoreRoom, WorkerId};
 use trefoil_wire::{PARTIES, Party};
 
+use crate::job::Size;
 use crate::{STAGES_AHEAD, Time};
 
-/// Each attempt is a thread.
-const MAX_ATTEMPTS: u32 = 1024;
-/// The share of a worker's memory that background attempts may take. The rest is ready for queries.
-const BACKGROUND_SHARE: f64 = 0.6;
-/// The share up to which attempts are placed in the background, or before their inputs exist.
+/// The most attempts of short jobs, and of long ones, for each core. Each is a thread, with up to three for its proofs.
+const MAX_ATTEMPTS_PER_CORE: [u32; 2] = [64, 16];
+/// The share of a worker's memory that long jobs may take, outputs included. The rest is ready for short ones.
+pub const LONG_SHARE: f64 = 0.6;
+/// The share of its memory and threads up to which attempts of long jobs are placed, or any before their inputs exist.
 const EARLY_SHARE: f64 = 0.8;
+/// The time of a flight is the least of those that were seen lately: it rises by this part of the way to a longer one.
+const FLIGHT_RISE: f64 = 0.01;
+const MAX_FLIGHT: Duration = Duration::from_secs(1);
 /// A worker is notably slow if its tasks take this many times as long as the others'.
 const NOTABLE_RATIO: f64 = 1.5;
 /// One slow stage among many workers is chance, and moving a chunk costs a read of the store. So a worker counts as
@@ -35,7 +40,7 @@ pub struct Claim {
     pub bytes: u64,
     /// What it keeps.
     pub output_bytes: u64,
-    pub background: bool,
+    pub is_long: bool,
     /// How many stages of gates it waits for.
     pub ahead: u32,
 }
@@ -46,6 +51,12 @@ pub struct Need {
     pub chunk: usize,
     /// The number of tasks in its stage.
     pub chunks: usize,
+    /// Whether it reads planes that its chunk's home has in its cache.
+    pub has_home: bool,
+    /// Whether its job gets one attempt on each worker, however full that is.
+    pub is_protected: bool,
+    /// For a long job: the share of the memory that more urgent long jobs are about to need.
+    pub reserved_share: f64,
     /// Taken only if there is no other.
     pub avoid: Vec<WorkerId>,
 }
@@ -55,10 +66,12 @@ pub enum Charge {
     /// Outputs that wait for their readers.
     Held {
         bytes: u64,
+        is_long: bool,
     },
     /// An attempt that is not expected to end, but still has its memory.
     Stuck {
         bytes: u64,
+        is_long: bool,
     },
     Working(Claim),
 }
@@ -66,9 +79,10 @@ pub enum Charge {
 #[derive(Default)]
 struct Load {
     bytes: u64,
-    background_bytes: u64,
+    /// The part of `bytes` that long jobs have.
+    long_bytes: u64,
     has_stuck: bool,
-    /// Of working attempts: those of queries, then those in the background.
+    /// Of working attempts: those of short jobs, then those of long ones.
     attempts: [u32; 2],
     /// For each job, the memory of its attempts by how far ahead they are. Those that are further ahead run later,
     /// in the memory that the others give back, so only the largest sum counts.
@@ -87,17 +101,18 @@ impl Load {
     }
 
     fn add(&mut self, charge: &Charge) {
-        match charge {
-            Charge::Held { bytes } => self.bytes += bytes,
-            Charge::Stuck { bytes } => (self.bytes, self.has_stuck) = (self.bytes + bytes, true),
+        let (bytes, is_long) = match *charge {
+            Charge::Held { bytes, is_long } | Charge::Stuck { bytes, is_long } => (bytes, is_long),
             Charge::Working(claim) => {
-                let extra_bytes = self.extra_bytes(claim) + claim.output_bytes;
-                self.bytes += extra_bytes;
-                self.background_bytes += if claim.background { extra_bytes } else { 0 };
-                self.attempts[usize::from(claim.background)] += 1;
-                self.levels.entry(claim.job).or_default()[Self::level(claim)] += claim.bytes;
+                let extra_bytes = self.extra_bytes(&claim) + claim.output_bytes;
+                self.attempts[usize::from(claim.is_long)] += 1;
+                self.levels.entry(claim.job).or_default()[Self::level(&claim)] += claim.bytes;
+                (extra_bytes, claim.is_long)
             }
-        }
+        };
+        self.has_stuck |= matches!(charge, Charge::Stuck { .. });
+        self.bytes += bytes;
+        self.long_bytes += if is_long { bytes } else { 0 };
     }
 }
 
@@ -121,21 +136,28 @@ impl Worker {
         self.homes.get(&chunks).map_or(0.0, |&count| count.into())
     }
 
-    fn has_room(&self, claim: &Claim) -> bool {
+    fn has_room(&self, need: &Need) -> bool {
+        let (load, claim) = (&self.load, &need.claim);
+        // One attempt of each kind is always taken, so that too little memory means slow and never stuck.
+        let is_first = load.attempts[usize::from(claim.is_long)] == 0
+            || need.is_protected && !load.levels.contains_key(&claim.job);
+        is_first && claim.ahead == 0 || self.can_hold(claim, need.reserved_share)
+    }
+
+    fn can_hold(&self, claim: &Claim, reserved_share: f64) -> bool {
         let (load, capacity, extra_bytes) = (&self.load, self.member.capacity, self.load.extra_bytes(claim));
         let within = |bytes: u64, share: f64| {
             (bytes + extra_bytes + claim.output_bytes) as f64 <= share * capacity.memory_bytes as f64
         };
-        let (attempts, early) = (load.attempts[usize::from(claim.background)], claim.ahead > 0);
-        // One attempt of each kind is always taken, so that too little memory means slow and never stuck.
-        (attempts == 0 && !early)
-            || within(
-                load.bytes,
-                if claim.background || early && extra_bytes > 0 { EARLY_SHARE } else { 1.0 },
-            ) && match claim.background {
-                true => within(load.background_bytes, BACKGROUND_SHARE) && attempts / 8 <= capacity.cores,
-                false => attempts < MAX_ATTEMPTS,
-            }
+        let (kind, is_early) = (usize::from(claim.is_long), claim.ahead > 0);
+        let max_attempts = f64::from(MAX_ATTEMPTS_PER_CORE[kind]) * f64::from(capacity.cores.max(1));
+        let has_threads =
+            f64::from(load.attempts[kind]) < max_attempts * if is_early { EARLY_SHARE } else { 1.0 };
+        let has_memory = match claim.is_long {
+            true => within(load.bytes, EARLY_SHARE) && within(load.long_bytes, LONG_SHARE - reserved_share),
+            false => within(load.bytes, if is_early && extra_bytes > 0 { EARLY_SHARE } else { 1.0 }),
+        };
+        has_threads && has_memory
     }
 }
 
@@ -147,6 +169,9 @@ struct Crew {
     speed: f64,
     /// The worker that has a chunk in its cache, by the chunk's number and the number of chunks.
     homes: HashMap<(usize, usize), WorkerId>,
+    store: StoreRoom,
+    /// From the scheduler to the party, once that has been timed.
+    flight: Option<Duration>,
 }
 
 impl Crew {
@@ -159,17 +184,18 @@ impl Crew {
     /// A query's task waits for room at its chunk's home, where its stored planes and its inputs are. Other tasks
     /// go to the worker at the place `partner` if they can: each new pair of workers costs a dozen connections.
     fn choose(&mut self, need: &Need, partner: Option<usize>) -> Option<WorkerId> {
-        let home = if need.claim.background { None } else { self.home(need.chunk, need.chunks) };
+        let home = if need.has_home { self.home(need.chunk, need.chunks) } else { None };
         let avoided = |worker: &Worker| need.avoid.contains(&worker.member.id);
         // With fewer chunks than workers, homes alone would leave some idle while others queue.
         let crowded = |worker: &Worker| {
-            need.chunks < self.workers.len() && worker.load.attempts[0] / 4 >= worker.member.capacity.cores
+            let attempts = worker.load.attempts[usize::from(need.claim.is_long)];
+            need.chunks < self.workers.len() && attempts / 4 >= worker.member.capacity.cores
         };
         let home = home.map(|home| &self.workers[&home]);
         if let Some(home) = home.filter(|home| {
             !home.member.suspected && !home.member.draining && !avoided(home) && !crowded(home)
         }) {
-            match (home.has_room(&need.claim), home.load.has_stuck) {
+            match (home.has_room(need), home.load.has_stuck) {
                 (true, _) => return Some(home.member.id),
                 (false, false) => return None,
                 // Its room may be long in coming.
@@ -177,7 +203,7 @@ impl Crew {
             }
         }
         let busy = |worker: &Worker| f64::from(worker.load.attempts.iter().sum::<u32>() + 1) / worker.speed();
-        let candidates = self.available().filter(|worker| worker.has_room(&need.claim));
+        let candidates = self.available().filter(|worker| worker.has_room(need));
         let partner = partner.and_then(|place| self.workers.keys().nth(place % self.workers.len().max(1)));
         let cost = |worker: &Worker| {
             busy(worker) / if Some(&worker.member.id) == partner { PARTNER_SLACK } else { 1.0 }
@@ -210,15 +236,25 @@ impl Crew {
 pub struct Fleet {
     crews: [Crew; PARTIES],
     last_pass: Time,
+    /// What the party with least has: cores, bytes of memory, and megabits a second.
+    cores: u64,
+    memory_bytes: u64,
+    link_mbit: u64,
 }
 
 impl Fleet {
     pub fn replace(&mut self, party: Party, members: &[Member]) {
         self.crews[party].workers.retain(|id, _| members.iter().any(|member| member.id == *id));
-        members.iter().for_each(|&member| self.update(party, member));
+        members.iter().for_each(|&member| self.insert(party, member));
+        self.take_stock();
     }
 
     pub fn update(&mut self, party: Party, member: Member) {
+        self.insert(party, member);
+        self.take_stock();
+    }
+
+    fn insert(&mut self, party: Party, member: Member) {
         let new = || Worker {
             member,
             slowness: 1.0,
@@ -231,6 +267,7 @@ impl Fleet {
 
     pub fn remove(&mut self, party: Party, worker: WorkerId) {
         self.crews[party].workers.remove(&worker);
+        self.take_stock();
     }
 
     /// Whether a worker is suspected, or `None` if it has gone.
@@ -247,19 +284,53 @@ impl Fleet {
         self.crews.iter().any(|crew| crew.available().nth(1).is_some())
     }
 
-    /// The least that any party has of what `each` worker has.
-    fn least(&self, each: impl Fn(&Member) -> u64) -> u64 {
-        let total = |crew: &Crew| crew.workers.values().fold(0, |sum, w| each(&w.member).saturating_add(sum));
-        self.crews.iter().map(total).min().unwrap_or(0)
+    /// Adds up what the workers offer, after a change among them.
+    fn take_stock(&mut self) {
+        let least = |each: fn(Capacity) -> u64| {
+            let capacities = |crew: &Crew| {
+                crew.workers.values().map(|it| each(it.member.capacity)).fold(0, u64::saturating_add)
+            };
+            self.crews.iter().map(capacities).min().unwrap_or(0)
+        };
+        (self.cores, self.memory_bytes, self.link_mbit) = (
+            least(|it| it.cores.into()),
+            least(|it| it.memory_bytes),
+            least(|it| it.link_mbit.map_or(u64::MAX, u64::from)),
+        );
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        self.least(|member| member.capacity.memory_bytes)
+        self.memory_bytes
     }
 
-    /// How long so much work would keep all workers busy.
-    pub fn time_for(&self, work: u64) -> Duration {
-        Duration::from_nanos(work / self.least(|member| member.capacity.cores.into()).max(1))
+    pub fn set_store(&mut self, party: Party, store: StoreRoom) {
+        self.crews[party].store = store;
+    }
+
+    pub fn store_room_bytes(&self) -> u64 {
+        self.crews.iter().map(|crew| crew.store.bytes).fold(u64::MAX, u64::min)
+    }
+
+    pub fn has_remote_store(&self) -> bool {
+        self.crews.iter().any(|crew| crew.store.is_remote)
+    }
+
+    pub fn note_round_trip(&mut self, party: Party, round_trip: Duration) {
+        let (seen, flight) = ((round_trip / 2).min(MAX_FLIGHT), &mut self.crews[party].flight);
+        let known = flight.unwrap_or(seen);
+        *flight = Some(seen.min(known + seen.saturating_sub(known).mul_f64(FLIGHT_RISE)));
+    }
+
+    /// How long a job would keep all processors busy, or all links if that is longer.
+    pub fn time_busy(&self, size: &Size) -> Duration {
+        let sending = Duration::from_micros(size.sent_bytes.saturating_mul(8) / self.link_mbit.max(1));
+        Duration::from_nanos(size.work / self.cores.max(1)).max(sending)
+    }
+
+    /// How long a job would take if it had the workers to itself.
+    pub fn time_alone(&self, size: &Size) -> Duration {
+        let flight = self.crews.iter().filter_map(|crew| crew.flight).max().unwrap_or_default();
+        self.time_busy(size) + flight * size.rounds
     }
 
     /// Forgets all loads, which the jobs then charge afresh.
@@ -282,6 +353,24 @@ impl Fleet {
     pub fn charge(&mut self, workers: &[WorkerId; PARTIES], charge: &Charge) {
         for (crew, id) in self.crews.iter_mut().zip(workers) {
             crew.workers.entry(*id).and_modify(|worker| worker.load.add(charge));
+        }
+    }
+
+    /// Whether `claim` fits on each of `workers`, beside what they have been charged.
+    pub fn can_hold(&self, workers: &[WorkerId; PARTIES], claim: &Claim) -> bool {
+        let mut workers = self.crews.iter().zip(workers).filter_map(|(crew, id)| crew.workers.get(id));
+        workers.all(|worker| worker.can_hold(claim, 0.0))
+    }
+
+    /// Makes `workers` the homes of a chunk that has none: an earlier scheduler has filled their caches with it.
+    pub fn adopt_homes(&mut self, chunk: usize, chunks: usize, workers: &[WorkerId; PARTIES]) {
+        for (crew, id) in self.crews.iter_mut().zip(workers) {
+            if let Some(worker) = crew.workers.get_mut(id)
+                && let Entry::Vacant(home) = crew.homes.entry((chunk, chunks))
+            {
+                *worker.homes.entry(chunks).or_default() += 1;
+                home.insert(*id);
+            }
         }
     }
 

@@ -7,28 +7,66 @@ use std::time::Duration;
 
 use trefoil_protocol::job::{Class, JobId};
 use trefoil_protocol::schedule::{AttemptName, Placement, Progress, WorkerId};
-use trefoil_protocol::summary::{GraphSummary, TaskCost, TaskIndex};
+use trefoil_protocol::summary::{GraphSummary, StageSummary, TaskCost, TaskIndex};
 use trefoil_wire::{PARTIES, Party};
 
 use crate::Time;
+use crate::admission::Storage;
 use crate::fleet::{Charge, Claim, Fleet};
 
 /// The tasks of a stage cost the same, so one is late once it has taken this many times as long as is usual in its
-/// stage, and [`LATE_SLACK`] more. Background tasks get the processors unevenly, and so more patience.
+/// stage, and [`LATE_SLACK`] more. Tasks of long jobs get the processors unevenly, and so more patience.
 const LATE_FACTOR: [u32; 2] = [2, 4];
 const LATE_SLACK: Duration = Duration::from_millis(250);
 /// With nothing to compare it to, a task is late only after this long, and a generous time for its cost.
 const LATE_ALONE: Duration = Duration::from_secs(5);
+/// A task is tried again when it is late, and a third time if that attempt takes this many times as long again.
+const VERY_LATE_FACTOR: u32 = 3;
 /// A task that keeps failing waits this long before its third try, and twice as long before each further one.
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// After this many attempts a task is no longer placed early: each new attempt at any input would need another.
 const EARLY_TRIES: u32 = 3;
 const HEDGING_TRIES: u32 = 8;
-/// A review follows every link between two tasks, and a large merge has millions. So a background job rests this
-/// long for each between two reviews, and queries need not wait for the scheduler.
+/// A review follows every link between two tasks, and a large merge has millions. So a long job rests this long for
+/// each between two reviews, and short ones need not wait for the scheduler.
 const REST_PER_LINK: Duration = Duration::from_nanos(50);
+const MIN_REST: Duration = Duration::from_millis(10);
 const MAX_REST: Duration = Duration::from_millis(300);
+/// A long job keeps room for so many of its next stages from less urgent ones.
+const STAGES_RESERVED: usize = 2;
+
+/// What a whole job costs one party.
+#[derive(Clone, Copy, Default)]
+pub struct Size {
+    pub work: u64,
+    pub sent_bytes: u64,
+    /// On its longest path.
+    pub rounds: u32,
+    pub peak_output_bytes: u64,
+    /// For all tasks of its largest stage at once.
+    pub peak_working_bytes: u64,
+}
+
+impl Size {
+    fn of(summary: &GraphSummary) -> Self {
+        let stages = || summary.stages.iter().map(|stage| (stage.tasks.len() as u64, stage.cost));
+        Self {
+            work: summary.work(),
+            sent_bytes: stages().map(|(tasks, cost)| tasks * cost.sent_bytes).sum(),
+            rounds: summary.rounds(),
+            peak_output_bytes: summary.peak_output_bytes(),
+            peak_working_bytes: stages().map(|(tasks, cost)| tasks * cost.working_bytes).max().unwrap_or(0),
+        }
+    }
+}
+
+/// A time by the scheduler's clock, and by a job's own, which is slow while other jobs come first.
+#[derive(Clone, Copy, Default)]
+struct Moment {
+    real: Time,
+    own: Time,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Health {
@@ -48,7 +86,7 @@ struct Attempt {
     /// It has read its inputs and they are settled, so it no longer matters what becomes of them.
     independent: bool,
     /// Since when it has had nothing to wait for.
-    ready_since: Option<Time>,
+    ready_since: Option<Moment>,
     /// How many stages of gates it waits for.
     ahead: u32,
     health: Health,
@@ -89,6 +127,8 @@ struct TaskState {
     tries: u32,
     failures: u32,
     not_before: Time,
+    /// How many of its attempts have been late.
+    late_attempts: u32,
     /// The workers of its last attempt that was late, or that failed when others had failed already.
     avoid: Option<[WorkerId; PARTIES]>,
 }
@@ -126,13 +166,29 @@ pub struct Job {
     /// The parties that have opened it.
     pub open: [bool; PARTIES],
     pub finished: bool,
-    /// Its place in the queue.
-    pub due: Time,
-    /// Whether its outputs go to the store. `None` until it is admitted.
-    pub checkpoint: Option<bool>,
-    pub peak_output_bytes: u64,
-    /// Another query is favoured. Its tasks then take as long as that one leaves them, and doubling them only adds load.
-    pub yields: bool,
+    /// Whether it has been counted among the recent jobs.
+    pub is_known: bool,
+    pub size: Size,
+    pub arrived: Time,
+    /// See [`crate::priority::owners_backlog`].
+    pub owners_backlog: f64,
+    /// Whether it gets a share of the workers however many more urgent jobs there are.
+    pub is_protected: bool,
+    /// When no other job last came before it.
+    pub last_led: Time,
+    /// How fast its own clock goes. Its tasks take as long as other jobs leave them, and that does not make them late.
+    pub pace: f64,
+    /// `None` until it is admitted.
+    pub storage: Option<Storage>,
+    /// Whether a task that was ready could not be placed, when that was last tried.
+    pub lacks_room: bool,
+    /// The memory that it lacks for its next stages.
+    pub upcoming_bytes: u64,
+    is_long: bool,
+    /// It has become long since it began, and may have more memory than long jobs get.
+    must_shrink: bool,
+    work_left: u64,
+    clock: Moment,
     rest: Duration,
     next_review: Time,
     summary: Arc<GraphSummary>,
@@ -146,15 +202,38 @@ pub struct Job {
 }
 
 impl Job {
-    pub fn describe(&mut self, summary: Arc<GraphSummary>, class: Class, due: Time) {
+    pub fn describe(&mut self, summary: Arc<GraphSummary>, class: Class, now: Time) {
         self.tasks = vec![TaskState::default(); summary.tasks.len()];
         self.stages = vec![StageState::default(); summary.stages.len()];
-        self.peak_output_bytes = summary.peak_output_bytes();
-        if class == Class::Background {
-            let links: usize = summary.tasks.iter().map(|task| task.inputs.len()).sum();
-            self.rest = REST_PER_LINK.mul_f64(links as f64).min(MAX_REST);
-        }
-        (self.summary, self.class, self.due) = (summary, Some(class), due);
+        self.size = Size::of(&summary);
+        let links: usize = summary.tasks.iter().map(|task| task.inputs.len()).sum();
+        self.rest = REST_PER_LINK.mul_f64(links as f64).clamp(MIN_REST, MAX_REST);
+        (self.summary, self.class, self.work_left) = (summary, Some(class), self.size.work);
+        (self.arrived, self.last_led, self.clock.real) = (now, now, now);
+    }
+
+    pub fn is_long(&self) -> bool {
+        self.is_long
+    }
+
+    pub fn set_long(&mut self, is_long: bool) {
+        self.must_shrink |= is_long && !self.is_long && self.storage.is_some();
+        self.is_long = is_long;
+    }
+
+    /// The part of its work that was still to do at its last review.
+    pub fn share_left(&self) -> f64 {
+        self.work_left as f64 / self.size.work.max(1) as f64
+    }
+
+    /// How long it has run, by its own clock.
+    pub fn own_time(&self) -> Duration {
+        self.clock.own
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        let own = self.clock.own + (now - self.clock.real).mul_f64(self.pace);
+        self.clock = Moment { real: now, own };
     }
 
     pub fn summary(&self) -> &Arc<GraphSummary> {
@@ -173,16 +252,25 @@ impl Job {
         self.class.is_some() && self.open == [true; PARTIES]
     }
 
-    pub fn may_be_favoured(&self) -> bool {
-        self.checkpoint == Some(false) && self.is_open_everywhere() && !self.is_background() && !self.finished
+    pub fn can_run(&self) -> bool {
+        self.is_open_everywhere() && !self.finished
     }
 
     pub fn is_to_be_reviewed(&self, now: Time) -> bool {
-        !self.finished && now >= self.next_review
+        self.can_run() && (!self.is_long || now >= self.next_review)
     }
 
     pub fn has_begun(&self) -> bool {
-        self.checkpoint.is_some() || !self.attempts.is_empty()
+        self.storage.is_some() || !self.attempts.is_empty()
+    }
+
+    /// Tells the fleet where an earlier scheduler has run the job's chunks.
+    pub fn adopt_homes(&self, fleet: &mut Fleet) {
+        for (name, attempt) in self.attempts.range(..AttemptName { task: self.tasks.len(), serial: 0 }) {
+            let (chunk, chunks) =
+                (self.summary.task(name.task).chunk, self.summary.stage_of(name.task).tasks.len());
+            fleet.adopt_homes(chunk, chunks, &attempt.placement.workers);
+        }
     }
 
     pub fn open_at(&mut self, party: Party, attempts: Vec<(Placement, Progress)>) {
@@ -200,7 +288,7 @@ impl Job {
 
     /// Returns all attempts: with one party's part gone, none is of any use.
     pub fn close_at(&mut self, party: Party) -> impl Iterator<Item = AttemptName> {
-        (self.open[party], self.checkpoint) = (false, None);
+        (self.open[party], self.storage) = (false, None);
         std::mem::take(&mut self.attempts).into_keys()
     }
 
@@ -212,11 +300,11 @@ impl Job {
         attempt.progress[party] = attempt.progress[party].max(Some(progress));
         // The time that a cold cache took tells nothing of the workers' speed.
         if !had_inputs && attempt.has_reached(Progress::Running) {
-            attempt.ready_since = attempt.ready_since.and(Some(now));
+            attempt.ready_since = attempt.ready_since.and(Some(Moment { real: now, ..self.clock }));
         }
         if let Some(since) = attempt.ready_since.filter(|_| attempt.is_settled()) {
             let stage = &mut self.stages[self.summary.tasks[name.task].stage];
-            stage.timings.push((now - since, attempt.placement.workers));
+            stage.timings.push((now - since.real, attempt.placement.workers));
             stage.settled += 1;
         }
     }
@@ -225,9 +313,9 @@ impl Job {
         self.attempts.entry(name).and_modify(|attempt| attempt.failed = true);
     }
 
-    pub fn add(&mut self, placement: Placement, ahead: u32, now: Time) {
+    pub fn add(&mut self, placement: Placement, ahead: u32) {
         let name = placement.name;
-        let ready_since = (ahead == 0).then_some(now);
+        let ready_since = (ahead == 0).then_some(self.clock);
         self.attempts
             .insert(name, Attempt { ahead, ready_since, ..Attempt::new(placement, Some(Progress::Placed)) });
         let state = &mut self.tasks[name.task];
@@ -265,7 +353,7 @@ impl Job {
     pub fn claim(&self, id: JobId, task: TaskIndex, ahead: u32) -> Claim {
         let TaskCost { working_bytes, output_bytes, .. } = self.summary.stage_of(task).cost;
         let bytes = working_bytes.saturating_sub(output_bytes);
-        Claim { job: id, bytes, output_bytes, background: self.is_background(), ahead }
+        Claim { job: id, bytes, output_bytes, is_long: self.is_long, ahead }
     }
 
     /// The size of its checkpoints that are, or will be, in the workers' memory too.
@@ -275,19 +363,30 @@ impl Job {
         tasks.map(|task| self.summary.stages[task.stage].cost.output_bytes).sum()
     }
 
-    /// Adds what its attempts take to their workers' loads.
-    pub fn charge(&self, id: JobId, fleet: &mut Fleet) {
+    /// Adds what its attempts take to their workers' loads. If the job has just become long, it gives up the
+    /// attempts that are beyond the share of long jobs, and returns their names.
+    pub fn charge(&mut self, id: JobId, fleet: &mut Fleet) -> Vec<AttemptName> {
+        let (is_long, must_shrink, mut evicted) =
+            (self.is_long, std::mem::take(&mut self.must_shrink), Vec::new());
         let takes_memory = |attempt: &Attempt| attempt.placement.cached || !self.is_durable(attempt);
         for (name, attempt) in self.attempts.iter().filter(|(_, attempt)| takes_memory(attempt)) {
             let Some(task) = self.summary.tasks.get(name.task) else { continue };
             let cost = self.summary.stages[task.stage].cost;
+            let fits =
+                || fleet.can_hold(&attempt.placement.workers, &self.claim(id, name.task, attempt.ahead));
+            if must_shrink && !attempt.has_reached(Progress::Computed) && !fits() {
+                evicted.push(*name);
+                continue;
+            }
             let charge = match attempt.health {
-                _ if attempt.is_settled() => Charge::Held { bytes: cost.output_bytes },
-                Health::Lost | Health::Doubtful => Charge::Stuck { bytes: cost.working_bytes },
+                _ if attempt.is_settled() => Charge::Held { bytes: cost.output_bytes, is_long },
+                Health::Lost | Health::Doubtful => Charge::Stuck { bytes: cost.working_bytes, is_long },
                 Health::Healthy => Charge::Working(self.claim(id, name.task, attempt.ahead)),
             };
             fleet.charge(&attempt.placement.workers, &charge);
         }
+        evicted.iter().for_each(|name| _ = self.attempts.remove(name));
+        evicted
     }
 
     pub fn review(&mut self, fleet: &mut Fleet, now: Time) -> Review {
@@ -303,13 +402,34 @@ impl Job {
             |&task: &TaskIndex| self.tasks[task].best.filter(|best| self.attempts[best].is_settled());
         let winners: Option<Vec<_>> = self.summary.finals.iter().map(settled).collect();
         self.finished = winners.is_some();
+        self.measure_what_is_left(&missing);
         Review { missing, dropped: dropped.into_iter().map(|(name, _)| name).collect(), winners }
+    }
+
+    fn measure_what_is_left(&mut self, missing: &[TaskIndex]) {
+        let cost_of = |task: TaskIndex| self.summary.stage_of(task).cost;
+        let best = self.tasks.iter().filter_map(|task| self.attempts.get_key_value(task.best.as_ref()?));
+        let running = best.filter(|(_, attempt)| !attempt.has_reached(Progress::Computed));
+        let running: Vec<_> = running.map(|(name, _)| name.task).collect();
+        self.work_left = running.iter().chain(missing).map(|&task| cost_of(task).work).sum();
+
+        let mut bytes_by_stage = BTreeMap::<usize, u64>::new();
+        for &task in running.iter().chain(missing) {
+            *bytes_by_stage.entry(self.summary.tasks[task].stage).or_default() += cost_of(task).working_bytes;
+        }
+        let wanted_bytes = bytes_by_stage.into_values().take(STAGES_RESERVED).max().unwrap_or(0);
+        self.upcoming_bytes =
+            wanted_bytes.saturating_sub(running.iter().map(|&task| cost_of(task).working_bytes).sum());
+    }
+
+    /// Whether its tasks get the processors too unevenly for their times to say much of their workers.
+    fn runs_unevenly(&self) -> bool {
+        self.is_long || self.is_background()
     }
 
     /// Finds each stage's usual time once half of it has settled, and learns from it once all of it has.
     fn time_stages(&mut self, fleet: &mut Fleet) {
-        // Background tasks get the processors too unevenly to learn from.
-        let teaches = !self.is_background();
+        let teaches = !self.runs_unevenly();
         for (stage, summary) in self.stages.iter_mut().zip(&self.summary.stages) {
             let tasks = summary.tasks.len();
             if stage.usual.is_none() && tasks > 1 && 2 * stage.settled >= tasks {
@@ -337,7 +457,7 @@ impl Job {
                 && inputs().all(|input| input.is_some_and(Attempt::is_settled));
         let ahead = if independent { None } else { inputs().flatten().map(Attempt::reader_ahead).max() };
         let ahead = ahead.unwrap_or(0);
-        let first_late = !attempt.late && !self.yields && self.is_late(attempt, task.stage, fleet, now);
+        let first_late = !attempt.late && self.is_late(attempt, task.stage, fleet);
         let mut health = self.own_health(attempt, fleet);
         if !independent {
             health = inputs()
@@ -361,11 +481,13 @@ impl Job {
             // Its time tells nothing of its workers' speed while it waits for something else.
             attempt.ready_since = None;
         } else if first_late {
-            let (workers, since) = (attempt.placement.workers, attempt.ready_since.take().unwrap_or(now));
+            let (workers, since) =
+                (attempt.placement.workers, attempt.ready_since.take().unwrap_or(self.clock));
             (attempt.late, attempt.health, state.avoid) = (true, Health::Doubtful, Some(workers));
-            self.stages[task.stage].timings.push((now - since, workers));
+            state.late_attempts += 1;
+            self.stages[task.stage].timings.push((now - since.real, workers));
         } else {
-            attempt.ready_since.get_or_insert(now);
+            attempt.ready_since.get_or_insert(self.clock);
         }
         if attempt.health == Health::Healthy {
             let rank =
@@ -404,18 +526,27 @@ impl Job {
         !self.is_background() && self.max_tries < HEDGING_TRIES
     }
 
-    fn is_late(&self, attempt: &Attempt, stage: usize, fleet: &Fleet, now: Time) -> bool {
+    fn is_late(&self, attempt: &Attempt, stage: usize, fleet: &Fleet) -> bool {
         let Some(since) = attempt.ready_since.filter(|_| !attempt.is_settled()) else { return false };
-        let cost = self.summary.stages[stage].cost;
+        let StageSummary { tasks, cost } = &self.summary.stages[stage];
         let limit = match self.stages[stage].usual {
-            Some(usual) => usual * LATE_FACTOR[usize::from(self.is_background())] + LATE_SLACK,
-            None if self.is_background() || self.summary.stages[stage].tasks.len() > 1 => return false,
+            Some(usual) => usual * LATE_FACTOR[usize::from(self.runs_unevenly())] + LATE_SLACK,
             None => {
-                LATE_ALONE + Duration::from_millis(100) * cost.rounds + Duration::from_nanos(cost.work) * 20
+                let (work, sent_bytes) =
+                    (cost.work * tasks.len() as u64, cost.sent_bytes * tasks.len() as u64);
+                let busy = fleet.time_busy(&Size { work, sent_bytes, ..Size::default() });
+                LATE_ALONE
+                    + Duration::from_millis(100) * cost.rounds
+                    + busy.max(Duration::from_nanos(cost.work)) * 20
             }
         };
-        // A task is doubled only once: if the second attempt is late too, the cause is not its workers.
-        now - since > limit && self.tasks[attempt.placement.name.task].avoid.is_none() && fleet.has_choice()
+        let limit = match self.tasks[attempt.placement.name.task].late_attempts {
+            0 => limit,
+            1 => limit * VERY_LATE_FACTOR,
+            // If three are late, the cause is not their workers.
+            _ => return false,
+        };
+        self.clock.own - since.own > limit && fleet.has_choice()
     }
 
     /// Works back from the job's outputs to the tasks that lack an attempt, and the attempts worth keeping.

@@ -6,9 +6,12 @@
 //!
 //! There is no code for recovery as such. After any news, [`job`] works out afresh which tasks lack a healthy
 //! attempt and which attempts are of no more use, and [`fleet`] finds room for the former.
+//! [`priority`] says which job comes first, and [`admission`] whether one may begin.
 
+mod admission;
 mod fleet;
 mod job;
+mod priority;
 #[cfg(test)]
 mod simulation;
 
@@ -17,12 +20,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trefoil_protocol::job::{Class, JobId};
-use trefoil_protocol::schedule::{AttemptName, Placement, Report, SchedulerCommand};
+use trefoil_protocol::schedule::{AttemptName, Placement, Priority, Report, SchedulerCommand};
 use trefoil_protocol::summary::{GraphSummary, TaskIndex};
 use trefoil_wire::{PARTIES, Party};
 
+use self::admission::Storage;
 use self::fleet::{Fleet, Need};
 use self::job::Job;
+use self::priority::RecentQueries;
 
 /// The party whose coordinator runs the scheduler.
 pub const SCHEDULING_PARTY: Party = 0;
@@ -30,13 +35,11 @@ pub const SCHEDULING_PARTY: Party = 0;
 /// Time since the scheduler started.
 type Time = Duration;
 
-/// A job that is expected to take longer than this checkpoints every task.
-const LONG_JOB: Duration = Duration::from_secs(15);
-/// The share of the workers' memory in which checkpoints may be cached.
-const CACHED_SHARE: f64 = 0.5;
-/// A merge whose outputs are smaller than this checkpoints them, since that costs next to nothing. Otherwise faults
-/// that come faster than a whole merge would keep uploads waiting for as long as they last.
-const SMALL_MERGE_BYTES: u64 = 32 << 20;
+/// A new scheduler admits this many new jobs at once, and one more in each [`SLOW_START_PERIOD`]. After a takeover all
+/// clients ask again together, and caches and connections may be cold.
+const SLOW_START_JOBS: u32 = 8;
+const SLOW_START_PERIOD: Duration = Duration::from_millis(50);
+const SLOW_START: Duration = Duration::from_secs(10);
 /// How many stages ahead of the gates an attempt may be placed. It then meets its peers while it waits, and a
 /// stage boundary costs no flight between parties.
 const STAGES_AHEAD: u32 = 4;
@@ -45,7 +48,11 @@ pub struct Scheduler {
     connected: [bool; PARTIES],
     fleet: Fleet,
     jobs: BTreeMap<JobId, Job>,
-    favoured: Option<JobId>,
+    recent: RecentQueries,
+    /// As the parties were last told.
+    priorities: Vec<Priority>,
+    /// When it admitted its first job, and how many it has admitted.
+    admissions: Option<(Time, u32)>,
     next_serial: u64,
     /// For all three parties.
     commands: Vec<SchedulerCommand>,
@@ -54,41 +61,41 @@ pub struct Scheduler {
 impl Scheduler {
     /// Attempts are numbered from `first_serial`, which should be far from that of any earlier scheduler.
     pub fn new(first_serial: u64) -> Self {
-        let (fleet, jobs, favoured) = Default::default();
         Self {
             connected: [false; PARTIES],
-            fleet,
-            jobs,
-            favoured,
+            fleet: Fleet::default(),
+            jobs: BTreeMap::new(),
+            recent: RecentQueries::default(),
+            priorities: Vec::new(),
+            admissions: None,
             next_serial: first_serial,
             commands: Vec::new(),
         }
     }
 
-    /// Learns a job's outline from its own party, which then reports the job opened like the other two.
+    /// Learns a job's summary from its own party, which then reports the job opened like the other two.
     pub fn describe(&mut self, id: JobId, summary: Arc<GraphSummary>, class: Class, now: Time) {
         if self.jobs.get(&id).is_some_and(|job| job.class().is_some()) {
             return;
         }
-        // Jobs are served by the time at which they would end if each researcher had the workers alone, and shared
-        // them among their own jobs. So cheap ones pass expensive ones, researchers share fairly, and none waits for ever.
-        let own_jobs = self.jobs.values().filter(|job| job.class() == Some(&class) && !job.finished);
-        let work = summary.work();
-        let due =
-            now + self.fleet.time_for(work + own_jobs.map(|job| job.summary().work().min(work)).sum::<u64>());
-        self.jobs.entry(id).or_default().describe(summary, class, due);
+        let mut job = self.jobs.remove(&id).unwrap_or_default();
+        job.describe(summary, class, now);
+        job.owners_backlog = priority::owners_backlog(&job, self.jobs.values());
+        self.jobs.insert(id, job);
     }
 
     pub fn report(&mut self, party: Party, report: Report, now: Time) {
         match report {
             Report::Hello { members, jobs } => {
                 self.connected[party] = true;
-                self.commands.push(SchedulerCommand::Favour(self.favoured));
+                self.commands.push(SchedulerCommand::Prioritise(self.priorities.clone()));
                 self.fleet.replace(party, &members);
                 self.jobs.values_mut().for_each(|job| job.open[party] = false);
                 jobs.into_iter().for_each(|opened| self.report(party, Report::Opened(opened), now));
             }
             Report::Heartbeat => {}
+            Report::Echo(sent_at) => self.fleet.note_round_trip(party, now.saturating_sub(sent_at)),
+            Report::Store(store) => self.fleet.set_store(party, store),
             Report::Member(member) => self.fleet.update(party, member),
             Report::Gone(worker) => self.fleet.remove(party, worker),
             Report::Opened(opened) => {
@@ -117,104 +124,140 @@ impl Scheduler {
     }
 
     /// Tells the parties which jobs are worth waiting for.
-    pub fn heartbeat(&self) -> SchedulerCommand {
+    pub fn heartbeat(&self, now: Time) -> SchedulerCommand {
         let active = self.jobs.iter().filter(|(_, job)| job.is_open_everywhere()).map(|(&id, _)| id);
-        SchedulerCommand::Heartbeat { active: self.is_ready().then(|| active.collect()) }
+        SchedulerCommand::Heartbeat { active: self.is_ready().then(|| active.collect()), sent_at: now }
     }
 
     /// What all three parties should do now. Call it after each burst of reports, and now and then.
     pub fn commands(&mut self, now: Time) -> Vec<SchedulerCommand> {
-        let ready = self.is_ready();
         self.jobs.retain(|_, job| job.open.contains(&true));
-        self.fleet.begin_pass(now);
-        let mut queue = Vec::new();
-        for (&id, job) in &mut self.jobs {
-            if ready && job.is_open_everywhere() && job.is_to_be_reviewed(now) {
-                job.yields = job.may_be_favoured() && self.favoured.is_some_and(|other| other != id);
-                let review = job.review(&mut self.fleet, now);
-                self.commands.extend(review.dropped.into_iter().map(|name| SchedulerCommand::Drop(id, name)));
-                self.commands.extend(review.winners.map(|winners| SchedulerCommand::Finish(id, winners)));
-                queue.push((job.due, id, review.missing));
-            }
-            job.charge(id, &mut self.fleet);
+        self.jobs.values_mut().for_each(|job| job.tick(now));
+        if self.is_ready() {
+            self.fleet.begin_pass(now);
+            self.welcome_new_jobs(now);
+            let order = priority::order(&mut self.jobs, &mut self.recent, &self.fleet, now);
+            let missing = self.review(now);
+            self.place_in_order(&order, missing, now);
+            self.prioritise(&order, now);
+        } else {
+            self.jobs.values_mut().for_each(|job| job.pace = 0.0);
         }
-        queue.sort_unstable_by_key(|&(due, id, _)| (due, id));
-        // Once a job has to wait for room, later ones of its kind wait behind it.
-        let mut waiting = [false; 2];
-        for (_, id, missing) in queue {
-            let waiting = &mut waiting[usize::from(self.jobs[&id].is_background())];
-            // A job that has begun may hold the very memory that is waited for, so it may always go on.
-            if !*waiting || self.jobs[&id].has_begun() {
-                *waiting |= !(self.admit(id) && self.place(id, missing, now));
-            }
-        }
-        self.favour();
         std::mem::take(&mut self.commands)
     }
 
-    /// Queries that share saturated processors equally all end late. So one at a time is favoured until it ends,
-    /// and the others use what it leaves. Long ones never are.
-    fn favour(&mut self) {
-        if !self.favoured.and_then(|id| self.jobs.get(&id)).is_some_and(Job::may_be_favoured) {
-            let next = self
-                .jobs
-                .iter()
-                .filter(|(_, job)| job.may_be_favoured())
-                .min_by_key(|(_, job)| job.due)
-                .map(|(&id, _)| id);
-            if std::mem::replace(&mut self.favoured, next) != next {
-                // Before its placements, since an attempt's priority is fixed when it starts.
-                self.commands.retain(|order| !matches!(order, SchedulerCommand::Favour(_)));
-                self.commands.insert(0, SchedulerCommand::Favour(next));
+    fn welcome_new_jobs(&mut self, now: Time) {
+        for job in self.jobs.values_mut().filter(|job| job.can_run() && !job.is_known) {
+            job.is_known = true;
+            self.recent.add(job, &self.fleet, now);
+            if !job.is_background() {
+                job.adopt_homes(&mut self.fleet);
             }
+        }
+    }
+
+    /// Judges the attempts, and charges them to their workers. Returns the tasks that lack one.
+    fn review(&mut self, now: Time) -> BTreeMap<JobId, Vec<TaskIndex>> {
+        let mut missing = BTreeMap::new();
+        for (&id, job) in &mut self.jobs {
+            let mut dropped = Vec::new();
+            if job.is_to_be_reviewed(now) {
+                let review = job.review(&mut self.fleet, now);
+                self.commands.extend(review.winners.map(|winners| SchedulerCommand::Finish(id, winners)));
+                missing.insert(id, review.missing);
+                dropped = review.dropped;
+            }
+            dropped.extend(job.charge(id, &mut self.fleet));
+            self.commands.extend(dropped.into_iter().map(|name| SchedulerCommand::Drop(id, name)));
+        }
+        missing
+    }
+
+    fn place_in_order(&mut self, order: &[JobId], mut missing: BTreeMap<JobId, Vec<TaskIndex>>, now: Time) {
+        // Once a job has to wait for room, no later one of its kind, short or long, is admitted.
+        let mut waiting = [false; 2];
+        for &id in order {
+            if self.jobs[&id].is_protected && !self.admit(id, now) {
+                waiting[usize::from(self.jobs[&id].is_long())] = true;
+            }
+        }
+        let mut reserved_bytes = 0;
+        for &id in order {
+            let is_long = self.jobs[&id].is_long();
+            let waiting = &mut waiting[usize::from(is_long)];
+            // A job that has begun may hold the very memory that is waited for, so it may always go on.
+            if (*waiting && !self.jobs[&id].has_begun()) || !self.admit(id, now) {
+                *waiting = true;
+                continue;
+            }
+            let reserved_share = reserved_bytes as f64 / self.fleet.memory_bytes().max(1) as f64;
+            if let Some(tasks) = missing.remove(&id) {
+                self.place(id, tasks, reserved_share, now);
+            }
+            *waiting |= self.jobs[&id].lacks_room;
+            reserved_bytes += if is_long { self.jobs[&id].upcoming_bytes } else { 0 };
+        }
+    }
+
+    fn prioritise(&mut self, order: &[JobId], now: Time) {
+        let priorities = priority::assign(&mut self.jobs, order, &self.fleet, now);
+        if priorities != self.priorities {
+            // Before the placements, so that their attempts start with it.
+            self.commands.retain(|command| !matches!(command, SchedulerCommand::Prioritise(_)));
+            self.commands.insert(0, SchedulerCommand::Prioritise(priorities.clone()));
+            self.priorities = priorities;
         }
     }
 
     /// Settles where a job keeps its outputs, and returns whether there is room for them.
-    fn admit(&mut self, id: JobId) -> bool {
-        let (job, room_bytes) = (&self.jobs[&id], self.fleet.memory_bytes() / 2);
-        if job.checkpoint.is_some() {
+    fn admit(&mut self, id: JobId, now: Time) -> bool {
+        let job = &self.jobs[&id];
+        if job.storage.is_some() {
+            if admission::has_outgrown_memory(job, self.jobs.values(), &self.fleet) {
+                self.jobs.entry(id).and_modify(|job| job.storage = Some(Storage::Checkpoints));
+            }
             return true;
         }
-        let share_bytes = if job.is_background() { room_bytes / 4 } else { room_bytes };
-        let is_small_merge = job.summary().is_merge && job.peak_output_bytes < SMALL_MERGE_BYTES;
-        let checkpoint = is_small_merge
-            || job.peak_output_bytes > share_bytes
-            || self.fleet.time_for(job.summary().work()) > LONG_JOB;
-        let in_memory = self.jobs.values().filter(|job| job.checkpoint == Some(false) && !job.finished);
-        let promised_bytes: u64 = in_memory.map(|job| job.peak_output_bytes).sum();
-        let admitted = checkpoint || promised_bytes + job.peak_output_bytes <= room_bytes;
-        self.jobs.entry(id).and_modify(|job| job.checkpoint = admitted.then_some(checkpoint));
-        admitted
+        let (first, count) = self.admissions.get_or_insert((now, 0));
+        let is_too_soon =
+            now - *first < SLOW_START.min(SLOW_START_PERIOD * count.saturating_sub(SLOW_START_JOBS - 1));
+        let storage = match admission::admit(job, self.jobs.values(), &self.fleet) {
+            // What an earlier scheduler has begun holds its room already.
+            storage if job.has_begun() => storage.or(Some(Storage::Checkpoints)),
+            _ if is_too_soon => None,
+            storage => storage,
+        };
+        *count = count.saturating_add(storage.is_some().into());
+        self.jobs.entry(id).and_modify(|job| job.storage = storage);
+        storage.is_some()
     }
 
-    /// How much more of a job's checkpoints may stay in memory. A job that could keep only a small part of them
-    /// there has more use for the room to work in.
-    fn cache_room_bytes(&self, id: JobId) -> u64 {
-        let (job, memory_bytes) = (&self.jobs[&id], self.fleet.memory_bytes());
-        if job.checkpoint != Some(true) || job.peak_output_bytes > memory_bytes {
-            return 0;
-        }
-        ((CACHED_SHARE * memory_bytes as f64) as u64)
-            .saturating_sub(self.jobs.values().map(Job::cached_bytes).sum())
-    }
-
-    /// Places what it can of the `missing` tasks. Returns whether there was room for all whose inputs are ready.
-    fn place(&mut self, id: JobId, missing: Vec<TaskIndex>, now: Time) -> bool {
-        let mut cache_room_bytes = self.cache_room_bytes(id);
+    /// Places what it can of the `missing` tasks. Notes whether there was room for all whose inputs are ready.
+    fn place(&mut self, id: JobId, missing: Vec<TaskIndex>, reserved_share: f64, now: Time) {
+        let mut cache_room_bytes = match admission::cache_bytes(&self.jobs[&id], &self.fleet) {
+            0 => 0,
+            bytes => bytes.saturating_sub(self.jobs.values().map(Job::cached_bytes).sum()),
+        };
         let job = self.jobs.get_mut(&id).expect("the job was just reviewed");
         let summary = job.summary().clone();
-        let mut all_fitted = true;
+        job.lacks_room = false;
         for task in missing {
             let Some((inputs, ahead)) = job.inputs_for(task, now) else { continue };
             if ahead > STAGES_AHEAD {
                 continue;
             }
             let (chunk, chunks) = (summary.task(task).chunk, summary.stage_of(task).tasks.len());
-            let need =
-                Need { claim: job.claim(id, task, ahead), chunk, chunks, avoid: job.workers_to_avoid(task) };
+            let need = Need {
+                claim: job.claim(id, task, ahead),
+                chunk,
+                chunks,
+                has_home: !job.is_background(),
+                is_protected: job.is_protected,
+                reserved_share,
+                avoid: job.workers_to_avoid(task),
+            };
             let Some(workers) = self.fleet.reserve(&need) else {
-                all_fitted &= ahead > 0;
+                job.lacks_room |= ahead == 0;
                 // In the background any worker would have done, so all are full.
                 if job.is_background() {
                     break;
@@ -223,14 +266,13 @@ impl Scheduler {
             };
             let name = AttemptName { task, serial: self.next_serial };
             self.next_serial += 1;
-            let checkpoint = job.checkpoint == Some(true);
+            let checkpoint = job.storage == Some(Storage::Checkpoints);
             let is_read = summary.tasks[task].first_reader.is_some();
             let cached = checkpoint && is_read && need.claim.output_bytes < cache_room_bytes;
             cache_room_bytes -= if cached { need.claim.output_bytes } else { 0 };
             let placement = Placement { name, workers, inputs, checkpoint, cached };
-            job.add(placement.clone(), ahead, now);
+            job.add(placement.clone(), ahead);
             self.commands.push(SchedulerCommand::Place(id, placement));
         }
-        all_fitted
     }
 }

@@ -19,7 +19,7 @@ const S3_TIMEOUT: Duration = Duration::from_secs(20);
 #[derive(Clone)]
 pub(crate) struct Bucket {
     pub(crate) objects: Arc<dyn ObjectStore>,
-    local_root: Option<PathBuf>,
+    pub(crate) local_root: Option<PathBuf>,
 }
 
 impl Bucket {

@@ -22,6 +22,18 @@ impl Scratch {
         Bucket::open(location, false).map(Self)
     }
 
+    /// Whether it is in S3.
+    pub fn is_remote(&self) -> bool {
+        self.0.local_root.is_none()
+    }
+
+    /// The free space of its disk, if it is a folder and that can be found out.
+    pub async fn free_bytes(&self) -> Option<u64> {
+        let root = self.0.local_root.clone()?;
+        let disk = tokio::task::spawn_blocking(move || rustix::fs::statvfs(root)).await.ok()?.ok()?;
+        Some(disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
     /// Writes a file of a job, from its parts in order.
     pub async fn put(&self, job: &str, name: &str, parts: Vec<Bytes>) -> Result<(), StoreError> {
         self.0.objects.put(&path(job, name), parts.into_iter().collect()).await?;

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use trefoil_gates::rows::RowOp;
-use trefoil_mpc::{AttemptId, Handshake, Party, Shared};
+use trefoil_mpc::{AttemptId, Handshake, Link, Party, Shared};
 use trefoil_node::monitor::metrics::{EVENTS, count};
 use trefoil_protocol::job::{Class, JobId, Plan};
 use trefoil_protocol::schedule::{Placement, Progress};
@@ -22,18 +22,13 @@ use trefoil_wire::mesh;
 use crate::inputs::Inputs;
 use crate::link::MeshLink;
 use crate::settled::{Settled, SettledInputs};
-use crate::{EncodedPlan, Worker, checkpoint, seeds};
+use crate::sharing::JobShare;
+use crate::{OpenJob, Worker, checkpoint, seeds};
 
-/// A query, or a task, of so little work need not wait for the favoured query.
-const CHEAP_QUERY_WORK: u64 = 1 << 28;
+/// A task of so little work need not wait for more urgent jobs.
 const CHEAP_TASK_WORK: u64 = 1 << 21;
-/// A check or a merge of so little work, some seconds of one processor, can hardly delay a query. In the background
-/// it would get next to nothing of a saturated machine, and its hospitals would wait for minutes.
-const SMALL_BACKGROUND_WORK: u64 = 1 << 33;
-/// Each step costs a fifth of a thread's share of a busy processor.
-const FAVOURED_NICENESS: i32 = 1;
-const SMALL_BACKGROUND_NICENESS: i32 = 3;
-const OTHER_NICENESS: i32 = 13;
+/// Gates are always below the threads that move messages and heartbeats.
+const GATES_NICENESS: i32 = 1;
 
 /// An attempt's outputs. Later attempts may compute on them, though they may not be verified yet.
 pub struct Computed {
@@ -109,13 +104,14 @@ impl Attempt {
 }
 
 /// Starts the attempt's thread. However it ends, the coordinator hears of it.
-pub fn spawn(worker: Arc<Worker>, attempt: Arc<Attempt>, plan: Arc<EncodedPlan>, assignment: Assignment) {
+pub fn spawn(worker: Arc<Worker>, attempt: Arc<Attempt>, plan: Arc<OpenJob>, assignment: Assignment) {
     let thread = std::thread::Builder::new().name("attempt".into()).spawn({
         let (worker, attempt) = (worker.clone(), attempt.clone());
         move || {
             let run = || {
+                let share = &plan.share;
                 let plan = worker.runtime.block_on(plan.get(&worker.scratch))?;
-                Run { worker: &worker, attempt: &attempt, plan, assignment }.run()
+                Run { worker: &worker, attempt: &attempt, plan, share, assignment }.run()
             };
             let outcome =
                 catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| Err(Fault::broken("it panicked")));
@@ -133,6 +129,7 @@ pub struct Run<'a> {
     pub worker: &'a Arc<Worker>,
     pub attempt: &'a Arc<Attempt>,
     pub plan: &'a Plan,
+    pub share: &'a Arc<JobShare>,
     pub assignment: Assignment,
 }
 
@@ -142,12 +139,13 @@ struct Hangup(Arc<MeshLink>);
 impl Drop for Hangup {
     fn drop(&mut self) {
         self.0.line.close();
+        self.0.pause();
     }
 }
 
 impl Run<'_> {
     fn run(&self) -> Result<Settlement, Fault> {
-        let Self { worker, attempt, plan, assignment } = self;
+        let Self { worker, attempt, plan, share, assignment } = self;
         let index = attempt.placement.name.task;
         let (task, cost) = (plan.summary.task(index), plan.summary.stage_of(index).cost);
         let link = Hangup(self.connect(cost.working_bytes)?);
@@ -155,9 +153,13 @@ impl Run<'_> {
         let (pending, lineages) = Inputs::request(self);
         let lineages = lineages.shared();
         let handshake = Handshake::exchange(link.0.party, link.0.clone())?;
+        if share.is_long() {
+            // Its inputs are large, and checking them is work too.
+            share.yield_if_told();
+        }
         let mut inputs = self.wait(pending)?;
         worker.report(attempt, AttemptState::Going(Progress::Running));
-        mesh::lower_priority(self.niceness(cost.work));
+        mesh::lower_priority(GATES_NICENESS);
 
         // The job's id covers the plan and the snapshot. If a peer was given other inputs, its keys differ too.
         let mut session =
@@ -174,6 +176,8 @@ impl Run<'_> {
             settled.allow_opening(&mut session);
             flights = flights.max(settled.flights() + cost.rounds);
         }
+        link.0.takes_turns.store(cost.work > CHEAP_TASK_WORK, Ordering::Relaxed);
+        link.0.resume();
         let gates = || session.run(program, task.chunk, |index| Ok::<_, Fault>(inputs.take(index)));
         let (outputs, proving) = worker.stopwatch.time(Duration::from_nanos(cost.work), gates)?;
         let has_readers = plan.summary.tasks[index].first_reader.is_some();
@@ -198,7 +202,8 @@ impl Run<'_> {
         // A peer's gates can be two rounds ahead, and a round's messages are smaller than its operands.
         let line = self.worker.mesh.open(tag, placement.workers, 2 * working_bytes as usize);
         let party = Party::ALL[self.worker.endpoint.party()];
-        let link = Arc::new(MeshLink { party, line, sent_bytes: self.attempt.unreported_bytes.clone() });
+        let (sent_bytes, share) = (self.attempt.unreported_bytes.clone(), self.share.clone());
+        let link = Arc::new(MeshLink { party, line, sent_bytes, share, takes_turns: false.into() });
         self.attempt.link.get_or_init(|| Arc::downgrade(&link));
         // A cancellation before this point found no link to close.
         self.wait(async { Ok(link) })
@@ -208,23 +213,9 @@ impl Run<'_> {
         self.plan.spec.class == Class::Background
     }
 
-    /// Always below the threads that move messages and heartbeats. A thread cannot raise its priority again, so this
-    /// is asked only when the gates are about to start.
-    fn niceness(&self, task_work: u64) -> i32 {
-        let cheap = task_work <= CHEAP_TASK_WORK || self.plan.summary.work() <= CHEAP_QUERY_WORK;
-        if self.is_background() && self.plan.summary.work() <= SMALL_BACKGROUND_WORK {
-            SMALL_BACKGROUND_NICENESS
-        } else if self.is_background() {
-            mesh::BACKGROUND_NICENESS
-        } else if cheap || *self.worker.favoured.lock() == Some(self.attempt.job) {
-            FAVOURED_NICENESS
-        } else {
-            OTHER_NICENESS
-        }
-    }
-
     /// Blocks this thread on `future`, unless the attempt is cancelled.
     pub fn wait<T>(&self, future: impl Future<Output = Result<T, Fault>>) -> Result<T, Fault> {
+        self.share.release_processor();
         let outcome = self.worker.runtime.block_on(self.attempt.cancelled.run_until_cancelled(future));
         outcome.unwrap_or_else(|| Err(Fault::broken("cancelled")))
     }

@@ -16,6 +16,15 @@ use trefoil_wire::{Endpoint, Service, rpc};
 const ENTRY_BYTES: u64 = 512;
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Whether planes that had to be read from the store stay in the cache.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Keep {
+    Always,
+    /// They push no others out.
+    IfThereIsRoom,
+    Never,
+}
+
 pub struct StoredPlanes {
     shares: Shares,
     coordinator: rpc::Client<ObjectId, Result<(), Failure>>,
@@ -37,19 +46,19 @@ impl StoredPlanes {
         &self.shares
     }
 
-    /// Some planes of one chunk, from the objects of this party's two shares. With `keep` they stay in the cache.
+    /// Some planes of one chunk, from the objects of this party's two shares.
     pub async fn read(
         &self,
         objects: [ObjectId; 2],
         planes: &[usize],
-        keep: bool,
+        keep: Keep,
     ) -> Result<Vec<Shared>, Fault> {
         let [first, second] = objects.map(|object| self.read_share(object, planes, keep));
         let (first, second) = try_join(first, second).await?;
         Ok(first.into_iter().zip(second).map(|pair| Shared::new(pair.into())).collect())
     }
 
-    async fn read_share(&self, object: ObjectId, planes: &[usize], keep: bool) -> Result<Vec<Plane>, Fault> {
+    async fn read_share(&self, object: ObjectId, planes: &[usize], keep: Keep) -> Result<Vec<Plane>, Fault> {
         let mut found: Vec<_> = {
             let mut cache = self.cache.lock();
             planes.iter().map(|&plane| cache.get((object, plane))).collect()
@@ -58,9 +67,13 @@ impl StoredPlanes {
             planes.iter().zip(&found).filter(|(_, hit)| hit.is_none()).map(|(&p, _)| p).collect();
         if !missing.is_empty() {
             let read = self.or_repair(object, || self.shares.read(&object, &missing)).await?;
-            if keep {
+            if keep != Keep::Never {
                 let mut cache = self.cache.lock();
-                missing.iter().zip(&read).for_each(|(&plane, bits)| cache.put((object, plane), bits.clone()));
+                for (&plane, bits) in missing.iter().zip(&read) {
+                    if keep == Keep::Always || cache.bytes + cost(bits) <= cache.capacity_bytes {
+                        cache.put((object, plane), bits.clone());
+                    }
+                }
             }
             found
                 .iter_mut()
@@ -95,6 +108,10 @@ impl StoredPlanes {
 
 type Key = (ObjectId, usize);
 
+fn cost(plane: &Plane) -> u64 {
+    plane.len().div_ceil(8) as u64 + ENTRY_BYTES
+}
+
 /// Drops what was used longest ago. Objects never change, so nothing in it is ever stale.
 #[derive(Default)]
 struct Cache {
@@ -115,7 +132,6 @@ impl Cache {
     }
 
     fn put(&mut self, key: Key, plane: Plane) {
-        let cost = |plane: &Plane| plane.len().div_ceil(8) as u64 + ENTRY_BYTES;
         if self.get(key).is_some() {
             return;
         }

@@ -13,6 +13,7 @@ use trefoil_protocol::summary::{GraphSummary, TaskIndex};
 use trefoil_protocol::work::{Fault, Lineage, Source};
 
 use crate::attempt::Run;
+use crate::cache::Keep;
 use crate::{Worker, checkpoint, fetch};
 
 /// Some places of one plane of a chunk, or of one output of a task.
@@ -196,8 +197,13 @@ fn read_stored(
     let Chunk::Stored { dataset, chunk } = key else { unreachable!("the coordinator checked the inputs") };
     let shares = trefoil_store::shares_of(run.worker.endpoint.party());
     let objects = shares.map(|share| run.plan.spec.datasets[dataset].object(chunk, share));
-    // A merge reads each chunk once, and would only push out what queries use.
-    let (worker, planes, keep) = (run.worker.clone(), planes_of(&spans), !run.is_background());
+    // A merge reads each chunk once, and a long query spends little of its time on reading.
+    let keep = match run.is_background() {
+        true => Keep::Never,
+        false if run.share.is_long() => Keep::IfThereIsRoom,
+        false => Keep::Always,
+    };
+    let (worker, planes) = (run.worker.clone(), planes_of(&spans));
     let whole = run.spawn(async move { worker.stored.read(objects, &planes, keep).await });
     async move { Ok((key, cut(&spans, &whole.await?))) }
 }

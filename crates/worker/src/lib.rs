@@ -9,6 +9,7 @@ mod link;
 mod pace;
 mod seeds;
 mod settled;
+mod sharing;
 mod stripes;
 
 use std::collections::HashMap;
@@ -24,7 +25,7 @@ use trefoil_node::monitor::{Condition, Monitor};
 use trefoil_node::{Config, NodeError, WorkerConfig, monitor};
 use trefoil_protocol::job::{JobId, Plan};
 use trefoil_protocol::parcel::Parcel;
-use trefoil_protocol::schedule::{AttemptName, Capacity};
+use trefoil_protocol::schedule::{AttemptName, Capacity, Priority};
 use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
 use trefoil_store::Scratch;
 use trefoil_wire::mesh::Mesh;
@@ -35,6 +36,7 @@ use self::attempt::Attempt;
 use self::cache::StoredPlanes;
 use self::fetch::Siblings;
 use self::pace::Stopwatch;
+use self::sharing::{JobShare, Resources};
 
 /// How often a worker tells its coordinator that it is alive.
 pub const HEARTBEAT: Duration = Duration::from_millis(20);
@@ -57,7 +59,7 @@ struct Worker {
     monitor: Monitor,
     stopwatch: Stopwatch,
     holdings: Mutex<Holdings>,
-    favoured: Mutex<Option<JobId>>,
+    resources: Arc<Resources>,
     /// Attempts' threads have a low priority. One that lost its processor while it held a lock would hold up all.
     reports: mpsc::UnboundedSender<(Arc<Attempt>, AttemptState)>,
     /// Notified whenever an attempt is added.
@@ -69,18 +71,21 @@ struct Holdings {
     /// Under the same lock as the attempts, so that no news falls between a hello and what follows it.
     coordinator: Option<Sender>,
     last_heard: Option<Instant>,
-    jobs: HashMap<JobId, Arc<EncodedPlan>>,
+    jobs: HashMap<JobId, Arc<OpenJob>>,
+    /// A job's may come before its plan.
+    priorities: Vec<Priority>,
     attempts: HashMap<(JobId, AttemptName), Arc<Attempt>>,
 }
 
-/// A plan, unpacked by whoever needs it first.
-struct EncodedPlan {
+/// A job that the worker has been told of. Its plan is unpacked by whoever needs it first.
+struct OpenJob {
     job: JobId,
     parcel: Parcel,
     decoded: OnceCell<Plan>,
+    share: Arc<JobShare>,
 }
 
-impl EncodedPlan {
+impl OpenJob {
     async fn get(&self, scratch: &Scratch) -> Result<&Plan, Fault> {
         self.decoded.get_or_try_init(|| self.parcel.open(scratch, self.job)).await.map_err(Fault::Broken)
     }
@@ -101,6 +106,7 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
         capacity: Capacity {
             cores: own.cores.try_into().unwrap_or(u32::MAX),
             memory_bytes: memory_bytes - cache_bytes,
+            link_mbit: own.link_mbit,
         },
         stored: StoredPlanes::open(&config.store, &endpoint, cache_bytes)?,
         scratch: Scratch::open(&config.store)?,
@@ -108,7 +114,7 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
         monitor: monitor.clone(),
         stopwatch: Stopwatch::new(),
         holdings: Mutex::default(),
-        favoured: Mutex::default(),
+        resources: Resources::new(own.cores, own.link_mbit),
         reports,
         started: Notify::new(),
         endpoint,
@@ -155,6 +161,12 @@ impl Holdings {
     fn end(&mut self, which: impl Fn(&JobId) -> bool) {
         self.jobs.retain(|job, _| !which(job));
         self.attempts.extract_if(|(job, _), _| which(job)).for_each(|(_, attempt)| attempt.cancel());
+    }
+
+    fn apply_priorities(&self) {
+        for priority in &self.priorities {
+            self.jobs.get(&priority.job).inspect(|job| job.share.set_priority(priority));
+        }
     }
 
     fn tell(&self, event: &WorkerEvent) {
@@ -238,8 +250,10 @@ impl Worker {
         match command {
             Command::Heartbeat => {}
             Command::Job(job, parcel) => {
-                let plan = Arc::new(EncodedPlan { job, parcel, decoded: OnceCell::new() });
+                let share = Arc::new(JobShare::new(&self.resources));
+                let plan = Arc::new(OpenJob { job, parcel, decoded: OnceCell::new(), share });
                 holdings.jobs.insert(job, plan.clone());
+                holdings.apply_priorities();
                 // It is decoded while the parties agree to start.
                 let scratch = self.scratch.clone();
                 tokio::spawn(async move { _ = plan.get(&scratch).await });
@@ -259,7 +273,10 @@ impl Worker {
                     holdings.tell(&attempt.event(AttemptState::Failed(Fault::broken("dropped"))));
                 }
             }
-            Command::Favour(job) => *self.favoured.lock() = job,
+            Command::Prioritise(priorities) => {
+                holdings.priorities = priorities;
+                holdings.apply_priorities();
+            }
             Command::Forget(sibling) => self.siblings.forget(sibling),
             Command::End(job) => holdings.end(|other| *other == job),
         }

@@ -1,7 +1,7 @@
 //! The protocol's link, on the mesh.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,6 +9,7 @@ use trefoil_mpc::{Link, LinkError, Party, Peer};
 use trefoil_wire::mesh::{self, Line};
 
 use crate::pace::waiting;
+use crate::sharing::JobShare;
 
 /// The last resort: the scheduler ends an attempt whose peer is gone long before this.
 pub const TIMEOUT: Duration = Duration::from_secs(300);
@@ -21,19 +22,38 @@ pub struct MeshLink {
     pub line: Line,
     /// Grows by all that is sent.
     pub sent_bytes: Arc<AtomicU64>,
+    pub share: Arc<JobShare>,
+    /// Whether the attempt's threads wait for their turn at the processors. It is set when the gates begin.
+    pub takes_turns: AtomicBool,
 }
 
 impl Link for MeshLink {
     fn send(&self, to: Peer, lane: u8, message: Bytes) -> Result<(), LinkError> {
         let to = self.party.peer(to);
         self.sent_bytes.fetch_add(message.len() as u64, Ordering::Relaxed);
-        waiting(|| self.line.send(to.index(), lane, &message))
-            .map_err(|error| LinkError(format!("sending to {to}: {error}")))
+        let sent = waiting(|| {
+            self.share.take_link(to.index(), message.len(), || self.line.is_closed());
+            self.line.send(to.index(), lane, &message)
+        });
+        self.resume();
+        sent.map_err(|error| LinkError(format!("sending to {to}: {error}")))
     }
 
     fn recv(&self, from: Peer, lane: u8) -> Result<Bytes, LinkError> {
         let from = self.party.peer(from);
-        waiting(|| self.line.recv(from.index(), lane, TIMEOUT))
-            .map_err(|error| LinkError(format!("waiting for {from}: {error}")))
+        self.pause();
+        let received = waiting(|| self.line.recv(from.index(), lane, TIMEOUT));
+        self.resume();
+        received.map_err(|error| LinkError(format!("waiting for {from}: {error}")))
+    }
+
+    fn pause(&self) {
+        self.share.release_processor();
+    }
+
+    fn resume(&self) {
+        if self.takes_turns.load(Ordering::Relaxed) {
+            waiting(|| self.share.take_processor(|| self.line.is_closed()));
+        }
     }
 }

@@ -28,6 +28,8 @@ const TASKS_PER_LOG_LINE: usize = 1000;
 pub struct View {
     /// Tasks that this party has settled, and all that the job needs.
     pub tasks: (usize, usize),
+    /// While the scheduler has no room for it: how many jobs come before it.
+    pub queued_behind: Option<usize>,
     /// For a job with one final task: its attempts that are settled here. The other parties may yet lose theirs.
     pub candidates: Vec<Outcome>,
     /// The outcome that all three parties have, or why there is none.

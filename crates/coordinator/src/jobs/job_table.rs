@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use trefoil_protocol::job::{JobError, JobId, Plan, Sink};
 use trefoil_protocol::parcel::Parcel;
 use trefoil_protocol::schedule::{
-    AttemptName, Member, Placement, Progress, Report, SchedulerCommand, WorkerId,
+    AttemptName, Member, Placement, Priority, Progress, Report, SchedulerCommand, StoreRoom, WorkerId,
 };
 use trefoil_protocol::status::{Pace, Status, WorkerStatus};
 use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
@@ -29,6 +29,8 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 /// A longer gap between two ticks means that this process stood still, and silence proves nothing.
 const OWN_STALL: Duration = Duration::from_millis(60);
 const SCHEDULER_SILENCE: Duration = Duration::from_secs(1);
+/// More than there can be jobs.
+const MAX_PRIORITIES: usize = 4096;
 const MAX_ALARMS: usize = 4096;
 
 struct Session {
@@ -58,6 +60,9 @@ pub struct JobTable {
     /// The jobs in which a proof has failed, and how.
     alarms: VecDeque<(JobId, String)>,
     scheduler: Option<Sender>,
+    /// As the workers were last told.
+    priorities: Vec<Priority>,
+    store_room: StoreRoom,
     /// When the scheduler last said that all three parties are there.
     last_ready: Option<Instant>,
     last_tick: Instant,
@@ -80,6 +85,8 @@ impl JobTable {
             orphans,
             alarms,
             scheduler,
+            priorities: Vec::new(),
+            store_room: StoreRoom::default(),
             last_ready,
             last_tick,
             last_heartbeat,
@@ -100,7 +107,10 @@ impl JobTable {
             return Ok(job.view.subscribe());
         }
         let memories = self.workers.values().map(|session| session.member.capacity.memory_bytes);
-        prepared.check_size(memories.max().unwrap_or(u64::MAX))?;
+        prepared.check_size(memories.clone().max().unwrap_or(u64::MAX))?;
+        if records.is_empty() && !self.workers.is_empty() {
+            prepared.check_room(memories.sum(), self.store_room)?;
+        }
         let mut job = Job::new(prepared, parcel);
         let brought = self.orphans.remove(&id).into_iter().flat_map(|orphan| orphan.attempts.into_values());
         let recovered =
@@ -148,6 +158,16 @@ impl JobTable {
         for id in over {
             let is_running = self.jobs[&id].view.borrow().ended.is_none();
             self.close(id, is_running.then(|| JobError::Unavailable("the merge is no longer wanted".into())));
+        }
+    }
+
+    /// Takes note of the room for checkpoints. Free space that open jobs may be using is still theirs.
+    pub fn set_store_room(&mut self, mut room: StoreRoom) {
+        if self.store_room != StoreRoom::default() && self.jobs.values().any(|job| job.has_scratch) {
+            room.bytes = room.bytes.max(self.store_room.bytes);
+        }
+        if std::mem::replace(&mut self.store_room, room) != room {
+            self.report(Report::Store(room));
         }
     }
 
@@ -235,6 +255,7 @@ impl JobTable {
             members,
             jobs: self.jobs.iter().map(|(&id, job)| job.opened(id)).collect(),
         });
+        scheduler.post(&Report::Store(self.store_room));
         self.scheduler = Some(scheduler);
     }
 
@@ -247,8 +268,11 @@ impl JobTable {
     pub fn apply(&mut self, commands: Vec<SchedulerCommand>) {
         for order in commands {
             match order {
-                SchedulerCommand::Heartbeat { active } => self.mark_active(active),
-                SchedulerCommand::Favour(id) => self.command_all(&Command::Favour(id)),
+                SchedulerCommand::Heartbeat { active, sent_at } => {
+                    self.report(Report::Echo(sent_at));
+                    self.mark_active(active);
+                }
+                SchedulerCommand::Prioritise(priorities) => self.prioritise(priorities),
                 SchedulerCommand::Place(id, placement) => self.place(id, placement),
                 SchedulerCommand::Drop(id, name) => self.drop_attempt(id, name),
                 SchedulerCommand::Finish(id, winners) => {
@@ -258,6 +282,24 @@ impl JobTable {
                     job.view.send_modify(|view| view.ended = Some(Ok(outcome)));
                 }
             }
+        }
+    }
+
+    /// Tells each waiting query its place in the queue, and the workers of the jobs that run.
+    fn prioritise(&mut self, mut priorities: Vec<Priority>) {
+        priorities.truncate(MAX_PRIORITIES);
+        for (ahead, priority) in priorities.iter().enumerate() {
+            let Some(job) = self.jobs.get(&priority.job) else { continue };
+            // Progress alone wakes nobody.
+            job.view.send_if_modified(|view| {
+                view.queued_behind = priority.is_queued.then_some(ahead);
+                false
+            });
+        }
+        priorities.retain(|priority| !priority.is_queued);
+        if priorities != self.priorities {
+            self.command_all(&Command::Prioritise(priorities.clone()));
+            self.priorities = priorities;
         }
     }
 
@@ -328,6 +370,7 @@ impl JobTable {
         for &id in hello.jobs.iter().filter(|id| !self.jobs.contains_key(id)) {
             self.orphans.entry(id).or_insert_with(|| Orphan { since: now, attempts: HashMap::new() });
         }
+        sender.post(&Command::Prioritise(self.priorities.clone()));
         self.sessions += 1;
         let session = Session {
             number: self.sessions,

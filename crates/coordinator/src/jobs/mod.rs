@@ -21,7 +21,7 @@ use trefoil_gates::Outputs;
 use trefoil_protocol::job::{Class, JobError, JobId, JobSpec, Outcome, Plan, Sink};
 use trefoil_protocol::parcel;
 use trefoil_protocol::parcel::Parcel;
-use trefoil_protocol::schedule::SchedulerCommand;
+use trefoil_protocol::schedule::{SchedulerCommand, StoreRoom};
 use trefoil_protocol::status::Status;
 use trefoil_protocol::summary::GraphSummary;
 use trefoil_protocol::work::WorkerEvent;
@@ -36,6 +36,10 @@ use self::job_table::JobTable;
 
 /// Scratch files are deleted once their job has not been open for one to two such periods.
 const SWEEP_PERIOD: Duration = Duration::from_secs(300);
+/// The share of a folder's free space that checkpoints may take. Uploads and merges need the rest, and on one machine
+/// the other two parties do.
+const FREE_SPACE_SHARE: f64 = 0.3;
+const STORE_ROOM_PERIOD: Duration = Duration::from_secs(2);
 /// The largest plan, and the largest result. Each travels as one message.
 const MAX_MESSAGE_BYTES: u64 = 128 << 20;
 /// A task of this size runs, alone, even on a worker that was given less.
@@ -94,6 +98,20 @@ impl Prepared {
             ))),
             None => Ok(()),
         }
+    }
+
+    /// Refuses a query whose waiting outputs would fit neither in the workers' memory nor in the store.
+    fn check_room(&self, memory_bytes: u64, store: StoreRoom) -> Result<(), JobError> {
+        let needed = self.plan.summary.peak_output_bytes();
+        if self.plan.spec.class == Class::Background || needed <= store.bytes.max(memory_bytes / 2) {
+            return Ok(());
+        }
+        Err(JobError::Unavailable(format!(
+            "the query needs {} MiB in the store while it runs, and there is room for {}: simplify it, or ask the \
+             operator to make room",
+            needed >> 20,
+            store.bytes >> 20
+        )))
     }
 }
 
@@ -179,6 +197,18 @@ impl Jobs {
             }
         };
         tokio::join!(take_commands, watch, self.sweep_scratch());
+    }
+
+    /// Keeps track of the room for checkpoints, for ever. It is `limit_mib`, if the operator has set that.
+    pub(crate) async fn watch_store_room(&self, limit_mib: Option<u64>) {
+        loop {
+            let of_free_space =
+                self.scratch.free_bytes().await.map(|free| (FREE_SPACE_SHARE * free as f64) as u64);
+            let bytes =
+                limit_mib.map(|mib| mib.saturating_mul(1 << 20)).or(of_free_space).unwrap_or(u64::MAX);
+            self.job_table.lock().set_store_room(StoreRoom { bytes, is_remote: self.scratch.is_remote() });
+            tokio::time::sleep(STORE_ROOM_PERIOD).await;
+        }
     }
 
     /// Deletes what the jobs of crashed coordinators left behind.

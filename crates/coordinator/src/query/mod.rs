@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
 use tokio_util::task::AbortOnDropHandle;
+use trefoil_node::Retention;
 use trefoil_node::monitor::metrics::{EVENTS, count};
 use trefoil_protocol::audit::Question;
 use trefoil_protocol::query::{Admission, Ask, Progress, Reading, Refusal, Reply, Request};
@@ -99,6 +100,10 @@ impl Queries {
             compilers,
             by_label: Mutex::default(),
         })
+    }
+
+    pub fn retention(&self) -> &Retention {
+        &self.detached.limits
     }
 
     /// Serves one query to one client.
@@ -291,8 +296,8 @@ impl Query {
     }
 
     fn progress(&self) -> Progress {
-        let (done, total) = self.view().map_or((0, 0), |view| view.tasks);
-        Progress { done, total }
+        let Some(view) = self.view() else { return Progress::default() };
+        Progress { done: view.tasks.0, total: view.tasks.1, queued_behind: view.queued_behind }
     }
 
     fn has_ended(&self) -> bool {

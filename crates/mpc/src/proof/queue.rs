@@ -106,9 +106,10 @@ impl Proofs {
             let _ = rustix::process::nice(NICENESS);
             for (number, segment) in segments {
                 let pages = segment.pages();
-                let verdict =
-                    catch_unwind(AssertUnwindSafe(|| exchange::run(isa, &lane, &keys, number, segment)))
-                        .unwrap_or_else(|_| Err(LinkError("a proof's thread panicked".into()).into()));
+                let prove = AssertUnwindSafe(|| exchange::run(isa, &lane, &keys, number, segment));
+                let verdict = lane
+                    .resumed(|| catch_unwind(prove))
+                    .unwrap_or_else(|_| Err(LinkError("a proof's thread panicked".into()).into()));
                 let is_accepted = verdict.is_ok();
                 if report.send(verdict.map(|()| pages)).is_err() || !is_accepted {
                     break;
@@ -121,7 +122,7 @@ impl Proofs {
 
     fn wait(&mut self, max_pages: usize) -> Result<(), Error> {
         while self.backlog_pages > max_pages {
-            self.backlog_pages -= self.reports.recv().expect("`self` holds a sender")?;
+            self.backlog_pages -= self.lane.paused(|| self.reports.recv()).expect("`self` holds a sender")?;
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! The real scheduler among simulated workers. A failure replays from the seed in its message.
 
+mod isolation;
 mod world;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +10,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use trefoil_protocol::job::{Class, JobId};
-use trefoil_protocol::schedule::WorkerId;
+use trefoil_protocol::schedule::{Report, StoreRoom, WorkerId};
 use trefoil_protocol::summary::{GraphSummary, TaskCost};
 use trefoil_wire::PARTIES;
 
@@ -19,7 +20,8 @@ const MIB: u64 = 1 << 20;
 
 fn cost(work_ms: u64, rounds: u32, output_mib: u64) -> TaskCost {
     let (working_bytes, output_bytes) = ((2 * output_mib + 1) * MIB, output_mib * MIB);
-    TaskCost { working_bytes, output_bytes, work: work_ms * 1_000_000, rounds, proof_flights: 7 }
+    let work = work_ms * 1_000_000;
+    TaskCost { working_bytes, output_bytes, work, sent_bytes: work / 10, rounds, proof_flights: 7 }
 }
 
 /// Like a cohort query: a scan of each chunk, a carry across them, a second scan, and a sum.
@@ -179,10 +181,11 @@ fn a_crash_late_in_a_long_job_costs_little() {
 }
 
 #[test]
-fn checkpoints_stay_in_memory_too_as_far_as_there_is_room() {
+fn checkpoints_in_s3_stay_in_memory_too_as_far_as_there_is_room() {
     let summary = butterfly(6);
     for (workers, expected) in [(2, 0..1), (8, 64..6 * 64), (16, 6 * 64..6 * 64 + 1)] {
         let mut world = World::new([workers; PARTIES]);
+        world.report_all(Report::Store(StoreRoom { is_remote: true, ..StoreRoom::default() }));
         let job = world.submit(&summary, Class::Background);
         world.finish(job);
         let placements = &world.jobs[&job].placements;

@@ -13,11 +13,13 @@ use trefoil_wire::{PARTIES, Party};
 use crate::*;
 
 pub const STEP: Duration = Duration::from_millis(5);
-pub const CAPACITY: Capacity = Capacity { cores: 4, memory_bytes: 2 << 30 };
+pub const CAPACITY: Capacity = Capacity { cores: 4, memory_bytes: 2 << 30, link_mbit: None };
 const SUSPECT_STEPS: u32 = 30;
 const GIVE_UP_STEPS: u32 = 600;
 
 type Key = (JobId, AttemptName);
+/// The attempts that compute, by their worker and their rank.
+type Busy = BTreeMap<(WorkerId, u32), u64>;
 
 #[derive(Clone, Default)]
 pub struct Machine {
@@ -51,6 +53,9 @@ pub struct World {
     pub jobs: BTreeMap<JobId, Submitted>,
     /// The most memory that was in use on any worker.
     pub peak_bytes: u64,
+    /// The most that checkpoints took at once.
+    pub peak_stored_bytes: u64,
+    pub priorities: BTreeMap<JobId, Priority>,
     scheduler: Scheduler,
     attempts: BTreeMap<Key, Real>,
     reports: Vec<(Party, Report)>,
@@ -63,14 +68,25 @@ pub struct World {
 impl World {
     pub fn new(workers: [usize; PARTIES]) -> Self {
         let (now, machines, jobs, peak_bytes, attempts, reports, commands, away, serial) = Default::default();
-        let scheduler = Scheduler::new(0);
-        let mut world =
-            Self { now, machines, jobs, peak_bytes, scheduler, attempts, reports, commands, away, serial };
+        let mut world = Self {
+            now,
+            machines,
+            jobs,
+            peak_bytes,
+            peak_stored_bytes: 0,
+            priorities: BTreeMap::new(),
+            scheduler: Scheduler::new(0),
+            attempts,
+            reports,
+            commands,
+            away,
+            serial,
+        };
         for (party, count) in workers.into_iter().enumerate() {
             world.start_coordinator(party);
             (0..count).for_each(|_| world.start_worker(party));
         }
-        world.step();
+        world.run_for(4 * STEP);
         world
     }
 
@@ -80,7 +96,7 @@ impl World {
         }
     }
 
-    fn report_all(&mut self, report: Report) {
+    pub fn report_all(&mut self, report: Report) {
         (0..PARTIES).for_each(|party| self.report(party, report.clone()));
     }
 
@@ -187,6 +203,7 @@ impl World {
         }
         if !self.away.contains(&SCHEDULING_PARTY) {
             self.commands = self.scheduler.commands(self.now);
+            self.commands.push(self.scheduler.heartbeat(self.now));
         }
         self.miss_heartbeats();
         self.work();
@@ -194,7 +211,11 @@ impl World {
 
     fn apply(&mut self, order: SchedulerCommand) {
         match order {
-            SchedulerCommand::Heartbeat { .. } | SchedulerCommand::Favour(_) => {}
+            // Reports are read in the step in which commands arrive, so the flight back is added here.
+            SchedulerCommand::Heartbeat { sent_at, .. } => self.report_all(Report::Echo(sent_at - STEP)),
+            SchedulerCommand::Prioritise(priorities) => {
+                self.priorities = priorities.into_iter().map(|priority| (priority.job, priority)).collect();
+            }
             SchedulerCommand::Drop(id, name) => _ = self.attempts.remove(&(id, name)),
             SchedulerCommand::Place(id, placement) => {
                 let job = self.jobs.get_mut(&id).unwrap();
@@ -267,16 +288,22 @@ impl World {
         self.report_all(Report::Failed(job, name));
     }
 
-    /// Moves every attempt on by one step. A worker's processors are shared among its attempts.
+    fn rank(&self, job: JobId) -> u32 {
+        self.priorities.get(&job).map_or(0, |priority| priority.rank)
+    }
+
+    /// Moves every attempt on by one step. A worker's processors go to its attempts by rank, and equally within one.
     fn work(&mut self) {
-        let (mut busy, mut bytes) = (BTreeMap::<WorkerId, u64>::new(), BTreeMap::<WorkerId, u64>::new());
+        let (mut busy, mut bytes, mut stored_bytes) = (Busy::new(), BTreeMap::<WorkerId, u64>::new(), 0);
         for ((job, name), real) in &self.attempts {
             let cost = self.jobs[job].summary.stage_of(name.task).cost;
             let held_bytes = if real.placement.stays_in_memory() { cost.output_bytes } else { 0 };
             let computes =
                 real.progress == Progress::Running && real.work_left > 0 && self.running(real).is_some();
+            let is_stored = real.placement.checkpoint && real.progress == Progress::Settled;
+            stored_bytes += if is_stored { cost.output_bytes } else { 0 };
             for worker in real.placement.workers {
-                *busy.entry(worker).or_default() += u64::from(computes);
+                *busy.entry((worker, self.rank(*job))).or_default() += u64::from(computes);
                 *bytes.entry(worker).or_default() += match real.progress {
                     Progress::Placed => 0,
                     Progress::Running | Progress::Computed => cost.working_bytes,
@@ -285,18 +312,21 @@ impl World {
             }
         }
         self.peak_bytes = bytes.into_values().fold(self.peak_bytes, u64::max);
+        self.peak_stored_bytes = self.peak_stored_bytes.max(stored_bytes);
         let going = self.attempts.iter().filter(|(_, real)| real.progress < Progress::Settled);
         for key in going.map(|(&key, _)| key).collect::<Vec<_>>() {
             self.advance(key, &busy);
         }
     }
 
-    fn advance(&mut self, (job, name): Key, busy: &BTreeMap<WorkerId, u64>) {
+    fn advance(&mut self, (job, name): Key, busy: &Busy) {
         let real = &self.attempts[&(job, name)];
         let Some(machines) = self.running(real) else { return };
-        let share = |(id, machine): (_, &Machine)| {
-            let cores = u64::from(CAPACITY.cores);
-            STEP.as_nanos() as u64 * cores / busy[id].max(cores) / (1 + machine.handicap)
+        let share = |(&id, machine): (_, &Machine)| {
+            let rank = self.rank(job);
+            let more_urgent: u64 = busy.range((id, 0)..(id, rank)).map(|(_, attempts)| attempts).sum();
+            let cores = u64::from(CAPACITY.cores).saturating_sub(more_urgent);
+            STEP.as_nanos() as u64 * cores / busy[&(id, rank)].max(cores).max(1) / (1 + machine.handicap)
         };
         let work = real.placement.workers.iter().zip(machines).map(share).min().unwrap();
         if real.unsettled.iter().any(|&input| self.is_lost(job, input)) {

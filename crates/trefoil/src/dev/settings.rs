@@ -4,8 +4,8 @@ use std::num::NonZero;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use trefoil_node::Config;
 use trefoil_node::dev::DevNetwork;
+use trefoil_node::{Config, Duty};
 use trefoil_schema::Schema;
 use trefoil_store::Servers;
 use trefoil_wire::{PARTIES, Policy, Role, Shaping};
@@ -189,7 +189,7 @@ impl Settings {
     /// A node's configuration. The workers share out the machine, and their party's bandwidth.
     pub fn config(&self, folder: &Folder, node: &Member) -> Result<Config, Failure> {
         let (party_dir, workers) = (folder.party(node.party), self.workers[node.party]);
-        let (config, sharers) = if node.role == "worker" {
+        let (mut config, sharers) = if node.role == "worker" {
             let cores = std::thread::available_parallelism().map_or(1, NonZero::get) / (PARTIES * workers);
             let memory_mib = self.memory_mib.unwrap_or_else(default_memory_mib) / workers as u64;
             (self.keys.worker(node.party, cores.max(2), memory_mib, &party_dir)?, workers)
@@ -197,6 +197,9 @@ impl Settings {
             (self.keys.coordinator(node.party, node.index, &party_dir)?, 1)
         };
         let bandwidth_mbit = (self.bandwidth_mbit > 0.0).then_some(self.bandwidth_mbit / sharers as f64);
+        if let Duty::Worker(worker) = &mut config.duty {
+            worker.link_mbit = bandwidth_mbit.map(|mbit| mbit.ceil() as u32);
+        }
         Ok(Config { shaping: Shaping { delay_ms: self.delay_ms, bandwidth_mbit }, ..config })
     }
 }

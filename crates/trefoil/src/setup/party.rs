@@ -126,6 +126,9 @@ pub struct Worker {
     /// The memory that it may use
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(64..))]
     memory_mib: u64,
+    /// What it can send to each other party. If it is told, urgent queries get the links first
+    #[arg(long, value_name = "MBIT/S", value_parser = clap::value_parser!(u32).range(1..))]
+    link_mbit: Option<u32>,
 }
 
 #[derive(clap::Args)]
@@ -202,9 +205,15 @@ pub fn run(command: Command) -> Result<(), Failure> {
             });
             configure(node, Role::Coordinator, duty)
         }
-        Command::Worker(Worker { node, host, gate_port, fetch_port, cores, memory_mib }) => {
-            let duty =
-                Duty::Worker(WorkerConfig { host, gate_port, fetch_port, cores: cores.into(), memory_mib });
+        Command::Worker(Worker { node, host, gate_port, fetch_port, cores, memory_mib, link_mbit }) => {
+            let duty = Duty::Worker(WorkerConfig {
+                host,
+                gate_port,
+                fetch_port,
+                cores: cores.into(),
+                memory_mib,
+                link_mbit,
+            });
             configure(node, Role::Worker, duty)
         }
         Command::Retire { file } => {

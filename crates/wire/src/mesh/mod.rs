@@ -141,6 +141,11 @@ impl Line {
         self.inbox.take(from, lane, timeout)
     }
 
+    /// Whether it has been closed, or has broken.
+    pub fn is_closed(&self) -> bool {
+        self.inbox.is_closed()
+    }
+
     /// Makes every `send` and `recv` fail, those that are waiting too.
     pub fn close(&self) {
         self.inbox.close();

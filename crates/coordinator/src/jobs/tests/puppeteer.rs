@@ -31,7 +31,11 @@ impl Puppeteer {
             let mut channel: Channel = connections.recv().await.unwrap();
             let sender = channel.sender.clone();
             tokio::spawn(async move {
-                while sender.send(&vec![SchedulerCommand::Heartbeat { active: None }]).await.is_ok() {
+                while sender
+                    .send(&vec![SchedulerCommand::Heartbeat { active: None, sent_at: Default::default() }])
+                    .await
+                    .is_ok()
+                {
                     tokio::time::sleep(REDIAL).await;
                 }
             });

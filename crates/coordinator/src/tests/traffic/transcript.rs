@@ -13,7 +13,7 @@ use crate::tests::message::Message;
 const UNTIMED: [&str; 15] = [
     "report",
     "order: Heartbeat",
-    "order: Favour",
+    "order: Prioritise",
     "order: Drop",
     "order: Finish",
     "request: Log",

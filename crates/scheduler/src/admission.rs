@@ -1,0 +1,79 @@
+//! Whether a job may begin, and where it keeps the outputs that wait for their readers.
+
+use std::time::Duration;
+
+use crate::fleet::{Fleet, LONG_SHARE};
+use crate::job::Job;
+
+/// A job that would take longer than this alone, rounds and bandwidth included, checkpoints every task.
+const MAX_TIME_AT_RISK: Duration = Duration::from_secs(10);
+/// A merge whose outputs are smaller than this checkpoints them, since that costs next to nothing. Otherwise faults
+/// that come faster than a whole merge would keep uploads waiting for as long as they last.
+const SMALL_MERGE_BYTES: u64 = 32 << 20;
+/// The shares of the workers' memory for the outputs of short jobs, and of long ones, that do not checkpoint.
+const SHORT_OUTPUTS_SHARE: f64 = 0.5;
+const LONG_OUTPUTS_SHARE: f64 = 0.2;
+
+/// Where a job's outputs wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Storage {
+    Memory,
+    Checkpoints,
+}
+
+/// Where `job` should keep its outputs, or `None` if it has to wait until some of the `others` have ended.
+pub fn admit<'a>(job: &Job, others: impl Iterator<Item = &'a Job> + Clone, fleet: &Fleet) -> Option<Storage> {
+    let needed = job.size.peak_output_bytes;
+    let in_memory =
+        promised_bytes(others.clone().filter(|it| it.is_long() == job.is_long()), Storage::Memory);
+    let in_store = promised_bytes(others, Storage::Checkpoints);
+    let share = if job.is_long() || job.is_background() { LONG_OUTPUTS_SHARE } else { SHORT_OUTPUTS_SHARE };
+    let memory_room = (share * fleet.memory_bytes() as f64) as u64;
+
+    let has_memory = in_memory + needed <= memory_room;
+    // A coordinator refuses a query that its store could never hold, and a merge has to be tried in any case.
+    let has_store = in_store + needed <= fleet.store_room_bytes() || job.is_background();
+    let prefers_store = fleet.time_alone(&job.size) > MAX_TIME_AT_RISK
+        || job.summary().is_merge && needed < SMALL_MERGE_BYTES
+        || !has_memory && (job.is_long() || job.is_background() || needed > memory_room);
+    if prefers_store && has_store {
+        Some(Storage::Checkpoints)
+    } else if has_memory {
+        Some(Storage::Memory)
+    } else if in_memory + in_store > 0 {
+        None
+    } else if needed <= fleet.memory_bytes() / 2 {
+        Some(Storage::Memory)
+    } else {
+        Some(Storage::Checkpoints)
+    }
+}
+
+/// Whether a job that keeps its outputs in memory has run so much longer than was expected that it should checkpoint
+/// from now on.
+pub fn has_outgrown_memory<'a>(job: &Job, others: impl Iterator<Item = &'a Job>, fleet: &Fleet) -> bool {
+    job.storage == Some(Storage::Memory)
+        && job.own_time() > MAX_TIME_AT_RISK
+        && promised_bytes(others, Storage::Checkpoints) + job.size.peak_output_bytes
+            <= fleet.store_room_bytes()
+}
+
+fn promised_bytes<'a>(jobs: impl Iterator<Item = &'a Job>, storage: Storage) -> u64 {
+    let running = jobs.filter(|job| job.storage == Some(storage) && !job.finished);
+    running.map(|job| job.size.peak_output_bytes).sum()
+}
+
+/// How much of all checkpoints may stay in memory too, for `job` to add to them.
+///
+/// That saves little if the stores are folders, and the room is better used to work in. A read from S3 is slow, so
+/// there it gets most of the room, unless it could hold only a small part of the job's checkpoints.
+pub fn cache_bytes(job: &Job, fleet: &Fleet) -> u64 {
+    let room = (LONG_SHARE * fleet.memory_bytes() as f64) as u64;
+    let spare = room.saturating_sub(job.size.peak_working_bytes);
+    match job.storage {
+        Some(Storage::Checkpoints) if job.size.peak_output_bytes > fleet.memory_bytes() => 0,
+        Some(Storage::Checkpoints) if fleet.has_remote_store() => spare.max(fleet.memory_bytes() / 12 * 5),
+        Some(Storage::Checkpoints) => spare,
+        Some(Storage::Memory) | None => 0,
+    }
+}

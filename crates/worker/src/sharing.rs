@@ -1,0 +1,233 @@
+//! How a worker shares its processors and links among jobs, by the ranks that the scheduler gives them.
+//!
+//! A thread can lower its priority with the operating system, but cannot raise it again. So a job that does not lead
+//! is held back here instead: at each message, its threads wait until the more urgent jobs leave a processor free, and
+//! until the link has nearly sent what it was given. A new rank takes effect at the next message.
+//!
+//! Jobs share nothing here but atomic counters. A thread of low priority that lost its processor while it held a lock
+//! would hold up the most urgent job.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+use trefoil_protocol::schedule::Priority;
+use trefoil_wire::{PARTIES, Party, mesh};
+
+/// Jobs of this rank and beyond are equals.
+const LAST_RANK: usize = 31;
+/// A thread goes on after this long whatever else runs, so that its peers never take it for lost.
+const MAX_WAIT: Duration = Duration::from_secs(3);
+/// A waiting job looks again after a quarter of the time that it has waited, within these bounds.
+const MIN_POLL: Duration = Duration::from_micros(500);
+const MAX_POLL: Duration = Duration::from_millis(10);
+/// How far a job that yields lowers its threads' priority. Each step costs a fifth of the share of a busy processor.
+const YIELDING_NICENESS: i32 = 12;
+/// A job of rank 1 sends only when the link has less than this to send, and one of rank `n` at an `n`th of it. That is
+/// the most by which they delay a round of the job that leads.
+const BACKLOG: Duration = Duration::from_millis(2);
+/// The same for a long job that leads. A query that arrives waits for it once.
+const LONG_LEADER_BACKLOG: Duration = Duration::from_millis(20);
+/// If more than this seems to wait, the link may well be faster than it was said to be.
+const MAX_BACKLOG: Duration = Duration::from_millis(250);
+/// A message up to this long delays nobody.
+const SHORT_MESSAGE_BYTES: usize = 16 << 10;
+
+thread_local! {
+    /// The rank under which this thread is counted as computing.
+    static COUNTED_AT: Cell<Option<usize>> = const { Cell::new(None) };
+    static HAS_YIELDED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// A worker's processors and links.
+pub struct Resources {
+    cores: usize,
+    /// For each rank, the threads that compute or are ready to.
+    computing: [AtomicUsize; LAST_RANK + 1],
+    link_mbit: Option<u32>,
+    /// For each party, when the link will have sent all that it was given, in nanoseconds since `started`.
+    link_busy_until: [AtomicU64; PARTIES],
+    started: Instant,
+}
+
+impl Resources {
+    pub fn new(cores: usize, link_mbit: Option<u32>) -> Arc<Self> {
+        let (computing, link_busy_until) = Default::default();
+        Arc::new(Self { cores: cores.max(1), computing, link_mbit, link_busy_until, started: Instant::now() })
+    }
+
+    /// Counts the calling thread as computing, unless it `must_fit` and does not.
+    fn take_processor(&self, rank: usize, must_fit: bool) -> bool {
+        let more_urgent: usize = self.computing[..rank].iter().map(|count| count.load(Relaxed)).sum();
+        let add = |own| (!must_fit || more_urgent + own < self.cores).then_some(own + 1);
+        let is_taken = self.computing[rank].fetch_update(Relaxed, Relaxed, add).is_ok();
+        COUNTED_AT.set(is_taken.then_some(rank));
+        is_taken
+    }
+
+    /// Adds `bytes` to what the link to `party` has to send, unless that is already more than `max_backlog`.
+    fn take_link(&self, party: Party, bytes: usize, max_backlog: Duration) -> bool {
+        let Some(mbit) = self.link_mbit else { return true };
+        let now = self.started.elapsed();
+        let sending = Duration::from_nanos(bytes as u64 * 8000 / u64::from(mbit.max(1)));
+        let add = |until| {
+            let backlog = Duration::from_nanos(until).saturating_sub(now);
+            (backlog <= max_backlog).then(|| (now + backlog.min(MAX_BACKLOG) + sending).as_nanos() as u64)
+        };
+        self.link_busy_until[party].fetch_update(Relaxed, Relaxed, add).is_ok()
+    }
+}
+
+/// Where the threads of one job wait for one resource. Only the first in line looks whether it is free.
+#[derive(Default)]
+struct Queue {
+    first: Mutex<()>,
+    sleeping: Mutex<()>,
+    freed: Condvar,
+}
+
+impl Queue {
+    /// Calls `take` until it succeeds, or until it is time to give up.
+    fn wait_for(&self, mut take: impl FnMut() -> bool, is_cancelled: impl Fn() -> bool) -> bool {
+        if take() {
+            return true;
+        }
+        let began = Instant::now();
+        let Some(_first) = self.first.try_lock_for(MAX_WAIT) else { return false };
+        while !take() {
+            if began.elapsed() > MAX_WAIT || is_cancelled() {
+                return false;
+            }
+            self.freed.wait_for(&mut self.sleeping.lock(), (began.elapsed() / 4).clamp(MIN_POLL, MAX_POLL));
+        }
+        true
+    }
+}
+
+/// One job's use of a worker's [`Resources`]. It leads until it is told otherwise.
+pub struct JobShare {
+    resources: Arc<Resources>,
+    rank: AtomicUsize,
+    yields: AtomicBool,
+    is_long: AtomicBool,
+    for_processor: Queue,
+    for_link: [Queue; PARTIES],
+}
+
+impl JobShare {
+    pub fn new(resources: &Arc<Resources>) -> Self {
+        let (rank, yields, is_long, for_processor, for_link) = Default::default();
+        Self { resources: resources.clone(), rank, yields, is_long, for_processor, for_link }
+    }
+
+    pub fn set_priority(&self, priority: &Priority) {
+        self.rank.store((priority.rank as usize).min(LAST_RANK), Relaxed);
+        self.yields.store(priority.yields, Relaxed);
+        self.is_long.store(priority.is_long, Relaxed);
+        self.for_processor.freed.notify_one();
+    }
+
+    pub fn is_long(&self) -> bool {
+        self.is_long.load(Relaxed)
+    }
+
+    /// Lowers the calling thread's priority, once, if the job should yield.
+    pub fn yield_if_told(&self) {
+        if self.yields.load(Relaxed) && !HAS_YIELDED.replace(true) {
+            mesh::lower_priority(YIELDING_NICENESS);
+        }
+    }
+
+    /// Waits until the calling thread may compute. It counts as computing until it calls [`Self::release_processor`].
+    pub fn take_processor(&self, is_cancelled: impl Fn() -> bool) {
+        self.release_processor();
+        self.yield_if_told();
+        let take = || {
+            let rank = self.rank.load(Relaxed);
+            self.resources.take_processor(rank, rank > 0)
+        };
+        if !self.for_processor.wait_for(take, is_cancelled) {
+            self.resources.take_processor(self.rank.load(Relaxed), false);
+        }
+    }
+
+    pub fn release_processor(&self) {
+        if let Some(rank) = COUNTED_AT.take() {
+            self.resources.computing[rank].fetch_sub(1, Relaxed);
+            self.for_processor.freed.notify_one();
+        }
+    }
+
+    /// Waits until the calling thread may send `bytes` to `party`. If it has to wait, it releases its processor.
+    pub fn take_link(&self, party: Party, bytes: usize, is_cancelled: impl Fn() -> bool) {
+        let take = || {
+            let max_backlog = match self.rank.load(Relaxed) {
+                _ if bytes <= SHORT_MESSAGE_BYTES => Duration::MAX,
+                0 if self.is_long() => LONG_LEADER_BACKLOG,
+                0 => Duration::MAX,
+                rank => BACKLOG / rank as u32,
+            };
+            let is_taken = self.resources.take_link(party, bytes, max_backlog);
+            if !is_taken {
+                self.release_processor();
+            }
+            is_taken
+        };
+        if !self.for_link[party].wait_for(take, is_cancelled) {
+            self.resources.take_link(party, bytes, Duration::MAX);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::thread;
+
+    use super::*;
+
+    fn ranked(resources: &Arc<Resources>, rank: u32) -> JobShare {
+        let share = JobShare::new(resources);
+        set_rank(&share, rank);
+        share
+    }
+
+    fn set_rank(share: &JobShare, rank: u32) {
+        let job = Default::default();
+        share.set_priority(&Priority { job, rank, yields: false, is_long: false, is_queued: false });
+    }
+
+    #[test]
+    fn a_job_gets_the_processors_that_more_urgent_ones_leave() {
+        let resources = Resources::new(2, None);
+        let takes = |rank, must_fit| resources.take_processor(rank, must_fit);
+        assert_eq!([takes(2, true), takes(2, true), takes(2, true)], [true, true, false]);
+        assert_eq!([takes(0, false), takes(1, true), takes(1, true)], [true, true, false]);
+        assert!(takes(0, false) && takes(0, false));
+    }
+
+    #[test]
+    fn a_waiting_thread_goes_on_when_its_job_is_raised() {
+        let resources = Resources::new(1, None);
+        let (leader, follower) = (ranked(&resources, 0), ranked(&resources, 1));
+        leader.take_processor(|| false);
+        let (refused, was_refused) = mpsc::channel();
+        thread::scope(|scope| {
+            scope.spawn(|| follower.take_processor(|| refused.send(()).is_err()));
+            was_refused.recv().unwrap();
+            set_rank(&follower, 0);
+        });
+        assert_eq!(resources.computing[0].load(Relaxed), 2);
+    }
+
+    #[test]
+    fn only_the_leader_adds_to_a_backlog() {
+        let resources = Resources::new(1, Some(1));
+        ranked(&resources, 0).take_link(1, 100 << 20, || unreachable!("the leader never waits"));
+        assert!(!resources.take_link(1, 1 << 20, BACKLOG) && resources.take_link(2, 1 << 20, BACKLOG));
+        ranked(&resources, 3).take_link(1, SHORT_MESSAGE_BYTES, || unreachable!("nor does a short message"));
+    }
+}
