@@ -7,14 +7,17 @@
 use std::ops::Range;
 
 use crate::program::{Slot, Step};
-use crate::{Graph, Input, Origin, Program, Stage};
+use crate::{Cost, Graph, Input, Origin, Program, Stage};
 
-/// A piece has about this part of the job's rounds, which is what the loss of a worker costs at most.
-const PIECES_PER_JOB: usize = 14;
+/// A piece has at most such a part of the job's rounds, which is what the loss of a worker costs. A job of many gates
+/// has fewer pieces: rounds are less of its time, and each cut writes gigabytes to the store.
+const MAX_PIECES_PER_JOB: u64 = 14;
+const MIN_PIECES_PER_JOB: u64 = 6;
+const GATES_PER_FEWER_PIECE: u64 = 1 << 34;
 /// A cut costs a proof's flights and a placement, so no piece is meant to be shorter than this.
 const MIN_PIECE_ROUNDS: usize = 200;
 /// A job of fewer rounds is soon run again, and is left as it is.
-const MIN_JOB_ROUNDS: usize = 1000;
+const MIN_JOB_ROUNDS: u32 = 1000;
 
 /// A place between two rounds of a program.
 #[derive(Clone, Copy)]
@@ -28,10 +31,12 @@ struct Boundary {
 impl Graph {
     /// The same computation, in which no stage has a large part of a long job's rounds.
     pub(crate) fn with_long_stages_cut(self) -> Graph {
-        match self.cost().rounds as usize {
-            ..MIN_JOB_ROUNDS => self,
-            rounds => self.cut_at(MIN_PIECE_ROUNDS.max(rounds / PIECES_PER_JOB)),
+        let Cost { gates, rounds, .. } = self.cost();
+        if rounds < MIN_JOB_ROUNDS {
+            return self;
         }
+        let pieces = MAX_PIECES_PER_JOB.saturating_sub(gates / GATES_PER_FEWER_PIECE).max(MIN_PIECES_PER_JOB);
+        self.cut_at(MIN_PIECE_ROUNDS.max((u64::from(rounds) / pieces) as usize))
     }
 
     fn cut_at(self, piece_rounds: usize) -> Graph {

@@ -153,6 +153,15 @@ impl GraphSummary {
         done_at.into_iter().max().unwrap_or(0)
     }
 
+    /// Whether each task of the stage `reader` reads its own chunk of `stage` and no other, which can then be freed.
+    fn is_chunkwise(&self, stage: usize, reader: usize) -> bool {
+        let (read, readers) = (&self.stages[stage].tasks, self.stages[reader].tasks.clone());
+        let reads_only = |(task, own): (TaskIndex, TaskIndex)| {
+            self.tasks[task].inputs.iter().filter(|input| read.contains(input)).eq([&own])
+        };
+        read.len() == readers.len() && readers.zip(read.clone()).all(reads_only)
+    }
+
     /// The most bytes of outputs that wait for a reader at once, if the stages run in order.
     pub fn peak_output_bytes(&self) -> u64 {
         let mut last_read_in: Vec<usize> = (0..self.stages.len()).collect();
@@ -161,7 +170,12 @@ impl GraphSummary {
         }
         let bytes =
             |stage: usize| self.stages[stage].tasks.len() as u64 * self.stages[stage].cost.output_bytes;
-        let alive_in = |now: usize| (0..=now).filter(|&stage| last_read_in[stage] >= now).map(bytes).sum();
+        let alive_in = |now: usize| {
+            let alive: u64 = (0..=now).filter(|&stage| last_read_in[stage] >= now).map(bytes).sum();
+            let replaced =
+                (0..now).filter(|&stage| last_read_in[stage] == now && self.is_chunkwise(stage, now));
+            alive - replaced.map(bytes).sum::<u64>().min(bytes(now))
+        };
         (0..self.stages.len()).map(alive_in).max().unwrap_or(0)
     }
 }

@@ -76,7 +76,7 @@ fn sorts_wait_for_room_in_the_store_and_are_told_so() {
     let room = StoreRoom { bytes: sort.peak_output_bytes() * 11 / 10, is_remote: false };
     world.report_all(Report::Store(room));
     let jobs = ["ada", "bo", "cy"].map(|name| world.submit(&sort, researcher(name)));
-    world.run_for(Duration::from_secs(20));
+    world.run_for(Duration::from_secs(8));
     assert_eq!(jobs.iter().filter(|job| world.priorities[job].is_queued).count(), 2);
     ask(&mut world, &scan(8, 5));
     jobs.into_iter().for_each(|job| _ = world.finish(job));
