@@ -5,7 +5,7 @@
 
 use trefoil_sql::{Arithmetic, Function, JoinKind, Rel, Scalar, Type};
 
-use crate::timeline::linear::Linear;
+use crate::timeline::logical::linear::Linear;
 
 /// The same tree, with the differences in its keys clamped.
 pub fn keys(rel: Rel) -> Rel {

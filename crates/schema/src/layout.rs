@@ -7,6 +7,7 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
 use trefoil_bits::bits_for;
 
 use crate::{
@@ -18,7 +19,7 @@ use crate::{
 const MAX_STORED_YEARS: i32 = 256;
 
 /// Tables whose indexes begin with a column of one name, or a single table with no index.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableGroup {
     /// The name of the key column, or of the table if there is no key.
     pub name: String,
@@ -26,7 +27,7 @@ pub struct TableGroup {
 }
 
 /// The planes of a table group's dataset.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     /// The key. With none, the table group is one unsorted table, and padding may lie anywhere in it.
     pub key: Option<Field>,
@@ -53,7 +54,7 @@ pub struct Layout {
 }
 
 /// Where one table lies in its table group's planes.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableLayout {
     /// The table's number in the schema.
     pub table: usize,
@@ -64,7 +65,7 @@ pub struct TableLayout {
 }
 
 /// The planes of one column.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Field {
     /// The value in the column's [`Encoding`].
     pub value: Range<usize>,
@@ -75,7 +76,7 @@ pub struct Field {
 }
 
 /// The year of a date, stored beside it as its distance from `first`; zero where the date is NULL.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Year {
     pub planes: Range<usize>,
     /// The year of the encoding's earliest date.
