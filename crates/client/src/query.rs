@@ -1,5 +1,7 @@
 //! Asks all three parties a query, and puts the result together. It exists in the clear nowhere else.
 
+use std::time::{Duration, Instant};
+
 use futures::StreamExt;
 use futures::stream::{BoxStream, SelectAll, select_all};
 use serde::Serialize;
@@ -8,7 +10,7 @@ use trefoil_mpc::Shared;
 use trefoil_operators::{DataError, Rows};
 use trefoil_protocol::job::{Delivery, Outcome};
 pub use trefoil_protocol::query::Progress;
-use trefoil_protocol::query::{Admission, Ask, Reading, Refusal, Reply, Request};
+use trefoil_protocol::query::{Admission, Ask, MAX_OUTAGE, Reading, Refusal, Reply, Request};
 use trefoil_protocol::retention::{RetentionRequest, Ticket};
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
@@ -23,6 +25,7 @@ const MAX_SUBMISSIONS: usize = 20;
 const DETACH_TRIES: usize = 3;
 /// A party has one result for each attempt at the last task that it has verified.
 const MAX_OUTCOMES: usize = 64;
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// A query's result.
 pub struct Answer {
@@ -189,7 +192,18 @@ impl<'a> Submissions<'a> {
             let next = move |mut attachment: Attachment| async move {
                 Some(((party, attachment.next().await), attachment))
             };
-            futures::stream::unfold(Attachment { reconnecting, party, submit, sender: None }, next).boxed()
+            futures::stream::unfold(
+                Attachment {
+                    reconnecting,
+                    party,
+                    submit,
+                    sender: None,
+                    has_checkpoints: false,
+                    away_since: None,
+                },
+                next,
+            )
+            .boxed()
         };
         Ok(Submission { ticket, replies: select_all((0..PARTIES).map(replies_of)), said: Default::default() })
     }
@@ -296,14 +310,44 @@ struct Attachment {
     party: Party,
     submit: Ask,
     sender: Option<Sender>,
+    /// Whether the party has said that the query can go on after an outage.
+    has_checkpoints: bool,
+    /// Since when the party has not had the query running, though it had before.
+    away_since: Option<Instant>,
 }
 
 impl Attachment {
+    /// The party's next reply. A query with checkpoints waits for a party that is away, or is still starting.
     async fn next(&mut self) -> Result<Reply, Failure> {
+        loop {
+            let reply = self.next_promptly().await;
+            match &reply {
+                Ok(Reply::Progress(progress)) => self.has_checkpoints |= progress.has_checkpoints,
+                Ok(Reply::Admitted(_)) => self.away_since = None,
+                Err(Failure::Unavailable(_)) => _ = self.away_since.get_or_insert_with(Instant::now),
+                _ => {}
+            }
+            let is_unavailable = matches!(
+                reply,
+                Err(Failure::Unavailable(_)) | Ok(Reply::Refused(Refusal::Failed(Failure::Unavailable(_))))
+            );
+            let may_return =
+                self.has_checkpoints && self.away_since.is_some_and(|it| it.elapsed() < MAX_OUTAGE);
+            if !(is_unavailable && may_return) {
+                return reply;
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn next_promptly(&mut self) -> Result<Reply, Failure> {
         let reply = async {
             loop {
                 match self.reconnecting.next().await? {
-                    ConnectionEvent::Connected(sender) => self.sender.insert(sender).post(&self.submit),
+                    ConnectionEvent::Connected(sender) => {
+                        self.away_since.get_or_insert_with(Instant::now);
+                        self.sender.insert(sender).post(&self.submit);
+                    }
                     ConnectionEvent::Message(reply) => return Ok(reply),
                 }
             }

@@ -88,6 +88,7 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) ->
         let policy = config.network.policy;
         let queries = Queries::new(jobs.clone(), ledger.clone(), audit.clone(), detached, policy);
         queries.resume_detached().await;
+        queries.inherit_resumable(&term).await?;
         let coordinator = Arc::new(Coordinator {
             name: own.name.clone(),
             probes: Mutex::default(),
@@ -135,6 +136,7 @@ impl Coordinator {
             self.audit.keep_archiving(),
             audit::keep_restoring(&self.audit, endpoint),
             self.queries.sweep_detached(),
+            self.queries.record_resumable(term),
             self.keep_reporting(monitor),
             keep_probing(&self.probes, endpoint, scratch, term),
         );

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use trefoil_operators::ResultLayout;
 use trefoil_store::upload::Failure;
@@ -95,6 +97,9 @@ pub enum Reply {
     Refused(Refusal),
 }
 
+/// How long a job that has checkpoints waits for a party that is away. Any other ends within seconds.
+pub const MAX_OUTAGE: Duration = Duration::from_secs(15 * 60);
+
 /// How far a query has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
@@ -104,6 +109,8 @@ pub struct Progress {
     pub total: usize,
     /// While it waits for room to begin: how many jobs come before it.
     pub queued_behind: Option<usize>,
+    /// Whether some of its work is in the store, so that it can go on after an outage of up to [`MAX_OUTAGE`].
+    pub has_checkpoints: bool,
 }
 
 /// What one party has made of a request.

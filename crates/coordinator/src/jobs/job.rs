@@ -9,6 +9,7 @@ use tokio::sync::watch;
 use trefoil_gates::Task;
 use trefoil_protocol::job::{Class, JobError, JobId, Outcome, Plan, Traffic};
 use trefoil_protocol::parcel::Parcel;
+use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_protocol::schedule::{AttemptName, Opened, Placement, Progress, WorkerId};
 use trefoil_protocol::work::{Assignment, AttemptState, Settlement, Source};
 use trefoil_store::Digest;
@@ -17,7 +18,7 @@ use super::Prepared;
 
 /// The most attempts at one task. A cheat can pose as a crash, so each party counts for itself.
 const MAX_TRIES: u8 = 32;
-/// How long a query, and a background job, waits for all three parties to be ready for it.
+/// How long a query, and a background job, waits for all three parties to be ready for it, unless it has checkpoints.
 const TIMEOUT: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(60)];
 /// How long a background job stays open with nobody watching it.
 pub const LINGER: Duration = Duration::from_secs(60);
@@ -30,6 +31,10 @@ pub struct View {
     pub tasks: (usize, usize),
     /// While the scheduler has no room for it: how many jobs come before it.
     pub queued_behind: Option<usize>,
+    /// Whether a task has been checkpointed.
+    pub has_checkpoints: bool,
+    /// Whether it waits for a party.
+    pub is_stalled: bool,
     /// For a job with one final task: its attempts that are settled here. The other parties may yet lose theirs.
     pub candidates: Vec<Outcome>,
     /// The outcome that all three parties have, or why there is none.
@@ -95,7 +100,8 @@ impl Job {
 
     /// Whether nobody wants the job any more.
     pub fn is_abandoned(&mut self, now: Instant) -> bool {
-        if !self.view.is_closed() {
+        // Nobody asks after a merge while the party that proposed it is away.
+        if !self.view.is_closed() || self.is_background() && self.outlasts_outage(now) {
             self.last_watched = now;
         }
         self.view.is_closed() && (!self.is_background() || now - self.last_watched > LINGER)
@@ -103,7 +109,30 @@ impl Job {
 
     pub fn has_waited_too_long(&self, now: Instant) -> bool {
         let timeout = TIMEOUT[usize::from(self.is_background())];
-        self.stalled_since.is_some_and(|since| now - since > timeout) && self.view.borrow().ended.is_none()
+        self.stalled_since.is_some_and(|since| now - since > timeout)
+            && self.view.borrow().ended.is_none()
+            && !self.outlasts_outage(now)
+    }
+
+    /// Whether it waits for a party, and has work in the store that is worth waiting for.
+    fn outlasts_outage(&self, now: Instant) -> bool {
+        let is_stored =
+            |entry: &Entry| entry.placement.checkpoint && matches!(entry.state, AttemptState::Settled(_));
+        self.stalled_since.is_some_and(|since| now - since < MAX_OUTAGE)
+            && self.attempts.values().any(is_stored)
+    }
+
+    pub fn set_active(&mut self, is_active: bool, now: Instant) {
+        self.stalled_since = (!is_active).then(|| self.stalled_since.unwrap_or(now));
+        self.note(|view| view.is_stalled = !is_active);
+    }
+
+    /// Changes the view without waking those who wait for the job's end.
+    pub fn note(&self, change: impl FnOnce(&mut View)) {
+        self.view.send_if_modified(|view| {
+            change(view);
+            false
+        });
     }
 
     /// Checks a placement against the plan, and finds its inputs. `None` if it is wrong, or names what is gone.
@@ -146,13 +175,15 @@ impl Job {
     /// Adds an attempt, or moves one on.
     pub fn record(&mut self, placement: Placement, state: AttemptState) {
         let (name, settled) = (placement.name, matches!(state, AttemptState::Settled(_)));
-        self.has_scratch |= placement.checkpoint;
+        let checkpoint = placement.checkpoint;
+        self.has_scratch |= checkpoint;
         let before = self.attempts.insert(name, Entry { placement, state });
         if settled && !before.is_some_and(|before| matches!(before.state, AttemptState::Settled(_))) {
             let first = !std::mem::replace(&mut self.settled[name.task], true);
             let (candidate, is_background) = (self.outcome(&[name]), self.is_background());
             self.view.send_if_modified(|view| {
                 view.tasks.0 += usize::from(first);
+                view.has_checkpoints |= checkpoint;
                 if first && is_background && view.tasks.0.is_multiple_of(TASKS_PER_LOG_LINE) {
                     tracing::info!(done = view.tasks.0, of = view.tasks.1, "a long job goes on");
                 }

@@ -175,10 +175,6 @@ impl JobTable {
         self.jobs.get(&id).map(|job| job.plan.clone())
     }
 
-    pub fn is_orphan(&self, id: JobId) -> bool {
-        self.orphans.contains_key(&id)
-    }
-
     pub fn worker_ids(&self) -> BTreeSet<WorkerId> {
         self.workers.keys().copied().collect()
     }
@@ -290,11 +286,7 @@ impl JobTable {
         priorities.truncate(MAX_PRIORITIES);
         for (ahead, priority) in priorities.iter().enumerate() {
             let Some(job) = self.jobs.get(&priority.job) else { continue };
-            // Progress alone wakes nobody.
-            job.view.send_if_modified(|view| {
-                view.queued_behind = priority.is_queued.then_some(ahead);
-                false
-            });
+            job.note(|view| view.queued_behind = priority.is_queued.then_some(ahead));
         }
         priorities.retain(|priority| !priority.is_queued);
         if priorities != self.priorities {
@@ -308,7 +300,7 @@ impl JobTable {
         self.last_ready = active.is_some().then_some(now);
         let active: HashSet<_> = active.into_iter().flatten().collect();
         for (id, job) in &mut self.jobs {
-            job.stalled_since = (!active.contains(id)).then(|| job.stalled_since.unwrap_or(now));
+            job.set_active(active.contains(id), now);
         }
     }
 

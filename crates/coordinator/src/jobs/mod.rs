@@ -21,6 +21,7 @@ use trefoil_gates::Outputs;
 use trefoil_protocol::job::{Class, JobError, JobId, JobSpec, Outcome, Plan, Sink};
 use trefoil_protocol::parcel;
 use trefoil_protocol::parcel::Parcel;
+use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_protocol::schedule::{SchedulerCommand, StoreRoom};
 use trefoil_protocol::status::Status;
 use trefoil_protocol::summary::GraphSummary;
@@ -35,7 +36,7 @@ pub(crate) use self::job::View;
 use self::job_table::JobTable;
 
 /// Scratch files are deleted once their job has not been open for one to two such periods.
-const SWEEP_PERIOD: Duration = Duration::from_secs(300);
+const SWEEP_PERIOD: Duration = MAX_OUTAGE;
 /// The share of a folder's free space that checkpoints may take. Uploads and merges need the rest, and on one machine
 /// the other two parties do.
 const FREE_SPACE_SHARE: f64 = 0.3;
@@ -133,13 +134,20 @@ pub struct Jobs {
     scratch: Scratch,
     /// Whether the workers have had time to bring what they did for the last coordinator.
     workers_are_back: watch::Sender<bool>,
+    /// The jobs that had files in the store when it was last swept. `None` before the first time.
+    left_behind: Arc<Mutex<Option<Vec<String>>>>,
 }
 
 impl Jobs {
     pub(crate) fn new(endpoint: &Endpoint, store: &str) -> Result<Self, StoreError> {
         let scratch = Scratch::open(store)?;
         let job_table = Arc::new(Mutex::new(JobTable::new(endpoint.party(), scratch.clone())));
-        Ok(Self { job_table, scratch, workers_are_back: watch::Sender::new(false) })
+        Ok(Self {
+            job_table,
+            scratch,
+            workers_are_back: watch::Sender::new(false),
+            left_behind: Arc::default(),
+        })
     }
 
     /// Runs a job, which the other two coordinators must run as well, until it is settled at all three parties.
@@ -159,11 +167,15 @@ impl Jobs {
         // It cannot fail: the sender is ours.
         _ = self.workers_are_back.subscribe().wait_for(|&back| back).await;
         // A query is spared the look into the store, unless an earlier coordinator may have begun it.
-        let resumed = job.plan.spec.class == Class::Background || self.job_table.lock().is_orphan(job.id);
+        let resumed = job.plan.spec.class == Class::Background || self.may_be_left_behind(job.id);
         let records = if resumed { checkpoint::recover(&self.scratch, job.id).await } else { Vec::new() };
         let workers = self.job_table.lock().worker_ids().len();
         let parcel = Parcel::of(&job.compressed, workers, &self.scratch, job.id).await;
         self.job_table.lock().open(job, parcel, records)
+    }
+
+    fn may_be_left_behind(&self, job: JobId) -> bool {
+        self.left_behind.lock().as_ref().is_none_or(|jobs| jobs.contains(&job.to_string()))
     }
 
     /// Closes the jobs whose outputs go to a folder that `is_over`. They would otherwise run on for a minute, in the
@@ -226,10 +238,14 @@ impl Jobs {
     async fn sweep_scratch(&self) {
         let mut unclaimed = Vec::new();
         loop {
-            let found = self.scratch.jobs().await.unwrap_or_default();
+            let found = self.scratch.jobs().await.ok();
+            self.left_behind.lock().clone_from(&found);
             let open = self.job_table.lock().job_names();
-            let (old, new): (Vec<_>, _) =
-                found.into_iter().filter(|job| !open.contains(job)).partition(|job| unclaimed.contains(job));
+            let (old, new): (Vec<_>, _) = found
+                .into_iter()
+                .flatten()
+                .filter(|job| !open.contains(job))
+                .partition(|job| unclaimed.contains(job));
             for job in old {
                 if let Err(error) = self.scratch.delete_job(&job).await {
                     tracing::warn!(job, %error, "cannot delete scratch files");

@@ -152,7 +152,12 @@ impl UploadSession {
         }
         let pending = PendingChange::Withdraw(name);
         if !pending.is_settled_in(&ledger.log.history()) {
+            let is_new = ledger.intake.look_up(&pending.digest()).is_none();
             ledger.intake.enter(pending.clone(), Stage::Passed)?;
+            if is_new {
+                // So that its merge outlasts this coordinator.
+                ledger.intake.pass(&pending).await?;
+            }
         }
         self.await_outcome(&pending).await
     }

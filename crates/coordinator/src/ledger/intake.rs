@@ -1,6 +1,6 @@
 //! What hospitals have asked this party for, and is not in a snapshot yet.
 //!
-//! Only the batches that have passed their check are kept in the catalog. For the rest the hospital
+//! Only withdrawals, and batches that have passed their check, are kept in the catalog. For the rest the hospital
 //! is the memory: it asks again every second.
 
 use std::collections::BTreeMap;

@@ -2,6 +2,7 @@
 
 mod compile;
 mod detached;
+mod resumable;
 mod retention;
 mod turns;
 
@@ -32,6 +33,8 @@ const MAX_QUERIES: usize = 512;
 const MAX_QUERIES_EACH: usize = 128;
 /// How long a query runs on without its client, who may attach again.
 const LINGER: Duration = Duration::from_secs(2);
+/// How much longer one with checkpoints does. It is time enough to notice that this whole party is cut off.
+const LONG_LINGER: Duration = Duration::from_secs(10);
 /// Time to store a detached result. A coordinator that falls before that runs the job again, on the same snapshot.
 const PIN_AFTER_END: Duration = Duration::from_secs(5);
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -45,6 +48,8 @@ pub(crate) struct Queries {
     policy: Policy,
     compilers: turns::Turns,
     by_label: Mutex<HashMap<Digest, Weak<Query>>>,
+    /// Of the last coordinator's long queries whose clients have not come back yet.
+    inherited: Mutex<resumable::Snapshots>,
 }
 
 /// It is cancelled when the last connection that is attached to it lets go.
@@ -87,7 +92,16 @@ impl Queries {
         policy: Policy,
     ) -> Arc<Self> {
         let compilers = turns::Turns::new(std::thread::available_parallelism().map_or(1, usize::from));
-        Arc::new(Self { jobs, ledger, audit, detached, policy, compilers, by_label: Mutex::default() })
+        Arc::new(Self {
+            jobs,
+            ledger,
+            audit,
+            detached,
+            policy,
+            compilers,
+            by_label: Mutex::default(),
+            inherited: Mutex::default(),
+        })
     }
 
     pub fn retention(&self) -> &Retention {
@@ -121,7 +135,7 @@ impl Queries {
             never = heartbeat => never,
             asked = channel.receiver.recv::<Ask>() => {
                 if asked.is_err() {
-                    tokio::time::sleep(LINGER).await;
+                    query.await_client().await;
                 }
                 return;
             }
@@ -220,7 +234,8 @@ impl Queries {
 
     async fn snapshot_for(&self, query: &Query) -> Result<Pinned, Failure> {
         let newest = self.ledger.pin_newest().await?;
-        let resumed_on = query.resumed_on.lock().clone();
+        let inherited = self.inherited.lock().get(&query.label).copied();
+        let resumed_on = query.resumed_on.lock().clone().or_else(|| self.ledger.pin_again(inherited?));
         match (resumed_on, query.request.reading) {
             (Some(snapshot), _) => Ok(snapshot),
             (None, Reading::Newest { at_least }) if newest.position.number >= at_least => Ok(newest),
@@ -273,7 +288,23 @@ impl Query {
 
     fn progress(&self) -> Progress {
         let Some(view) = self.view() else { return Progress::default() };
-        Progress { done: view.tasks.0, total: view.tasks.1, queued_behind: view.queued_behind }
+        Progress {
+            done: view.tasks.0,
+            total: view.tasks.1,
+            queued_behind: view.queued_behind,
+            has_checkpoints: view.has_checkpoints,
+        }
+    }
+
+    /// Gives a client whose connection has broken the time to attach again.
+    async fn await_client(&self) {
+        if self.progress().has_checkpoints {
+            tokio::time::sleep(LONG_LINGER).await;
+            while self.view().is_some_and(|view| view.is_stalled && view.ended.is_none()) {
+                tokio::time::sleep(LONG_LINGER).await;
+            }
+        }
+        tokio::time::sleep(LINGER).await;
     }
 
     fn has_ended(&self) -> bool {
