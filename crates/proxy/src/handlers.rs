@@ -100,8 +100,11 @@ async fn respond(
         if let Ok(outcome) = tokio::time::timeout(NOTICE_EVERY, &mut running).await {
             break outcome?;
         }
-        let Progress { done, total } = *progress.borrow();
-        if client.send(notice(format!("{done} of {total} tasks are done"))).await.is_err() {
+        let text = match *progress.borrow() {
+            Progress { queued_behind: Some(ahead), .. } => format!("waiting behind {ahead} other jobs"),
+            Progress { done, total, .. } => format!("{done} of {total} tasks are done"),
+        };
+        if client.send(notice(text)).await.is_err() {
             return Ok(Response::EmptyQuery);
         }
     };

@@ -23,7 +23,8 @@ use trefoil_protocol::job::{Class, JobError, JobId, JobSpec, Outcome, Plan, Sink
 use trefoil_protocol::links::Neighbour;
 use trefoil_protocol::parcel;
 use trefoil_protocol::parcel::Parcel;
-use trefoil_protocol::schedule::{SchedulerCommand, WorkerId};
+use trefoil_protocol::query::MAX_OUTAGE;
+use trefoil_protocol::schedule::{SchedulerCommand, StoreRoom, WorkerId};
 use trefoil_protocol::status::Status;
 use trefoil_protocol::summary::GraphSummary;
 use trefoil_protocol::work::WorkerEvent;
@@ -37,7 +38,11 @@ pub(crate) use self::job::View;
 use self::job_table::JobTable;
 
 /// Scratch files are deleted once their job has not been open for one to two such periods.
-const SWEEP_PERIOD: Duration = Duration::from_secs(300);
+const SWEEP_PERIOD: Duration = MAX_OUTAGE;
+/// The share of a folder's free space that checkpoints may take. Uploads and merges need the rest, and on one machine
+/// the other two parties do.
+const FREE_SPACE_SHARE: f64 = 0.3;
+const STORE_ROOM_PERIOD: Duration = Duration::from_secs(2);
 /// The largest plan, and the largest result. Each travels as one message.
 const MAX_MESSAGE_BYTES: u64 = 128 << 20;
 /// A task of this size runs, alone, even on a worker that was given less.
@@ -97,6 +102,20 @@ impl Prepared {
             None => Ok(()),
         }
     }
+
+    /// Refuses a query whose waiting outputs would fit neither in the workers' memory nor in the store.
+    fn check_room(&self, memory_bytes: u64, store: StoreRoom) -> Result<(), JobError> {
+        let needed = self.plan.summary.peak_output_bytes();
+        if self.plan.spec.class == Class::Background || needed <= store.bytes.max(memory_bytes / 2) {
+            return Ok(());
+        }
+        Err(JobError::Unavailable(format!(
+            "the query needs {} MiB in the store while it runs, and there is room for {}: simplify it, or ask the \
+             operator to make room",
+            needed >> 20,
+            store.bytes >> 20
+        )))
+    }
 }
 
 /// Runs jobs. Clones share one state.
@@ -106,13 +125,20 @@ pub struct Jobs {
     scratch: Scratch,
     /// Whether the workers have had time to bring what they did for the last coordinator.
     workers_are_back: watch::Sender<bool>,
+    /// The jobs that had files in the store when it was last swept. `None` before the first time.
+    left_behind: Arc<Mutex<Option<Vec<String>>>>,
 }
 
 impl Jobs {
     pub(crate) fn new(endpoint: &Endpoint, store: &str) -> Result<Self, StoreError> {
         let scratch = Scratch::open(store)?;
         let job_table = Arc::new(Mutex::new(JobTable::new(endpoint.party(), scratch.clone())));
-        Ok(Self { job_table, scratch, workers_are_back: watch::Sender::new(false) })
+        Ok(Self {
+            job_table,
+            scratch,
+            workers_are_back: watch::Sender::new(false),
+            left_behind: Arc::default(),
+        })
     }
 
     /// Runs a job, which the other two coordinators must run as well, until it is settled at all three parties.
@@ -132,11 +158,15 @@ impl Jobs {
         // It cannot fail: the sender is ours.
         _ = self.workers_are_back.subscribe().wait_for(|&back| back).await;
         // A query is spared the look into the store, unless an earlier coordinator may have begun it.
-        let resumed = job.plan.spec.class == Class::Background || self.job_table.lock().is_orphan(job.id);
+        let resumed = job.plan.spec.class == Class::Background || self.may_be_left_behind(job.id);
         let records = if resumed { checkpoint::recover(&self.scratch, job.id).await } else { Vec::new() };
         let workers = self.job_table.lock().worker_ids().len();
         let parcel = Parcel::of(&job.compressed, workers, &self.scratch, job.id).await;
         self.job_table.lock().open(job, parcel, records)
+    }
+
+    fn may_be_left_behind(&self, job: JobId) -> bool {
+        self.left_behind.lock().as_ref().is_none_or(|jobs| jobs.contains(&job.to_string()))
     }
 
     /// Closes the jobs whose outputs go to a folder that `is_over`. They would otherwise run on for a minute, in the
@@ -151,6 +181,11 @@ impl Jobs {
 
     pub(crate) fn status(&self) -> Status {
         self.job_table.lock().status()
+    }
+
+    /// It is in the same store as the shares.
+    pub(crate) fn scratch(&self) -> &Scratch {
+        &self.scratch
     }
 
     pub(crate) fn worker_ids(&self) -> Vec<WorkerId> {
@@ -193,14 +228,30 @@ impl Jobs {
         tokio::join!(take_commands, watch, self.sweep_scratch());
     }
 
+    /// Keeps track of the room for checkpoints, for ever. It is `limit_mib`, if the operator has set that.
+    pub(crate) async fn watch_store_room(&self, limit_mib: Option<u64>) {
+        loop {
+            let of_free_space =
+                self.scratch.free_bytes().await.map(|free| (FREE_SPACE_SHARE * free as f64) as u64);
+            let bytes =
+                limit_mib.map(|mib| mib.saturating_mul(1 << 20)).or(of_free_space).unwrap_or(u64::MAX);
+            self.job_table.lock().set_store_room(StoreRoom { bytes, is_remote: self.scratch.is_remote() });
+            tokio::time::sleep(STORE_ROOM_PERIOD).await;
+        }
+    }
+
     /// Deletes what the jobs of crashed coordinators left behind.
     async fn sweep_scratch(&self) {
         let mut unclaimed = Vec::new();
         loop {
-            let found = self.scratch.jobs().await.unwrap_or_default();
+            let found = self.scratch.jobs().await.ok();
+            self.left_behind.lock().clone_from(&found);
             let open = self.job_table.lock().job_names();
-            let (old, new): (Vec<_>, _) =
-                found.into_iter().filter(|job| !open.contains(job)).partition(|job| unclaimed.contains(job));
+            let (old, new): (Vec<_>, _) = found
+                .into_iter()
+                .flatten()
+                .filter(|job| !open.contains(job))
+                .partition(|job| unclaimed.contains(job));
             for job in old {
                 if let Err(error) = self.scratch.delete_job(&job).await {
                     tracing::warn!(job, %error, "cannot delete scratch files");
