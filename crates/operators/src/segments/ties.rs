@@ -1,21 +1,18 @@
 //! Window functions whose order goes on among peers, where the rows do not.
 
-use trefoil_circuits::compare::{equal, less};
+use trefoil_circuits::compare::equal;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
-use trefoil_sql::Type;
+use trefoil_sql::{Type, WindowFunction};
 
 use super::values::carried;
-use super::{Op, SecondaryIndexes};
-use crate::{Number, Value};
+use super::{Op, Partitions, aggregate, one_row};
+use crate::{Number, Partial, Value};
 
-impl SecondaryIndexes {
+impl Partitions {
     /// Set in one valid row of each run of peers: the first by the unsigned number `key`.
     fn first_of_peers(&self, c: &mut Circuit, key: &[Wire]) -> Wire {
-        let score = self.score(c, key);
-        let best_before = self.peers.before(c, self.direction, Op::Max, &score);
-        let is_record = less(c, &best_before, &score);
-        self.peers.first_with(c, self.direction.opposite(), is_record)
+        self.peers.greatest_row(c, self.direction, self.valid, &word::not(key))
     }
 
     /// Greater for a lesser `key`, and zero in rows that do not count.
@@ -29,7 +26,7 @@ impl SecondaryIndexes {
         self.whole.first_with(c, self.direction, firsts)
     }
 
-    /// Among the valid rows, set in those that tie with [`SecondaryIndexes::first_by`].
+    /// Among the valid rows, set in those that tie with [`Partitions::first_by`].
     pub fn all_first_by(&self, c: &mut Circuit, key: &[Wire]) -> Wire {
         let met = self.whole.before(c, self.direction, Op::Max, &[self.valid]);
         let is_late = self.peers.spread(c, self.direction, &met)[0];
@@ -62,12 +59,43 @@ impl SecondaryIndexes {
     ) -> Option<Value> {
         let (rows, key) = if is_lead { (self.reversed(), word::not(key)) } else { (*self, key.to_vec()) };
         let firsts = rows.first_of_peers(c, &key);
-        let further =
-            SecondaryIndexes { valid: firsts, is_dense: false, ..rows }.shift(c, -1, value, default)?;
+        let further = Partitions { valid: firsts, is_dense: false, ..rows }.shift(c, -1, value, default)?;
         Some(Value::choose(c, firsts, &further, value))
     }
 
-    /// Likewise for any value, where the valid rows fall into a few `classes` that come in this order.
+    /// LAG, LEAD, or an extreme of all earlier rows, in the one row of each run of peers that looks beyond them. The
+    /// others get their own argument.
+    pub fn skipping_peers(
+        &self,
+        c: &mut Circuit,
+        key: &[Wire],
+        function: &WindowFunction,
+        values: &[Value],
+    ) -> Option<Value> {
+        let is_lead = matches!(function, WindowFunction::Shift { offset: 1, .. });
+        let (rows, key) = if is_lead { (self.reversed(), word::not(key)) } else { (*self, key.to_vec()) };
+        let before_peers = |c: &mut Circuit, op: Op, bits: &[Wire]| {
+            let met = rows.whole.before(c, rows.direction, op, bits);
+            Some(rows.peers.spread(c, rows.direction, &met))
+        };
+        let beyond = if let WindowFunction::Aggregate(call, _) = function {
+            let partial = Partial::of_rows(c, call.function, &values[0], Wire::ONE)?;
+            aggregate(c, &partial, rows.valid, rows.max_rows, &before_peers)?.finish(c)
+        } else {
+            let lasts = rows.reversed().first_of_peers(c, &word::not(&key));
+            let has_neighbour = before_peers(c, Op::Max, &[lasts])?[0];
+            let neighbour = one_row(c, &values[0], lasts, Op::nearest(rows.direction), &before_peers)?;
+            if values[1].null == Wire::ONE {
+                neighbour
+            } else {
+                Value::choose(c, has_neighbour, &neighbour, &values[1])
+            }
+        };
+        let firsts = rows.first_of_peers(c, &key);
+        Some(Value::choose(c, firsts, &beyond, &values[0]))
+    }
+
+    /// LAG or LEAD of any value, where the valid rows fall into a few `classes` that come in this order.
     pub fn neighbour_by_classes(
         &self,
         c: &mut Circuit,
@@ -110,7 +138,7 @@ impl SecondaryIndexes {
         Op::Last.combine(c, &earlier, &among_peers)
     }
 
-    fn reversed(&self) -> SecondaryIndexes {
-        SecondaryIndexes { direction: self.direction.opposite(), ..*self }
+    fn reversed(&self) -> Partitions {
+        Partitions { direction: self.direction.opposite(), ..*self }
     }
 }

@@ -219,7 +219,18 @@ impl Form {
             }
         }
         let ty = function.ty();
-        self.define(Definition::Window(Window { row, filter, partition, order, function, cap: None }), ty)
+        self.define(
+            Definition::Window(Window {
+                row,
+                filter,
+                partition,
+                order,
+                function,
+                cap: None,
+                skips_peers: false,
+            }),
+            ty,
+        )
     }
 
     /// `value` at the row `offset` rows later in the timeline, among the rows `row` that pass `filter`.

@@ -15,17 +15,22 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use trefoil_circuits::tradeoff::weighted_cost_of;
+use trefoil_gates::Cost;
 use trefoil_sql::{ColumnId, Scalar, Type};
 
 use super::logical::display::Names;
 use super::logical::form::{Definition, Form, Row};
 use super::logical::layers::AccessPath;
-use super::logical::scalars::{replaced, size};
+use super::logical::scalars::{assuming, replaced, size, without_repeats};
 use super::logical::strength::{reduce, reduce_filter};
 use super::physical::{Expression, Node, NodeId, Operator};
+use super::rules::skip_peers;
 use super::{Obstacle, Planned};
 pub use layers::FEW_CASES;
 pub use memo::Memo;
+
+/// Columns may be defined by others to this depth. It bounds the stack, even if rules were to rewrite for ever.
+const MAX_DEPTH: usize = 128;
 
 /// Finds nodes on one access path.
 pub struct Optimizer<'o, 'a> {
@@ -73,7 +78,9 @@ impl<'o, 'a> Optimizer<'o, 'a> {
     fn rows(&mut self, row: Row, filter: &[Scalar]) -> Planned<RowSet> {
         let member = self.form.range(row).member.clone();
         let terms = self.form.conjuncts([member].into_iter().chain(filter.iter().cloned()));
-        let reduced = reduce_filter(self.form, terms.clone(), row);
+        let simplest = self.form.conjuncts(without_repeats(terms.clone()));
+        let simplest = self.with_context(|cx| skip_peers::in_filter(cx, simplest));
+        let reduced = reduce_filter(self.form, simplest, row);
         let (risky, safe): (Vec<_>, Vec<_>) = reduced.into_iter().partition(Scalar::can_fail);
         let (valid, safe) = projections::place_filter(self, row, safe)?;
         let mut rows = RowSet { row, valid, known: Vec::new() };
@@ -84,6 +91,7 @@ impl<'o, 'a> Optimizer<'o, 'a> {
             rows.known.extend(condition.into_conjuncts());
         }
         rows.known.extend(terms.into_iter().chain(inherited(self.form, row)));
+        rows.known.extend(self.form.range(row).presence.clone().unwrap_or_default());
         Ok(rows)
     }
 
@@ -94,7 +102,9 @@ impl<'o, 'a> Optimizer<'o, 'a> {
 
     /// The value of an expression that reads no row but that of `rows`.
     fn value(&mut self, rows: &RowSet, scalar: &Scalar) -> Planned<NodeId> {
-        let (reduced, mut inputs) = (reduce(self.form, scalar.clone(), rows.row), BTreeMap::new());
+        let simplest = assuming(scalar.clone(), &rows.known);
+        let simplest = self.with_context(|cx| skip_peers::in_value(cx, simplest, &rows.known));
+        let (reduced, mut inputs) = (reduce(self.form, simplest, rows.row), BTreeMap::new());
         let reduced = projections::with_imports(self, rows, reduced, &mut inputs)?;
         let value = self.compute(rows, reduced, inputs)?;
         if rows.known.is_empty() || scalar.children().is_empty() {
@@ -141,7 +151,8 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         }
         for column in scalar.columns() {
             if let Entry::Vacant(input) = inputs.entry(column) {
-                input.insert(self.column(column, rows.row)?);
+                let node = *input.insert(self.column(column, rows.row)?);
+                self.memo.charge(node)?;
             }
         }
         let is_of_input = |term: &&Scalar| matches!(Vec::from_iter(term.columns())[..], [only] if inputs.contains_key(&only));
@@ -156,10 +167,17 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         if let Some(best) = self.memo.best.get(&(column, row, self.path)) {
             return best.clone();
         }
+        if self.memo.depth == MAX_DEPTH {
+            return Err(Obstacle::TooExpensive);
+        }
+        self.memo.depth += 1;
+        // A rule that leads back to the same column has gained nothing.
+        self.memo.best.insert((column, row, self.path), Err(Obstacle::TooExpensive));
         let best = match projections::is_foreign(self, column) {
             true => projections::import(self, row, |timeline, row| timeline.column(column, row)),
             false => self.native_column(column, row),
         };
+        self.memo.depth -= 1;
         self.memo.best.insert((column, row, self.path), best.clone());
         best
     }
@@ -196,33 +214,38 @@ impl<'o, 'a> Optimizer<'o, 'a> {
             Definition::Gap { ref window, bits, is_nullable } => {
                 windows::gap(self, window, bits, is_nullable)
             }
-            Definition::AnyAfter { row, source, ref offset, width } => {
-                let (sources, offset) = (self.filter(source, &[])?, self.value_at(row, offset)?);
-                self.add(Operator::AnyAfter { sources, offset, width })
-            }
+            Definition::AnyInBand(ref band) => folds::band(self, band),
         }
     }
 
-    /// Plans each alternative, and keeps the one that adds the least cost. If none has a plan, the first says why.
+    /// Plans something that may not be needed, so that nothing else counts on its gates.
+    fn tentatively<T>(&mut self, plan: impl FnOnce(&mut Self) -> T) -> T {
+        let checkpoint = self.memo.tally.checkpoint();
+        let planned = plan(self);
+        self.memo.tally.roll_back(checkpoint);
+        planned
+    }
+
+    /// Plans an alternative, and says what it would add to the cost of what has been chosen.
+    fn costed(&mut self, plan: impl FnOnce(&mut Self) -> Planned<NodeId>) -> Planned<(Cost, NodeId)> {
+        let node = self.tentatively(plan)?;
+        Ok((self.tentatively(|o| o.memo.charge(node))?, node))
+    }
+
+    /// The alternative that adds the least cost. If none has a plan, the first says why.
     fn cheapest<A>(
         &mut self,
-        alternatives: Vec<A>,
+        mut alternatives: Vec<A>,
         mut plan: impl FnMut(&mut Self, A) -> Planned<NodeId>,
     ) -> Planned<NodeId> {
-        let mark = self.memo.circuit().mark();
-        let planned: Vec<Planned<NodeId>> =
-            alternatives.into_iter().map(|alternative| plan(self, alternative)).collect();
-        let feasible: Vec<NodeId> = planned.iter().flatten().copied().collect();
-        match feasible[..] {
-            [] => planned.into_iter().next().unwrap_or(Err(Obstacle::TooExpensive)),
-            [only] => Ok(only),
-            _ => {
-                let costed = feasible
-                    .iter()
-                    .map(|&node| Ok((weighted_cost_of(self.memo.cost_since(mark, node)?), node)));
-                let costed = costed.collect::<Planned<Vec<_>>>()?;
-                Ok(costed.into_iter().min_by_key(|&(cost, _)| cost).expect("there are several").1)
-            }
+        if alternatives.len() == 1 {
+            return plan(self, alternatives.remove(0));
+        }
+        let costed: Vec<_> =
+            alternatives.into_iter().map(|alternative| self.costed(|o| plan(o, alternative))).collect();
+        match costed.iter().flatten().min_by_key(|(cost, _)| weighted_cost_of(*cost)) {
+            Some(&(_, node)) => Ok(node),
+            None => Err(costed.into_iter().find_map(Result::err).unwrap_or(Obstacle::TooExpensive)),
         }
     }
 }

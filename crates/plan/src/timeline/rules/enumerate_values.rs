@@ -6,25 +6,38 @@
 use trefoil_sql::{Scalar, Type};
 
 use super::{Because, Context, NotApplicable, OtherShape};
-use crate::timeline::logical::cases::cases;
+use crate::timeline::logical::cases::{self, cases};
 use crate::timeline::logical::form::{Fold, Form, Kind, Select};
 use crate::timeline::logical::linear::difference;
 use crate::timeline::logical::scalars::is_true;
 use crate::timeline::logical::strength::capped;
 
-/// The rows and the argument of each case.
-pub fn split(cx: &mut Context<'_>, fold: &Fold) -> Result<Vec<(Select, Scalar)>, NotApplicable> {
+/// The rows and the argument of one case.
+pub type Case = (Select, Scalar);
+
+/// The ways to split the fold, from the fewest cases to the most: by any one of its predicates, or by all of them.
+pub fn splits(cx: &mut Context<'_>, fold: &Fold) -> Result<Vec<Vec<Case>>, NotApplicable> {
     if matches!(fold.kind, Kind::First | Kind::Last) {
         return Err(OtherShape);
     }
     let between = between_rows(cx.form, fold);
-    let cases = cases(cx.form, cx.domains, &between, &fold.select.filter)
-        .ok_or(Because("both rows have too many values to go through"))?;
-    Ok(cases.iter().map(|case| (case.narrow(&fold.select, cx.form), case.apply(&fold.argument))).collect())
+    let each = between.chunks(1).filter(|_| between.len() > 1);
+    let mut splits: Vec<_> = [&between[..]]
+        .into_iter()
+        .chain(each)
+        .filter_map(|predicates| cases(cx.form, cx.domains, predicates, &fold.select.filter))
+        .collect();
+    if splits.is_empty() {
+        return Err(Because("both rows have too many values to go through"));
+    }
+    splits.sort_by_key(Vec::len);
+    splits.dedup();
+    let narrowed = |case: &cases::Case| (case.narrow(&fold.select, cx.form), case.apply(&fold.argument));
+    Ok(splits.iter().map(|cases| cases.iter().map(narrowed).collect()).collect())
 }
 
 /// The fold over some of those cases.
-pub fn combine(form: &mut Form, fold: &Fold, cases: Vec<(Select, Scalar)>) -> Scalar {
+pub fn combine(form: &mut Form, fold: &Fold, cases: Vec<Case>) -> Scalar {
     let ty = if fold.kind == Kind::Exists { Type::Boolean } else { fold.argument.ty() };
     let whole = form.fold_all(fold.kind, ty, cases);
     match fold.kind {
