@@ -17,7 +17,9 @@ use crate::job::Job;
 
 /// A job is long if it would take this long alone, and [`LONG_RATIO`] times as long as the cheaper recent queries.
 const MIN_LONG_JOB: Duration = Duration::from_secs(4);
-const LONG_RATIO: u32 = 5;
+const LONG_RATIO: u32 = 4;
+/// A job that has begun changes its kind only if it is past the limit by this factor, since that can cost it attempts.
+const HYSTERESIS: u32 = 2;
 /// Queries are recent for this long, and so many of them at most.
 const RECENT: Duration = Duration::from_secs(300);
 const MAX_RECENT: usize = 128;
@@ -71,7 +73,12 @@ pub fn order(
     let mut keys = Vec::new();
     for (&id, job) in jobs.iter_mut().filter(|(_, job)| job.can_run()) {
         let (alone, age) = (fleet.time_alone(&job.size), now - job.arrived);
-        job.set_long(alone > if job.is_background() { MIN_LONG_JOB } else { long_query });
+        let limit = if job.is_background() { MIN_LONG_JOB } else { long_query };
+        job.set_long(match (job.storage, job.is_long()) {
+            (None, _) => alone > limit,
+            (Some(_), true) => alone > limit / HYSTERESIS,
+            (Some(_), false) => alone > limit.saturating_mul(HYSTERESIS),
+        });
         job.is_protected =
             oldest.contains(&Some(id)) && (job.is_background() || age > MIN_PROTECTED_AGE + 2 * alone);
         let busy = fleet.time_busy(&job.size).max(Duration::from_nanos(1));

@@ -102,12 +102,15 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
     let endpoint = config.endpoint()?;
     let (gates, gate_address) = trefoil_node::listen(SocketAddr::new(own.host, own.gate_port))?;
     let (fetches, fetch_address) = trefoil_node::listen(SocketAddr::new(own.host, own.fetch_port))?;
+    let mesh = Mesh::start(&endpoint, gates, gate_address, own.cores)?;
     let memory_bytes = own.memory_mib.saturating_mul(1 << 20);
+    // A very small worker runs one attempt at a time, and few of its connections ever carry much.
+    let memory_bytes = memory_bytes - mesh.memory_bytes().min(memory_bytes / 16);
     let cache_bytes = memory_bytes / 12 * CACHE_TWELFTHS;
     let (reports, mut reported) = mpsc::unbounded_channel();
     let worker = Arc::new(Worker {
         runtime: Handle::current(),
-        mesh: Mesh::start(&endpoint, gates, gate_address, own.cores)?,
+        mesh,
         fetch_address,
         capacity: Capacity {
             cores: own.cores.try_into().unwrap_or(u32::MAX),

@@ -60,9 +60,13 @@ impl Resources {
     }
 
     /// Counts the calling thread as computing, unless it `must_fit` and does not.
+    ///
+    /// Even the job that leads has few threads computing: more would only push each other out of the caches. It has
+    /// somewhat more than there are cores, so that none is idle while one thread hands over to the next.
     fn take_processor(&self, rank: usize, must_fit: bool) -> bool {
         let more_urgent: usize = self.computing[..rank].iter().map(|count| count.load(Relaxed)).sum();
-        let add = |own| (!must_fit || more_urgent + own < self.cores).then_some(own + 1);
+        let limit = if rank == 0 { self.cores * 3 / 2 + 1 } else { self.cores };
+        let add = |own| (!must_fit || more_urgent + own < limit).then_some(own + 1);
         let is_taken = self.computing[rank].fetch_update(Relaxed, Relaxed, add).is_ok();
         COUNTED_AT.set(is_taken.then_some(rank));
         is_taken
@@ -145,10 +149,7 @@ impl JobShare {
     pub fn take_processor(&self, is_cancelled: impl Fn() -> bool) {
         self.release_processor();
         self.yield_if_told();
-        let take = || {
-            let rank = self.rank.load(Relaxed);
-            self.resources.take_processor(rank, rank > 0)
-        };
+        let take = || self.resources.take_processor(self.rank.load(Relaxed), true);
         if !self.for_processor.wait_for(take, is_cancelled) {
             self.resources.take_processor(self.rank.load(Relaxed), false);
         }
@@ -205,8 +206,8 @@ mod tests {
         let resources = Resources::new(2, None);
         let takes = |rank, must_fit| resources.take_processor(rank, must_fit);
         assert_eq!([takes(2, true), takes(2, true), takes(2, true)], [true, true, false]);
-        assert_eq!([takes(0, false), takes(1, true), takes(1, true)], [true, true, false]);
-        assert!(takes(0, false) && takes(0, false));
+        assert_eq!([takes(0, true), takes(1, true), takes(1, true)], [true, true, false]);
+        assert_eq!([(); 4].map(|()| takes(0, true)), [true, true, true, false]);
     }
 
     #[test]

@@ -100,12 +100,18 @@ impl Mesh {
         self.inboxes.lost(party, worker);
     }
 
+    /// The memory to set aside for its connections.
+    pub fn memory_bytes(&self) -> u64 {
+        Pools::usual_bytes(self.pool_size) as u64
+    }
+
     /// Opens the line of the attempt `tag` to `workers`, one of each party. A peer that gets more than
     /// `ahead_bytes` ahead of what was read breaks it.
     pub fn open(&self, tag: Tag, workers: [Address; PARTIES], ahead_bytes: usize) -> Line {
         let own = self.endpoint.party();
         let mut pools = self.pools.lock();
-        pools.retain(|_, pools| !Pools::are_forgotten(pools));
+        let peers = pools.len();
+        pools.retain(|_, pools| !Pools::are_forgotten(pools, peers));
         let mut pools_to = |party| {
             let new = || Pools::new(&self.endpoint, self.address, (party, workers[party]), self.pool_size);
             pools.entry((party, workers[party])).or_insert_with(new).clone()

@@ -18,7 +18,15 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const WRITE_BYTES: usize = 256 << 10;
 /// How often a thread that waits for a connection looks whether its attempt was cancelled.
 const CANCEL_POLL: Duration = Duration::from_millis(50);
+/// The connections to a worker are closed when they have not been used for this long, or for the shorter time if there
+/// are connections to more than [`USUAL_PEERS`] workers.
 const FORGET_AFTER: Duration = Duration::from_secs(3600);
+const FORGET_SURPLUS_AFTER: Duration = Duration::from_secs(20);
+const USUAL_PEERS: usize = 8;
+/// Small messages are soon written, so they need few connections.
+const SMALL_POOL_SIZE: usize = 2;
+/// The buffers at both ends of a connection, and the stack of its reader.
+const CONNECTION_BYTES: usize = 512 << 10;
 /// Messages up to this long have connections of their own, so that they never wait behind long ones.
 const SMALL_MESSAGE_BYTES: usize = 16 << 10;
 /// Threads share connections only with threads of like priority, in these bands of niceness. One that seldom runs
@@ -30,12 +38,12 @@ pub(super) struct Pools([[Arc<Pool>; 2]; BAND_LIMITS.len() + 1]);
 
 impl Pools {
     pub fn new(endpoint: &Endpoint, from: Address, (party, to): (Party, Address), size: usize) -> Arc<Self> {
-        let pool = |band: usize| {
+        let pool = |band: usize, size: usize| {
             let state = Mutex::new(State { idle: Vec::new(), count: 0, last_used: Instant::now() });
             let route = Route { party, to, background: band == BAND_LIMITS.len() };
             Arc::new(Pool { endpoint: endpoint.clone(), from, route, size, state, changed: Condvar::new() })
         };
-        let pools = Self(std::array::from_fn(|band| [pool(band), pool(band)]));
+        let pools = Self(std::array::from_fn(|band| [pool(band, size), pool(band, SMALL_POOL_SIZE)]));
         // A connection takes two round trips, which no urgent gate should wait for.
         for pool in pools.0.iter().flatten().filter(|pool| !pool.route.background) {
             pool.fill(&mut pool.state.lock());
@@ -51,9 +59,16 @@ impl Pools {
             [usize::from(len <= SMALL_MESSAGE_BYTES)]
     }
 
-    pub fn are_forgotten(pools: &Arc<Self>) -> bool {
+    /// The memory of the connections with the usual number of workers, if pools have this `size`.
+    pub fn usual_bytes(size: usize) -> usize {
+        USUAL_PEERS * (BAND_LIMITS.len() + 1) * (size + SMALL_POOL_SIZE) * CONNECTION_BYTES
+    }
+
+    /// Whether to close these connections, while there are some to so many `peers`.
+    pub fn are_forgotten(pools: &Arc<Self>, peers: usize) -> bool {
+        let limit = if peers > USUAL_PEERS { FORGET_SURPLUS_AFTER } else { FORGET_AFTER };
         // Every attempt begins with a small message at its worker's own priority.
-        Arc::strong_count(pools) == 1 && pools.choose(0).state.lock().last_used.elapsed() > FORGET_AFTER
+        Arc::strong_count(pools) == 1 && pools.choose(0).state.lock().last_used.elapsed() > limit
     }
 }
 
