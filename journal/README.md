@@ -53,7 +53,8 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 ## Nodes and links
 
 - [scheduler](scheduler.md): place early, keep no recovery code, and trust it with nothing.
-- [busiest-hour](busiest-hour.md): who gets the processors when queries overlap.
+- [busiest-hour](busiest-hour.md): who gets the processors, links and memory when queries overlap.
+- [long-jobs](long-jobs.md): checkpoints by time, long stages in pieces, and waiting for an absent party.
 - [scale](scale.md): 300 workers and a billion rows, and the five things that broke.
 - [shared-scans](shared-scans.md): why waiting queries do not share a scan.
 - [links](links.md): threads for gates, an imitated delay, and 40 ms of entropy.

@@ -25,7 +25,7 @@ may then use. The p95 in simulated seconds:
 | 29% | 4.1 | 4.0 | 4.6 |
 | 16% | 2.1 | 2.1 | 2.6 |
 
-**Kept: all begin, and one is favoured.** The scheduler names one query, the earliest due, until it ends. Its attempts
+**Kept for a time: all begin, and one is favoured.** The scheduler names one query, the earliest due, until it ends. Its attempts
 run at niceness 1 and the others' at 13, so they get what it leaves. Very cheap queries and tasks need not wait. A
 thread cannot raise its priority again without privileges, so a query that becomes the favourite feels it from its
 next stage on. Threads of unlike priority no longer share connections: one that is taken off its processor in the
@@ -45,9 +45,9 @@ machine was at load 300, so read the ratio and not the seconds. Run alternately:
 The times alone show how noisy the machine was, and some of the gain may be that. This comparison has not been
 repeated at full size.
 
-**Not solved.** Priority orders processors, not links. Where bandwidth is the limit, queries still share it equally.
+That ordered processors, and not links or memory. The last section has what replaced it.
 
-## Not solved: a large sort holds everything up
+## A large sort held everything up
 
 At full size, with the four general queries in the hour, the cohort queries' p95 was 86 s. Without them it had been 4.2 s. The
 coordinator's log shows how. `prescribing_by_visit` was opened at 14:50:06, and for 45 s cohort queries passed it, in 1 to 4 s each.
@@ -57,5 +57,64 @@ Our reading of the code, not yet tested: a sort's tasks for its buckets are larg
 of a worker's memory (`BACKGROUND_SHARE`), so those tasks take all of it, and nothing takes a running task's memory away. Priority orders
 the processors, and does not help a query that is never placed. With two sorts at once the nodes also held 64,986 MiB, so the claims are too low.
 
-The remedy to try first is to hold every job that checkpoints to that share, and to give it the merges' queue. We had not seen the fault
-before because this was the first run at full size with general queries in the mix.
+We had not seen the fault before because this was the first run at full size with general queries in the mix.
+
+## Ranks that rise and fall, for every resource
+
+**The order.** The analysts' queries cost from 2 to 1,400 core-seconds, so the first model did not apply. This one has one preemptive
+server, the planned costs, and 40 random hours at ten times the rate. It gives the p95 in seconds. "Tamed" stands for a better
+planner: each cost over 23 core-seconds is cut to 20 and an eighth of itself.
+
+| order | the nine | with the four general | the analysts' | the analysts', tamed |
+| --- | --- | --- | --- | --- |
+| first come, first served | 2.8 | 49.7 | 455 | 27.4 |
+| by arrival plus own time, as before | 2.9 | 18.3 | 340 | 20.4 |
+| smallest first | 3.4 | 3.4 | 225 | 18.3 |
+| least work left | 2.9 | 2.9 | 191 | 15.7 |
+| **least work left, and waiting counts up to four times** | 2.8 | 2.9 | 147 | 15.9 |
+
+Any order in which waiting wins in the end lets an old sort stop all cohort queries for its whole length. So ageing is bounded, and
+starvation is prevented by a small share for the oldest job. The analysts' hour is over twice the machine's capacity as planned then:
+no order gives it a good p95, and the model's median of 1.9 s is what an order can do.
+
+**Processors.** Niceness cannot rise again without privileges, and moving a computation to a fresh thread needs coroutines. So threads
+take turns in the worker, at each message. Pausing long jobs wholly while a short one runs would be simpler, but a cohort query leaves
+the cores idle for its rounds, and the analysts' p95 is itself a long query. Jobs share only atomic counters, since a thread of low
+priority that is preempted with a lock would stop the leader.
+
+We had meant to leave the leader unlimited. Limiting it saves processor time, presumably in caches and context switches. These are
+the nine queries in turn at full size, warm, on 32 cores of EPYC, one run each, with five cores a worker:
+
+| the leader's computing threads in a worker | seconds | core-seconds | of them in the kernel |
+| --- | --- | --- | --- |
+| no limit | 15.9 | 411 | 105 |
+| 16 | 15.7 | 380 | 94 |
+| 11 | 15.3 | 354 | 87 |
+| 6 | 15.5 | 323 | 83 |
+
+With 6, the expensive queries gained (3.7 to 3.1 s) and the cheap ones lost up to 0.2 s. We took 8, which was not measured.
+
+**Links.** A queue forms wherever the link is slowest, and only there can it be ordered. A window that follows the delay, as LEDBAT's does,
+would need no setting, but needs acknowledgments on one-way connections, and mistakes busy processors for a full link. We chose what routers
+do: the operator says the rate, and the sender keeps the queue. Without the setting, links are shared as before.
+
+**Memory** is the merges' 60%, for all long jobs. "Long" is relative to recent queries: with a fixed limit, on a slow link or a small
+machine every cohort query would be long, and share the sorts' memory. Checkpoints are no longer cached where the store is a folder and
+the room is needed: they had taken up to half of a sort's memory.
+
+**Measured** at a1bf628, with 60 million encounters: the same 25 cohort queries at the same times within 90 s. That is too few for a p95, so
+the mean and the two worst waits are shown.
+
+| beside them | mean, s | two worst, s | workers' peak memory, MiB |
+| --- | --- | --- | --- |
+| nothing | 2.02 | 3.6, 4.4 | 38,104 |
+| two sorts and `median_stay` | 2.49 | 4.2, 8.9 | 41,384 |
+| a night's merge, and a worker killed | 2.77 | 5.8, 6.2 | 41,737 |
+| nothing, at 10 Gbit/s | 1.82 | 3.3, 3.8 | 38,181 |
+| two sorts and `median_stay`, at 10 Gbit/s | 2.49 | 4.9, 5.2 | 42,220 |
+
+`prescribing_by_visit` took 177 s there, and the night 200 s against 173 s alone. We did not find the cause of the wait of 8.9 s.
+`median_stay` wasted a fifth of its bytes. It lies at the limit between short and long, which moved with each arrival, and our guess is
+that it gave up its tasks on crossing it. A job that has begun now changes its kind only at twice or half the limit.
+
+**Not solved.** Workers hold up to a quarter more than their 33,792 MiB.
