@@ -129,6 +129,7 @@ async fn stand_and_serve(
         let policy = config.network.policy.clone();
         let queries = Queries::new(jobs.clone(), ledger.clone(), audit.clone(), detached, withdrawn, policy);
         queries.resume_detached().await;
+        queries.inherit_resumable(&term).await?;
         let coordinator = Arc::new(Coordinator {
             name: own.name.clone(),
             term: term.clone(),
@@ -172,12 +173,14 @@ impl Coordinator {
             endpoint.listen(listener, move |service, channel| coordinator.clone().serve(service, channel)),
             self.jobs.attend(endpoint),
             self.jobs.keep_records(&self.term),
+            self.jobs.watch_store_room(self.queries.retention().checkpoints_mib),
             schedule,
             self.ledger.run(),
             self.audit.keep_writing(),
             self.audit.keep_archiving(),
             audit::keep_restoring(&self.audit, endpoint),
             self.queries.sweep_detached(),
+            self.queries.record_resumable(&self.term),
             monitor.keep_noting(|| self.condition()),
             self.keep_testing(monitor),
             self.store_warnings.get_or_init(|| shares.inspect()),
