@@ -53,7 +53,8 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 ## Nodes and links
 
 - [scheduler](scheduler.md): place early, keep no recovery code, and trust it with nothing.
-- [busiest-hour](busiest-hour.md): who gets the processors when queries overlap.
+- [busiest-hour](busiest-hour.md): who gets the processors, links and memory when queries overlap.
+- [long-jobs](long-jobs.md): checkpoints by time, long stages in pieces, and waiting for an absent party.
 - [scale](scale.md): 300 workers and a billion rows, and the five things that broke.
 - [shared-scans](shared-scans.md): why waiting queries do not share a scan.
 - [links](links.md): threads for gates, an imitated delay, and 40 ms of entropy.
@@ -74,4 +75,5 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 - [fuzzing](fuzzing.md): four targets for an hour, and a budget of steps for the planner.
 - [cheating-party](cheating-party.md): a relay with everybody's keys, which forges messages and records traffic.
 - [floods-and-tries](floods-and-tries.md): floods, the count of tries for a whole query, new root keys, and weighted sums.
-- [security-review](security-review.md): a complete break and its remedy; three readings, what they found, and the attacks that failed.
+- [security-review](security-review.md): a complete break and its remedy; four readings, what they found, and the attacks that failed.
+- [policy-attack](policy-attack.md): a third of 100,000 rows in one day's budget, and the rules that broke.

@@ -10,7 +10,7 @@ use trefoil_protocol::job::{Class, JobError, JobId, Plan, Sink};
 use trefoil_protocol::links::{ImpairedLink, Impairment, Neighbour, Target};
 use trefoil_protocol::parcel::Parcel;
 use trefoil_protocol::schedule::{
-    AttemptName, Member, Placement, Progress, Report, SchedulerCommand, WorkerId,
+    AttemptName, Member, Placement, Priority, Progress, Report, SchedulerCommand, StoreRoom, WorkerId,
 };
 use trefoil_protocol::status::{Pace, Status, WorkerStatus};
 use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
@@ -34,6 +34,8 @@ const SCHEDULER_SILENCE: Duration = Duration::from_secs(1);
 const STARVING_AFTER: Duration = Duration::from_secs(1);
 /// A status names a worker that has gone for this long, unless another has come from its machine.
 const MISSED_FOR: Duration = Duration::from_secs(3600);
+/// More than there can be jobs.
+const MAX_PRIORITIES: usize = 4096;
 const MAX_ALARMS: usize = 4096;
 
 struct Session {
@@ -64,6 +66,9 @@ pub struct JobTable {
     /// The jobs in which a proof has failed, and how.
     alarms: VecDeque<(JobId, String)>,
     scheduler: Option<Sender>,
+    /// As the workers were last told.
+    priorities: Vec<Priority>,
+    store_room: StoreRoom,
     /// When the scheduler last said that all three parties are there.
     last_ready: Option<Instant>,
     last_tick: Instant,
@@ -92,6 +97,8 @@ impl JobTable {
             orphans,
             alarms,
             scheduler,
+            priorities: Vec::new(),
+            store_room: StoreRoom::default(),
             last_ready,
             last_tick,
             last_heartbeat,
@@ -115,7 +122,10 @@ impl JobTable {
             return Ok(job.view.subscribe());
         }
         let memories = self.workers.values().map(|session| session.member.capacity.memory_bytes);
-        prepared.check_size(memories.max().unwrap_or(u64::MAX))?;
+        prepared.check_size(memories.clone().max().unwrap_or(u64::MAX))?;
+        if records.is_empty() && !self.workers.is_empty() {
+            prepared.check_room(memories.sum(), self.store_room)?;
+        }
         let mut job = Job::new(prepared, parcel);
         let brought = self.orphans.remove(&id).into_iter().flat_map(|orphan| orphan.attempts.into_values());
         let recovered =
@@ -166,12 +176,18 @@ impl JobTable {
         }
     }
 
-    pub fn plan(&self, id: JobId) -> Option<Arc<Plan>> {
-        self.jobs.get(&id).map(|job| job.plan.clone())
+    /// Takes note of the room for checkpoints. Free space that open jobs may be using is still theirs.
+    pub fn set_store_room(&mut self, mut room: StoreRoom) {
+        if self.store_room != StoreRoom::default() && self.jobs.values().any(|job| job.has_scratch) {
+            room.bytes = room.bytes.max(self.store_room.bytes);
+        }
+        if std::mem::replace(&mut self.store_room, room) != room {
+            self.report(Report::Store(room));
+        }
     }
 
-    pub fn is_orphan(&self, id: JobId) -> bool {
-        self.orphans.contains_key(&id)
+    pub fn plan(&self, id: JobId) -> Option<Arc<Plan>> {
+        self.jobs.get(&id).map(|job| job.plan.clone())
     }
 
     pub fn worker_ids(&self) -> BTreeSet<WorkerId> {
@@ -259,6 +275,7 @@ impl JobTable {
         for (&id, session) in &self.workers {
             scheduler.post(&Report::Links(id, session.impaired_links.clone()));
         }
+        scheduler.post(&Report::Store(self.store_room));
         self.scheduler = Some(scheduler);
     }
 
@@ -271,8 +288,11 @@ impl JobTable {
     pub fn apply(&mut self, commands: Vec<SchedulerCommand>) {
         for order in commands {
             match order {
-                SchedulerCommand::Heartbeat { active } => self.mark_active(active),
-                SchedulerCommand::Favour(id) => self.command_all(&Command::Favour(id)),
+                SchedulerCommand::Heartbeat { active, sent_at } => {
+                    self.report(Report::Echo(sent_at));
+                    self.mark_active(active);
+                }
+                SchedulerCommand::Prioritise(priorities) => self.prioritise(priorities),
                 SchedulerCommand::Place(id, placement) => self.place(id, placement),
                 SchedulerCommand::Drop(id, name) => self.drop_attempt(id, name),
                 SchedulerCommand::Finish(id, winners) => {
@@ -285,6 +305,20 @@ impl JobTable {
         }
     }
 
+    /// Tells each waiting query its place in the queue, and the workers of the jobs that run.
+    fn prioritise(&mut self, mut priorities: Vec<Priority>) {
+        priorities.truncate(MAX_PRIORITIES);
+        for (ahead, priority) in priorities.iter().enumerate() {
+            let Some(job) = self.jobs.get(&priority.job) else { continue };
+            job.note(|view| view.queued_behind = priority.is_queued.then_some(ahead));
+        }
+        priorities.retain(|priority| !priority.is_queued);
+        if priorities != self.priorities {
+            self.command_all(&Command::Prioritise(priorities.clone()));
+            self.priorities = priorities;
+        }
+    }
+
     fn mark_active(&mut self, active: Option<Vec<JobId>>) {
         let now = Instant::now();
         self.last_ready = active.is_some().then_some(now);
@@ -292,7 +326,7 @@ impl JobTable {
         for (id, job) in &mut self.jobs {
             // With no store, a job may still get all that it needs from the workers' caches.
             let starves = self.lacks_store && now - job.last_progress > STARVING_AFTER;
-            job.stalled_since = (starves || !active.contains(id)).then(|| job.stalled_since.unwrap_or(now));
+            job.set_active(active.contains(id) && !starves, now);
         }
     }
 
@@ -376,6 +410,7 @@ impl JobTable {
         {
             self.lost_workers.remove(place);
         }
+        sender.post(&Command::Prioritise(self.priorities.clone()));
         self.sessions += 1;
         let session = Session {
             number: self.sessions,

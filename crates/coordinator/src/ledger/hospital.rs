@@ -75,7 +75,7 @@ impl UploadSession {
         let pending = PendingChange::Add(batch.clone());
         let is_settled = pending.is_settled_in(&ledger.log.history());
         if !is_settled && ledger.intake.look_up(&pending.digest()).is_none() {
-            ledger.check_room(&batch)?;
+            ledger.check_room(&batch).await?;
         }
         let is_arriving =
             !is_settled && ledger.intake.enter(pending.clone(), Stage::Arriving)? == Stage::Arriving;
@@ -155,7 +155,12 @@ impl UploadSession {
         }
         let pending = PendingChange::Withdraw(name);
         if !pending.is_settled_in(&ledger.log.history()) {
+            let is_new = ledger.intake.look_up(&pending.digest()).is_none();
             ledger.intake.enter(pending.clone(), Stage::Passed)?;
+            if is_new {
+                // So that its merge outlasts this coordinator.
+                ledger.intake.pass(&pending).await?;
+            }
         }
         self.await_outcome(&pending).await
     }
