@@ -49,6 +49,13 @@ All were run, except the last two.
 
 The lesson of the first is old: two parsers read one text. The second cannot be mended while a study may filter by an identifier, so it belongs in the documents.
 
+## After the mends
+
+Commit `d20629d` answers the template, the weights, the withdrawals, the open column and the refunds. We ran the first two again, and both are refused, as is the
+query above. But a second spelling gets **the same 63 bits a row**. It unites the chosen rows with two copies of all rows, and takes
+`SUM(x) FILTER (WHERE copy <= 2) - SUM(x) FILTER (WHERE copy = 2)`. Six such queries gave 13,241 rows, all right. Each sends twenty times as many bytes, so we did not
+finish the day's fifteen.
+
 ## What held
 
 | tried | outcome |
