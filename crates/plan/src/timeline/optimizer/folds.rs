@@ -8,7 +8,7 @@ use trefoil_schema::DerivedColumn;
 use trefoil_sql::{Comparison, Scalar, Type};
 
 use super::layers::FEW_CASES;
-use super::{Optimizer, windows};
+use super::{Optimizer, sorted, windows};
 use crate::timeline::logical::form::{Definition, Fold, Kind, Row, Select};
 use crate::timeline::logical::lookup::Lookup;
 use crate::timeline::logical::scalars::{is_true, not_null, replaced, rises_with};
@@ -47,7 +47,8 @@ fn look_up(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
         return scan(o, lookup, Some(periods));
     }
     if !lookup.is_plain(o.form) {
-        return without_residual(o, lookup);
+        let by_scans = |o: &mut Optimizer<'_, '_>| without_residual(o, lookup);
+        return sorted::unless_scans_are_cheaper(o, by_scans, |o| sorted::scan(o, lookup));
     }
     if let Some(stored) = from_derived_columns(o, lookup) {
         return stored;
@@ -190,8 +191,13 @@ fn last_record(o: &mut Optimizer<'_, '_>, lookup: &Lookup, plane: usize) -> Plan
     o.add(Operator::NullUnless { value, present })
 }
 
-/// The fold over the window of days, or else over the target's own run of `periods`.
 fn scan(o: &mut Optimizer<'_, '_>, lookup: &Lookup, periods: Option<Runs>) -> Planned<NodeId> {
+    let scan = scan_of(o, lookup, periods)?;
+    o.add(Operator::Scan(scan))
+}
+
+/// The fold over the window of days, or else over the target's own run of `periods`.
+pub fn scan_of(o: &mut Optimizer<'_, '_>, lookup: &Lookup, periods: Option<Runs>) -> Planned<Scan> {
     let &Lookup { source, target, days, kind, .. } = lookup;
     let is_by_date = days != Interval::ALL || periods.is_some();
     let [source_is_dated, target_is_dated] =
@@ -213,7 +219,7 @@ fn scan(o: &mut Optimizer<'_, '_>, lookup: &Lookup, periods: Option<Runs>) -> Pl
         Some(is_dated) if o.form.is_date_nullable => Some(o.value_at(target, &is_dated)?),
         _ => None,
     };
-    o.add(Operator::Scan(Scan {
+    Ok(Scan {
         kind,
         argument,
         sources,
@@ -223,5 +229,5 @@ fn scan(o: &mut Optimizer<'_, '_>, lookup: &Lookup, periods: Option<Runs>) -> Pl
         is_single,
         takes_nearest,
         max_rows,
-    }))
+    })
 }

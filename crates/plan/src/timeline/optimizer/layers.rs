@@ -19,6 +19,8 @@ pub const FEW_CASES: usize = 4;
 const GATES_TO_SORT: u64 = 25_000;
 /// About the gates a row that it takes to bring one bit of the valid rows to the front of a large table.
 const GATES_TO_COMPACT: usize = 12;
+/// The cost of a layer that tests would rather have in a projection.
+const SHUNNED: u64 = 1 << 50;
 
 /// The moment before one of many alike cases was planned.
 pub struct Sample {
@@ -70,7 +72,7 @@ impl Optimizer<'_, '_> {
         }
         let mark = self.memo.circuit().mark();
         let costs: Vec<Planned<u64>> =
-            layers.iter().map(|layer| self.cost_of_layer(mark, layer, columns, parts)).collect();
+            layers.chunks(1).map(|layer| self.cost_of_layers(mark, layer, columns, parts)).collect();
         let cheapest =
             (0..layers.len()).filter(|&at| costs[at].is_ok()).min_by_key(|&at| costs[at].clone().ok());
         match cheapest {
@@ -79,23 +81,26 @@ impl Optimizer<'_, '_> {
         }
     }
 
-    fn cost_of_layer(
-        &mut self,
-        mark: Mark,
-        layer: &Layer,
-        columns: &[ColumnId],
-        parts: &Parts,
-    ) -> Planned<u64> {
-        let rows = self.layer(layer, columns, parts)?;
-        let table = self.memo.table(&rows)?;
-        let wires = table
-            .columns
-            .values()
-            .flat_map(|value| value.without_derived_columns().wires())
-            .chain([table.valid]);
-        let cost = weighted_cost_of(self.memo.circuit().cost_since(mark, &Vec::from_iter(wires)));
-        let is_shunned = layer.path == AccessPath::Timeline && self.memo.scratch.options.prefers_projections;
-        Ok(cost + if is_shunned { u64::MAX / 2 } else { gates_to_total(&table, columns) })
+    /// Of several sets of layers with the same totals, the one that costs least to compute and to add up.
+    pub fn cheapest_of_sets(&mut self, sets: Vec<Vec<Layer>>, columns: &[ColumnId], parts: &Parts) -> Planned<Vec<Layer>> {
+        // Whole costs are compared, since the sets were planned one after another.
+        let costed = sets.into_iter().map(|layers| Ok((self.cost_of_layers(Mark::default(), &layers, columns, parts)?, layers)));
+        let costed: Vec<Planned<(u64, Vec<Layer>)>> = costed.collect();
+        let cheapest = costed.into_iter().min_by_key(|set| set.as_ref().map_or(u64::MAX, |(cost, _)| *cost));
+        Ok(cheapest.expect("there is a set")?.1)
+    }
+
+    fn cost_of_layers(&mut self, mark: Mark, layers: &[Layer], columns: &[ColumnId], parts: &Parts) -> Planned<u64> {
+        let (mut wires, mut totalling) = (Vec::new(), 0);
+        for layer in layers {
+            let rows = self.layer(layer, columns, parts)?;
+            let table = self.memo.table(&rows)?;
+            wires.extend(table.columns.values().flat_map(|value| value.without_derived_columns().wires()));
+            wires.push(table.valid);
+            let is_shunned = layer.path == AccessPath::Timeline && self.memo.scratch.options.prefers_projections;
+            totalling += if is_shunned { SHUNNED } else { gates_to_total(&table, columns) };
+        }
+        Ok(weighted_cost_of(self.memo.circuit().cost_since(mark, &wires)) + totalling)
     }
 
     /// Counts a relation's gates, so that a sample that follows is not charged for what it has in common with it.

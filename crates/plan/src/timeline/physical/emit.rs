@@ -92,6 +92,11 @@ impl Emitter<'_, '_> {
         Ok(value)
     }
 
+    /// The values of several nodes.
+    pub(super) fn values(&mut self, ids: &[NodeId]) -> Planned<Vec<Value>> {
+        ids.iter().map(|&id| self.value(id)).collect()
+    }
+
     /// Where a node's value is true.
     pub(super) fn flag(&mut self, id: NodeId) -> Planned<Wire> {
         Ok(self.value(id)?.is_true(&mut self.lowering.circuit))
@@ -122,6 +127,8 @@ impl Emitter<'_, '_> {
             Operator::NullUnless { value, present } => self.value(value)?.with_null(!self.flag(present)?),
             Operator::Scan(ref scan) => super::scan::scan(self, path, scan)?,
             Operator::Window(ref window) => super::window::window(self, path, window)?,
+            Operator::SortedScan(ref scan) => super::sorted::scan(self, path, scan)?,
+            Operator::SortedWindow(ref window) => super::sorted::window(self, path, window)?,
             Operator::Gap { rows, direction, bits, is_nullable } => {
                 let gap = super::scan::gap(self, path, rows, direction, bits)?;
                 if is_nullable { gap } else { gap.with_null(Wire::ZERO) }

@@ -7,6 +7,7 @@ mod display;
 mod emit;
 mod relation;
 mod scan;
+mod sorted;
 mod tie_breakers;
 mod window;
 
@@ -65,6 +66,9 @@ pub enum Operator {
     },
     Scan(Scan),
     Window(Box<WindowScan>),
+    SortedScan(Box<SortedScan>),
+    /// A window function for which the rows are sorted by its classes and tie-breakers, however many values those have.
+    SortedWindow(Box<WindowScan>),
     /// The days to the nearest of `rows` that a scan has met, exact below `2^bits`.
     Gap {
         rows: NodeId,
@@ -122,6 +126,16 @@ pub struct Scan {
     pub takes_nearest: bool,
     /// A bound on the sources of one key.
     pub max_rows: usize,
+}
+
+/// A scan in which a source counts only if it has the same values as the target. The rows are sorted by those.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SortedScan {
+    /// Each value, at the sources and at the targets.
+    pub equal: Vec<[NodeId; 2]>,
+    /// True at all sources. Unless both sides of each value are one, it is true at no target.
+    pub is_source: NodeId,
+    pub scan: Scan,
 }
 
 /// A window function over rows that are in the order of their dates.

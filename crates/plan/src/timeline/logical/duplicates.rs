@@ -1,0 +1,93 @@
+//! Which contributions to the groups of a key can meet in one, and when their duplicates do not matter.
+
+use std::collections::BTreeMap;
+
+use trefoil_sql::Scalar;
+
+use super::form::{Definition, Fold, Form, Kind, Select};
+use super::layers::Contribution;
+
+/// `f(DISTINCT r)` = `f(r)`, if `f` ignores duplicates and reads only what the DISTINCT compares.
+pub fn with_duplicates(form: &Form, mut contribution: Contribution) -> Contribution {
+    while let Some((window, rows)) = form.before_distinct(&contribution.select) {
+        let known: Vec<&Scalar> = window.partition.iter().collect();
+        let mut read = contribution.keys.iter().chain(&contribution.terms);
+        if !read.all(|value| form.follows_from(value, window.row, &known)) {
+            break;
+        }
+        contribution.select = rows;
+    }
+    contribution
+}
+
+/// Whether the contributions all go to one group of each key.
+pub fn is_one_group(form: &Form, contributions: &[Contribution]) -> bool {
+    form.free_in(&contributions[0].keys).is_empty()
+        && contributions.iter().all(|contribution| contribution.keys == contributions[0].keys)
+}
+
+/// Sorts contributions into lots that have no group in common: their keys hold different constants, or no key of the
+/// timeline has rows in two of them, as with the matched and the unmatched rows of a left join.
+pub fn lots(form: &Form, contributions: Vec<Contribution>) -> Vec<Vec<Contribution>> {
+    let mut all = Vec::new();
+    for contributions in apart(contributions, |contribution| &contribution.keys) {
+        if is_one_group(form, &contributions) {
+            all.push(contributions);
+            continue;
+        }
+        let mut lots: Vec<Vec<Contribution>> = Vec::new();
+        for own in contributions {
+            let may_meet = |other: &Contribution| {
+                !excludes(form, &own.select, &other.select) && !excludes(form, &other.select, &own.select)
+            };
+            let met: Vec<Contribution> = lots.extract_if(.., |lot| lot.iter().any(may_meet)).flatten().collect();
+            lots.push(met.into_iter().chain([own]).collect());
+        }
+        all.extend(lots);
+    }
+    all
+}
+
+/// Whether `select` is only of keys that have no combination of `other`.
+fn excludes(form: &Form, select: &Select, other: &Select) -> bool {
+    let holds_in_other = |term: &Scalar| form.free(term).is_empty() && implies(form, other, term);
+    select.filter.iter().any(|term| {
+        matches!(term, Scalar::Not(denied) if form.conjuncts([(**denied).clone()]).iter().all(holds_in_other))
+    })
+}
+
+/// Whether `term` is plainly true of every combination of `select`.
+pub fn implies(form: &Form, select: &Select, term: &Scalar) -> bool {
+    let is_within = |some: &Select, all: &Select| {
+        some.rows.is_subset(&all.rows) && some.filter.iter().all(|term| all.filter.contains(term))
+    };
+    let exists = |term| match form.definition_of(term) {
+        Some(Definition::Fold(Fold { select, kind: Kind::Exists, .. })) => Some(select),
+        _ => None,
+    };
+    match (term, exists(term)) {
+        _ if select.filter.contains(term) => true,
+        (_, Some(some)) => {
+            let mut stronger = select.filter.iter().filter_map(exists);
+            is_within(some, select) || stronger.any(|all| all.rows == some.rows && is_within(some, all))
+        }
+        (Scalar::Or(terms), _) => terms.iter().any(|term| implies(form, select, term)),
+        (Scalar::And(terms), _) => terms.iter().all(|term| implies(form, select, term)),
+        _ => false,
+    }
+}
+
+/// Sorts items into lots that can have no group in common, since their keys hold different constants.
+pub fn apart<T>(items: Vec<T>, keys: impl Fn(&T) -> &Vec<Scalar>) -> Vec<Vec<T>> {
+    let is_constant =
+        |&place: &usize| items.iter().all(|item| matches!(keys(item)[place], Scalar::Literal(..)));
+    let constant: Vec<usize> =
+        (0..items.first().map_or(0, |item| keys(item).len())).filter(is_constant).collect();
+    let mut lots: BTreeMap<Vec<Scalar>, Vec<T>> = BTreeMap::new();
+    for item in items {
+        lots.entry(constant.iter().map(|&place| keys(&item)[place].clone()).collect())
+            .or_default()
+            .push(item);
+    }
+    lots.into_values().collect()
+}
