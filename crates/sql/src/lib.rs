@@ -52,8 +52,19 @@ pub struct Field {
     pub name: String,
     /// Where its values are; two fields may share a column.
     pub column: ColumnId,
-    /// Whether this date is to SQL a timestamp (a date plus an interval is), and so prints with `00:00:00`.
-    pub timestamp: bool,
+    /// Its type in SQL, where the column's own type does not say it.
+    pub declared: Option<DeclaredType>,
+}
+
+/// A type of SQL whose values the tree may hold as those of a cheaper type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DeclaredType {
+    /// Held as a date if it is always at midnight, and otherwise as an integer of microseconds.
+    Timestamp,
+    /// Held as an integer, as what `EXTRACT` or `FLOOR` gives is.
+    Numeric,
+    /// Held as any number.
+    Float,
 }
 
 /// Reads one query, and brings it to normal form (see [`normalize()`]), within the caller's budget.

@@ -74,12 +74,17 @@ impl Cohort {
             let values: String =
                 strata.iter().map(|it| format!(",\n    {} AS {}", it.value, it.name)).collect();
             views.push(format!("strata AS (\n  SELECT {key}{values}\n  FROM step_{} c\n)", self.rules.len()));
-            let groups: String = strata.iter().map(|it| format!("\n  {},", it.group())).collect();
+            let groups: String =
+                strata.iter().map(|it| format!("\n  {} AS {},", it.group(), it.name)).collect();
             let by = places(3..3 + strata.len());
-            counts.push(format!(
-                "SELECT {}, 'Stratum',{groups}\n  {count} FROM strata GROUP BY {by}",
-                steps.len()
-            ));
+            // It comes first, because PostgreSQL takes a column that begins with two NULLs for text.
+            counts.insert(
+                0,
+                format!(
+                    "SELECT {} AS step, 'Stratum' AS criterion,{groups}\n  {count} FROM strata GROUP BY {by}",
+                    steps.len()
+                ),
+            );
         }
         let (views, counts) = (views.join(", "), counts.join("\nUNION ALL "));
         let order = places([1].into_iter().chain(3..3 + strata.len()));

@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, select_all};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use trefoil_store::commit::PROPOSER;
+use trefoil_store::commit::{PROPOSER, Question};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Commitment, Digest, ObjectId, SchemaId, decode, encode};
 use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError, rpc};
@@ -25,8 +25,8 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(120);
 /// when the work is to be tried again.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Request {
-    /// The log's entries after this number.
-    Log(u64),
+    /// The log's entries after some number.
+    Log(Question),
     /// Part of an object that both parties hold.
     Fetch { object: ObjectId, offset: usize },
     /// Run the check of a batch, and give the shares of its bit.
@@ -56,7 +56,7 @@ pub(crate) enum Request {
 /// The encoding of whatever the request's handler returns.
 type Reply = Result<Bytes, Failure>;
 
-fn decoded<T: DeserializeOwned>(reply: Reply) -> Result<T, Failure> {
+pub(super) fn decoded<T: DeserializeOwned>(reply: Reply) -> Result<T, Failure> {
     decode(&reply?).ok_or_else(|| Failure::Unavailable("it sent a malformed reply".into()))
 }
 
@@ -81,7 +81,7 @@ impl Ledger {
         }
         let answer = async move {
             match request {
-                Request::Log(number) => reply(self.standing(number).await),
+                Request::Log(question) => reply(self.standing(question).await),
                 Request::Fetch { object, offset } => reply(self.lend(asker, object, offset).await),
                 Request::Check { order, round } => reply(self.poll_check(order, round).await),
                 Request::SchemaRecord(id) => reply(self.parts.schemas.record(id).await),
@@ -94,7 +94,7 @@ impl Ledger {
                 Request::HasLost(order) => reply(self.has_lost_draft(&order).await),
                 Request::Abandon(order) => reply(self.abandon(&order).await),
                 Request::WantedSchema => reply(self.wanted_schema().await),
-                Request::Learn => reply(self.fetch_log(PROPOSER).await.map(drop)),
+                Request::Learn => reply(self.fetch_log().await.map(drop)),
             }
         };
         answer.boxed()

@@ -72,7 +72,7 @@ impl Evaluator<'_> {
         quotient.negated_if(self.c, negative)
     }
 
-    fn check_divisor(&mut self, divisor: &Number) {
+    pub(super) fn check_divisor(&mut self, divisor: &Number) {
         let is_zero = divisor.equals(self.c, &Number::constant(0));
         self.raise("division by zero", is_zero);
     }

@@ -3,6 +3,8 @@
 mod arithmetic;
 mod calendar;
 mod like;
+mod powers;
+mod quotient;
 mod search;
 mod sets;
 mod spell;
@@ -88,7 +90,13 @@ impl Evaluator<'_> {
         match function {
             Function::Abs => arithmetic::absolute(c, first),
             Function::Floor => Value::exact(Type::Integer, first.ratio(c).floor(c, 0)),
+            Function::RoundHalfToEven => Value::exact(Type::Integer, first.ratio(c).round_half_to_even(c)),
+            Function::Quotient => self.quotient(first, &operands[1]).value(self.c),
+            Function::QuotientText => self.quotient(first, &operands[1]).text(self.c),
             Function::Sqrt => self.square_root(first),
+            Function::Ln => self.logarithm(first),
+            Function::Exp => self.exponential(first),
+            Function::Power => self.power(first, &operands[1]),
             Function::Extract(part) => calendar::extract(c, first, part),
             Function::DateTrunc(part) => calendar::truncate(c, first, part),
             Function::AddMonths(months) => calendar::add_months(c, first, months),

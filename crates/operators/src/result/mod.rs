@@ -84,8 +84,13 @@ pub fn finish(
         let (bits, is_known) = (value.ordered(c).0, c.and(valid, !value.null));
         wires.extend(word::mask(c, is_known, &bits));
         wires.push(is_known);
-        let (heading, digits) = (Heading::of(field), digits.get(&field.column).copied().unwrap_or(0));
-        columns.push(ColumnLayout { heading, width: bits.len(), encoding: Encoding::of(&value), digits });
+        columns.push(ColumnLayout {
+            heading: Heading::of(field),
+            width: bits.len(),
+            encoding: Encoding::of(&value),
+            digits: digits.get(&field.column).copied().or(value.ty().scale()).unwrap_or(0),
+            counts_days: value.ty() == Type::Date,
+        });
     }
     Finished { shape, wires, layout: ResultLayout { rows: shape.len, faults: messages, columns, order } }
 }

@@ -5,7 +5,9 @@ mod dates;
 mod expr;
 mod grouping;
 mod numbers;
+mod quotients;
 mod sets;
+mod statistics;
 mod subquery;
 mod text;
 mod typed;
@@ -19,6 +21,8 @@ use trefoil_schema::{self as schema, Datum, Schema};
 
 use crate::decorrelate::{apply, limit_each};
 use crate::*;
+use grouping::Formula;
+use numbers::{Number, NumberType};
 use typed::{Kind, Typed};
 
 type Result<T> = std::result::Result<T, SqlError>;
@@ -38,18 +42,20 @@ pub(crate) fn convert(
         guards: Vec::new(),
         texts: BTreeMap::new(),
     };
-    let Input { mut rel, row } = converter.plan(plan)?;
+    let Input { mut rel, row, order } = converter.plan(plan)?;
     let mut fields = Vec::new();
     for (name, value) in names.into_iter().zip(row.values) {
-        let timestamp = value.kind == Kind::Timestamp;
-        let value =
-            value.printable().map_err(|error| SqlError { message: format!("{name}: {error}"), ..error })?;
-        fields.push(Field { name, column: converter.output(&mut rel, value), timestamp });
+        let declared = value.declared_type();
+        let declared = declared.map_err(|error| SqlError { message: format!("{name}: {error}"), ..error })?;
+        fields.push(Field { name, column: converter.output(&mut rel, value.scalar), declared });
+    }
+    if !order.is_empty() && !matches!(&rel, Rel::Sort { keys, .. } if *keys == order) {
+        rel = Rel::Sort { input: Box::new(rel), keys: order, offset: 0, limit: None };
     }
     if depth(&rel) > MAX_DEPTH {
         return Err(SqlError::too_complex());
     }
-    Ok(Statement { rel: order_only_at_root(rel), fields, ids: converter.ids })
+    Ok(Statement { rel: quotients::exact_where_alike(rel), fields, ids: converter.ids })
 }
 
 struct Converter<'a> {
@@ -68,6 +74,16 @@ struct Converter<'a> {
 struct Input {
     rel: Rel,
     row: Row,
+    /// The order in which PostgreSQL would hand the rows on. Nothing is sorted until a LIMIT, a window function
+    /// or the answer depends on it.
+    order: Vec<SortKey>,
+}
+
+/// An [`Input`] whose columns have no names yet.
+struct Output {
+    rel: Rel,
+    values: Vec<Typed>,
+    order: Vec<SortKey>,
 }
 
 #[derive(Clone)]
@@ -80,44 +96,49 @@ struct Row {
 impl Converter<'_> {
     fn plan(&mut self, plan: &LogicalPlan) -> Result<Input> {
         self.ids.check_budget()?;
-        let (rel, values) = match plan {
-            LogicalPlan::TableScan(scan) => self.scan(scan.table_name.table()),
-            LogicalPlan::EmptyRelation(_) => (Rel::one_row(), Vec::new()),
-            LogicalPlan::Values(values) => self.values(&values.values)?,
+        let Output { rel, values, mut order } = match plan {
+            LogicalPlan::TableScan(scan) => self.scan(scan.table_name.table()).into(),
+            LogicalPlan::EmptyRelation(_) => (Rel::one_row(), Vec::new()).into(),
+            LogicalPlan::Values(values) => self.values(&values.values)?.into(),
             LogicalPlan::SubqueryAlias(df::SubqueryAlias { input, .. })
-            | LogicalPlan::Subquery(df::Subquery { subquery: input, .. }) => self.plan(input)?.into_parts(),
+            | LogicalPlan::Subquery(df::Subquery { subquery: input, .. }) => self.plan(input)?.into(),
             LogicalPlan::Projection(projection) => {
                 let input = self.plan(&projection.input)?;
                 self.project(input, &projection.expr)?
             }
             LogicalPlan::Filter(filter) => {
                 let input = self.plan(&filter.input)?;
-                self.filter(input, &filter.predicate)?.into_parts()
+                self.filter(input, &filter.predicate)?.into()
             }
             LogicalPlan::Join(join) if matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti) => {
-                self.intersect_or_except(join)?
+                self.intersect_or_except(join)?.into()
             }
-            LogicalPlan::Join(join) => self.join(join)?,
-            LogicalPlan::Union(union) => self.union(&union.inputs)?,
-            LogicalPlan::Aggregate(aggregate) => self.aggregate(aggregate)?,
+            LogicalPlan::Join(join) => self.join(join)?.into(),
+            LogicalPlan::Union(union) => self.union(&union.inputs)?.into(),
+            LogicalPlan::Aggregate(aggregate) => self.aggregate(aggregate)?.into(),
             LogicalPlan::Window(window) => self.window(window)?,
             LogicalPlan::Distinct(df::Distinct::All(input)) => {
                 let (mut rel, mut values) = self.plan(input)?.into_parts();
                 let keys = self.keys(&mut rel, &mut values);
-                (rel.aggregate(keys, Vec::new()), values)
+                (rel.aggregate(keys, Vec::new()), values).into()
             }
             LogicalPlan::Distinct(df::Distinct::On(distinct)) => self.distinct_on(distinct)?,
-            LogicalPlan::Sort(sort) => self.sort(sort)?,
-            LogicalPlan::Limit(limit) => self.limit(limit)?,
+            LogicalPlan::Sort(sort) => self.sort(sort)?.into(),
+            LogicalPlan::Limit(limit) => self.limit(limit)?.into(),
             other => return Err(SqlError::unsupported(other.display())),
         };
+        // A LATERAL subquery may have lost the columns that it was only sorted by.
+        if !order.is_empty() {
+            let present = rel.columns();
+            order.truncate(order.iter().take_while(|key| present.contains(&key.column)).count());
+        }
         if let (Rel::Values { columns, rows }, []) = (&rel, &plan.inputs()[..]) {
             let texts = columns.iter().enumerate().filter(|(_, id)| id.ty() == Type::Text);
             self.texts
                 .extend(texts.map(|(place, &id)| (id, rows.iter().map(|row| row[place].clone()).collect())));
         }
         assert_eq!(values.len(), plan.schema().fields().len(), "a name for each value of {}", plan.display());
-        Ok(Input { rel, row: Row { names: plan.schema().clone(), values } })
+        Ok(Input { rel, row: Row { names: plan.schema().clone(), values }, order })
     }
 
     fn scan(&mut self, name: &str) -> (Rel, Vec<Typed>) {
@@ -125,8 +146,12 @@ impl Converter<'_> {
             self.schema.all_tables().find(|table| table.name == name).expect("the planner has found it");
         let (mut columns, mut values) = (Vec::new(), Vec::new());
         for column in &table.columns {
-            let kind = if column.ty == schema::Type::Timestamp { Kind::Instant } else { Kind::Plain };
             let id = self.ids.fresh(Type::of(column.ty));
+            let kind = match column.ty {
+                schema::Type::Timestamp => Kind::Instant,
+                schema::Type::BigInt => Kind::Number(NumberType::BigInt),
+                _ => Typed::from(Scalar::from(id)).kind,
+            };
             columns.push(id);
             values.push(Typed { scalar: id.into(), kind });
         }
@@ -142,11 +167,11 @@ impl Converter<'_> {
         (Rel::Values { columns, rows }, values)
     }
 
-    fn project(&mut self, mut input: Input, exprs: &[Expr]) -> Result<(Rel, Vec<Typed>)> {
+    fn project(&mut self, mut input: Input, exprs: &[Expr]) -> Result<Output> {
         let mut values = self.exprs(exprs, &mut input)?;
         // Columns that are not selected stay, unnamed. Pruning removes them.
         self.materialize(&mut input.rel, &mut values);
-        Ok((input.rel, values))
+        Ok(Output { rel: input.rel, values, order: input.order })
     }
 
     /// Makes each value a column of `rel`, unless it is one already or is an untyped NULL.
@@ -163,7 +188,7 @@ impl Converter<'_> {
                 more.extend(known.is_none().then_some((id, scalar)));
             }
         }
-        *rel = extend_below_sort(rel.take(), more);
+        *rel = rel.take().extend(more);
     }
 
     /// The column of `rel` that holds `value`.
@@ -180,14 +205,14 @@ impl Converter<'_> {
         values.iter().filter_map(|value| value.scalar.as_column()).filter(|&id| seen.insert(id)).collect()
     }
 
-    fn sort(&mut self, sort: &df::Sort) -> Result<(Rel, Vec<Typed>)> {
+    fn sort(&mut self, sort: &df::Sort) -> Result<Input> {
         // A subquery in ORDER BY may read columns that are not selected.
         let (mut input, unselected) = match &*sort.input {
             LogicalPlan::Projection(projection) => {
                 let below = self.plan(&projection.input)?;
                 let unselected = below.row.clone();
-                let (rel, values) = self.project(below, &projection.expr)?;
-                (Input { rel, row: Row { names: projection.schema.clone(), values } }, unselected)
+                let Output { rel, values, order } = self.project(below, &projection.expr)?;
+                (Input { rel, row: Row { names: projection.schema.clone(), values }, order }, unselected)
             }
             other => self.plan(other).map(|input| {
                 let row = input.row.clone();
@@ -195,7 +220,7 @@ impl Converter<'_> {
             })?,
         };
         let keys = self.within(&unselected, |this| this.sort_keys(&sort.expr, &mut input))?;
-        Ok((Rel::Sort { input: Box::new(input.rel), keys, offset: 0, limit: None }, input.row.values))
+        Ok(Input { order: refined(keys, &[], &input.order), ..input })
     }
 
     fn sort_keys(&mut self, order: &[df::SortExpr], input: &mut Input) -> Result<Vec<SortKey>> {
@@ -223,31 +248,29 @@ impl Converter<'_> {
         Ok(input)
     }
 
-    fn join(&mut self, join: &df::Join) -> Result<(Rel, Vec<Typed>)> {
+    fn join(&mut self, join: &df::Join) -> Result<Input> {
         let left = self.plan(&join.left)?;
         // The right side may be LATERAL.
         let right = self.within(&left.row, |this| this.plan(&join.right))?;
         let row = Row { names: join.schema.clone(), values: [left.row.values, right.row.values].concat() };
-        let (kind, left, right) = match join.join_type {
-            JoinType::Left => (JoinKind::Left, left.rel, right.rel),
-            JoinType::Right => (JoinKind::Left, right.rel, left.rel),
-            JoinType::Full => (JoinKind::Full, left.rel, right.rel),
+        // SQL promises no order after a join. PostgreSQL mostly keeps one, as in a join with a row of totals.
+        let (kind, left, right, order) = match join.join_type {
+            JoinType::Left => (JoinKind::Left, left.rel, right.rel, left.order),
+            JoinType::Right => (JoinKind::Left, right.rel, left.rel, right.order),
+            JoinType::Full => (JoinKind::Full, left.rel, right.rel, Vec::new()),
             _ => {
-                let pairs = Input {
-                    rel: apply(left.rel, JoinKind::Inner, unordered(right.rel), Scalar::TRUE, &mut self.ids)?,
-                    row,
-                };
-                return Ok(join
+                let rel = apply(left.rel, JoinKind::Inner, right.rel, Scalar::TRUE, &mut self.ids)?;
+                let order = if left.order.is_empty() { right.order } else { left.order };
+                return join
                     .filter
                     .iter()
-                    .try_fold(pairs, |pairs, on| self.filter(pairs, on))?
-                    .into_parts());
+                    .try_fold(Input { rel, row, order }, |pairs, on| self.filter(pairs, on));
             }
         };
         // A subquery in ON joins the right side, to which the left's columns are outer ones.
-        let mut right = Input { rel: unordered(right), row };
+        let mut right = Input { rel: right, row, order };
         let on = join.filter.as_ref().map_or(Ok(Scalar::TRUE), |on| self.condition(on, &mut right))?;
-        Ok((apply(left, kind, right.rel, on, &mut self.ids)?, right.row.values))
+        Ok(Input { rel: apply(left, kind, right.rel, on, &mut self.ids)?, ..right })
     }
 
     /// Does `work` for a subquery of the query that `row` belongs to.
@@ -260,31 +283,36 @@ impl Converter<'_> {
         result
     }
 
-    fn distinct_on(&mut self, distinct: &df::DistinctOn) -> Result<(Rel, Vec<Typed>)> {
+    fn distinct_on(&mut self, distinct: &df::DistinctOn) -> Result<Output> {
         let mut input = self.plan(&distinct.input)?;
         let mut on = self.exprs(&distinct.on_expr, &mut input)?;
         let partition = self.keys(&mut input.rel, &mut on);
         let sort = distinct.sort_expr.as_deref().unwrap_or_default();
         let order = self.sort_keys(sort.get(on.len()..).unwrap_or_default(), &mut input)?;
-        input.rel = limit_each(input.rel, partition, order, (0, Some(1)), &mut self.ids);
-        let keys = self.sort_keys(&sort[..on.len().min(sort.len())], &mut input)?;
-        let (rel, values) = self.project(input, &distinct.select_expr)?;
-        Ok((Rel::Sort { input: Box::new(rel), keys, offset: 0, limit: None }, values))
+        let order = refined(order, &partition, &input.order);
+        input.rel = limit_each(input.rel, partition.clone(), order, (0, Some(1)), &mut self.ids);
+        // PostgreSQL sorts by all the keys, whether or not ORDER BY names them.
+        input.order = self.sort_keys(&sort[..on.len().min(sort.len())], &mut input)?;
+        for column in partition {
+            if input.order.iter().all(|key| key.column != column) {
+                input.order.push(SortKey { column, descending: false, nulls_first: false });
+            }
+        }
+        self.project(input, &distinct.select_expr)
     }
 
-    fn limit(&mut self, node: &df::Limit) -> Result<(Rel, Vec<Typed>)> {
+    fn limit(&mut self, node: &df::Limit) -> Result<Input> {
         let (Ok(SkipType::Literal(offset)), Ok(FetchType::Literal(limit))) =
             (node.get_skip_type(), node.get_fetch_type())
         else {
             return Err(SqlError::new("LIMIT and OFFSET take a whole number that is not negative"));
         };
-        let (rel, values) = self.plan(&node.input)?.into_parts();
-        let (input, keys) = match rel {
-            Rel::Sort { input, keys, offset: 0, limit: None } => (input, keys),
-            Rel::Sort { ref keys, .. } => (Box::new(rel.clone()), keys.clone()),
-            other => (Box::new(other), Vec::new()),
-        };
-        Ok((Rel::Sort { input, keys, offset: offset as u64, limit: limit.map(|limit| limit as u64) }, values))
+        let mut input = self.plan(&node.input)?;
+        if offset > 0 || limit.is_some() {
+            let (offset, limit) = (offset as u64, limit.map(|limit| limit as u64));
+            input.rel = Rel::Sort { input: Box::new(input.rel), keys: input.order.clone(), offset, limit };
+        }
+        Ok(input)
     }
 }
 
@@ -294,32 +322,24 @@ impl Input {
     }
 }
 
-/// Adds columns while keeping a sort on top, so that a query over a sorted subquery stays sorted, as it
-/// does in PostgreSQL.
-fn extend_below_sort(rel: Rel, more: Vec<(ColumnId, Scalar)>) -> Rel {
-    match rel {
-        _ if more.is_empty() => rel,
-        Rel::Sort { input, keys, offset: 0, limit: None } => {
-            Rel::Sort { input: Box::new(input.extend(more)), keys, offset: 0, limit: None }
-        }
-        Rel::Sort { ref keys, .. } => {
-            Rel::Sort { keys: keys.clone(), input: Box::new(rel.extend(more)), offset: 0, limit: None }
-        }
-        _ => rel.extend(more),
+impl From<Input> for Output {
+    fn from(input: Input) -> Output {
+        Output { rel: input.rel, values: input.row.values, order: input.order }
     }
 }
 
-/// The same rows, where their order does not matter.
-fn unordered(rel: Rel) -> Rel {
-    if let Rel::Sort { input, offset: 0, limit: None, .. } = rel { *input } else { rel }
+/// Rows in no order.
+impl From<(Rel, Vec<Typed>)> for Output {
+    fn from((rel, values): (Rel, Vec<Typed>)) -> Output {
+        Output { rel, values, order: Vec::new() }
+    }
 }
 
-/// Drops the sorts that neither limit their input nor order the answer.
-fn order_only_at_root(root: Rel) -> Rel {
-    match root.map_inputs(&mut |input| input.rewrite(&mut unordered)) {
-        Rel::Sort { input, keys, offset: 0, limit: None } if keys.is_empty() => *input,
-        root => root,
-    }
+/// The order within each partition, when rows that come in the order `given` are asked for in the order `wanted`.
+/// PostgreSQL does not sort rows that are in order already, so their ties stay as they were.
+fn refined(wanted: Vec<SortKey>, partition: &[ColumnId], given: &[SortKey]) -> Vec<SortKey> {
+    let given: Vec<SortKey> = given.iter().filter(|key| !partition.contains(&key.column)).copied().collect();
+    if given.starts_with(&wanted) { given } else { wanted }
 }
 
 fn depth(rel: &Rel) -> usize {
