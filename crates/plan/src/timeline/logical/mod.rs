@@ -12,6 +12,7 @@ pub mod linear;
 pub mod lookup;
 pub mod parts;
 pub mod scalars;
+mod signature;
 pub mod strength;
 pub mod totals;
 
