@@ -32,7 +32,7 @@ impl Direction {
     }
 
     /// Turns table order into scan order, and back.
-    fn ordered<T>(self, low: T, high: T) -> (T, T) {
+    pub fn ordered<T>(self, low: T, high: T) -> (T, T) {
         if self == Direction::Forward { (low, high) } else { (high, low) }
     }
 }
@@ -282,7 +282,7 @@ pub fn latest_of_each(c: &mut Circuit, shape: Shape, direction: Direction, pairs
 }
 
 /// The last of the elements whose first wire is set, or else the first of them.
-fn latest_of(c: &mut Circuit, elements: &[&[Wire]]) -> Vec<Wire> {
+pub fn latest_of(c: &mut Circuit, elements: &[&[Wire]]) -> Vec<Wire> {
     // Each element's difference from the one before counts if it, or any after it, stops.
     let stops = stops_from(c, elements);
     let value = |place: usize| {

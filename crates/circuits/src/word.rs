@@ -61,8 +61,19 @@ pub fn all(c: &mut Circuit, wires: &[Wire]) -> Wire {
         let partner = distinct.pop_if(|last| c.has_product(*last, wire));
         distinct.push(c.and(partner.unwrap_or(Wire::ONE), wire));
     }
+    // Those that repeat cost less among themselves than each beside one that does not.
+    let (repeating, mut others): (Vec<_>, Vec<_>) =
+        distinct.iter().partition(|&&wire| c.repeated(wire).is_some() || c.sparse_halves(wire).is_some());
+    if repeating.len() < 2 {
+        return earliest_first(c, &distinct);
+    }
+    others.push(earliest_first(c, &repeating));
+    earliest_first(c, &others)
+}
+
+fn earliest_first(c: &mut Circuit, wires: &[Wire]) -> Wire {
     let mut ready: BinaryHeap<_> =
-        distinct.iter().zip(0..).map(|(&w, at)| Reverse((c.depth(w), at, w))).collect();
+        wires.iter().zip(0..).map(|(&w, at)| Reverse((c.depth(w), at, w))).collect();
     loop {
         let Some(Reverse((_, at, first))) = ready.pop() else { return Wire::ONE };
         let Some(Reverse((_, _, second))) = ready.pop() else { return first };

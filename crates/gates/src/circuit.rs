@@ -176,7 +176,12 @@ impl Circuit {
             _ if a == b => Wire::ZERO,
             Some(&[x, y]) if x == a => y,
             Some(&[x, y]) if y == a => x,
-            _ => self.add(Op::Linear(Linear::Xor), smallvec![a, b], self.common_shape(&[a, b])),
+            _ => {
+                let shape = self.common_shape(&[a, b]);
+                self.on_repeats(&[a, b], Circuit::xor_all)
+                    .or_else(|| self.on_halves(&[a, b], 1, Circuit::xor_all))
+                    .unwrap_or_else(|| self.add(Op::Linear(Linear::Xor), smallvec![a, b], shape))
+            }
         };
         sum.inverted_if(invert)
     }
@@ -222,7 +227,11 @@ impl Circuit {
         }
         products.sort_unstable();
         let operands = products.as_flattened();
-        let sum = self.add(Op::Dot, operands.into(), self.common_shape(operands));
+        let shape = self.common_shape(operands);
+        let sum = self
+            .on_repeats(operands, Circuit::dot_of_pairs)
+            .or_else(|| self.on_halves(operands, 2, Circuit::dot_of_pairs))
+            .unwrap_or_else(|| self.add(Op::Dot, operands.into(), shape));
         self.xor(sum, free)
     }
 

@@ -15,6 +15,7 @@ mod linear;
 mod moves;
 pub mod plain;
 mod program;
+mod repeats;
 mod route;
 pub mod rows;
 mod staging;

@@ -42,6 +42,12 @@ impl Circuit {
     /// Cuts each chunk into an even number of blocks, and returns the even and the odd ones.
     /// Fast when `block` is a power of two or a multiple of 64.
     pub fn unzip(&mut self, wire: Wire, block: usize) -> (Wire, Wire) {
+        if let Some(halves) = self.sparse_halves(wire).filter(|_| block == 1) {
+            return halves;
+        }
+        if let Some((once, times)) = self.repeated(wire).filter(|(_, times)| times.is_multiple_of(2 * block)) {
+            return [self.spread(once, times / 2); 2].into();
+        }
         if let Some(&[even, odd]) = self.operands_if(wire, Linear::Zip { block }) {
             return (even.inverted_if(wire.is_inverted()), odd.inverted_if(wire.is_inverted()));
         }
@@ -52,12 +58,19 @@ impl Circuit {
     /// The inverse of [`Circuit::unzip`]. `half` is the shape of `even` and of `odd`.
     pub fn zip(&mut self, half: Shape, even: Wire, odd: Wire, block: usize) -> Wire {
         assert!(half.len.is_multiple_of(block));
+        if even == odd && block == 1 {
+            return self.spread(even, 2);
+        }
         self.join(Linear::Zip { block }, &[(even, half), (odd, half)])
     }
 
     /// Each bit `times` times over: `abc` becomes `aabbcc`.
     pub fn spread(&mut self, wire: Wire, times: usize) -> Wire {
-        if times == 1 { wire } else { self.rearrange(Linear::Spread { times }, wire) }
+        if times == 1 {
+            return wire;
+        }
+        let (once, already) = self.repeated(wire).unwrap_or((wire, 1));
+        self.rearrange(Linear::Spread { times: already * times }, once)
     }
 
     /// Each chunk `times` times over: `abc` becomes `abcabc`.

@@ -27,6 +27,8 @@ pub struct Extent {
     pub chunks: usize,
     /// The rows in each chunk, a power of two.
     pub len: usize,
+    /// Each key begins at a multiple of so many rows, a power of two. Above 1, spare rows fill each key's last block.
+    pub block: usize,
 }
 
 impl Sizes {
@@ -50,7 +52,7 @@ impl Sizes {
             let rows: usize = table_group.layout.tables.iter().map(|member| table_rows[member.table]).sum();
             let len = chunk_len(rows);
             assert!(len.is_power_of_two(), "a chunk of {len} rows");
-            Extent { rows, chunks: rows.div_ceil(len), len }
+            Extent { rows, chunks: rows.div_ceil(len), len, block: 1 }
         };
         let table_groups: Vec<Extent> = schema.table_groups.iter().map(extent).collect();
         let is_indexed = |&number: &usize| {

@@ -65,9 +65,9 @@ fn chunks_grow_with_the_data() {
     let schema = Schema::parse(TIDEWATER, 18).unwrap();
     let extent = |rows| Sizes::new(&schema, vec![0, rows, 0]).table_groups[0];
     assert_eq!(extent(0).chunks, 0);
-    assert_eq!(extent(100), Extent { rows: 100, chunks: 1, len: 128 });
-    assert_eq!(extent(1_300_000), Extent { rows: 1_300_000, chunks: 10, len: 1 << 17 });
-    assert_eq!(extent(76_000_000), Extent { rows: 76_000_000, chunks: 73, len: 1 << 20 });
+    assert_eq!(extent(100), Extent { rows: 100, chunks: 1, len: 128, block: 1 });
+    assert_eq!(extent(1_300_000), Extent { rows: 1_300_000, chunks: 10, len: 1 << 17, block: 1 });
+    assert_eq!(extent(76_000_000), Extent { rows: 76_000_000, chunks: 73, len: 1 << 20, block: 1 });
 }
 
 #[test]
