@@ -61,7 +61,7 @@ pub fn expand(c: &mut Circuit, from: Shape, count: &[Wire], wires: &[Wire], to: 
 
 /// Sends packed rows, whose first wire says that they are real, to rising `places`.
 /// Every other row must be all zeros.
-fn distribute(c: &mut Circuit, from: Shape, wires: &[Wire], places: &[Wire], to: Shape) -> Vec<Wire> {
+pub fn distribute(c: &mut Circuit, from: Shape, wires: &[Wire], places: &[Wire], to: Shape) -> Vec<Wire> {
     let mut rows = Butterfly::new(from, &[wires, places].concat());
     for layer in (0..places.len()).rev() {
         let mut pairs = rows.pairs(c, 1 << layer);
@@ -83,7 +83,7 @@ fn last_row(c: &mut Circuit, shape: Shape, wire: Wire) -> Wire {
 }
 
 /// The XOR of each row and all before it, across chunks. Free.
-fn running_xor(c: &mut Circuit, shape: Shape, wire: Wire) -> Wire {
+pub fn running_xor(c: &mut Circuit, shape: Shape, wire: Wire) -> Wire {
     let (each, all) = (shape.with_len(1), Shape::single(shape.chunks));
     let totals = c.parity(wire, shape.len);
     let totals = c.gather(each, totals);

@@ -6,8 +6,8 @@
 use std::time::Instant;
 
 use trefoil_gates::{Graph, Task};
-use trefoil_ingest::{Source, check_graph, merge_graph, padded};
-use trefoil_schema::{Schema, Sizes};
+use trefoil_ingest::{Source, check_graph, fit_graph, merge_graph, pack_graph, padded};
+use trefoil_schema::{Capacity, Schema, Sizes};
 
 const TIDEWATER: &str = include_str!("../../../workload/schema.sql");
 const NIGHTLY_SHARE: f64 = 0.004 / 7.0;
@@ -29,6 +29,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     report("first load", || merge(&schema, &empty, &history).graph);
     report("night", || merge(&schema, &loaded, &night).graph);
     report("one nightly batch", || merge(&schema, &loaded, &night[night.len() - 1..]).graph);
+
+    let tuned = schema.clone().with_capacities(&[Capacity { key: "patient_id".into(), block: 8, percent: 124 }])?;
+    let packed = pack_graph(&tuned, &loaded).sizes;
+    println!("in blocks: {:?}", packed.table_groups[0]);
+    report("the test for room", || fit_graph(&tuned, &loaded));
+    report("packing", || pack_graph(&tuned, &loaded).graph);
+    report("a night in blocks", || merge(&tuned, &packed, &night).graph);
+    report("a night that undoes the blocks", || merge(&schema, &packed, &night).graph);
 
     let wider = Schema::parse(&TIDEWATER.replace("'AV',", "'AV', 'DC',").replace("1990-", "1980-"), 100)?;
     report("a code, earlier dates and 100 hospitals", || merge(&wider, &loaded, &[]).graph);

@@ -5,8 +5,9 @@ use std::ops::Range;
 use trefoil_bits::Plane;
 use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape};
-use trefoil_schema::{Datum, DerivedColumn, Field, Layout, ProjectionLayout, Schema, Sizes};
+use trefoil_schema::{Datum, DerivedColumn, Extent, Field, Layout, ProjectionLayout, Schema, Sizes};
 
+use crate::blocks::repeated_planes;
 use crate::{BatchBuilder, Violation, projection, secondary_indexes};
 
 /// All stored planes of a snapshot, in the clear: what tests run circuits on, and judge merges by.
@@ -53,6 +54,33 @@ impl Timeline {
         Ok(timeline)
     }
 
+    /// The same rows in blocks of this length, or of a chunk's if that is less. Some days end in a whole block of
+    /// spare rows, as they do after uploads.
+    pub fn in_blocks(mut self, schema: &Schema, block: usize) -> Timeline {
+        for (number, group) in schema.table_groups.iter().enumerate() {
+            let (layout, old) = (&group.layout, self.sizes.table_groups[number]);
+            let block = block.min(old.len);
+            if block == 1 || old.rows == 0 || !group.can_have_blocks() {
+                continue;
+            }
+            let origins = origins_in_blocks(layout, &self.table_groups[number], block);
+            let (rows, len) = (origins.len() + old.rows.next_multiple_of(8 * block) / 8, old.len);
+            let extent = Extent { rows, chunks: rows.div_ceil(len), len, block };
+            let moved = |plane: usize| {
+                let is_repeated = repeated_planes(layout).any(|repeated| repeated == plane);
+                Plane::from_fn(extent.chunks * len, |row| {
+                    let origin = origins.get(row).filter(|(_, is_spare)| is_repeated || !is_spare);
+                    origin.is_some_and(|&(origin, _)| self.table_groups[number][plane].get(origin))
+                })
+            };
+            let planes = (0..layout.batch_planes).map(moved).collect();
+            self.table_groups[number] = with_spare_rows(layout, planes, len, origins.len());
+            self.sizes.table_groups[number] = extent;
+            self.add_copies(schema, number);
+        }
+        self
+    }
+
     /// The switches are the circuit's own affair, so this is the one part that is made by the merge's code.
     fn add_copies(&mut self, schema: &Schema, table_group: usize) {
         let (extent, own) = (self.sizes.table_groups[table_group], self.table_groups[table_group].len());
@@ -84,12 +112,40 @@ fn with_gap(plane: &Plane, at: usize, gap: usize) -> Plane {
     Plane::concat(&[&plane.slice(0, at), &Plane::zeros(gap), &plane.slice(at, rest)])
 }
 
+/// For each row of a timeline in blocks, the row without them that it is or repeats, and whether it is spare.
+fn origins_in_blocks(layout: &Layout, planes: &[Plane], block: usize) -> Vec<(usize, bool)> {
+    let ends = |first: Option<usize>, row: usize| {
+        row + 1 == planes[0].len() || first.is_some_and(|plane| planes[plane].get(row + 1))
+    };
+    let mut origins = Vec::new();
+    for row in 0..tagged_rows(layout, planes) {
+        origins.push((row, false));
+        if ends(layout.first_of_order, row) && row % 5 == 0 {
+            origins.resize(origins.len() + block, (row, true));
+        }
+        if ends(layout.first_of_key, row) {
+            origins.resize(origins.len().next_multiple_of(block), (row, true));
+        }
+    }
+    origins
+}
+
+fn tagged_rows(layout: &Layout, planes: &[Plane]) -> usize {
+    (0..planes[0].len()).filter(|&row| layout.tables.iter().any(|table| planes[table.tag].get(row))).count()
+}
+
 /// The planes from hospitals, and then those that a merge should derive from them.
-pub fn with_derived(layout: &Layout, mut planes: Vec<Plane>, chunk_len: usize) -> Vec<Plane> {
+pub fn with_derived(layout: &Layout, planes: Vec<Plane>, chunk_len: usize) -> Vec<Plane> {
+    let rows = tagged_rows(layout, &planes);
+    with_spare_rows(layout, planes, chunk_len, rows)
+}
+
+/// The same, where padding begins only after so many `rows`.
+fn with_spare_rows(layout: &Layout, mut planes: Vec<Plane>, chunk_len: usize, rows: usize) -> Vec<Plane> {
     let first_of = |fields: &[&Option<Field>]| {
         let compared: Vec<usize> = fields.iter().copied().flatten().flat_map(Field::sort_planes).collect();
         Plane::from_fn(planes[0].len(), |row| {
-            let is_padding = layout.tables.iter().all(|table| !planes[table.tag].get(row));
+            let is_padding = row >= rows;
             row == 0
                 || is_padding
                 || compared.iter().any(|&plane| planes[plane].get(row) != planes[plane].get(row - 1))

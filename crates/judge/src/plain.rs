@@ -36,19 +36,22 @@ impl Plain {
     pub fn new(schema: &Schema, data: &Data) -> Result<Plain> {
         let timeline = Timeline::from_rows(schema, &data.tables, data.padding, data.chunk_len);
         let timeline = timeline.map_err(|violation| anyhow!("{violation:?}"))?;
+        // Three data sets in four are in blocks.
+        let rows: usize = data.tables.iter().map(Vec::len).sum();
+        let timeline = timeline.in_blocks(schema, 1 << (rows / 2 % 4));
         // Small tables would otherwise be joined by comparing all pairs, and never meet the rules for large ones.
         let few_pairs = if data.padding == 0 { SortOptions::default().few_pairs } else { 0 };
         let sort = SortOptions {
             few_pairs,
             few_rows: 4 + few_pairs.min(100),
             chunk_len: (8 * data.chunk_len).min(1 << 20),
-            join_rows: Some(32 * data.tables.iter().map(Vec::len).sum::<usize>().max(64)),
+            join_rows: Some(32 * rows.max(64)),
             // Nor would they ever be shuffled.
             shuffles: if data.padding > 1 { Shuffles::Always } else { Shuffles::WhereCheaper },
             ..Default::default()
         };
         // Nor would they be worked on in their projections.
-        let prefers_projections = data.tables.iter().map(Vec::len).sum::<usize>() % 2 == 1;
+        let prefers_projections = rows % 2 == 1;
         let options = Options { sort, prefers_projections, ..Default::default() };
         Ok(Plain { schema: schema.clone(), timeline, options })
     }

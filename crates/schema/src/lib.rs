@@ -9,6 +9,7 @@
 //! that record alone.
 
 pub mod calendar;
+mod capacity;
 mod change;
 mod check;
 mod column;
@@ -23,6 +24,7 @@ mod secondary_index;
 mod sizes;
 mod version;
 
+pub use capacity::{Capacity, Packing};
 pub use change::Change;
 pub use column::{Column, Domain, Encoding};
 pub use datum::{Datum, Type};
@@ -48,6 +50,8 @@ pub struct Schema {
     pub table_groups: Vec<TableGroup>,
     /// The public tables, which are not among `tables`.
     pub references: Vec<Reference>,
+    /// The timelines that are to be kept in blocks.
+    pub capacities: Vec<Capacity>,
 }
 
 /// One table of the schema.
@@ -73,7 +77,7 @@ impl Schema {
     pub fn parse(ddl: &str, hospitals: u32) -> Result<Schema, SchemaError> {
         let (mut tables, references) = ddl::tables(ddl, hospitals)?;
         let table_groups = layout::table_groups(&mut tables)?;
-        Ok(Schema { tables, table_groups, references })
+        Ok(Schema { tables, table_groups, references, capacities: Vec::new() })
     }
 
     /// The number of the table with exactly this name.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Layout, ProjectionLayout, Schema, SecondaryIndexLayout, projection};
+use crate::{Layout, Packing, ProjectionLayout, Schema, SecondaryIndexLayout, projection};
 
 /// How much is stored, and which derived structures. A merge chooses all of it from the batches' padded row counts,
 /// and records it in the manifest, where readers find it.
@@ -16,12 +16,14 @@ pub struct Sizes {
     pub projections: Vec<ProjectionLayout>,
     /// The table groups whose secondary indexes are filled in.
     pub indexed: Vec<usize>,
+    /// Whether the timelines are in blocks as far as that is declared.
+    pub packing: Packing,
 }
 
 /// The size of one table group's dataset. With no rows it has no chunks, and nothing is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Extent {
-    /// The sum of the bounds of the table group's tables. Rows from here on are all padding.
+    /// The sum of the bounds of the table group's tables, and the room for spare rows. Rows from here on are all padding.
     pub rows: usize,
     /// The fewest chunks that hold those rows.
     pub chunks: usize,
@@ -54,14 +56,30 @@ impl Sizes {
             assert!(len.is_power_of_two(), "a chunk of {len} rows");
             Extent { rows, chunks: rows.div_ceil(len), len, block: 1 }
         };
-        let table_groups: Vec<Extent> = schema.table_groups.iter().map(extent).collect();
+        Sizes::with_extents(schema, schema.table_groups.iter().map(extent).collect(), table_rows)
+    }
+
+    fn with_extents(schema: &Schema, table_groups: Vec<Extent>, table_rows: Vec<usize>) -> Sizes {
         let is_indexed = |&number: &usize| {
             SecondaryIndexLayout::is_kept(table_groups[number].len)
                 && !schema.table_groups[number].layout.partitions.is_empty()
         };
         let indexed = (0..table_groups.len()).filter(is_indexed).collect();
         let projections = projection::worthwhile(schema, &table_groups, &table_rows);
-        Sizes { table_groups, table_rows, projections, indexed }
+        Sizes { table_groups, table_rows, projections, indexed, packing: Packing::default() }
+    }
+
+    /// Gives a table group so many `rows` in blocks, and the derived structures that suit them.
+    pub fn set_blocks(&mut self, schema: &Schema, number: usize, block: usize, rows: usize) {
+        let (len, mut extents) = (Extent::usual_len(rows), self.table_groups.clone());
+        extents[number] = Extent { rows, chunks: rows.div_ceil(len), len, block };
+        let chosen = Sizes::with_extents(schema, extents, self.table_rows.clone());
+        self.take_over(&schema.table_groups[number].layout, number, &chosen, number);
+    }
+
+    /// The padded rows of a table group's tables.
+    pub fn rows_of(&self, layout: &Layout) -> usize {
+        layout.tables.iter().map(|member| self.table_rows[member.table]).sum()
     }
 
     /// The same for a batch, which holds only rows.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Domain, Encoding, Schema, SchemaError, Table, TableGroup, Type, change, layout};
+use crate::{Capacity, Change, Domain, Encoding, Schema, SchemaError, Table, TableGroup, Type, change, layout};
 
 /// A schema as the network file states it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,12 +13,14 @@ pub struct Definition {
     pub ddl: String,
     /// The hospitals are numbered from 1 to this.
     pub hospitals: u32,
+    /// The timelines that are to be kept in blocks.
+    pub capacities: Vec<Capacity>,
 }
 
 impl Definition {
     /// Its tables, laid out as this release would store them.
     pub fn parse(&self) -> Result<Schema, SchemaError> {
-        Schema::parse(&self.ddl, self.hospitals)
+        Schema::parse(&self.ddl, self.hospitals)?.with_capacities(&self.capacities)
     }
 
     /// What `next` changes, or every reason why data that was stored under this definition could not follow.
@@ -29,7 +31,7 @@ impl Definition {
     /// This definition as it applies after `earlier`. A hospital that has left keeps its number, since its
     /// rows may stay.
     pub fn after(&self, earlier: &Definition) -> Definition {
-        Definition { ddl: self.ddl.clone(), hospitals: self.hospitals.max(earlier.hospitals) }
+        Definition { hospitals: self.hospitals.max(earlier.hospitals), ..self.clone() }
     }
 }
 
@@ -81,7 +83,7 @@ impl SchemaVersion {
 
     /// Whether a network file with this definition asks for no change.
     pub fn has_definition(&self, definition: &Definition) -> bool {
-        definition.ddl == self.definition.ddl && definition.hospitals <= self.definition.hospitals
+        definition.after(&self.definition) == self.definition
     }
 
     /// The version that follows this one, unless the stored data could not follow it.

@@ -17,7 +17,7 @@ const OLD: &str = "
     CREATE TABLE wards (n INT); INSERT INTO wards VALUES (1);";
 
 fn definition(ddl: &str, hospitals: u32) -> Definition {
-    Definition { ddl: ddl.into(), hospitals }
+    Definition { ddl: ddl.into(), hospitals, capacities: Vec::new() }
 }
 
 /// What is said of the schema with `from` replaced by `to`.

@@ -120,11 +120,11 @@ fn a_timeline_of_many_tasks_is_sorted_by_a_new_index() {
 
 #[test]
 fn a_change_that_moves_no_bit_rewrites_nothing() {
-    let first = SchemaVersion::first(Definition { ddl: TIDEWATER.into(), hospitals: 18 }).unwrap();
+    let first = SchemaVersion::first(Definition { ddl: TIDEWATER.into(), hospitals: 18, capacities: Vec::new() }).unwrap();
     let sizes = Sizes::new(&first.schema, vec![6_000_000, 60_000_000, 9_000_000]);
     let ddl =
         TIDEWATER.replace("AND 530", "AND 1000").replace("'TH')", "'TH', 'UN')") + "CREATE TABLE t (a INT);";
-    let next = first.next(&Definition { ddl, hospitals: 30 }).unwrap();
+    let next = first.next(&Definition { ddl, hospitals: 30, capacities: Vec::new() }).unwrap();
     let merge = merge_graph(&next.schema, Source { schema: &first.schema, sizes: &sizes }, &[]);
     assert_eq!(merge.origins, [Origin::Unchanged(0), Origin::Empty]);
     assert_eq!((merge.sizes.projections, merge.sizes.indexed), (sizes.projections, sizes.indexed));

@@ -74,7 +74,7 @@ impl Evolution {
         let labels: Vec<String> = (0..self.labels).map(|number| format!("({number})")).collect();
         let public = format!("CREATE TABLE labels (n INT); INSERT INTO labels VALUES {};", labels.join(", "));
         let ddl = self.tables.iter().map(TableModel::ddl).chain([public]).collect();
-        Definition { ddl, hospitals: self.hospitals }
+        Definition { ddl, hospitals: self.hospitals, capacities: Vec::new() }
     }
 
     /// Makes from one to three changes. Those that give no schema, as an index may not, are drawn again.
