@@ -45,7 +45,8 @@ impl Circuit {
         if let Some(halves) = self.sparse_halves(wire).filter(|_| block == 1) {
             return halves;
         }
-        if let Some((once, times)) = self.repeated(wire).filter(|(_, times)| times.is_multiple_of(2 * block)) {
+        if let Some((once, times)) = self.repeated(wire).filter(|(_, times)| times.is_multiple_of(2 * block))
+        {
             return [self.spread(once, times / 2); 2].into();
         }
         if let Some(&[even, odd]) = self.operands_if(wire, Linear::Zip { block }) {

@@ -45,7 +45,8 @@ impl Circuit {
         if repeats.iter().any(|(_, times)| !times.is_multiple_of(common)) {
             return None;
         }
-        let fewer: Vec<Wire> = repeats.iter().map(|&(wire, times)| self.spread(wire, times / common)).collect();
+        let fewer: Vec<Wire> =
+            repeats.iter().map(|&(wire, times)| self.spread(wire, times / common)).collect();
         let result = gate(self, &fewer);
         Some(self.spread(result, common))
     }
@@ -59,7 +60,8 @@ impl Circuit {
         gate: impl Fn(&mut Circuit, &[Wire]) -> Wire,
     ) -> Option<Wire> {
         let is_free = |side: fn((Wire, Wire)) -> Wire| {
-            let is_constant = |&wire: &Wire| self.sparse_halves(wire).and_then(|it| side(it).as_constant()).is_some();
+            let is_constant =
+                |&wire: &Wire| self.sparse_halves(wire).and_then(|it| side(it).as_constant()).is_some();
             operands.chunks(together).all(|group| group.iter().any(is_constant))
         };
         if !is_free(|(even, _)| even) && !is_free(|(_, odd)| odd) {

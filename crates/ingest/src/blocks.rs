@@ -31,7 +31,9 @@ pub(crate) fn unpacked<'a>(
         let Extent { rows, block, .. } = sizes.table_groups[number];
         rows > 0 && block == 1
     };
-    (0..sizes.table_groups.len()).filter(is_unpacked).filter_map(|number| Some((number, schema.capacity(number)?)))
+    (0..sizes.table_groups.len())
+        .filter(is_unpacked)
+        .filter_map(|number| Some((number, schema.capacity(number)?)))
 }
 
 /// The job whose one bit says that [`pack_graph`] has room for every row, and some secret more.
@@ -111,7 +113,8 @@ impl Cuts {
     fn new(c: &mut Circuit, dataset: usize, stored: &Stored<'_>, block: usize) -> Cuts {
         let shape = stored.shape;
         let first = c.stored(dataset, stored.layout.first_of_key.expect("a timeline has a key"), shape);
-        let places = sum_so_far(c, shape, Direction::Forward, first, &[Wire::ONE], block.ilog2() as usize).before;
+        let places =
+            sum_so_far(c, shape, Direction::Forward, first, &[Wire::ONE], block.ilog2() as usize).before;
         let (is_real, is_full) = (c.xor_all(&stored.tags()), word::all(c, &places));
         let is_last_of_key = !c.shift_rows(shape, !first, -1);
         let is_end = c.or(is_full, is_last_of_key);

@@ -22,6 +22,7 @@ mod padding;
 mod projection;
 mod reference;
 mod secondary_indexes;
+mod shortcut;
 mod stored;
 
 pub use batch::{Batch, BatchBuilder, Violation};

@@ -74,7 +74,9 @@ pub fn merge_graph(schema: &Schema, old: Source<'_>, batches: &[Source<'_>]) -> 
         }
     }
     sizes.packing = match old.sizes.packing {
-        _ if unpacked(schema, &sizes).next().is_none() && old.sizes.packing == Packing::Complete => Packing::Complete,
+        _ if unpacked(schema, &sizes).next().is_none() && old.sizes.packing == Packing::Complete => {
+            Packing::Complete
+        }
         Packing::Complete => Packing::Due,
         Packing::Due | Packing::Lapsed => Packing::Lapsed,
     };
@@ -173,7 +175,12 @@ fn merged(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], extent: Extent) ->
 }
 
 /// The `added` runs as one, and a run of the spare rows that make a block of each of its rows.
-fn in_whole_blocks(c: &mut Circuit, layout: &Layout, added: &[(Rows, usize)], block: usize) -> [(Rows, usize); 2] {
+fn in_whole_blocks(
+    c: &mut Circuit,
+    layout: &Layout,
+    added: &[(Rows, usize)],
+    block: usize,
+) -> [(Rows, usize); 2] {
     let count: usize = added.iter().map(|(_, len)| len).sum();
     let shape = Shape::new(count.div_ceil(Extent::usual_len(count)), Extent::usual_len(count));
     let rows = merge(c, &Vec::from_iter(added.iter().map(|(rows, len)| (rows, *len))), shape);

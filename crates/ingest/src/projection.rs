@@ -11,6 +11,7 @@ use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{DerivedColumn, ProjectionLayout, Schema, Sizes};
 
 use crate::derived::Rows;
+use crate::shortcut::Shortcut;
 
 /// Where the copy of one table is stored.
 #[derive(Clone, Debug)]
@@ -24,6 +25,9 @@ pub struct Projection {
     compaction_network: CompactionNetwork,
     switches: Vec<PackedRange>,
     planes: Vec<(usize, PackedRange)>,
+    /// In a timeline of blocks, a cheaper way for what is the same in a whole block, and where its switches are.
+    shortcut: Option<Shortcut>,
+    shortcut_ranges: Vec<PackedRange>,
     dataset: Dataset,
 }
 
@@ -58,8 +62,20 @@ impl Projection {
     pub fn narrow(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
         let (switches, tag) =
             (self.stored_switches(c), c.stored(self.dataset.table_group, self.tag, self.dataset.shape));
-        let own = word::mask(c, tag, wires);
-        self.compaction_network.narrow(c, &switches, &own)
+        let moved = |&wire: &Wire| {
+            self.by_shortcut(c, wire).unwrap_or_else(|| {
+                let own = c.and(tag, wire);
+                self.compaction_network.narrow(c, &switches, &[own])[0]
+            })
+        };
+        wires.iter().map(moved).collect()
+    }
+
+    fn by_shortcut(&self, c: &mut Circuit, wire: Wire) -> Option<Wire> {
+        let shortcut = self.shortcut.filter(|_| c.repeated(wire).is_some())?;
+        let stored: Vec<Wire> = self.shortcut_ranges.iter().map(|range| self.read(c, range)).collect();
+        let (moved, tag) = (shortcut.take(c, &stored, wire)?, self.plane(c, self.tag)?);
+        Some(c.and(tag, moved))
     }
 
     /// A wire of the copy in the table's rows of the timeline, and zero in the others.
@@ -79,7 +95,7 @@ impl Projection {
         packed_range.read(c, |c, plane| c.stored(table_group, first_packed + plane, shape))
     }
 
-    /// The switches and then the planes, made from the `timeline`. The timeline gets the copy's
+    /// The switches, the planes and the shortcut, made from the `timeline`. The timeline gets the copy's
     /// records, since it costs less to move them than to find them among all rows.
     fn make(&self, c: &mut Circuit, schema: &Schema, timeline: &mut [Wire]) -> Vec<Wire> {
         let (layout, wide) = (&schema.table_groups[self.dataset.table_group].layout, self.dataset.shape);
@@ -108,7 +124,16 @@ impl Projection {
                 timeline[plane] = rows.c.and(tag, record);
             }
         }
-        switches.into_iter().chain(self.planes.iter().map(|(plane, _)| planes[*plane])).collect()
+        let shortcut = self.shortcut.map_or(Vec::new(), |shortcut| {
+            let (blocks, first_rows) = shortcut.first_rows(c, tag);
+            let first_rows = self.compaction_network.narrow(c, &switches, &[first_rows])[0];
+            shortcut.make(c, [blocks, first_rows])
+        });
+        switches
+            .into_iter()
+            .chain(self.planes.iter().map(|(plane, _)| planes[*plane]))
+            .chain(shortcut)
+            .collect()
     }
 }
 
@@ -125,7 +150,7 @@ pub(crate) fn packed_planes(
     for copy in &copies {
         let packed_ranges =
             copy.switches.iter().chain(copy.planes.iter().map(|(_, packed_range)| packed_range));
-        wires.extend(packed_ranges.zip(copy.make(c, schema, timeline)));
+        wires.extend(packed_ranges.chain(&copy.shortcut_ranges).zip(copy.make(c, schema, timeline)));
     }
     packed_planes.pack(c, &wires)
 }
@@ -150,6 +175,9 @@ fn lay_out(schema: &Schema, sizes: &Sizes, table_group: usize) -> (PackedPlanes,
             .chain(layout.first_of_order)
             .chain(derived_columns);
         let planes = planes.map(|plane| (plane, packed_planes.reserve(shape))).collect();
+        let shortcut = Shortcut::new(wide, extent.block, shape);
+        let shortcut_shapes = shortcut.into_iter().flat_map(Shortcut::stored_shapes);
+        let shortcut_ranges = shortcut_shapes.map(|shape| packed_planes.reserve(shape)).collect();
         let dataset = Dataset { table_group, shape: wide, first_packed: layout.planes };
         Projection {
             table,
@@ -159,6 +187,8 @@ fn lay_out(schema: &Schema, sizes: &Sizes, table_group: usize) -> (PackedPlanes,
             compaction_network,
             switches,
             planes,
+            shortcut,
+            shortcut_ranges,
             dataset,
         }
     };

@@ -28,7 +28,9 @@ impl<'a> Stored<'a> {
 
     /// The spare rows of a timeline. Like padding they have no tag, but unlike it they never begin a key.
     pub fn spare_rows(&self, c: &mut Circuit, dataset: usize, extent: Extent) -> Wire {
-        let Some(first_of_key) = self.layout.first_of_key.filter(|_| extent.block > 1) else { return Wire::ZERO };
+        let Some(first_of_key) = self.layout.first_of_key.filter(|_| extent.block > 1) else {
+            return Wire::ZERO;
+        };
         let (has_tag, is_first) = (c.xor_all(&self.tags()), c.stored(dataset, first_of_key, self.shape));
         c.and(!has_tag, !is_first)
     }

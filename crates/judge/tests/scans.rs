@@ -150,7 +150,9 @@ impl Odd {
             .map(|(table, rows)| (0..rows).map(|_| row(table)).collect())
             .collect();
         Odd {
-            timeline: Timeline::from_rows(&schema, &tables, 1, 16).unwrap().in_blocks(&schema, 1 << rng.random_range(0..4)),
+            timeline: Timeline::from_rows(&schema, &tables, 1, 16)
+                .unwrap()
+                .in_blocks(&schema, 1 << rng.random_range(0..4)),
             schema,
             prefers_projections: rng.random(),
             prefers_sorts: false,

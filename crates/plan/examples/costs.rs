@@ -23,7 +23,12 @@ struct Counted {
 fn main() -> Result<(), Box<dyn Error>> {
     let schema = Schema::parse(include_str!("../../../workload/schema.sql"), 18)?;
     let mut sizes = Sizes::new(&schema, TABLE_ROWS.to_vec());
-    if let Ok(b) = std::env::var("B") { let e = &mut sizes.table_groups[0]; e.block = b.parse()?; e.rows = e.rows / 100 * std::env::var("S")?.parse::<usize>()?; e.chunks = e.rows.div_ceil(e.len); }
+    if let Ok(b) = std::env::var("B") {
+        let e = &mut sizes.table_groups[0];
+        e.block = b.parse()?;
+        e.rows = e.rows / 100 * std::env::var("S")?.parse::<usize>()?;
+        e.chunks = e.rows.div_ceil(e.len);
+    }
     let (flags, files): (Vec<_>, Vec<_>) =
         std::env::args().skip(1).partition(|argument| argument.starts_with("--"));
     let has = |flag| flags.iter().any(|given| given == flag);

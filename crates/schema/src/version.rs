@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Capacity, Change, Domain, Encoding, Schema, SchemaError, Table, TableGroup, Type, change, layout};
+use crate::{
+    Capacity, Change, Domain, Encoding, Schema, SchemaError, Table, TableGroup, Type, change, layout,
+};
 
 /// A schema as the network file states it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -289,7 +289,8 @@ mod tests {
     #[test]
     fn a_party_signs_only_for_the_shares_that_it_computed() {
         let chunk = [0, 1, 2].map(|share| Digest([share; 32]));
-        let definition = Definition { ddl: "CREATE TABLE t (a INT)".into(), hospitals: 1, capacities: Vec::new() };
+        let definition =
+            Definition { ddl: "CREATE TABLE t (a INT)".into(), hospitals: 1, capacities: Vec::new() };
         let schema = Arc::new(RecordedSchema::new(SchemaVersion::first(definition).unwrap()));
         for party in 0..3 {
             let snapshot = Snapshot { manifest: Manifest::empty(&schema), ..Snapshot::default() };

@@ -88,8 +88,15 @@ impl<'a> Source<'a> {
                 let is_spare = old.spare_rows(c, first_dataset + group, extent);
                 let stored = Stored { layout, ..old };
                 runs.push(match extent.block {
-                    own if own == 1 || own == block => Run { stored, rows: extent.rows, is_sorted: true, is_spare },
-                    _ => Run { stored: compacted(c, &stored, own_rows), rows: own_rows, is_sorted: true, is_spare: Wire::ZERO },
+                    own if own == 1 || own == block => {
+                        Run { stored, rows: extent.rows, is_sorted: true, is_spare }
+                    }
+                    _ => Run {
+                        stored: compacted(c, &stored, own_rows),
+                        rows: own_rows,
+                        is_sorted: true,
+                        is_spare: Wire::ZERO,
+                    },
                 });
                 continue;
             }

@@ -120,7 +120,9 @@ fn a_timeline_of_many_tasks_is_sorted_by_a_new_index() {
 
 #[test]
 fn a_change_that_moves_no_bit_rewrites_nothing() {
-    let first = SchemaVersion::first(Definition { ddl: TIDEWATER.into(), hospitals: 18, capacities: Vec::new() }).unwrap();
+    let first =
+        SchemaVersion::first(Definition { ddl: TIDEWATER.into(), hospitals: 18, capacities: Vec::new() })
+            .unwrap();
     let sizes = Sizes::new(&first.schema, vec![6_000_000, 60_000_000, 9_000_000]);
     let ddl =
         TIDEWATER.replace("AND 530", "AND 1000").replace("'TH')", "'TH', 'UN')") + "CREATE TABLE t (a INT);";

@@ -243,7 +243,11 @@ impl Timeline {
     fn fold_key(&self, c: &mut Circuit, window: Window, op: Op, bits: &[Wire]) -> Vec<Wire> {
         let Window { source, target, .. } = window;
         if let Some(blocks) = self.keys.blocks(c) {
-            return if target == TagRange::HEAD { blocks.at_first(c, op, bits) } else { blocks.whole(c, op, bits) };
+            return if target == TagRange::HEAD {
+                blocks.at_first(c, op, bits)
+            } else {
+                blocks.whole(c, op, bits)
+            };
         }
         match target {
             TagRange::HEAD => self.keys.through(c, Direction::Backward, op, bits),

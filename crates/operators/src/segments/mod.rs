@@ -107,7 +107,9 @@ impl Segments {
     /// [`Scanned::through`] alone, which can be cheaper.
     pub fn through(self, c: &mut Circuit, direction: Direction, op: Op, bits: &[Wire]) -> Vec<Wire> {
         match (op, bits, self.last) {
-            (Op::Max, &[flag], Some(last)) if direction == Direction::Backward && self.blocks(c).is_none() => {
+            (Op::Max, &[flag], Some(last))
+                if direction == Direction::Backward && self.blocks(c).is_none() =>
+            {
                 scan::any_so_far(c, self.shape, direction, last, flag).through
             }
             _ => self.so_far(c, direction, op, bits).through,

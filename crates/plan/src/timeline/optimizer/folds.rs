@@ -212,7 +212,8 @@ pub fn scan_of(o: &mut Optimizer<'_, '_>, lookup: &Lookup, periods: Option<Runs>
     // If the target lies before all the rows that the source is the first of, the nearest of those is the source.
     // A fold over blocks takes the first of them wherever the target is.
     let is_by_blocks = o.form.has_blocks && o.path == AccessPath::Timeline;
-    let is_before = own.is_empty() && (is_by_blocks || o.memo.emitted.whole().precedes(window.target, window.source));
+    let is_before =
+        own.is_empty() && (is_by_blocks || o.memo.emitted.whole().precedes(window.target, window.source));
     let sources = match o.form.range(source).candidates.clone() {
         Some(all) if takes_nearest && is_before && !all.is_last => o.filter(all.row, &all.filter)?,
         _ => rows.valid.expect("a filter has a node"),

@@ -237,7 +237,9 @@ impl Emitter<'_, '_> {
         let is_of_key = |(derived, own)| own == plane && matches!(derived, DerivedColumn::HasRow { .. });
         match keys.blocks(&mut self.lowering.circuit) {
             Some(_) if layout.first_of_key == Some(plane) => keys.first,
-            Some(blocks) if layout.derived_planes().any(is_of_key) => blocks.shared(&mut self.lowering.circuit, wire),
+            Some(blocks) if layout.derived_planes().any(is_of_key) => {
+                blocks.shared(&mut self.lowering.circuit, wire)
+            }
             _ => wire,
         }
     }
@@ -245,7 +247,8 @@ impl Emitter<'_, '_> {
     /// Whether a column of the table is the key as it is stored.
     pub(super) fn has_stored_key(&mut self, table: &Table) -> bool {
         let key = self.lowering.schema.table_groups[self.emitted.table_group].layout.key.as_ref();
-        let lowest = key.and_then(|key| key.sort_planes().next()).map(|plane| self.plane(AccessPath::Timeline, plane));
+        let lowest =
+            key.and_then(|key| key.sort_planes().next()).map(|plane| self.plane(AccessPath::Timeline, plane));
         lowest.is_some_and(|lowest| table.wires().contains(&lowest))
     }
 

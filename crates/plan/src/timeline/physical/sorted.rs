@@ -6,7 +6,7 @@
 use trefoil_circuits::scan::Direction;
 use trefoil_gates::Wire;
 use trefoil_operators::Value;
-use trefoil_operators::segments::{Regrouped, Partitions};
+use trefoil_operators::segments::{Partitions, Regrouped};
 
 use super::{Emitter, SortedScan, WindowScan, scan};
 use crate::explain::Purpose;
