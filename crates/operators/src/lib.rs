@@ -17,13 +17,16 @@ pub mod segments;
 mod table;
 mod value;
 
-pub use aggregate::{Fold, Grouping, Part, Partial, aggregate_small, stored_indexes};
+pub use aggregate::{
+    Fold, Grouping, KeyCounts, Part, Partial, aggregate_small, aggregate_with_keys, stored_indexes,
+};
 pub use faults::Faults;
 pub use moves::Copies;
 pub use number::{Number, Sum};
 pub use ordered::{Merged, Ordered};
 pub use result::{
-    DataError, Finished, Heading, Kind, Page, ResultLayout, Rows, Withholding, finish, first_rows,
+    CellChecks, DataError, Finished, Heading, Kind, OnSmall, Page, ResultLayout, Rows, Suppression, finish,
+    first_rows,
 };
 pub use table::Table;
 pub use value::{Listing, Value};

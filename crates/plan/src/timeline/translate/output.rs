@@ -6,6 +6,7 @@ use trefoil_gates::Wire;
 use trefoil_operators::Value;
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnSet, Rel, Scalar, Type};
 
+use super::buckets::Bucketed;
 use super::{Branch, Translator};
 use crate::timeline::logical::algebra::function_of;
 use crate::timeline::logical::duplicates::apart;
@@ -52,6 +53,7 @@ impl Translator<'_, '_> {
         aggregates: &[(ColumnId, Aggregate)],
     ) -> Planned<Relation> {
         let (mut parts, mut holistic) = (Parts::default(), Vec::new());
+        let Bucketed { aggregates, key_counts } = &self.take_buckets(branches, keys, aggregates, &mut parts);
         for (id, aggregate) in aggregates {
             let has_parts = !aggregate.distinct
                 || branches.iter().all(|branch| self.is_key_or_null(branch, &aggregate.argument));
@@ -59,10 +61,11 @@ impl Translator<'_, '_> {
                 holistic.push((*id, aggregate));
             }
         }
+        let totals = Totals { key_counts: key_counts.clone(), ..totals_of(keys, &parts) };
         let input = match (&holistic[..], &parts.distinct[..]) {
-            ([], _) => self.totals_of_parts(branches, keys, &parts)?,
-            (_, []) => self.totals_of_rows(branches, keys, &parts, &holistic)?,
-            _ => self.totals_apart(branches, keys, &parts, &holistic)?,
+            ([], _) => self.totals_of_parts(branches, &parts, &totals)?,
+            (_, []) => self.totals_of_rows(branches, &parts, totals, &holistic)?,
+            _ => self.totals_apart(branches, &parts, &totals, &holistic)?,
         };
         let dropped = parts.parts.iter().map(|part| part.id).collect();
         let means = self.means(branches, aggregates);
@@ -70,12 +73,8 @@ impl Translator<'_, '_> {
     }
 
     /// The groups, where all aggregates have parts. Each layer is then added up by itself.
-    fn totals_of_parts(
-        &mut self,
-        branches: &[Branch],
-        keys: &[ColumnId],
-        parts: &Parts,
-    ) -> Planned<Relation> {
+    fn totals_of_parts(&mut self, branches: &[Branch], parts: &Parts, totals: &Totals) -> Planned<Relation> {
+        let keys = &totals.keys;
         let mut contributions = self.contributions(branches, keys, parts)?;
         let is_covered = |(_, value): &(ColumnId, Scalar)| {
             !self.form.is_key_nullable && branches.iter().all(|branch| self.is_key(branch, value))
@@ -85,20 +84,19 @@ impl Translator<'_, '_> {
         {
             contributions.retain(|contribution| !contribution.is_plain);
         }
-        let (layers, totals) = (self.layers_to_total(contributions, keys, parts)?, totals_of(keys, parts));
+        let layers = self.layers_to_total(contributions, keys, parts)?;
         if layers.len() <= 1 {
-            return self.totals(&layers, keys, parts, &totals);
+            return self.totals(&layers, keys, parts, totals);
         }
         if layers.len() > FEW_CASES {
-            let first = self.totals(&layers[..1], keys, parts, &totals)?;
+            let first = self.totals(&layers[..1], keys, parts, totals)?;
             self.optimizer().estimate(&first)?;
             let sample = self.optimizer().begin_sample(layers.len());
-            let middle = self.totals(&layers[layers.len() / 2..][..1], keys, parts, &totals)?;
+            let middle = self.totals(&layers[layers.len() / 2..][..1], keys, parts, totals)?;
             self.optimizer().extrapolate(sample, &middle)?;
         }
-        let each = layers.chunks(1).map(|layer| self.totals(layer, keys, parts, &totals));
-        let input = Box::new(Relation::Append(each.collect::<Planned<_>>()?));
-        Ok(Relation::Aggregate { input, max_rows: usize::MAX, totals })
+        let each = layers.chunks(1).map(|layer| self.totals(layer, keys, parts, totals));
+        Ok(put_together(each.collect::<Planned<_>>()?, totals, &[]))
     }
 
     /// The layers for some contributions. Totals of totals are taken at the rows themselves, where that costs less.
@@ -161,12 +159,12 @@ impl Translator<'_, '_> {
     fn totals_of_rows(
         &mut self,
         branches: &[Branch],
-        keys: &[ColumnId],
         parts: &Parts,
+        mut totals: Totals,
         holistic: &[(ColumnId, &Aggregate)],
     ) -> Planned<Relation> {
-        let mut contributions = self.contributions(branches, keys, parts)?;
-        let (mut columns, mut totals) = (keys.to_vec(), totals_of(keys, parts));
+        let mut columns = totals.keys.clone();
+        let mut contributions = self.contributions(branches, &columns, parts)?;
         for &(id, aggregate) in holistic {
             let argument = self.lowering.ids.fresh(aggregate.argument.ty());
             bring_argument(&mut contributions, branches, aggregate)?;
@@ -184,27 +182,21 @@ impl Translator<'_, '_> {
     fn totals_apart(
         &mut self,
         branches: &[Branch],
-        keys: &[ColumnId],
         parts: &Parts,
+        totals: &Totals,
         holistic: &[(ColumnId, &Aggregate)],
     ) -> Planned<Relation> {
-        let of_parts = Relation::WithNulls {
-            input: Box::new(self.totals_of_parts(branches, keys, parts)?),
-            columns: holistic.iter().map(|(id, _)| *id).collect(),
-        };
-        let of_rows = Relation::WithNulls {
-            input: Box::new(self.totals_of_rows(branches, keys, &Parts::default(), holistic)?),
-            columns: parts.parts.iter().map(|part| part.id).collect(),
-        };
-        let mut totals = totals_of(keys, parts);
-        totals
-            .calls
-            .extend(holistic.iter().map(|&(id, _)| (id, Aggregate::new(AggregateFunction::Max, id.into()))));
-        Ok(Relation::Aggregate {
-            input: Box::new(Relation::Append(vec![of_parts, of_rows])),
-            max_rows: usize::MAX,
-            totals,
-        })
+        let (no_parts, ids) = (Parts::default(), Vec::from_iter(holistic.iter().map(|(id, _)| *id)));
+        let of_parts = self.totals_of_parts(branches, parts, totals)?;
+        let of_rows =
+            self.totals_of_rows(branches, &no_parts, totals_of(&totals.keys, &no_parts), holistic)?;
+        let others =
+            totals.calls.iter().map(|(id, _)| *id).chain(totals.key_counts.iter().map(|(id, _)| *id));
+        let both = vec![
+            Relation::WithNulls { input: Box::new(of_parts), columns: ids.clone() },
+            Relation::WithNulls { input: Box::new(of_rows), columns: others.collect() },
+        ];
+        Ok(put_together(both, totals, &ids))
     }
 
     /// For each mean that is of one row's values, those values in each branch. It lies within their domain.
@@ -318,7 +310,22 @@ impl Translator<'_, '_> {
 fn totals_of(keys: &[ColumnId], parts: &Parts) -> Totals {
     let call = |part: &Part| (part.id, Aggregate::new(function_of(part.kind), part.id.into()));
     let sums = parts.parts.iter().filter(|part| part.kind == Kind::Total).map(|part| part.id).collect();
-    Totals { keys: keys.to_vec(), calls: parts.parts.iter().map(call).collect(), sums }
+    Totals {
+        keys: keys.to_vec(),
+        calls: parts.parts.iter().map(call).collect(),
+        sums,
+        key_counts: Vec::new(),
+    }
+}
+
+/// The groups of several tables of `totals`, in which only one table has a value in each of the columns `whole`.
+fn put_together(tables: Vec<Relation>, totals: &Totals, whole: &[ColumnId]) -> Relation {
+    // The same key may be in several tables, so its counts are not added.
+    let greatest = totals.key_counts.iter().map(|(id, _)| id).chain(whole);
+    let greatest = greatest.map(|&id| (id, Aggregate::new(AggregateFunction::Max, id.into())));
+    let calls = totals.calls.iter().cloned().chain(greatest).collect();
+    let totals = Totals { calls, key_counts: Vec::new(), ..totals.clone() };
+    Relation::Aggregate { input: Box::new(Relation::Append(tables)), max_rows: usize::MAX, totals }
 }
 
 /// Adds to the contributions' keys the argument of an aggregate that has no parts, and so needs the rows themselves.
