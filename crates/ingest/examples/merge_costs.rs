@@ -31,7 +31,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     report("one nightly batch", || merge(&schema, &loaded, &night[night.len() - 1..]).graph);
 
     let tuned =
-        schema.clone().with_capacities(&[Capacity { key: "patient_id".into(), block: 8, percent: 124 }])?;
+        schema.clone().with_capacities(&[Capacity { key: "patient_id".into(), block: 4, percent: 110, measured_at: 0 }])?;
     let packed = pack_graph(&tuned, &loaded).sizes;
     println!("in blocks: {:?}", packed.table_groups[0]);
     report("the test for room", || fit_graph(&tuned, &loaded));

@@ -11,6 +11,7 @@ pub fn definition_of(network: &Network) -> Definition {
     Definition {
         ddl: network.schema.clone(),
         hospitals: network.hospitals.iter().copied().max().unwrap_or(0),
+        capacities: network.capacities.clone(),
     }
 }
 

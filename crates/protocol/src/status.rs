@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use trefoil_schema::Packing;
 use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError};
 
 use crate::schema::SchemaChange;
@@ -26,6 +27,8 @@ pub struct Status {
     pub schema_version: u32,
     /// Whether the party's network file asks for another.
     pub schema_change: SchemaChange,
+    /// Whether its timelines are in blocks as far as that is declared.
+    pub packing: Packing,
     /// The party's workers.
     pub workers: Vec<WorkerStatus>,
     /// Queries that run or wait.

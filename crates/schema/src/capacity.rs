@@ -28,6 +28,9 @@ pub struct Capacity {
     pub block: usize,
     /// The rows of the timeline, spare ones included, in percent of its tables' padded rows.
     pub percent: usize,
+    /// The snapshot on which that was measured. It makes a declaration new even if its figures are the same.
+    #[serde(default)]
+    pub measured_at: u64,
 }
 
 /// How a snapshot stands to the declared capacities.
@@ -68,7 +71,7 @@ impl Capacity {
 
 impl fmt::Display for Capacity {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Capacity { key, block, percent } = self;
+        let Capacity { key, block, percent, .. } = self;
         write!(f, "the rows of each {key} in blocks of {block}, with room for {percent}% of the rows")
     }
 }
@@ -83,7 +86,7 @@ impl TableGroup {
 impl Schema {
     /// The same schema with these capacities, if they make sense for it.
     pub fn with_capacities(mut self, capacities: &[Capacity]) -> Result<Schema, SchemaError> {
-        for (place, Capacity { key, block, percent }) in capacities.iter().enumerate() {
+        for (place, Capacity { key, block, percent, .. }) in capacities.iter().enumerate() {
             let refuse = |why: String| Err(SchemaError::new(format!("the capacity for {key} {why}")));
             if !self.table_groups.iter().any(|group| group.name == *key && group.can_have_blocks()) {
                 return refuse("needs an index on that column and a date".into());

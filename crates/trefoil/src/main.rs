@@ -20,6 +20,7 @@ mod shell;
 mod status;
 mod steward;
 mod synth;
+mod tune;
 
 use std::process::ExitCode;
 
@@ -81,6 +82,8 @@ enum Command {
     /// Draft, sign or verify the network file
     #[command(subcommand)]
     Network(setup::network::Command),
+    /// Propose capacities for blocks, which make queries about patients cheaper
+    Tune(tune::Arguments),
     /// Compare the parties' snapshot logs, and resolve a fork
     #[command(subcommand)]
     Log(log::Command),
@@ -122,6 +125,7 @@ impl Command {
             Command::Enrol(command) => setup::enrol::run(command),
             Command::Party(command) => setup::party::run(command),
             Command::Network(command) => setup::network::run(command),
+            Command::Tune(arguments) => tune::run(arguments).await,
             Command::Log(command) => log::run(command).await,
             Command::Status(arguments) => status::run(arguments).await,
             Command::Node(arguments) => serve::run(arguments).await,

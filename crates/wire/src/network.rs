@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use trefoil_schema::Capacity;
 
 use crate::{Approval, Authority, PARTIES, Policy, PrivateKey, PublicKey, Role, Signature, WireError};
 
@@ -14,6 +15,9 @@ pub struct Network {
     pub hospitals: Vec<u32>,
     /// The tables, as SQL.
     pub schema: String,
+    /// The timelines that are kept in blocks, and the room for each.
+    #[serde(default)]
+    pub capacities: Vec<Capacity>,
     /// What results may disclose.
     pub policy: Policy,
     /// The three parties.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_ingest::{Merge, Origin, Source};
 use trefoil_protocol::job::{Class, Delivery, JobSpec, Outcome, Sink};
-use trefoil_schema::Extent;
+use trefoil_schema::{Extent, Packing};
 use trefoil_store::upload::Failure;
 use trefoil_store::{
     Batch, Change, ChunkSize, Commitment, Dataset, Digest, Folder, Manifest, Position, RecordedSchema,
@@ -24,6 +24,8 @@ pub(crate) struct MergeCommand {
     pub(crate) parent: Position,
     pub(crate) pending_changes: Vec<Digest>,
     pub(crate) schema: SchemaId,
+    /// Whether to pack the parent's timelines into blocks if they fit. Such an order changes nothing else.
+    pub(crate) packs: bool,
     pub(super) time_s: u64,
     pub(super) nonce: u64,
 }
@@ -86,6 +88,11 @@ impl Sources {
         trefoil_ingest::merge_graph(&target.version.schema, sources[0], &sources[1..])
     }
 
+    fn pack(&self) -> Merge {
+        let (manifest, schema) = &self.0[0];
+        trefoil_ingest::pack_graph(&schema.version.schema, &manifest.sizes)
+    }
+
     /// In the order in which the merge numbers them.
     fn datasets(&self) -> Vec<Dataset> {
         self.0.iter().flat_map(|(manifest, _)| manifest.datasets.iter().cloned()).collect()
@@ -112,11 +119,11 @@ impl Ledger {
         round: u64,
     ) -> Result<Option<OwnCommitments>, Failure> {
         order.pending_changes.iter().for_each(|pending| drop(self.intake.touch(pending)));
-        let draft = self.merges.poll(order.label(), round, self.clone().merge(order)).await?;
+        let draft = self.merges.poll(order.label(), round, self.clone().merge(order, round)).await?;
         Ok(draft.map(|draft| draft.own.clone()))
     }
 
-    async fn merge(self: Arc<Self>, order: MergeCommand) -> Result<Arc<Draft>, Failure> {
+    async fn merge(self: Arc<Self>, order: MergeCommand, round: u64) -> Result<Arc<Draft>, Failure> {
         // A party that is being rebuilt would not sign, however well the merge went.
         while self.await_restored().await.is_err() {}
         let parent = self.pin(order.parent.number).await?;
@@ -129,7 +136,8 @@ impl Ledger {
         }
         let (sources, target) = (self.sources(&parent, &change, &schema).await?, schema.clone());
         let datasets = sources.datasets();
-        let merge = blocking(move || sources.merge_into(&target)).await?;
+        let packs = order.packs && self.has_room_for_blocks(order.parent.number, round).await?;
+        let merge = blocking(move || if packs { sources.pack() } else { sources.merge_into(&target) }).await?;
         let timelines = timelines_after(&merge, &datasets, order.folder());
         let is_written = |&number: &usize| matches!(merge.origins[number], Origin::Output(_));
         let table_groups: Vec<usize> = (0..timelines.len()).filter(is_written).collect();
@@ -157,6 +165,9 @@ impl Ledger {
         order: &MergeCommand,
         parent: &Pinned,
     ) -> Result<Arc<RecordedSchema>, Failure> {
+        if order.packs && order.schema == parent.manifest.schema {
+            return self.schema_of(&parent.manifest).await;
+        }
         let targets = self.targets_after(&parent.manifest).await?;
         let why =
             || format!("a merge was proposed into {}, which this party has not agreed to", order.schema);
@@ -186,7 +197,13 @@ impl Ledger {
             }
         }
         let changes_nothing = names.is_empty() && order.schema == parent.manifest.schema;
-        if changes_nothing { stale("that changes nothing") } else { Ok(change) }
+        // If packing is due, any snapshot is a change: it either packs, or ends the declaration.
+        let is_due = parent.manifest.sizes.packing == Packing::Due;
+        match (order.packs, changes_nothing) {
+            (true, false) => stale("that would pack the timelines and change them too"),
+            (_, true) if !is_due => stale("that changes nothing"),
+            _ => Ok(change),
+        }
     }
 
     /// The rows of one batch cannot be picked out of a timeline, so a withdrawal merges the others anew.
@@ -203,6 +220,9 @@ impl Ledger {
             manifests =
                 [Manifest::empty(target)].into_iter().chain(kept.map(|it| it.manifest.clone())).collect();
         }
+        // Only the three operators' signatures on a new version give a declaration another chance.
+        let is_new_version = target.id.version != parent.manifest.schema.version;
+        manifests[0].sizes.packing = if is_new_version { Packing::Complete } else { parent.manifest.sizes.packing };
         for batch in &change.added {
             self.schema_of_batch(batch).await?;
             manifests.push(batch.manifest.clone());

@@ -23,6 +23,7 @@ pub(crate) mod proposer;
 mod repair;
 pub mod resolve;
 mod retained;
+mod room_for_blocks;
 mod running;
 mod schemas;
 pub(crate) mod sync;

@@ -31,6 +31,8 @@ pub(crate) enum Request {
     Fetch { object: ObjectId, offset: usize },
     /// Run the check of a batch, and give the shares of its bit.
     Check { order: CheckCommand, round: u64 },
+    /// Test whether the snapshot with this number fits its declared blocks, and give the shares of the bit.
+    Fit { snapshot: u64, round: u64 },
     /// From the proposer: has the hospital's wish with this digest arrived in full?
     Leases(Digest),
     /// From the proposer: open the bit of a check, and remember it.
@@ -84,6 +86,7 @@ impl Ledger {
                 Request::Log(question) => reply(self.standing(question).await),
                 Request::Fetch { object, offset } => reply(self.lend(asker, object, offset).await),
                 Request::Check { order, round } => reply(self.poll_check(order, round).await),
+                Request::Fit { snapshot, round } => reply(self.poll_fit(snapshot, round).await),
                 Request::SchemaRecord(id) => reply(self.parts.schemas.record(id).await),
                 _ if asker != PROPOSER => Err(Failure::Refused("only the proposer may ask for that".into())),
                 Request::Leases(pending) => reply(Ok(self.intake.await_arrival(&pending).await)),

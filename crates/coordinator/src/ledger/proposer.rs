@@ -10,8 +10,9 @@ use futures::future::{join_all, try_join};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use trefoil_node::monitor::metrics::{EVENTS, count};
+use trefoil_schema::Packing;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Digest, SchemaId, decode, encode};
+use trefoil_store::{Digest, Position, SchemaId, decode, encode};
 use trefoil_wire::{PARTIES, random_bytes};
 
 use super::check::CheckCommand;
@@ -82,8 +83,9 @@ impl Ledger {
     /// Makes one snapshot after another, for as long as hospitals or the network file ask for any.
     pub(super) async fn propose_snapshots(self: &Arc<Self>) -> Infallible {
         let (mut interrupted, mut schema_failed_at) = (self.interrupted_order().await, None);
+        let mut packing_failed_on = None;
         loop {
-            let order = match interrupted.take() {
+            let order = match interrupted.take().or_else(|| self.packing_order(packing_failed_on)) {
                 Some(order) => order,
                 None => self.next_order(schema_failed_at).await,
             };
@@ -110,7 +112,9 @@ impl Ledger {
                     tokio::spawn(self.clone().tell_followers());
                 }
                 Err(failure) => {
-                    if order.pending_changes.is_empty() {
+                    if order.packs {
+                        packing_failed_on = Some(order.parent);
+                    } else if order.pending_changes.is_empty() {
                         schema_failed_at = Some(Instant::now());
                         self.parts.schemas.note_failure(Some(failure.clone()));
                     }
@@ -131,6 +135,20 @@ impl Ledger {
         let order: MergeCommand = decode(&self.parts.term.catalog().get(ORDER_KEY).await.ok()??)?;
         let is_known = order.pending_changes.iter().all(|pending| self.intake.look_up(pending).is_some());
         (is_known && order.parent == self.log.history().head()).then_some(order)
+    }
+
+    /// If packing is due it comes first, since any other merge would end the declaration. If it has been given up,
+    /// the order is for a merge that does just that.
+    fn packing_order(&self, failed_on: Option<Position>) -> Option<MergeCommand> {
+        let Pinned { position: parent, manifest, .. } = self.newest_known();
+        (manifest.sizes.packing == Packing::Due).then(|| MergeCommand {
+            parent,
+            pending_changes: Vec::new(),
+            schema: manifest.schema,
+            packs: failed_on != Some(parent),
+            time_s: now_s(),
+            nonce: random_number(),
+        })
     }
 
     /// Waits for the next merge to be due. A change of the schema gets a merge of its own, so that no upload fails
@@ -156,8 +174,7 @@ impl Ledger {
             schema = self.await_agreement_on(next_version, schema_failed_at) => (Vec::new(), schema),
             pending_changes = gathered => (pending_changes, targets.unchanged.id),
         };
-        let time_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
-        MergeCommand { parent, pending_changes, schema, time_s, nonce: random_number() }
+        MergeCommand { parent, pending_changes, schema, packs: false, time_s: now_s(), nonce: random_number() }
     }
 
     /// Waits until both other parties' network files ask for the `next` version too, which may be never.
@@ -324,6 +341,10 @@ pub(crate) fn assemble(own: &[OwnCommitments; PARTIES]) -> Option<AllCommitments
         ours.iter().zip(theirs).map(|(ours, theirs)| [ours[0], ours[1], theirs[1]]).collect()
     };
     agree.then(|| own[0].iter().zip(&own[1]).map(timeline).collect())
+}
+
+fn now_s() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs())
 }
 
 fn random_number() -> u64 {

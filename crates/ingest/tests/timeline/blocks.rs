@@ -18,7 +18,7 @@ const NARROW: &str = "
 fn declared(schema: &Schema, block: usize, percent: usize) -> Schema {
     let groups = schema.table_groups.iter().filter(|group| group.can_have_blocks());
     let capacities: Vec<_> =
-        groups.map(|group| Capacity { key: group.name.clone(), block, percent }).collect();
+        groups.map(|group| Capacity { key: group.name.clone(), block, percent, measured_at: 0 }).collect();
     schema.clone().with_capacities(&capacities).unwrap()
 }
 

@@ -21,7 +21,7 @@ use trefoil_store::Shares;
 use trefoil_wire::{Endpoint, PARTIES, Profile};
 
 use crate::failure::{Blame, Exit, Failure};
-use crate::files;
+use crate::{files, tune};
 
 const POLL: Duration = Duration::from_millis(20);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
@@ -41,6 +41,14 @@ pub enum Command {
     },
     /// Sign a new schema as all three parties, and wait until the data has followed it
     Alter(alter::Arguments),
+    /// Propose capacities for blocks, sign them as all three parties, and wait until queries see them
+    Tune {
+        /// The network's folder
+        #[arg(long)]
+        dir: PathBuf,
+        #[command(flatten)]
+        choice: tune::Choice,
+    },
     /// List the running nodes
     Ps {
         /// The network's folder
@@ -66,6 +74,7 @@ pub async fn run(command: Command) -> Result<(), Failure> {
             Ok(())
         }
         Command::Alter(arguments) => alter::run(arguments).await,
+        Command::Tune { dir, choice } => alter::tune(&dir, choice).await,
         Command::Ps { dir, json } => ps(&existing(&dir)?, json),
         Command::Down { dir } => down(&existing(&dir)?).await,
     }

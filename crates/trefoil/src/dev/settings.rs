@@ -155,6 +155,7 @@ impl Settings {
     /// Puts another schema in the network file, which nodes read when they next start.
     pub fn redefine(mut self, folder: &Folder, definition: &Definition) -> Result<Settings, Failure> {
         self.keys.network.schema = definition.ddl.clone();
+        self.keys.network.capacities = definition.capacities.clone();
         self.keys.network.hospitals = (1..=definition.hospitals).collect();
         files::write_toml(&folder.state(), &self)?;
         Ok(self)

@@ -10,6 +10,7 @@ use super::party::KeysOption;
 use super::policy::PolicyOptions;
 use crate::failure::{Blame, Failure};
 use crate::files;
+use crate::tune::Proposal;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -42,6 +43,9 @@ pub struct Draft {
     hospitals: u32,
     #[command(flatten)]
     policy: PolicyOptions,
+    /// The capacities for blocks, from `trefoil tune` [default: no blocks]
+    #[arg(long, value_name = "FILE")]
+    capacities: Option<PathBuf>,
     /// The network file to write
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -74,11 +78,15 @@ pub fn run(command: Command) -> Result<(), Failure> {
 
 fn draft(arguments: Draft) -> Result<(), Failure> {
     let schema = files::read_text(&arguments.schema)?;
-    Schema::parse(&schema, arguments.hospitals).or_bad_input(arguments.schema.display())?;
+    let tables = Schema::parse(&schema, arguments.hospitals).or_bad_input(arguments.schema.display())?;
+    let proposal = arguments.capacities.as_deref().map(files::read_toml::<Proposal>).transpose()?;
+    let capacities = proposal.map_or(Vec::new(), |proposal| proposal.capacities);
+    tables.with_capacities(&capacities).or_bad_input("--capacities")?;
     let party = |party: usize| files::read_toml::<PartyInfo>(Path::new(&arguments.parties[party]));
     let network_file = NetworkFile::draft(Network {
         hospitals: (1..=arguments.hospitals).collect(),
         schema,
+        capacities,
         policy: arguments.policy.read()?,
         parties: [party(0)?, party(1)?, party(2)?],
     });

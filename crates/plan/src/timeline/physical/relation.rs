@@ -80,7 +80,9 @@ impl Emitter<'_, '_> {
         let step = self.lowering.begin("total over all keys".to_owned(), Purpose::Group);
         let Lowering { circuit: c, faults, schema, sizes, .. } = &mut *self.lowering;
         let indexes = stored_indexes(c, schema, sizes, table.shape);
-        let key_counts = Some(KeyCounts { starts: runs.first, counts: &totals.key_counts });
+        let halvings = (runs.shape.len / table.shape.len).ilog2();
+        let starts = (0..halvings).fold(runs.first, |starts, _| c.unzip(starts, 1).0);
+        let key_counts = Some(KeyCounts { starts, counts: &totals.key_counts });
         match aggregate_with_keys(c, faults, &table, &totals.keys, &totals.calls, &indexes, key_counts) {
             Some(table) => Ok(self.end_totals(step, table, totals)),
             None => {
