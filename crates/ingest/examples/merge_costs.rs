@@ -30,8 +30,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     report("night", || merge(&schema, &loaded, &night).graph);
     report("one nightly batch", || merge(&schema, &loaded, &night[night.len() - 1..]).graph);
 
-    let tuned =
-        schema.clone().with_capacities(&[Capacity { key: "patient_id".into(), block: 4, percent: 110, measured_at: 0 }])?;
+    let tuned = schema.clone().with_capacities(&[Capacity {
+        key: "patient_id".into(),
+        block: 4,
+        percent: 110,
+        measured_at: 0,
+    }])?;
     let packed = pack_graph(&tuned, &loaded).sizes;
     println!("in blocks: {:?}", packed.table_groups[0]);
     report("the test for room", || fit_graph(&tuned, &loaded));

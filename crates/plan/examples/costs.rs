@@ -3,6 +3,7 @@
 //!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--physical] [--guarded] workload/queries/cohort/*.sql
 //!
 //! `--guarded` counts them for an approved researcher who asks for suppression, and `--self-service` for another.
+//! `--block=4` counts them on a timeline in blocks of four, which is what `trefoil tune` proposes for these records.
 //! A comment such as `-- weight: 5` says how often a query is asked, which the 95th percentile takes into account.
 
 use std::error::Error;
@@ -10,10 +11,12 @@ use std::path::Path;
 use std::time::Instant;
 
 use trefoil_plan::{Disclosure, Options, compile};
-use trefoil_schema::{Schema, Sizes};
+use trefoil_schema::{Capacity, Schema, Sizes};
 
 /// Patients, encounters and medications.
 const TABLE_ROWS: [usize; 3] = [6_000_000, 60_000_000, 9_000_000];
+/// For each length of block, the percent of those rows that the analysts' records take.
+const CAPACITIES: [(usize, usize); 4] = [(2, 103), (4, 110), (8, 124), (16, 157)];
 
 struct Counted {
     name: String,
@@ -23,16 +26,14 @@ struct Counted {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let schema = Schema::parse(include_str!("../../../workload/schema.sql"), 18)?;
-    let mut sizes = Sizes::new(&schema, TABLE_ROWS.to_vec());
-    if let Ok(b) = std::env::var("B") {
-        let e = &mut sizes.table_groups[0];
-        e.block = b.parse()?;
-        e.rows = e.rows / 100 * std::env::var("S")?.parse::<usize>()?;
-        e.chunks = e.rows.div_ceil(e.len);
-    }
     let (flags, files): (Vec<_>, Vec<_>) =
         std::env::args().skip(1).partition(|argument| argument.starts_with("--"));
-    let has = |flag| flags.iter().any(|given| given == flag);
+    let has = |flag: &str| flags.iter().any(|given| given == flag);
+    let mut sizes = Sizes::new(&schema, TABLE_ROWS.to_vec());
+    for (block, percent) in CAPACITIES.into_iter().filter(|(block, _)| has(&format!("--block={block}"))) {
+        let capacity = Capacity { key: "patient_id".into(), block, percent, measured_at: 0 };
+        sizes.set_blocks(&schema, 0, block, capacity.room(TABLE_ROWS.iter().sum()));
+    }
     let disclosure = match (has("--guarded"), has("--self-service")) {
         (true, _) => Some(Disclosure { suppresses: true, ..Disclosure::approved(11) }),
         (_, true) => Some(Disclosure { suppresses: true, ..Disclosure::self_service(11) }),

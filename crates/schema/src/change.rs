@@ -40,9 +40,12 @@ pub(crate) fn between(old: &Schema, new: &Schema) -> Result<Vec<Change>, SchemaE
     }
     comparison.public_tables(old, new);
     for capacity in new.capacities.iter().filter(|capacity| !old.capacities.contains(capacity)) {
-        comparison.allow("the store", format!("keeps {capacity}; the parties will open whether that is enough"));
+        comparison
+            .allow("the store", format!("keeps {capacity}; the parties will open whether that is enough"));
     }
-    for Capacity { key, .. } in old.capacities.iter().filter(|old| new.capacities.iter().all(|new| new.key != old.key)) {
+    for Capacity { key, .. } in
+        old.capacities.iter().filter(|old| new.capacities.iter().all(|new| new.key != old.key))
+    {
         comparison.allow("the store", format!("no longer keeps the rows of each {key} in blocks"));
     }
     if comparison.refused.is_empty() {

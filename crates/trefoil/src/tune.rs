@@ -52,7 +52,9 @@ pub async fn propose(profile: &Profile, choice: Choice) -> Result<Vec<Capacity>,
         None => Capacity::BLOCKS.to_vec(),
         Some(1) => return Ok(Vec::new()),
         Some(block) if Capacity::BLOCKS.contains(&block) => vec![block],
-        Some(_) => return Err(Failure::bad_input(format!("--block must be 1, or one of {:?}", Capacity::BLOCKS))),
+        Some(_) => {
+            return Err(Failure::bad_input(format!("--block must be 1, or one of {:?}", Capacity::BLOCKS)));
+        }
     };
     let (newest, recorded) = SchemaClient::new(&Endpoint::client(profile)?).newest().await?;
     let (schema, mut capacities) = (&recorded.version.schema, Vec::new());
@@ -68,7 +70,8 @@ pub async fn propose(profile: &Profile, choice: Choice) -> Result<Vec<Capacity>,
             let percent = (100 + usize::try_from(spare).ok()?).min(100 * block);
             Some(Capacity { key: group.name.clone(), block, percent, measured_at: answer.stats.snapshot })
         };
-        let is_worthwhile = |capacity: &Capacity| choice.block.is_some() || 100 * capacity.room(rows) <= MAX_PERCENT * rows;
+        let is_worthwhile =
+            |capacity: &Capacity| choice.block.is_some() || 100 * capacity.room(rows) <= MAX_PERCENT * rows;
         let measured = blocks.iter().zip(answer.rows.rows.iter().flatten()).filter_map(capacity);
         match measured.filter(is_worthwhile).last() {
             Some(capacity) => {
@@ -88,7 +91,9 @@ fn spare_rows_query(schema: &Schema, group: &TableGroup, blocks: &[usize], rows:
     let keys_of = |table: usize| format!("SELECT {key} FROM {}", quoted(&schema.tables[table].name));
     let keys: Vec<String> = group.layout.tables.iter().map(|member| keys_of(member.table)).collect();
     let percent = |block: &usize| {
-        format!("CAST(CEIL(SUM(({block} - n % {block}) % {block}) * 100.0 / {rows}) AS BIGINT) AS spare_{block}")
+        format!(
+            "CAST(CEIL(SUM(({block} - n % {block}) % {block}) * 100.0 / {rows}) AS BIGINT) AS spare_{block}"
+        )
     };
     format!(
         "SELECT {} FROM (SELECT {key}, COUNT(*) AS n FROM ({}) AS all_rows GROUP BY {key}) AS lengths",

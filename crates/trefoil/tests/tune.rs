@@ -29,7 +29,8 @@ fn upload(network: &Network, batch: &str, patients: std::ops::Range<u32>, days: 
 /// Checks the answer, and returns the bytes that a party has sent for it.
 fn assert_answer(network: &Network, patients: u32, days: u32) -> u64 {
     let stats = network.path().join("stats.json");
-    let answer = Ended::of(network.client("query --format csv", "researcher").arg("--stats").arg(&stats).arg(QUERY));
+    let answer =
+        Ended::of(network.client("query --format csv", "researcher").arg("--stats").arg(&stats).arg(QUERY));
     assert_eq!(answer.succeeds(), format!("patients,days\n{patients},{days}\n"));
     let stats: serde_json::Value = serde_json::from_slice(&fs::read(stats).unwrap()).unwrap();
     stats["bytes_sent"][0].as_u64().unwrap()

@@ -137,7 +137,8 @@ impl Ledger {
         let (sources, target) = (self.sources(&parent, &change, &schema).await?, schema.clone());
         let datasets = sources.datasets();
         let packs = order.packs && self.has_room_for_blocks(order.parent.number, round).await?;
-        let merge = blocking(move || if packs { sources.pack() } else { sources.merge_into(&target) }).await?;
+        let merge =
+            blocking(move || if packs { sources.pack() } else { sources.merge_into(&target) }).await?;
         let timelines = timelines_after(&merge, &datasets, order.folder());
         let is_written = |&number: &usize| matches!(merge.origins[number], Origin::Output(_));
         let table_groups: Vec<usize> = (0..timelines.len()).filter(is_written).collect();
@@ -222,7 +223,8 @@ impl Ledger {
         }
         // Only the three operators' signatures on a new version give a declaration another chance.
         let is_new_version = target.id.version != parent.manifest.schema.version;
-        manifests[0].sizes.packing = if is_new_version { Packing::Complete } else { parent.manifest.sizes.packing };
+        manifests[0].sizes.packing =
+            if is_new_version { Packing::Complete } else { parent.manifest.sizes.packing };
         for batch in &change.added {
             self.schema_of_batch(batch).await?;
             manifests.push(batch.manifest.clone());

@@ -174,7 +174,14 @@ impl Ledger {
             schema = self.await_agreement_on(next_version, schema_failed_at) => (Vec::new(), schema),
             pending_changes = gathered => (pending_changes, targets.unchanged.id),
         };
-        MergeCommand { parent, pending_changes, schema, packs: false, time_s: now_s(), nonce: random_number() }
+        MergeCommand {
+            parent,
+            pending_changes,
+            schema,
+            packs: false,
+            time_s: now_s(),
+            nonce: random_number(),
+        }
     }
 
     /// Waits until both other parties' network files ask for the `next` version too, which may be never.

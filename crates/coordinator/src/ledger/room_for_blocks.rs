@@ -14,12 +14,20 @@ use super::{Ledger, Pinned, blocking};
 impl Ledger {
     /// Whether the snapshot with this number may be packed. Each party opens the bit for itself, since a timeline that
     /// was packed without room would lose rows.
-    pub(super) async fn has_room_for_blocks(self: &Arc<Self>, snapshot: u64, round: u64) -> Result<bool, Failure> {
+    pub(super) async fn has_room_for_blocks(
+        self: &Arc<Self>,
+        snapshot: u64,
+        round: u64,
+    ) -> Result<bool, Failure> {
         open(&self.poll_all(&Request::Fit { snapshot, round }).await?)
     }
 
     /// This party's shares of the bit. Any party may ask, but the log alone decides which bits there are.
-    pub(super) async fn poll_fit(self: &Arc<Self>, snapshot: u64, round: u64) -> Result<Option<BitShares>, Failure> {
+    pub(super) async fn poll_fit(
+        self: &Arc<Self>,
+        snapshot: u64,
+        round: u64,
+    ) -> Result<Option<BitShares>, Failure> {
         let pinned = self.pin(snapshot).await?;
         if pinned.manifest.sizes.packing != Packing::Due {
             return Err(Failure::Refused(format!("snapshot {snapshot} is not due to be packed")));
@@ -33,7 +41,8 @@ impl Ledger {
         let (schema, sizes) = (self.schema_of(&pinned.manifest).await?, pinned.manifest.sizes.clone());
         let graph = blocking(move || trefoil_ingest::fit_graph(&schema.version.schema, &sizes)).await?;
         let datasets = pinned.manifest.datasets.clone();
-        let job = JobSpec { label, account: label, graph, datasets, sink: Sink::Return, class: Class::Background };
+        let job =
+            JobSpec { label, account: label, graph, datasets, sink: Sink::Return, class: Class::Background };
         let outcome = self.parts.jobs.run(job).await?;
         BitShares::of(&outcome).ok_or_else(|| Failure::Unavailable("the test for room gave no bit".into()))
     }

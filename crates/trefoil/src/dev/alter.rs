@@ -88,12 +88,15 @@ pub async fn tune(dir: &Path, choice: Choice) -> Result<(), Failure> {
     deploy(&folder, &endpoint, &before).await?;
 
     let wanted = Definition { capacities: propose(&profile, choice).await?, ..before };
-    if let SchemaChange::Failed(why) | SchemaChange::Refused(why) = deploy(&folder, &endpoint, &wanted).await? {
+    if let SchemaChange::Failed(why) | SchemaChange::Refused(why) =
+        deploy(&folder, &endpoint, &wanted).await?
+    {
         return Err(Failure::new(Exit::Unavailable, format!("the data has not followed yet: {why}")));
     }
     let (newest, _) = SchemaClient::new(&endpoint).newest().await?;
     if newest.sizes.packing == Packing::Lapsed && !wanted.capacities.is_empty() {
-        let why = "the timelines were not packed; queries are answered all the same, and tuning may be tried again";
+        let why =
+            "the timelines were not packed; queries are answered all the same, and tuning may be tried again";
         return Err(Failure::new(Exit::Unavailable, why));
     }
     eprintln!("Queries see the new capacities.");

@@ -53,7 +53,14 @@ async fn passed(cluster: &Cluster, name: &str) -> Batch {
 
 async fn merge(cluster: &Cluster, parent: Position, batch: &Batch) -> (MergeCommand, AllCommitments) {
     let pending_changes = vec![PendingChange::Add(batch.clone().into()).digest()];
-    let order = MergeCommand { parent, pending_changes, schema: batch.manifest.schema, packs: false, time_s: 0, nonce: 0 };
+    let order = MergeCommand {
+        parent,
+        pending_changes,
+        schema: batch.manifest.schema,
+        packs: false,
+        time_s: 0,
+        nonce: 0,
+    };
     let request = Request::Merge { order: order.clone(), round: 0 };
     let merged = async |party| {
         let client = posing_as(cluster, 0, party);
