@@ -196,6 +196,7 @@ async fn a_cheating_proposer_gets_no_merge_and_no_signature() {
                 parent,
                 pending_changes: vec![pending.digest()],
                 schema: cluster.first_schema,
+                packs: false,
                 time_s: 0,
                 nonce: 0,
             };
@@ -235,6 +236,7 @@ async fn a_cheating_proposer_cannot_have_signed_shares_deleted() {
         parent,
         pending_changes: vec![PendingChange::Withdraw(name).digest()],
         schema: cluster.first_schema,
+        packs: false,
         time_s: 0,
         nonce: 0,
     };
