@@ -23,7 +23,24 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: Some party is out of reach or has no worker. `trefoil status` says which.
+          summary: Some party is out of reach, has no worker, or fails its self-test. `trefoil status` says which.
+      - alert: TrefoilSelfTestFails
+        expr: trefoil_self_test_passed == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The self-test's {{ $labels.step }} step fails. The coordinator's log says why.
+      - alert: TrefoilImpairedLink
+        expr: trefoil_impaired_link == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The link from worker {{ $labels.from }} to {{ $labels.to }} is {{ $labels.impairment }}.
+      - alert: TrefoilStoreMayLoseData
+        expr: trefoil_store_warnings > 0
+        labels: {severity: info}
+        annotations:
+          summary: The store may lose writes in a power cut. `trefoil status` says why.
       - alert: TrefoilNodeDown
         expr: up{job="trefoil"} == 0
         for: 5m

@@ -8,6 +8,7 @@ pub mod ledger;
 mod probes;
 mod query;
 mod scheduling;
+mod self_test;
 #[cfg(test)]
 mod testing;
 #[cfg(test)]
@@ -16,31 +17,39 @@ mod tests;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use futures::future::join;
 use tokio::net::TcpListener;
+use tokio::sync::OnceCell;
 use trefoil_node::monitor::{Condition, Monitor};
 use trefoil_node::{Config, CoordinatorConfig, NodeError, RELEASE, monitor};
 use trefoil_protocol::schema::definition_of;
-use trefoil_protocol::status::{Probes, Status};
+use trefoil_protocol::status::{SelfTest, Status};
 use trefoil_scheduler::SCHEDULING_PARTY;
 use trefoil_schema::SchemaVersion;
-use trefoil_store::catalog::{self, Term};
-use trefoil_store::{ObjectId, RecordedSchema, Scratch, Shares};
+use trefoil_store::catalog::{self, Catalog, Term};
+use trefoil_store::{ObjectId, RecordedSchema, Scratch, Shares, StoreError};
 use trefoil_wire::{Channel, Endpoint, Service, rpc};
 
 use crate::audit::Audit;
 use crate::jobs::Jobs;
 use crate::ledger::{Ledger, Parts, Pinned, Schemas};
-use crate::probes::keep_probing;
+use crate::probes::{Challenger, Prober};
 use crate::query::{Detached, Queries};
 use crate::scheduling::SchedulerInbox;
+use crate::self_test::SelfTests;
 
 /// How long a standby waits for a sign of life before it takes over.
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(1500);
+const COMPACTION_PERIOD: Duration = Duration::from_secs(10);
+/// While its metrics are read, a coordinator tests itself this often.
+const SELF_TEST_PERIOD: Duration = Duration::from_secs(10);
 
 struct Coordinator {
     name: String,
-    probes: Mutex<Probes>,
+    term: Arc<Term>,
+    prober: Arc<Prober>,
+    self_tests: SelfTests,
+    store_warnings: OnceCell<Vec<String>>,
     jobs: Jobs,
     ledger: Arc<Ledger>,
     queries: Arc<Queries>,
@@ -52,19 +61,45 @@ struct Coordinator {
 /// Waits to be elected, and then runs a coordinator until it is drained or another has taken its place.
 pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) -> Result<(), NodeError> {
     let endpoint = config.endpoint()?;
+    let scratch = Scratch::open(&config.store)?;
+    let catalog = catalog::open(&own.catalog).await?;
+    let prober = Arc::new(Prober::new(&endpoint, &own.name));
+    tokio::select! {
+        _ = join(prober.run(&scratch, &*catalog), keep_compacting(&*catalog)) => unreachable!("neither ends"),
+        ended = stand_and_serve(config, own, monitor, &endpoint, catalog.clone(), &prober) => ended,
+    }
+}
+
+/// Standbys do it too, since nobody can be elected in a catalog that is full.
+async fn keep_compacting(catalog: &dyn Catalog) {
+    loop {
+        if let Err(error) = catalog.compact().await {
+            tracing::warn!(%error, "cannot compact the catalog");
+        }
+        tokio::time::sleep(COMPACTION_PERIOD).await;
+    }
+}
+
+async fn stand_and_serve(
+    config: &Config,
+    own: &CoordinatorConfig,
+    monitor: &Monitor,
+    endpoint: &Endpoint,
+    catalog: Arc<dyn Catalog>,
+    prober: &Arc<Prober>,
+) -> Result<(), NodeError> {
     let schema = RecordedSchema::new(SchemaVersion::first(definition_of(&config.network))?);
     let schemas = Schemas::open(&config.store, schema)?;
-    let (shares, scratch) = (Shares::open(&config.store)?, Scratch::open(&config.store)?);
-    let stand = async {
-        let catalog = catalog::open(&own.catalog).await?;
-        monitor.note(Condition::Standby);
-        Ok::<_, NodeError>(Term::win(catalog, &own.name, ELECTION_TIMEOUT).await)
-    };
+    let shares = Shares::open(&config.store)?;
+    let mut challenger = Challenger::default();
+    let challenge = |note: &[u8]| challenger.should_take_over(prober, note);
     let term = tokio::select! {
-        term = stand => Arc::new(term?),
+        term = Term::contest(catalog, &own.name, ELECTION_TIMEOUT, challenge) => Arc::new(term),
+        () = monitor.keep_noting(|| Condition::Standby(prober.probes())) => unreachable!("it notes for ever"),
         () = monitor.drain_by(async {}) => return Ok(()),
     };
 
+    let jobs = Jobs::new(endpoint, &config.store)?;
     let serve = async {
         term.check_format().await?;
         while let Err(error) = shares.folders().await {
@@ -74,12 +109,11 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) ->
         let audit = Audit::open(term.clone(), &config.store, own.quota.clone()).await?;
         let withdrawn = query::WithdrawnStudies::open(term.clone()).await?;
         let detached = Detached::open(term.clone(), &config.store, own.retention.clone()).await?;
-        let jobs = Jobs::new(&endpoint, &config.store)?;
         let (endpoint, term, signing_key) = (endpoint.clone(), term.clone(), own.signing_key.clone());
         let parts = Parts {
             endpoint: endpoint.clone(),
             term: term.clone(),
-            shares,
+            shares: shares.clone(),
             schemas,
             signing_key,
             jobs: jobs.clone(),
@@ -87,6 +121,7 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) ->
         let ledger = Ledger::open(parts, &config.store).await?;
         // Only the coordinator in charge listens, which is how everyone finds it.
         let listener = trefoil_node::asynchronous(trefoil_node::listen(own.listen)?.0)?;
+        prober.note_listening();
         tracing::info!(address = %own.listen, "in charge");
 
         let (inbox, schedule) = scheduling::start(jobs.clone());
@@ -96,21 +131,25 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) ->
         queries.resume_detached().await;
         let coordinator = Arc::new(Coordinator {
             name: own.name.clone(),
-            probes: Mutex::default(),
-            jobs,
+            term: term.clone(),
+            prober: prober.clone(),
+            self_tests: SelfTests::default(),
+            store_warnings: OnceCell::new(),
+            jobs: jobs.clone(),
             ledger,
             queries,
             audit,
             scheduler,
         });
         tokio::select! {
-            () = coordinator.work(&endpoint, listener, schedule, &scratch, &term, monitor) => {}
+            () = coordinator.work(&endpoint, listener, schedule, &shares, monitor) => {}
             () = monitor.drain_by(coordinator.finish()) => {}
         }
         Ok::<_, NodeError>(())
     };
     tokio::select! {
         lost = term.hold() => return Err(lost.into()),
+        () = prober.lead(&term, &jobs, challenger.report) => return Err(StoreError::Fenced.into()),
         drained = serve => drained?,
     }
     // A standby takes over anyway, a moment later.
@@ -125,33 +164,35 @@ impl Coordinator {
         endpoint: &Endpoint,
         listener: TcpListener,
         schedule: impl Future,
-        scratch: &Scratch,
-        term: &Term,
+        shares: &Shares,
         monitor: &Monitor,
     ) {
         let coordinator = self.clone();
         tokio::join!(
             endpoint.listen(listener, move |service, channel| coordinator.clone().serve(service, channel)),
             self.jobs.attend(endpoint),
-            self.jobs.keep_records(term),
+            self.jobs.keep_records(&self.term),
             schedule,
             self.ledger.run(),
             self.audit.keep_writing(),
             self.audit.keep_archiving(),
             audit::keep_restoring(&self.audit, endpoint),
             self.queries.sweep_detached(),
-            self.keep_reporting(monitor),
-            keep_probing(&self.probes, endpoint, scratch, term),
+            monitor.keep_noting(|| self.condition()),
+            self.keep_testing(monitor),
+            self.store_warnings.get_or_init(|| shares.inspect()),
         );
     }
 
     async fn serve(self: Arc<Self>, service: Service, channel: Channel) {
         match (service, &self.scheduler) {
-            (Service::Status, _) => channel.sender.post(&self.status()),
-            (Service::Ping, _) => rpc::serve(channel, async |(): ()| ()).await,
+            (Service::Status, _) => channel.sender.post(&self.status(None)),
+            (Service::SelfTest, _) => channel.sender.post(&self.status(Some(self.test().await))),
+            (Service::Ping, _) => self.prober.serve(channel, &self.jobs).await,
             (Service::Schema, _) => {
                 rpc::serve(channel, |request| self.ledger.clone().describe(request)).await
             }
+            (Service::Remerge, _) => rpc::serve(channel, |after| self.ledger.clone().remerge(after)).await,
             (Service::Query, _) => self.queries.serve(channel).await,
             (Service::Keep, _) => self.queries.serve_retention(channel).await,
             (Service::Storage, _) => self.ledger.clone().serve(channel).await,
@@ -184,18 +225,31 @@ impl Coordinator {
         self.audit.flush().await;
     }
 
-    async fn keep_reporting(&self, monitor: &Monitor) {
+    async fn test(&self) -> SelfTest {
+        self.self_tests.run(&self.ledger, &self.term, self.status(None).ready).await
+    }
+
+    async fn keep_testing(&self, monitor: &Monitor) {
         loop {
-            monitor.note(Condition::InCharge(Arc::new(self.status())));
+            if monitor.is_watched()
+                && self.self_tests.last(SELF_TEST_PERIOD).is_none_or(|it| !it.has_passed())
+            {
+                self.test().await;
+            }
             tokio::time::sleep(4 * monitor::PERIOD).await;
         }
     }
 
-    fn status(&self) -> Status {
-        let mut status = self.jobs.status();
+    fn condition(&self) -> Condition {
+        Condition::InCharge(Arc::new(self.status(self.self_tests.last(3 * SELF_TEST_PERIOD))))
+    }
+
+    fn status(&self, self_test: Option<SelfTest>) -> Status {
+        let (mut status, probes) = (self.jobs.status(), self.prober.probes());
         status.alarms.extend(self.ledger.conflict());
         let Pinned { position, manifest, .. } = self.ledger.newest_known();
-        let ready = status.ready && self.ledger.is_caught_up();
+        let is_tested = self_test.as_ref().is_none_or(SelfTest::has_passed);
+        let ready = status.ready && self.ledger.is_caught_up() && probes.are_answered() && is_tested;
         let (uploads, upload_wait) = self.ledger.backlog();
         Status {
             coordinator: self.name.clone(),
@@ -209,7 +263,10 @@ impl Coordinator {
             schema_change: self.ledger.schema_change(manifest.schema),
             uploads,
             upload_wait_s: upload_wait.as_secs(),
-            probes: self.probes.lock().clone(),
+            probes,
+            standbys: self.prober.standbys(),
+            self_test,
+            store_warnings: self.store_warnings.get().cloned().unwrap_or_default(),
             ..status
         }
     }

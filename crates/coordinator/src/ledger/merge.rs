@@ -24,6 +24,8 @@ pub(crate) struct MergeCommand {
     pub(crate) parent: Position,
     pub(crate) pending_changes: Vec<Digest>,
     pub(crate) schema: SchemaId,
+    /// Whether to make the timelines from the raw batches, and read none of the old ones. It changes no row.
+    pub(crate) anew: bool,
     /// Whether to pack the parent's timelines into blocks if they fit. Such an order changes nothing else.
     pub(crate) packs: bool,
     pub(super) time_s: u64,
@@ -134,7 +136,7 @@ impl Ledger {
         if !self.restore(&raw).await? {
             return Err(Failure::Unavailable("some shares of a new batch are lost".into()));
         }
-        let (sources, target) = (self.sources(&parent, &change, &schema).await?, schema.clone());
+        let (sources, target) = (self.sources(&parent, &change, &schema, order.anew).await?, schema.clone());
         let datasets = sources.datasets();
         let packs = order.packs && self.has_room_for_blocks(order.parent.number, round).await?;
         let merge =
@@ -197,7 +199,7 @@ impl Ledger {
                 PendingChange::Withdraw(name) => change.withdrawn.push(name),
             }
         }
-        let changes_nothing = names.is_empty() && order.schema == parent.manifest.schema;
+        let changes_nothing = names.is_empty() && !order.anew && order.schema == parent.manifest.schema;
         // If packing is due, any snapshot is a change: it either packs, or ends the declaration.
         let is_due = parent.manifest.sizes.packing == Packing::Due;
         match (order.packs, changes_nothing) {
@@ -213,9 +215,10 @@ impl Ledger {
         parent: &Pinned,
         change: &Change,
         target: &Arc<RecordedSchema>,
+        anew: bool,
     ) -> Result<Sources, Failure> {
         let mut manifests = vec![parent.manifest.clone()];
-        if !change.withdrawn.is_empty() {
+        if anew || !change.withdrawn.is_empty() {
             let history = self.log.history();
             let kept = history.live_batches().filter(|batch| !change.withdrawn.contains(&batch.name));
             manifests =

@@ -92,6 +92,7 @@ impl Ledger {
             let began = Instant::now();
             let attempt = || async {
                 match self.commit(&order).await {
+                    Err(Failure::Unavailable(_)) if self.remerges.is_wanted() && !order.anew => Ok(false),
                     Err(Failure::Unavailable(_)) if self.readmit_forgotten(&order).await => Ok(false),
                     Err(Failure::Unavailable(_)) if self.is_draft_lost(&order).await => Ok(false),
                     ending => ending.map(|()| true),
@@ -101,6 +102,7 @@ impl Ledger {
                 Ok(false) => self.call_off(order).await,
                 Ok(true) => {
                     count(&EVENTS.merges, "made");
+                    self.remerges.note_ending(&order, Ok(()));
                     let (snapshot, pending_changes) =
                         (self.log.history().head().number, order.pending_changes.len());
                     tracing::info!(
@@ -112,9 +114,10 @@ impl Ledger {
                     tokio::spawn(self.clone().tell_followers());
                 }
                 Err(failure) => {
+                    self.remerges.note_ending(&order, Err(failure.clone()));
                     if order.packs {
                         packing_failed_on = Some(order.parent);
-                    } else if order.pending_changes.is_empty() {
+                    } else if order.pending_changes.is_empty() && !order.anew {
                         schema_failed_at = Some(Instant::now());
                         self.parts.schemas.note_failure(Some(failure.clone()));
                     }
@@ -141,10 +144,12 @@ impl Ledger {
     /// the order is for a merge that does just that.
     fn packing_order(&self, failed_on: Option<Position>) -> Option<MergeCommand> {
         let Pinned { position: parent, manifest, .. } = self.newest_known();
-        (manifest.sizes.packing == Packing::Due).then(|| MergeCommand {
+        // Timelines of which a part is lost can only be made anew.
+        (manifest.sizes.packing == Packing::Due && !self.remerges.is_wanted()).then(|| MergeCommand {
             parent,
             pending_changes: Vec::new(),
             schema: manifest.schema,
+            anew: false,
             packs: failed_on != Some(parent),
             time_s: now_s(),
             nonce: random_number(),
@@ -170,14 +175,17 @@ impl Ledger {
             }
             self.gather().await
         };
-        let (pending_changes, schema) = tokio::select! {
-            schema = self.await_agreement_on(next_version, schema_failed_at) => (Vec::new(), schema),
-            pending_changes = gathered => (pending_changes, targets.unchanged.id),
+        let (pending_changes, schema, anew) = tokio::select! {
+            biased;
+            () = self.remerges.await_request() => (Vec::new(), targets.unchanged.id, true),
+            schema = self.await_agreement_on(next_version, schema_failed_at) => (Vec::new(), schema, false),
+            pending_changes = gathered => (pending_changes, targets.unchanged.id, false),
         };
         MergeCommand {
             parent,
             pending_changes,
             schema,
+            anew,
             packs: false,
             time_s: now_s(),
             nonce: random_number(),

@@ -37,7 +37,8 @@ async fn assert_opens_nothing(cluster: &Cluster) {
     let refusal = follower.call(&Request::Fit { snapshot: parent.number, round: 0 }, LONG).await.unwrap();
     assert!(matches!(refusal, Err(Failure::Refused(why)) if why.contains("not due")));
     let (pending_changes, schema) = (Vec::new(), newest.manifest.schema);
-    let order = MergeCommand { parent, pending_changes, schema, packs: true, time_s: 0, nonce: 0 };
+    let order =
+        MergeCommand { parent, pending_changes, schema, anew: false, packs: true, time_s: 0, nonce: 0 };
     assert!(follower.call(&Request::Merge { order, round: 0 }, LONG).await.unwrap().is_err());
 }
 

@@ -57,6 +57,7 @@ async fn merge(cluster: &Cluster, parent: Position, batch: &Batch) -> (MergeComm
         parent,
         pending_changes,
         schema: batch.manifest.schema,
+        anew: false,
         packs: false,
         time_s: 0,
         nonce: 0,
