@@ -7,7 +7,7 @@ use trefoil_circuits::scan::{self, Direction, Scanned};
 use trefoil_circuits::tradeoff::weighted_cost_of;
 use trefoil_gates::{Circuit, Wire};
 
-use super::kinds::deal;
+use super::lanes::deal;
 use super::{Op, Segments};
 
 /// The same segments, with one row for each block.

@@ -6,6 +6,7 @@ mod blocks;
 mod fold;
 mod frames;
 mod kinds;
+mod lanes;
 mod regroup;
 mod ties;
 mod tournament;
@@ -20,6 +21,7 @@ use trefoil_gates::{Circuit, Shape, Wire};
 
 pub use blocks::Blocks;
 pub use fold::Op;
+pub(crate) use lanes::Lanes;
 pub use regroup::Regrouped;
 pub use values::{Reach, aggregate, one_row, total_to};
 pub use windows::Partitions;

@@ -3,11 +3,11 @@
 use trefoil_circuits::compare::equal;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
-use trefoil_sql::Type;
+use trefoil_sql::{Type, WindowFunction};
 
 use super::values::carried;
-use super::{Op, Partitions};
-use crate::{Number, Value};
+use super::{Op, Partitions, aggregate, one_row};
+use crate::{Number, Partial, Value};
 
 impl Partitions {
     /// Set in one valid row of each run of peers: the first by the unsigned number `key`.
@@ -63,7 +63,39 @@ impl Partitions {
         Some(Value::choose(c, firsts, &further, value))
     }
 
-    /// Likewise for any value, where the valid rows fall into a few `classes` that come in this order.
+    /// LAG, LEAD, or an extreme of all earlier rows, in the one row of each run of peers that looks beyond them. The
+    /// others get their own argument.
+    pub fn skipping_peers(
+        &self,
+        c: &mut Circuit,
+        key: &[Wire],
+        function: &WindowFunction,
+        values: &[Value],
+    ) -> Option<Value> {
+        let is_lead = matches!(function, WindowFunction::Shift { offset: 1, .. });
+        let (rows, key) = if is_lead { (self.reversed(), word::not(key)) } else { (*self, key.to_vec()) };
+        let before_peers = |c: &mut Circuit, op: Op, bits: &[Wire]| {
+            let met = rows.whole.before(c, rows.direction, op, bits);
+            Some(rows.peers.spread(c, rows.direction, &met))
+        };
+        let beyond = if let WindowFunction::Aggregate(call, _) = function {
+            let partial = Partial::of_rows(c, call.function, &values[0], Wire::ONE)?;
+            aggregate(c, &partial, rows.valid, rows.max_rows, &before_peers)?.finish(c)
+        } else {
+            let lasts = rows.reversed().first_of_peers(c, &word::not(&key));
+            let has_neighbour = before_peers(c, Op::Max, &[lasts])?[0];
+            let neighbour = one_row(c, &values[0], lasts, Op::nearest(rows.direction), &before_peers)?;
+            if values[1].null == Wire::ONE {
+                neighbour
+            } else {
+                Value::choose(c, has_neighbour, &neighbour, &values[1])
+            }
+        };
+        let firsts = rows.first_of_peers(c, &key);
+        Some(Value::choose(c, firsts, &beyond, &values[0]))
+    }
+
+    /// LAG or LEAD of any value, where the valid rows fall into a few `classes` that come in this order.
     pub fn neighbour_by_classes(
         &self,
         c: &mut Circuit,

@@ -67,18 +67,14 @@ impl Optimizer<'_, '_> {
         columns: &[ColumnId],
         parts: &Parts,
     ) -> Planned<Layer> {
-        if layers.len() == 1 {
-            return Ok(layers.remove(0));
+        let mut cheapest = 0;
+        if layers.len() > 1 {
+            let cost = |layer: &[Layer]| self.tentatively(|o| o.charge_layers(layer, columns, parts));
+            let costs: Vec<Planned<u64>> = layers.chunks(1).map(cost).collect();
+            cheapest = (0..layers.len()).min_by_key(|&at| costs[at].clone().unwrap_or(u64::MAX)).unwrap_or(0);
+            self.charge_layers(&layers[cheapest..=cheapest], columns, parts)?;
         }
-        let mark = self.memo.circuit().mark();
-        let costs: Vec<Planned<u64>> =
-            layers.chunks(1).map(|layer| self.cost_of_layers(mark, layer, columns, parts)).collect();
-        let cheapest =
-            (0..layers.len()).filter(|&at| costs[at].is_ok()).min_by_key(|&at| costs[at].clone().ok());
-        match cheapest {
-            Some(at) => Ok(layers.swap_remove(at)),
-            None => Err(costs.into_iter().find_map(Result::err).unwrap_or(Obstacle::ListsPairs)),
-        }
+        Ok(layers.swap_remove(cheapest))
     }
 
     /// Of several sets of layers with the same totals, the one that costs least to compute and to add up.
@@ -88,25 +84,22 @@ impl Optimizer<'_, '_> {
         columns: &[ColumnId],
         parts: &Parts,
     ) -> Planned<Vec<Layer>> {
-        // Whole costs are compared, since the sets were planned one after another.
-        let costed = sets
-            .into_iter()
-            .map(|layers| Ok((self.cost_of_layers(Mark::default(), &layers, columns, parts)?, layers)));
-        let costed: Vec<Planned<(u64, Vec<Layer>)>> = costed.collect();
+        // Whole costs are compared, since each set was charged for as it was planned.
+        let charged = std::mem::take(&mut self.memo.tally);
+        let cost = |layers: Vec<Layer>| {
+            Ok((self.tentatively(|o| o.charge_layers(&layers, columns, parts))?, layers))
+        };
+        let costed: Vec<Planned<(u64, Vec<Layer>)>> = sets.into_iter().map(cost).collect();
+        self.memo.tally = charged;
         let cheapest = costed.into_iter().min_by_key(|set| set.as_ref().map_or(u64::MAX, |(cost, _)| *cost));
         Ok(cheapest.expect("there is a set")?.1)
     }
 
-    fn cost_of_layers(
-        &mut self,
-        mark: Mark,
-        layers: &[Layer],
-        columns: &[ColumnId],
-        parts: &Parts,
-    ) -> Planned<u64> {
+    /// Counts layers among what is needed, and returns what they add to the cost, with their totals.
+    fn charge_layers(&mut self, layers: &[Layer], columns: &[ColumnId], parts: &Parts) -> Planned<u64> {
         let (mut wires, mut totalling) = (Vec::new(), 0);
         for layer in layers {
-            let rows = self.layer(layer, columns, parts)?;
+            let rows = self.tentatively(|o| o.layer(layer, columns, parts))?;
             let table = self.memo.table(&rows)?;
             wires.extend(table.columns.values().flat_map(|value| value.without_derived_columns().wires()));
             wires.push(table.valid);
@@ -114,7 +107,7 @@ impl Optimizer<'_, '_> {
                 layer.path == AccessPath::Timeline && self.memo.scratch.options.prefers_projections;
             totalling += if is_shunned { SHUNNED } else { gates_to_total(&table, columns) };
         }
-        Ok(weighted_cost_of(self.memo.circuit().cost_since(mark, &wires)) + totalling)
+        Ok(weighted_cost_of(self.memo.tally.charge(&self.memo.scratch.circuit, &wires)) + totalling)
     }
 
     /// Counts a relation's gates, so that a sample that follows is not charged for what it has in common with it.

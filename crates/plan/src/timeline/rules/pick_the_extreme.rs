@@ -50,6 +50,9 @@ mod tests {
     #[test]
     fn rewrites() {
         let sql = "(SELECT MAX(s.wide) FROM s WHERE s.k = t.k)";
-        insta::assert_snapshot!(before_and_after(&PickTheExtreme, sql), @"");
+        insta::assert_snapshot!(before_and_after(&PickTheExtreme, sql), @r"
+        Max(s2.wide of s2)
+        = Last(s2.wide of s2: row number(s2) = 1)
+        ");
     }
 }

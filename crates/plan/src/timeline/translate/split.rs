@@ -4,7 +4,7 @@ use trefoil_sql::{Comparison, Function, Scalar, Type};
 
 use super::{MAX_BRANCHES, Translator};
 use crate::timeline::logical::algebra::unguarded_total;
-use crate::timeline::logical::cases::Case;
+use crate::timeline::logical::cases::{Case, bands};
 use crate::timeline::logical::form::{Definition, Form, Kind, Row, Select};
 use crate::timeline::logical::layers::Contribution;
 use crate::timeline::logical::scalars::{guarded, is_true, not_null};
@@ -23,7 +23,7 @@ impl Translator<'_, '_> {
         if read.len() <= 1 {
             return Ok(vec![contribution]);
         }
-        let pieces = match self.by_branches(&contribution) {
+        let pieces = match self.by_branches(&contribution).or_else(|| self.by_bands(&contribution)) {
             Some(pieces) => pieces,
             None => self
                 .optimizer()
@@ -73,6 +73,21 @@ impl Translator<'_, '_> {
             ..contribution.clone()
         };
         vec![few, Contribution { select: Select::of(with_many, contribution.select.filter), ..contribution }]
+    }
+
+    /// If a key depends on two rows only through their difference, as a decade of age does, a contribution for each
+    /// run of differences with one value.
+    fn by_bands(&mut self, whole: &Contribution) -> Option<Vec<Contribution>> {
+        let place = whole.keys.iter().position(|key| self.form.free(key).len() > 1)?;
+        let bands = self
+            .optimizer()
+            .with_context(|cx| bands(cx.form, cx.domains, &whole.keys[place], &whole.select.filter))?;
+        let piece = |(conditions, value): (Vec<Scalar>, Scalar)| {
+            let mut piece = Contribution { select: whole.select.and(conditions), ..whole.clone() };
+            piece.keys[place] = value;
+            piece
+        };
+        Some(bands.into_iter().map(piece).collect())
     }
 
     /// If a key is a choice that two rows make, such as a band of age at an event, a contribution for each branch.
