@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use trefoil_client::schema::SchemaClient;
 use trefoil_schema::{Capacity, Datum, Schema, TableGroup};
-use trefoil_wire::{Endpoint, Profile};
+use trefoil_wire::{Endpoint, Profile, random_bytes};
 
 use crate::failure::{Blame, Failure};
 use crate::files::{self, ProfileOption};
@@ -63,11 +63,11 @@ pub async fn propose(profile: &Profile, choice: Choice) -> Result<Vec<Capacity>,
         if rows == 0 {
             continue;
         }
-        let answer = query::ask(profile, &spare_rows_query(schema, group, &blocks, rows), None).await?;
+        let answer = query::ask(profile, &spare_rows_query(schema, group, &blocks), None).await?;
         let capacity = |(&block, spare): (&usize, &Datum)| {
             let &Datum::Integer(spare) = spare else { return None };
             // An upload may have come since the rows were counted.
-            let percent = (100 + usize::try_from(spare).ok()?).min(100 * block);
+            let percent = (100 + blurred_percent(spare.try_into().ok()?, rows)).min(100 * block);
             Some(Capacity { key: group.name.clone(), block, percent, measured_at: answer.stats.snapshot })
         };
         let is_worthwhile =
@@ -84,20 +84,24 @@ pub async fn propose(profile: &Profile, choice: Choice) -> Result<Vec<Capacity>,
     Ok(schema.as_ref().clone().with_capacities(&capacities).or_bad_input("the proposal")?.capacities)
 }
 
-/// For each length of block, the spare rows that it takes, in whole percent of the padded `rows`, rounded up.
-fn spare_rows_query(schema: &Schema, group: &TableGroup, blocks: &[usize], rows: usize) -> String {
+/// `spare` in whole percent of `rows`, rounded up after a random part of a percent has been added. The figure is
+/// published, and a hospital could plant rows up to a step whose place it knew.
+fn blurred_percent(spare: usize, rows: usize) -> usize {
+    let blur = (u64::from_le_bytes(random_bytes()) % rows as u64) as usize;
+    (100 * spare + blur + 1).div_ceil(rows)
+}
+
+/// For each length of block, the spare rows that it takes.
+fn spare_rows_query(schema: &Schema, group: &TableGroup, blocks: &[usize]) -> String {
     let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
     let key = quoted(&group.name);
     let keys_of = |table: usize| format!("SELECT {key} FROM {}", quoted(&schema.tables[table].name));
     let keys: Vec<String> = group.layout.tables.iter().map(|member| keys_of(member.table)).collect();
-    let percent = |block: &usize| {
-        format!(
-            "CAST(CEIL(SUM(({block} - n % {block}) % {block}) * 100.0 / {rows}) AS BIGINT) AS spare_{block}"
-        )
-    };
+    let spare =
+        |block: &usize| format!("CAST(SUM(({block} - n % {block}) % {block}) AS BIGINT) AS spare_{block}");
     format!(
         "SELECT {} FROM (SELECT {key}, COUNT(*) AS n FROM ({}) AS all_rows GROUP BY {key}) AS lengths",
-        blocks.iter().map(percent).collect::<Vec<_>>().join(", "),
+        blocks.iter().map(spare).collect::<Vec<_>>().join(", "),
         keys.join(" UNION ALL ")
     )
 }

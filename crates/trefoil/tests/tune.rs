@@ -49,7 +49,7 @@ fn tuning_makes_queries_cheaper_and_rows_that_do_not_fit_are_still_answered() {
 
     let proposal = network.path().join("capacities.toml");
     Ended::of(network.client("tune", "researcher").arg("--out").arg(&proposal)).succeeds();
-    assert!(fs::read_to_string(proposal).unwrap().contains("block = 8\npercent = 100"));
+    assert!(fs::read_to_string(proposal).unwrap().contains("block = 8\npercent = 101"));
     Ended::of(network.dev("tune").args(["--block", "3"])).fails(2, &["--block"]);
     Ended::of(&mut network.dev("tune")).succeeds();
     let tuned = assert_answer(&network, 30_000, 300_000);

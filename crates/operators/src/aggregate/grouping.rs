@@ -8,7 +8,7 @@ use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_sql::{Constant, Type};
 
 use super::partitioned::{self, Digit};
-use super::{Fold, Part, Partial};
+use super::{Fold, Part, Partial, by_blocks};
 use crate::Value;
 
 /// The most groups. Beyond them a sort is cheaper, whatever the aggregates are.
@@ -93,6 +93,7 @@ impl Grouping {
         let mut totals = partitions
             .iter()
             .find_map(|partition| partitioned::sums(c, partition, valid, &self.digits, &numbers, keys))
+            .or_else(|| by_blocks::sums(c, shape, valid, (&self.code, self.size), &numbers, keys))
             .unwrap_or_else(|| match keys {
                 Some(keys) => {
                     sums_and_keys_by_class(c, shape, valid, (&self.code, self.size), &numbers, keys)
