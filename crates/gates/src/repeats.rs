@@ -78,3 +78,31 @@ impl Circuit {
         self.dot(&operands.as_chunks().0.iter().map(|&[a, b]| (a, b)).collect::<Vec<_>>())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::plain::Bench;
+    use crate::{Mark, Shape, Wire};
+
+    #[test]
+    fn gates_on_blocks_are_paid_once_for_each() {
+        let (blocks, rows) = (Shape::new(2, 8), Shape::new(2, 32));
+        let (a, b, own) =
+            (|block: usize| block % 3 == 1, |block: usize| block < 11, |row: usize| row % 5 < 2);
+        let mut bench = Bench::default();
+        let (short_a, short_b, of_row) = (bench.bit(blocks, a), bench.bit(blocks, b), bench.bit(rows, own));
+        let c = &mut bench.circuit;
+        let (long_a, long_b) = (c.spread(short_a, 4), c.spread(short_b, 4));
+        let in_pairs = c.zip(blocks, short_b, Wire::ZERO, 1);
+        let at_first = c.zip(blocks.with_len(16), in_pairs, Wire::ZERO, 1);
+        let wires = [c.or(long_a, !long_b), c.and(at_first, !long_a), c.and(!at_first, of_row)];
+        let expected: [&dyn Fn(usize) -> bool; 3] =
+            [&|row| a(row / 4) || !b(row / 4), &|row| row % 4 == 0 && b(row / 4) && !a(row / 4), &|row| {
+                !(row % 4 == 0 && b(row / 4)) && own(row)
+            }];
+        assert_eq!(wires.map(|wire| c.cost_since(Mark::default(), &[wire]).gates), [16; 3]);
+        for (found, expected) in bench.run(&wires.map(|wire| (rows, vec![wire]))).iter().zip(expected) {
+            assert!(found.iter().enumerate().all(|(row, &bit)| bit == u128::from(expected(row))));
+        }
+    }
+}

@@ -67,3 +67,41 @@ fn any_in_block(c: &mut Circuit, halvings: u32, flag: Wire) -> Wire {
         c.or(even, odd)
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use trefoil_gates::plain::Bench;
+
+    use super::*;
+
+    /// Patients of eight rows are in twenty groups by turns. The flagged ones are far enough apart to be counted exactly.
+    #[test]
+    fn sums_and_counts_patients_by_their_groups() {
+        let (blocks, shape) = (Shape::new(16, 1 << 16), Shape::new(16, 1 << 18));
+        let (group, is_valid) = (|row: usize| row / 8 % 20, |row: usize| !row.is_multiple_of(3));
+        let (amount, is_flagged) = (|row: usize| row % 13, |row: usize| (row / 8).is_multiple_of(4099));
+        let mut bench = Bench::default();
+        let code: Vec<Wire> =
+            (0..5).map(|bit| bench.bit(blocks, |block| group(4 * block) >> bit & 1 == 1)).collect();
+        let number = (0..4).map(|bit| bench.bit(shape, |row| amount(row) >> bit & 1 == 1)).collect();
+        let (valid, flag) = (bench.bit(shape, is_valid), bench.bit(shape, is_flagged));
+        // An odd number of keys begins in each run of rows that is looked at.
+        let starts = bench.bit(shape, |row| row.is_multiple_of(256));
+        let c = &mut bench.circuit;
+        let code: Vec<Wire> = code.into_iter().map(|bit| c.spread(bit, 4)).collect();
+        let keys = Some(KeyFlags { starts, flags: &[flag] });
+        let totals = sums(c, shape, valid, (&code, 20), &[number, vec![Wire::ONE]], keys).unwrap();
+
+        let mut expected = [[0; 20]; 3];
+        for row in (0..shape.rows()).filter(|&row| is_valid(row)) {
+            expected[0][group(row)] += amount(row) as u128;
+            expected[1][group(row)] += 1;
+        }
+        (0..shape.rows())
+            .step_by(8)
+            .filter(|&row| is_flagged(row))
+            .for_each(|row| expected[2][group(row)] += 1);
+        let outputs: Vec<_> = totals.into_iter().map(|total| (Shape::single(20), total.bits)).collect();
+        assert_eq!(bench.run(&outputs), expected);
+    }
+}
