@@ -29,7 +29,20 @@ cost model counts what comes out. An access path for blocks would have needed a 
 
 Gates for each of 75 million rows, by `costs --guarded`, with `--block=4` and `--block=8`. All three columns are of one commit.
 
-TABLE
+| | no blocks | 4 | 8 |
+| --- | --- | --- | --- |
+| **the analysts' 30, geometric mean** | 155 | 132 | 130 |
+| their weighted 95th percentile | 719 | 807 | 907 |
+| the first set at first sight, geometric mean | 348 | 308 | 304 |
+| the nine, geometric mean | 76 | 76 | 80 |
+| `incidence_person_time` | 350 | 144 | 101 |
+| `kaplan_meier` | 688 | 298 | 229 |
+| `incident_cases_by_year` | 69 | 34 | 24 |
+| `active_comparator_new_user` | 570 | 326 | 292 |
+| `end_of_life_care` | 1,135 | 821 | 648 |
+| `deaths_in_cohort` | 21 | 13 | 13 |
+| `treated_within_90_days` | 59 | 62 | 69 |
+| `stay_and_charge_by_site` | 719 | 807 | 907 |
 
 **This is a trade, and a much smaller gain than the study's factor of two.** Queries about patients take a half to two thirds. Queries that only add up
 rows take 12% more, and the weighted 95th percentile is one of those. Blocks of eight have the same mean and a worse tail, so `tune` stops at 15% of spare rows.
