@@ -11,8 +11,8 @@ const MIB: u64 = 1 << 20;
 
 impl Ledger {
     /// Refuses a new batch if the store is known not to have room for it and for the timelines that it would replace.
-    pub(super) fn check_room(&self, batch: &Batch) -> Result<(), Failure> {
-        let Some(free_bytes) = self.parts.shares.free_bytes() else { return Ok(()) };
+    pub(super) async fn check_room(&self, batch: &Batch) -> Result<(), Failure> {
+        let Some(free_bytes) = self.parts.jobs.scratch().free_bytes().await else { return Ok(()) };
         let newest = self.newest_known();
         let touched = batch.manifest.datasets.iter().enumerate().filter(|(_, raw)| !raw.chunks.is_empty());
         let with_timeline =
