@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use trefoil_protocol::approval::Basis;
 use trefoil_protocol::status::Status;
 use trefoil_store::upload::Failure;
-use trefoil_wire::{Endpoint, PARTIES, Profile};
+use trefoil_wire::{Endpoint, PARTIES, Profile, Role};
 
 pub use crate::explanation::Explanation;
 use crate::query::QueryError;
@@ -78,8 +79,10 @@ pub async fn run(profile: &Profile, sql: &str) -> Result<Forecast, QueryError> {
         |status: &Status| status.workers.iter().map(|worker| worker.cores).fold(0, usize::saturating_add);
     let cores = statuses.iter().map(cores_of).min().unwrap_or(0);
     let (Description { snapshot, sizes, .. }, schema) = SchemaClient::new(endpoint).newest().await?;
-    let (sql, policy) = (sql.to_owned(), profile.network.policy);
-    let explain = move || Explanation::of(&schema.version.schema, &sizes, &sql, policy);
+    let researcher = if let Role::Researcher(name) = &profile.role { name.as_str() } else { "" };
+    let permit = Basis::of(profile, sql).permit(&profile.network.policy, researcher, sql)?;
+    let sql = sql.to_owned();
+    let explain = move || Explanation::of(&schema.version.schema, &sizes, &sql, &permit);
     let explained = tokio::task::spawn_blocking(explain).await;
     let explanation = explained.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))?;
     Ok(Forecast { explanation, snapshot, cores })
