@@ -6,7 +6,7 @@
 use trefoil_circuits::scan::Direction;
 use trefoil_gates::Wire;
 use trefoil_operators::Value;
-use trefoil_operators::segments::{Regrouped, SecondaryIndexes};
+use trefoil_operators::segments::{Regrouped, Partitions};
 
 use super::{Emitter, SortedScan, WindowScan, scan};
 use crate::explain::Purpose;
@@ -35,7 +35,7 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
         let values: Vec<Wire> = arguments.iter().flat_map(Value::wires).collect();
         let payload = [&[rows], &values[..], &whole_numbers, &peer_numbers].concat();
         let sorted = Regrouped::new(c, whole.shape, &key, &payload);
-        let partitions = SecondaryIndexes {
+        let partitions = Partitions {
             whole: sorted.runs(c, &[&class[..], &whole_numbers].concat()),
             peers: sorted.runs(c, &[&class[..], &peer_numbers, &ties].concat()),
             direction: window.direction,
