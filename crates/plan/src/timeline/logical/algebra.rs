@@ -130,8 +130,17 @@ impl Form {
         guarded(guard, value)
     }
 
-    /// `MAX(CASE WHEN c THEN 1 ELSE 0 END)` and its like only ask whether a row exists.
+    /// `BOOL_OR(c)`, `MAX(CASE WHEN c THEN 1 ELSE 0 END)` and their like only ask whether a row exists.
     fn extreme_of_two(&mut self, select: &Select, kind: Kind, argument: &Scalar) -> Option<Scalar> {
+        if argument.ty() == Type::Boolean
+            && !self.free(argument).is_disjoint(&select.rows)
+            && !argument.can_fail()
+        {
+            let wins = if kind == Kind::Max { argument.clone() } else { !argument.clone() };
+            let has_winner = is_true(Scalar::all(self.exists(select.and([wins]))));
+            let has_value = self.exists(select.and([not_null(argument.clone())]));
+            return Some(guarded(has_value, if kind == Kind::Max { has_winner } else { !has_winner }));
+        }
         let Scalar::Case { branches, otherwise } = argument else { return None };
         let [(condition, value)] = &branches[..] else { return None };
         let value_wins = (value.as_number()? > otherwise.as_number()?) == (kind == Kind::Max);

@@ -6,6 +6,7 @@ use trefoil_sql::Scalar;
 
 use super::form::{Definition, Fold, Form, Kind, Select};
 use super::layers::Contribution;
+use super::scalars::as_is_true;
 
 /// `f(DISTINCT r)` = `f(r)`, if `f` ignores duplicates and reads only what the DISTINCT compares.
 pub fn with_duplicates(form: &Form, mut contribution: Contribution) -> Contribution {
@@ -57,6 +58,21 @@ fn excludes(form: &Form, select: &Select, other: &Select) -> bool {
     })
 }
 
+/// The same conditions, without those that another plainly implies, as a row of a kind implies any row.
+pub fn without_implied(form: &Form, conditions: Vec<Scalar>) -> Vec<Scalar> {
+    if conditions.iter().any(Scalar::can_fail) {
+        return conditions;
+    }
+    let mut others = Select::default().and(form.conjuncts(conditions));
+    for place in (0..others.filter.len()).rev() {
+        let term = others.filter.remove(place);
+        if !implies(form, &others, &term) {
+            others.filter.insert(place, term);
+        }
+    }
+    others.filter
+}
+
 /// Whether `term` is plainly true of every combination of `select`.
 pub fn implies(form: &Form, select: &Select, term: &Scalar) -> bool {
     let is_within = |some: &Select, all: &Select| {
@@ -74,7 +90,7 @@ pub fn implies(form: &Form, select: &Select, term: &Scalar) -> bool {
         }
         (Scalar::Or(terms), _) => terms.iter().any(|term| implies(form, select, term)),
         (Scalar::And(terms), _) => terms.iter().all(|term| implies(form, select, term)),
-        _ => false,
+        _ => as_is_true(term).is_some_and(|term| implies(form, select, term)),
     }
 }
 

@@ -47,8 +47,9 @@ fn look_up(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
         return scan(o, lookup, Some(periods));
     }
     if !lookup.is_plain(o.form) {
+        let Some(equalities) = sorted::equalities(o.form, lookup) else { return without_residual(o, lookup) };
         let by_scans = |o: &mut Optimizer<'_, '_>| without_residual(o, lookup);
-        return sorted::unless_scans_are_cheaper(o, by_scans, |o| sorted::scan(o, lookup));
+        return sorted::unless_scans_are_cheaper(o, by_scans, |o| sorted::scan(o, lookup, &equalities));
     }
     if let Some(stored) = from_derived_columns(o, lookup) {
         return stored;

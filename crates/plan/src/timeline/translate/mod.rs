@@ -10,13 +10,15 @@ mod split;
 pub use buckets::Buckets;
 use std::collections::BTreeMap;
 
+use trefoil_gates::Checkpoint;
 use trefoil_operators::Value;
 use trefoil_sql::{ColumnId, ColumnSet, Comparison, Rel, Scalar, WindowFunction};
 
 use super::logical::form::{Definition, Form, Row, Select, Window};
 use super::logical::scalars::{size, unguarded};
+use super::logical::thresholds::as_existence;
 use super::optimizer::{Memo, Optimizer};
-use super::physical::Plan;
+use super::physical::{Plan, Relation};
 use super::{Obstacle, Planned};
 use crate::lower::Lowering;
 
@@ -73,8 +75,30 @@ impl<'l, 'a> Translator<'l, 'a> {
 
     /// The physical plan for `rel`, and the values of its parameters.
     pub fn plan(mut self, rel: &Rel, needed: &ColumnSet) -> Planned<(Plan, Vec<Value>)> {
-        let root = self.relation(rel, needed)?;
+        let start = self.memo.checkpoint();
+        let mut root = self.relation(rel, needed)?;
+        if self.memo.may_share_a_sort() {
+            root = self.with_sorts_if_cheaper(start, root, rel, needed);
+        }
         Ok((self.memo.into_plan(root, self.lowering), self.parameters))
+    }
+
+    /// Plans the relation again, sorting wherever scans are expensive. No one of them may pay for the sort that
+    /// all can share.
+    fn with_sorts_if_cheaper(
+        &mut self,
+        start: Checkpoint,
+        by_scans: Relation,
+        rel: &Rel,
+        needed: &ColumnSet,
+    ) -> Relation {
+        self.memo.start_over_with_sorts(start);
+        let by_sorting = self.relation(rel, needed);
+        self.memo.roll_back(start);
+        match by_sorting {
+            Ok(by_sorting) if self.optimizer().is_sort_cheaper(&by_sorting, &by_scans) => by_sorting,
+            _ => by_scans,
+        }
     }
 
     /// The optimizer, at work on the whole timeline.
@@ -150,7 +174,7 @@ impl<'l, 'a> Translator<'l, 'a> {
     /// The rows for which `predicate` is true.
     pub fn filter(&mut self, branches: Vec<Branch>, predicate: &Scalar) -> Vec<Branch> {
         let filter = |branch: Branch| {
-            let condition = branch.read(predicate);
+            let condition = as_existence(&mut self.form, branch.read(predicate));
             self.restrict(branch, [condition])
         };
         branches.into_iter().filter_map(filter).collect()
