@@ -149,6 +149,7 @@ pub(crate) fn describe(rel: &Rel, schema: &Schema) -> String {
     let words = match rel {
         Rel::Scan { table, .. } => return format!("read {}", schema.tables[*table].name),
         Rel::Values { .. } => "constants",
+        Rel::Shared { .. } => "common table expression",
         Rel::Filter { .. } => "filter",
         Rel::Project { .. } => "compute columns",
         Rel::Join { kind, .. } => match kind {

@@ -1,9 +1,11 @@
 //! A relational tree to a circuit: by scans where the timeline's rules apply, and elsewhere by sorting.
 
+use std::collections::BTreeMap;
+
 use trefoil_gates::{Circuit, Tally, Wire};
 use trefoil_operators::{Faults, Table};
 use trefoil_schema::{Schema, Sizes};
-use trefoil_sql::{ColumnIds, ColumnSet, Rel};
+use trefoil_sql::{ColumnId, ColumnIds, ColumnSet, Rel, SharedRel};
 
 use crate::Options;
 use crate::explain::{Purpose, Step, Steps, describe};
@@ -28,6 +30,8 @@ pub(crate) struct Lowering<'a> {
     pub scratch: Option<Box<Scratch<'a>>>,
     /// Why scans could not answer the operator whose inputs are being lowered.
     obstacle: Option<Obstacle>,
+    /// The rows of each shared relation that has been lowered. Its faults are among `faults`.
+    pub shared: BTreeMap<usize, Table>,
     orders: Orders,
     /// Whether the joins are in the form that sorting wants.
     is_rewritten: bool,
@@ -63,6 +67,7 @@ impl<'a> Lowering<'a> {
             printed_plans: Vec::new(),
             scratch: None,
             obstacle: None,
+            shared: BTreeMap::new(),
             orders,
             is_rewritten,
         }
@@ -82,6 +87,9 @@ impl<'a> Lowering<'a> {
 
     /// The rows of `rel`. Columns other than those `needed` may hold anything.
     pub fn lower(&mut self, rel: &Rel, needed: &ColumnSet) -> Result<Table, NeedsRewriting> {
+        if let Rel::Shared { source, columns } = rel {
+            return self.lower_shared(source, columns);
+        }
         let mut obstacle = None;
         if self.options.scans && combines_rows(rel) {
             let step = self
@@ -115,6 +123,15 @@ impl<'a> Lowering<'a> {
         table
     }
 
+    fn lower_shared(&mut self, source: &SharedRel, columns: &[(ColumnId, ColumnId)]) -> Result<Table, NeedsRewriting> {
+        if !self.shared.contains_key(&source.number) {
+            let table = self.lower(&source.rel, &source.outputs)?;
+            self.shared.insert(source.number, table);
+        }
+        let table = &self.shared[&source.number];
+        Ok(Table { columns: columns.iter().map(|(id, own)| (*id, table.columns[own].clone())).collect(), ..*table })
+    }
+
     /// The operators that need no timeline.
     pub fn general(&mut self) -> General<'_> {
         let Lowering { circuit: c, faults, ids, orders, schema, sizes, options, .. } = self;
@@ -137,7 +154,7 @@ fn combines_rows(rel: &Rel) -> bool {
     match rel {
         Rel::Join { .. } | Rel::Aggregate { .. } | Rel::Window { .. } => true,
         Rel::Filter { input, .. } | Rel::Project { input, .. } => combines_rows(input),
-        Rel::Scan { .. } | Rel::Values { .. } | Rel::UnionAll { .. } | Rel::Sort { .. } => false,
+        Rel::Scan { .. } | Rel::Values { .. } | Rel::Shared { .. } | Rel::UnionAll { .. } | Rel::Sort { .. } => false,
     }
 }
 
@@ -145,7 +162,7 @@ fn combines_rows(rel: &Rel) -> bool {
 fn is_summary(rel: &Rel) -> bool {
     match rel {
         Rel::Aggregate { .. } | Rel::Values { .. } => true,
-        Rel::Scan { .. } => false,
+        Rel::Scan { .. } | Rel::Shared { .. } => false,
         _ => rel.inputs().into_iter().all(is_summary),
     }
 }

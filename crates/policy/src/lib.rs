@@ -65,7 +65,7 @@ impl Disclosure {
 
     /// Refuses a query that may not be asked, and adds to any other the checks that depend on data.
     pub fn guard(self, rel: Rel, fields: &[Field], schema: &Schema, ids: &mut ColumnIds) -> Result<Guarded> {
-        let rel = empty::without_rows(rel, fields, schema, ids);
+        let rel = empty::without_rows(with_copies(rel, fields, schema, ids)?, fields, schema, ids);
         let is_self_service = self.clearance == Clearance::SelfService;
         if is_self_service {
             self_service::check(&rel, schema)?;
@@ -90,7 +90,23 @@ impl Disclosure {
     }
 }
 
+/// The most tables that a query may read, counted once for each use.
+const MAX_COPIED_TABLES: usize = 500;
+
 type Result<T> = std::result::Result<T, SqlError>;
+
+/// The checks depend on what each use of a CTE does with its rows, so each use gets a copy.
+fn with_copies(rel: Rel, fields: &[Field], schema: &Schema, ids: &mut ColumnIds) -> Result<Rel> {
+    if !rel.has_shared() {
+        return Ok(rel);
+    }
+    if rel.copied_size() > MAX_COPIED_TABLES {
+        let why = format!("with each CTE written out wherever it is used, the query reads over {MAX_COPIED_TABLES} tables");
+        return Err(refusal(why, "use each large CTE once, or split the query"));
+    }
+    let wanted = fields.iter().map(|field| field.column).collect();
+    Ok(trefoil_sql::normalize(rel.with_copies(ids), &wanted, schema, ids))
+}
 
 fn refusal(why: impl std::fmt::Display, help: impl Into<String>) -> SqlError {
     SqlError {

@@ -86,9 +86,10 @@ pub fn parse(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
 
 fn parse_here(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
     let mut query = syntax_tree(text)?;
-    let names = bind::bind(&mut query, schema, text)?;
+    let bound = bind::bind(&mut query, schema, text)?;
     let plan = catalog::plan(query, schema).map_err(|error| SqlError::from_planner(&error, text))?;
-    let Statement { rel, fields, mut ids } = convert::convert(&plan, names, schema, text)?;
+    let Statement { rel, fields, mut ids } = convert::convert(&plan, bound, schema, text)?;
+    let rel = rel.map_shared(&mut |shared, outputs| normalize(shared, outputs, schema, &mut ids));
     let rel = normalize(rel, &fields.iter().map(|field| field.column).collect(), schema, &mut ids);
     Ok(Statement { rel, fields, ids })
 }

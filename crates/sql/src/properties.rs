@@ -97,6 +97,10 @@ impl Rel {
                 let filled = |place: &usize| rows.iter().all(|row| row[*place] != Constant::Null);
                 (0..columns.len()).filter(filled).map(|place| columns[place]).collect()
             }
+            Rel::Shared { source, columns } => {
+                let known = source.rel.not_null(schema);
+                chosen(columns, |own| known.contains(own)).into_iter().collect()
+            }
             Rel::Join { kind: JoinKind::Full, .. } => ColumnSet::new(),
             Rel::Join { kind: JoinKind::Inner, .. } | Rel::UnionAll { .. } => self.inputs_not_null(schema),
             _ => self.inputs()[0].not_null(schema),
@@ -144,6 +148,9 @@ impl Rel {
                 partition.iter().all(|key| columns.contains(key)) || input.is_unique_on(columns)
             }
             Rel::Values { rows, .. } => rows.len() <= 1,
+            Rel::Shared { source, columns: read } => {
+                source.rel.is_unique_on(&read.iter().filter(|(id, _)| columns.contains(id)).map(|it| it.1).collect())
+            }
             Rel::Scan { .. } | Rel::UnionAll { .. } | Rel::Join { kind: JoinKind::Full, .. } => false,
             Rel::Join { kind: JoinKind::Inner | JoinKind::Left, left, right, on } => {
                 left.is_unique_on(columns) && right.matches_once(on)

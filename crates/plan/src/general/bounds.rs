@@ -54,6 +54,8 @@ impl General<'_> {
         rel.walk(&mut |node| {
             if let Rel::Scan { .. } | Rel::Values { .. } = node {
                 stored_rows += max_rows(node, self.sizes);
+            } else if let Rel::Shared { .. } = node {
+                stored_rows += max_rows(node, self.sizes).min(self.sizes.table_rows.iter().sum());
             }
         });
         Side {
@@ -110,6 +112,7 @@ fn max_rows(rel: &Rel, sizes: &Sizes) -> usize {
     match rel {
         Rel::Scan { table, .. } => sizes.table_rows[*table],
         Rel::Values { rows, .. } => rows.len(),
+        Rel::Shared { source, .. } => max_rows(&source.rel, sizes),
         Rel::Aggregate { keys, .. } if keys.is_empty() => 1,
         Rel::Sort { limit: Some(limit), .. } => inputs[0].min(usize::try_from(*limit).unwrap_or(usize::MAX)),
         Rel::UnionAll { .. } => inputs.into_iter().fold(0, usize::saturating_add),

@@ -81,6 +81,7 @@ impl General<'_> {
         let mut input = || sides.next().expect("each input has been lowered");
         let mut table = match node {
             Rel::Scan { table, columns } => Table::stored(self.c, self.schema, self.sizes, *table, columns),
+            Rel::Shared { .. } => unreachable!("it is lowered once for all its uses"),
             Rel::Values { columns, rows } => Table::literal(self.c, columns, rows),
             Rel::Filter { predicate, .. } => input().table.filter(self.c, self.faults, predicate),
             Rel::Project { columns, .. } => input().table.project(self.c, self.faults, columns),

@@ -43,6 +43,7 @@ impl Estimates {
         match rel {
             Rel::Scan { table, .. } => self.table_rows[*table] as u128,
             Rel::Values { rows, .. } => rows.len() as u128,
+            Rel::Shared { source, .. } => self.rows(&source.rel),
             Rel::Aggregate { input, keys, .. } => {
                 let values = keys.iter().map(|key| self.values.get(key).copied().unwrap_or(u128::MAX));
                 values.fold(1, u128::saturating_mul).min(self.rows(input))

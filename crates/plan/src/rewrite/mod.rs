@@ -19,6 +19,11 @@ use measure::Measures;
 
 /// A tree with the same rows and columns as `rel`.
 pub fn rewrite(rel: Rel, ids: &mut ColumnIds, schema: &Schema, sizes: &Sizes) -> Rel {
+    let rel = rel.map_shared(&mut |shared, _| rewrite_tree(shared, ids, schema, sizes));
+    rewrite_tree(rel, ids, schema, sizes)
+}
+
+fn rewrite_tree(rel: Rel, ids: &mut ColumnIds, schema: &Schema, sizes: &Sizes) -> Rel {
     let columns = rel.columns();
     let estimates = Estimates::new(&rel, schema, sizes);
     prune::prune(Rewriter { ids, estimates }.rewrite(rel), &columns)

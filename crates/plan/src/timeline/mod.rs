@@ -30,14 +30,14 @@ type Planned<T> = Result<T, Obstacle>;
 
 /// The rows of `rel`, if scans can make them. Columns other than those `needed` may be NULL.
 pub(crate) fn lower(lowering: &mut Lowering<'_>, rel: &Rel, needed: &ColumnSet) -> Planned<Table> {
-    let faults = lowering.faults.clone();
+    let before = (lowering.faults.clone(), lowering.shared.clone());
     let mut table = plan_and_emit(lowering, rel, needed, Buckets::Blocks);
     if table.as_ref().is_err_and(|obstacle| *obstacle == Obstacle::ManyGroups) {
-        lowering.faults = faults.clone();
+        (lowering.faults, lowering.shared) = before.clone();
         table = plan_and_emit(lowering, rel, needed, Buckets::Keys);
     }
     if table.is_err() {
-        lowering.faults = faults;
+        (lowering.faults, lowering.shared) = before;
     }
     table
 }

@@ -86,6 +86,7 @@ impl Bounds {
             Rel::Filter { predicate, .. } => {
                 return predicate.conjuncts().iter().for_each(|term| self.narrow(term));
             }
+            Rel::Shared { .. } => unreachable!("the policy is given copies"),
             Rel::Values { .. } | Rel::Join { .. } | Rel::Sort { .. } => Vec::new(),
         };
         self.0.extend(made);

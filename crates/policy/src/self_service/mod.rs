@@ -98,6 +98,7 @@ impl AllowList<'_> {
                 return Ok(Kind::Cells);
             }
             Rel::Sort { offset: 0, limit: None, .. } => {}
+            Rel::Shared { .. } => unreachable!("the policy is given copies"),
             Rel::Sort { .. } | Rel::Values { .. } => {
                 return Err(needs_steward(
                     "LIMIT or OFFSET on rows; only aggregates may leave",

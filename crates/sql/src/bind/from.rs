@@ -80,7 +80,7 @@ impl Binder<'_> {
 
     fn table(&mut self, table: &mut TableFactor) -> Result<()> {
         // A join costs the planners far more than a node of an expression does.
-        self.add_weight(MAX_WEIGHT / 500)?;
+        self.add_weight(TABLE_WEIGHT)?;
         match table {
             TableFactor::Table { name, alias, args: None, sample: None, version: None, .. } => {
                 let (own, span) = (self.simple_name(name)?, name.span());
@@ -147,6 +147,7 @@ impl Binder<'_> {
     ) -> Result<(String, Vec<String>)> {
         if let Some(cte) = self.ctes.iter().rfind(|cte| may_be_common && cte.name == name) {
             let found = (cte.bound.clone(), cte.columns.clone());
+            self.shared_uses += cte.shared_uses;
             return self.add_weight(cte.weight).map(|()| found);
         }
         let Some(table) = self.schema.all_tables().find(|table| table.name == name) else {

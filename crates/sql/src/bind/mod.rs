@@ -16,6 +16,8 @@ mod synonyms;
 
 use std::collections::HashSet;
 
+use std::collections::BTreeSet;
+
 use datafusion_sql::sqlparser::ast::*;
 use datafusion_sql::sqlparser::tokenizer::Span;
 use trefoil_schema::Schema;
@@ -26,12 +28,28 @@ use scope::{Scope, fold, quoted};
 
 type Result<T> = std::result::Result<T, SqlError>;
 
-/// The most nodes that a query may have once its CTEs and aliases are copied to where they are used.
+/// The most nodes that a query may have once its small CTEs and its aliases are copied to where they are used.
 const MAX_WEIGHT: usize = 200_000;
+/// What a table counts as.
+const TABLE_WEIGHT: usize = MAX_WEIGHT / 500;
+/// A CTE of more nodes is not copied.
+const MAX_COPIED_WEIGHT: usize = 16 * TABLE_WEIGHT;
+/// The most uses of such CTEs, with the uses within each counted again. Some passes do go through them all.
+const MAX_SHARED_USES: usize = 4096;
 
-/// Respells `query`, and returns the headings of its columns.
-pub(crate) fn bind(query: &mut Query, schema: &Schema, text: &str) -> Result<Vec<String>> {
-    Binder { schema, text, scopes: Vec::new(), ctes: Vec::new(), depth: 0, weight: 0 }.query(query)
+/// What is known of a query once it is bound.
+pub(crate) struct BoundQuery {
+    /// The headings of its columns.
+    pub headings: Vec<String>,
+    /// The names that it now has for the CTEs that are not to be copied.
+    pub shared: BTreeSet<String>,
+}
+
+/// Respells `query`.
+pub(crate) fn bind(query: &mut Query, schema: &Schema, text: &str) -> Result<BoundQuery> {
+    let (scopes, ctes, shared) = Default::default();
+    let mut binder = Binder { schema, text, scopes, ctes, shared, shared_uses: 0, depth: 0, weight: 0 };
+    Ok(BoundQuery { headings: binder.query(query)?, shared: binder.shared })
 }
 
 struct Binder<'a> {
@@ -40,6 +58,8 @@ struct Binder<'a> {
     /// One for each enclosing SELECT, the innermost last.
     scopes: Vec<Scope>,
     ctes: Vec<CommonTable>,
+    shared: BTreeSet<String>,
+    shared_uses: usize,
     depth: usize,
     weight: usize,
 }
@@ -48,7 +68,9 @@ struct CommonTable {
     name: String,
     bound: String,
     columns: Vec<String>,
+    /// What each use of it adds to the query.
     weight: usize,
+    shared_uses: usize,
 }
 
 /// One column of a select list, respelled.
@@ -78,7 +100,7 @@ impl Binder<'_> {
 
     fn add_weight(&mut self, weight: usize) -> Result<()> {
         self.weight += weight;
-        if self.weight > MAX_WEIGHT || self.depth > MAX_DEPTH { Err(SqlError::too_complex()) } else { Ok(()) }
+        if self.weight > MAX_WEIGHT || self.shared_uses > MAX_SHARED_USES || self.depth > MAX_DEPTH { Err(SqlError::too_complex()) } else { Ok(()) }
     }
 
     /// Does `work` one level deeper.
@@ -118,13 +140,20 @@ impl Binder<'_> {
     }
 
     fn common_table(&mut self, cte: &mut Cte) -> Result<()> {
-        let before = self.weight;
+        let (weight_before, uses_before) = (self.weight, self.shared_uses);
         let columns = self.nested(|this| this.query(&mut cte.query))?;
         let columns = self.renamed(columns, &std::mem::take(&mut cte.alias.columns))?;
         // DataFusion does not let one CTE hide another.
-        let (name, bound) = (fold(&cte.alias.name), format!("with {}", self.ctes.len()));
+        let (name, mut bound) = (fold(&cte.alias.name), format!("with {}", self.ctes.len()));
+        let (mut weight, mut shared_uses) = (self.weight - weight_before, self.shared_uses - uses_before);
+        // One inside a SELECT may read its row.
+        if weight >= MAX_COPIED_WEIGHT && self.scopes.is_empty() {
+            bound = format!("shared {}", self.shared.len());
+            self.shared.insert(bound.clone());
+            (weight, shared_uses) = (TABLE_WEIGHT, shared_uses + 1);
+        }
         (cte.alias.name, cte.materialized) = (quoted(&bound, cte.alias.name.span), None);
-        self.ctes.push(CommonTable { name, bound, columns, weight: self.weight - before });
+        self.ctes.push(CommonTable { name, bound, columns, weight, shared_uses });
         Ok(())
     }
 

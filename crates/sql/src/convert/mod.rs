@@ -8,6 +8,7 @@ mod numbers;
 mod quotients;
 mod sets;
 mod statistics;
+mod shared;
 mod subquery;
 mod text;
 mod typed;
@@ -19,6 +20,7 @@ use datafusion_common::DFSchemaRef;
 use datafusion_expr::{self as df, Expr, FetchType, JoinType, LogicalPlan, SkipType};
 use trefoil_schema::{self as schema, Datum, Schema};
 
+use crate::bind::BoundQuery;
 use crate::decorrelate::{apply, limit_each};
 use crate::*;
 use grouping::Formula;
@@ -27,10 +29,10 @@ use typed::{Kind, Typed};
 
 type Result<T> = std::result::Result<T, SqlError>;
 
-/// The tree for `plan`, whose columns have the headings `names`. It is not yet in normal form.
+/// The tree for `plan`, which was made of the query that is `bound`. It is not yet in normal form.
 pub(crate) fn convert(
     plan: &LogicalPlan,
-    names: Vec<String>,
+    bound: BoundQuery,
     schema: &Schema,
     text: &str,
 ) -> Result<Statement> {
@@ -41,10 +43,12 @@ pub(crate) fn convert(
         outer: Vec::new(),
         guards: Vec::new(),
         texts: BTreeMap::new(),
+        shared_names: bound.shared,
+        shared: BTreeMap::new(),
     };
     let Input { mut rel, row, order } = converter.plan(plan)?;
     let mut fields = Vec::new();
-    for (name, value) in names.into_iter().zip(row.values) {
+    for (name, value) in bound.headings.into_iter().zip(row.values) {
         let declared = value.declared_type();
         let declared = declared.map_err(|error| SqlError { message: format!("{name}: {error}"), ..error })?;
         fields.push(Field { name, column: converter.output(&mut rel, value.scalar), declared });
@@ -52,6 +56,7 @@ pub(crate) fn convert(
     if !order.is_empty() && !matches!(&rel, Rel::Sort { keys, .. } if *keys == order) {
         rel = Rel::Sort { input: Box::new(rel), keys: order, offset: 0, limit: None };
     }
+    let rel = shared::copied_if_small(rel, &mut converter.ids);
     if depth(&rel) > MAX_DEPTH {
         return Err(SqlError::too_complex());
     }
@@ -68,6 +73,9 @@ struct Converter<'a> {
     guards: Vec<Scalar>,
     /// The values of each public column of text.
     texts: BTreeMap<ColumnId, BTreeSet<Constant>>,
+    /// The CTEs that are too large to copy, and those of them that have been converted.
+    shared_names: BTreeSet<String>,
+    shared: BTreeMap<String, shared::Converted>,
 }
 
 /// A relation, and what DataFusion calls its columns.
@@ -100,6 +108,11 @@ impl Converter<'_> {
             LogicalPlan::TableScan(scan) => self.scan(scan.table_name.table()).into(),
             LogicalPlan::EmptyRelation(_) => (Rel::one_row(), Vec::new()).into(),
             LogicalPlan::Values(values) => self.values(&values.values)?.into(),
+            LogicalPlan::SubqueryAlias(df::SubqueryAlias { input, alias, .. })
+                if self.shared_names.contains(alias.table()) =>
+            {
+                self.shared(alias.table(), input)?
+            }
             LogicalPlan::SubqueryAlias(df::SubqueryAlias { input, .. })
             | LogicalPlan::Subquery(df::Subquery { subquery: input, .. }) => self.plan(input)?.into(),
             LogicalPlan::Projection(projection) => {
@@ -385,5 +398,8 @@ fn keep_listed_rows(rel: &mut Rel, offset: usize, limit: Option<usize>) -> bool 
 }
 
 fn depth(rel: &Rel) -> usize {
-    1 + rel.inputs().into_iter().map(depth).max().unwrap_or(0)
+    match rel {
+        Rel::Shared { source, .. } => 1 + depth(&source.rel),
+        _ => 1 + rel.inputs().into_iter().map(depth).max().unwrap_or(0),
+    }
 }

@@ -50,7 +50,7 @@ impl Uses {
                     sources.iter().for_each(|&source| self.note(source, self.of(id)));
                 }
             }
-            Rel::Scan { .. } | Rel::Values { .. } | Rel::Sort { .. } => {}
+            Rel::Scan { .. } | Rel::Values { .. } | Rel::Shared { .. } | Rel::Sort { .. } => {}
         }
         node.map_inputs(&mut |input| self.rel(input))
     }

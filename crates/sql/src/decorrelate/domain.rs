@@ -62,6 +62,6 @@ fn push(domain: Rel, rel: Rel, ids: &mut ColumnIds) -> Result<Rel, SqlError> {
             columns.extend(copies);
             Rel::UnionAll { inputs: pushed, columns }
         }
-        Rel::Scan { .. } | Rel::Values { .. } => unreachable!("a leaf reads no columns"),
+        Rel::Scan { .. } | Rel::Values { .. } | Rel::Shared { .. } => unreachable!("a leaf reads no columns"),
     })
 }

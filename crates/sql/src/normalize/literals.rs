@@ -28,6 +28,7 @@ fn constants(rel: &Rel) -> Vec<(ColumnId, Scalar)> {
     match rel {
         Rel::Scan { .. }
         | Rel::Values { .. }
+        | Rel::Shared { .. }
         | Rel::UnionAll { .. }
         | Rel::Join { kind: JoinKind::Full, .. } => Vec::new(),
         Rel::Project { input, columns } => {

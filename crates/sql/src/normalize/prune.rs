@@ -33,6 +33,7 @@ fn drop_columns(mut node: Rel, wanted: &ColumnSet) -> Rel {
     }
     match &mut node {
         Rel::Scan { columns, .. } => keep(columns, wanted),
+        Rel::Shared { columns, .. } => keep(columns, wanted),
         Rel::Values { columns, rows } => {
             for place in (0..columns.len()).rev() {
                 if !wanted.contains(&columns[place]) {

@@ -135,6 +135,7 @@ impl Rel {
     pub fn headline(&self) -> String {
         match self {
             Rel::Scan { table, columns } => format!("Scan table {table}: {}", definitions(columns)),
+            Rel::Shared { source, columns } => format!("Shared {}: {}", source.number, definitions(columns)),
             Rel::Values { columns, rows } => format!("Values [{}], {} rows", list(columns, ", "), rows.len()),
             Rel::Filter { predicate, .. } => format!("Filter {}", list(predicate.conjuncts(), " AND ")),
             Rel::Project { columns, .. } => {

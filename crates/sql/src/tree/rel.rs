@@ -1,8 +1,9 @@
 //! Relational operators.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use super::{Aggregate, ColumnId, ColumnIds, ColumnSet, Constant, Scalar, WindowFunction};
+use super::{Aggregate, ColumnId, ColumnIds, ColumnSet, Constant, Scalar, SharedRel, WindowFunction};
 
 /// What a look at one node is charged. Every pass over a tree takes these looks, so each pass is bounded.
 const NODE_STEPS: usize = 4;
@@ -14,6 +15,8 @@ pub enum Rel {
     Scan { table: usize, columns: Vec<(ColumnId, usize)> },
     /// Public rows. `SELECT` without `FROM` reads one row of no columns.
     Values { columns: Vec<ColumnId>, rows: Vec<Vec<Constant>> },
+    /// The rows of a relation that is planned once. Each column names one of its outputs. Rewrites see a leaf.
+    Shared { source: Arc<SharedRel>, columns: Vec<(ColumnId, ColumnId)> },
     /// The rows for which the predicate is true.
     Filter { input: Box<Rel>, predicate: Scalar },
     /// Exactly these columns, each computed from the input's. `(id, Column(id))` passes one through.
@@ -131,7 +134,7 @@ impl Rel {
     pub fn columns(&self) -> ColumnSet {
         trefoil_budget::spend(NODE_STEPS);
         let mut columns = match self {
-            Rel::Scan { .. } | Rel::Values { .. } | Rel::UnionAll { .. } => ColumnSet::new(),
+            Rel::Scan { .. } | Rel::Values { .. } | Rel::Shared { .. } | Rel::UnionAll { .. } => ColumnSet::new(),
             Rel::Project { columns, .. } => return columns.iter().map(|(id, _)| *id).collect(),
             Rel::Aggregate { keys, .. } => keys.iter().copied().collect(),
             Rel::Filter { input, .. } | Rel::Window { input, .. } | Rel::Sort { input, .. } => {
@@ -154,6 +157,7 @@ impl Rel {
         }
         match self {
             Rel::Scan { columns, .. } => ids(columns),
+            Rel::Shared { columns, .. } => ids(columns),
             Rel::Values { columns, .. } => columns.clone(),
             Rel::Project { columns, .. } => {
                 columns.iter().filter(|(id, value)| value.as_column() != Some(*id)).map(|c| c.0).collect()
@@ -186,7 +190,7 @@ impl Rel {
     /// The expressions in this node.
     pub fn scalars(&self) -> Vec<&Scalar> {
         match self {
-            Rel::Scan { .. } | Rel::Values { .. } | Rel::UnionAll { .. } | Rel::Sort { .. } => Vec::new(),
+            Rel::Scan { .. } | Rel::Values { .. } | Rel::Shared { .. } | Rel::UnionAll { .. } | Rel::Sort { .. } => Vec::new(),
             Rel::Filter { predicate, .. } => vec![predicate],
             Rel::Project { columns, .. } => columns.iter().map(|(_, value)| value).collect(),
             Rel::Join { kind: JoinKind::Group(aggregates), on, .. } => {
@@ -201,7 +205,7 @@ impl Rel {
     /// The same node with `change` applied to each of its expressions.
     pub fn map_scalars(mut self, change: &mut dyn FnMut(Scalar) -> Scalar) -> Rel {
         let scalars = match &mut self {
-            Rel::Scan { .. } | Rel::Values { .. } | Rel::UnionAll { .. } | Rel::Sort { .. } => Vec::new(),
+            Rel::Scan { .. } | Rel::Values { .. } | Rel::Shared { .. } | Rel::UnionAll { .. } | Rel::Sort { .. } => Vec::new(),
             Rel::Filter { predicate, .. } => vec![predicate],
             Rel::Project { columns, .. } => columns.iter_mut().map(|(_, value)| value).collect(),
             Rel::Join { kind: JoinKind::Group(aggregates), on, .. } => {
@@ -223,7 +227,7 @@ impl Rel {
     pub fn inputs(&self) -> Vec<&Rel> {
         trefoil_budget::spend(NODE_STEPS);
         match self {
-            Rel::Scan { .. } | Rel::Values { .. } => Vec::new(),
+            Rel::Scan { .. } | Rel::Values { .. } | Rel::Shared { .. } => Vec::new(),
             Rel::Filter { input, .. }
             | Rel::Project { input, .. }
             | Rel::Aggregate { input, .. }
@@ -238,7 +242,7 @@ impl Rel {
     pub fn map_inputs(mut self, change: &mut dyn FnMut(Rel) -> Rel) -> Rel {
         trefoil_budget::spend(NODE_STEPS);
         let inputs: Vec<&mut Rel> = match &mut self {
-            Rel::Scan { .. } | Rel::Values { .. } => Vec::new(),
+            Rel::Scan { .. } | Rel::Values { .. } | Rel::Shared { .. } => Vec::new(),
             Rel::Filter { input, .. }
             | Rel::Project { input, .. }
             | Rel::Aggregate { input, .. }
@@ -292,6 +296,7 @@ impl Rel {
         }
         match self {
             Rel::Scan { columns, .. } => ids(columns).collect(),
+            Rel::Shared { columns, .. } => ids(columns).collect(),
             Rel::Values { columns, .. } => columns.iter_mut().collect(),
             Rel::Project { columns, .. } => ids(columns).collect(),
             Rel::Join { kind: JoinKind::Mark(mark), .. } => vec![mark],

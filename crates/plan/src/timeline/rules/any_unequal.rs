@@ -47,6 +47,9 @@ mod tests {
     #[test]
     fn rewrites() {
         let sql = "EXISTS (SELECT 1 FROM s WHERE s.k = t.k AND s.wide = t.wide AND t.n - s.n <> 0)";
-        insta::assert_snapshot!(before_and_after(&AnyUnequal, sql), @"");
+        insta::assert_snapshot!(before_and_after(&AnyUnequal, sql), @r"
+        Exists(s2: s2.wide = t1.wide AND (t1.n - s2.n) <> 0)
+        = ((t1.n - Min(s2.n of s2: s2.wide = t1.wide)) <> 0 OR (t1.n - Max(s2.n of s2: s2.wide = t1.wide)) <> 0)
+        ");
     }
 }

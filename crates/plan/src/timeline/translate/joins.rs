@@ -101,6 +101,7 @@ impl Translator<'_, '_> {
             }
             Rel::Filter { input, predicate } => self.keyless(input)?.map(|rows| self.filter(rows, predicate)),
             Rel::Aggregate { keys, .. } if keys.is_empty() => Some(vec![self.global(rel)?]),
+            Rel::Shared { .. } if rel.is_unique_on(&ColumnSet::new()) => Some(vec![self.global(rel)?]),
             Rel::Sort { limit: Some(1), .. } => Some(vec![self.global(rel)?]),
             _ => None,
         })

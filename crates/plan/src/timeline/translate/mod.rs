@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 
 use trefoil_gates::Checkpoint;
 use trefoil_operators::Value;
-use trefoil_sql::{ColumnId, ColumnSet, Comparison, Rel, Scalar, WindowFunction};
+use trefoil_sql::{ColumnId, ColumnSet, Comparison, Rel, Scalar, SharedRel, WindowFunction};
 
 use super::logical::form::{Definition, Form, Row, Select, Window};
 use super::logical::scalars::{size, unguarded};
@@ -61,6 +61,8 @@ pub struct Translator<'l, 'a> {
     memo: Memo<'a>,
     /// The columns of those subqueries.
     parameters: Vec<Value>,
+    /// The rows of each shared relation that has been translated.
+    shared: BTreeMap<usize, Planned<Vec<Branch>>>,
 }
 
 impl<'l, 'a> Translator<'l, 'a> {
@@ -70,7 +72,7 @@ impl<'l, 'a> Translator<'l, 'a> {
         let memo = Memo::new(lowering, table.table_group)
             .ok_or_else(|| Obstacle::NoIndex(Some(table.name.clone())))?;
         let form = Form::new(lowering.ids.clone(), memo.storage());
-        Ok(Translator { lowering, form, memo, parameters: Vec::new() })
+        Ok(Translator { lowering, form, memo, parameters: Vec::new(), shared: BTreeMap::new() })
     }
 
     /// The physical plan for `rel`, and the values of its parameters.
@@ -112,6 +114,7 @@ impl<'l, 'a> Translator<'l, 'a> {
         let below = needed | &rel.columns_read();
         let branches = match rel {
             Rel::Scan { table, columns } => vec![self.scan(*table, columns)?],
+            Rel::Shared { source, columns } => self.shared(source, columns)?,
             Rel::Filter { input, predicate } if !matches!(**input, Rel::Join { .. }) => {
                 let input = match &**input {
                     Rel::Window { .. } => self.windows(input, &below, predicate)?,
@@ -169,6 +172,27 @@ impl<'l, 'a> Translator<'l, 'a> {
             branch.columns.insert(id, value);
         }
         Ok(branch)
+    }
+
+    /// One more use of a shared relation, which is translated once. Each use has a row variable of its own.
+    fn shared(&mut self, source: &SharedRel, columns: &[(ColumnId, ColumnId)]) -> Planned<Vec<Branch>> {
+        if !self.shared.contains_key(&source.number) {
+            let branches = self.translate(&source.rel, &source.outputs);
+            self.shared.insert(source.number, branches);
+        }
+        let columns: Vec<_> = columns.iter().map(|&(id, own)| (id, own.into())).collect();
+        let mut branches = Vec::new();
+        for branch in self.shared[&source.number].clone()? {
+            let mut branch = branch.project(&columns);
+            if !branch.select.rows.is_empty() {
+                let row = branch.select.only_row().ok_or(Obstacle::ListsPairs)?;
+                let own = self.form.new_subset(row, branch.select.filter);
+                branch.select = Select::of(own, Vec::new());
+                branch.columns.values_mut().for_each(|value| *value = self.form.moved(value.clone(), row, own));
+            }
+            branches.push(branch);
+        }
+        Ok(branches)
     }
 
     /// The rows for which `predicate` is true.
@@ -270,6 +294,7 @@ impl<'l, 'a> Translator<'l, 'a> {
 fn first_table(rel: &Rel) -> Option<usize> {
     match rel {
         Rel::Scan { table, .. } => Some(*table),
+        Rel::Shared { source, .. } => first_table(&source.rel),
         _ => rel.inputs().into_iter().find_map(first_table),
     }
 }

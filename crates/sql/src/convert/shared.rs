@@ -1,0 +1,44 @@
+//! Large CTEs, which are converted once and then referred to.
+
+use std::sync::Arc;
+
+use super::*;
+
+/// A query keeps its shared relations if copies of them would read more tables than this.
+const MAX_COPIED_TABLES: usize = 64;
+
+/// A CTE that has been converted.
+pub(super) struct Converted {
+    source: Arc<SharedRel>,
+    values: Vec<Typed>,
+    order: Vec<SortKey>,
+}
+
+impl Converter<'_> {
+    /// One more use of the CTE that the binder has given this `name`.
+    pub(super) fn shared(&mut self, name: &str, plan: &LogicalPlan) -> Result<Output> {
+        if !self.shared.contains_key(name) {
+            let guards = std::mem::take(&mut self.guards);
+            let Input { rel, row, order } = self.plan(plan)?;
+            self.guards = guards;
+            let read = row.values.iter().flat_map(|value| value.scalar.columns());
+            let outputs = read.chain(order.iter().map(|key| key.column)).collect();
+            let source = SharedRel::new(self.shared.len(), rel, outputs);
+            self.shared.insert(name.to_owned(), Converted { source, values: row.values, order });
+        }
+        let Converted { source, values, order } = &self.shared[name];
+        let names: BTreeMap<_, _> = source.outputs.iter().map(|&own| (own, self.ids.fresh(own.ty()))).collect();
+        let columns = names.iter().map(|(&own, &id)| (id, own)).collect();
+        let renamed = |value: &Typed| Typed { scalar: value.scalar.clone().rename(&names), kind: value.kind };
+        Ok(Output {
+            rel: Rel::Shared { source: source.clone(), columns },
+            values: values.iter().map(renamed).collect(),
+            order: order.iter().map(|key| SortKey { column: names[&key.column], ..*key }).collect(),
+        })
+    }
+}
+
+/// The query with copies of its shared relations, if those are few.
+pub(super) fn copied_if_small(rel: Rel, ids: &mut ColumnIds) -> Rel {
+    if rel.has_shared() && rel.copied_size() <= MAX_COPIED_TABLES { rel.with_copies(ids) } else { rel }
+}
