@@ -123,13 +123,20 @@ impl<'a> Lowering<'a> {
         table
     }
 
-    fn lower_shared(&mut self, source: &SharedRel, columns: &[(ColumnId, ColumnId)]) -> Result<Table, NeedsRewriting> {
+    fn lower_shared(
+        &mut self,
+        source: &SharedRel,
+        columns: &[(ColumnId, ColumnId)],
+    ) -> Result<Table, NeedsRewriting> {
         if !self.shared.contains_key(&source.number) {
             let table = self.lower(&source.rel, &source.outputs)?;
             self.shared.insert(source.number, table);
         }
         let table = &self.shared[&source.number];
-        Ok(Table { columns: columns.iter().map(|(id, own)| (*id, table.columns[own].clone())).collect(), ..*table })
+        Ok(Table {
+            columns: columns.iter().map(|(id, own)| (*id, table.columns[own].clone())).collect(),
+            ..*table
+        })
     }
 
     /// The operators that need no timeline.
@@ -154,7 +161,11 @@ fn combines_rows(rel: &Rel) -> bool {
     match rel {
         Rel::Join { .. } | Rel::Aggregate { .. } | Rel::Window { .. } => true,
         Rel::Filter { input, .. } | Rel::Project { input, .. } => combines_rows(input),
-        Rel::Scan { .. } | Rel::Values { .. } | Rel::Shared { .. } | Rel::UnionAll { .. } | Rel::Sort { .. } => false,
+        Rel::Scan { .. }
+        | Rel::Values { .. }
+        | Rel::Shared { .. }
+        | Rel::UnionAll { .. }
+        | Rel::Sort { .. } => false,
     }
 }
 

@@ -101,7 +101,9 @@ fn with_copies(rel: Rel, fields: &[Field], schema: &Schema, ids: &mut ColumnIds)
         return Ok(rel);
     }
     if rel.copied_size() > MAX_COPIED_TABLES {
-        let why = format!("with each CTE written out wherever it is used, the query reads over {MAX_COPIED_TABLES} tables");
+        let why = format!(
+            "with each CTE written out wherever it is used, the query reads over {MAX_COPIED_TABLES} tables"
+        );
         return Err(refusal(why, "use each large CTE once, or split the query"));
     }
     let wanted = fields.iter().map(|field| field.column).collect();

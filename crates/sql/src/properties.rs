@@ -148,12 +148,21 @@ impl Rel {
                 partition.iter().all(|key| columns.contains(key)) || input.is_unique_on(columns)
             }
             Rel::Values { rows, .. } => rows.len() <= 1,
-            Rel::Shared { source, columns: read } => {
-                source.rel.is_unique_on(&read.iter().filter(|(id, _)| columns.contains(id)).map(|it| it.1).collect())
-            }
+            Rel::Shared { source, columns: read } => source
+                .rel
+                .is_unique_on(&read.iter().filter(|(id, _)| columns.contains(id)).map(|it| it.1).collect()),
             Rel::Scan { .. } | Rel::UnionAll { .. } | Rel::Join { kind: JoinKind::Full, .. } => false,
             Rel::Join { kind: JoinKind::Inner | JoinKind::Left, left, right, on } => {
+                let is_inner = matches!(self, Rel::Join { kind: JoinKind::Inner, .. });
                 left.is_unique_on(columns) && right.matches_once(on)
+                    || is_inner && right.is_unique_on(columns) && left.matches_once(on)
+            }
+            Rel::Project { input, columns: made } => {
+                let copied = made
+                    .iter()
+                    .filter(|(id, _)| columns.contains(id))
+                    .filter_map(|(_, value)| value.as_column());
+                input.is_unique_on(&copied.collect())
             }
             _ => self.inputs()[0].is_unique_on(columns),
         }

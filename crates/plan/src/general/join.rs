@@ -9,10 +9,15 @@
 //! | otherwise | count the matches, and repeat rows that often | a public bound |
 
 use trefoil_operators::{Table, Value};
-use trefoil_sql::{ColumnSet, Comparison, Constant, JoinKind, Scalar};
+use trefoil_sql::{ColumnId, ColumnSet, Comparison, Constant, JoinKind, Scalar};
 
 use super::condition::Condition;
 use super::{General, Side, is_holistic};
+
+/// About the gates for each bit of each pair that it takes to repeat a row.
+const GATES_TO_REPEAT: usize = 20;
+/// About the gates for each row of a sort by a row's rank.
+const GATES_TO_SORT_BY_RANK: usize = 2200;
 
 impl General<'_> {
     pub(super) fn join<'r>(
@@ -56,12 +61,26 @@ impl General<'_> {
             (self.fan_out(left, right, &by_left.keys), by_left.residual())
         } else if all_pairs <= self.room(&left, &right) && right.rows <= self.options.chunk_len {
             (self.all_pairs(&left, &right), Scalar::all(terms))
-        } else if *kind == JoinKind::Inner && left.table.payload().len() < right.table.payload().len() {
+        } else if *kind == JoinKind::Inner && self.is_better_repeated(&left, &right, on) {
             self.multiply(right, left, by_right)
         } else {
             self.multiply(left, right, by_left)
         };
         self.settle(kind, pairs, &residual)
+    }
+
+    /// Whether it takes fewer gates to repeat the rows of `left` and sort them among those of `right` than the other
+    /// way round. Keys are not counted, since they travel with the side that is not repeated.
+    fn is_better_repeated(&self, left: &Side<'_>, right: &Side<'_>, on: &Scalar) -> bool {
+        let (room, keys) = (self.room(left, right), Condition::new(on.conjuncts(), &right.columns()).keys);
+        let is_key =
+            |id: &ColumnId| keys.iter().any(|key| [&key.source, &key.probe].contains(&&(*id).into()));
+        let gates = |repeated: &Side<'_>, other: &Side<'_>| {
+            let mut moving = repeated.without_derived_columns();
+            moving.columns.retain(|id, _| !is_key(id));
+            GATES_TO_REPEAT * moving.payload().len() * room + GATES_TO_SORT_BY_RANK * other.rows
+        };
+        gates(left, right) < gates(right, left)
     }
 
     /// Drops the rows that cannot match and need not be kept. Returns the terms that are left.

@@ -124,8 +124,8 @@ impl General<'_> {
         let (count, start) = (self.ids.fresh(Type::Integer), self.ids.fresh(Type::Integer));
         let band = condition.take_band();
         let counted =
-            self.summarise(source, probe, &condition.keys, band, &[(count, Aggregate::count_rows())], true);
-        let (sorted_source, mut probes) = (counted.source.expect("it was asked for"), counted.probes);
+            self.summarise(source, probe, &condition.keys, band, &[(count, Aggregate::count_rows())]);
+        let (sorted_source, mut probes) = (counted.source, counted.probes);
 
         let width = bits_for(left_rows as u128);
         let matches = probes.columns[&count].number(self.c).binary(self.c);
@@ -138,10 +138,10 @@ impl General<'_> {
         let first_rank = table.columns[&start].number(self.c).bits;
         table.columns.retain(|id, _| right_columns.contains(id));
         let wanted = add(self.c, &first_rank, &copies.copy, width);
-        let sorted_copies = Ordered::sort(self.c, &table, &[wanted]);
-        let ranks = prefix_sum(self.c, sorted_source.table.shape, &[sorted_source.table.valid], width).before;
-        let ranked = Ordered { table: sorted_source.table, keys: vec![ranks] };
-        let merged = self.merge(&ranked, &sorted_copies);
+        let source = self.tighten(sorted_source.table, left_rows);
+        let ranks = prefix_sum(self.c, source.shape, &[source.valid], width).before;
+        let (ranked, rows) = (Ordered { table: source, keys: vec![ranks] }, table.shape.rows());
+        let merged = self.sorted_into(&ranked, &table, &[wanted]);
         let (heads, _, mut table) = self.carry(merged, 0);
         // A key that is a column on both sides need not travel with the copies.
         for key in &condition.keys {
@@ -149,7 +149,6 @@ impl General<'_> {
                 table.columns.insert(theirs, table.columns[&ours].clone());
             }
         }
-        let rows = sorted_copies.table.shape.rows();
         let pairs =
             Pairs { table, first: heads, heads, right_columns, left_rows, rows, order: counted.source_keys };
         (pairs, condition.residual())

@@ -25,8 +25,8 @@ pub struct Summary {
     pub probes: Table,
     /// For each probe, how many rows of `source` come before the end of its matches.
     pub end_rank: Vec<Wire>,
-    /// `None` if it was not asked for, and was sorted only together with the probes.
-    pub source: Option<Ordered>,
+    /// The source in order. The probes may lie among its rows.
+    pub source: Ordered,
     pub source_keys: Vec<SortKey>,
 }
 
@@ -83,7 +83,7 @@ impl General<'_> {
         let counted =
             if band.is_none() { self.look_up_counted(left, right, &on.keys, &aggregates) } else { None };
         let table = counted.unwrap_or_else(|| {
-            self.summarise(right.clone(), left.clone(), &on.keys, band, &aggregates, false).probes
+            self.summarise(right.clone(), left.clone(), &on.keys, band, &aggregates).probes
         });
         let exists = table.predicate(self.c, self.faults, &exists);
         Some(self.by_existence(kind, table, exists))
@@ -146,7 +146,6 @@ impl General<'_> {
         keys: &[Term],
         band: Option<Band>,
         aggregates: &[(ColumnId, Aggregate)],
-        wants_source: bool,
     ) -> Summary {
         let aggregates = self.with_arguments(&mut source.table, aggregates);
         let (mut source, mut probe) = self.keyed(source, probe, keys);
@@ -164,10 +163,16 @@ impl General<'_> {
             is_subtracted: ends.len() == 2,
         };
         let takes_ties = ends.last().is_none_or(|far| !far.is_strict());
-        let needs_source = wants_source || sweep.is_subtracted;
-        let together =
-            if needs_source { None } else { self.sorted_together(in_turn(&source, &probe, takes_ties)) };
-        let (mut near, mut sorted_source) = (None, None);
+        let together = if sweep.is_subtracted {
+            None
+        } else {
+            self.sorted_together(in_turn(&source, &probe, takes_ties))
+        };
+        let mut near = None;
+        let mut sorted_source = together.as_ref().map(|merged| {
+            let table = if takes_ties { &merged.earlier } else { &merged.later };
+            Ordered { table: table.clone(), keys: merged.keys.clone() }
+        });
         let merged = together.unwrap_or_else(|| {
             let (sorted, mut probes) =
                 (&*sorted_source.insert(self.order_keyed(&source)), self.order_keyed(&probe));
@@ -188,7 +193,12 @@ impl General<'_> {
         let (end_rank, mut probes) = (far.bits(self.c, far.rank), far.probes);
         probes.columns.extend(aggregates.iter().map(|(id, _)| *id).zip(values));
         self.orders.note(&probes, &probe.order());
-        Summary { probes, end_rank, source: sorted_source, source_keys: source.order() }
+        Summary {
+            probes,
+            end_rank,
+            source: sorted_source.expect("it was sorted one way or the other"),
+            source_keys: source.order(),
+        }
     }
 
     /// Totals the source's rows that have a probe's keys and come before it, or also tie with it.

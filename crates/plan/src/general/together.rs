@@ -4,8 +4,8 @@
 //! costs nearly as much as a sort, so there both sides are sorted at once.
 
 use trefoil_circuits::sort::would_shuffle;
-use trefoil_gates::Shape;
-use trefoil_operators::{Merged, Ordered};
+use trefoil_gates::{Shape, Wire};
+use trefoil_operators::{Merged, Ordered, Table};
 
 use super::General;
 use super::keys::Keyed;
@@ -22,6 +22,16 @@ impl General<'_> {
     pub(super) fn merge(&mut self, earlier: &Ordered, later: &Ordered) -> Merged {
         let to = self.shape_for(earlier.table.shape.rows() + later.table.shape.rows());
         Ordered::merge(self.c, earlier, later, to)
+    }
+
+    /// The rows of `earlier`, and those of a table in no order whose `keys` are as wide.
+    pub(super) fn sorted_into(&mut self, earlier: &Ordered, later: &Table, keys: &[Vec<Wire>]) -> Merged {
+        if !self.is_shuffled(later.shape) {
+            let later = Ordered::sort(self.c, later, keys);
+            return self.merge(earlier, &later);
+        }
+        let to = self.shape_for(earlier.table.shape.rows() + later.shape.rows());
+        Merged::sort_appended(self.c, [(&earlier.table, &earlier.keys), (later, keys)], to)
     }
 
     /// As [`General::merged`], if the larger side would have to be shuffled anyway.

@@ -5,6 +5,7 @@
 //! do not matter, and otherwise by aggregating it first. What is left is joined smallest first.
 
 mod block;
+mod buckets;
 mod estimate;
 mod fold;
 mod measure;
@@ -26,7 +27,8 @@ pub fn rewrite(rel: Rel, ids: &mut ColumnIds, schema: &Schema, sizes: &Sizes) ->
 fn rewrite_tree(rel: Rel, ids: &mut ColumnIds, schema: &Schema, sizes: &Sizes) -> Rel {
     let columns = rel.columns();
     let estimates = Estimates::new(&rel, schema, sizes);
-    prune::prune(Rewriter { ids, estimates }.rewrite(rel), &columns)
+    let rel = Rewriter { ids, estimates }.rewrite(rel);
+    prune::prune(rel.rewrite(&mut |node| buckets::below_joins(node, ids)), &columns)
 }
 
 struct Rewriter<'a> {

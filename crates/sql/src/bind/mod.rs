@@ -100,7 +100,11 @@ impl Binder<'_> {
 
     fn add_weight(&mut self, weight: usize) -> Result<()> {
         self.weight += weight;
-        if self.weight > MAX_WEIGHT || self.shared_uses > MAX_SHARED_USES || self.depth > MAX_DEPTH { Err(SqlError::too_complex()) } else { Ok(()) }
+        if self.weight > MAX_WEIGHT || self.shared_uses > MAX_SHARED_USES || self.depth > MAX_DEPTH {
+            Err(SqlError::too_complex())
+        } else {
+            Ok(())
+        }
     }
 
     /// Does `work` one level deeper.

@@ -27,7 +27,8 @@ impl Converter<'_> {
             self.shared.insert(name.to_owned(), Converted { source, values: row.values, order });
         }
         let Converted { source, values, order } = &self.shared[name];
-        let names: BTreeMap<_, _> = source.outputs.iter().map(|&own| (own, self.ids.fresh(own.ty()))).collect();
+        let names: BTreeMap<_, _> =
+            source.outputs.iter().map(|&own| (own, self.ids.fresh(own.ty()))).collect();
         let columns = names.iter().map(|(&own, &id)| (id, own)).collect();
         let renamed = |value: &Typed| Typed { scalar: value.scalar.clone().rename(&names), kind: value.kind };
         Ok(Output {

@@ -134,7 +134,9 @@ impl Rel {
     pub fn columns(&self) -> ColumnSet {
         trefoil_budget::spend(NODE_STEPS);
         let mut columns = match self {
-            Rel::Scan { .. } | Rel::Values { .. } | Rel::Shared { .. } | Rel::UnionAll { .. } => ColumnSet::new(),
+            Rel::Scan { .. } | Rel::Values { .. } | Rel::Shared { .. } | Rel::UnionAll { .. } => {
+                ColumnSet::new()
+            }
             Rel::Project { columns, .. } => return columns.iter().map(|(id, _)| *id).collect(),
             Rel::Aggregate { keys, .. } => keys.iter().copied().collect(),
             Rel::Filter { input, .. } | Rel::Window { input, .. } | Rel::Sort { input, .. } => {
@@ -190,7 +192,11 @@ impl Rel {
     /// The expressions in this node.
     pub fn scalars(&self) -> Vec<&Scalar> {
         match self {
-            Rel::Scan { .. } | Rel::Values { .. } | Rel::Shared { .. } | Rel::UnionAll { .. } | Rel::Sort { .. } => Vec::new(),
+            Rel::Scan { .. }
+            | Rel::Values { .. }
+            | Rel::Shared { .. }
+            | Rel::UnionAll { .. }
+            | Rel::Sort { .. } => Vec::new(),
             Rel::Filter { predicate, .. } => vec![predicate],
             Rel::Project { columns, .. } => columns.iter().map(|(_, value)| value).collect(),
             Rel::Join { kind: JoinKind::Group(aggregates), on, .. } => {
@@ -205,7 +211,11 @@ impl Rel {
     /// The same node with `change` applied to each of its expressions.
     pub fn map_scalars(mut self, change: &mut dyn FnMut(Scalar) -> Scalar) -> Rel {
         let scalars = match &mut self {
-            Rel::Scan { .. } | Rel::Values { .. } | Rel::Shared { .. } | Rel::UnionAll { .. } | Rel::Sort { .. } => Vec::new(),
+            Rel::Scan { .. }
+            | Rel::Values { .. }
+            | Rel::Shared { .. }
+            | Rel::UnionAll { .. }
+            | Rel::Sort { .. } => Vec::new(),
             Rel::Filter { predicate, .. } => vec![predicate],
             Rel::Project { columns, .. } => columns.iter_mut().map(|(_, value)| value).collect(),
             Rel::Join { kind: JoinKind::Group(aggregates), on, .. } => {

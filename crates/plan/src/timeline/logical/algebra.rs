@@ -4,7 +4,9 @@
 //! are folded apart. So an aggregate over a many-to-many join never sees the pairs.
 
 use trefoil_circuits::scan::Direction;
-use trefoil_sql::{AggregateFunction, Arithmetic, Comparison, Function, Scalar, Type, WindowFunction};
+use trefoil_sql::{
+    AggregateFunction, Arithmetic, Comparison, Function, Scalar, Type, WindowFunction, simplify,
+};
 
 use super::form::{Candidates, Definition, Fold, Form, Kind, Ordering, Row, Rows, Select, Window};
 use super::linear::Linear;
@@ -136,10 +138,10 @@ impl Form {
             && !self.free(argument).is_disjoint(&select.rows)
             && !argument.can_fail()
         {
-            let wins = if kind == Kind::Max { argument.clone() } else { !argument.clone() };
-            let has_winner = is_true(Scalar::all(self.exists(select.and([wins]))));
-            let has_value = self.exists(select.and([not_null(argument.clone())]));
-            return Some(guarded(has_value, if kind == Kind::Max { has_winner } else { !has_winner }));
+            let [has_true, has_false] = [argument.clone(), simplify(!argument.clone())]
+                .map(|value| is_true(Scalar::all(self.exists(select.and([value])))));
+            let has_value = Scalar::Or(vec![has_true.clone(), has_false.clone()]);
+            return Some(guarded(vec![has_value], if kind == Kind::Max { has_true } else { !has_false }));
         }
         let Scalar::Case { branches, otherwise } = argument else { return None };
         let [(condition, value)] = &branches[..] else { return None };

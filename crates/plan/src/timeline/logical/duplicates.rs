@@ -6,7 +6,7 @@ use trefoil_sql::Scalar;
 
 use super::form::{Definition, Fold, Form, Kind, Select};
 use super::layers::Contribution;
-use super::scalars::as_is_true;
+use super::scalars::{as_is_true, not_null};
 
 /// `f(DISTINCT r)` = `f(r)`, if `f` ignores duplicates and reads only what the DISTINCT compares.
 pub fn with_duplicates(form: &Form, mut contribution: Contribution) -> Contribution {
@@ -76,7 +76,10 @@ pub fn without_implied(form: &Form, conditions: Vec<Scalar>) -> Vec<Scalar> {
 /// Whether `term` is plainly true of every combination of `select`.
 pub fn implies(form: &Form, select: &Select, term: &Scalar) -> bool {
     let is_within = |some: &Select, all: &Select| {
-        some.rows.is_subset(&all.rows) && some.filter.iter().all(|term| all.filter.contains(term))
+        let present = Scalar::all(all.filter.iter().cloned()).null_rejected();
+        let is_present = |term: &Scalar| present.iter().any(|&column| *term == not_null(column.into()));
+        some.rows.is_subset(&all.rows)
+            && some.filter.iter().all(|term| all.filter.contains(term) || is_present(term))
     };
     let exists = |term| match form.definition_of(term) {
         Some(Definition::Fold(Fold { select, kind: Kind::Exists, .. })) => Some(select),

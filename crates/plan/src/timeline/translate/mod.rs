@@ -188,7 +188,10 @@ impl<'l, 'a> Translator<'l, 'a> {
                 let row = branch.select.only_row().ok_or(Obstacle::ListsPairs)?;
                 let own = self.form.new_subset(row, branch.select.filter);
                 branch.select = Select::of(own, Vec::new());
-                branch.columns.values_mut().for_each(|value| *value = self.form.moved(value.clone(), row, own));
+                branch
+                    .columns
+                    .values_mut()
+                    .for_each(|value| *value = self.form.moved(value.clone(), row, own));
             }
             branches.push(branch);
         }

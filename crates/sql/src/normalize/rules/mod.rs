@@ -1,6 +1,7 @@
 //! Rules that turn one spelling of a relation into another that means the same. Each file has one, and its identity.
 
 mod distinct_under_idempotent;
+mod nested_aggregates;
 mod window_as_group;
 
 use crate::{Aggregate, AggregateFunction, ColumnId, Rel};
@@ -11,8 +12,11 @@ trait Rule {
     fn apply(&self, node: &Rel) -> Option<Rel>;
 }
 
-const RULES: &[&dyn Rule] =
-    &[&window_as_group::WindowAsGroup, &distinct_under_idempotent::DistinctUnderIdempotent];
+const RULES: &[&dyn Rule] = &[
+    &window_as_group::WindowAsGroup,
+    &distinct_under_idempotent::DistinctUnderIdempotent,
+    &nested_aggregates::NestedAggregates,
+];
 
 /// The node after each rule that applies to it, in turn.
 pub(super) fn apply(node: Rel) -> Rel {
