@@ -95,3 +95,66 @@ fn every_spelling_is_answered_rightly() {
         }
     }
 }
+
+/// `WITH t0 AS (first), t1 AS (step on t0), ... last`, where `PREVIOUS` stands for the CTE before.
+fn chain(first: &str, step: &str, steps: usize, last: &str) -> String {
+    let later =
+        (1..=steps).map(|at| format!(", t{at} AS ({})", step.replace("PREVIOUS", &format!("t{}", at - 1))));
+    format!(
+        "WITH t0 AS ({first}){} {}",
+        later.collect::<String>(),
+        last.replace("PREVIOUS", &format!("t{steps}"))
+    )
+}
+
+/// Chains in which each CTE reads the one before it twice, and whether scans can answer them.
+fn doubling_chains(steps: usize) -> [(String, bool); 4] {
+    let by_patient = chain(
+        "SELECT patient_id, MIN(admit_date) AS day FROM encounters GROUP BY 1",
+        "SELECT a.patient_id, b.day + 1 AS day FROM PREVIOUS a JOIN PREVIOUS b USING (patient_id)",
+        steps,
+        "SELECT COUNT(*), MAX(day) FROM PREVIOUS",
+    );
+    let by_row = chain(
+        "SELECT patient_id, admit_date, enc_type FROM encounters",
+        "SELECT * FROM PREVIOUS a WHERE EXISTS (SELECT 1 FROM PREVIOUS b WHERE b.patient_id = a.patient_id AND b.admit_date >= a.admit_date)",
+        steps,
+        "SELECT enc_type, COUNT(*) FROM PREVIOUS GROUP BY 1",
+    );
+    let by_hospital = chain(
+        "SELECT hospital_id, COUNT(*) AS n FROM medications GROUP BY 1",
+        "SELECT hospital_id, MAX(n) AS n FROM (SELECT * FROM PREVIOUS UNION ALL SELECT hospital_id, n + 1 FROM PREVIOUS) u GROUP BY 1",
+        steps,
+        "SELECT * FROM PREVIOUS",
+    );
+    let by_pairs = chain(
+        "SELECT DISTINCT patient_id, enc_type FROM encounters",
+        "SELECT a.patient_id, b.enc_type FROM PREVIOUS a JOIN PREVIOUS b USING (patient_id, enc_type)",
+        steps,
+        "SELECT COUNT(*) FROM PREVIOUS",
+    );
+    [(by_patient, true), (by_row, true), (by_hospital, false), (by_pairs, false)]
+}
+
+#[test]
+fn a_cte_is_planned_once_however_often_it_is_used() {
+    let schema = Schema::parse(SCHEMA, 18).unwrap();
+    let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
+    for (sql, is_by_scans) in doubling_chains(14) {
+        let query = compile(&schema, &sizes, &sql, &Options::default())
+            .unwrap_or_else(|error| panic!("{error}: {sql}"));
+        assert!(!is_by_scans || query.sorts().next().is_none(), "{sql}");
+    }
+}
+
+#[test]
+fn ctes_that_are_planned_once_are_answered_rightly() {
+    let mut oracle = Oracle::open().unwrap();
+    for seed in 0..2 {
+        oracle.load(&Data::hostile(&oracle.schema, seed, 1)).unwrap();
+        for (sql, _) in doubling_chains(7) {
+            let verdict = oracle.judge(&sql).unwrap();
+            assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?} on data {seed}:\n{sql}");
+        }
+    }
+}

@@ -8,7 +8,11 @@ pub fn below_joins(mut node: Rel, ids: &mut ColumnIds) -> Rel {
     let mut made: Vec<(ColumnId, ColumnId)> = Vec::new();
     for (_, aggregate) in aggregates {
         let Scalar::Call(Function::Bucket, of) = &aggregate.argument else { continue };
-        let Some(patient) = of[0].as_column().filter(|_| lists_pairs(input)) else { continue };
+        let Some(patient) =
+            of[0].as_column().filter(|&patient| lists_pairs(input) && !is_joined_on(input, patient))
+        else {
+            continue;
+        };
         let bucket =
             made.iter().find(|(known, _)| *known == patient).map(|(_, bucket)| *bucket).unwrap_or_else(
                 || {
@@ -32,6 +36,13 @@ fn lists_pairs(rel: &Rel) -> bool {
         }
         _ => false,
     }
+}
+
+/// Whether a join reads `patient`. Its pairs then come in order of the patient, who is counted without a sort.
+fn is_joined_on(rel: &Rel, patient: ColumnId) -> bool {
+    let mut is_read = false;
+    rel.walk(&mut |node| is_read |= matches!(node, Rel::Join { on, .. } if on.columns().contains(&patient)));
+    is_read
 }
 
 /// Gives `rel` the column `bucket`, as far down as `patient` comes from.

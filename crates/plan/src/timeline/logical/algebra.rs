@@ -61,7 +61,9 @@ impl Form {
             Some(_) => false,
             None => match scalar {
                 Scalar::Literal(..) => !is_null(scalar),
-                Scalar::Case { .. } => false,
+                Scalar::Case { branches, otherwise } => {
+                    branches.iter().all(|(_, then)| self.is_never_null(then)) && self.is_never_null(otherwise)
+                }
                 Scalar::Call(Function::Coalesce, choices) => choices.iter().any(|x| self.is_never_null(x)),
                 _ => scalar.children().into_iter().all(|child| self.is_never_null(child)),
             },
@@ -222,15 +224,22 @@ impl Form {
             partition.iter().find(|value| self.date_of(value).is_some() && self.is_never_null(value)).cloned()
         {
             for value in &mut partition {
-                if let Scalar::Arithmetic(Arithmetic::Add, day, offset) = value
-                    && **day == date
-                {
-                    *value = (**offset).clone();
-                }
+                *value = days_after(value, &date).unwrap_or(value).clone();
             }
         }
         let ty = function.ty();
-        self.define(Definition::Window(Window { row, filter, partition, order, function, cap: None }), ty)
+        self.define(
+            Definition::Window(Window {
+                row,
+                filter,
+                partition,
+                order,
+                function,
+                cap: None,
+                skips_peers: false,
+            }),
+            ty,
+        )
     }
 
     /// `value` at the row `offset` rows later in the timeline, among the rows `row` that pass `filter`.
@@ -266,6 +275,21 @@ impl Form {
             let is_whole = select.rows.contains(&window.row)
                 && window.filter.iter().all(|term| all.filter.contains(term));
             (is_whole && all.filter.iter().all(is_alike)).then(|| (window.clone(), all))
+        })
+    }
+
+    /// Whether no two rows `row` of a key that pass `filter` agree in `values`, since they are the first of such groups.
+    pub fn is_unique_on(&self, row: Row, filter: &[Scalar], values: &[Scalar]) -> bool {
+        let mut known: Vec<&Scalar> = values.iter().collect();
+        if let Some(date) =
+            values.iter().find(|value| self.date_of(value) == Some(row) && self.is_never_null(value))
+        {
+            known.extend(values.iter().filter_map(|value| days_after(value, date)));
+        }
+        filter.iter().filter_map(|term| self.first_of_groups(term)).any(|groups| {
+            groups.row == row
+                && groups.filter.iter().all(|term| filter.contains(term))
+                && groups.partition.iter().all(|value| self.follows_from(value, row, &known))
         })
     }
 
@@ -324,6 +348,14 @@ impl Form {
             _ => self.fold(select, kind, argument),
         };
         combined(kind, ty, parts.into_iter().map(fold).collect())
+    }
+}
+
+/// `x`, if `value` is `date + x`.
+fn days_after<'s>(value: &'s Scalar, date: &Scalar) -> Option<&'s Scalar> {
+    match value {
+        Scalar::Arithmetic(Arithmetic::Add, day, days) if **day == *date => Some(days),
+        _ => None,
     }
 }
 

@@ -11,6 +11,10 @@ use super::scalars::{as_is_true, not_null};
 /// `f(DISTINCT r)` = `f(r)`, if `f` ignores duplicates and reads only what the DISTINCT compares.
 pub fn with_duplicates(form: &Form, mut contribution: Contribution) -> Contribution {
     while let Some((window, rows)) = form.before_distinct(&contribution.select) {
+        // Rows that are one to a group already are better left so.
+        if form.is_unique_on(window.row, &contribution.select.filter, &contribution.keys) {
+            break;
+        }
         let known: Vec<&Scalar> = window.partition.iter().collect();
         let mut read = contribution.keys.iter().chain(&contribution.terms);
         if !read.all(|value| form.follows_from(value, window.row, &known)) {

@@ -27,6 +27,8 @@ const PARAMETERS: usize = usize::MAX;
 pub struct Memo<'a> {
     /// The best node for each column, at each row variable and on each access path, or why there is none.
     pub(super) best: BTreeMap<(ColumnId, Row, AccessPath), Planned<NodeId>>,
+    /// The columns that are being planned, each for the one before.
+    pub(super) depth: usize,
     /// For some tables, a variable for all their rows.
     pub(super) table_rows: BTreeMap<usize, Row>,
     pub(super) scratch: Lowering<'a>,
@@ -44,7 +46,7 @@ impl<'a> Memo<'a> {
         let mut emitted = Emitted::new(&mut scratch, table_group)?;
         emitted.max_operations = scratch.circuit.size() + MAX_OPERATIONS;
         let (best, table_rows, nodes) = Default::default();
-        Some(Memo { best, table_rows, scratch, tally, emitted, sorts: Sorts::default(), nodes })
+        Some(Memo { best, depth: 0, table_rows, scratch, tally, emitted, sorts: Sorts::default(), nodes })
     }
 
     /// The plan whose result is `root`. The scratch circuit goes back to the query.

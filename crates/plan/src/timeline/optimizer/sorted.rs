@@ -7,7 +7,7 @@ use trefoil_sql::{Comparison, Scalar, Type};
 
 use super::{Memo, Optimizer, folds};
 use crate::timeline::Planned;
-use crate::timeline::logical::form::Form;
+use crate::timeline::logical::form::{Form, Row};
 use crate::timeline::logical::lookup::Lookup;
 use crate::timeline::logical::scalars::not_null;
 use crate::timeline::physical::{NodeId, Operator, Relation, SortedScan};
@@ -26,6 +26,8 @@ pub struct Sorts {
     avoided: u64,
     /// Whether to sort wherever that would be cheaper if the sort itself were free.
     are_taken: bool,
+    /// The sources and targets of the lookups that are being planned by scans alone.
+    by_scans: Vec<[Row; 2]>,
 }
 
 impl Memo<'_> {
@@ -77,15 +79,36 @@ pub fn unless_scans_are_cheaper<'o, 'a>(
     Ok(scans)
 }
 
+/// A lookup that has residual predicates, as `by_scans` plans it, or else in another order.
+pub fn look_up<'o, 'a>(
+    o: &mut Optimizer<'o, 'a>,
+    lookup: &Lookup,
+    by_scans: impl FnOnce(&mut Optimizer<'o, 'a>) -> Planned<NodeId>,
+) -> Planned<NodeId> {
+    // Once the rows are sorted, it costs little to sort by all the equalities. So no case of one of them sorts.
+    let rows = [lookup.source, lookup.target];
+    let Some(equalities) = equalities(o.form, lookup).filter(|_| !o.memo.sorts.by_scans.contains(&rows))
+    else {
+        return by_scans(o);
+    };
+    let by_scans_alone = |o: &mut Optimizer<'o, 'a>| {
+        o.memo.sorts.by_scans.push(rows);
+        let planned = by_scans(o);
+        o.memo.sorts.by_scans.pop();
+        planned
+    };
+    unless_scans_are_cheaper(o, by_scans_alone, |o| scan(o, lookup, &equalities))
+}
+
 /// A residual predicate that says that a value of the source is one of the target.
-pub struct Equality<'l> {
+struct Equality<'l> {
     theirs: &'l Scalar,
     own: &'l Scalar,
     matches_nulls: bool,
 }
 
 /// The lookup's residual predicates, if they are all equalities and nothing else relates its rows but a window.
-pub fn equalities<'l>(form: &Form, lookup: &'l Lookup) -> Option<Vec<Equality<'l>>> {
+fn equalities<'l>(form: &Form, lookup: &'l Lookup) -> Option<Vec<Equality<'l>>> {
     // A key's first row, or its one picked row, need not be so for its part of the key.
     let is_single = |row| form.is_pick(row) || form.range(row).tags == TagRange::HEAD;
     if !form.reads_only(&lookup.argument, lookup.source)
@@ -111,7 +134,7 @@ pub fn equalities<'l>(form: &Form, lookup: &'l Lookup) -> Option<Vec<Equality<'l
 }
 
 /// The lookup as a scan of rows that have the values of its `equalities` in their key.
-pub fn scan(o: &mut Optimizer<'_, '_>, lookup: &Lookup, equalities: &[Equality<'_>]) -> Planned<NodeId> {
+fn scan(o: &mut Optimizer<'_, '_>, lookup: &Lookup, equalities: &[Equality<'_>]) -> Planned<NodeId> {
     let (mut plain, mut equal) = (Lookup { residual: Vec::new(), ..lookup.clone() }, Vec::new());
     for &Equality { theirs, own, matches_nulls } in equalities {
         if !matches_nulls {

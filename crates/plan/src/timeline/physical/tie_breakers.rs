@@ -43,6 +43,7 @@ impl TieBreakers {
         values: &[Value],
     ) -> Option<Value> {
         match &window.function {
+            function if window.skips_peers => rows.skipping_peers(c, &self.number, function, values),
             WindowFunction::RowNumber => {
                 let cap = window.cap.filter(|&cap| cap <= HIGHEST_CAP)?;
                 Some(rows.number_by(c, &self.number, cap.max(2)))

@@ -10,6 +10,7 @@ mod any_unequal;
 mod compare_with_extreme;
 mod count_by_maxima;
 mod decide_by_ranges;
+mod differ_in_some_bit;
 mod distribute_total;
 pub mod enumerate_values;
 mod expand_least;
@@ -17,13 +18,14 @@ mod first_row_in_window;
 mod month_lengths;
 mod nearest_in_window;
 pub mod nest_join;
-mod offset_window;
 mod pick_the_extreme;
 mod same_day_as_nearest;
+pub mod skip_peers;
 mod split_disjunction;
 mod split_window;
 #[cfg(test)]
 mod testing;
+mod value_in_band;
 mod walk;
 
 use trefoil_sql::Scalar;
@@ -54,7 +56,7 @@ use NotApplicable::{Because, OtherShape};
 
 /// The rules for a lookup with residual predicates. A stage is tried only if those before it give no plan.
 pub const FOR_RESIDUALS: &[&[&dyn Rule]] = &[
-    &[&offset_window::OffsetWindow],
+    &[&value_in_band::ValueInBand],
     &[&decide_by_ranges::DecideByRanges, &same_day_as_nearest::SameDayAsNearest, &expand_least::ExpandLeast],
     &[
         &compare_with_extreme::CompareWithExtreme,
@@ -62,7 +64,12 @@ pub const FOR_RESIDUALS: &[&[&dyn Rule]] = &[
         &split_window::SplitWindow::InThree,
         &month_lengths::MonthLengths,
     ],
-    &[&any_different::AnyDifferent, &split_disjunction::SplitDisjunction, &distribute_total::DistributeTotal],
+    &[
+        &any_different::AnyDifferent,
+        &differ_in_some_bit::DifferInSomeBit,
+        &split_disjunction::SplitDisjunction,
+        &distribute_total::DistributeTotal,
+    ],
     &[&any_unequal::AnyUnequal],
 ];
 

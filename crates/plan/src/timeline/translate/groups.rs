@@ -199,6 +199,10 @@ impl Translator<'_, '_> {
         if !filter.iter().chain(&values).chain(&terms).all(|scalar| self.form.reads_only(scalar, row)) {
             return Err(Obstacle::ListsPairs);
         }
+        if self.form.is_unique_on(row, &filter, &values) {
+            let columns = keys.iter().copied().zip(values).chain(results(parts, terms)).collect();
+            return Ok(Branch { select: Select::of(row, filter).and(outside), columns });
+        }
         // If the earliest date is asked for, the earliest row stands for its group; otherwise the latest.
         let is_date = |term: &Scalar| self.form.date_of(term).is_some() && self.form.is_never_null(term);
         let dates: Vec<bool> = terms
