@@ -3,6 +3,7 @@
 pub mod approval;
 pub mod audit;
 pub mod job;
+pub mod links;
 pub mod parcel;
 pub mod planning;
 pub mod query;

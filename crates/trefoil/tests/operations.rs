@@ -67,6 +67,7 @@ fn metrics_are_well_formed_feed_every_alert_and_name_nobody() {
     let coordinator = in_charge(&network, 1);
     let metrics = |node| get(&network, 1, node, "/metrics").1;
     eventually(|| metrics(coordinator).contains("trefoil_probe_seconds{target=\"party-2\"}"));
+    eventually(|| metrics(coordinator).contains("trefoil_self_test_passed{step=\"query\"} 1"));
     eventually(|| get(&network, 1, "worker-0", "/readyz").0 == 200);
     assert_eq!(get(&network, 1, "worker-0", "/healthz").0, 200);
     assert_eq!(get(&network, 1, "worker-0", "/").0, 404);
@@ -85,8 +86,9 @@ fn metrics_are_well_formed_feed_every_alert_and_name_nobody() {
         Ended::of(Command::new("promtool").args(["check", "metrics"]).stdin(Stdio::from(file))).succeeds();
     }
     let words = ALERTS.split(|letter: char| letter != '_' && !letter.is_alphanumeric());
-    // So little work tells no pace.
-    for name in words.filter(|word| word.starts_with("trefoil_") && !word.ends_with("pace_ratio")) {
+    // So little work tells no pace, and the tests of links have those that are impaired.
+    let is_due = |word: &&str| !word.ends_with("pace_ratio") && *word != "trefoil_impaired_link";
+    for name in words.filter(|word| word.starts_with("trefoil_")).filter(is_due) {
         assert!(pages.concat().contains(&format!("# TYPE {name} ")), "no node gives {name}");
     }
 }

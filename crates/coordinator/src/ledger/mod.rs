@@ -20,12 +20,15 @@ pub(crate) mod merge;
 pub(crate) mod parties;
 mod pins;
 pub(crate) mod proposer;
+mod remerge;
 mod repair;
 pub mod resolve;
 mod retained;
+mod room;
 mod running;
 mod schemas;
 pub(crate) mod sync;
+mod test_query;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -92,6 +95,9 @@ pub struct Ledger {
     conflict: watch::Sender<Option<String>>,
     /// Whether the objects that the log lists have been looked for, and fetched if missing.
     restored: watch::Sender<bool>,
+    /// Whether the store has just refused a write, while uploads wait.
+    refuses_writes: watch::Sender<bool>,
+    remerges: remerge::Remerges,
     repairing: repair::Repairing,
     /// Bounds the memory of objects on their way to a peer.
     lending: Semaphore,
@@ -118,6 +124,8 @@ impl Ledger {
             caught_up: watch::Sender::new(false),
             conflict: watch::Sender::new(None),
             restored: watch::Sender::new(false),
+            refuses_writes: watch::Sender::new(false),
+            remerges: remerge::Remerges::default(),
             repairing: repair::Repairing::default(),
             lending: Semaphore::new(repair::OBJECTS_AT_ONCE),
             damage_found: Notify::new(),
@@ -132,6 +140,7 @@ impl Ledger {
             never = self.keep_level_and_collect() => never,
             never = self.keep_log_copied() => never,
             never = self.restore_and_scrub() => never,
+            never = self.watch_writes() => never,
             never = self.keep_schemas() => never,
             never = self.admit_pending_changes(), if self.party == PROPOSER => never,
             never = self.propose_snapshots(), if self.party == PROPOSER => never,

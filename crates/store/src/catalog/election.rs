@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::fence::{self, Fence, Revision};
@@ -19,6 +20,8 @@ const TERM: &str = "election/term";
 const PULSE: &str = "election/pulse";
 /// How many pulses in a row must be missed before a standby takes over.
 const PULSES_MISSED: u32 = 6;
+/// A pulse begins with so many random bytes, and the rest is its holder's note.
+const NONCE_BYTES: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 struct Claim {
@@ -33,17 +36,34 @@ pub struct Term {
     claim: Vec<u8>,
     fence: Fence,
     pulse_period: Duration,
+    /// What the next pulse tells the standbys.
+    note: watch::Sender<Vec<u8>>,
+    /// When the last pulse was written.
+    renewed: watch::Sender<Instant>,
 }
 
 impl Term {
     /// Waits until `candidate` is in charge. A candidate that finds its own name there has been
     /// restarted, and does not wait. Failures of the catalog are waited out.
     pub async fn win(catalog: Arc<dyn Catalog>, candidate: &str, timeout: Duration) -> Self {
+        Self::contest(catalog, candidate, timeout, |_| false).await
+    }
+
+    /// As [`Term::win`], but it also takes over from a holder that is alive, if `challenge` says so of its note.
+    pub async fn contest(
+        catalog: Arc<dyn Catalog>,
+        candidate: &str,
+        timeout: Duration,
+        mut challenge: impl FnMut(&[u8]) -> bool,
+    ) -> Self {
         let claim = encode(&Claim { candidate: candidate.to_owned(), nonce: rand::random() });
         let pulse_period = timeout / PULSES_MISSED;
         loop {
-            match campaign(&*catalog, candidate, &claim, timeout).await {
-                Ok(revision) => return Self { catalog, claim, fence: Fence::new(revision), pulse_period },
+            match campaign(&*catalog, candidate, &claim, timeout, &mut challenge).await {
+                Ok(revision) => {
+                    let (note, renewed) = (watch::Sender::default(), watch::Sender::new(Instant::now()));
+                    return Self { catalog, claim, fence: Fence::new(revision), pulse_period, note, renewed };
+                }
                 Err(error) => tracing::warn!(%error, "cannot stand for election yet"),
             }
             sleep(pulse_period).await;
@@ -55,7 +75,7 @@ impl Term {
         loop {
             sleep(self.pulse_period).await;
             match self.pulse().await {
-                Ok(()) => {}
+                Ok(()) => _ = self.renewed.send_replace(Instant::now()),
                 Err(error @ (StoreError::Fenced | StoreError::WentBack)) => return error,
                 Err(error) => tracing::warn!(%error, "cannot renew this coordinator's term"),
             }
@@ -64,10 +84,20 @@ impl Term {
 
     /// It does not wait its turn among the other writes, since a late pulse would cost the term.
     async fn pulse(&self) -> Result<(), StoreError> {
-        let pulse = rand::random::<[u8; 8]>();
+        let pulse = [&rand::random::<[u8; NONCE_BYTES]>()[..], &self.note.borrow()].concat();
         let made = self.catalog.swap(&[(TERM, Some(&self.claim))], &[(PULSE, Some(&pulse))]).await?;
         self.confirm().await?;
         if made { Ok(()) } else { Err(StoreError::Fenced) }
+    }
+
+    /// Has the next pulses carry `note` to the standbys.
+    pub fn set_note(&self, note: Vec<u8>) {
+        self.note.send_replace(note);
+    }
+
+    /// How long ago the catalog last took a pulse.
+    pub fn since_renewal(&self) -> Duration {
+        self.renewed.borrow().elapsed()
     }
 
     /// Ends the term, so that a standby need not wait to be sure that its holder has gone.
@@ -98,6 +128,7 @@ async fn campaign(
     candidate: &str,
     claim: &[u8],
     timeout: Duration,
+    challenge: &mut impl FnMut(&[u8]) -> bool,
 ) -> Result<Revision, StoreError> {
     let mut last = ((None, None), Instant::now());
     loop {
@@ -107,7 +138,10 @@ async fn campaign(
         }
         let ((term, pulse), since) = &last;
         let holder = term.as_deref().and_then(decode::<Claim>);
-        if holder.is_none_or(|holder| holder.candidate == candidate) || since.elapsed() >= timeout {
+        let is_vacant =
+            holder.is_none_or(|holder| holder.candidate == candidate) || since.elapsed() >= timeout;
+        let note = pulse.as_ref().and_then(|pulse| pulse.get(NONCE_BYTES..));
+        if is_vacant || note.is_some_and(&mut *challenge) {
             let old = catalog.get(fence::KEY).await?;
             let new = Revision::of_new_term(old.as_deref());
             let expected = [(TERM, term.as_deref()), (PULSE, pulse.as_deref()), (fence::KEY, old.as_deref())];
