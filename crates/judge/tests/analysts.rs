@@ -40,17 +40,23 @@ fn every_cohort_query_of_the_analysts_is_answered_rightly() {
         let mut oracle = Oracle::open().unwrap();
         oracle.load(&Data::hostile(&oracle.schema, seed, 2)).unwrap();
         oracle.plain.options.prefers_projections = seed % 2 == 1;
-        for file in &files {
+        let is_judged = |file| {
             let sql = with_hostile_codes(&fs::read_to_string(file).unwrap());
-            let verdict = oracle.judge(&sql).unwrap();
-            assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?} on data {seed}:\n{sql}");
-        }
+            match oracle.judge(&sql).unwrap() {
+                Verdict::Right { .. } => true,
+                // PostgreSQL itself fails on some data, as by the logarithm of zero.
+                Verdict::Unjudged(_) => false,
+                verdict => panic!("{verdict:?} on data {seed}:\n{sql}"),
+            }
+        };
+        files.iter().map(is_judged).collect()
     };
-    std::thread::scope(|scope| {
-        for seed in 0..4 {
-            scope.spawn(move || judge(seed));
-        }
+    let judged: [Vec<bool>; 4] = std::thread::scope(|scope| {
+        [0, 1, 2, 3].map(|seed| scope.spawn(move || judge(seed))).map(|thread| thread.join().unwrap())
     });
+    for (place, file) in files.iter().enumerate() {
+        assert!(judged.iter().any(|of_seed| of_seed[place]), "{file:?} was never judged");
+    }
 }
 
 /// The query with the analysts' common diagnoses, drugs and years replaced by those that the hostile data has.
