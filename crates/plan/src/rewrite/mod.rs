@@ -19,21 +19,21 @@ use estimate::Estimates;
 use measure::Measures;
 
 /// A tree with the same rows and columns as `rel`.
-pub fn rewrite(rel: Rel, ids: &mut ColumnIds, schema: &Schema, sizes: &Sizes) -> Rel {
-    let rel = rel.map_shared(&mut |shared, _| rewrite_tree(shared, ids, schema, sizes));
-    rewrite_tree(rel, ids, schema, sizes)
-}
-
-fn rewrite_tree(rel: Rel, ids: &mut ColumnIds, schema: &Schema, sizes: &Sizes) -> Rel {
-    let columns = rel.columns();
-    let estimates = Estimates::new(&rel, schema, sizes);
-    let rel = Rewriter { ids, estimates }.rewrite(rel);
-    prune::prune(rel.rewrite(&mut |node| buckets::below_joins(node, ids)), &columns)
+pub fn rewrite(rel: Rel, ids: &mut ColumnIds, schema: &Schema, sizes: &Sizes, buckets: u32) -> Rel {
+    let mut rewrite_tree = |rel: Rel| {
+        let columns = rel.columns();
+        let estimates = Estimates::new(&rel, schema, sizes);
+        prune::prune(Rewriter { ids, estimates, buckets }.rewrite(rel), &columns)
+    };
+    let rel = rel.map_shared(&mut |shared, _| rewrite_tree(shared));
+    rewrite_tree(rel)
 }
 
 struct Rewriter<'a> {
     ids: &'a mut ColumnIds,
     estimates: Estimates,
+    /// In how many buckets the disclosure policy counts patients.
+    buckets: u32,
 }
 
 impl Rewriter<'_> {
@@ -52,10 +52,11 @@ impl Rewriter<'_> {
     }
 
     fn aggregate(&mut self, input: Rel, keys: Vec<ColumnId>, aggregates: Vec<(ColumnId, Aggregate)>) -> Rel {
-        let block = self.flatten(input);
+        let mut block = self.flatten(input);
+        let (aggregates, sums) = self.spread_buckets(&mut block, aggregates);
         let mut measures = Measures::new(aggregates, &block, self.ids);
         let rows = self.assemble(block, &keys.iter().copied().collect(), &mut measures);
-        measures.aggregate(rows, keys)
+        measures.aggregate(rows, keys).extend(sums)
     }
 
     /// Joins the block's leaves into one, which has `columns` and whatever `measures` then read.
