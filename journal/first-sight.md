@@ -9,6 +9,17 @@ The goal is a set whose geometric mean under the default policy is within 1.25 t
 | set | at | mean | of the analysts' then | weighted p95 | over 3,200 | refused |
 | --- | --- | --- | --- | --- | --- | --- |
 | 1 | 63f624c | 437 | 275 | 22,702 | 4 | 1 |
+| 2 | 43ad19f | 593 | 170 | 25,247 | 8 | 0 |
+
+Both miss it, and the second by more. The rules that took the analysts' queries from 275 to 170 did little for set 2's mean: the planner of 63f624c
+gives 600 for the 27 of them that it can plan. After rules were written with each set in view, which is no longer first sight:
+
+| set | mean | of the analysts' then | weighted p95 | over 3,200 | refused |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 322 | 155 | 5,694 | 5 | 0 |
+| 2 | 475 | 155 | 12,307 | 7 | 0 |
+
+What is left over 3,200 mostly has to sort: it joins on something other than the patient, ranks all patients, or groups by a 56-bit code.
 
 ## Set 1
 
@@ -46,3 +57,38 @@ The goal is a set whose geometric mean under the default policy is within 1.25 t
 | utilisation_around_drug1714 | 606 | 764 |
 
 The p95 was a join of a fill to its visit on `(patient_id, encounter_id)`: short, often asked, and planned as several sorts of 64-bit keys.
+
+## Set 2
+
+| query | open | default policy |
+| --- | --- | --- |
+| annual_prevalence_dx98 | 128 | 129 |
+| care_cascade_dx98 | 585 | 585 |
+| case_control_drug861 | 279 | 279 |
+| comorbidities_of_dx412 | 477 | 477 |
+| continuity_of_care | 3,311 | 3,311 |
+| drug3335_quarterly | 40 | 41 |
+| dx520_by_zip | 96 | 96 |
+| e62_subcodes | 2,960 | 4,327 |
+| ed_charges_by_race | 15,113 | 25,247 |
+| ed_without_primary_care | 26 | 26 |
+| encounters_by_site_and_type | 81 | 84 |
+| end_of_life_care | 480 | 520 |
+| followup_after_discharge | 7,697 | 14,091 |
+| incident_dx520_setting | 444 | 458 |
+| lace_score_validation | 74,365 | 96,050 |
+| last_seen_dx98 | 62 | 62 |
+| life_table_dx309 | 506 | 506 |
+| next_drug_after_861 | 384 | 415 |
+| paediatric_ed_diagnoses | 6,576 | 6,576 |
+| polypharmacy_2025 | 150 | 150 |
+| possession_ratio | 319 | 324 |
+| prescribed_within_week_dx309 | 49 | 50 |
+| provider_panels | 2,921 | 3,053 |
+| registry_completeness | 11 | 11 |
+| sequence_symmetry | 26,389 | 40,903 |
+| three_ed_visits_in_90_days | 156 | 156 |
+| top_admission_reasons_by_site | 878 | 911 |
+| transfers_between_hospitals | 50,645 | 50,645 |
+| treated_share_dx201 | 23 | 23 |
+| weekend_admissions | 316 | 316 |
