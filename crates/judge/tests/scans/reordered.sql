@@ -19,3 +19,5 @@ SELECT patient_id, drug_id, start_date, LAG(start_date) OVER (PARTITION BY patie
 SELECT patient_id, charge, RANK() OVER (PARTITION BY patient_id ORDER BY charge DESC), SUM(charge) OVER (PARTITION BY patient_id ORDER BY charge NULLS FIRST) FROM encounters;
 SELECT patient_id, admit_date, dx_code, DENSE_RANK() OVER (PARTITION BY patient_id, enc_type ORDER BY admit_date DESC, dx_code, provider_id DESC) FROM encounters;
 SELECT patient_id, charge, LEAD(charge) OVER (PARTITION BY patient_id, EXTRACT(YEAR FROM admit_date) ORDER BY admit_date, charge) FROM encounters;
+SELECT p.sex, COUNT(DISTINCT e.patient_id) FILTER (WHERE EXTRACT(YEAR FROM e.admit_date) - p.birth_year <> 70) FROM encounters e JOIN patients p USING (patient_id, hospital_id) GROUP BY 1;
+SELECT dx_code, COUNT(DISTINCT patient_id) FROM encounters WHERE dx_code LIKE 'E04%' GROUP BY 1;

@@ -153,12 +153,14 @@ fn ranking(
         // The first `rows % tiles` tiles have one row more than the others.
         let (before, rows) = (plus(over(WindowFunction::RowNumber), -1), over(count(Frame::WHOLE)));
         let (size, large) =
-            (rows.clone().arithmetic(Divide, tiles.clone()), rows.arithmetic(Remainder, tiles));
+            (rows.clone().arithmetic(Divide, tiles.clone()), rows.arithmetic(Remainder, tiles.clone()));
         let in_large =
             before.clone().compare(Comparison::Lt, large.clone().arithmetic(Multiply, plus(size.clone(), 1)));
         let early = before.clone().arithmetic(Divide, plus(size.clone(), 1));
         let late = before.arithmetic(Subtract, large).arithmetic(Divide, at_least_one(size));
-        return Ok(plus(in_large.choose(early, late), 1));
+        // The bounds change no value, but tell how few there are.
+        let tile = at_least_one(plus(in_large.choose(early, late), 1));
+        return Ok(Scalar::Call(Function::Least, vec![tile, tiles]));
     }
     let [] = exactly(arguments)?;
     Ok(match name {

@@ -14,6 +14,7 @@ pub mod parts;
 pub mod scalars;
 mod signature;
 pub mod strength;
+pub mod thresholds;
 pub mod totals;
 
 use form::Row;
