@@ -1,5 +1,6 @@
 //! Whole networks of real nodes, seen and attacked from outside. `docs/security.md` says what each test shows.
 
+mod blocks;
 mod cheating;
 #[cfg(target_os = "linux")]
 mod floods;

@@ -2,31 +2,41 @@
 
 use trefoil_client::query::run;
 use trefoil_schema::{Capacity, Datum, Packing};
-use trefoil_wire::{Policy, Role};
+use trefoil_wire::{Policy, Profile, Role};
 
 use super::cluster::SCHEMA;
 use super::*;
 
-/// A network that declares blocks of eight from the start, with no room for spare rows but the margin.
+/// The usual schema, with an order within each person and room for more people.
+pub fn schema() -> String {
+    SCHEMA.replace("(person)", "(person, hospital_id)").replace("1000", "100000")
+}
+
+/// Blocks of eight, with no room for spare rows but the margin.
+pub fn capacities() -> Vec<Capacity> {
+    vec![Capacity { key: "person".into(), block: 8, percent: 100, measured_at: 0 }]
+}
+
 fn declared() -> Cluster {
-    let ddl = SCHEMA.replace("(person)", "(person, hospital_id)").replace("1000", "100000");
-    let mut cluster = Cluster::stopped(&ddl, Policy::Open);
-    cluster.network.capacities =
-        vec![Capacity { key: "person".into(), block: 8, percent: 100, measured_at: 0 }];
+    let mut cluster = Cluster::stopped(&schema(), Policy::Open);
+    cluster.network.capacities = capacities();
     (0..PARTIES).for_each(|party| cluster.start_party(party));
     cluster
 }
 
-async fn await_packing(cluster: &Cluster, packing: Packing) {
+pub async fn await_packing(cluster: &Cluster, packing: Packing) {
     for party in 0..PARTIES {
         let newest = async || cluster.log(party).await.pop().map(|snapshot| snapshot.manifest.sizes.packing);
         eventually(async || newest().await == Some(packing)).await;
     }
 }
 
-async fn assert_people(cluster: &Cluster, people: i64) {
-    let researcher = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
-    let answer = run(&researcher, "SELECT COUNT(DISTINCT person) FROM visits", None, drop).await.unwrap();
+fn researcher(cluster: &Cluster) -> Profile {
+    cluster.keys.profile(Role::Researcher("ada".into())).unwrap()
+}
+
+pub async fn assert_people(researcher: &Profile, people: i64) {
+    let answer = run(researcher, "SELECT COUNT(DISTINCT person) FROM visits", None, drop).await.unwrap();
     assert_eq!(answer.rows.rows, [[Datum::Integer(people)]]);
 }
 
@@ -51,7 +61,7 @@ async fn packing_outlasts_the_loss_of_any_node() {
         cluster.start_node(party, role);
         await_packing(&cluster, Packing::Complete).await;
         assert_eq!(cluster.newest(0).await.manifest.sizes.table_groups[0].block, 8);
-        assert_people(&cluster, 100).await;
+        assert_people(&researcher(&cluster), 100).await;
         assert_opens_nothing(&cluster).await;
     }
 }
@@ -65,5 +75,5 @@ async fn after_one_refusal_no_other_bit_is_opened() {
     cluster.upload(2, "long", &[7; 80_000]).await.unwrap();
     assert_eq!(cluster.newest(0).await.manifest.sizes.packing, Packing::Lapsed);
     assert_opens_nothing(&cluster).await;
-    assert_people(&cluster, 8000).await;
+    assert_people(&researcher(&cluster), 8000).await;
 }

@@ -1,6 +1,6 @@
 //! The ledger of three real parties, under honest and cheating callers and failing disks.
 
-mod blocks;
+pub mod blocks;
 pub mod cluster;
 mod log;
 mod results;
