@@ -180,6 +180,7 @@ impl Coordinator {
             self.audit.keep_archiving(),
             audit::keep_restoring(&self.audit, endpoint),
             self.queries.sweep_detached(),
+            self.queries.keep_learning_withdrawals(endpoint),
             self.queries.record_resumable(&self.term),
             monitor.keep_noting(|| self.condition()),
             self.keep_testing(monitor),

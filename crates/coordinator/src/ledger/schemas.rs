@@ -188,6 +188,14 @@ impl Ledger {
         Ok(schema)
     }
 
+    /// The version that this party's own network file asks for, if the snapshot with `manifest` has yet to change to it.
+    pub(crate) async fn pending_schema(
+        self: &Arc<Self>,
+        manifest: &Manifest,
+    ) -> Result<Option<Arc<RecordedSchema>>, Failure> {
+        Ok(self.targets_after(manifest).await?.next_version().cloned())
+    }
+
     /// Whether a batch may be encoded under this schema: it is in force, or has been. Every version admits all the
     /// rows of those before it, so a merge can convert the batch.
     pub(super) fn has_been_in_force(&self, id: SchemaId) -> bool {

@@ -53,6 +53,7 @@ fn one_patients_value_is_masked_however_it_is_reached() {
         ("SELECT MAX(CASE WHEN VICTIM THEN zip3 ELSE -1 END) FROM patients", "?"),
         ("SELECT MAX(COALESCE(CASE WHEN VICTIM THEN birth_year END, -1)) FROM patients", "?"),
         ("SELECT COUNT(*), MIN(patient_id), MAX(encounter_id) FROM encounters", "150 ? ?"),
+        ("SELECT SUM(1 + CASE WHEN VICTIM THEN 40000 ELSE 0 END) FROM patients", "?"),
         ("SELECT MAX(charge) FROM encounters WHERE patient_id = 7", "?"),
         ("SELECT v.zip3, COUNT(DISTINCT p.patient_id) FROM patients p, patients v WHERE v.VICTIM GROUP BY 1", ""),
         ("SELECT (SELECT MAX(zip3) FROM patients WHERE VICTIM), COUNT(*) FROM patients", "? 40"),
@@ -67,11 +68,10 @@ fn ordinary_queries_are_neither_refused_nor_withheld() {
     let network = network();
     let ordinary = include_str!("ordinary.sql").lines().map(str::to_owned);
     for sql in ordinary.chain(workload("queries/cohort")).chain(workload("analysts/queries/cohort")) {
+        // The life table takes the logarithm of 0 on so few patients, under any policy.
+        let fails_anyway = sql.contains("LN(") && network.plain.run_with(&sql, &Options::default()).is_err();
         let outcome = network.ask(&format!("{SUPPRESS} {sql}"));
-        assert!(
-            !outcome.as_ref().is_err_and(|error| error.contains("the disclosure policy")),
-            "{sql}: {outcome:?}"
-        );
+        assert!(outcome.is_ok() || fails_anyway, "{sql}: {outcome:?}");
     }
 }
 
