@@ -1,6 +1,6 @@
 # The baseline: sorting for every join
 
-The tag `baseline` is commit 4e32fa3. It answers every join by sorting. The sort path and the scan rules were
+The baseline is commit 4e32fa3. It answers every join by sorting. The sort path and the scan rules were
 developed side by side, and this is the last commit without scans. It is for measuring only: it has the hole, an
 attempt's name used twice, that cf0f2d4 closed (`security-review.md`).
 
