@@ -11,8 +11,8 @@ The goal is a set whose geometric mean under the default policy is within 1.25 t
 | 1 | 63f624c | 437 | 275 | 22,702 | 4 | 1 |
 | 2 | 43ad19f | 593 | 170 | 25,247 | 8 | 0 |
 
-Both miss it, and the second by more. The rules that took the analysts' queries from 275 to 170 did little for set 2's mean: the planner of 63f624c
-gives 600 for the 27 of them that it can plan. After rules were written with each set in view, which is no longer first sight:
+Both miss it, and the second by more. The rules that took the analysts' queries from 275 to 170 gained less on set 2: from 600 to 475, over the 27
+of its queries that 63f624c can plan. After rules were written with each set in view, which is no longer first sight:
 
 | set | mean | of the analysts' then | weighted p95 | over 3,200 | refused |
 | --- | --- | --- | --- | --- | --- |
