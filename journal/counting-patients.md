@@ -56,3 +56,7 @@ each patient every parity is even, so no block counted and every cell was masked
 | years_counting_star | 59 | 2,588 | 1,333 | the same. It is still a cliff: `COUNT(*)` over a list that is left-joined to rows |
 
 With 32 buckets a cell needs 13 patients on average to be seen as 11. Folding a bucket as a count of rows, and not as a Boolean, took 27 bits and was worse than the sort.
+
+**In the end,** with the planner's later rules: 1.016 times the open policy's gates over these 39 queries (worst 1.45), and 1.018 over the 60 of
+`workload/first-sight` (worst 1.49). On a network of 15 million encounters all 30 analysts' queries were answered, and 1.9% of their values were not shown.
+There `SELECT DISTINCT drug_id` showed 3,612 drugs by blocks and 3,650 by exact counts; four other queries showed as much both ways.
