@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use trefoil_wire::{Credential, Endpoint, Network, PrivateKey, Revocations, Shaping, WireError};
+use trefoil_wire::{Credential, Endpoint, Network, PrivateKey, Shaping, WireError};
 
 /// All that a node needs. It holds private keys.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,7 +29,7 @@ pub struct Config {
 impl Config {
     /// The node's way to its peers, which refuses revoked keys.
     pub fn endpoint(&self) -> Result<Endpoint, WireError> {
-        Endpoint::wary_node(&self.network, &self.credential, self.shaping, Revocations(self.revoked.clone()))
+        Endpoint::node_with_revocations(&self.network, &self.credential, self.shaping, self.revoked.clone())
     }
 }
 

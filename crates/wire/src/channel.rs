@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::{BoxFuture, Shared};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
@@ -37,6 +38,9 @@ pub struct Channel {
     pub receiver: Receiver,
 }
 
+/// Ends when the other end's key is revoked.
+pub(crate) type Watchdog = Shared<BoxFuture<'static, ()>>;
+
 struct Frame {
     refusal: bool,
     bytes: Vec<u8>,
@@ -44,15 +48,30 @@ struct Frame {
 }
 
 impl Channel {
-    pub(crate) fn over<S>(stream: S, peer: Peer, peer_key: PublicKey, shaper: Arc<Shaper>) -> Self
+    pub(crate) fn over<S>(stream: S, peer: Peer, peer_key: PublicKey, shaper: Arc<Shaper>, watchdog: Watchdog) -> Self
     where
         S: AsyncRead + AsyncWrite + Send + 'static,
     {
         let (read_half, write_half) = tokio::io::split(stream);
         let (outgoing, to_write) = mpsc::unbounded_channel();
         let (were_read, incoming) = mpsc::unbounded_channel();
-        tokio::spawn(write_frames(write_half, to_write));
-        let reader = tokio::spawn(read_frames(read_half, peer.clone(), shaper, were_read)).abort_handle();
+        let (revoked, stop_writing) = (WireError::Revoked(peer.clone()), watchdog.clone());
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                () = stop_writing => {}
+                _ = write_frames(write_half, to_write) => {}
+            }
+        });
+        let reading = read_frames(read_half, peer.clone(), shaper, were_read.clone());
+        let reader = tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                () = watchdog => _ = were_read.send((Instant::now(), Err(revoked))),
+                () = reading => {}
+            }
+        });
+        let reader = reader.abort_handle();
         let sender = Sender { outgoing, room: room(MAX_FRAME_BYTES), reader: reader.clone() };
         Self { peer, peer_key, sender, receiver: Receiver { incoming, next: None, reader } }
     }

@@ -1,10 +1,11 @@
 //! One node's or client's way in and out.
 
 use std::future::Future;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use futures::stream::FuturesUnordered;
 use rustls::{ClientConfig, ServerConfig};
 use serde::{Deserialize, Serialize};
@@ -12,12 +13,14 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::channel::Watchdog;
+use crate::exchange::LastHeard;
 use crate::limits::{ConnectionLimits, Guests};
 use crate::shaping::{self, Shaper};
-use crate::{Channel, Credential, Network, Party, Peer, Profile, Revocations, Role, Shaping, WireError, tls};
+use crate::{Channel, Credential, Network, Party, Peer, Profile, PublicKey, Revocations, Role, Shaping, WireError, tls};
 
 /// Changes whenever a message or a circuit does. Ends that differ refuse each other.
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Anybody can be turned away, so that is logged at most this often.
 const WARNING_PERIOD: Duration = Duration::from_secs(1);
@@ -47,12 +50,19 @@ pub enum Service {
     Ping,
     /// Anyone asks a coordinator for the schema in force.
     Schema,
+    /// Anyone asks a coordinator which keys are revoked.
+    Revocations,
 }
 
 impl Service {
+    /// Whether a client sends shares on it, or takes shares or receipts from it.
+    pub(crate) fn carries_shares(self) -> bool {
+        matches!(self, Self::Query | Self::Keep | Self::Storage)
+    }
+
     fn admits(self, peer: &Peer, own_party: Party) -> bool {
         match self {
-            Self::Status | Self::Schema => true,
+            Self::Status | Self::Schema | Self::Revocations => true,
             Self::Query | Self::Keep => matches!(peer.role, Role::Researcher(_)),
             Self::Storage => matches!(peer.role, Role::Hospital(_) | Role::Coordinator),
             Self::Work | Self::Fetch | Self::Repair => peer.role == Role::Worker && peer.party == own_party,
@@ -70,23 +80,24 @@ pub struct Endpoint {
     /// A node's party, and how it accepts connections. Clients accept none.
     pub(crate) serving: Option<(Party, Arc<ServerConfig>)>,
     pub(crate) shaper: Arc<Shaper>,
-    revocations: Revocations,
+    revocations: Arc<Revocations>,
+    pub(crate) last_heard: Arc<LastHeard>,
 }
 
 impl Endpoint {
-    /// For a coordinator or worker of a network in which no key is revoked.
+    /// For a coordinator or worker that has no file of revocations.
     pub fn node(network: &Network, credential: &Credential, shaping: Shaping) -> Result<Self, WireError> {
-        Self::wary_node(network, credential, shaping, Revocations::default())
+        Self::node_with_revocations(network, credential, shaping, None)
     }
 
-    /// For a coordinator or worker that shuns the keys on a list.
-    pub fn wary_node(
+    /// For a coordinator or worker that reads revocations from `file`, again and again.
+    pub fn node_with_revocations(
         network: &Network,
         credential: &Credential,
         shaping: Shaping,
-        revocations: Revocations,
+        file: Option<PathBuf>,
     ) -> Result<Self, WireError> {
-        revocations.read()?;
+        let revocations = Arc::new(Revocations::new(network, file)?);
         let own =
             Peer::claimed_by(&tls::certificate(&credential.certificate)?).filter(|own| own.role.is_node());
         let Peer { party, .. } = own.ok_or_else(|| WireError::credentials("not a node's certificate"))?;
@@ -96,6 +107,7 @@ impl Endpoint {
             dialling: network.parties.iter().map(dial).collect::<Result<_, _>>()?,
             serving: Some((party, tls::server_config(network, party, credential, revocations.clone())?)),
             revocations,
+            last_heard: Arc::default(),
             shaper: Arc::new(Shaper::new(party, shaping)),
         })
     }
@@ -109,7 +121,8 @@ impl Endpoint {
                 .map(|(party, pem)| tls::client_config(party, &profile.key, pem))
                 .collect::<Result<_, _>>()?,
             serving: None,
-            revocations: Revocations::default(),
+            revocations: Arc::new(Revocations::new(&profile.network, None)?),
+            last_heard: Arc::default(),
             shaper: Arc::new(Shaper::new(0, Shaping::default())),
         })
     }
@@ -117,6 +130,11 @@ impl Endpoint {
     /// The network that this endpoint belongs to.
     pub fn network(&self) -> &Network {
         &self.network
+    }
+
+    /// The revocations that it knows.
+    pub fn revocations(&self) -> &Revocations {
+        &self.revocations
     }
 
     /// This node's party. Panics for a client.
@@ -130,7 +148,8 @@ impl Endpoint {
 
     /// Connects to `peer` at `address`.
     pub async fn connect(&self, peer: &Peer, address: &str, service: Service) -> Result<Channel, WireError> {
-        let channel = self.dial(peer, address).await?;
+        let ((), channel) = tokio::try_join!(self.prepare_for(service), self.dial(peer, address))?;
+        self.revocations.check(peer, &channel.peer_key)?;
         channel.sender.post(&VERSION);
         channel.sender.post(&service);
         Ok(channel)
@@ -147,10 +166,19 @@ impl Endpoint {
         let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         shaping::sleep_until(self.shaper.connected(peer)).await;
         let (_, peer_key) = tls::authenticated(stream.get_ref().1)?;
-        if !self.revocations.admit(&peer_key) {
-            return Err(WireError::Refused(format!("the key of {peer} is revoked")));
-        }
-        Ok(Channel::over(stream, peer.clone(), peer_key, self.shaper.clone()))
+        self.revocations.admit(peer, &peer_key)?;
+        Ok(Channel::over(stream, peer.clone(), peer_key, self.shaper.clone(), self.watchdog(peer, peer_key)))
+    }
+
+    fn watchdog(&self, peer: &Peer, key: PublicKey) -> Watchdog {
+        let (endpoint, peer) = (self.clone(), peer.clone());
+        let watch = async move {
+            tokio::select! {
+                error = endpoint.revocations.await_revocation(&peer, &key) => tracing::warn!(%error, "hanging up"),
+                never = endpoint.keep_client_informed() => match never {},
+            }
+        };
+        watch.boxed().shared()
     }
 
     /// Connects to whichever of `party`'s coordinators answers first.
@@ -216,10 +244,15 @@ impl Endpoint {
                 let (service, channel) = accepted.map_err(|error| (from, error))?;
                 // It is not refused, since the client should try again.
                 let _counted = guests.admit(&channel.peer).ok_or((from, WireError::Closed))?;
-                let key = channel.peer_key;
+                if service == Service::Revocations {
+                    channel.sender.post(&endpoint.revocations.signed());
+                    return Ok(());
+                }
+                // What it has asked for ends too, and not only its connection.
+                let (peer, key) = (channel.peer.clone(), channel.peer_key);
                 tokio::select! {
                     () = handle(service, channel) => {}
-                    () = endpoint.revocations.await_listing(&key) => tracing::warn!(%from, "a key was revoked"),
+                    _ = endpoint.revocations.await_revocation(&peer, &key) => {}
                 }
                 Ok(())
             });
@@ -231,7 +264,8 @@ impl Endpoint {
         configure(socket2::SockRef::from(&stream))?;
         let stream = TlsAcceptor::from(config.clone()).accept(stream).await?;
         let (peer, peer_key) = tls::authenticated(stream.get_ref().1)?;
-        let mut channel = Channel::over(stream, peer, peer_key, self.shaper.clone());
+        let watchdog = self.watchdog(&peer, peer_key);
+        let mut channel = Channel::over(stream, peer, peer_key, self.shaper.clone(), watchdog);
         let reason = match channel.receiver.recv().await? {
             VERSION => match channel.receiver.recv::<Service>().await? {
                 service if service.admits(&channel.peer, *party) => return Ok((service, channel)),

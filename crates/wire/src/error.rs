@@ -1,5 +1,7 @@
 use std::io;
 
+use crate::{Party, Peer};
+
 /// Why a message did not get through.
 #[derive(Debug, thiserror::Error)]
 pub enum WireError {
@@ -15,6 +17,9 @@ pub enum WireError {
     /// One end will not talk to the other: a wrong certificate, role or version.
     #[error("refused: {0}")]
     Refused(String),
+    /// The other end has a key that is revoked. Trying again may reach its successor.
+    #[error("the key of {0} is revoked")]
+    Revoked(Peer),
     /// The other end sent something that is not a message.
     #[error("malformed message: {0}")]
     Malformed(String),
@@ -27,6 +32,15 @@ impl WireError {
     /// Whether the same call may succeed later with nothing changed at this end.
     pub fn is_transient(&self) -> bool {
         !matches!(self, Self::Refused(_) | Self::Credentials(_))
+    }
+
+    /// The same error, for a connection that waited for `party` to say which keys are revoked.
+    pub(crate) fn of_witness(self, party: Party) -> Self {
+        match self {
+            Self::Refused(why) => Self::Refused(format!("by party {party}: {why}")),
+            Self::Credentials(_) => self,
+            _ => Self::Io(io::Error::other(format!("party {party} does not say which keys are revoked: {self}"))),
+        }
     }
 
     pub(crate) fn credentials(cause: impl ToString) -> Self {

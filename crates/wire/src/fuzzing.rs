@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use rustls::pki_types::CertificateDer;
 
 pub use crate::mesh::fuzzing::gate_frames;
@@ -12,7 +13,7 @@ use crate::{Channel, Peer, PublicKey, Role, Shaping, tls};
 pub fn channel(role: Role, bytes: &[u8]) -> Channel {
     let stream = tokio::io::join(std::io::Cursor::new(bytes.to_vec()), tokio::io::sink());
     let shaper = Arc::new(Shaper::new(0, Shaping::default()));
-    Channel::over(stream, Peer { party: 1, role }, PublicKey([0; 32]), shaper)
+    Channel::over(stream, Peer { party: 1, role }, PublicKey([0; 32]), shaper, std::future::pending().boxed().shared())
 }
 
 /// What is read from a stranger's certificate before it is checked.

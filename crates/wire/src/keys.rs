@@ -82,7 +82,7 @@ impl fmt::Debug for PrivateKey {
 }
 
 /// An Ed25519 public key, written in hexadecimal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct PublicKey(pub(crate) [u8; 32]);
 
@@ -152,6 +152,16 @@ impl Authority {
     /// The party that it vouches for.
     pub fn party(&self) -> Party {
         self.party
+    }
+
+    /// The key in its root certificate.
+    pub fn public(&self) -> PublicKey {
+        self.key.public()
+    }
+
+    /// What is signed here is a hash of 32 bytes, and so can never pass for a certificate.
+    pub(crate) fn sign(&self, context: &str, message: &[u8]) -> Signature {
+        self.key.sign(context, message)
     }
 
     /// The root certificate, in PEM, for the network file.

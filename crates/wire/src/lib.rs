@@ -9,6 +9,7 @@
 mod channel;
 mod endpoint;
 mod error;
+mod exchange;
 #[cfg(any(test, feature = "testing"))]
 pub mod fuzzing;
 mod identity;
@@ -31,10 +32,11 @@ pub use channel::{Channel, Receiver, Sender};
 pub use endpoint::{Endpoint, Service, VERSION as PROTOCOL_VERSION};
 pub use error::WireError;
 pub use identity::{Peer, Role};
+pub use ipnet::IpNet;
 pub use keys::{Authority, Credential, PrivateKey, PublicKey, Signature, random_bytes};
 pub use network::{Network, PartyInfo, Policy, Profile, SigningKey, SigningKeys};
-pub use network_file::NetworkFile;
-pub use revocation::Revocations;
+pub use network_file::{NetworkFile, NetworkFileError, PartyEntry};
+pub use revocation::{Revocation, RevocationFile, Revocations};
 pub use shaping::Shaping;
 
 /// A party's number: 0, 1 or 2.

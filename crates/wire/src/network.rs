@@ -1,10 +1,12 @@
 //! The public description of a network, and a client's credentials for it.
 
+use std::net::IpAddr;
 use std::path::Path;
 
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Authority, PARTIES, PrivateKey, PublicKey, Role, Signature, WireError};
+use crate::{Authority, PARTIES, PrivateKey, PublicKey, Role, Signature, WireError, tls};
 
 /// All that is public about a network. Every node and client holds a copy.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,7 +23,7 @@ pub struct Network {
 }
 
 /// How to know a party, and where to find it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PartyInfo {
     /// The root certificate, in PEM.
@@ -30,6 +32,10 @@ pub struct PartyInfo {
     pub signing_key: PublicKey,
     /// `host:port` of the coordinator and of its standbys. Only the one in charge listens.
     pub coordinators: Vec<String>,
+    /// The networks in which its workers are. The scheduler cannot have anything else dialled. With none, they may
+    /// be anywhere, which only a network made by `trefoil dev` allows.
+    #[serde(default)]
+    pub worker_networks: Vec<IpNet>,
     /// Roots that are being replaced, and are believed meanwhile.
     #[serde(default)]
     pub earlier_roots: Vec<String>,
@@ -81,12 +87,32 @@ impl Network {
 impl PartyInfo {
     /// A party that has never changed its keys.
     pub fn new(root: String, signing_key: PublicKey, coordinators: Vec<String>) -> Self {
-        Self { root, signing_key, coordinators, earlier_roots: Vec::new(), earlier_signing_keys: Vec::new() }
+        let (worker_networks, earlier_roots, earlier_signing_keys) = Default::default();
+        Self { root, signing_key, coordinators, worker_networks, earlier_roots, earlier_signing_keys }
     }
 
     /// Every root that is believed.
     pub fn roots(&self) -> Vec<String> {
         [std::slice::from_ref(&self.root), &self.earlier_roots].concat()
+    }
+
+    /// The keys in [`PartyInfo::roots`], the present one first.
+    pub fn root_keys(&self) -> Result<Vec<PublicKey>, WireError> {
+        let key_in = |pem: &String| {
+            tls::key_in(&tls::certificate(pem)?).ok_or_else(|| WireError::credentials("a root is malformed"))
+        };
+        self.roots().iter().map(key_in).collect()
+    }
+
+    /// Whether the party has said that a worker of its may be at this address.
+    pub fn may_have_worker_at(&self, address: IpAddr) -> bool {
+        let networks = &self.worker_networks;
+        networks.is_empty() || networks.iter().any(|network| network.contains(&address.to_canonical()))
+    }
+
+    /// Whether one of its roots has issued this certificate. It may have expired.
+    pub fn has_issued(&self, certificate: &str) -> bool {
+        tls::is_issued_by(self, certificate)
     }
 
     /// Every key that it has signed snapshots with.

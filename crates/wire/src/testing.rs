@@ -25,6 +25,10 @@ impl World {
         self.authorities[party].enrol_node(role).unwrap()
     }
 
+    pub fn revoke(&self, party: Party, key: PublicKey) -> Revocation {
+        Revocation::new(&self.authorities[party], key)
+    }
+
     pub fn node(&self, party: Party, role: Role) -> Endpoint {
         let credential = self.credential(party, role);
         Endpoint::node(&self.network, &credential, Shaping { delay_ms: 1.0, bandwidth_mbit: None }).unwrap()

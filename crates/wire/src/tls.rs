@@ -36,6 +36,21 @@ fn root_of(party: &PartyInfo) -> Result<RootCertStore, WireError> {
     Ok(roots)
 }
 
+pub(crate) fn is_issued_by(party: &PartyInfo, pem: &str) -> bool {
+    // Certificates here are valid from 1975, and none ends before it was made.
+    let long_ago = UnixTime::since_unix_epoch(std::time::Duration::from_secs(1_000_000_000));
+    let verify = || {
+        let verifier = verifier_of(party).ok()?;
+        verifier.verify_client_cert(&certificate(pem).ok()?, &[], long_ago).ok()
+    };
+    verify().is_some()
+}
+
+fn verifier_of(party: &PartyInfo) -> Result<Arc<dyn ClientCertVerifier>, WireError> {
+    let builder = WebPkiClientVerifier::builder_with_provider(root_of(party)?.into(), provider());
+    builder.build().map_err(WireError::credentials)
+}
+
 /// For dialling `party`: no other root is believed.
 pub(crate) fn client_config(
     party: &PartyInfo,
@@ -57,13 +72,9 @@ pub(crate) fn server_config(
     network: &Network,
     party: Party,
     own: &Credential,
-    revocations: Revocations,
+    revocations: Arc<Revocations>,
 ) -> Result<Arc<ServerConfig>, WireError> {
-    let verifier_for = |party| {
-        let builder = WebPkiClientVerifier::builder_with_provider(root_of(party)?.into(), provider());
-        builder.build().map_err(WireError::credentials)
-    };
-    let by_party = network.parties.iter().map(verifier_for).collect::<Result<_, _>>()?;
+    let by_party = network.parties.iter().map(verifier_of).collect::<Result<_, _>>()?;
     let verifier = Doorkeeper { party, by_party, hospitals: network.hospitals.clone(), revocations };
     let mut config = ServerConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])
@@ -100,7 +111,7 @@ struct Doorkeeper {
     party: Party,
     by_party: Vec<Arc<dyn ClientCertVerifier>>,
     hospitals: Vec<u32>,
-    revocations: Revocations,
+    revocations: Arc<Revocations>,
 }
 
 impl Doorkeeper {
@@ -123,7 +134,8 @@ impl ClientCertVerifier for Doorkeeper {
         let peer = Peer::claimed_by(certificate).filter(|peer| self.admits(peer));
         let peer = peer.ok_or(CertificateError::ApplicationVerificationFailure)?;
         let verified = self.by_party[peer.party].verify_client_cert(certificate, intermediates, now)?;
-        key_in(certificate).filter(|key| self.revocations.admit(key)).ok_or(CertificateError::Revoked)?;
+        let key = key_in(certificate).ok_or(CertificateError::BadEncoding)?;
+        self.revocations.admit(&peer, &key).map_err(|_| CertificateError::Revoked)?;
         Ok(verified)
     }
 

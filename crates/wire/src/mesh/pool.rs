@@ -10,7 +10,7 @@ use rustls::ClientConnection;
 
 use super::{Address, Greeting};
 use crate::endpoint::{self, HANDSHAKE_TIMEOUT, VERSION};
-use crate::{Endpoint, Party, Peer, Role, WireError, tls};
+use crate::{Endpoint, Party, Peer, PublicKey, Role, WireError, tls};
 
 /// A worker that takes no byte for this long is given up.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -64,6 +64,12 @@ struct Route {
     background: bool,
 }
 
+impl Route {
+    fn peer(&self) -> Peer {
+        Peer { party: self.party, role: Role::Worker }
+    }
+}
+
 pub(super) struct Pool {
     endpoint: Endpoint,
     from: Address,
@@ -96,7 +102,8 @@ impl Pool {
         cancelled: impl Fn() -> bool,
     ) -> Result<(), WireError> {
         let mut connection = self.borrow(cancelled)?;
-        let written = connection.write(head, body);
+        let trusted = self.endpoint.revocations().check(&self.route.peer(), &connection.peer_key);
+        let written = trusted.and_then(|()| connection.write(head, body));
         if written.is_err() {
             // Whatever broke this one has broken the others, and each would cost an attempt to find that out.
             let mut state = self.state.lock();
@@ -138,12 +145,17 @@ impl Pool {
 struct Connection {
     tls: ClientConnection,
     socket: TcpStream,
+    peer_key: PublicKey,
 }
 
 impl Connection {
     fn dial(pool: &Pool) -> Result<Self, WireError> {
-        let peer = Peer { party: pool.route.party, role: Role::Worker };
-        let mut socket = TcpStream::connect_timeout(&pool.route.to.socket, HANDSHAKE_TIMEOUT)?;
+        let (peer, address) = (pool.route.peer(), pool.route.to.socket);
+        if !pool.endpoint.network().parties[peer.party].may_have_worker_at(address.ip()) {
+            tracing::warn!(%address, party = peer.party, "told to dial outside the party's worker networks");
+            return Err(WireError::Refused(format!("{peer} cannot be at {address}")));
+        }
+        let mut socket = TcpStream::connect_timeout(&address, HANDSHAKE_TIMEOUT)?;
         endpoint::configure((&socket).into())?;
         socket.set_read_timeout(Some(HANDSHAKE_TIMEOUT))?;
         socket.set_write_timeout(Some(WRITE_TIMEOUT))?;
@@ -156,10 +168,13 @@ impl Connection {
         while tls.is_handshaking() {
             tls.complete_io(&mut socket)?;
         }
+        let (_, peer_key) = tls::authenticated(&tls)?;
+        let admitted = pool.endpoint.revocations().admit(&peer, &peer_key);
+        admitted.inspect_err(|error| tracing::warn!(%address, %error, "no gates are sent there"))?;
         tls.set_buffer_limit(None);
         std::thread::sleep(pool.endpoint.shaper.connected(&peer).saturating_duration_since(Instant::now()));
 
-        let mut connection = Self { tls, socket };
+        let mut connection = Self { tls, socket, peer_key };
         let greeting = Greeting { version: VERSION, from: pool.from, background: pool.route.background };
         let greeting = postcard::to_stdvec(&greeting)?;
         connection.write(&[greeting.len() as u8], &greeting)?;

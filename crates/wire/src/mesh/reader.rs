@@ -14,7 +14,7 @@ use super::inbox::{Inboxes, Message};
 use super::{BACKGROUND_NICENESS, Greeting, Header, lower_priority};
 use crate::endpoint::{self, HANDSHAKE_TIMEOUT, VERSION};
 use crate::limits::ConnectionLimits;
-use crate::{Endpoint, Peer, Role, WireError, tls};
+use crate::{Endpoint, Peer, PublicKey, Role, WireError, tls};
 
 /// rustls reads 4 KiB at a time, which would be a system call each.
 const READ_BYTES: usize = 128 << 10;
@@ -52,6 +52,7 @@ pub(super) fn accept(endpoint: Endpoint, listener: TcpListener, inboxes: Weak<In
 struct Reader {
     tls: ServerConnection,
     socket: BufReader<TcpStream>,
+    peer_key: PublicKey,
 }
 
 impl Reader {
@@ -63,12 +64,12 @@ impl Reader {
         while tls.is_handshaking() {
             tls.complete_io(&mut socket)?;
         }
-        let (peer, _) = tls::authenticated(&tls)?;
+        let (peer, peer_key) = tls::authenticated(&tls)?;
         if peer.role != Role::Worker || peer.party == *party {
             return Err(WireError::Refused(format!("{peer} may not send gates")));
         }
         socket.set_read_timeout(None)?;
-        let mut reader = Self { tls, socket: BufReader::with_capacity(READ_BYTES, socket) };
+        let mut reader = Self { tls, socket: BufReader::with_capacity(READ_BYTES, socket), peer_key };
         let len = reader.read(1)?[0];
         match postcard::from_bytes(&reader.read(len.into())?)? {
             greeting @ Greeting { version: VERSION, .. } => Ok((reader, peer, greeting)),
@@ -82,6 +83,7 @@ impl Reader {
         }
         loop {
             let message = self.message();
+            let message = endpoint.revocations().check(peer, &self.peer_key).and(message);
             let Some(inboxes) = inboxes.upgrade() else { return };
             let Ok((header, bytes)) = message else { return inboxes.lost(peer.party, greeting.from) };
             let due = endpoint.shaper.arrival(peer, Header::BYTES + bytes.len());

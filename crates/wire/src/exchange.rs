@@ -1,0 +1,108 @@
+//! How revocations get about.
+//!
+//! Whoever controls the network can divert a connection to the holder of a stolen key, who will not mention that the
+//! key is revoked. So a client asks all three coordinators before it trusts any with a share. One of the other two is
+//! honest, and coordinators ask each other all the time. A worker asks its own party's.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all, try_join_all};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::reconnecting::REDIAL;
+use crate::{Endpoint, PARTIES, Party, Service, WireError};
+
+/// How often a node, or a client with an open connection, asks again.
+const PERIOD: Duration = Duration::from_secs(2);
+/// A client makes no connection for shares unless it has heard from each party within this time.
+const MAX_AGE: Duration = Duration::from_secs(60);
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a report waits for a party that may be down.
+const SHORT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// When each party was last heard. The lock is held while it is asked, so that many connections ask once.
+pub(crate) type LastHeard = [Mutex<Option<Instant>>; PARTIES];
+
+impl Endpoint {
+    /// Asks `party` unless it was heard within `max_age`. It is boxed because connecting calls it in turn.
+    fn hear_from(&self, party: Party, max_age: Duration) -> BoxFuture<'_, Result<(), WireError>> {
+        let hear = async move {
+            let mut last_heard = self.last_heard[party].lock().await;
+            if last_heard.is_none_or(|at| at.elapsed() >= max_age) {
+                let mut channel = self.connect_coordinator(party, Service::Revocations).await?;
+                self.revocations().learn(channel.receiver.recv().await?);
+                *last_heard = Some(Instant::now());
+            }
+            Ok(())
+        };
+        async move { timeout(CALL_TIMEOUT, hear).await? }.boxed()
+    }
+
+    /// What a client must do before it connects for `service`.
+    pub(crate) async fn prepare_for(&self, service: Service) -> Result<(), WireError> {
+        if self.serving.is_some() || service == Service::Revocations {
+            return Ok(());
+        }
+        if service.carries_shares() {
+            let hear = async |party| self.hear_from(party, MAX_AGE).await.map_err(|error| error.of_witness(party));
+            try_join_all((0..PARTIES).map(hear)).await?;
+        } else {
+            // Reports must be had with a party down, and go by what the others say.
+            join_all((0..PARTIES).map(|party| timeout(SHORT_TIMEOUT, self.hear_from(party, MAX_AGE)))).await;
+        }
+        Ok(())
+    }
+
+    /// Waits up to `limit` to have heard from all three parties, and otherwise says which has not answered. Connecting
+    /// needs that in any case, but does not wait, and its error would seem to be about another party.
+    pub async fn await_revocations(&self, limit: Duration) -> Result<(), (Party, WireError)> {
+        let deadline = Instant::now() + limit;
+        let hear = async |party| {
+            let mut last_error = WireError::Timeout;
+            while let Ok(heard) = tokio::time::timeout_at(deadline, self.hear_from(party, MAX_AGE)).await {
+                match heard {
+                    Ok(()) => return Ok(()),
+                    Err(error) if error.is_transient() && Instant::now() < deadline => last_error = error,
+                    Err(error) => return Err((party, error)),
+                }
+                sleep(REDIAL).await;
+            }
+            Err((party, last_error))
+        };
+        try_join_all((0..PARTIES).map(hear)).await.map(drop)
+    }
+
+    /// Returns once `party` has been heard.
+    pub async fn learn_revocations(&self, party: Party) {
+        while let Err(error) = self.hear_from(party, PERIOD).await {
+            tracing::debug!(party, %error, "cannot ask which keys are revoked");
+            sleep(if error.is_transient() { REDIAL } else { PERIOD }).await;
+        }
+    }
+
+    /// Asks each of `parties` again and again.
+    pub async fn keep_learning_revocations(&self, parties: impl IntoIterator<Item = Party>) -> Infallible {
+        let keep_asking = async |party| -> Infallible {
+            loop {
+                if let Err(error) = self.hear_from(party, PERIOD).await {
+                    tracing::debug!(party, %error, "cannot ask which keys are revoked");
+                }
+                sleep(PERIOD).await;
+            }
+        };
+        join_all(parties.into_iter().map(keep_asking)).await;
+        std::future::pending().await
+    }
+
+    /// What goes on for as long as a connection that this endpoint has dialled is open. A node asks in any case.
+    pub(crate) async fn keep_client_informed(&self) -> Infallible {
+        if self.serving.is_some() {
+            return std::future::pending().await;
+        }
+        sleep(PERIOD).await;
+        self.keep_learning_revocations(0..PARTIES).await
+    }
+}
