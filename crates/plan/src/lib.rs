@@ -35,6 +35,8 @@ pub struct Options {
     pub prefers_projections: bool,
     /// Whether to fill in [`Query::physical_plans`].
     pub prints_plans: bool,
+    /// Likewise, whether to sort within each key even where scans would cost less.
+    pub prefers_sorts: bool,
     pub sort: SortOptions,
     /// The disclosure policy, unless the network is open.
     pub disclosure: Option<Disclosure>,
@@ -45,6 +47,7 @@ impl Default for Options {
         Options {
             scans: true,
             prefers_projections: false,
+            prefers_sorts: false,
             prints_plans: false,
             sort: SortOptions::default(),
             disclosure: None,

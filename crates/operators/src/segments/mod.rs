@@ -5,6 +5,7 @@
 mod fold;
 mod frames;
 mod kinds;
+mod regroup;
 mod ties;
 mod values;
 mod windows;
@@ -16,6 +17,7 @@ use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 
 pub use fold::Op;
+pub use regroup::Regrouped;
 pub use values::{Reach, aggregate, one_row, total_to};
 pub use windows::SecondaryIndexes;
 

@@ -8,6 +8,7 @@ mod folds;
 mod layers;
 mod memo;
 mod projections;
+mod sorted;
 mod windows;
 
 use std::collections::BTreeMap;

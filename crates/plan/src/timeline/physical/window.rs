@@ -5,12 +5,12 @@ use trefoil_operators::{Grouping, Value};
 use trefoil_sql::WindowFunction;
 
 use super::tie_breakers::{TieBreakers, first_or_second, is_first_or_not};
-use super::{Emitter, NodeId, WindowScan};
+use super::{Emitter, WindowScan};
 use crate::timeline::logical::layers::AccessPath;
 use crate::timeline::{Obstacle, Planned};
 
 /// A partition by a column with more values than this takes more scans than a sort is worth.
-const MAX_CLASSES: usize = 4200;
+const MAX_CLASSES: usize = 1100;
 
 /// See [`WindowScan`].
 pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowScan) -> Planned<Value> {
@@ -18,9 +18,7 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
     let rows = emitter.flag(window.rows)?;
     let (whole, peers) =
         (emitter.segments(path, &window.partitions)?, emitter.segments(path, &window.peers)?);
-    let mut values =
-        |nodes: &[NodeId]| nodes.iter().map(|&node| emitter.value(node)).collect::<Planned<Vec<_>>>();
-    let (classes, arguments) = (values(&window.classes)?, values(&window.arguments)?);
+    let (classes, arguments) = (emitter.values(&window.classes)?, emitter.values(&window.arguments)?);
     let keys = window.tie_breakers.iter().map(|&key| Ok((key, emitter.value(key.value)?)));
     let keys = keys.collect::<Planned<_>>()?;
 
