@@ -75,6 +75,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A merge failed four times. Look for a full disk.
+      - alert: TrefoilSharesLent
+        expr: increase(trefoil_lent_objects_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Shares were lent to party {{ $labels.to }}. Ask its operator whether it was repairing its store, and with which key.
       - alert: TrefoilStoreLosesData
         expr: increase(trefoil_damaged_objects_total{ending="repaired"}[1h]) > 0
         labels: {severity: warning}

@@ -13,7 +13,7 @@ use trefoil_protocol::retention::{RetentionRequest, Ticket};
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
 use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
-use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Sender, Service, random_bytes};
+use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Sender, Service, WireError, random_bytes};
 
 use crate::retention::{RetentionClient, TIMEOUT};
 
@@ -93,7 +93,7 @@ pub async fn run(
     pinned: Option<u64>,
     mut progress: impl FnMut(Progress),
 ) -> Result<Answer, QueryError> {
-    let mut submissions = Submissions::new(profile, sql, pinned)?;
+    let mut submissions = Submissions::new(profile, sql, pinned, random_bytes()).await?;
     loop {
         let (submission, admission) = submissions.next_admitted(&mut progress).await?;
         if let Some(outcomes) = submission.outcomes() {
@@ -104,9 +104,10 @@ pub async fn run(
 
 /// Starts a query as [`run`] does, and leaves it to the parties. [`crate::retention::RetentionClient::fetch`] gets its result.
 pub async fn detach(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result<Ticket, QueryError> {
-    let (retention, mut tries) = (RetentionClient::new(profile)?, 0);
+    // All tries are one series, so that together they stay within one query's bound on failed attempts.
+    let (retention, series, mut tries) = (RetentionClient::new(profile)?, random_bytes(), 0);
     loop {
-        let mut submissions = Submissions::new(profile, sql, pinned)?;
+        let mut submissions = Submissions::new(profile, sql, pinned, series).await?;
         let ticket = submissions.next_admitted(&mut |_| ()).await?.0.ticket;
         let Err(failure) = retention.all::<()>(&RetentionRequest::Detach(ticket)).await else {
             return Ok(ticket);
@@ -133,15 +134,17 @@ struct Submissions<'a> {
 }
 
 impl<'a> Submissions<'a> {
-    fn new(profile: &'a Profile, sql: &'a str, pinned: Option<u64>) -> Result<Self, Failure> {
+    async fn new(profile: &'a Profile, sql: &'a str, pinned: Option<u64>, series: [u8; 16]) -> Result<Self, Failure> {
+        let endpoint = Endpoint::client(profile)?;
+        endpoint.await_revocations(TIMEOUT).await.map_err(|(party, error)| unanswered(error).at(party))?;
         let reading = pinned.map_or(Reading::Newest { at_least: 0 }, Reading::Retained);
         Ok(Self {
             profile,
-            endpoint: Endpoint::client(profile)?,
+            endpoint,
             sql,
             reading,
             sent: 0,
-            series: random_bytes(),
+            series,
             current: None,
         })
     }
@@ -192,6 +195,13 @@ impl<'a> Submissions<'a> {
             futures::stream::unfold(Attachment { reconnecting, party, submit, sender: None }, next).boxed()
         };
         Ok(Submission { ticket, replies: select_all((0..PARTIES).map(replies_of)), said: Default::default() })
+    }
+}
+
+fn unanswered(error: WireError) -> Failure {
+    match Failure::from(error) {
+        Failure::Unavailable(why) => Failure::Unavailable(format!("its coordinator does not answer: {why}")),
+        other => other,
     }
 }
 

@@ -7,6 +7,7 @@ pub mod jobs;
 pub mod ledger;
 mod probes;
 mod query;
+mod revocations;
 mod scheduling;
 #[cfg(test)]
 mod testing;
@@ -33,6 +34,7 @@ use crate::jobs::Jobs;
 use crate::ledger::{Ledger, Parts, Pinned, Schemas};
 use crate::probes::keep_probing;
 use crate::query::{Detached, Queries};
+use crate::revocations::StoredRevocations;
 use crate::scheduling::SchedulerInbox;
 
 /// How long a standby waits for a sign of life before it takes over.
@@ -67,6 +69,7 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) ->
 
     let serve = async {
         term.check_format().await?;
+        let revocations = StoredRevocations::load(&term, &endpoint).await?;
         while let Err(error) = shares.folders().await {
             tracing::warn!(%error, "waiting for the object store");
             tokio::time::sleep(ELECTION_TIMEOUT / 3).await;
@@ -104,6 +107,7 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) ->
         });
         tokio::select! {
             () = coordinator.work(&endpoint, listener, schedule, &scratch, &term, monitor) => {}
+            never = revocations.keep_current(&term, &endpoint) => match never {},
             () = monitor.drain_by(coordinator.finish()) => {}
         }
         Ok::<_, NodeError>(())
@@ -170,7 +174,7 @@ impl Coordinator {
                 rpc::serve(channel, read).await;
             }
             (Service::Schedule, Some(scheduler)) => scheduler.serve(channel).await,
-            (Service::Schedule | Service::Fetch, _) => {
+            (Service::Schedule | Service::Fetch | Service::Revocations, _) => {
                 channel.refuse(format!("no {service:?} service here")).await
             }
         }
@@ -206,6 +210,8 @@ impl Coordinator {
             schema_version: manifest.schema.version,
             schema_change: self.ledger.schema_change(manifest.schema),
             uploads,
+            revoked_keys: self.ledger.endpoint().revocations().counts(),
+            lent_objects: self.ledger.lent_objects(),
             upload_wait_s: upload_wait.as_secs(),
             probes: self.probes.lock().clone(),
             ..status

@@ -58,6 +58,11 @@ impl DevNetwork {
         Ok(Self { servers: Some([a?, b?, c?]), ..self })
     }
 
+    /// The root key of `party`.
+    pub fn authority(&self, party: Party) -> &Authority {
+        &self.authorities[party]
+    }
+
     /// A new client's credentials.
     pub fn profile(&self, role: Role) -> Result<Profile, WireError> {
         Profile::enrol(role, &self.authorities, &self.network)

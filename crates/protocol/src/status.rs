@@ -38,6 +38,10 @@ pub struct Status {
     pub upload_wait_s: u64,
     /// How soon the party's coordinator is answered by all that it depends on.
     pub probes: Probes,
+    /// How many of each party's revocations it knows.
+    pub revoked_keys: [usize; PARTIES],
+    /// How many share objects, or parts of large ones, this coordinator has lent to each party.
+    pub lent_objects: [u64; PARTIES],
     /// The failed proofs that this coordinator has seen, newest last.
     pub alarms: Vec<String>,
 }

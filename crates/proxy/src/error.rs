@@ -12,6 +12,7 @@ pub const CONNECTION_FAILURE: &str = "08006";
 pub const NOT_SUPPORTED: &str = "0A000";
 pub const DATA_EXCEPTION: &str = "22000";
 pub const READ_ONLY: &str = "25006";
+pub const LOGIN_REFUSED: &str = "28000";
 pub const DEPENDENT_OBJECTS: &str = "2BP01";
 /// The class "syntax error or access rule violation".
 pub const BAD_QUERY: &str = "42000";

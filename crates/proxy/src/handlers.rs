@@ -14,13 +14,13 @@ use pgwire::api::portal::{Format, Portal};
 use pgwire::api::query::{ExtendedQueryHandler, SimpleQueryHandler};
 use pgwire::api::results::{DescribePortalResponse, FieldFormat, FieldInfo, Response, Tag};
 use pgwire::api::stmt::QueryParser;
-use pgwire::api::{ClientInfo, ConnectionManager, PgWireServerHandlers, Type};
+use pgwire::api::{ClientInfo, ConnectionManager, ErrorHandler, PgWireConnectionState, PgWireServerHandlers, Type};
 use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
 use pgwire::messages::PgWireBackendMessage as Message;
 use trefoil_client::query::Progress;
 
 use crate::catalog::SERVER_VERSION;
-use crate::error::{BAD_QUERY, Error};
+use crate::error::{BAD_QUERY, Error, LOGIN_REFUSED};
 use crate::session::{Outcome, Session};
 use crate::text::Text;
 use crate::values;
@@ -77,9 +77,26 @@ impl PgWireServerHandlers for Handlers {
         Arc::new(handler.with_connection_manager(self.connections.clone()))
     }
 
+    fn error_handler(&self) -> Arc<impl ErrorHandler> {
+        Arc::new(FatalDuringLogin)
+    }
+
     /// A cancel drops the query's future, and that cancels it on the cluster.
     fn cancel_handler(&self) -> Arc<impl CancelHandler> {
         Arc::new(DefaultCancelHandler::new(self.connections.clone()))
+    }
+}
+
+/// After an error that is not fatal, `pgwire` makes the connection ready for queries, whether or not it has logged in.
+struct FatalDuringLogin;
+
+impl ErrorHandler for FatalDuringLogin {
+    fn on_error<C: ClientInfo>(&self, client: &C, error: &mut PgWireError) {
+        use PgWireConnectionState::{AuthenticationInProgress, AwaitingSslRequest, AwaitingStartup};
+        if matches!(client.state(), AwaitingSslRequest | AwaitingStartup | AuthenticationInProgress) && !error.is_fatal() {
+            let fatal = ErrorInfo::new("FATAL".into(), LOGIN_REFUSED.into(), error.to_string());
+            *error = PgWireError::UserError(fatal.into());
+        }
     }
 }
 
@@ -225,5 +242,27 @@ impl ExtendedQueryHandler for Extended {
         respond(&self.0, client, &bound(portal)?, &portal.result_column_format)
             .await
             .map_err(PgWireError::from)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pgwire::api::DefaultClient;
+
+    use super::*;
+
+    #[test]
+    fn no_error_during_a_login_leaves_the_connection_open() {
+        for (state, is_fatal) in [
+            (PgWireConnectionState::AwaitingStartup, true),
+            (PgWireConnectionState::AuthenticationInProgress, true),
+            (PgWireConnectionState::ReadyForQuery, false),
+        ] {
+            let mut client = DefaultClient::<String>::new(([127, 0, 0, 1], 1).into(), false);
+            client.set_state(state);
+            let mut error = Error::new(BAD_QUERY, "not fatal in itself").into();
+            FatalDuringLogin.on_error(&client, &mut error);
+            assert_eq!(error.is_fatal(), is_fatal);
+        }
     }
 }

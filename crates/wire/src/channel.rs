@@ -67,7 +67,7 @@ impl Channel {
         let reader = tokio::spawn(async move {
             tokio::select! {
                 biased;
-                () = watchdog => _ = were_read.send((Instant::now(), Err(revoked))),
+                () = watchdog => drop(were_read.send((Instant::now(), Err(revoked)))),
                 () = reading => {}
             }
         });

@@ -148,8 +148,8 @@ impl Endpoint {
 
     /// Connects to `peer` at `address`.
     pub async fn connect(&self, peer: &Peer, address: &str, service: Service) -> Result<Channel, WireError> {
-        let ((), channel) = tokio::try_join!(self.prepare_for(service), self.dial(peer, address))?;
-        self.revocations.check(peer, &channel.peer_key)?;
+        self.prepare_for(service).await?;
+        let channel = self.dial(peer, address).await?;
         channel.sender.post(&VERSION);
         channel.sender.post(&service);
         Ok(channel)
@@ -366,13 +366,8 @@ mod tests {
         let (listener, list) =
             (TcpListener::bind("127.0.0.1:0").await.unwrap(), tempfile::NamedTempFile::new().unwrap());
         let world = World::new(vec![listener.local_addr().unwrap().to_string()]);
-        let revocations = Revocations(Some(list.path().into()));
-        let server = Endpoint::wary_node(
-            &world.network,
-            &world.credential(0, Role::Coordinator),
-            Shaping::default(),
-            revocations,
-        )
+        let credential = world.credential(0, Role::Coordinator);
+        let server = Endpoint::node_with_revocations(&world.network, &credential, Shaping::default(), Some(list.path().into()))
         .unwrap();
         tokio::spawn(async move {
             server.listen(listener, |_, channel| crate::rpc::serve(channel, async |(): ()| ())).await

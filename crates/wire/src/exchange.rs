@@ -21,7 +21,7 @@ const PERIOD: Duration = Duration::from_secs(2);
 const MAX_AGE: Duration = Duration::from_secs(60);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a report waits for a party that may be down.
-const SHORT_TIMEOUT: Duration = Duration::from_secs(1);
+const SHORT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// When each party was last heard. The lock is held while it is asked, so that many connections ask once.
 pub(crate) type LastHeard = [Mutex<Option<Instant>>; PARTIES];

@@ -121,7 +121,13 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
             worker.record(&attempt, state);
         }
     };
-    let (commands, fetches) = (worker.take_commands(), fetch::serve(&worker, fetches));
+    let commands = async {
+        // No gate is sent before it is known which keys are revoked.
+        let (endpoint, party) = (&worker.endpoint, worker.endpoint.party());
+        endpoint.learn_revocations(party).await;
+        tokio::join!(worker.take_commands(), endpoint.keep_learning_revocations([party]))
+    };
+    let fetches = fetch::serve(&worker, fetches);
     let work = async {
         tokio::join!(commands, worker.forget_when_orphaned(), worker.keep_reporting(), record, fetches)
     };

@@ -19,7 +19,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         (table @ 0..3, _) => rows(table.into(), bytes),
         (3, _) => object(bytes),
         (4 | 5, Ok(ddl)) => _ = Schema::parse(ddl, 18),
-        (6, Ok(text)) => _ = toml::from_str(text).map(NetworkFile::agreed),
+        (6, Ok(text)) => _ = toml::from_str(text).map(|file: NetworkFile| file.agreed().is_ok()),
         (7, Ok(text)) => _ = toml::from_str::<Profile>(text).map(|profile| Endpoint::client(&profile)),
         _ => {}
     }

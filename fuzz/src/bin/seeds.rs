@@ -9,7 +9,7 @@ use trefoil_bits::Plane;
 use trefoil_client::synth::{Format, Population, SCHEMA};
 use trefoil_node::dev::DevNetwork;
 use trefoil_store::Object;
-use trefoil_wire::{NetworkFile, Policy, Role};
+use trefoil_wire::{NetworkFile, PartyEntry, Policy, Role};
 
 type Outcome = Result<(), Box<dyn std::error::Error>>;
 
@@ -32,7 +32,8 @@ fn main() -> Outcome {
     seed("files", &[4], SCHEMA.as_bytes())?;
     seed("files", &[4], b"CREATE TABLE t (a INT, b DATE, c TIMESTAMP, CHECK (a > 0 OR b IS NULL)); CREATE TABLE u (a BOOLEAN, b TEXT); INSERT INTO u VALUES (TRUE, 'x')")?;
     let keys = DevNetwork::generate("CREATE TABLE t (a INT)".into(), 2, Policy::Open, 1)?;
-    seed("files", &[6], toml::to_string(&NetworkFile::draft(keys.network.clone()))?.as_bytes())?;
+    let entries = [0, 1, 2].map(|party| PartyEntry::new(keys.authority(party), keys.network.parties[party].clone()));
+    seed("files", &[6], toml::to_string(&NetworkFile::draft(1, entries, |_| keys.network.clone()))?.as_bytes())?;
     seed("files", &[7], toml::to_string(&keys.profile(Role::Hospital(1))?)?.as_bytes())?;
     (0..16).try_for_each(|kind| seed("messages", &[kind], &[0; 300]))?;
     [0, 128, 129, 130, 131, 132].into_iter().try_for_each(|kind| seed("gates", &[kind], &[0; 66]))?;

@@ -132,14 +132,18 @@ impl JobTable {
     }
 
     fn raise_alarm(&mut self, id: JobId, why: String) {
+        self.note_alarm(id, &why);
+        self.close(id, Some(JobError::Tampered(why)));
+    }
+
+    fn note_alarm(&mut self, id: JobId, why: &str) {
         if self.alarms.iter().all(|(job, _)| *job != id) {
             tracing::error!(job = ?id, why, "ALARM: tampering detected");
             if self.alarms.len() == MAX_ALARMS {
                 self.alarms.pop_front();
             }
-            self.alarms.push_back((id, why.clone()));
+            self.alarms.push_back((id, why.into()));
         }
-        self.close(id, Some(JobError::Tampered(why)));
     }
 
     pub fn end_merges(&mut self, is_over: impl Fn(Folder) -> bool) {
@@ -282,7 +286,7 @@ impl JobTable {
             return self.close(id, Some(error));
         }
         if !self.accounts.charge(job.plan.spec.account) {
-            tracing::error!(job = ?id, "ALARM: so many attempts have failed that a party may be guessing at proofs");
+            self.note_alarm(id, "so many attempts have failed that a party may be guessing at proofs");
             return self.close(id, Some(JobError::TooLarge("too many of its attempts have failed".into())));
         }
         job.record(assignment.placement.clone(), AttemptState::Going(Progress::Placed));

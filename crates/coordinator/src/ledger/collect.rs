@@ -15,8 +15,6 @@ use super::intake::PendingChange;
 
 /// How often to look for leftovers when no snapshot has been replaced.
 const SWEEP_PERIOD: Duration = Duration::from_secs(30);
-/// How long an upload that is in no snapshot can be resumed, after anybody last showed an interest in it.
-const RESUME_GRACE: Duration = Duration::from_secs(3600);
 /// How long shares are kept that no snapshot or waiting upload lists.
 const UPLOAD_GRACE: Duration = Duration::from_secs(300);
 
@@ -64,7 +62,7 @@ impl Collector {
             ));
         }
         let is_settled = |pending: &PendingChange| pending.is_settled_in(&ledger.log.history());
-        if let Err(error) = ledger.intake.forget(is_settled, RESUME_GRACE).await {
+        if let Err(error) = ledger.intake.forget(is_settled).await {
             // If the disk is full, what follows is the cure.
             tracing::warn!(%error, "cannot forget old uploads");
         }

@@ -15,11 +15,16 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Batch, BatchName, Dataset, Digest, Folder, History, StoreError, decode, encode};
 
 use super::POLL;
+use crate::audit::now_s;
 
 const PREFIX: &str = "passed/";
 const PENDING_CHANGES_PER_HOSPITAL: usize = 64;
 /// How long a try that came to nothing stands. It outlasts the patience of the client that waited.
 const FAILURE_STANDS: Duration = Duration::from_secs(20);
+
+/// A pending change whose hospital has not asked about it for this long is abandoned, and is neither merged nor
+/// signed. Until then its upload can be resumed. Nothing that the proposer says counts towards that.
+const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
 
 /// What a hospital wants.
 #[derive(Clone, Serialize, Deserialize)]
@@ -74,7 +79,7 @@ pub(super) enum Stage {
 pub(super) struct Waiting {
     pub(super) pending: PendingChange,
     pub(super) stage: Stage,
-    /// When its hospital, or a merge, last showed an interest; or when it failed.
+    /// When its hospital last asked about it, or when it failed.
     pub(super) touched: Instant,
     /// When this coordinator first heard of it.
     since: Instant,
@@ -83,6 +88,18 @@ pub(super) struct Waiting {
 impl Waiting {
     fn new(pending: PendingChange, stage: Stage) -> Self {
         Self { pending, stage, touched: Instant::now(), since: Instant::now() }
+    }
+
+    /// For a batch that had passed its check at `passed_s`, under an earlier coordinator.
+    fn resume(pending: PendingChange, passed_s: u64) -> Self {
+        let age = Duration::from_secs(now_s().saturating_sub(passed_s));
+        let stage = if age < ABANDONED_AFTER { Stage::Passed } else { Stage::Arriving };
+        let touched = Instant::now().checked_sub(age).unwrap_or_else(Instant::now);
+        Self { touched, ..Self::new(pending, stage) }
+    }
+
+    fn is_abandoned(&self) -> bool {
+        self.touched.elapsed() > ABANDONED_AFTER
     }
 
     /// A withdrawal is the same wish each time it is asked for, so its failure must not last for ever.
@@ -109,9 +126,9 @@ impl Intake {
         let cells = term.catalog().list(PREFIX).await?;
         // The key holds the pending change's digest, so damage cannot turn one batch into another.
         let sound = |(key, bytes): &(String, Vec<u8>)| {
-            decode(bytes).filter(|it: &PendingChange| *key == key_of(&it.digest()))
+            decode(bytes).filter(|(it, _): &(PendingChange, u64)| *key == key_of(&it.digest()))
         };
-        let passed = |pending: PendingChange| (pending.digest(), Waiting::new(pending, Stage::Passed));
+        let passed = |(pending, time_s): (PendingChange, u64)| (pending.digest(), Waiting::resume(pending, time_s));
         let pending_changes = PendingChanges {
             waiting: cells.iter().filter_map(sound).map(passed).collect(),
             ..PendingChanges::default()
@@ -148,10 +165,11 @@ impl Intake {
             .borrow()
             .waiting
             .get(digest)
+            .filter(|waiting| !waiting.is_abandoned())
             .map(|waiting| (waiting.pending.clone(), waiting.stage.clone()))
     }
 
-    /// Looks a pending change up, and keeps it from being forgotten.
+    /// Looks a pending change up, for its hospital, which keeps it from being abandoned.
     pub(super) fn touch(&self, digest: &Digest) -> Option<(PendingChange, Stage)> {
         self.pending_changes.send_if_modified(|pending_changes| {
             let waiting = pending_changes.waiting.get_mut(digest);
@@ -176,7 +194,7 @@ impl Intake {
     /// Remembers durably that a batch has passed its check, so that a merge survives a restart.
     pub(super) async fn pass(&self, pending: &PendingChange) -> Result<(), StoreError> {
         let digest = pending.digest();
-        self.term.write(&[(&key_of(&digest), Some(&encode(pending)))]).await?;
+        self.term.write(&[(&key_of(&digest), Some(&encode(&(pending, now_s()))))]).await?;
         self.advance(&digest, |stage| *stage == Stage::Arrived, Stage::Passed);
         Ok(())
     }
@@ -219,7 +237,7 @@ impl Intake {
     /// Waits a moment for all of a pending change's objects to be here.
     pub(super) async fn await_arrival(&self, digest: &Digest) -> Option<()> {
         let arrived = |pending_changes: &PendingChanges| {
-            pending_changes.waiting.get(digest).is_some_and(|it| it.stage != Stage::Arriving)
+            pending_changes.waiting.get(digest).is_some_and(|it| it.stage != Stage::Arriving && !it.is_abandoned())
         };
         timeout(POLL, self.subscribe().wait_for(arrived)).await.ok().map(drop)
     }
@@ -266,21 +284,20 @@ impl Intake {
         datasets.flatten().collect()
     }
 
-    /// Drops the pending changes that are settled, or in which nobody has shown an interest for `grace`.
+    /// Drops the pending changes that are settled, or abandoned.
     pub(super) async fn forget(
         &self,
         is_settled: impl Fn(&PendingChange) -> bool,
-        grace: Duration,
     ) -> Result<(), StoreError> {
         let all: Vec<_> = self
             .pending_changes
             .borrow()
             .waiting
             .values()
-            .map(|it| (it.pending.clone(), it.touched))
+            .map(|it| (it.pending.clone(), it.is_abandoned()))
             .collect();
-        for (pending, touched) in all {
-            if is_settled(&pending) || touched.elapsed() > grace {
+        for (pending, is_abandoned) in all {
+            if is_settled(&pending) || is_abandoned {
                 let digest = pending.digest();
                 self.term.write(&[(&key_of(&digest), None)]).await?;
                 self.pending_changes
@@ -293,4 +310,30 @@ impl Intake {
 
 fn key_of(digest: &Digest) -> String {
     format!("{PREFIX}{digest}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn what_its_hospital_has_abandoned_is_not_merged_even_after_a_restart() {
+        let folder = tempfile::tempdir().unwrap();
+        let catalog = trefoil_store::catalog::open(folder.path().to_str().unwrap()).await.unwrap();
+        let term = Arc::new(Term::win(catalog, "a", POLL).await);
+        let pending = PendingChange::Withdraw(BatchName { hospital: 1, name: "night".into() });
+        let digest = pending.digest();
+        for (age_s, is_passed) in [(2 * ABANDONED_AFTER.as_secs(), false), (0, true)] {
+            term.write(&[(&key_of(&digest), Some(&encode(&(&pending, now_s() - age_s))))]).await.unwrap();
+            assert_eq!(Intake::open(term.clone()).await.unwrap().not_passed(vec![digest]).is_empty(), is_passed);
+        }
+
+        let intake = Intake::open(term).await.unwrap();
+        tokio::time::pause();
+        tokio::time::advance(ABANDONED_AFTER + POLL).await;
+        assert_eq!(intake.not_passed(vec![digest]), [digest]);
+        assert_eq!(intake.await_arrival(&digest).await, None);
+        intake.enter(pending, Stage::Passed).unwrap();
+        assert!(intake.not_passed(vec![digest]).is_empty());
+    }
 }

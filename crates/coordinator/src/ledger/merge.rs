@@ -111,7 +111,6 @@ impl Ledger {
         order: MergeCommand,
         round: u64,
     ) -> Result<Option<OwnCommitments>, Failure> {
-        order.pending_changes.iter().for_each(|pending| drop(self.intake.touch(pending)));
         let draft = self.merges.poll(order.label(), round, self.clone().merge(order)).await?;
         Ok(draft.map(|draft| draft.own.clone()))
     }
@@ -232,6 +231,9 @@ impl Ledger {
         let snapshot = draft.complete(self.party, commitments);
         let snapshot =
             snapshot.ok_or_else(|| unavailable("the proposal lists other shares than were merged here"))?;
+        if !self.intake.not_passed(order.pending_changes.clone()).is_empty() {
+            return Err(unavailable("a hospital has abandoned what that merge was for"));
+        }
         self.signed_folders.lock().await.insert(order.folder());
         self.await_restored().await?;
         self.restore_schemas().await?;

@@ -42,11 +42,12 @@ use retained::Retained;
 use running::Running;
 pub use schemas::Schemas;
 use tokio::sync::{Mutex, Notify, Semaphore, watch};
+use tracing::Instrument;
 use trefoil_store::catalog::Term;
 use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Folder, Log, LogCopy, LogParts, Shares, StoreError};
-use trefoil_wire::{Channel, Endpoint, Party, PrivateKey, Role, rpc};
+use trefoil_wire::{Channel, Endpoint, PARTIES, Party, PrivateKey, Role, rpc};
 
 use crate::jobs::Jobs;
 
@@ -95,6 +96,8 @@ pub struct Ledger {
     repairing: repair::Repairing,
     /// Bounds the memory of objects on their way to a peer.
     lending: Semaphore,
+    /// How many objects, or parts of large ones, it has lent to each party.
+    lent: parking_lot::Mutex<[u64; PARTIES]>,
     damage_found: Notify,
 }
 
@@ -120,6 +123,7 @@ impl Ledger {
             restored: watch::Sender::new(false),
             repairing: repair::Repairing::default(),
             lending: Semaphore::new(repair::OBJECTS_AT_ONCE),
+            lent: Default::default(),
             damage_found: Notify::new(),
             parts,
         }))
@@ -146,8 +150,10 @@ impl Ledger {
                 rpc::serve(channel, |request| session.clone().answer(request)).await;
             }
             Role::Coordinator => {
-                let asker = channel.peer.party;
-                rpc::serve(channel, |request| self.clone().answer(asker, request)).await;
+                let (asker, key) = (channel.peer.party, String::from(channel.peer_key));
+                // Whatever is lent is logged with the key that asked for it.
+                let span = tracing::error_span!("asked", key);
+                rpc::serve(channel, |request| self.clone().answer(asker, request).instrument(span.clone())).await;
             }
             _ => channel.refuse("only member hospitals may upload".into()).await,
         }
@@ -156,6 +162,14 @@ impl Ledger {
     /// Whether this party has compared its log with both others' since it started.
     pub fn is_caught_up(&self) -> bool {
         *self.caught_up.borrow()
+    }
+
+    pub(crate) fn endpoint(&self) -> &Endpoint {
+        &self.parts.endpoint
+    }
+
+    pub(crate) fn lent_objects(&self) -> [u64; PARTIES] {
+        *self.lent.lock()
     }
 
     /// The alarm that stands while some party shows a forked or forged log.

@@ -121,7 +121,11 @@ impl Ledger {
         match self.parts.shares.get(&id).await {
             Ok(object) => {
                 let start = offset.min(object.bytes().len());
-                Ok(Some(object.bytes().slice(start..object.bytes().len().min(start + PART_BYTES))))
+                let part = object.bytes().slice(start..object.bytes().len().min(start + PART_BYTES));
+                tracing::warn!(to = asker, %id, share = id.share, offset, bytes = part.len(), "lent a share");
+                count(&EVENTS.lent_objects, &asker.to_string());
+                self.lent.lock()[asker] += 1;
+                Ok(Some(part))
             }
             Err(StoreError::Damaged(_)) => Ok(None),
             Err(error) => Err(error.into()),

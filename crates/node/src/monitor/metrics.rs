@@ -27,6 +27,8 @@ pub struct Events {
     pub merges: IntCounterVec,
     /// `repaired` or `lost`.
     pub damaged_objects: IntCounterVec,
+    /// Share objects, or parts of large ones, that were sent to another party, by its number.
+    pub lent_objects: IntCounterVec,
     /// `settled` or `failed`.
     pub attempts: IntCounterVec,
     pub sent_bytes: IntCounter,
@@ -34,11 +36,12 @@ pub struct Events {
 
 pub static EVENTS: LazyLock<Events> = LazyLock::new(|| {
     // Each series starts at zero, or its first event would not show as an increase.
-    let by_ending = |name: &str, help: &str, endings: &[&str]| {
-        let counters = IntCounterVec::new(Opts::new(name, help), &["ending"]).expect(WELL_FORMED);
-        endings.iter().for_each(|ending| drop(counters.with_label_values(&[ending])));
+    let by_label = |label: &str, name: &str, help: &str, values: &[&str]| {
+        let counters = IntCounterVec::new(Opts::new(name, help), &[label]).expect(WELL_FORMED);
+        values.iter().for_each(|value| drop(counters.with_label_values(&[value])));
         counters
     };
+    let by_ending = |name: &str, help: &str, endings: &[&str]| by_label("ending", name, help, endings);
     let waits =
         HistogramOpts::new("query_duration_seconds", "From a query's arrival to its shares' leaving.")
             .buckets(exponential_buckets(0.125, 2.0, 14).expect(WELL_FORMED));
@@ -55,6 +58,7 @@ pub static EVENTS: LazyLock<Events> = LazyLock::new(|| {
             "Objects found missing or damaged.",
             &["repaired", "lost"],
         ),
+        lent_objects: by_label("to", "lent_objects_total", "Share objects sent to another party for a repair.", &["0", "1", "2"]),
         attempts: by_ending("attempts_total", "A worker's attempts at tasks.", &["settled", "failed"]),
         sent_bytes: IntCounter::new("sent_bytes_total", "Gates and proofs sent to other parties.")
             .expect(WELL_FORMED),
@@ -111,7 +115,7 @@ struct Page(Registry);
 
 impl Page {
     fn coordinator_events(&self) {
-        [&EVENTS.queries, &EVENTS.merges, &EVENTS.damaged_objects]
+        [&EVENTS.queries, &EVENTS.merges, &EVENTS.damaged_objects, &EVENTS.lent_objects]
             .into_iter()
             .for_each(|events| self.add(events));
         self.add(&EVENTS.query_seconds);

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use trefoil_wire::{Endpoint, PrivateKey, Profile, Role};
 
-use super::{Application, Certified, agreed_network, write_new};
+use super::{Application, Certified, agreed_file, write_new};
 use crate::failure::Failure;
 use crate::files;
 
@@ -66,9 +66,15 @@ pub fn run(command: Command) -> Result<(), Failure> {
     }
 }
 
+impl Who {
+    pub fn role(self) -> Role {
+    let role = self.hospital.map(Role::Hospital).or(self.researcher.map(Role::Researcher));
+    role.or(self.auditor.map(Role::Auditor)).expect("the command line demands one of the three")
+}
+}
+
 fn apply(who: Who, key_file: &Path, out: &Path) -> Result<(), Failure> {
-    let role = who.hospital.map(Role::Hospital).or(who.researcher.map(Role::Researcher));
-    let role = role.or(who.auditor.map(Role::Auditor)).expect("the command line demands one of the three");
+    let role = who.role();
     role.check_name()?;
     let key = PrivateKey::generate();
     let application = Application { key: key.public(), role: role.clone() };
@@ -78,12 +84,23 @@ fn apply(who: Who, key_file: &Path, out: &Path) -> Result<(), Failure> {
 }
 
 fn finish(key: &Path, network: &Path, certificates: &[PathBuf], out: &Path) -> Result<(), Failure> {
-    let (OwnKey { key, role }, network) = (files::read_toml(key)?, agreed_network(network)?);
+    let (OwnKey { key, role }, file) = (files::read_toml(key)?, agreed_file(network)?);
+    let network = file.proposed().clone();
     let certified =
         certificates.iter().map(|path| files::read_toml(path)).collect::<Result<Vec<Certified>, _>>()?;
     let from = |party| {
-        let found = certified.iter().find(|it| it.party == party).map(|it| it.certificate.clone());
-        found.ok_or_else(|| Failure::bad_input(format!("none of those certificates is from party {party}")))
+        let found = certified.iter().find(|it| it.party == party);
+        let problem = match found {
+            None => format!("none of those certificates is from party {party}"),
+            Some(it) if !network.parties[party].has_issued(&it.certificate) => {
+                format!("party {party}'s certificate is not from a root that this network file lists")
+            }
+            Some(it) if it.network_version > file.version() => {
+                format!("this network file is out of date: party {party} has version {}", it.network_version)
+            }
+            Some(it) => return Ok(it.certificate.clone()),
+        };
+        Err(Failure::bad_input(problem))
     };
     let profile = Profile { role, key, certificates: [from(0)?, from(1)?, from(2)?], network };
     // Finds a certificate that is for another key.

@@ -1,13 +1,15 @@
 //! Setting up a real network, in which nobody ever sees another's private key. `docs/operators.md` has the steps.
 
 pub mod enrol;
+mod keys;
 pub mod network;
 pub mod party;
+mod review;
 
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use trefoil_wire::{Network, NetworkFile, Party, PublicKey, Role};
+use trefoil_wire::{NetworkFile, Party, PublicKey, Role};
 
 use crate::failure::{Blame, Failure};
 use crate::files;
@@ -23,14 +25,17 @@ struct Application {
 #[derive(Serialize, Deserialize)]
 struct Certified {
     party: Party,
+    /// The version of the network file that is in force there. The client takes no older one.
+    network_version: u32,
     certificate: String,
 }
 
-/// The network in a file that all three parties have signed.
-fn agreed_network(path: &Path) -> Result<Network, Failure> {
-    let network_file: NetworkFile = files::read_toml(path)?;
-    eprintln!("The network's fingerprint is {}.", network_file.fingerprint());
-    network_file.agreed().or_bad_input(path.display())
+/// A network file that all three parties have signed.
+fn agreed_file(path: &Path) -> Result<NetworkFile, Failure> {
+    let file: NetworkFile = files::read_toml(path)?;
+    file.agreed().or_bad_input(path.display())?;
+    eprintln!("The network's fingerprint is {}.", file.fingerprint());
+    Ok(file)
 }
 
 /// Writes a file that holds a key, and never over another.

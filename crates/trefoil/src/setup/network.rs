@@ -1,12 +1,14 @@
 //! `trefoil network`: the one public file that all three parties sign.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
+use similar::ChangeTag;
 use trefoil_protocol::schema::schema_changes;
 use trefoil_schema::Schema;
-use trefoil_wire::{Network, NetworkFile, PartyInfo, Policy};
+use trefoil_wire::{Network, NetworkFile, PARTIES, PartyEntry, PartyInfo, Policy};
 
-use super::party::KeysOption;
+use super::keys::{Keys, KeysOption};
+use super::{agreed_file, review};
 use crate::failure::{Blame, Failure};
 use crate::files;
 
@@ -14,16 +16,8 @@ use crate::files;
 pub enum Command {
     /// Put a network file together, for the parties to sign. Anybody may do this
     Draft(Draft),
-    /// Sign a network file as one of its parties
-    Sign {
-        #[command(flatten)]
-        keys: KeysOption,
-        /// The network file in force. The changes to its schema are listed, and refused if the data cannot follow
-        #[arg(long, value_name = "FILE")]
-        replaces: Option<PathBuf>,
-        /// The network file, which is changed in place
-        file: PathBuf,
-    },
+    /// Show what a network file would change for this party, and with `--accept`, sign it
+    Sign(Sign),
     /// Show a network file's fingerprint and terms, and check that all three parties have signed it
     Verify {
         /// The network file
@@ -42,6 +36,9 @@ pub struct Draft {
     /// The fewest patients behind a cell of a result. With 0, there is no disclosure policy at all
     #[arg(long, value_name = "N", default_value_t = 11)]
     min_cell: u32,
+    /// The network file in force, unless this is the first
+    #[arg(long, value_name = "FILE")]
+    replaces: Option<PathBuf>,
     /// The network file to write
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -50,64 +47,112 @@ pub struct Draft {
     parties: Vec<PathBuf>,
 }
 
+#[derive(clap::Args)]
+pub struct Sign {
+    #[command(flatten)]
+    keys: KeysOption,
+    /// The fingerprint of another party's new or changed entry, as its own operator has told you. May be repeated
+    #[arg(long, value_name = "FINGERPRINT")]
+    confirm: Vec<String>,
+    /// The fingerprint of the file, once you have read what this command shows without it
+    #[arg(long, value_name = "FINGERPRINT")]
+    accept: Option<String>,
+    /// The network has never had an upload, so it can take any schema
+    #[arg(long)]
+    holds_no_data: bool,
+    /// The network file, which is changed in place
+    file: PathBuf,
+}
+
 pub fn run(command: Command) -> Result<(), Failure> {
     match command {
         Command::Draft(arguments) => draft(arguments),
-        Command::Sign { keys, replaces, file } => {
-            let (keys, mut network_file) = (keys.load()?, files::read_toml::<NetworkFile>(&file)?);
-            keys.find_self_in(network_file.proposed())?;
-            let earlier = replaces.as_deref().map(files::read_toml::<NetworkFile>).transpose()?;
-            let changes =
-                schema_changes(earlier.as_ref().map(NetworkFile::proposed), network_file.proposed());
-            changes.or_bad_input(file.display())?.iter().for_each(|change| println!("change       {change}"));
-            network_file.sign(&keys.signing_key);
-            describe(&network_file);
-            files::write_toml(&file, &network_file)
-        }
-        Command::Verify { file } => {
-            let network_file: NetworkFile = files::read_toml(&file)?;
-            describe(&network_file);
-            network_file.agreed().map(drop).or_bad_input(file.display())
+        Command::Sign(arguments) => sign(arguments),
+        Command::Verify { file: path } => {
+            let file: NetworkFile = files::read_toml(&path)?;
+            review::print(None, &file);
+            review::print_signatures(&file);
+            file.agreed().map(drop).or_bad_input(path.display())
         }
     }
+}
+
+fn sign(Sign { keys, confirm, accept, holds_no_data, file: path }: Sign) -> Result<(), Failure> {
+    let (keys, mut file) = (keys.load()?, files::read_toml::<NetworkFile>(&path)?);
+    file.check_entries().or_bad_input(path.display())?;
+    if file.entry(keys.party()).fingerprint() != keys.entry.fingerprint() {
+        let party = keys.party();
+        return Err(Failure::bad_input(format!("party {party}'s entry in that file is not the newest of these keys")));
+    }
+    keys.is_new(&file)?;
+    let old = keys.in_force.as_ref();
+    review::print(old, &file);
+    let stored_under = old.filter(|_| !holds_no_data).map(NetworkFile::proposed);
+    for change in schema_changes(stored_under, file.proposed()).or_bad_input(path.display())? {
+        review::print_line(ChangeTag::Insert, &format!("change       {change}"));
+    }
+    check_other_entries(&keys, &file, &confirm)?;
+    let fingerprint = file.fingerprint().to_string();
+    match accept {
+        Some(accepted) if accepted == fingerprint => file.sign(&keys.authority),
+        Some(_) => return Err(Failure::bad_input("this is not the file that you have read; nothing was signed")),
+        None => {
+            let how = format!("nothing was signed; if you agree to all of the above, add --accept {fingerprint}");
+            return Err(Failure::bad_input(how));
+        }
+    }
+    review::print_signatures(&file);
+    files::write_toml(&path, &file)
+}
+
+/// An entry's own signature shows nothing about whose it is: the drafter may have made it up, or have stolen the root.
+/// So its fingerprint is not shown here, and has to come from its party.
+fn check_other_entries(keys: &Keys, file: &NetworkFile, confirmed: &[String]) -> Result<(), Failure> {
+    for party in (0..PARTIES).filter(|&party| party != keys.party()) {
+        let (new, old) = (file.entry(party), keys.in_force.as_ref().map(|old| old.entry(party)));
+        let refuse = |why: &str| Err(Failure::bad_input(format!("party {party}'s entry {why}; nothing was signed")));
+        if new.info.worker_networks.is_empty() {
+            return refuse("does not say where its workers are");
+        }
+        if old.as_ref().is_some_and(|old| drops_a_signing_key(&old.info, &new.info)) {
+            return refuse("leaves out a signing key, or revives one, and the snapshot log depends on that");
+        }
+        let is_known = old.is_some_and(|old| old.fingerprint() == new.fingerprint());
+        if !is_known && !confirmed.contains(&new.fingerprint().to_string()) {
+            return refuse("is new here. Ask its own operator for its fingerprint, and give that with --confirm");
+        }
+    }
+    Ok(())
+}
+
+fn drops_a_signing_key(old: &PartyInfo, new: &PartyInfo) -> bool {
+    let new = new.signing_keys().0;
+    old.signing_keys().0.iter().any(|old| {
+        !new.iter().any(|new| new.key == old.key && (new.last_snapshot.is_some() || old.last_snapshot.is_none()))
+    })
 }
 
 fn draft(arguments: Draft) -> Result<(), Failure> {
     let schema = files::read_text(&arguments.schema)?;
     Schema::parse(&schema, arguments.hospitals).or_bad_input(arguments.schema.display())?;
-    let party = |party: usize| files::read_toml::<PartyInfo>(Path::new(&arguments.parties[party]));
-    let network_file = NetworkFile::draft(Network {
+    let entry = |party: usize| {
+        let entry: PartyEntry = files::read_toml(&arguments.parties[party])?;
+        let misplaced = || format!("{} is the entry of party {}", arguments.parties[party].display(), entry.party);
+        if entry.party == party { Ok(entry) } else { Err(Failure::bad_input(misplaced())) }
+    };
+    let replaced = arguments.replaces.as_deref().map(agreed_file).transpose()?;
+    let version = replaced.as_ref().map_or(1, |old| old.version().saturating_add(1));
+    let file = NetworkFile::draft(version, [entry(0)?, entry(1)?, entry(2)?], |parties| Network {
         hospitals: (1..=arguments.hospitals).collect(),
         schema,
         policy: match arguments.min_cell {
             0 => Policy::Open,
             min_cell => Policy::Guarded { min_cell },
         },
-        parties: [party(0)?, party(1)?, party(2)?],
+        parties,
     });
-    describe(&network_file);
-    files::write_toml(&arguments.out, &network_file)
-}
-
-fn describe(network_file: &NetworkFile) {
-    let (network, unsigned) = (network_file.proposed(), network_file.unsigned_by());
-    println!("fingerprint  {}", network_file.fingerprint());
-    println!("hospitals    {}", network.hospitals.len());
-    match network.policy {
-        Policy::Open => println!("policy       none: any query is answered, for any row"),
-        Policy::Guarded { min_cell } => {
-            println!("policy       only aggregates over at least {min_cell} patients")
-        }
-    }
-    for (number, party) in network.parties.iter().enumerate() {
-        let state = if unsigned.contains(&number) { "NOT SIGNED" } else { "signed" };
-        println!(
-            "party {number}      {state}; key {}; at {}",
-            String::from(party.signing_key),
-            party.coordinators.join(", ")
-        );
-        if !party.earlier_roots.is_empty() {
-            println!("             its earlier root is still believed");
-        }
-    }
+    file.check_entries().or_bad_input("the parties' entries")?;
+    review::print(replaced.as_ref(), &file);
+    review::print_signatures(&file);
+    files::write_toml(&arguments.out, &file)
 }

@@ -6,13 +6,14 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use serde::{Deserialize, Serialize};
 use trefoil_node::{Config, CoordinatorConfig, Duty, Quota, WorkerConfig};
 use trefoil_wire::{
-    Authority, Credential, Network, Party, PartyInfo, Peer, PrivateKey, PublicKey, Revocations, Role,
+    Authority, Credential, IpNet, PartyEntry, PartyInfo, Peer, PrivateKey, PublicKey, Revocation, RevocationFile, Role,
 };
 
-use super::{Application, Certified, agreed_network, write_new};
+use super::enrol::Who;
+use super::keys::{Keys, KeysOption};
+use super::{Application, Certified, review, write_new};
 use crate::failure::{Blame, Failure};
 use crate::files;
 
@@ -20,15 +21,22 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make a party's keys, and the public file that describes it
+    /// Make a party's keys, and its signed entry for the network file
     Init(Init),
-    /// End the use of the keys that have been replaced, in a party's public file
+    /// Make a new entry, with other addresses
+    Move {
+        #[command(flatten)]
+        addresses: Addresses,
+        #[command(flatten)]
+        entry: NewEntry,
+    },
+    /// Make a new entry, in which the keys that were replaced count no longer
     Retire {
         /// The last snapshot that the replaced signing key has signed
         #[arg(long, value_name = "N")]
         last_snapshot: u64,
-        /// The public file, which is changed in place
-        file: PathBuf,
+        #[command(flatten)]
+        entry: NewEntry,
     },
     /// Make a coordinator's settings, with a fresh key and certificate
     Coordinator(Coordinator),
@@ -36,7 +44,7 @@ pub enum Command {
     Worker(Worker),
     /// Certify a hospital, a researcher or an auditor, or renew their certificate
     Certify(Certify),
-    /// Add a key to the list that this party's nodes refuse
+    /// Revoke a key that this party has certified, for all nodes and clients
     Revoke(Revoke),
 }
 
@@ -45,24 +53,35 @@ pub struct Init {
     /// The party's number
     #[arg(long, value_name = "0|1|2", value_parser = clap::value_parser!(u8).range(0..=2))]
     party: u8,
-    /// Where the others reach its coordinator; once more for each standby
-    #[arg(long = "coordinator", value_name = "HOST:PORT", required = true)]
-    coordinators: Vec<String>,
     #[command(flatten)]
-    keys: KeysOption,
-    /// The party's present public file, if these keys are to replace its present ones. Those stay good meanwhile
+    addresses: Addresses,
+    /// The party's present keys, if the new ones are to replace them. They stay good until `trefoil party retire`
     #[arg(long, value_name = "FILE")]
     replaces: Option<PathBuf>,
-    /// The public file to write, for `trefoil network draft`
-    #[arg(long, value_name = "FILE")]
-    out: PathBuf,
+    /// The network file in force, if the party's present keys are lost
+    #[arg(long, value_name = "FILE", conflicts_with = "replaces")]
+    lost_from: Option<PathBuf>,
+    #[command(flatten)]
+    entry: NewEntry,
 }
 
 #[derive(clap::Args)]
-pub struct KeysOption {
-    /// The party's private keys
-    #[arg(long = "keys", value_name = "FILE")]
-    path: PathBuf,
+pub struct Addresses {
+    /// Where the others reach its coordinator; once more for each standby
+    #[arg(long = "coordinator", value_name = "HOST:PORT", required = true)]
+    coordinators: Vec<String>,
+    /// A network that its workers are in, such as 198.51.100.0/24. No other address is dialled. May be repeated
+    #[arg(long = "workers", value_name = "IP/BITS", required = true)]
+    worker_networks: Vec<IpNet>,
+}
+
+#[derive(clap::Args)]
+pub struct NewEntry {
+    #[command(flatten)]
+    keys: KeysOption,
+    /// The public file to write, for `trefoil network draft`
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
 }
 
 #[derive(clap::Args)]
@@ -135,12 +154,17 @@ pub struct Worker {
 pub struct Certify {
     #[command(flatten)]
     issue: Issue,
+    /// Whom you mean to certify. The application must be for just that
+    #[command(flatten)]
+    who: Who,
     /// From `trefoil enrol apply`. Check with its sender that the key is theirs
     application: PathBuf,
 }
 
 #[derive(clap::Args)]
 pub struct Revoke {
+    #[command(flatten)]
+    keys: KeysOption,
     /// The list, which is made if it does not exist
     #[arg(long, value_name = "FILE")]
     revoked: PathBuf,
@@ -149,43 +173,29 @@ pub struct Revoke {
     key: PublicKey,
 }
 
-/// All that a party must never lose or show.
-#[derive(Serialize, Deserialize)]
-pub struct Keys {
-    pub signing_key: PrivateKey,
-    /// As it was published. Made again, it would not be the same bytes.
-    root: String,
-    authority: Authority,
-}
-
-impl KeysOption {
-    pub fn load(&self) -> Result<Keys, Failure> {
-        files::read_toml(&self.path)
-    }
-}
-
 impl Keys {
-    /// Checks that a network has this party, with its own keys and in its own place.
-    pub fn find_self_in(&self, network: &Network) -> Result<(), Failure> {
-        let (party, listed) = (self.party(), &network.parties[self.party()]);
-        if !listed.roots().contains(&self.root) || !listed.signing_keys().contains(self.signing_key.public())
-        {
-            return Err(Failure::bad_input(format!(
-                "party {party} of that network file has other keys than these"
-            )));
-        }
-        Ok(())
-    }
-
-    fn party(&self) -> Party {
-        self.authority.party()
-    }
-
     fn certify(&self, role: Role, key: PublicKey, days: u32) -> Result<String, Failure> {
         let certificate = self.authority.certify_until(role.clone(), key, SystemTime::now() + days * DAY)?;
         let peer = Peer { party: self.party(), role };
         println!("{}  # {peer}, for {days} days", String::from(key));
         Ok(certificate)
+    }
+}
+
+impl NewEntry {
+    fn change(&self, change: impl FnOnce(&mut PartyInfo)) -> Result<(), Failure> {
+        let mut keys = self.keys.load()?;
+        keys.entry = keys.entry.changed(&keys.authority, change);
+        self.keys.save(&keys)?;
+        self.publish(&keys.entry)
+    }
+
+    fn publish(&self, entry: &PartyEntry) -> Result<(), Failure> {
+        files::write_toml(&self.out, entry)?;
+        review::party_terms(entry.party, &entry.info).iter().for_each(|line| eprintln!("{line}"));
+        eprintln!("Tell the other two operators this fingerprint yourself, and not through whoever drafts the file:");
+        println!("{}", entry.fingerprint());
+        Ok(())
     }
 }
 
@@ -210,61 +220,79 @@ pub fn run(command: Command) -> Result<(), Failure> {
                 Duty::Worker(WorkerConfig { host, gate_port, fetch_port, cores: cores.into(), memory_mib });
             configure(node, Role::Worker, duty)
         }
-        Command::Retire { file, last_snapshot } => {
-            let mut public: PartyInfo = files::read_toml(&file)?;
-            public.earlier_roots.clear();
-            public
-                .earlier_signing_keys
-                .iter_mut()
-                .for_each(|it| _ = it.last_snapshot.get_or_insert(last_snapshot));
-            files::write_toml(&file, &public)
+        Command::Move { addresses: Addresses { coordinators, worker_networks }, entry } => {
+            entry.change(|info| (info.coordinators, info.worker_networks) = (coordinators, worker_networks))
         }
+        Command::Retire { last_snapshot, entry } => entry.change(|info| retire(info, last_snapshot)),
         Command::Certify(arguments) => certify(arguments),
-        Command::Revoke(Revoke { revoked, key }) => revoke(&revoked, key),
+        Command::Revoke(Revoke { keys, revoked, key }) => revoke(&revoked, &Revocation::new(&keys.load()?.authority, key)),
     }
 }
 
-fn init(Init { party, coordinators, keys, replaces, out }: Init) -> Result<(), Failure> {
-    let (authority, signing_key) = (Authority::generate(party.into()), PrivateKey::generate());
-    let mut public = PartyInfo::new(authority.root()?, signing_key.public(), coordinators);
-    if let Some(earlier) = replaces.as_deref().map(files::read_toml::<PartyInfo>).transpose()? {
-        (public.earlier_roots, public.earlier_signing_keys) = (earlier.roots(), earlier.signing_keys().0);
+fn init(Init { party, addresses, replaces, lost_from, entry: new }: Init) -> Result<(), Failure> {
+    let (party, signing_key) = (usize::from(party), PrivateKey::generate());
+    let authority = Authority::generate(party);
+    let mut info = PartyInfo::new(authority.root()?, signing_key.public(), addresses.coordinators);
+    info.worker_networks = addresses.worker_networks;
+    let (entry, in_force) = match replaces {
+        Some(path) => {
+            let old: Keys = files::read_toml(&path)?;
+            if old.party() != party {
+                return Err(Failure::bad_input(format!("{} has the keys of party {}", path.display(), old.party())));
+            }
+            info.earlier_signing_keys = old.entry.info.signing_keys().0;
+            (PartyEntry::new(&authority, info).succeeding(&authority, &old.authority, old.entry.info.root), old.in_force)
+        }
+        None => {
+            let in_force = lost_from.as_deref().map(super::agreed_file).transpose()?;
+            info.earlier_signing_keys.extend(in_force.iter().flat_map(|file| file.entry(party).info.signing_keys().0));
+            (PartyEntry::new(&authority, info), in_force)
+        }
+    };
+    let keys = Keys { signing_key, authority, entry, in_force };
+    write_new(&new.keys.path, &keys)?;
+    new.publish(&keys.entry)
+}
+
+/// The newest earlier key is set even if it was retired before, so that a wrong number can be corrected.
+fn retire(info: &mut PartyInfo, last_snapshot: u64) {
+    info.earlier_roots.clear();
+    for (place, key) in info.earlier_signing_keys.iter_mut().enumerate() {
+        if place == 0 || key.last_snapshot.is_none() {
+            key.last_snapshot = Some(last_snapshot);
+        }
     }
-    write_new(&keys.path, &Keys { signing_key, root: public.root.clone(), authority })?;
-    files::write_toml(&out, &public)
 }
 
 fn configure(Node { issue, network, store, revoked }: Node, role: Role, duty: Duty) -> Result<(), Failure> {
-    let (keys, network, key) = (issue.keys.load()?, agreed_network(&network)?, PrivateKey::generate());
-    keys.find_self_in(&network)?;
+    let (network, keys, key) = (issue.keys.put_in_force(&network)?, issue.keys.load()?, PrivateKey::generate());
     let credential = Credential { certificate: keys.certify(role, key.public(), issue.days)?, key };
     let config =
         Config { store, revoked: Some(revoked), duty, credential, shaping: Default::default(), network };
     files::write_toml(&issue.out, &config)
 }
 
-fn certify(Certify { issue, application }: Certify) -> Result<(), Failure> {
+fn certify(Certify { issue, who, application }: Certify) -> Result<(), Failure> {
     let (keys, Application { key, role }) = (issue.keys.load()?, files::read_toml(&application)?);
-    if role.is_node() {
-        return Err(Failure::bad_input(format!(
-            "{} asks to be made a node of this party",
-            application.display()
-        )));
+    if role != who.role() {
+        let applicant = Peer { party: keys.party(), role };
+        return Err(Failure::bad_input(format!("{} is an application to be {applicant}", application.display())));
     }
-    files::write_toml(
-        &issue.out,
-        &Certified { party: keys.party(), certificate: keys.certify(role, key, issue.days)? },
-    )
+    let network_version = keys.in_force.as_ref().map_or(0, |file| file.version());
+    let certificate = keys.certify(role, key, issue.days)?;
+    files::write_toml(&issue.out, &Certified { party: keys.party(), network_version, certificate })
 }
 
-fn revoke(list: &Path, key: PublicKey) -> Result<(), Failure> {
+fn revoke(list: &Path, revocation: &Revocation) -> Result<(), Failure> {
     let append = || {
         let mut file = OpenOptions::new().create(true).append(true).open(list)?;
-        // In one write, so that no node reads half a key.
-        file.write_all(format!("\n{}\n", String::from(key)).as_bytes()).and_then(|()| file.sync_all())
+        // In one write, so that no node reads half a line.
+        file.write_all(format!("\n{revocation}\n").as_bytes()).and_then(|()| file.sync_all())
     };
     append().or_bad_input(list.display())?;
-    let count = Revocations(Some(list.to_owned())).read()?.len();
+    let count = RevocationFile::read(list)?.keys.len();
     eprintln!("{} lists {count} keys. Copy it to each of the party's nodes.", list.display());
+    eprintln!("If the key was a node's, also send the other two operators this line for their own lists:");
+    println!("{revocation}");
     Ok(())
 }

@@ -79,6 +79,8 @@ fn parties(statuses: &[Option<&Status>]) -> String {
         ("link to party 2", &link(2)),
         ("store", &|status| time(&status.probes.store)),
         ("catalog", &|status| time(&status.probes.catalog)),
+        ("revoked keys known", &|status| by_party(&status.revoked_keys)),
+        ("objects lent", &|status| by_party(&status.lent_objects)),
         ("alarms", &|status| status.alarms.len().to_string()),
     ];
     let rows = lines.into_iter().map(|(title, cell)| {
@@ -126,6 +128,11 @@ fn time(probe: &Probe) -> String {
 
 fn span(seconds: u64) -> String {
     indicatif::HumanDuration(Duration::from_secs(seconds)).to_string()
+}
+
+/// A count for each of parties 0, 1 and 2.
+fn by_party(counts: &[impl ToString]) -> String {
+    counts.iter().map(ToString::to_string).collect::<Vec<_>>().join(" / ")
 }
 
 /// A party's words must not be able to steer the terminal.

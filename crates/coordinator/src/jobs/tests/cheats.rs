@@ -104,4 +104,6 @@ async fn tries_count_on_when_a_job_is_opened_again_under_another_name() {
     }
     let view = view.wait_for(|view| view.ended.is_some()).await.unwrap();
     assert!(matches!(&view.ended, Some(Err(JobError::TooLarge(why))) if why.contains("too many")));
+    drop(view);
+    assert!(jobs.status().alarms.iter().any(|alarm| alarm.contains("guessing at proofs")));
 }
