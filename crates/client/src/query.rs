@@ -134,19 +134,16 @@ struct Submissions<'a> {
 }
 
 impl<'a> Submissions<'a> {
-    async fn new(profile: &'a Profile, sql: &'a str, pinned: Option<u64>, series: [u8; 16]) -> Result<Self, Failure> {
+    async fn new(
+        profile: &'a Profile,
+        sql: &'a str,
+        pinned: Option<u64>,
+        series: [u8; 16],
+    ) -> Result<Self, Failure> {
         let endpoint = Endpoint::client(profile)?;
         endpoint.await_revocations(TIMEOUT).await.map_err(|(party, error)| unanswered(error).at(party))?;
         let reading = pinned.map_or(Reading::Newest { at_least: 0 }, Reading::Retained);
-        Ok(Self {
-            profile,
-            endpoint,
-            sql,
-            reading,
-            sent: 0,
-            series,
-            current: None,
-        })
+        Ok(Self { profile, endpoint, sql, reading, sent: 0, series, current: None })
     }
 
     /// Listens until there is news after which all three parties agree on the query.

@@ -14,7 +14,9 @@ use pgwire::api::portal::{Format, Portal};
 use pgwire::api::query::{ExtendedQueryHandler, SimpleQueryHandler};
 use pgwire::api::results::{DescribePortalResponse, FieldFormat, FieldInfo, Response, Tag};
 use pgwire::api::stmt::QueryParser;
-use pgwire::api::{ClientInfo, ConnectionManager, ErrorHandler, PgWireConnectionState, PgWireServerHandlers, Type};
+use pgwire::api::{
+    ClientInfo, ConnectionManager, ErrorHandler, PgWireConnectionState, PgWireServerHandlers, Type,
+};
 use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
 use pgwire::messages::PgWireBackendMessage as Message;
 use trefoil_client::query::Progress;
@@ -93,7 +95,9 @@ struct FatalDuringLogin;
 impl ErrorHandler for FatalDuringLogin {
     fn on_error<C: ClientInfo>(&self, client: &C, error: &mut PgWireError) {
         use PgWireConnectionState::{AuthenticationInProgress, AwaitingSslRequest, AwaitingStartup};
-        if matches!(client.state(), AwaitingSslRequest | AwaitingStartup | AuthenticationInProgress) && !error.is_fatal() {
+        if matches!(client.state(), AwaitingSslRequest | AwaitingStartup | AuthenticationInProgress)
+            && !error.is_fatal()
+        {
             let fatal = ErrorInfo::new("FATAL".into(), LOGIN_REFUSED.into(), error.to_string());
             *error = PgWireError::UserError(fatal.into());
         }

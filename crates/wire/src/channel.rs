@@ -48,7 +48,13 @@ struct Frame {
 }
 
 impl Channel {
-    pub(crate) fn over<S>(stream: S, peer: Peer, peer_key: PublicKey, shaper: Arc<Shaper>, watchdog: Watchdog) -> Self
+    pub(crate) fn over<S>(
+        stream: S,
+        peer: Peer,
+        peer_key: PublicKey,
+        shaper: Arc<Shaper>,
+        watchdog: Watchdog,
+    ) -> Self
     where
         S: AsyncRead + AsyncWrite + Send + 'static,
     {

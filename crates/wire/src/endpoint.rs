@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::{FutureExt, StreamExt};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use rustls::{ClientConfig, ServerConfig};
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
@@ -17,7 +17,9 @@ use crate::channel::Watchdog;
 use crate::exchange::LastHeard;
 use crate::limits::{ConnectionLimits, Guests};
 use crate::shaping::{self, Shaper};
-use crate::{Channel, Credential, Network, Party, Peer, Profile, PublicKey, Revocations, Role, Shaping, WireError, tls};
+use crate::{
+    Channel, Credential, Network, Party, Peer, Profile, PublicKey, Revocations, Role, Shaping, WireError, tls,
+};
 
 /// Changes whenever a message or a circuit does. Ends that differ refuse each other.
 pub const VERSION: u32 = 5;
@@ -149,13 +151,13 @@ impl Endpoint {
     /// Connects to `peer` at `address`.
     pub async fn connect(&self, peer: &Peer, address: &str, service: Service) -> Result<Channel, WireError> {
         self.prepare_for(service).await?;
-        let channel = self.dial(peer, address).await?;
+        let channel = self.dial(peer, address, service).await?;
         channel.sender.post(&VERSION);
         channel.sender.post(&service);
         Ok(channel)
     }
 
-    async fn dial(&self, peer: &Peer, address: &str) -> Result<Channel, WireError> {
+    async fn dial(&self, peer: &Peer, address: &str, service: Service) -> Result<Channel, WireError> {
         let handshake = async {
             let stream = TcpStream::connect(address).await?;
             configure(socket2::SockRef::from(&stream))?;
@@ -167,6 +169,10 @@ impl Endpoint {
         shaping::sleep_until(self.shaper.connected(peer)).await;
         let (_, peer_key) = tls::authenticated(stream.get_ref().1)?;
         self.revocations.admit(peer, &peer_key)?;
+        if self.serving.is_none() && service.carries_shares() {
+            let certificates = stream.get_ref().1.peer_certificates().unwrap_or_default();
+            certificates.iter().try_for_each(|certificate| self.check_root(peer.party, certificate))?;
+        }
         Ok(Channel::over(stream, peer.clone(), peer_key, self.shaper.clone(), self.watchdog(peer, peer_key)))
     }
 
@@ -245,7 +251,7 @@ impl Endpoint {
                 // It is not refused, since the client should try again.
                 let _counted = guests.admit(&channel.peer).ok_or((from, WireError::Closed))?;
                 if service == Service::Revocations {
-                    channel.sender.post(&endpoint.revocations.signed());
+                    channel.sender.post(&endpoint.report());
                     return Ok(());
                 }
                 // What it has asked for ends too, and not only its connection.
@@ -340,7 +346,7 @@ mod tests {
         let (peer, address) =
             (Peer { party: 0, role: Role::Coordinator }, &world.network.parties[0].coordinators[1]);
         for (version, older) in [(VERSION - 1, "hospital 2"), (VERSION + 1, "party 0")] {
-            let mut channel = hospital.dial(&peer, address).await.unwrap();
+            let mut channel = hospital.dial(&peer, address, Service::Status).await.unwrap();
             channel.sender.post(&version);
             let error = channel.receiver.recv::<String>().await.unwrap_err();
             let expected = format!("hospital 2 version {version}; {older} must upgrade trefoil");
@@ -367,7 +373,12 @@ mod tests {
             (TcpListener::bind("127.0.0.1:0").await.unwrap(), tempfile::NamedTempFile::new().unwrap());
         let world = World::new(vec![listener.local_addr().unwrap().to_string()]);
         let credential = world.credential(0, Role::Coordinator);
-        let server = Endpoint::node_with_revocations(&world.network, &credential, Shaping::default(), Some(list.path().into()))
+        let server = Endpoint::node_with_revocations(
+            &world.network,
+            &credential,
+            Shaping::default(),
+            Some(list.path().into()),
+        )
         .unwrap();
         tokio::spawn(async move {
             server.listen(listener, |_, channel| crate::rpc::serve(channel, async |(): ()| ())).await

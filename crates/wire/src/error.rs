@@ -39,7 +39,9 @@ impl WireError {
         match self {
             Self::Refused(why) => Self::Refused(format!("by party {party}: {why}")),
             Self::Credentials(_) => self,
-            _ => Self::Io(io::Error::other(format!("party {party} does not say which keys are revoked: {self}"))),
+            _ => Self::Io(io::Error::other(format!(
+                "party {party} does not say which keys are revoked: {self}"
+            ))),
         }
     }
 

@@ -3,17 +3,21 @@
 //! Whoever controls the network can divert a connection to the holder of a stolen key, who will not mention that the
 //! key is revoked. So a client asks all three coordinators before it trusts any with a share. One of the other two is
 //! honest, and coordinators ask each other all the time. A worker asks its own party's.
+//!
+//! A coordinator also says which roots it believes, since a client's profile may still list one that was stolen.
 
 use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, try_join_all};
+use rustls::pki_types::CertificateDer;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::reconnecting::REDIAL;
-use crate::{Endpoint, PARTIES, Party, Service, WireError};
+use crate::{Endpoint, PARTIES, Party, PublicKey, Revocation, Service, WireError, tls};
 
 /// How often a node, or a client with an open connection, asks again.
 const PERIOD: Duration = Duration::from_secs(2);
@@ -23,17 +27,57 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a report waits for a party that may be down.
 const SHORT_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// When each party was last heard. The lock is held while it is asked, so that many connections ask once.
-pub(crate) type LastHeard = [Mutex<Option<Instant>>; PARTIES];
+/// The keys of each party's roots.
+type Roots = [Vec<PublicKey>; PARTIES];
+
+/// A coordinator's answer.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Report {
+    revocations: Vec<Revocation>,
+    roots: Roots,
+}
+
+/// What each party has last said.
+#[derive(Default)]
+pub(crate) struct LastHeard {
+    /// A lock is held while its party is asked, so that many connections ask once.
+    at: [Mutex<Option<Instant>>; PARTIES],
+    roots: parking_lot::Mutex<[Option<Roots>; PARTIES]>,
+}
 
 impl Endpoint {
+    pub(crate) fn report(&self) -> Report {
+        let roots = self.network().parties.each_ref().map(|party| party.root_keys().unwrap_or_default());
+        Report { revocations: self.revocations().signed(), roots }
+    }
+
+    /// Checks that every party still believes the root under which `party` has shown `certificate` to a client.
+    pub(crate) fn check_root(&self, party: Party, certificate: &CertificateDer) -> Result<(), WireError> {
+        let (info, heard) = (&self.network().parties[party], self.last_heard.roots.lock().clone());
+        for (root, key) in info.roots().into_iter().zip(info.root_keys()?) {
+            let doubts =
+                |roots: &Option<Roots>| roots.as_ref().is_some_and(|roots| !roots[party].contains(&key));
+            if let Some(witness) = heard.iter().position(doubts)
+                && tls::is_issued_by(&[root], certificate)
+            {
+                return Err(WireError::Refused(format!(
+                    "party {witness} no longer believes the root that this profile has for party {party}; \
+                     make the profile again from the newest network file"
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Asks `party` unless it was heard within `max_age`. It is boxed because connecting calls it in turn.
     fn hear_from(&self, party: Party, max_age: Duration) -> BoxFuture<'_, Result<(), WireError>> {
         let hear = async move {
-            let mut last_heard = self.last_heard[party].lock().await;
+            let mut last_heard = self.last_heard.at[party].lock().await;
             if last_heard.is_none_or(|at| at.elapsed() >= max_age) {
                 let mut channel = self.connect_coordinator(party, Service::Revocations).await?;
-                self.revocations().learn(channel.receiver.recv().await?);
+                let Report { revocations, roots } = channel.receiver.recv().await?;
+                self.revocations().learn(revocations);
+                self.last_heard.roots.lock()[party] = Some(roots);
                 *last_heard = Some(Instant::now());
             }
             Ok(())
@@ -47,7 +91,8 @@ impl Endpoint {
             return Ok(());
         }
         if service.carries_shares() {
-            let hear = async |party| self.hear_from(party, MAX_AGE).await.map_err(|error| error.of_witness(party));
+            let hear =
+                async |party| self.hear_from(party, MAX_AGE).await.map_err(|error| error.of_witness(party));
             try_join_all((0..PARTIES).map(hear)).await?;
         } else {
             // Reports must be had with a party down, and go by what the others say.

@@ -13,7 +13,13 @@ use crate::{Channel, Peer, PublicKey, Role, Shaping, tls};
 pub fn channel(role: Role, bytes: &[u8]) -> Channel {
     let stream = tokio::io::join(std::io::Cursor::new(bytes.to_vec()), tokio::io::sink());
     let shaper = Arc::new(Shaper::new(0, Shaping::default()));
-    Channel::over(stream, Peer { party: 1, role }, PublicKey([0; 32]), shaper, std::future::pending().boxed().shared())
+    Channel::over(
+        stream,
+        Peer { party: 1, role },
+        PublicKey([0; 32]),
+        shaper,
+        std::future::pending().boxed().shared(),
+    )
 }
 
 /// What is read from a stranger's certificate before it is checked.

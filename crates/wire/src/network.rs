@@ -112,7 +112,7 @@ impl PartyInfo {
 
     /// Whether one of its roots has issued this certificate. It may have expired.
     pub fn has_issued(&self, certificate: &str) -> bool {
-        tls::is_issued_by(self, certificate)
+        tls::certificate(certificate).is_ok_and(|certificate| tls::is_issued_by(&self.roots(), &certificate))
     }
 
     /// Every key that it has signed snapshots with.

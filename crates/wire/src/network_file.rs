@@ -86,7 +86,8 @@ impl PartyEntry {
             return Err(altered);
         }
         let mut successions = earlier.iter().zip(&self.proof.successions);
-        let all_agree = successions.all(|(root, signature)| root.verifies(SUCCESSOR_CONTEXT, &present.0, signature));
+        let all_agree =
+            successions.all(|(root, signature)| root.verifies(SUCCESSOR_CONTEXT, &present.0, signature));
         if !all_agree || earlier.len() != self.proof.successions.len() {
             return Err(NetworkFileError::UnclaimedRoot(self.party));
         }
@@ -171,7 +172,8 @@ impl NetworkFile {
     pub fn is_signed_by(&self, party: Party) -> bool {
         let Ok(root) = self.entry(party).check() else { return false };
         let signature = self.signatures.get(&String::from(root));
-        signature.is_some_and(|signature| root.verifies(FILE_CONTEXT, self.fingerprint().as_bytes(), signature))
+        signature
+            .is_some_and(|signature| root.verifies(FILE_CONTEXT, self.fingerprint().as_bytes(), signature))
     }
 
     /// The network, if three different parties have signed it.

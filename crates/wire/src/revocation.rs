@@ -115,7 +115,8 @@ impl Revocations {
         for (party, info) in network.parties.iter().enumerate() {
             roots.extend(info.root_keys()?.into_iter().map(|root| (root, party)));
         }
-        let known = Known { in_file: BTreeSet::new(), file_read_at: Instant::now(), signed: Default::default() };
+        let known =
+            Known { in_file: BTreeSet::new(), file_read_at: Instant::now(), signed: Default::default() };
         let revocations = Self { file, roots, known: RwLock::new(known) };
         revocations.read_file()?;
         Ok(revocations)
@@ -134,7 +135,8 @@ impl Revocations {
     pub fn learn(&self, revocations: Vec<Revocation>) {
         for revocation in revocations {
             let Some(&party) = self.roots.get(&revocation.root) else { continue };
-            let is_new = |list: &BTreeMap<_, _>| list.len() < MAX_PER_PARTY && !list.contains_key(&revocation.key);
+            let is_new =
+                |list: &BTreeMap<_, _>| list.len() < MAX_PER_PARTY && !list.contains_key(&revocation.key);
             if !is_new(&self.known.read().signed[party]) {
                 continue;
             }

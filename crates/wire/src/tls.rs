@@ -28,26 +28,22 @@ pub(crate) fn certificate(pem: &str) -> Result<CertificateDer<'static>, WireErro
     CertificateDer::from_pem_slice(pem.as_bytes()).map_err(WireError::credentials)
 }
 
-fn root_of(party: &PartyInfo) -> Result<RootCertStore, WireError> {
+fn store_of(pems: &[String]) -> Result<RootCertStore, WireError> {
     let mut roots = RootCertStore::empty();
-    for root in party.roots() {
-        roots.add(certificate(&root)?).map_err(WireError::credentials)?;
+    for root in pems {
+        roots.add(certificate(root)?).map_err(WireError::credentials)?;
     }
     Ok(roots)
 }
 
-pub(crate) fn is_issued_by(party: &PartyInfo, pem: &str) -> bool {
+pub(crate) fn is_issued_by(roots: &[String], certificate: &CertificateDer) -> bool {
     // Certificates here are valid from 1975, and none ends before it was made.
     let long_ago = UnixTime::since_unix_epoch(std::time::Duration::from_secs(1_000_000_000));
-    let verify = || {
-        let verifier = verifier_of(party).ok()?;
-        verifier.verify_client_cert(&certificate(pem).ok()?, &[], long_ago).ok()
-    };
-    verify().is_some()
+    verifier_of(roots).is_ok_and(|verifier| verifier.verify_client_cert(certificate, &[], long_ago).is_ok())
 }
 
-fn verifier_of(party: &PartyInfo) -> Result<Arc<dyn ClientCertVerifier>, WireError> {
-    let builder = WebPkiClientVerifier::builder_with_provider(root_of(party)?.into(), provider());
+fn verifier_of(roots: &[String]) -> Result<Arc<dyn ClientCertVerifier>, WireError> {
+    let builder = WebPkiClientVerifier::builder_with_provider(store_of(roots)?.into(), provider());
     builder.build().map_err(WireError::credentials)
 }
 
@@ -60,7 +56,7 @@ pub(crate) fn client_config(
     let mut config = ClientConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])
         .map_err(WireError::credentials)?
-        .with_root_certificates(root_of(party)?)
+        .with_root_certificates(store_of(&party.roots())?)
         .with_client_auth_cert(vec![certificate(pem)?], key.der())
         .map_err(WireError::credentials)?;
     config.resumption = Resumption::disabled();
@@ -74,7 +70,8 @@ pub(crate) fn server_config(
     own: &Credential,
     revocations: Arc<Revocations>,
 ) -> Result<Arc<ServerConfig>, WireError> {
-    let by_party = network.parties.iter().map(verifier_of).collect::<Result<_, _>>()?;
+    let by_party =
+        network.parties.iter().map(|party| verifier_of(&party.roots())).collect::<Result<_, _>>()?;
     let verifier = Doorkeeper { party, by_party, hospitals: network.hospitals.clone(), revocations };
     let mut config = ServerConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])

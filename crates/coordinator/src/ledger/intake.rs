@@ -128,7 +128,8 @@ impl Intake {
         let sound = |(key, bytes): &(String, Vec<u8>)| {
             decode(bytes).filter(|(it, _): &(PendingChange, u64)| *key == key_of(&it.digest()))
         };
-        let passed = |(pending, time_s): (PendingChange, u64)| (pending.digest(), Waiting::resume(pending, time_s));
+        let passed =
+            |(pending, time_s): (PendingChange, u64)| (pending.digest(), Waiting::resume(pending, time_s));
         let pending_changes = PendingChanges {
             waiting: cells.iter().filter_map(sound).map(passed).collect(),
             ..PendingChanges::default()
@@ -237,7 +238,10 @@ impl Intake {
     /// Waits a moment for all of a pending change's objects to be here.
     pub(super) async fn await_arrival(&self, digest: &Digest) -> Option<()> {
         let arrived = |pending_changes: &PendingChanges| {
-            pending_changes.waiting.get(digest).is_some_and(|it| it.stage != Stage::Arriving && !it.is_abandoned())
+            pending_changes
+                .waiting
+                .get(digest)
+                .is_some_and(|it| it.stage != Stage::Arriving && !it.is_abandoned())
         };
         timeout(POLL, self.subscribe().wait_for(arrived)).await.ok().map(drop)
     }
@@ -285,10 +289,7 @@ impl Intake {
     }
 
     /// Drops the pending changes that are settled, or abandoned.
-    pub(super) async fn forget(
-        &self,
-        is_settled: impl Fn(&PendingChange) -> bool,
-    ) -> Result<(), StoreError> {
+    pub(super) async fn forget(&self, is_settled: impl Fn(&PendingChange) -> bool) -> Result<(), StoreError> {
         let all: Vec<_> = self
             .pending_changes
             .borrow()
@@ -325,7 +326,10 @@ mod tests {
         let digest = pending.digest();
         for (age_s, is_passed) in [(2 * ABANDONED_AFTER.as_secs(), false), (0, true)] {
             term.write(&[(&key_of(&digest), Some(&encode(&(&pending, now_s() - age_s))))]).await.unwrap();
-            assert_eq!(Intake::open(term.clone()).await.unwrap().not_passed(vec![digest]).is_empty(), is_passed);
+            assert_eq!(
+                Intake::open(term.clone()).await.unwrap().not_passed(vec![digest]).is_empty(),
+                is_passed
+            );
         }
 
         let intake = Intake::open(term).await.unwrap();

@@ -5,5 +5,6 @@ mod cheating;
 mod floods;
 mod independence;
 mod message;
+mod stolen_keys;
 mod tapped;
 mod traffic;

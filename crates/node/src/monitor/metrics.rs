@@ -58,7 +58,12 @@ pub static EVENTS: LazyLock<Events> = LazyLock::new(|| {
             "Objects found missing or damaged.",
             &["repaired", "lost"],
         ),
-        lent_objects: by_label("to", "lent_objects_total", "Share objects sent to another party for a repair.", &["0", "1", "2"]),
+        lent_objects: by_label(
+            "to",
+            "lent_objects_total",
+            "Share objects sent to another party for a repair.",
+            &["0", "1", "2"],
+        ),
         attempts: by_ending("attempts_total", "A worker's attempts at tasks.", &["settled", "failed"]),
         sent_bytes: IntCounter::new("sent_bytes_total", "Gates and proofs sent to other parties.")
             .expect(WELL_FORMED),

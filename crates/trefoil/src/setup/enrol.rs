@@ -68,9 +68,9 @@ pub fn run(command: Command) -> Result<(), Failure> {
 
 impl Who {
     pub fn role(self) -> Role {
-    let role = self.hospital.map(Role::Hospital).or(self.researcher.map(Role::Researcher));
-    role.or(self.auditor.map(Role::Auditor)).expect("the command line demands one of the three")
-}
+        let role = self.hospital.map(Role::Hospital).or(self.researcher.map(Role::Researcher));
+        role.or(self.auditor.map(Role::Auditor)).expect("the command line demands one of the three")
+    }
 }
 
 fn apply(who: Who, key_file: &Path, out: &Path) -> Result<(), Failure> {
@@ -88,7 +88,7 @@ fn finish(key: &Path, network: &Path, certificates: &[PathBuf], out: &Path) -> R
     let network = file.proposed().clone();
     let certified =
         certificates.iter().map(|path| files::read_toml(path)).collect::<Result<Vec<Certified>, _>>()?;
-    let from = |party| {
+    let from = |party: usize| {
         let found = certified.iter().find(|it| it.party == party);
         let problem = match found {
             None => format!("none of those certificates is from party {party}"),

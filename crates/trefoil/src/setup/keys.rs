@@ -41,7 +41,9 @@ impl KeysOption {
         let (mut keys, file) = (self.load()?, agreed_file(path)?);
         let (party, network) = (keys.party(), file.proposed().clone());
         if !network.parties[party].root_keys()?.contains(&keys.authority.public()) {
-            return Err(Failure::bad_input(format!("party {party} of that network file has other keys than these")));
+            return Err(Failure::bad_input(format!(
+                "party {party} of that network file has other keys than these"
+            )));
         }
         if keys.is_new(&file)? {
             keys.in_force = Some(file);

@@ -82,7 +82,9 @@ fn sign(Sign { keys, confirm, accept, holds_no_data, file: path }: Sign) -> Resu
     file.check_entries().or_bad_input(path.display())?;
     if file.entry(keys.party()).fingerprint() != keys.entry.fingerprint() {
         let party = keys.party();
-        return Err(Failure::bad_input(format!("party {party}'s entry in that file is not the newest of these keys")));
+        return Err(Failure::bad_input(format!(
+            "party {party}'s entry in that file is not the newest of these keys"
+        )));
     }
     keys.is_new(&file)?;
     let old = keys.in_force.as_ref();
@@ -95,9 +97,12 @@ fn sign(Sign { keys, confirm, accept, holds_no_data, file: path }: Sign) -> Resu
     let fingerprint = file.fingerprint().to_string();
     match accept {
         Some(accepted) if accepted == fingerprint => file.sign(&keys.authority),
-        Some(_) => return Err(Failure::bad_input("this is not the file that you have read; nothing was signed")),
+        Some(_) => {
+            return Err(Failure::bad_input("this is not the file that you have read; nothing was signed"));
+        }
         None => {
-            let how = format!("nothing was signed; if you agree to all of the above, add --accept {fingerprint}");
+            let how =
+                format!("nothing was signed; if you agree to all of the above, add --accept {fingerprint}");
             return Err(Failure::bad_input(how));
         }
     }
@@ -110,7 +115,8 @@ fn sign(Sign { keys, confirm, accept, holds_no_data, file: path }: Sign) -> Resu
 fn check_other_entries(keys: &Keys, file: &NetworkFile, confirmed: &[String]) -> Result<(), Failure> {
     for party in (0..PARTIES).filter(|&party| party != keys.party()) {
         let (new, old) = (file.entry(party), keys.in_force.as_ref().map(|old| old.entry(party)));
-        let refuse = |why: &str| Err(Failure::bad_input(format!("party {party}'s entry {why}; nothing was signed")));
+        let refuse =
+            |why: &str| Err(Failure::bad_input(format!("party {party}'s entry {why}; nothing was signed")));
         if new.info.worker_networks.is_empty() {
             return refuse("does not say where its workers are");
         }
@@ -119,7 +125,9 @@ fn check_other_entries(keys: &Keys, file: &NetworkFile, confirmed: &[String]) ->
         }
         let is_known = old.is_some_and(|old| old.fingerprint() == new.fingerprint());
         if !is_known && !confirmed.contains(&new.fingerprint().to_string()) {
-            return refuse("is new here. Ask its own operator for its fingerprint, and give that with --confirm");
+            return refuse(
+                "is new here. Ask its own operator for its fingerprint, and give that with --confirm",
+            );
         }
     }
     Ok(())
@@ -128,7 +136,8 @@ fn check_other_entries(keys: &Keys, file: &NetworkFile, confirmed: &[String]) ->
 fn drops_a_signing_key(old: &PartyInfo, new: &PartyInfo) -> bool {
     let new = new.signing_keys().0;
     old.signing_keys().0.iter().any(|old| {
-        !new.iter().any(|new| new.key == old.key && (new.last_snapshot.is_some() || old.last_snapshot.is_none()))
+        !new.iter()
+            .any(|new| new.key == old.key && (new.last_snapshot.is_some() || old.last_snapshot.is_none()))
     })
 }
 
@@ -137,7 +146,8 @@ fn draft(arguments: Draft) -> Result<(), Failure> {
     Schema::parse(&schema, arguments.hospitals).or_bad_input(arguments.schema.display())?;
     let entry = |party: usize| {
         let entry: PartyEntry = files::read_toml(&arguments.parties[party])?;
-        let misplaced = || format!("{} is the entry of party {}", arguments.parties[party].display(), entry.party);
+        let misplaced =
+            || format!("{} is the entry of party {}", arguments.parties[party].display(), entry.party);
         if entry.party == party { Ok(entry) } else { Err(Failure::bad_input(misplaced())) }
     };
     let replaced = arguments.replaces.as_deref().map(agreed_file).transpose()?;

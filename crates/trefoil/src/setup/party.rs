@@ -8,7 +8,8 @@ use std::time::{Duration, SystemTime};
 
 use trefoil_node::{Config, CoordinatorConfig, Duty, Quota, WorkerConfig};
 use trefoil_wire::{
-    Authority, Credential, IpNet, PartyEntry, PartyInfo, Peer, PrivateKey, PublicKey, Revocation, RevocationFile, Role,
+    Authority, Credential, IpNet, PartyEntry, PartyInfo, Peer, PrivateKey, PublicKey, Revocation,
+    RevocationFile, Role,
 };
 
 use super::enrol::Who;
@@ -193,7 +194,9 @@ impl NewEntry {
     fn publish(&self, entry: &PartyEntry) -> Result<(), Failure> {
         files::write_toml(&self.out, entry)?;
         review::party_terms(entry.party, &entry.info).iter().for_each(|line| eprintln!("{line}"));
-        eprintln!("Tell the other two operators this fingerprint yourself, and not through whoever drafts the file:");
+        eprintln!(
+            "Tell the other two operators this fingerprint yourself, and not through whoever drafts the file:"
+        );
         println!("{}", entry.fingerprint());
         Ok(())
     }
@@ -225,7 +228,9 @@ pub fn run(command: Command) -> Result<(), Failure> {
         }
         Command::Retire { last_snapshot, entry } => entry.change(|info| retire(info, last_snapshot)),
         Command::Certify(arguments) => certify(arguments),
-        Command::Revoke(Revoke { keys, revoked, key }) => revoke(&revoked, &Revocation::new(&keys.load()?.authority, key)),
+        Command::Revoke(Revoke { keys, revoked, key }) => {
+            revoke(&revoked, &Revocation::new(&keys.load()?.authority, key))
+        }
     }
 }
 
@@ -238,14 +243,22 @@ fn init(Init { party, addresses, replaces, lost_from, entry: new }: Init) -> Res
         Some(path) => {
             let old: Keys = files::read_toml(&path)?;
             if old.party() != party {
-                return Err(Failure::bad_input(format!("{} has the keys of party {}", path.display(), old.party())));
+                return Err(Failure::bad_input(format!(
+                    "{} has the keys of party {}",
+                    path.display(),
+                    old.party()
+                )));
             }
             info.earlier_signing_keys = old.entry.info.signing_keys().0;
-            (PartyEntry::new(&authority, info).succeeding(&authority, &old.authority, old.entry.info.root), old.in_force)
+            (
+                PartyEntry::new(&authority, info).succeeding(&authority, &old.authority, old.entry.info.root),
+                old.in_force,
+            )
         }
         None => {
             let in_force = lost_from.as_deref().map(super::agreed_file).transpose()?;
-            info.earlier_signing_keys.extend(in_force.iter().flat_map(|file| file.entry(party).info.signing_keys().0));
+            info.earlier_signing_keys
+                .extend(in_force.iter().flat_map(|file| file.entry(party).info.signing_keys().0));
             (PartyEntry::new(&authority, info), in_force)
         }
     };
@@ -265,7 +278,8 @@ fn retire(info: &mut PartyInfo, last_snapshot: u64) {
 }
 
 fn configure(Node { issue, network, store, revoked }: Node, role: Role, duty: Duty) -> Result<(), Failure> {
-    let (network, keys, key) = (issue.keys.put_in_force(&network)?, issue.keys.load()?, PrivateKey::generate());
+    let (network, keys, key) =
+        (issue.keys.put_in_force(&network)?, issue.keys.load()?, PrivateKey::generate());
     let credential = Credential { certificate: keys.certify(role, key.public(), issue.days)?, key };
     let config =
         Config { store, revoked: Some(revoked), duty, credential, shaping: Default::default(), network };
@@ -276,7 +290,10 @@ fn certify(Certify { issue, who, application }: Certify) -> Result<(), Failure> 
     let (keys, Application { key, role }) = (issue.keys.load()?, files::read_toml(&application)?);
     if role != who.role() {
         let applicant = Peer { party: keys.party(), role };
-        return Err(Failure::bad_input(format!("{} is an application to be {applicant}", application.display())));
+        return Err(Failure::bad_input(format!(
+            "{} is an application to be {applicant}",
+            application.display()
+        )));
     }
     let network_version = keys.in_force.as_ref().map_or(0, |file| file.version());
     let certificate = keys.certify(role, key, issue.days)?;

@@ -45,8 +45,9 @@ pub fn print_line(tag: ChangeTag, text: &str) {
 fn terms(file: &NetworkFile) -> String {
     // Every field is named, so that a new one cannot go unshown.
     let Network { hospitals, schema: _, policy, parties } = file.proposed();
-    let mut lines = vec![format!("version      {}", file.version()), format!("hospitals    {}", ranges(hospitals))];
-    lines.extend(policy.describe().iter().map(|line| format!("policy       {line}")));
+    let mut lines =
+        vec![format!("version      {}", file.version()), format!("hospitals    {}", ranges(hospitals))];
+    lines.push(format!("policy       {policy:?}"));
     for (party, info) in parties.iter().enumerate() {
         lines.extend(party_terms(party, info));
     }
@@ -54,7 +55,14 @@ fn terms(file: &NetworkFile) -> String {
 }
 
 pub fn party_terms(party: Party, info: &PartyInfo) -> Vec<String> {
-    let PartyInfo { root: _, earlier_roots: _, signing_key, earlier_signing_keys, coordinators, worker_networks } = info;
+    let PartyInfo {
+        root: _,
+        earlier_roots: _,
+        signing_key,
+        earlier_signing_keys,
+        coordinators,
+        worker_networks,
+    } = info;
     let mut lines = Vec::new();
     for (place, root) in info.root_keys().unwrap_or_default().into_iter().enumerate() {
         let state = if place == 0 { "" } else { ", an earlier one that is STILL BELIEVED" };
@@ -62,7 +70,8 @@ pub fn party_terms(party: Party, info: &PartyInfo) -> Vec<String> {
     }
     lines.push(format!("signing key {}", String::from(*signing_key)));
     for earlier in earlier_signing_keys {
-        let state = earlier.last_snapshot.map_or("that is STILL BELIEVED".into(), |n| format!("up to snapshot {n}"));
+        let state =
+            earlier.last_snapshot.map_or("that is STILL BELIEVED".into(), |n| format!("up to snapshot {n}"));
         lines.push(format!("signing key {}, an earlier one {state}", String::from(earlier.key)));
     }
     lines.extend(coordinators.iter().map(|address| format!("a coordinator at {address}")));

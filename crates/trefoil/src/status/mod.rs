@@ -60,7 +60,7 @@ type Cell<'a> = &'a dyn Fn(&Status) -> String;
 fn parties(statuses: &[Option<&Status>]) -> String {
     let newest = statuses.iter().flatten().map(|status| status.snapshot).max().unwrap_or(0);
     let link = |party: usize| move |status: &Status| time(&status.probes.links[party]);
-    let lines: [(&str, Cell); 16] = [
+    let lines: [(&str, Cell); 18] = [
         ("state", &|status| if status.ready { "ready" } else { "not ready" }.into()),
         ("coordinator", &|status| format!("{} ({})", status.coordinator, status.release)),
         ("workers", &crew),

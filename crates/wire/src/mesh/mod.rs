@@ -196,9 +196,11 @@ impl Header {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+
     use super::*;
-    use crate::Role;
     use crate::testing::World;
+    use crate::{PublicKey, Role, Shaping};
 
     const LONG: Duration = Duration::from_secs(60);
 
@@ -244,6 +246,56 @@ mod tests {
         }
         assert_eq!(listener.recv(0, 0, LONG).unwrap(), &b"fresh"[..]);
         assert!(matches!(listener.recv(0, 1, LONG), Err(WireError::Closed)));
+    }
+
+    /// Party 2's worker, which reads revocations from `list`, and a worker of party 1 with its key.
+    fn honest_and_thief(world: &World, list: &Path) -> ([Mesh; 2], [Address; PARTIES], PublicKey) {
+        let stolen = world.credential(1, Role::Worker);
+        let nodes = [(world.credential(2, Role::Worker), Some(list.to_owned())), (stolen.clone(), None)];
+        let meshes = nodes.map(|(credential, list)| {
+            let endpoint =
+                Endpoint::node_with_revocations(&world.network, &credential, Shaping::default(), list);
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let address = listener.local_addr().unwrap();
+            Mesh::start(&endpoint.unwrap(), listener, address, 2).unwrap()
+        });
+        let nobody = Address { run: 0, socket: ([127, 0, 0, 1], 1).into() };
+        let addresses = [nobody, meshes[1].address(), meshes[0].address()];
+        (meshes, addresses, stolen.key.public())
+    }
+
+    #[test]
+    fn no_gate_passes_to_or_from_a_revoked_worker() {
+        let (world, list) = (World::new(vec![]), tempfile::NamedTempFile::new().unwrap());
+        let ([honest, thief], addresses, stolen) = honest_and_thief(&world, list.path());
+        let (line, thiefs_line) =
+            (honest.open([1; 16], addresses, 1000), thief.open([1; 16], addresses, 1000));
+        line.send(1, 0, b"before").unwrap();
+        thiefs_line.send(2, 0, b"before").unwrap();
+        assert!(thiefs_line.recv(2, 0, LONG).is_ok() && line.recv(1, 0, LONG).is_ok());
+
+        std::fs::write(&list, world.revoke(1, stolen).to_string()).unwrap();
+        while !honest.endpoint.revocations().is_revoked(1, &stolen) {
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        assert!(matches!(line.send(1, 0, b"on an open connection"), Err(WireError::Revoked(_))));
+        thiefs_line.send(2, 0, b"on an open connection").unwrap();
+        assert!(matches!(line.recv(1, 0, LONG), Err(WireError::Closed)));
+        // The scheduler names the thief as another run of party 1's worker.
+        let diverted = [addresses[0], Address { run: 7, ..addresses[1] }, addresses[2]];
+        assert!(honest.open([2; 16], diverted, 1000).send(1, 0, b"on a new connection").is_err());
+    }
+
+    #[test]
+    fn nothing_is_dialled_outside_a_partys_worker_networks() {
+        let (mut world, list) = (World::new(vec![]), tempfile::NamedTempFile::new().unwrap());
+        world.network.parties[1].worker_networks = vec!["198.51.100.0/24".parse().unwrap()];
+        let ([honest, _], mut addresses, _) = honest_and_thief(&world, list.path());
+        let inner_service = TcpListener::bind("127.0.0.1:0").unwrap();
+        addresses[1].socket = inner_service.local_addr().unwrap();
+        assert!(honest.open([1; 16], addresses, 0).send(1, 0, b"gate").is_err());
+        inner_service.set_nonblocking(true).unwrap();
+        assert!(inner_service.accept().is_err());
     }
 
     #[test]

@@ -3,7 +3,6 @@
 use trefoil_client::query::run;
 use trefoil_client::retention::RetentionClient;
 use trefoil_node::Duty;
-use trefoil_protocol::status::Status;
 use trefoil_schema::{Datum, Sizes};
 use trefoil_store::fork::{Verdict, judge};
 use trefoil_store::{Change, Entry, Manifest, ObjectId, Position, Snapshot, catalog, encode};

@@ -14,6 +14,7 @@ use cluster::{Cluster, HOSPITALS};
 use futures::future::try_join_all;
 use trefoil_bits::Plane;
 use trefoil_client::upload::{list_batches, withdraw};
+use trefoil_protocol::status::Status;
 use trefoil_store::upload::{self, Failure, Part, Reply};
 use trefoil_store::{
     Batch, BatchName, ChunkSize, Dataset, Digest, Folder, Manifest, Object, decode, shares_of,
@@ -77,12 +78,16 @@ async fn an_interrupted_upload_goes_on_with_the_shares_that_were_sent() {
     let before = cluster.shares(0).folders().await.unwrap();
     let begun =
         async || cluster.shares(0).folders().await.unwrap().into_iter().find(|it| !before.contains(it));
-    cluster.kill_party(2);
+    // With a whole party down no share would be sent at all. This one takes none, and answers otherwise.
+    let (uploads, aside) = (cluster.path(2, "store/uploads"), cluster.path(2, "aside"));
+    fs::rename(&uploads, &aside).and_then(|()| fs::write(&uploads, "no folder")).unwrap();
     tokio::select! {
         ended = cluster.upload(2, "second", &[2]) => panic!("{ended:?}"),
         () = eventually(async || begun().await.is_some()) => {}
     }
     let begun = begun().await;
+    cluster.kill_party(2);
+    fs::remove_file(&uploads).and_then(|()| fs::rename(&aside, &uploads)).unwrap();
     cluster.start_party(2);
     cluster.upload(2, "second", &[2]).await.unwrap();
     assert_eq!(Some(cluster.newest(0).await.change.added[0].folder()), begun);
@@ -166,14 +171,17 @@ async fn no_party_is_lent_the_third_share() {
     let snapshot = cluster.newest(0).await;
     for (asker, holder) in (0..PARTIES).flat_map(|asker| [1, 2].map(|step| (asker, (asker + step) % PARTIES)))
     {
-        let client = posing_as(&cluster, asker, holder);
+        let (client, mut lent_objects) = (posing_as(&cluster, asker, holder), 0);
         for dataset in snapshot.manifest.datasets.iter().chain(&snapshot.change.added[0].manifest.datasets) {
             for (share, object) in dataset.objects_of_party(holder) {
                 let reply = client.call(&Request::Fetch { object, offset: 0 }, LONG).await.unwrap();
                 let lent = reply.ok().and_then(|bytes| decode::<Option<Bytes>>(&bytes).unwrap());
                 assert_eq!(lent.is_some(), shares_of(asker).contains(&share));
+                lent_objects += u64::from(lent.is_some());
             }
         }
+        let status = Status::ask(&Endpoint::client(&cluster.hospitals[&1]).unwrap(), holder, LONG).await;
+        assert_eq!(status.unwrap().lent_objects[asker], lent_objects);
     }
 }
 

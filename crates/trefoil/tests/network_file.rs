@@ -1,0 +1,116 @@
+//! Party 0 is corrupt, and drafts the network file. The other two take only the steps of `docs/operators.md`.
+
+mod support;
+
+use support::site::{DRAFT, Site};
+
+const ENTRIES: &str = "party-0 party-1 party-2";
+
+fn edit(site: &Site, from: &str, to: &str, change: impl FnOnce(&mut toml::Table)) {
+    let mut file: toml::Table = site.read(from).parse().unwrap();
+    change(&mut file);
+    site.write(to, &toml::to_string(&file).unwrap());
+}
+
+#[test]
+fn the_drafter_cannot_speak_for_another_party() {
+    let site = Site::new();
+    site.expect(
+        &format!("party init --party 0 {} --keys keys-0 --out x", site.addresses(0)),
+        2,
+        "would be lost",
+    );
+    site.expect(&format!("{DRAFT} --out swapped party-1 party-0 party-2"), 2, "the entry of party 1");
+    site.ok(&format!("party init --party 1 {} --keys rogue-keys --out rogue", site.addresses(1)));
+    let rogue: toml::Table = site.read("rogue").parse().unwrap();
+
+    // It lists a root, or a signing key, of its own as an earlier one of party 1.
+    site.ok(&format!("{DRAFT} --out draft {ENTRIES}"));
+    let earlier_key = toml::Table::from_iter([("key".into(), rogue["info"]["signing_key"].clone())]);
+    for (field, added) in
+        [("earlier_roots", rogue["info"]["root"].clone()), ("earlier_signing_keys", earlier_key.into())]
+    {
+        edit(&site, "draft", "edited", |file| file["network"]["parties"][1][field] = vec![added].into());
+        for keys in ["keys-1", "keys-2"] {
+            site.expect(
+                &site.review(keys, "edited"),
+                2,
+                "the entry of party 1 is not as that party has signed it",
+            );
+        }
+    }
+
+    // It puts a whole entry of its own in party 1's place.
+    site.ok(&format!("{DRAFT} --out usurped party-0 rogue party-2"));
+    site.expect(&site.review("keys-1", "usurped"), 2, "is not the newest of these keys");
+    site.expect(&site.review("keys-2", "usurped"), 2, "party 1's entry is new here");
+
+    // It changes the file between the reading and the signing, or afterwards.
+    let shown = site.expect(&site.review("keys-1", "draft"), 2, "CREATE TABLE visits");
+    let accept = &shown[shown.find("--accept ").unwrap()..][..73];
+    site.ok(&format!("{DRAFT} --min-cell 0 --out draft {ENTRIES}"));
+    site.expect(
+        &format!("{} {accept}", site.review("keys-1", "draft")),
+        2,
+        "not the file that you have read",
+    );
+    for p in 0..3 {
+        site.expect("network verify draft", 2, &format!("party {p} has not signed"));
+        site.sign(&format!("keys-{p}"), "draft");
+    }
+    site.ok("network verify draft");
+    site.write("edited", &site.read("draft").replace("visits", "visitors"));
+    site.expect("network verify edited", 2, "has not signed");
+}
+
+#[test]
+fn every_change_is_shown_against_the_file_in_force_and_no_older_file_comes_back() {
+    let mut site = Site::new();
+    site.agree("", "keys-1");
+    let worker = |p: usize, file: &str| {
+        let own = "--host 127.0.0.1 --cores 1 --memory-mib 64 --store store --revoked revoked-0";
+        format!("party worker --keys keys-{p} --network {file} {own} --out worker")
+    };
+    (0..3).for_each(|p| drop(site.ok(&worker(p, "network"))));
+    site.copy("network", "first");
+
+    let schema = site.read("schema.sql");
+    site.write("schema.sql", &schema.replace("visits", "visitors"));
+    site.ok(&format!("{DRAFT} --replaces first --out next {ENTRIES}"));
+    site.expect("network sign --keys keys-2 next", 2, "visits is dropped");
+    site.write("schema.sql", &format!("{schema}\nCREATE TABLE labs (n INT); -- \x1b[2K"));
+    site.ok(&format!("{DRAFT} --out next {ENTRIES}"));
+    site.expect("network sign --keys keys-2 next", 2, "version 1 is in force");
+
+    let told_before = site.review("keys-2", "next");
+    site.publish(0, "move --keys keys-0 --coordinator elsewhere:1 --workers 10.0.0.0/8");
+    site.ok(&format!("{DRAFT} --min-cell 0 --replaces first --out next {ENTRIES}"));
+    let shown = site.expect(&told_before, 2, "party 0's entry is new here");
+    for line in
+        ["- policy ", "+ policy ", "+ party 0      workers in 10.0.0.0/8", "labs is a new table", "\\u{1b}"]
+    {
+        assert!(shown.contains(line), "{line} in {shown}");
+    }
+    assert!(!shown.contains(&site.fingerprints[0]) && !shown.contains('\x1b'));
+
+    site.agree("", "keys-1");
+    site.ok(&worker(2, "network"));
+    site.expect(&worker(2, "first"), 2, "version 2 is in force");
+    site.enrol("hospital", "1", [9; 3]);
+    site.expect("enrol finish --key 1.key --network first --out 1 from-0 from-1 from-2", 2, "out of date");
+}
+
+#[test]
+fn a_party_certifies_only_the_role_that_its_operator_names() {
+    let site = Site::new();
+    site.ok("enrol apply --hospital 2 --key key --out application");
+    site.write("as-node", &site.read("application").replace("[role]\nhospital = 2", "role = \"worker\""));
+    for (application, asked) in [("application", "hospital 2"), ("as-node", "a worker of party 1")] {
+        site.expect(
+            &format!("party certify --keys keys-1 --researcher ada --out out {application}"),
+            2,
+            asked,
+        );
+    }
+    site.expect("party certify --keys keys-1 --out out application", 2, "required");
+}

@@ -1,0 +1,166 @@
+//! Three operators and their clients, who take the steps of `docs/operators.md` in one folder.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::TcpListener;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use tempfile::TempDir;
+
+pub const COUNT: &str = "query --format csv --file count.sql --profile";
+
+pub const DRAFT: &str = "network draft --schema schema.sql --hospitals 2";
+
+pub struct Site {
+    pub folder: TempDir,
+    pub ports: [u16; 3],
+    pub nodes: BTreeMap<String, Child>,
+    /// What each operator has last told the others about its entry.
+    pub fingerprints: [String; 3],
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        self.nodes.values_mut().for_each(stop);
+    }
+}
+
+pub fn stop(node: &mut Child) {
+    let _ = node.kill().and_then(|()| node.wait());
+}
+
+impl Site {
+    /// Each party has made its keys and its entry.
+    pub fn new() -> Self {
+        let listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
+        let (nodes, fingerprints) = Default::default();
+        let mut site = Site { folder: TempDir::new().unwrap(), ports, nodes, fingerprints };
+        site.write(
+            "schema.sql",
+            "CREATE TABLE visits (person INT NOT NULL); CREATE INDEX ON visits (person);",
+        );
+        site.write("visits.csv", "person\n1\n2\n3\n");
+        site.write("count.sql", "SELECT COUNT(*) AS n FROM visits");
+        for p in 0..3 {
+            site.publish(p, &format!("init --party {p} {} --keys keys-{p}", site.addresses(p)));
+            site.write(&format!("revoked-{p}"), "");
+        }
+        site
+    }
+
+    pub fn addresses(&self, p: usize) -> String {
+        format!("--coordinator 127.0.0.1:{} --workers 127.0.0.0/8", self.ports[p])
+    }
+
+    /// Runs a command that makes a party's entry.
+    pub fn publish(&mut self, p: usize, line: &str) {
+        self.fingerprints[p] = self.ok(&format!("party {line} --out party-{p}"))[..64].to_owned();
+    }
+
+    /// Drafts the next network file, and has all three sign it. Party 1 does so with `keys_1`.
+    pub fn agree(&self, policy: &str, keys_1: &str) {
+        let replaces = if self.folder.path().join("network").exists() { "--replaces network" } else { "" };
+        self.ok(&format!("{DRAFT} {policy} {replaces} --out network party-0 party-1 party-2"));
+        for keys in ["keys-0", keys_1, "keys-2"] {
+            self.sign(keys, "network");
+        }
+    }
+
+    /// The command by which an operator reads a file, having been told the true fingerprints.
+    pub fn review(&self, keys: &str, file: &str) -> String {
+        format!("network sign --keys {keys} {file} --confirm {}", self.fingerprints.join(" --confirm "))
+    }
+
+    pub fn sign(&self, keys: &str, file: &str) {
+        let review = self.review(keys, file);
+        let shown = self.expect(&review, 2, "--accept ");
+        self.ok(&format!("{review} --accept {}", &shown.split_once("--accept ").unwrap().1[..64]));
+    }
+
+    pub fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.folder.path().join(name)).unwrap()
+    }
+
+    pub fn copy(&self, from: &str, to: &str) {
+        self.write(to, &self.read(from));
+    }
+
+    /// Runs the node with these settings, in place of the one of that name.
+    pub fn spawn(&mut self, name: &str) {
+        self.nodes.get_mut(name).map(stop);
+        let node = self.command(&format!("node --config {name}")).stderr(Stdio::null()).spawn().unwrap();
+        self.nodes.insert(name.to_owned(), node);
+    }
+
+    pub fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_trefoil"));
+        command.args(line.split_whitespace()).current_dir(&self.folder);
+        command
+    }
+
+    /// Runs a command until it is no longer unavailable. Returns its exit code, and all that it printed.
+    pub fn run(&self, line: &str) -> (i32, String) {
+        let deadline = Instant::now() + Duration::from_secs(120);
+        loop {
+            let output = self.command(line).output().unwrap();
+            if output.status.code() != Some(3) || Instant::now() > deadline {
+                let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+                return (output.status.code().unwrap(), printed);
+            }
+        }
+    }
+
+    #[track_caller]
+    pub fn expect(&self, line: &str, code: i32, words: &str) -> String {
+        let (actual, printed) = self.run(line);
+        assert!(actual == code && printed.contains(words), "{line}: exit {actual}: {printed}");
+        printed
+    }
+
+    #[track_caller]
+    pub fn ok(&self, line: &str) -> String {
+        self.expect(line, 0, "")
+    }
+
+    pub fn write(&self, name: &str, text: &str) {
+        fs::write(self.folder.path().join(name), text).unwrap();
+    }
+
+    /// Starts a node with a fresh key, in place of the one that was running. Returns the key.
+    pub fn start(&mut self, p: usize, role: &str) -> String {
+        let own = match role {
+            "worker" => "--host 127.0.0.1 --cores 2 --memory-mib 256".into(),
+            _ => format!(
+                "--name a --listen 127.0.0.1:{} --catalog catalog-{p} --queries-per-day 20",
+                self.ports[p]
+            ),
+        };
+        let (name, shared) = (format!("{role}-{p}"), format!("--store store-{p} --revoked revoked-{p}"));
+        let issued =
+            self.ok(&format!("party {role} --keys keys-{p} --network network {shared} {own} --out {name}"));
+        self.spawn(&name);
+        issued[..64].to_owned()
+    }
+
+    /// Makes the profile `name`, and returns its key.
+    pub fn enrol(&self, role: &str, name: &str, days: [u32; 3]) -> String {
+        let key = self.ok(&format!("enrol apply --{role} {name} --key {name}.key --out {name}.application"));
+        self.write(&format!("{name}.role"), &format!("--{role} {name}"));
+        self.certify(name, days);
+        key.trim().to_owned()
+    }
+
+    pub fn certify(&self, name: &str, days: [u32; 3]) {
+        let role = self.read(&format!("{name}.role"));
+        for (p, days) in days.iter().enumerate() {
+            self.ok(&format!(
+                "party certify --keys keys-{p} --days {days} {role} --out from-{p} {name}.application"
+            ));
+        }
+        self.ok(&format!(
+            "enrol finish --key {name}.key --network network --out {name} from-2 from-0 from-1"
+        ));
+    }
+}
