@@ -35,7 +35,8 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 - [scan-planner](scan-planner.md): a normal form in which joins on the patient become scans.
 - [first-sight](first-sight.md): what each new set of cohort queries cost before anything was changed for it.
 - [joins-by-sorting](joins-by-sorting.md): the other joins; which list their pairs, and which only sum them.
-- [disclosure-policy](disclosure-policy.md): why the policy is a rewrite of the query, and what it costs.
+- [disclosure-policy](disclosure-policy.md): why there are two sets of rules with a steward between them, and how cells are masked.
+- [counting-patients](counting-patients.md): a lower bound on the patients in each cell, for 3% and not up to six times the query.
 
 ## Uploads and storage
 
@@ -58,6 +59,7 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 - [links](links.md): threads for gates, an imitated delay, and 40 ms of entropy.
 - [operating](operating.md): telling which party is slow, and stopping a node.
 - [identity-and-audit](identity-and-audit.md): letting people in, and writing down what they ask.
+- [revocation](revocation.md): a drafter who is not trusted, and getting revoked keys to every client.
 - [audit-restoration](audit-restoration.md): copying lost queries from the other parties, and whose word to take.
 - [postgresql-catalog](postgresql-catalog.md): what clients ask before they ask anything.
 - [kept-and-detached](kept-and-detached.md): snapshots that are kept for a paper, and results that wait as shares.

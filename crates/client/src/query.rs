@@ -6,6 +6,7 @@ use serde::Serialize;
 use trefoil_bits::Plane;
 use trefoil_mpc::Shared;
 use trefoil_operators::{DataError, Rows};
+use trefoil_protocol::approval::Basis;
 use trefoil_protocol::job::{Delivery, Outcome};
 pub use trefoil_protocol::query::Progress;
 use trefoil_protocol::query::{Admission, Ask, Reading, Refusal, Reply, Request};
@@ -93,7 +94,8 @@ pub async fn run(
     pinned: Option<u64>,
     mut progress: impl FnMut(Progress),
 ) -> Result<Answer, QueryError> {
-    let mut submissions = Submissions::new(profile, sql, pinned, random_bytes()).await?;
+    let mut submissions =
+        Submissions::new(profile, sql, Basis::of(profile, sql), pinned, random_bytes()).await?;
     loop {
         let (submission, admission) = submissions.next_admitted(&mut progress).await?;
         if let Some(outcomes) = submission.outcomes() {
@@ -104,10 +106,27 @@ pub async fn run(
 
 /// Starts a query as [`run`] does, and leaves it to the parties. [`crate::retention::RetentionClient::fetch`] gets its result.
 pub async fn detach(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result<Ticket, QueryError> {
+    detach_on(Basis::of(profile, sql), profile, sql, pinned).await
+}
+
+/// Detaches a query whose result stays in shares until a steward releases it.
+pub async fn for_release(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result<Ticket, QueryError> {
+    if profile.network.policy.rules().is_none_or(|rules| rules.stewards.is_empty()) {
+        return Err(Failure::Refused("this network has no steward".into()).into());
+    }
+    detach_on(Basis::Release, profile, sql, pinned).await
+}
+
+async fn detach_on(
+    basis: Basis,
+    profile: &Profile,
+    sql: &str,
+    pinned: Option<u64>,
+) -> Result<Ticket, QueryError> {
     // All tries are one series, so that together they stay within one query's bound on failed attempts.
     let (retention, series, mut tries) = (RetentionClient::new(profile)?, random_bytes(), 0);
     loop {
-        let mut submissions = Submissions::new(profile, sql, pinned, series).await?;
+        let mut submissions = Submissions::new(profile, sql, basis.clone(), pinned, series).await?;
         let ticket = submissions.next_admitted(&mut |_| ()).await?.0.ticket;
         let Err(failure) = retention.all::<()>(&RetentionRequest::Detach(ticket)).await else {
             return Ok(ticket);
@@ -126,6 +145,7 @@ struct Submissions<'a> {
     profile: &'a Profile,
     endpoint: Endpoint,
     sql: &'a str,
+    basis: Basis,
     reading: Reading,
     sent: usize,
     /// See [`Request::series`].
@@ -137,13 +157,14 @@ impl<'a> Submissions<'a> {
     async fn new(
         profile: &'a Profile,
         sql: &'a str,
+        basis: Basis,
         pinned: Option<u64>,
         series: [u8; 16],
     ) -> Result<Self, Failure> {
         let endpoint = Endpoint::client(profile)?;
         endpoint.await_revocations(TIMEOUT).await.map_err(|(party, error)| unanswered(error).at(party))?;
         let reading = pinned.map_or(Reading::Newest { at_least: 0 }, Reading::Retained);
-        Ok(Self { profile, endpoint, sql, reading, sent: 0, series, current: None })
+        Ok(Self { profile, endpoint, sql, basis, reading, sent: 0, series, current: None })
     }
 
     /// Listens until there is news after which all three parties agree on the query.
@@ -185,7 +206,7 @@ impl<'a> Submissions<'a> {
         let (ticket, signature) = (request.ticket(), request.sign(&self.profile.key));
         let replies_of = |party| {
             let reconnecting = ReconnectingClient::new(&self.endpoint, party, Service::Query);
-            let submit = Ask::Submit(request.clone(), signature.clone());
+            let submit = Ask::Submit(request.clone(), signature.clone(), self.basis.clone());
             let next = move |mut attachment: Attachment| async move {
                 Some(((party, attachment.next().await), attachment))
             };

@@ -104,6 +104,28 @@ fn a_stolen_clients_key_opens_nothing_once_revoked() {
 }
 
 #[test]
+fn a_stolen_stewards_key_approves_nothing_once_revoked() {
+    let mut site = Site::new();
+    let key = site.ok("enrol apply --steward sam --key sam.key --out sam.application");
+    site.write("sam.role", "--steward sam");
+    site.agree("--min-cell 2 --steward sam.application", "keys-1");
+    for p in 0..3 {
+        site.start(p, "coordinator");
+        site.start(p, "worker");
+    }
+    site.certify("sam", [9; 3]);
+    CLIENTS.iter().for_each(|(role, name)| drop(site.enrol(role, name, [9; 3])));
+    site.ok("upload --profile 1 --batch first visits=visits.csv");
+    site.ok("steward approve --profile sam --study theft --researcher ada --out approval");
+    site.ok("approvals add --profile ada approval");
+    site.ok(&format!("{COUNT} ada"));
+
+    site.ok(&format!("party revoke --keys keys-2 --revoked revoked-2 {key}"));
+    site.expect("steward waiting --profile sam", 2, "revoked");
+    site.expect(&format!("{COUNT} ada"), 2, "no steward of this network has signed it");
+}
+
+#[test]
 fn a_stolen_workers_key_opens_nothing_once_revoked() {
     let (mut site, [_, key], _) = running_site();
     let workers = |site: &Site| statuses(site)[1]["workers"].as_array().map(Vec::len);

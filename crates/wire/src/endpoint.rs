@@ -46,7 +46,7 @@ pub enum Service {
     Repair,
     /// An auditor, or another party, reads a coordinator's audit log.
     Audit,
-    /// A researcher's retained snapshots and detached queries, at a coordinator.
+    /// A researcher's retained snapshots and detached queries, and a steward's decisions, at a coordinator.
     Keep,
     /// A coordinator times the way to another.
     Ping,
@@ -65,7 +65,8 @@ impl Service {
     fn admits(self, peer: &Peer, own_party: Party) -> bool {
         match self {
             Self::Status | Self::Schema | Self::Revocations => true,
-            Self::Query | Self::Keep => matches!(peer.role, Role::Researcher(_)),
+            Self::Query => matches!(peer.role, Role::Researcher(_)),
+            Self::Keep => matches!(peer.role, Role::Researcher(_) | Role::Steward(_)),
             Self::Storage => matches!(peer.role, Role::Hospital(_) | Role::Coordinator),
             Self::Work | Self::Fetch | Self::Repair => peer.role == Role::Worker && peer.party == own_party,
             Self::Audit => matches!(peer.role, Role::Auditor(_) | Role::Coordinator),
@@ -324,7 +325,12 @@ mod tests {
     }
 
     async fn seen_as(endpoint: &Endpoint, party: Party, service: Service) -> Result<String, WireError> {
-        endpoint.connect_coordinator(party, service).await?.receiver.recv().await
+        // Only party 0 runs, so this does not first ask all three about revocations.
+        let address = &endpoint.network.parties[party].coordinators[1];
+        let mut channel = endpoint.dial(&Peer { party, role: Role::Coordinator }, address, service).await?;
+        channel.sender.post(&VERSION);
+        channel.sender.post(&service);
+        channel.receiver.recv().await
     }
 
     #[tokio::test]
@@ -387,7 +393,7 @@ mod tests {
         let client = crate::rpc::Client::<(), ()>::coordinator(
             &Endpoint::client(&profile).unwrap(),
             0,
-            Service::Storage,
+            Service::Status,
         );
         let timeout = Duration::from_secs(60);
         client.call(&(), timeout).await.unwrap();

@@ -18,6 +18,7 @@ mod limits;
 pub mod mesh;
 mod network;
 mod network_file;
+mod policy;
 pub mod reconnecting;
 mod revocation;
 pub mod rpc;
@@ -34,8 +35,9 @@ pub use error::WireError;
 pub use identity::{Peer, Role};
 pub use ipnet::IpNet;
 pub use keys::{Authority, Credential, PrivateKey, PublicKey, Signature, random_bytes};
-pub use network::{Network, PartyInfo, Policy, Profile, SigningKey, SigningKeys};
+pub use network::{Network, PartyInfo, Profile, SigningKey, SigningKeys};
 pub use network_file::{NetworkFile, NetworkFileError, PartyEntry};
+pub use policy::{Approval, Budget, Policy, Rules, Steward, Terms, Zeros};
 pub use revocation::{Revocation, RevocationFile, Revocations};
 pub use shaping::Shaping;
 

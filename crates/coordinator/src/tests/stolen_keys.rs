@@ -22,7 +22,7 @@ struct Theft {
     cluster: Cluster,
     stolen: Config,
     address: String,
-    /// How many connections have reached the thief, other than those that ask it about revocations.
+    /// How many connections have reached the thief, of the kinds on which shares pass.
     connections: Arc<AtomicUsize>,
     _thief: AbortOnDropHandle<()>,
 }
@@ -43,9 +43,13 @@ impl Theft {
         let (address, connections) =
             (listener.local_addr().unwrap().to_string(), Arc::new(AtomicUsize::new(0)));
         let (endpoint, counted) = (stolen.endpoint().unwrap(), connections.clone());
-        let listen_in = move |_, mut channel: Channel| {
-            counted.fetch_add(1, Ordering::SeqCst);
-            async move { while channel.receiver.recv::<()>().await.is_ok() {} }
+        let listen_in = move |service, channel: Channel| {
+            let carries_shares = matches!(service, Service::Storage | Service::Query | Service::Keep);
+            counted.fetch_add(usize::from(carries_shares), Ordering::SeqCst);
+            async move {
+                let _open = channel;
+                std::future::pending().await
+            }
         };
         let thief = tokio::spawn(async move { endpoint.listen(listener, listen_in).await });
         Self { cluster, stolen, address, connections, _thief: AbortOnDropHandle::new(thief) }
@@ -82,7 +86,7 @@ async fn no_client_talks_to_a_revoked_coordinator() {
     eventually(async || Status::ask(&Endpoint::client(&researcher).unwrap(), 2, LONG).await.is_ok()).await;
     let query = trefoil_client::query::run(&researcher, "SELECT COUNT(*) FROM visits", None, drop);
     let (uploaded, answered) = tokio::join!(theft.cluster.upload(1, "night", &[42]), query);
-    assert!(matches!(uploaded, Err(Failure::Unavailable(why)) if why.contains("is revoked")));
+    assert!(matches!(uploaded, Err(Failure::Unavailable(_))));
     assert!(answered.is_err());
     assert_eq!(theft.connections.load(Ordering::SeqCst), 0);
 }

@@ -51,6 +51,9 @@ pub struct Who {
     /// As an auditor, who may read the audit logs
     #[arg(long, value_name = "NAME")]
     auditor: Option<String>,
+    /// As a steward, who may approve queries once the network file lists the key
+    #[arg(long, value_name = "NAME")]
+    steward: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,7 +72,8 @@ pub fn run(command: Command) -> Result<(), Failure> {
 impl Who {
     pub fn role(self) -> Role {
         let role = self.hospital.map(Role::Hospital).or(self.researcher.map(Role::Researcher));
-        role.or(self.auditor.map(Role::Auditor)).expect("the command line demands one of the three")
+        let role = role.or(self.auditor.map(Role::Auditor)).or(self.steward.map(Role::Steward));
+        role.expect("the command line demands one")
     }
 }
 
@@ -102,7 +106,8 @@ fn finish(key: &Path, network: &Path, certificates: &[PathBuf], out: &Path) -> R
         };
         Err(Failure::bad_input(problem))
     };
-    let profile = Profile { role, key, certificates: [from(0)?, from(1)?, from(2)?], network };
+    let profile =
+        Profile { role, key, certificates: [from(0)?, from(1)?, from(2)?], network, approvals: Vec::new() };
     // Finds a certificate that is for another key.
     Endpoint::client(&profile)?;
     files::write_toml(out, &profile)

@@ -4,6 +4,7 @@ pub mod enrol;
 mod keys;
 pub mod network;
 pub mod party;
+mod policy;
 mod review;
 
 use std::path::Path;

@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use similar::ChangeTag;
 use trefoil_protocol::schema::schema_changes;
 use trefoil_schema::Schema;
-use trefoil_wire::{Network, NetworkFile, PARTIES, PartyEntry, PartyInfo, Policy};
+use trefoil_wire::{Network, NetworkFile, PARTIES, PartyEntry, PartyInfo};
 
 use super::keys::{Keys, KeysOption};
+use super::policy::PolicyOptions;
 use super::{agreed_file, review};
 use crate::failure::{Blame, Failure};
 use crate::files;
@@ -33,9 +34,8 @@ pub struct Draft {
     /// The hospitals are numbered from 1 to this. It can be raised later
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1000))]
     hospitals: u32,
-    /// The fewest patients behind a cell of a result. With 0, there is no disclosure policy at all
-    #[arg(long, value_name = "N", default_value_t = 11)]
-    min_cell: u32,
+    #[command(flatten)]
+    policy: PolicyOptions,
     /// The network file in force, unless this is the first
     #[arg(long, value_name = "FILE")]
     replaces: Option<PathBuf>,
@@ -150,15 +150,13 @@ fn draft(arguments: Draft) -> Result<(), Failure> {
             || format!("{} is the entry of party {}", arguments.parties[party].display(), entry.party);
         if entry.party == party { Ok(entry) } else { Err(Failure::bad_input(misplaced())) }
     };
+    let policy = arguments.policy.read()?;
     let replaced = arguments.replaces.as_deref().map(agreed_file).transpose()?;
     let version = replaced.as_ref().map_or(1, |old| old.version().saturating_add(1));
     let file = NetworkFile::draft(version, [entry(0)?, entry(1)?, entry(2)?], |parties| Network {
         hospitals: (1..=arguments.hospitals).collect(),
         schema,
-        policy: match arguments.min_cell {
-            0 => Policy::Open,
-            min_cell => Policy::Guarded { min_cell },
-        },
+        policy,
         parties,
     });
     file.check_entries().or_bad_input("the parties' entries")?;

@@ -47,7 +47,7 @@ fn terms(file: &NetworkFile) -> String {
     let Network { hospitals, schema: _, policy, parties } = file.proposed();
     let mut lines =
         vec![format!("version      {}", file.version()), format!("hospitals    {}", ranges(hospitals))];
-    lines.push(format!("policy       {policy:?}"));
+    lines.extend(policy.describe().iter().map(|line| format!("policy       {line}")));
     for (party, info) in parties.iter().enumerate() {
         lines.extend(party_terms(party, info));
     }

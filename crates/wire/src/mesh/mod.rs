@@ -264,8 +264,8 @@ mod tests {
         (meshes, addresses, stolen.key.public())
     }
 
-    #[test]
-    fn no_gate_passes_to_or_from_a_revoked_worker() {
+    /// A line on which gates have passed both ways, and whose end at party 1 has been revoked since.
+    fn revoked_in_use(check: impl FnOnce(&Mesh, [Address; PARTIES], Line, Line)) {
         let (world, list) = (World::new(vec![]), tempfile::NamedTempFile::new().unwrap());
         let ([honest, thief], addresses, stolen) = honest_and_thief(&world, list.path());
         let (line, thiefs_line) =
@@ -273,17 +273,29 @@ mod tests {
         line.send(1, 0, b"before").unwrap();
         thiefs_line.send(2, 0, b"before").unwrap();
         assert!(thiefs_line.recv(2, 0, LONG).is_ok() && line.recv(1, 0, LONG).is_ok());
-
         std::fs::write(&list, world.revoke(1, stolen).to_string()).unwrap();
         while !honest.endpoint.revocations().is_revoked(1, &stolen) {
             std::thread::sleep(Duration::from_millis(20));
         }
-        assert!(matches!(line.send(1, 0, b"on an open connection"), Err(WireError::Revoked(_))));
-        thiefs_line.send(2, 0, b"on an open connection").unwrap();
-        assert!(matches!(line.recv(1, 0, LONG), Err(WireError::Closed)));
-        // The scheduler names the thief as another run of party 1's worker.
-        let diverted = [addresses[0], Address { run: 7, ..addresses[1] }, addresses[2]];
-        assert!(honest.open([2; 16], diverted, 1000).send(1, 0, b"on a new connection").is_err());
+        check(&honest, addresses, line, thiefs_line);
+    }
+
+    #[test]
+    fn no_gate_is_sent_to_a_revoked_worker() {
+        revoked_in_use(|honest, mut addresses, line, _| {
+            assert!(matches!(line.send(1, 0, b"on an open connection"), Err(WireError::Revoked(_))));
+            // The scheduler names the thief as another run of party 1's worker.
+            addresses[1].run += 1;
+            assert!(honest.open([2; 16], addresses, 1000).send(1, 0, b"on a new connection").is_err());
+        });
+    }
+
+    #[test]
+    fn no_gate_is_taken_from_a_revoked_worker() {
+        revoked_in_use(|_, _, line, thiefs_line| {
+            thiefs_line.send(2, 0, b"on an open connection").unwrap();
+            assert!(matches!(line.recv(1, 0, LONG), Err(WireError::Closed)));
+        });
     }
 
     #[test]

@@ -2,26 +2,43 @@
 //!
 //! So what is evaluated on rows must be seen not to fail. Cells may be divided freely.
 
-use trefoil_schema::{Column, Domain};
-use trefoil_sql::{Aggregate, Arithmetic, Comparison, Constant, Function, Type};
+use trefoil_schema::{Column, Domain, Schema};
+use trefoil_sql::{
+    Aggregate, Arithmetic, ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel, Scalar, Type,
+};
 
-use super::*;
+use super::needs_steward;
+use crate::Result;
 
-impl Guard<'_> {
+/// What is known to be safe to compute with.
+#[derive(Default)]
+pub(super) struct Failures {
+    /// The columns that are never zero.
+    never_zero: ColumnSet,
+    /// The stored columns whose domain has no negative number.
+    never_negative: ColumnSet,
+    /// The columns that always hold a year of the calendar.
+    years: ColumnSet,
+}
+
+impl Failures {
     /// Checks a node that reads or makes rows.
-    pub(super) fn refuse_failures(&mut self, node: &Rel) -> Result<()> {
+    pub fn check(&mut self, node: &Rel, schema: &Schema) -> Result<()> {
         if let Rel::Join { kind: JoinKind::Single, .. } = node {
-            let help = "make it an aggregate, or give it ORDER BY and LIMIT 1";
-            return Err(refusal("a scalar subquery could fail on one patient's second row", help));
+            let instead = "make it an aggregate, or give it ORDER BY and LIMIT 1";
+            return Err(needs_steward(
+                "a scalar subquery that could fail on one patient's second row",
+                instead,
+            ));
         }
         let mut failure = None;
         for scalar in node.scalars() {
             scalar.walk(&mut |part| failure = failure.or(self.failure(part)));
         }
-        if let Some((what, help)) = failure {
-            return Err(refusal(format!("{what} could fail on one patient's row"), help));
+        if let Some((what, instead)) = failure {
+            return Err(needs_steward(format!("{what} that could fail on one patient's row"), instead));
         }
-        self.note_safe_columns(node);
+        self.note_safe_columns(node, schema);
         Ok(())
     }
 
@@ -35,17 +52,16 @@ impl Guard<'_> {
                 (self.is_never_zero(&operands[1]), ("a division", "divide by NULLIF(x, 0)"))
             }
             Scalar::Call(Function::Ln, of) => (
-                self.is_always_positive(&of[0]),
+                self.is_never_negative(&of[0]) && self.is_never_zero(&of[0]),
                 ("a logarithm", "write LN(GREATEST(x, 0.01)) or LN(NULLIF(ABS(x), 0))"),
             ),
             Scalar::Call(Function::Exp, of) => {
                 (is_small_exponent(&of[0]), ("EXP", "write EXP(LEAST(x, 80))"))
             }
             Scalar::Call(Function::Power, _) => (false, ("a power", "write it with EXP and LN")),
-            Scalar::Call(Function::Sqrt, of) => (
-                matches!(uncast(&of[0]), Scalar::Call(Function::Abs, _)),
-                ("a square root", "write SQRT(ABS(x))"),
-            ),
+            Scalar::Call(Function::Sqrt, of) => {
+                (self.is_never_negative(&of[0]), ("a square root", "write SQRT(ABS(x))"))
+            }
             Scalar::Call(Function::MakeDate, parts) => (
                 self.is_always_a_date(parts),
                 ("MAKE_DATE", "give it a stored year, a constant month, and a constant day up to 28"),
@@ -65,7 +81,11 @@ impl Guard<'_> {
             {
                 self.is_never_zero(from)
             }
-            Scalar::Arithmetic(Arithmetic::Multiply, a, b) => self.is_never_zero(a) && self.is_never_zero(b),
+            // A tiny product of doubles may be rounded to zero.
+            Scalar::Arithmetic(Arithmetic::Multiply, a, b) if value.ty() != Type::Double => {
+                self.is_never_zero(a) && self.is_never_zero(b)
+            }
+            Scalar::Arithmetic(Arithmetic::Add, a, b) => self.is_never_negative(a) && is_positive(b),
             Scalar::Call(Function::Greatest, choices) => choices.iter().any(is_positive),
             // The divisor of LOG.
             Scalar::Call(Function::Ln, of) => of[0].ty() == Type::Integer && of[0].as_number() > Some(1),
@@ -77,13 +97,25 @@ impl Guard<'_> {
         }
     }
 
-    /// `GREATEST(x, c)` for a positive `c`, or `NULLIF(ABS(x), 0)`.
-    fn is_always_positive(&self, value: &Scalar) -> bool {
-        let has_no_sign = match value.children()[..] {
-            [_, Scalar::Literal(Constant::Null, _), Scalar::Call(Function::Abs, _)] => true,
-            _ => matches!(value, Scalar::Call(Function::Greatest, _)),
-        };
-        has_no_sign && self.is_never_zero(value)
+    fn is_never_negative(&self, value: &Scalar) -> bool {
+        match value {
+            Scalar::Literal(..) => value.as_number().is_none_or(|number| number >= 0),
+            Scalar::Column(id) => self.never_negative.contains(id),
+            Scalar::Cast(from, _) => self.is_never_negative(from),
+            Scalar::Arithmetic(Arithmetic::Add | Arithmetic::Multiply, a, b) => {
+                self.is_never_negative(a) && self.is_never_negative(b)
+            }
+            Scalar::Call(Function::Abs, _) => true,
+            // Only a constant is sure not to be skipped for being NULL.
+            Scalar::Call(Function::Greatest, choices) => {
+                choices.iter().any(|choice| choice.as_number() >= Some(0))
+            }
+            Scalar::Case { branches, otherwise } => {
+                branches.iter().all(|(_, then)| self.is_never_negative(then))
+                    && self.is_never_negative(otherwise)
+            }
+            _ => false,
+        }
     }
 
     fn is_always_a_date(&self, parts: &[Scalar]) -> bool {
@@ -92,15 +124,20 @@ impl Guard<'_> {
             && matches!((parts[1].as_number(), parts[2].as_number()), (Some(1..=12), Some(1..=28)))
     }
 
-    fn note_safe_columns(&mut self, node: &Rel) {
+    fn note_safe_columns(&mut self, node: &Rel, schema: &Schema) {
         match node {
             Rel::Scan { table, columns } => {
                 for &(id, place) in columns {
-                    let Column { domain, .. } = &self.schema.tables[*table].columns[place];
+                    let Column { domain, .. } = &schema.tables[*table].columns[place];
                     self.never_zero.extend((!domain.has_ordinal(0)).then_some(id));
+                    self.never_negative
+                        .extend(matches!(domain, Domain::Range { min: 0.., .. }).then_some(id));
                     self.years
                         .extend(matches!(domain, Domain::Range { min: 1.., max: ..=9999 }).then_some(id));
                 }
+            }
+            Rel::Filter { predicate, .. } => {
+                self.never_zero.extend(predicate.conjuncts().iter().filter_map(excludes_zero));
             }
             // A group has a row.
             Rel::Aggregate { keys, aggregates, .. } if !keys.is_empty() => {
@@ -123,4 +160,14 @@ fn is_small_exponent(value: &Scalar) -> bool {
 
 fn uncast(value: &Scalar) -> &Scalar {
     if let Scalar::Cast(from, _) = value { from } else { value }
+}
+
+/// The column that is not zero wherever `term` is true, as in `x > 0`.
+fn excludes_zero(term: &Scalar) -> Option<ColumnId> {
+    let Scalar::Compare(how, tested, limit) = term else { return None };
+    let excludes = matches!(
+        (how, limit.as_number()?),
+        (Comparison::Gt, 0..) | (Comparison::Ge, 1..) | (Comparison::Ne, 0)
+    );
+    tested.as_column().filter(|_| excludes)
 }
