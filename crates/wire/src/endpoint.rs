@@ -255,12 +255,7 @@ impl Endpoint {
                     channel.sender.post(&endpoint.report());
                     return Ok(());
                 }
-                // What it has asked for ends too, and not only its connection.
-                let (peer, key) = (channel.peer.clone(), channel.peer_key);
-                tokio::select! {
-                    () = handle(service, channel) => {}
-                    _ = endpoint.revocations.await_revocation(&peer, &key) => {}
-                }
+                handle(service, channel).await;
                 Ok(())
             });
         }

@@ -4,7 +4,7 @@ imagePullSecrets: []
 
 # Secrets whose keys become variables of every node, such as AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
 envSecrets: []
-# Revoked keys, in hexadecimal. A change reaches running nodes in a minute or so.
+# The lines that `trefoil party revoke` prints. A change reaches running nodes in a minute or so.
 revoked: []
 logLevel: info
 drainSeconds: 60
