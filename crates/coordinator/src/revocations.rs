@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use trefoil_store::catalog::Term;
 use trefoil_store::{Digest, StoreError, decode, encode};
-use trefoil_wire::{Endpoint, PARTIES, Revocation};
+use trefoil_wire::{Endpoint, Revocation};
 
 const PREFIX: &str = "revoked/";
 const WRITE_PERIOD: Duration = Duration::from_secs(1);
@@ -15,7 +15,7 @@ const WRITE_PERIOD: Duration = Duration::from_secs(1);
 pub(crate) struct StoredRevocations(BTreeSet<String>);
 
 impl StoredRevocations {
-    /// Tells `endpoint` of them. It must be done before the coordinator talks to anybody.
+    /// Tells `endpoint` of them. It must be done before the coordinator listens, or sends any share.
     pub async fn load(term: &Term, endpoint: &Endpoint) -> Result<Self, StoreError> {
         let cells = term.catalog().list(PREFIX).await?;
         let revocations: Vec<Revocation> = cells.iter().filter_map(|(_, bytes)| decode(bytes)).collect();
@@ -25,16 +25,8 @@ impl StoredRevocations {
         Ok(Self(keys))
     }
 
-    /// Asks the other parties, and stores what is new, for ever.
-    pub async fn keep_current(self, term: &Term, endpoint: &Endpoint) -> Infallible {
-        let others = (0..PARTIES).filter(|&party| party != endpoint.party());
-        tokio::select! {
-            never = endpoint.keep_learning_revocations(others) => never,
-            never = self.keep_storing(term, endpoint) => never,
-        }
-    }
-
-    async fn keep_storing(mut self, term: &Term, endpoint: &Endpoint) -> Infallible {
+    /// Stores what `endpoint` learns, for ever.
+    pub async fn keep_storing(mut self, term: &Term, endpoint: &Endpoint) -> Infallible {
         loop {
             for revocation in endpoint.revocations().signed() {
                 let key = key_of(&revocation);

@@ -1,10 +1,15 @@
 //! How a party is, as its coordinator tells anyone who is enrolled.
 
+use std::collections::BTreeSet;
+use std::fmt;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError};
 
+use crate::links::ImpairedLink;
+use crate::schedule::WorkerId;
 use crate::schema::SchemaChange;
 
 /// One party's view. All of it is public.
@@ -14,7 +19,8 @@ pub struct Status {
     pub coordinator: String,
     /// Its release of the program.
     pub release: String,
-    /// Whether the scheduler hears from all three parties, and each has a worker.
+    /// Whether nothing is known to be in the way: the scheduler hears from all three parties, they have workers that
+    /// reach each other, every probe is answered, and the self-test, if there is one, has passed.
     pub ready: bool,
     /// The number of the party's newest snapshot.
     pub snapshot: u64,
@@ -28,6 +34,8 @@ pub struct Status {
     pub schema_change: SchemaChange,
     /// The party's workers.
     pub workers: Vec<WorkerStatus>,
+    /// Workers that have died or been cut off within the last hour, and have not come back.
+    pub lost_workers: Vec<SocketAddr>,
     /// Queries that run or wait.
     pub queries: usize,
     /// Batch checks and merges that run or wait.
@@ -42,6 +50,12 @@ pub struct Status {
     pub revoked_keys: [usize; PARTIES],
     /// How many share objects, or parts of large ones, this coordinator has lent to each party.
     pub lent_objects: [u64; PARTIES],
+    /// The other parties' standbys. Only a coordinator in charge can be asked, so they speak through this one.
+    pub standbys: Vec<Standby>,
+    /// The last self-test, if it is recent.
+    pub self_test: Option<SelfTest>,
+    /// Why the party's store may lose writes that it has acknowledged.
+    pub store_warnings: Vec<String>,
     /// The failed proofs that this coordinator has seen, newest last.
     pub alarms: Vec<String>,
 }
@@ -61,11 +75,78 @@ pub struct Probes {
     pub catalog: Probe,
 }
 
+impl Probes {
+    /// Each, with what it is of.
+    pub fn all(&self) -> impl Iterator<Item = (Dependency, &Probe)> {
+        let links = self.links.iter().enumerate().map(|(party, probe)| (Dependency::Party(party), probe));
+        links.chain([(Dependency::Store, &self.store), (Dependency::Catalog, &self.catalog)])
+    }
+
+    /// Whether none has failed.
+    pub fn are_answered(&self) -> bool {
+        self.all().all(|(_, probe)| !matches!(probe, Some(Err(_))))
+    }
+}
+
+/// Something that a coordinator must reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Dependency {
+    Party(Party),
+    Store,
+    Catalog,
+}
+
+impl fmt::Display for Dependency {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Party(party) => write!(f, "party {party}"),
+            Self::Store => f.write_str("its store"),
+            Self::Catalog => f.write_str("its catalog"),
+        }
+    }
+}
+
+/// A coordinator that is not in charge, by its own account.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Standby {
+    pub party: Party,
+    pub name: String,
+    /// What it cannot reach.
+    pub missing: BTreeSet<Dependency>,
+}
+
+/// Real work, done to see whether it can be.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SelfTest {
+    /// A small query on the newest snapshot, at all three parties. `None` if it was known not to get through.
+    pub query: Probe,
+    /// A durable write to the party's object store, which is read back.
+    pub store: Probe,
+    /// A write to its catalog.
+    pub catalog: Probe,
+}
+
+impl SelfTest {
+    /// After this long a step has failed.
+    pub const TIMEOUT: Duration = Duration::from_secs(8);
+
+    /// Each step, with its name.
+    pub fn steps(&self) -> [(&'static str, &Probe); 3] {
+        [("query", &self.query), ("store", &self.store), ("catalog", &self.catalog)]
+    }
+
+    pub fn has_passed(&self) -> bool {
+        self.steps().iter().all(|(_, step)| matches!(step, Some(Ok(_))))
+    }
+}
+
 /// One worker, as its coordinator sees it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WorkerStatus {
     /// Where it takes gate traffic.
-    pub address: std::net::SocketAddr,
+    pub address: SocketAddr,
+    /// Tells it from earlier workers at that address.
+    pub run: u64,
     /// The processors that it counts on.
     pub cores: usize,
     /// Whether it has missed heartbeats.
@@ -76,6 +157,8 @@ pub struct WorkerStatus {
     pub attempts: usize,
     /// How fast it has been of late.
     pub pace: Pace,
+    /// Its links that are dead or slow.
+    pub impaired_links: Vec<ImpairedLink>,
 }
 
 /// The time that gates took, less all waiting for other parties. The three workers of an attempt do the same work
@@ -99,6 +182,10 @@ impl Pace {
 }
 
 impl WorkerStatus {
+    pub fn id(&self) -> WorkerId {
+        WorkerId { run: self.run, socket: self.address }
+    }
+
     /// `working`, `suspected` or `draining`.
     pub fn state(&self) -> &'static str {
         match (self.suspected, self.draining) {
@@ -110,10 +197,20 @@ impl WorkerStatus {
 }
 
 impl Status {
-    /// Asks the coordinator of `party`.
+    /// Asks the coordinator of `party` for what it knows already.
     pub async fn ask(endpoint: &Endpoint, party: Party, timeout: Duration) -> Result<Self, WireError> {
         let ask = async { endpoint.connect_coordinator(party, Service::Status).await?.receiver.recv().await };
         tokio::time::timeout(timeout, ask).await?
+    }
+
+    /// Has it make a self-test first, after any that is under way.
+    pub async fn test(endpoint: &Endpoint, party: Party, timeout: Duration) -> Result<Self, WireError> {
+        let dial = endpoint.connect_coordinator(party, Service::SelfTest);
+        tokio::time::timeout(timeout, dial)
+            .await??
+            .receiver
+            .recv_within(timeout + 2 * SelfTest::TIMEOUT)
+            .await
     }
 
     /// That of all the party's workers together.

@@ -5,8 +5,10 @@
 mod fold;
 mod frames;
 mod kinds;
+mod lanes;
 mod regroup;
 mod ties;
+mod tournament;
 mod values;
 mod windows;
 
@@ -17,9 +19,10 @@ use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 
 pub use fold::Op;
+pub(crate) use lanes::Lanes;
 pub use regroup::Regrouped;
 pub use values::{Reach, aggregate, one_row, total_to};
-pub use windows::SecondaryIndexes;
+pub use windows::Partitions;
 
 /// Up to this width, the greatest number is found by an OR for each value, in a third of the rounds.
 const MAX_UNARY_BITS: usize = 3;

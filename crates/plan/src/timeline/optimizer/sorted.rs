@@ -1,7 +1,6 @@
 //! Where scans in the timeline's order cost too much or cannot do it: a sort within each key, and a move back.
 
 use trefoil_circuits::tradeoff::weighted_cost_of;
-use trefoil_gates::Mark;
 use trefoil_operators::dated::TagRange;
 use trefoil_sql::{Comparison, Scalar, Type};
 
@@ -22,21 +21,15 @@ pub fn unless_scans_are_cheaper<'o, 'a>(
     by_scans: impl FnOnce(&mut Optimizer<'o, 'a>) -> Planned<NodeId>,
     by_sorting: impl FnOnce(&mut Optimizer<'o, 'a>) -> Planned<NodeId>,
 ) -> Planned<NodeId> {
-    let mark = o.memo.circuit().mark();
-    let scans = match by_scans(o) {
-        Ok(scans) => scans,
+    let (of_scans, scans) = match o.costed(by_scans) {
+        Ok(costed) => costed,
         Err(obstacle) => return by_sorting(o).map_err(|_| obstacle),
     };
     let rows = o.memo.emitter().timeline(o.path).keys.shape.rows() as u64;
-    if !o.memo.scratch.options.prefers_sorts
-        && o.memo.cost_since(mark, scans)?.products < LEAST_GATES_TO_SORT * rows
-    {
+    if !o.memo.scratch.options.prefers_sorts && of_scans.products < LEAST_GATES_TO_SORT * rows {
         return Ok(scans);
     }
-    let Ok(sorted) = by_sorting(o) else { return Ok(scans) };
-    // Whole costs are compared. A sort that lost before is at hand, and would look free.
-    let [of_scans, of_sorted] =
-        [o.memo.cost_since(Mark::default(), scans)?, o.memo.cost_since(Mark::default(), sorted)?];
+    let Ok((of_sorted, sorted)) = o.costed(by_sorting) else { return Ok(scans) };
     let is_cheaper = o.memo.scratch.options.prefers_sorts
         || SORT_GATE_WEIGHT * weighted_cost_of(of_sorted) < weighted_cost_of(of_scans);
     Ok(if is_cheaper { sorted } else { scans })

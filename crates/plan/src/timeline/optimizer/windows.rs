@@ -13,10 +13,12 @@ use crate::timeline::logical::linear::Linear;
 use crate::timeline::logical::scalars::rises_with;
 use crate::timeline::logical::strength::{direction_of, neighbour_direction};
 use crate::timeline::physical::{Cut, NodeId, Operator, Runs, TieBreaker, WindowScan};
+use crate::timeline::rules::skip_peers;
 use crate::timeline::{Obstacle, Planned};
 
 /// The value of a window function, in the rows that pass its filter.
 pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
+    let window = &simplest(o, window);
     let rows = o.rows(window.row, &window.filter)?;
     let (mut partitions, mut growing, mut classes) = (Runs::default(), Vec::new(), Vec::new());
     for value in &window.partition {
@@ -54,6 +56,7 @@ pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
         direction,
         tie_breakers,
         is_argument_shared,
+        skips_peers: window.skips_peers && !is_argument_shared,
         max_rows: o.form.range(window.row).max_rows,
     });
     if scan.classes.is_empty() && scan.tie_breakers.is_empty() {
@@ -61,6 +64,11 @@ pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
     }
     let (by_scans, by_sorting) = (Operator::Window(scan.clone()), Operator::SortedWindow(scan));
     unless_scans_are_cheaper(o, |o| o.add(by_scans), |o| o.add(by_sorting))
+}
+
+/// The same function, without tie-breakers that make no difference.
+fn simplest(o: &mut Optimizer<'_, '_>, window: &Window) -> Window {
+    o.with_context(|cx| skip_peers::running_sum(cx, window)).unwrap_or_else(|| window.clone())
 }
 
 /// If `value` only changes with the date, and never back, `runs` cut wherever it does.
@@ -84,6 +92,7 @@ pub fn periods(o: &mut Optimizer<'_, '_>, runs: &Runs, value: &Scalar, row: Row)
 /// Whether `value` is a running count, such as the number of an episode. Equal ones lie together.
 fn only_grows(o: &mut Optimizer<'_, '_>, value: &Scalar) -> bool {
     let Some(Definition::Window(window)) = o.form.definition_of(value).cloned() else { return false };
+    let window = simplest(o, &window);
     let WindowFunction::Aggregate(call, frame) = &window.function else { return false };
     let is_by_date = matches!(&window.order[..], [key] if is_date(o.form, &key.value));
     if !window.partition.is_empty() || !is_by_date || frame.start != Bound::Unbounded {

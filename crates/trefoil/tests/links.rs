@@ -1,0 +1,182 @@
+//! Links that silently drop packets, and a full disk, on a real local network.
+//!
+//! Each test runs itself again in namespaces of its own, where it may filter packets and mount a small disk.
+
+mod support;
+
+use std::net::SocketAddr;
+use std::process::Command;
+
+use serde_json::Value;
+use support::{Ended, Network, eventually};
+
+const INSIDE: &str = "TREFOIL_TEST_IN_NAMESPACE";
+const COUNT: &str = "SELECT COUNT(DISTINCT person) AS n FROM visits";
+
+/// Whether this is the run inside the namespaces. If not, that run is made, and has passed.
+fn is_inside() -> bool {
+    if std::env::var_os(INSIDE).is_some() {
+        run("ip link set lo up");
+        return true;
+    }
+    let unshare = || {
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--net", "--mount"]);
+        command
+    };
+    if !unshare().args(["nft", "add table ip cuts"]).output().is_ok_and(|output| output.status.success()) {
+        eprintln!("skipped: this machine allows no packet filter in a namespace");
+        return false;
+    }
+    let name = std::thread::current().name().unwrap().to_owned();
+    let mut again = unshare();
+    Ended::of(again.arg(std::env::current_exe().unwrap()).args(["--exact", &name]).env(INSIDE, "1"))
+        .succeeds();
+    false
+}
+
+fn run(script: &str) -> String {
+    Ended::of(Command::new("sh").args(["-c", script])).succeeds()
+}
+
+/// Drops all that is sent to these ports, until [`heal`].
+fn cut(ports: impl IntoIterator<Item = u16>) {
+    let ports: Vec<_> = ports.into_iter().map(|port| port.to_string()).collect();
+    let chain = "add table ip cuts; add chain ip cuts input { type filter hook input priority 0; }";
+    run(&format!("nft '{chain}; add rule ip cuts input tcp dport {{ {} }} drop'", ports.join(", ")));
+}
+
+fn heal() {
+    run("nft delete table ip cuts");
+}
+
+fn status(network: &Network) -> Ended {
+    Ended::of(&mut network.client("status", "researcher"))
+}
+
+fn statuses(network: &Network) -> Value {
+    serde_json::from_str(&Ended::of(network.client("status", "researcher").arg("--json")).stdout).unwrap()
+}
+
+fn gate_ports(network: &Network, party: usize) -> Vec<u16> {
+    let port = |worker: &Value| worker["address"].as_str().unwrap().parse::<SocketAddr>().unwrap().port();
+    statuses(network)[party]["workers"].as_array().unwrap().iter().map(port).collect()
+}
+
+/// The ports on which a party's nodes of one role listen, in the order of the nodes.
+fn ports(network: &Network, party: usize, role: &str) -> Vec<u16> {
+    let nodes: Vec<Value> =
+        serde_json::from_str(&Ended::of(network.dev("ps").arg("--json")).succeeds()).unwrap();
+    let listeners = run("ss --listening --tcp --numeric --processes --no-header");
+    let of_node = |node: &Value| {
+        let owner = format!("pid={},", node["pid"]);
+        let own = listeners.lines().filter(move |line| line.contains(&owner));
+        own.map(|line| line.split_whitespace().nth(3).unwrap().parse::<SocketAddr>().unwrap().port())
+    };
+    nodes.iter().filter(|node| node["party"] == party && node["role"] == role).flat_map(of_node).collect()
+}
+
+/// A call that hangs is ended, and so fails the test.
+fn count(network: &Network) -> Ended {
+    let query = network.client("query", "researcher");
+    let mut bounded = Command::new("timeout");
+    Ended::of(
+        bounded.arg("120").arg(query.get_program()).args(query.get_args()).args(["--format", "csv", COUNT]),
+    )
+}
+
+fn assert_works(network: &Network, batch: &str) {
+    assert_eq!(count(network).succeeds(), "n\n3\n");
+    network.upload(1, batch, "1,1,2022-01-01,a,1\n").succeeds();
+    assert_eq!(count(network).succeeds(), "n\n3\n");
+}
+
+fn two_workers(more: &[&str]) -> Network {
+    let network = Network::loaded(more);
+    Ended::of(network.dev("up").args(["--workers", "2"])).succeeds();
+    network
+}
+
+#[test]
+fn work_goes_round_dead_links_between_workers_and_status_names_them() {
+    if !is_inside() {
+        return;
+    }
+    let network = two_workers(&[]);
+    let gates = gate_ports(&network, 1);
+    cut(ports(&network, 1, "worker").into_iter().filter(|port| !gates.contains(port)));
+    assert_works(&network, "with no fetches");
+    let [a, b] = gates[..] else { panic!("there are two workers") };
+    let names_both =
+        |line: &str| [format!(":{a}"), format!(":{b}"), "is dead".into()].iter().all(|it| line.contains(it));
+    eventually(|| status(&network).stdout.lines().any(names_both));
+    status(&network).succeeds();
+
+    for port in gates {
+        heal();
+        cut([port]);
+        assert_works(&network, &format!("without {port}"));
+    }
+    heal();
+    eventually(|| !status(&network).stdout.contains("The link between"));
+}
+
+#[test]
+fn a_cut_between_parties_gives_exit_3_from_queries_and_from_status() {
+    if !is_inside() {
+        return;
+    }
+    let network = two_workers(&[]);
+    cut(gate_ports(&network, 2));
+    let down = status(&network);
+    assert_eq!(down.code, Some(3), "{}", down.stdout);
+    count(&network).fails(3, &[]);
+    assert!(status(&network).stdout.contains("No worker of party 1 has a link to a worker of party 2."));
+    heal();
+    assert_works(&network, "healed");
+    status(&network).succeeds();
+}
+
+#[test]
+fn a_standby_takes_over_from_a_coordinator_that_nobody_can_reach() {
+    if !is_inside() {
+        return;
+    }
+    let network = Network::loaded(&["--standby"]);
+    for party in [0, 2] {
+        let before = statuses(&network)[party]["coordinator"].clone();
+        cut(ports(&network, party, "coordinator"));
+        eventually(|| status(&network).code == Some(0));
+        assert_ne!(statuses(&network)[party]["coordinator"], before);
+        assert_works(&network, &format!("after party {party}'s takeover"));
+        heal();
+    }
+}
+
+#[test]
+fn a_full_disk_refuses_uploads_and_shows_in_status_while_queries_go_on() {
+    if !is_inside() {
+        return;
+    }
+    let network = Network::loaded(&[]);
+    Ended::of(&mut network.dev("down")).succeeds();
+    let store = network.path().join("party-1/store").display().to_string();
+    run(&format!(
+        "mv {store} {store}.old; mkdir {store}; mount -t tmpfs -o size=8m disk {store}; cp -a {store}.old/. {store}"
+    ));
+    Ended::of(&mut network.dev("up")).succeeds();
+    eventually(|| status(&network).stdout.contains("Party 1's store may lose data: its folder is on tmpfs"));
+
+    // A small batch still fits, and the timeline that it makes does not.
+    run(&format!("cat /dev/zero >{store}/ballast; truncate --size=-12K {store}/ballast"));
+    let full = status(&network);
+    assert!(full.code == Some(3) && full.stdout.contains("Party 1 cannot write to its store"), "{full:?}");
+    assert_eq!(count(&network).succeeds(), "n\n3\n");
+    network.upload(1, "second", "1,1,2022-01-01,a,1\n").fails(3, &["party 1", "its store"]);
+
+    run(&format!("rm {store}/ballast"));
+    assert_works(&network, "second");
+    status(&network).succeeds();
+    Ended::of(&mut network.dev("down")).succeeds();
+    run(&format!("umount {store}"));
+}
