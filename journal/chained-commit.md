@@ -47,7 +47,8 @@ Each of six rules is also left out in turn, and the model must then fail.
 **What the model leaves out.** A disk comes back with a *beginning* of what it had. A backup can also hold an entry that was
 never acknowledged and has since been replaced. And a party that was corrupt may still hold its rival. For those there is an alarm,
 and `trefoil log resolve`. It is not automatic even at two against one, because one of the two may be corrupt and the other
-may have restored such a backup.
+may have restored such a backup. Our first command did give way to two against one. But the corrupt party can show each honest one
+the other's side, and both would have dropped theirs. So it needs a receipt, or the operator's word that none exists, and it deletes nothing.
 
 ## Catalogs that go back
 

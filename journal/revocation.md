@@ -21,6 +21,14 @@ The file is signed with the root and no longer with the signing key, which lies 
 Changes are shown against the file *in force*, which the keys file remembers. We first meant to remember the file last *signed*. But a draft
 that one party signs may never be completed, and the next would then be checked against a schema that no data was stored under.
 
+An attack on the first version of this found two ways round it, and both were about what a party *remembers*.
+
+- A party that had lost its keys took the file that it was handed as in force, and so confirmed nobody in it. It now remembers nothing.
+- Any higher version was taken. The drafter gave a draft the highest number, kept its own signature back, and completed it after later files:
+  an old policy came back, and no file could follow. A party now signs only the next number, and puts in force only what it signed last.
+
+It also found that a key revoked during a change of roots was unknown to clients with only the old root. Both roots now sign.
+
 ## Getting revocations to clients
 
 | option | why not |

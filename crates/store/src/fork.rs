@@ -17,8 +17,14 @@ pub enum Verdict {
         /// Who has the rival.
         rival: usize,
     },
-    /// It must drop its entries from this number on.
+    /// A receipt speaks for the rival, so it must drop its entries from this number on.
     GiveWay {
+        /// The first number at which they differ.
+        number: u64,
+    },
+    /// No receipt speaks for either, and both other parties show the rival. A corrupt one may show each honest party
+    /// the other's side, so this alone decides nothing.
+    Outvoted {
         /// The first number at which they differ.
         number: u64,
     },
@@ -46,8 +52,10 @@ pub fn judge(party: usize, logs: &[Vec<Position>; 3], acknowledged: &[Position])
     let is_outvoted = matches!(rivals[..], [one, other] if one[index] == other[index]);
     if has_receipt(own) {
         Verdict::Keep { number, rival }
-    } else if is_outvoted || rivals.iter().any(|log| has_receipt(log)) {
+    } else if rivals.iter().any(|log| has_receipt(log)) {
         Verdict::GiveWay { number }
+    } else if is_outvoted {
+        Verdict::Outvoted { number }
     } else {
         Verdict::Undecided { number, rival }
     }
@@ -68,7 +76,7 @@ mod tests {
         let logs = [rival.clone(), rival, real.clone()];
         assert_eq!(judge(2, &logs, &[real[2]]), Verdict::Keep { number: 2, rival: 0 });
         assert_eq!(judge(0, &logs, &[real[2]]), Verdict::GiveWay { number: 2 });
-        assert_eq!(judge(2, &logs, &[real[0]]), Verdict::GiveWay { number: 2 });
+        assert_eq!(judge(2, &logs, &[real[0]]), Verdict::Outvoted { number: 2 });
     }
 
     #[test]

@@ -183,7 +183,8 @@ impl Log {
             present = self.parts.copy.positions().await?;
             let is_replaced =
                 |it: &Position| self.history().position(it.number).is_some_and(|own| own != *it);
-            self.parts.copy.delete(present.iter().copied().filter(is_replaced)).await?;
+            let replaced = present.iter().copied().filter(is_replaced).collect();
+            self.parts.copy.set_aside_all(replaced).await?;
         }
         let wanted: Vec<_> = self.history().positions().skip(copied.unwrap_or(0) as usize).collect();
         for position in wanted {

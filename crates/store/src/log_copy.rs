@@ -12,6 +12,8 @@ use crate::bucket::Bucket;
 use crate::{Digest, Entry, Files, Position, StoreError, decode, encode};
 
 const ROOT: &str = "log";
+/// Has the entries that gave way to a rival. Nothing reads them, but a wrong decision can be undone by hand.
+const DROPPED: &str = "log-dropped";
 
 /// Entries, each in a file that is named by its position.
 pub struct LogCopy {
@@ -41,18 +43,32 @@ impl LogCopy {
 
     /// The entry at this position, or `None` if its file is lost or damaged. Its signatures are not checked.
     pub(crate) async fn get(&self, position: Position) -> Result<Option<Entry>, StoreError> {
-        let bytes = match self.bucket.objects.get(&path(position)).await {
+        let bytes = match self.bucket.objects.get(&path(ROOT, position)).await {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
             found => found?.bytes().await?,
         };
         Ok(decode::<Entry>(&bytes).filter(|entry| entry.snapshot.position() == position))
     }
 
-    pub(crate) async fn delete(&self, positions: impl Iterator<Item = Position>) -> Result<(), StoreError> {
-        self.bucket.delete(positions.map(path).collect()).await
+    /// Keeps an entry apart from the log, and takes it out of this copy.
+    pub(crate) async fn set_aside(&self, entry: &Entry) -> Result<(), StoreError> {
+        let position = entry.snapshot.position();
+        tracing::error!(number = position.number, digest = %position.digest, "a snapshot has given way to a rival");
+        self.0.objects.put(&path(DROPPED, position), encode(entry).into()).await?;
+        self.0.delete(vec![path(ROOT, position)]).await
+    }
+
+    /// The same for the entries that this copy has at `positions`.
+    pub(crate) async fn set_aside_all(&self, positions: Vec<Position>) -> Result<(), StoreError> {
+        for position in positions {
+            if let Some(entry) = self.get(position).await? {
+                self.set_aside(&entry).await?;
+            }
+        }
+        Ok(())
     }
 }
 
-fn path(position: Position) -> Path {
-    format!("{ROOT}/{:020}-{}", position.number, position.digest).into()
+fn path(folder: &str, position: Position) -> Path {
+    format!("{folder}/{:020}-{}", position.number, position.digest).into()
 }

@@ -113,8 +113,11 @@ impl StoredLog<'_> {
     /// Drops the entries after number `last` from both copies. Only the resolution of a fork may do that.
     pub async fn truncate(self, term: &Term, last: u64) -> Result<(), StoreError> {
         // From the end, so that an interruption leaves a log that is still seen to be forked.
-        for (name, _) in self.catalog.list(PREFIX).await?.iter().rev() {
+        for (name, bytes) in self.catalog.list(PREFIX).await?.iter().rev() {
             if *name > key_of(last) {
+                if let Some(entry) = decode(bytes) {
+                    self.copy.set_aside(&entry).await?;
+                }
                 term.write(&[(name, None)]).await?;
             }
         }
@@ -124,6 +127,8 @@ impl StoredLog<'_> {
             }
         }
         let copied = self.copy.positions().await?;
-        self.copy.delete(copied.into_iter().rev().filter(|position| position.number > last)).await
+        self.copy
+            .set_aside_all(copied.into_iter().rev().filter(|position| position.number > last).collect())
+            .await
     }
 }

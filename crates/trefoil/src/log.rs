@@ -15,8 +15,14 @@ use crate::files;
 pub enum Command {
     /// Compare this party's snapshot log with the other two, and with hospitals' receipts
     Compare(Arguments),
-    /// Drop this party's side of a fork, if receipts or both other parties speak against it
-    Resolve(Arguments),
+    /// Drop this party's side of a fork, if a receipt speaks for the other
+    Resolve {
+        #[command(flatten)]
+        arguments: Arguments,
+        /// Also give way to both other parties, if no hospital has a receipt for either side
+        #[arg(long)]
+        no_receipt_exists: bool,
+    },
 }
 
 #[derive(clap::Args)]
@@ -30,7 +36,7 @@ pub struct Arguments {
 }
 
 pub async fn run(command: Command) -> Result<(), Failure> {
-    let (Command::Compare(arguments) | Command::Resolve(arguments)) = &command;
+    let (Command::Compare(arguments) | Command::Resolve { arguments, .. }) = &command;
     let config: Config = files::read_toml(&arguments.config)?;
     let Duty::Coordinator(own) = &config.duty else {
         return Err(Failure::bad_input("these are a worker's settings, and a coordinator's are needed"));
@@ -47,7 +53,8 @@ pub async fn run(command: Command) -> Result<(), Failure> {
         );
     }
     let problem = match (fork::judge(config.endpoint()?.party(), &logs, &acknowledged), &command) {
-        (Verdict::GiveWay { number }, Command::Resolve(_)) => {
+        (Verdict::GiveWay { number }, Command::Resolve { .. })
+        | (Verdict::Outvoted { number }, Command::Resolve { no_receipt_exists: true, .. }) => {
             resolve::give_way(&config, own, number).await?;
             println!(
                 "This party has dropped its snapshots from number {number} on. Start its coordinator again."
@@ -57,6 +64,10 @@ pub async fn run(command: Command) -> Result<(), Failure> {
         (Verdict::GiveWay { number }, Command::Compare(_)) => {
             format!("this party's snapshot {number} was never acknowledged; run `trefoil log resolve`")
         }
+        (Verdict::Outvoted { number }, _) => format!(
+            "both other parties show another snapshot {number}, and no receipt that was given speaks for either; \
+             ask every hospital, and if none has one, resolve with --no-receipt-exists"
+        ),
         (Verdict::Keep { number, rival }, _) => {
             format!("this party's snapshot {number} was acknowledged; party {rival} must resolve the fork")
         }

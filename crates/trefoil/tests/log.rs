@@ -150,6 +150,7 @@ async fn a_fork_raises_an_alarm_and_is_resolved_by_a_receipt() {
     }
     log("resolve", 2).succeeds();
     forked.wait().unwrap();
+    assert!(network.path().join("party-2/store/log-dropped").exists());
     Ended::of(&mut network.dev("up")).succeeds();
     assert_rows(&network, 4);
     log("compare", 2).succeeds();

@@ -66,7 +66,7 @@ fn the_drafter_cannot_speak_for_another_party() {
 #[test]
 fn every_change_is_shown_against_the_file_in_force_and_no_older_file_comes_back() {
     let mut site = Site::new();
-    site.agree("", "keys-1");
+    site.agree("");
     let worker = |p: usize, file: &str| {
         let own = "--host 127.0.0.1 --cores 1 --memory-mib 64 --store store --revoked revoked-0";
         format!("party worker --keys keys-{p} --network {file} {own} --out worker")
@@ -80,7 +80,7 @@ fn every_change_is_shown_against_the_file_in_force_and_no_older_file_comes_back(
     site.expect("network sign --keys keys-2 next", 2, "visits is dropped");
     site.write("schema.sql", &format!("{schema}\nCREATE TABLE labs (n INT); -- \x1b[2K"));
     site.ok(&format!("{DRAFT} --out next {ENTRIES}"));
-    site.expect("network sign --keys keys-2 next", 2, "version 1 is in force");
+    site.expect("network sign --keys keys-2 next", 2, "the next is version 2");
 
     let told_before = site.review("keys-2", "next");
     site.publish(0, "move --keys keys-0 --coordinator elsewhere:1 --workers 10.0.0.0/8");
@@ -93,11 +93,31 @@ fn every_change_is_shown_against_the_file_in_force_and_no_older_file_comes_back(
     }
     assert!(!shown.contains(&site.fingerprints[0]) && !shown.contains('\x1b'));
 
-    site.agree("", "keys-1");
+    // The drafter has a draft signed by the other two, and completes it only after a later file.
+    edit(&site, "next", "far", |file| file["version"] = i64::from(u32::MAX).into());
+    site.expect(&site.review("keys-2", "far"), 2, "the next is version 2");
+    (0..3).for_each(|p| site.sign(&format!("keys-{p}"), "next"));
+    site.agree("");
+    site.expect(&worker(2, "next"), 2, "neither the network file in force");
     site.ok(&worker(2, "network"));
-    site.expect(&worker(2, "first"), 2, "version 2 is in force");
+    site.expect(&worker(2, "first"), 2, "neither the network file in force");
     site.enrol("hospital", "1", [9; 3]);
     site.expect("enrol finish --key 1.key --network first --out 1 from-0 from-1 from-2", 2, "out of date");
+}
+
+#[test]
+fn a_party_that_has_lost_its_keys_believes_no_file_that_it_is_handed() {
+    let (mut site, false_site) = (Site::new(), Site::new());
+    false_site.agree("");
+    for name in ["network", "party-0", "party-2"] {
+        site.write(&format!("false-{name}"), &false_site.read(name));
+    }
+    site.publish(
+        1,
+        &format!("init --party 1 {} --keys new-keys --lost-from false-network", site.addresses(1)),
+    );
+    site.ok(&format!("{DRAFT} --replaces false-network --out next false-party-0 party-1 false-party-2"));
+    site.expect(&site.review("new-keys", "next"), 2, "entry is new here");
 }
 
 #[test]

@@ -12,7 +12,7 @@ const OPEN: &str = "--min-cell 0";
 #[test]
 fn three_strangers_set_up_a_network_and_each_keeps_its_own_door() {
     let mut site = Site::new();
-    site.agree(OPEN, "keys-1");
+    site.agree(OPEN);
     let workers = [0, 1, 2].map(|p| (site.start(p, "coordinator"), site.start(p, "worker")).1);
     site.enrol("researcher", "late", [9, 0, 9]);
     let expiry = Instant::now() + Duration::from_secs(2);
@@ -57,20 +57,21 @@ fn a_party_replaces_its_root_while_queries_go_on(site: &mut Site) {
     };
     let renew = |site: &Site| ["1", "ada", "eve", "late", "rota"].map(|name| site.certify(name, [9; 3]));
     site.enrol("researcher", "rota", [9; 3]);
-    site.publish(1, &format!("init --party 1 {} --keys new-keys --replaces keys-1", site.addresses(1)));
-    site.agree(OPEN, "new-keys");
+    site.replace_keys();
+    site.uses_earlier_keys = true;
+    site.agree(OPEN);
     roll(site, &[0, 1, 2], "rota");
     renew(site);
     let folder = site.folder.path().to_owned();
     fs::copy(folder.join("rota"), folder.join("stale")).unwrap();
-    fs::rename(folder.join("new-keys"), folder.join("keys-1")).unwrap();
+    site.uses_earlier_keys = false;
     roll(site, &[1], "stale");
     site.write("none.csv", "person\n");
     site.ok("upload --profile 1 --batch second visits=none.csv");
 
     renew(site);
     site.publish(1, "retire --keys keys-1 --last-snapshot 1");
-    site.agree(OPEN, "keys-1");
+    site.agree(OPEN);
     roll(site, &[1, 2], "late");
     site.expect(&format!("{COUNT} stale"), 2, "party 1");
     site.expect("batches --profile 1", 0, "first");

@@ -12,7 +12,7 @@ const CLIENTS: [(&str, &str); 3] = [("hospital", "1"), ("researcher", "ada"), ("
 /// A network with one batch, and the keys of party 1's coordinator and worker, and of the clients.
 fn running_site() -> (Site, [String; 2], [String; 3]) {
     let mut site = Site::new();
-    site.agree(OPEN, "keys-1");
+    site.agree(OPEN);
     let [_, nodes, _] = [0, 1, 2].map(|p| ["coordinator", "worker"].map(|role| site.start(p, role)));
     let clients = CLIENTS.map(|(role, name)| site.enrol(role, name, [9; 3]));
     site.ok("upload --profile 1 --batch first visits=visits.csv");
@@ -57,14 +57,13 @@ fn assert_no_loot(site: &Site) {
 /// Replaces party 1's root and signing key, with no time in which both old and new count.
 fn replace_keys_at_once(site: &mut Site) {
     site.nodes.get_mut("coordinator-1").map(stop);
-    site.publish(1, &format!("init --party 1 {} --keys new-keys --replaces keys-1", site.addresses(1)));
-    site.copy("new-keys", "keys-1");
+    site.replace_keys();
     site.publish(1, "retire --keys keys-1 --last-snapshot 1");
     put_new_file_in_force(site);
 }
 
 fn put_new_file_in_force(site: &mut Site) {
-    site.agree(OPEN, "keys-1");
+    site.agree(OPEN);
     for p in 0..3 {
         site.start(p, "coordinator");
         site.start(p, "worker");
@@ -108,7 +107,7 @@ fn a_stolen_stewards_key_approves_nothing_once_revoked() {
     let mut site = Site::new();
     let key = site.ok("enrol apply --steward sam --key sam.key --out sam.application");
     site.write("sam.role", "--steward sam");
-    site.agree("--min-cell 2 --steward sam.application", "keys-1");
+    site.agree("--min-cell 2 --steward sam.application");
     for p in 0..3 {
         site.start(p, "coordinator");
         site.start(p, "worker");
@@ -160,6 +159,18 @@ fn a_stolen_coordinators_keys_open_nothing_once_revoked_and_retired() {
 }
 
 #[test]
+fn a_key_that_is_revoked_during_a_change_of_roots_is_refused_by_those_who_know_only_the_old_root() {
+    let (mut site, [key, _], _) = running_site();
+    site.copy("coordinator-1", "stolen");
+    site.replace_keys();
+    site.uses_earlier_keys = true;
+    site.agree(OPEN);
+    (0..3).for_each(|p| drop(site.start(p, "coordinator")));
+    revoke_node(&site, &key);
+    assert_a_false_coordinator_gets_nothing(&mut site, "stolen", "is revoked");
+}
+
+#[test]
 fn a_stolen_root_opens_nothing_once_retired() {
     let (mut site, ..) = running_site();
     for (real, stolen) in
@@ -201,7 +212,7 @@ fn a_party_that_has_lost_its_keys_makes_new_ones() {
     std::fs::remove_file(site.folder.path().join("keys-1")).unwrap();
     site.publish(1, &format!("init --party 1 {} --keys keys-1 --lost-from network", site.addresses(1)));
     site.publish(1, "retire --keys keys-1 --last-snapshot 0");
-    site.agree(OPEN, "keys-1");
+    site.agree(OPEN);
     // Snapshot 1 was acknowledged, so no coordinator may start on a file by which it does not count.
     site.start(2, "coordinator");
     assert!(!site.nodes.get_mut("coordinator-2").unwrap().wait().unwrap().success());

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, ServerConfig};
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
@@ -18,6 +19,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::channel::Watchdog;
 use crate::exchange::LastHeard;
 use crate::limits::{ConnectionLimits, Guests};
+use crate::revocation::RECHECK_PERIOD;
 use crate::shaping::{self, Shaper};
 use crate::{
     Channel, Credential, Network, Party, Peer, Profile, PublicKey, Revocations, Role, Shaping, WireError, tls,
@@ -85,6 +87,14 @@ impl Service {
             Self::Schedule | Self::Ping => peer.role == Role::Coordinator,
         }
     }
+}
+
+/// What is checked of the other end for as long as a connection is open.
+struct PeerCredentials {
+    peer: Peer,
+    key: PublicKey,
+    /// Where its root must still be believed by all three parties.
+    certificate: Option<CertificateDer<'static>>,
 }
 
 /// Credentials, ready for use. Clones are cheap.
@@ -182,18 +192,32 @@ impl Endpoint {
         shaping::sleep_until(self.shaper.connected(peer)).await;
         let (_, peer_key) = tls::authenticated(stream.get_ref().1)?;
         self.revocations.admit(peer, &peer_key)?;
-        if self.serving.is_none() && service.carries_shares() {
-            let certificates = stream.get_ref().1.peer_certificates().unwrap_or_default();
-            certificates.iter().try_for_each(|certificate| self.check_root(peer.party, certificate))?;
-        }
-        Ok(Channel::over(stream, peer.clone(), peer_key, self.shaper.clone(), self.watchdog(peer, peer_key)))
+        let needs_current_root = self.serving.is_none() && service.carries_shares();
+        let certificates = stream.get_ref().1.peer_certificates().unwrap_or_default();
+        let certificate = certificates.first().filter(|_| needs_current_root).cloned();
+        let credentials = PeerCredentials { peer: peer.clone(), key: peer_key, certificate };
+        self.check(&credentials)?;
+        Ok(Channel::over(stream, peer.clone(), peer_key, self.shaper.clone(), self.watchdog(credentials)))
     }
 
-    fn watchdog(&self, peer: &Peer, key: PublicKey) -> Watchdog {
-        let (endpoint, peer) = (self.clone(), peer.clone());
+    fn check(&self, PeerCredentials { peer, key, certificate }: &PeerCredentials) -> Result<(), WireError> {
+        self.revocations.check(peer, key)?;
+        certificate.iter().try_for_each(|certificate| self.check_root(peer.party, certificate))
+    }
+
+    fn watchdog(&self, credentials: PeerCredentials) -> Watchdog {
+        let endpoint = self.clone();
         let watch = async move {
+            let revoked = async {
+                loop {
+                    tokio::time::sleep(RECHECK_PERIOD).await;
+                    if let Err(error) = endpoint.check(&credentials) {
+                        return error;
+                    }
+                }
+            };
             tokio::select! {
-                error = endpoint.revocations.await_revocation(&peer, &key) => tracing::warn!(%error, "hanging up"),
+                error = revoked => tracing::warn!(%error, "hanging up"),
                 never = endpoint.keep_client_informed() => match never {},
             }
         };
@@ -286,7 +310,8 @@ impl Endpoint {
         configure_control(socket2::SockRef::from(&stream))?;
         let stream = TlsAcceptor::from(config.clone()).accept(stream).await?;
         let (peer, peer_key) = tls::authenticated(stream.get_ref().1)?;
-        let watchdog = self.watchdog(&peer, peer_key);
+        let watchdog =
+            self.watchdog(PeerCredentials { peer: peer.clone(), key: peer_key, certificate: None });
         let mut channel = Channel::over(stream, peer, peer_key, self.shaper.clone(), watchdog);
         let reason = match channel.receiver.recv().await? {
             VERSION => match channel.receiver.recv::<Service>().await? {

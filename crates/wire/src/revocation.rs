@@ -105,8 +105,9 @@ pub struct Revocations {
 struct Known {
     in_file: BTreeSet<PublicKey>,
     file_read_at: Instant,
-    /// By the party that has signed them. Each counts only for that party's certificates.
-    signed: [BTreeMap<PublicKey, Revocation>; PARTIES],
+    /// By the party that has signed them. Each counts only for that party's certificates. A key has one for each root
+    /// that has revoked it, since whoever is told next may know only one of them.
+    signed: [BTreeMap<PublicKey, Vec<Revocation>>; PARTIES],
 }
 
 impl Revocations {
@@ -135,8 +136,10 @@ impl Revocations {
     pub fn learn(&self, revocations: Vec<Revocation>) {
         for revocation in revocations {
             let Some(&party) = self.roots.get(&revocation.root) else { continue };
-            let is_new =
-                |list: &BTreeMap<_, _>| list.len() < MAX_PER_PARTY && !list.contains_key(&revocation.key);
+            let is_new = |list: &BTreeMap<_, Vec<Revocation>>| match list.get(&revocation.key) {
+                Some(known) => known.iter().all(|known| known.root != revocation.root),
+                None => list.len() < MAX_PER_PARTY,
+            };
             if !is_new(&self.known.read().signed[party]) {
                 continue;
             }
@@ -144,14 +147,14 @@ impl Revocations {
                 // Checking the rest of a forger's list would only waste time.
                 return tracing::error!(party, "a revocation has a false signature");
             }
-            self.known.write().signed[party].insert(revocation.key, revocation);
+            self.known.write().signed[party].entry(revocation.key).or_default().push(revocation);
         }
     }
 
     /// All that can be passed on.
     pub fn signed(&self) -> Vec<Revocation> {
         self.read_file_if_due();
-        self.known.read().signed.iter().flat_map(BTreeMap::values).cloned().collect()
+        self.known.read().signed.iter().flat_map(BTreeMap::values).flatten().cloned().collect()
     }
 
     /// How many of each party's are known.
@@ -183,16 +186,6 @@ impl Revocations {
     pub(crate) fn admit(&self, peer: &Peer, key: &PublicKey) -> Result<(), WireError> {
         self.read_file().inspect_err(|error| tracing::error!(%error, "cannot read the revoked keys"))?;
         self.check(peer, key)
-    }
-
-    /// Returns once the key is revoked.
-    pub(crate) async fn await_revocation(&self, peer: &Peer, key: &PublicKey) -> WireError {
-        loop {
-            tokio::time::sleep(RECHECK_PERIOD).await;
-            if let Err(error) = self.check(peer, key) {
-                return error;
-            }
-        }
     }
 }
 

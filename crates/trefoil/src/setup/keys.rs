@@ -14,10 +14,33 @@ use crate::files;
 pub struct Keys {
     pub signing_key: PrivateKey,
     pub authority: Authority,
+    /// The keys that these replace, until they are retired.
+    pub earlier: Option<EarlierKeys>,
     /// As it was last published. The party signs no network file that has another.
     pub entry: PartyEntry,
     /// The newest network file for which it has made a node's settings. Changes are shown against this one.
     pub in_force: Option<NetworkFile>,
+    /// No other file is put in force: the drafter may have kept an earlier draft, and have completed it since.
+    pub last_signed: Option<Signed>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct EarlierKeys {
+    pub signing_key: PrivateKey,
+    pub authority: Authority,
+}
+
+/// Names a network file.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Signed {
+    version: u32,
+    fingerprint: String,
+}
+
+impl Signed {
+    pub fn of(file: &NetworkFile) -> Self {
+        Self { version: file.version(), fingerprint: file.fingerprint().to_string() }
+    }
 }
 
 #[derive(clap::Args)]
@@ -36,19 +59,21 @@ impl KeysOption {
         files::write_toml(&self.path, keys)
     }
 
-    /// The network in a file that all three parties have signed, this one included. No older file is taken after it.
+    /// The network in a file that all three parties have signed. It must be the one in force, or this party's newest.
     pub fn put_in_force(&self, path: &Path) -> Result<Network, Failure> {
         let (mut keys, file) = (self.load()?, agreed_file(path)?);
-        let (party, network) = (keys.party(), file.proposed().clone());
-        if !network.parties[party].root_keys()?.contains(&keys.authority.public()) {
+        let (named, network) = (Some(Signed::of(&file)), file.proposed().clone());
+        if keys.in_force.as_ref().map(Signed::of) == named {
+            return Ok(network);
+        }
+        if keys.last_signed != named {
             return Err(Failure::bad_input(format!(
-                "party {party} of that network file has other keys than these"
+                "{} is neither the network file in force, nor the one that was last signed with these keys",
+                path.display()
             )));
         }
-        if keys.is_new(&file)? {
-            keys.in_force = Some(file);
-            self.save(&keys)?;
-        }
+        keys.in_force = Some(file);
+        self.save(&keys)?;
         Ok(network)
     }
 }
@@ -58,17 +83,21 @@ impl Keys {
         self.authority.party()
     }
 
-    /// Whether `file` comes after the one in force. It is an error if it neither does, nor is that one.
-    pub fn is_new(&self, file: &NetworkFile) -> Result<bool, Failure> {
-        match &self.in_force {
-            Some(old) if old.fingerprint() == file.fingerprint() => Ok(false),
-            Some(old) if old.version() >= file.version() => Err(Failure::bad_input(format!(
-                "that network file is version {}, and version {} is in force; \
-                 a new one is drafted with `--replaces` and the file in force",
-                file.version(),
-                old.version()
-            ))),
-            _ => Ok(true),
+    /// Checks that the file is next in turn, so that the drafter can neither go back nor use all numbers up.
+    pub fn check_version(&self, file: &NetworkFile) -> Result<(), Failure> {
+        let in_force = self.in_force.as_ref().map_or(0, NetworkFile::version);
+        // The file last signed may be complete, although no node has been given it yet.
+        let newest = self.last_signed.as_ref().map_or(0, |signed| signed.version).max(in_force);
+        // A party that has lost its keys knows no number, and the other two see to it.
+        let has_lost_keys = newest == 0 && !self.entry.info.earlier_signing_keys.is_empty();
+        if has_lost_keys || (in_force < file.version() && file.version() <= newest.saturating_add(1)) {
+            return Ok(());
         }
+        Err(Failure::bad_input(format!(
+            "that network file is version {}, and the next is version {}; \
+             it is drafted with `--replaces` and the file in force",
+            file.version(),
+            in_force.saturating_add(1)
+        )))
     }
 }

@@ -7,7 +7,7 @@ use trefoil_protocol::schema::schema_changes;
 use trefoil_schema::Schema;
 use trefoil_wire::{Network, NetworkFile, PARTIES, PartyEntry, PartyInfo};
 
-use super::keys::{Keys, KeysOption};
+use super::keys::{Keys, KeysOption, Signed};
 use super::policy::PolicyOptions;
 use super::{agreed_file, review};
 use crate::failure::{Blame, Failure};
@@ -77,8 +77,8 @@ pub fn run(command: Command) -> Result<(), Failure> {
     }
 }
 
-fn sign(Sign { keys, confirm, accept, holds_no_data, file: path }: Sign) -> Result<(), Failure> {
-    let (keys, mut file) = (keys.load()?, files::read_toml::<NetworkFile>(&path)?);
+fn sign(Sign { keys: keys_file, confirm, accept, holds_no_data, file: path }: Sign) -> Result<(), Failure> {
+    let (mut keys, mut file) = (keys_file.load()?, files::read_toml::<NetworkFile>(&path)?);
     file.check_entries().or_bad_input(path.display())?;
     if file.entry(keys.party()).fingerprint() != keys.entry.fingerprint() {
         let party = keys.party();
@@ -86,7 +86,7 @@ fn sign(Sign { keys, confirm, accept, holds_no_data, file: path }: Sign) -> Resu
             "party {party}'s entry in that file is not the newest of these keys"
         )));
     }
-    keys.is_new(&file)?;
+    keys.check_version(&file)?;
     let old = keys.in_force.as_ref();
     review::print(old, &file);
     let stored_under = old.filter(|_| !holds_no_data).map(NetworkFile::proposed);
@@ -106,6 +106,8 @@ fn sign(Sign { keys, confirm, accept, holds_no_data, file: path }: Sign) -> Resu
             return Err(Failure::bad_input(how));
         }
     }
+    keys.last_signed = Some(Signed::of(&file));
+    keys_file.save(&keys)?;
     review::print_signatures(&file);
     files::write_toml(&path, &file)
 }
@@ -123,6 +125,9 @@ fn check_other_entries(keys: &Keys, file: &NetworkFile, confirmed: &[String]) ->
         if old.as_ref().is_some_and(|old| drops_a_signing_key(&old.info, &new.info)) {
             return refuse("leaves out a signing key, or revives one, and the snapshot log depends on that");
         }
+        if old.as_ref().is_some_and(|old| invents_a_signing_key(&old.info, &new.info)) {
+            return refuse("lists an earlier signing key that it never had");
+        }
         let is_known = old.is_some_and(|old| old.fingerprint() == new.fingerprint());
         if !is_known && !confirmed.contains(&new.fingerprint().to_string()) {
             return refuse(
@@ -131,6 +136,12 @@ fn check_other_entries(keys: &Keys, file: &NetworkFile, confirmed: &[String]) ->
         }
     }
     Ok(())
+}
+
+fn invents_a_signing_key(old: &PartyInfo, new: &PartyInfo) -> bool {
+    new.earlier_signing_keys
+        .iter()
+        .any(|new| new.last_snapshot.is_none() && !old.signing_keys().contains(new.key))
 }
 
 fn drops_a_signing_key(old: &PartyInfo, new: &PartyInfo) -> bool {

@@ -13,7 +13,7 @@ use trefoil_wire::{
 };
 
 use super::enrol::Who;
-use super::keys::{Keys, KeysOption};
+use super::keys::{EarlierKeys, Keys, KeysOption};
 use super::{Application, Certified, review, write_new};
 use crate::failure::{Blame, Failure};
 use crate::files;
@@ -89,6 +89,9 @@ pub struct NewEntry {
 struct Issue {
     #[command(flatten)]
     keys: KeysOption,
+    /// Use the keys that are being replaced, because not everybody has the network file with the new ones yet
+    #[arg(long)]
+    with_earlier_keys: bool,
     /// The certificate expires after this many days
     #[arg(long, value_name = "N", default_value_t = 365, value_parser = clap::value_parser!(u32).range(0..=3660))]
     days: u32,
@@ -174,6 +177,18 @@ pub struct Revoke {
     key: PublicKey,
 }
 
+impl Issue {
+    fn load_keys(&self) -> Result<Keys, Failure> {
+        let mut keys = self.keys.load()?;
+        if self.with_earlier_keys {
+            let earlier =
+                keys.earlier.take().ok_or_else(|| Failure::bad_input("these keys replace no others"))?;
+            (keys.signing_key, keys.authority) = (earlier.signing_key, earlier.authority);
+        }
+        Ok(keys)
+    }
+}
+
 impl Keys {
     fn certify(&self, role: Role, key: PublicKey, days: u32) -> Result<String, Failure> {
         let certificate = self.authority.certify_until(role.clone(), key, SystemTime::now() + days * DAY)?;
@@ -187,6 +202,7 @@ impl NewEntry {
     fn change(&self, change: impl FnOnce(&mut PartyInfo)) -> Result<(), Failure> {
         let mut keys = self.keys.load()?;
         keys.entry = keys.entry.changed(&keys.authority, change);
+        keys.earlier.take_if(|_| keys.entry.info.earlier_roots.is_empty());
         self.keys.save(&keys)?;
         self.publish(&keys.entry)
     }
@@ -207,7 +223,7 @@ pub fn run(command: Command) -> Result<(), Failure> {
         Command::Init(arguments) => init(arguments),
         Command::Coordinator(Coordinator { node, name, listen, catalog, queries_per_day }) => {
             let quota = Quota { queries_per_day: Some(queries_per_day), ..Quota::default() };
-            let signing_key = node.issue.keys.load()?.signing_key;
+            let signing_key = node.issue.load_keys()?.signing_key;
             let duty = Duty::Coordinator(CoordinatorConfig {
                 name,
                 listen,
@@ -228,9 +244,7 @@ pub fn run(command: Command) -> Result<(), Failure> {
         }
         Command::Retire { last_snapshot, entry } => entry.change(|info| retire(info, last_snapshot)),
         Command::Certify(arguments) => certify(arguments),
-        Command::Revoke(Revoke { keys, revoked, key }) => {
-            revoke(&revoked, &Revocation::new(&keys.load()?.authority, key))
-        }
+        Command::Revoke(Revoke { keys, revoked, key }) => revoke(&keys.load()?, &revoked, key),
     }
 }
 
@@ -239,30 +253,35 @@ fn init(Init { party, addresses, replaces, lost_from, entry: new }: Init) -> Res
     let authority = Authority::generate(party);
     let mut info = PartyInfo::new(authority.root()?, signing_key.public(), addresses.coordinators);
     info.worker_networks = addresses.worker_networks;
-    let (entry, in_force) = match replaces {
-        Some(path) => {
-            let old: Keys = files::read_toml(&path)?;
-            if old.party() != party {
-                return Err(Failure::bad_input(format!(
-                    "{} has the keys of party {}",
-                    path.display(),
-                    old.party()
-                )));
-            }
+    let old = replaces.as_deref().map(files::read_toml::<Keys>).transpose()?;
+    let keys = match old {
+        Some(old) if old.party() != party => {
+            return Err(Failure::bad_input(format!("the keys to replace are party {}'s", old.party())));
+        }
+        Some(old) => {
             info.earlier_signing_keys = old.entry.info.signing_keys().0;
-            (
-                PartyEntry::new(&authority, info).succeeding(&authority, &old.authority, old.entry.info.root),
-                old.in_force,
-            )
+            let entry =
+                PartyEntry::new(&authority, info).succeeding(&authority, &old.authority, old.entry.info.root);
+            let earlier = Some(EarlierKeys { signing_key: old.signing_key, authority: old.authority });
+            Keys {
+                signing_key,
+                authority,
+                earlier,
+                entry,
+                in_force: old.in_force,
+                last_signed: old.last_signed,
+            }
         }
         None => {
-            let in_force = lost_from.as_deref().map(super::agreed_file).transpose()?;
-            info.earlier_signing_keys
-                .extend(in_force.iter().flat_map(|file| file.entry(party).info.signing_keys().0));
-            (PartyEntry::new(&authority, info), in_force)
+            // Anybody can make a file that vouches for itself, so it is not taken to be in force. The other parties
+            // will refuse the new entry unless it has the right signing keys.
+            if let Some(path) = lost_from {
+                info.earlier_signing_keys = super::agreed_file(&path)?.entry(party).info.signing_keys().0;
+            }
+            let entry = PartyEntry::new(&authority, info);
+            Keys { signing_key, authority, earlier: None, entry, in_force: None, last_signed: None }
         }
     };
-    let keys = Keys { signing_key, authority, entry, in_force };
     write_new(&new.keys.path, &keys)?;
     new.publish(&keys.entry)
 }
@@ -279,7 +298,7 @@ fn retire(info: &mut PartyInfo, last_snapshot: u64) {
 
 fn configure(Node { issue, network, store, revoked }: Node, role: Role, duty: Duty) -> Result<(), Failure> {
     let (network, keys, key) =
-        (issue.keys.put_in_force(&network)?, issue.keys.load()?, PrivateKey::generate());
+        (issue.keys.put_in_force(&network)?, issue.load_keys()?, PrivateKey::generate());
     let credential = Credential { certificate: keys.certify(role, key.public(), issue.days)?, key };
     let config =
         Config { store, revoked: Some(revoked), duty, credential, shaping: Default::default(), network };
@@ -287,7 +306,7 @@ fn configure(Node { issue, network, store, revoked }: Node, role: Role, duty: Du
 }
 
 fn certify(Certify { issue, who, application }: Certify) -> Result<(), Failure> {
-    let (keys, Application { key, role }) = (issue.keys.load()?, files::read_toml(&application)?);
+    let (keys, Application { key, role }) = (issue.load_keys()?, files::read_toml(&application)?);
     if role != who.role() {
         let applicant = Peer { party: keys.party(), role };
         return Err(Failure::bad_input(format!(
@@ -300,16 +319,19 @@ fn certify(Certify { issue, who, application }: Certify) -> Result<(), Failure> 
     files::write_toml(&issue.out, &Certified { party: keys.party(), network_version, certificate })
 }
 
-fn revoke(list: &Path, revocation: &Revocation) -> Result<(), Failure> {
+/// While a root is being replaced, some clients know only the old one and some only the new, so both sign.
+fn revoke(keys: &Keys, list: &Path, key: PublicKey) -> Result<(), Failure> {
+    let roots = [&keys.authority].into_iter().chain(keys.earlier.iter().map(|earlier| &earlier.authority));
+    let lines = roots.map(|root| Revocation::new(root, key).to_string()).collect::<Vec<_>>().join("\n");
     let append = || {
         let mut file = OpenOptions::new().create(true).append(true).open(list)?;
         // In one write, so that no node reads half a line.
-        file.write_all(format!("\n{revocation}\n").as_bytes()).and_then(|()| file.sync_all())
+        file.write_all(format!("\n{lines}\n").as_bytes()).and_then(|()| file.sync_all())
     };
     append().or_bad_input(list.display())?;
     let count = RevocationFile::read(list)?.keys.len();
     eprintln!("{} lists {count} keys. Copy it to each of the party's nodes.", list.display());
-    eprintln!("If the key was a node's, also send the other two operators this line for their own lists:");
-    println!("{revocation}");
+    eprintln!("If the key was a node's, also send the other two operators this, for their own lists:");
+    println!("{lines}");
     Ok(())
 }

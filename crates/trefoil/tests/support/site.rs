@@ -18,6 +18,8 @@ pub struct Site {
     pub nodes: BTreeMap<String, Child>,
     /// What each operator has last told the others about its entry.
     pub fingerprints: [String; 3],
+    /// Whether party 1 still issues certificates with the keys that it is replacing.
+    pub uses_earlier_keys: bool,
 }
 
 impl Drop for Site {
@@ -36,7 +38,8 @@ impl Site {
         let listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
         let (nodes, fingerprints) = Default::default();
-        let mut site = Site { folder: TempDir::new().unwrap(), ports, nodes, fingerprints };
+        let mut site =
+            Site { folder: TempDir::new().unwrap(), ports, nodes, fingerprints, uses_earlier_keys: false };
         site.write(
             "schema.sql",
             "CREATE TABLE visits (person INT NOT NULL); CREATE INDEX ON visits (person);",
@@ -59,11 +62,11 @@ impl Site {
         self.fingerprints[p] = self.ok(&format!("party {line} --out party-{p}"))[..64].to_owned();
     }
 
-    /// Drafts the next network file, and has all three sign it. Party 1 does so with `keys_1`.
-    pub fn agree(&self, policy: &str, keys_1: &str) {
+    /// Drafts the next network file, and has all three sign it.
+    pub fn agree(&self, policy: &str) {
         let replaces = if self.folder.path().join("network").exists() { "--replaces network" } else { "" };
         self.ok(&format!("{DRAFT} {policy} {replaces} --out network party-0 party-1 party-2"));
-        for keys in ["keys-0", keys_1, "keys-2"] {
+        for keys in ["keys-0", "keys-1", "keys-2"] {
             self.sign(keys, "network");
         }
     }
@@ -77,6 +80,19 @@ impl Site {
         let review = self.review(keys, file);
         let shown = self.expect(&review, 2, "--accept ");
         self.ok(&format!("{review} --accept {}", &shown.split_once("--accept ").unwrap().1[..64]));
+    }
+
+    fn issuer(&self, p: usize) -> String {
+        format!(
+            "--keys keys-{p} {}",
+            if p == 1 && self.uses_earlier_keys { "--with-earlier-keys" } else { "" }
+        )
+    }
+
+    /// Party 1 makes new keys, beside which the old ones count for now.
+    pub fn replace_keys(&mut self) {
+        self.publish(1, &format!("init --party 1 {} --keys new-keys --replaces keys-1", self.addresses(1)));
+        fs::rename(self.folder.path().join("new-keys"), self.folder.path().join("keys-1")).unwrap();
     }
 
     pub fn read(&self, name: &str) -> String {
@@ -138,8 +154,8 @@ impl Site {
             ),
         };
         let (name, shared) = (format!("{role}-{p}"), format!("--store store-{p} --revoked revoked-{p}"));
-        let issued =
-            self.ok(&format!("party {role} --keys keys-{p} --network network {shared} {own} --out {name}"));
+        let issued = self
+            .ok(&format!("party {role} {} --network network {shared} {own} --out {name}", self.issuer(p)));
         self.spawn(&name);
         issued[..64].to_owned()
     }
@@ -156,7 +172,8 @@ impl Site {
         let role = self.read(&format!("{name}.role"));
         for (p, days) in days.iter().enumerate() {
             self.ok(&format!(
-                "party certify --keys keys-{p} --days {days} {role} --out from-{p} {name}.application"
+                "party certify {} --days {days} {role} --out from-{p} {name}.application",
+                self.issuer(p)
             ));
         }
         self.ok(&format!(
