@@ -37,7 +37,7 @@ impl LogCopy {
     }
 
     pub(crate) async fn put(&self, entry: &Entry) -> Result<(), StoreError> {
-        self.bucket.objects.put(&path(entry.snapshot.position()), encode(entry).into()).await?;
+        self.bucket.objects.put(&path(ROOT, entry.snapshot.position()), encode(entry).into()).await?;
         Ok(())
     }
 
@@ -54,8 +54,8 @@ impl LogCopy {
     pub(crate) async fn set_aside(&self, entry: &Entry) -> Result<(), StoreError> {
         let position = entry.snapshot.position();
         tracing::error!(number = position.number, digest = %position.digest, "a snapshot has given way to a rival");
-        self.0.objects.put(&path(DROPPED, position), encode(entry).into()).await?;
-        self.0.delete(vec![path(ROOT, position)]).await
+        self.bucket.objects.put(&path(DROPPED, position), encode(entry).into()).await?;
+        self.bucket.delete(vec![path(ROOT, position)]).await
     }
 
     /// The same for the entries that this copy has at `positions`.

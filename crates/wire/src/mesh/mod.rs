@@ -299,7 +299,9 @@ mod tests {
     #[test]
     fn no_gate_is_taken_from_a_revoked_worker() {
         revoked_in_use(|_, _, line, thiefs_line| {
-            thiefs_line.send(2, 0, b"on an open connection").unwrap();
+            // One of its connections may have been turned away while it was being made, and then sending fails.
+            let mut sends = (0..20).map(|_| thiefs_line.send(2, 0, b"on an open connection"));
+            _ = sends.find(Result::is_err);
             assert!(matches!(line.recv(1, 0, LONG), Err(WireError::Closed)));
         });
     }
