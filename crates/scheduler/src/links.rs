@@ -176,7 +176,8 @@ mod tests {
         impaired: &[(Place, Option<Place>)],
         how: Impairment,
     ) -> Option<Vec<Place>> {
-        let (mut links, capacity) = (Links::default(), Capacity { cores: 1, memory_bytes: 1 });
+        let (mut links, capacity) =
+            (Links::default(), Capacity { cores: 1, memory_bytes: 1, link_mbit: None });
         for (party, run) in (0..PARTIES).flat_map(|party| (0..sizes[party]).map(move |run| (party, run))) {
             let member = Member { id: id(run), capacity, suspected: false, draining: false };
             let own = impaired.iter().filter(|(from, _)| *from == (party, run));

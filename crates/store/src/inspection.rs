@@ -62,12 +62,6 @@ impl Shares {
         warnings
     }
 
-    /// The room that is left, if the store is a folder. S3 does not tell.
-    pub fn free_bytes(&self) -> Option<u64> {
-        let room = rustix::fs::statvfs(self.0.local_root.as_ref()?).ok()?;
-        Some(room.f_bavail.saturating_mul(room.f_frsize))
-    }
-
     fn volatile_file_system(&self) -> Option<&'static str> {
         let kind = rustix::fs::statfs(self.0.local_root.as_ref()?).ok()?.f_type as u64;
         VOLATILE.iter().find(|(magic, _)| cfg!(target_os = "linux") && *magic == kind).map(|(_, why)| *why)

@@ -10,6 +10,7 @@ mod links;
 mod pace;
 mod seeds;
 mod settled;
+mod sharing;
 mod stripes;
 
 use std::collections::HashMap;
@@ -26,7 +27,7 @@ use trefoil_node::{Config, NodeError, WorkerConfig, monitor};
 use trefoil_protocol::job::{JobId, Plan};
 use trefoil_protocol::links::Neighbour;
 use trefoil_protocol::parcel::Parcel;
-use trefoil_protocol::schedule::{AttemptName, Capacity};
+use trefoil_protocol::schedule::{AttemptName, Capacity, Priority};
 use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
 use trefoil_store::Scratch;
 use trefoil_wire::mesh::Mesh;
@@ -38,6 +39,7 @@ use self::cache::StoredPlanes;
 use self::fetch::Siblings;
 use self::links::Links;
 use self::pace::Stopwatch;
+use self::sharing::{JobShare, Resources};
 
 /// How often a worker tells its coordinator that it is alive.
 pub const HEARTBEAT: Duration = Duration::from_millis(20);
@@ -61,7 +63,7 @@ struct Worker {
     monitor: Monitor,
     stopwatch: Stopwatch,
     holdings: Mutex<Holdings>,
-    favoured: Mutex<Option<JobId>>,
+    resources: Arc<Resources>,
     /// Attempts' threads have a low priority. One that lost its processor while it held a lock would hold up all.
     reports: mpsc::UnboundedSender<(Arc<Attempt>, AttemptState)>,
     /// Notified whenever an attempt is added.
@@ -75,18 +77,21 @@ struct Holdings {
     last_heard: Option<Instant>,
     /// The party's other workers.
     siblings: Vec<Neighbour>,
-    jobs: HashMap<JobId, Arc<EncodedPlan>>,
+    jobs: HashMap<JobId, Arc<OpenJob>>,
+    /// A job's may come before its plan.
+    priorities: Vec<Priority>,
     attempts: HashMap<(JobId, AttemptName), Arc<Attempt>>,
 }
 
-/// A plan, unpacked by whoever needs it first.
-struct EncodedPlan {
+/// A job that the worker has been told of. Its plan is unpacked by whoever needs it first.
+struct OpenJob {
     job: JobId,
     parcel: Parcel,
     decoded: OnceCell<Plan>,
+    share: Arc<JobShare>,
 }
 
-impl EncodedPlan {
+impl OpenJob {
     async fn get(&self, scratch: &Scratch) -> Result<&Plan, Fault> {
         self.decoded.get_or_try_init(|| self.parcel.open(scratch, self.job)).await.map_err(Fault::Broken)
     }
@@ -97,16 +102,20 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
     let endpoint = config.endpoint()?;
     let (gates, gate_address) = trefoil_node::listen(SocketAddr::new(own.host, own.gate_port))?;
     let (fetches, fetch_address) = trefoil_node::listen(SocketAddr::new(own.host, own.fetch_port))?;
+    let mesh = Mesh::start(&endpoint, gates, gate_address, own.cores)?;
     let memory_bytes = own.memory_mib.saturating_mul(1 << 20);
+    // A very small worker runs one attempt at a time, and few of its connections ever carry much.
+    let memory_bytes = memory_bytes - mesh.memory_bytes().min(memory_bytes / 16);
     let cache_bytes = memory_bytes / 12 * CACHE_TWELFTHS;
     let (reports, mut reported) = mpsc::unbounded_channel();
     let worker = Arc::new(Worker {
         runtime: Handle::current(),
-        mesh: Mesh::start(&endpoint, gates, gate_address, own.cores)?,
+        mesh,
         fetch_address,
         capacity: Capacity {
             cores: own.cores.try_into().unwrap_or(u32::MAX),
             memory_bytes: memory_bytes - cache_bytes,
+            link_mbit: own.link_mbit,
         },
         stored: StoredPlanes::open(&config.store, &endpoint, cache_bytes)?,
         scratch: Scratch::open(&config.store)?,
@@ -115,7 +124,7 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
         monitor: monitor.clone(),
         stopwatch: Stopwatch::new(),
         holdings: Mutex::default(),
-        favoured: Mutex::default(),
+        resources: Resources::new(own.cores, own.link_mbit),
         reports,
         started: Notify::new(),
         endpoint,
@@ -169,6 +178,12 @@ impl Holdings {
     fn end(&mut self, which: impl Fn(&JobId) -> bool) {
         self.jobs.retain(|job, _| !which(job));
         self.attempts.extract_if(|(job, _), _| which(job)).for_each(|(_, attempt)| attempt.cancel());
+    }
+
+    fn apply_priorities(&self) {
+        for priority in &self.priorities {
+            self.jobs.get(&priority.job).inspect(|job| job.share.set_priority(priority));
+        }
     }
 
     fn tell(&self, event: &WorkerEvent) {
@@ -254,8 +269,10 @@ impl Worker {
         match command {
             Command::Heartbeat => {}
             Command::Job(job, parcel) => {
-                let plan = Arc::new(EncodedPlan { job, parcel, decoded: OnceCell::new() });
+                let share = Arc::new(JobShare::new(&self.resources));
+                let plan = Arc::new(OpenJob { job, parcel, decoded: OnceCell::new(), share });
                 holdings.jobs.insert(job, plan.clone());
+                holdings.apply_priorities();
                 // It is decoded while the parties agree to start.
                 let scratch = self.scratch.clone();
                 tokio::spawn(async move { _ = plan.get(&scratch).await });
@@ -275,7 +292,10 @@ impl Worker {
                     holdings.tell(&attempt.event(AttemptState::Failed(Fault::broken("dropped"))));
                 }
             }
-            Command::Favour(job) => *self.favoured.lock() = job,
+            Command::Prioritise(priorities) => {
+                holdings.priorities = priorities;
+                holdings.apply_priorities();
+            }
             Command::Forget(sibling) => self.siblings.forget(sibling),
             Command::Neighbours(mut all) => {
                 all.retain(|other| other.id != self.mesh.address());
