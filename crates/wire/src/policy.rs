@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{PrivateKey, PublicKey, Signature};
 
 const SIGNING_CONTEXT: &str = "trefoil approval";
+const WITHDRAWAL_CONTEXT: &str = "trefoil withdrawal of a study";
 
 /// The disclosure policy that each party enforces.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,10 +57,11 @@ pub struct Budget {
     pub day_bits: u64,
 }
 
-/// A query may count by every drug of a formulary, and a day holds some hundreds of ordinary tables.
+/// A query may count by every drug of a formulary, and a day holds the self-service queries of
+/// `workload/analysts` twice over.
 impl Default for Budget {
     fn default() -> Budget {
-        Budget { query_bits: 1 << 18, day_bits: 1 << 21 }
+        Budget { query_bits: 1 << 18, day_bits: 1 << 19 }
     }
 }
 
@@ -98,6 +100,29 @@ pub struct Approval {
     signature: Signature,
     /// What it claims. [`Rules::has_signer_of`] says whether that is so.
     pub terms: Terms,
+}
+
+/// A steward's word that no approval of a study holds any longer. Any party can pass it on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Withdrawal {
+    /// The study's name.
+    pub study: String,
+    signature: Signature,
+}
+
+impl Withdrawal {
+    /// Signs one with a steward's key.
+    pub fn new(study: String, key: &PrivateKey) -> Withdrawal {
+        Withdrawal { signature: key.sign(WITHDRAWAL_CONTEXT, study.as_bytes()), study }
+    }
+
+    /// Whether one of the network's stewards has signed it.
+    pub fn is_signed_under(&self, rules: &Rules) -> bool {
+        rules
+            .stewards
+            .iter()
+            .any(|it| it.key.verifies(WITHDRAWAL_CONTEXT, self.study.as_bytes(), &self.signature))
+    }
 }
 
 impl Policy {

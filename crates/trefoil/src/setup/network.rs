@@ -12,6 +12,7 @@ use super::policy::PolicyOptions;
 use super::{agreed_file, review};
 use crate::failure::{Blame, Failure};
 use crate::files;
+use crate::tune::Proposal;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -39,6 +40,9 @@ pub struct Draft {
     /// The network file in force, unless this is the first
     #[arg(long, value_name = "FILE")]
     replaces: Option<PathBuf>,
+    /// The capacities for blocks, from `trefoil tune` [default: no blocks]
+    #[arg(long, value_name = "FILE")]
+    capacities: Option<PathBuf>,
     /// The network file to write
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -154,7 +158,10 @@ fn drops_a_signing_key(old: &PartyInfo, new: &PartyInfo) -> bool {
 
 fn draft(arguments: Draft) -> Result<(), Failure> {
     let schema = files::read_text(&arguments.schema)?;
-    Schema::parse(&schema, arguments.hospitals).or_bad_input(arguments.schema.display())?;
+    let tables = Schema::parse(&schema, arguments.hospitals).or_bad_input(arguments.schema.display())?;
+    let proposal = arguments.capacities.as_deref().map(files::read_toml::<Proposal>).transpose()?;
+    let capacities = proposal.map_or(Vec::new(), |proposal| proposal.capacities);
+    tables.with_capacities(&capacities).or_bad_input("--capacities")?;
     let entry = |party: usize| {
         let entry: PartyEntry = files::read_toml(&arguments.parties[party])?;
         let misplaced =
@@ -167,6 +174,7 @@ fn draft(arguments: Draft) -> Result<(), Failure> {
     let file = NetworkFile::draft(version, [entry(0)?, entry(1)?, entry(2)?], |parties| Network {
         hospitals: (1..=arguments.hospitals).collect(),
         schema,
+        capacities,
         policy,
         parties,
     });

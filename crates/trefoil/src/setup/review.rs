@@ -44,9 +44,14 @@ pub fn print_line(tag: ChangeTag, text: &str) {
 /// All but the schema, one term on each line.
 fn terms(file: &NetworkFile) -> String {
     // Every field is named, so that a new one cannot go unshown.
-    let Network { hospitals, schema: _, policy, parties } = file.proposed();
+    let Network { hospitals, schema: _, capacities, policy, parties } = file.proposed();
     let mut lines =
         vec![format!("version      {}", file.version()), format!("hospitals    {}", ranges(hospitals))];
+    lines.extend(
+        capacities.iter().map(|capacity| {
+            format!("capacity     {capacity}, measured on snapshot {}", capacity.measured_at)
+        }),
+    );
     lines.extend(policy.describe().iter().map(|line| format!("policy       {line}")));
     for (party, info) in parties.iter().enumerate() {
         lines.extend(party_terms(party, info));

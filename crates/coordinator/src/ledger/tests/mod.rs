@@ -1,5 +1,6 @@
 //! The ledger of three real parties, under honest and cheating callers and failing disks.
 
+mod blocks;
 pub mod cluster;
 mod log;
 mod results;
@@ -204,6 +205,7 @@ async fn a_cheating_proposer_gets_no_merge_and_no_signature() {
                 parent,
                 pending_changes: vec![pending.digest()],
                 schema: cluster.first_schema,
+                packs: false,
                 time_s: 0,
                 nonce: 0,
             };
@@ -244,6 +246,7 @@ async fn a_cheating_proposer_cannot_have_signed_shares_deleted() {
         parent,
         pending_changes: vec![PendingChange::Withdraw(name).digest()],
         schema: cluster.first_schema,
+        packs: false,
         time_s: 0,
         nonce: 0,
     };

@@ -69,45 +69,43 @@ impl Optimizer<'_, '_> {
     ) -> Planned<Layer> {
         let mut cheapest = 0;
         if layers.len() > 1 {
-            let cost = |layer: &[Layer]| self.tentatively(|o| o.charge_layers(layer, columns, parts));
-            let costs: Vec<Planned<u64>> = layers.chunks(1).map(cost).collect();
+            let cost = |layer: &Layer| self.tentatively(|o| o.charge_layer(layer, columns, parts));
+            let costs: Vec<Planned<u64>> = layers.iter().map(cost).collect();
             cheapest = (0..layers.len()).min_by_key(|&at| costs[at].clone().unwrap_or(u64::MAX)).unwrap_or(0);
-            self.charge_layers(&layers[cheapest..=cheapest], columns, parts)?;
+            self.charge_layer(&layers[cheapest], columns, parts)?;
         }
         Ok(layers.swap_remove(cheapest))
     }
 
     /// Of several sets of layers with the same totals, the one that costs least to compute and to add up.
-    pub fn cheapest_of_sets(
+    pub fn cheapest_set(
         &mut self,
         sets: Vec<Vec<Layer>>,
         columns: &[ColumnId],
         parts: &Parts,
     ) -> Planned<Vec<Layer>> {
-        // Whole costs are compared, since each set was charged for as it was planned.
-        let charged = std::mem::take(&mut self.memo.tally);
-        let cost = |layers: Vec<Layer>| {
-            Ok((self.tentatively(|o| o.charge_layers(&layers, columns, parts))?, layers))
+        let charge = |o: &mut Self, layers: &[Layer]| -> Planned<u64> {
+            layers.iter().map(|layer| o.charge_layer(layer, columns, parts)).sum()
         };
-        let costed: Vec<Planned<(u64, Vec<Layer>)>> = sets.into_iter().map(cost).collect();
-        self.memo.tally = charged;
-        let cheapest = costed.into_iter().min_by_key(|set| set.as_ref().map_or(u64::MAX, |(cost, _)| *cost));
-        Ok(cheapest.expect("there is a set")?.1)
+        let cost = |layers: &Vec<Layer>| self.tentatively(|o| charge(o, layers)).unwrap_or(u64::MAX);
+        let cheapest = sets.into_iter().min_by_key(cost).ok_or(Obstacle::TooExpensive)?;
+        charge(self, &cheapest)?;
+        Ok(cheapest)
     }
 
-    /// Counts layers among what is needed, and returns what they add to the cost, with their totals.
-    fn charge_layers(&mut self, layers: &[Layer], columns: &[ColumnId], parts: &Parts) -> Planned<u64> {
-        let (mut wires, mut totalling) = (Vec::new(), 0);
-        for layer in layers {
-            let rows = self.tentatively(|o| o.layer(layer, columns, parts))?;
-            let table = self.memo.table(&rows)?;
-            wires.extend(table.columns.values().flat_map(|value| value.without_derived_columns().wires()));
-            wires.push(table.valid);
-            let is_shunned =
-                layer.path == AccessPath::Timeline && self.memo.scratch.options.prefers_projections;
-            totalling += if is_shunned { SHUNNED } else { gates_to_total(&table, columns) };
-        }
-        Ok(weighted_cost_of(self.memo.tally.charge(&self.memo.scratch.circuit, &wires)) + totalling)
+    /// Counts a layer among what is needed, and returns what it adds to the cost, with its totals.
+    fn charge_layer(&mut self, layer: &Layer, columns: &[ColumnId], parts: &Parts) -> Planned<u64> {
+        let rows = self.tentatively(|o| o.layer(layer, columns, parts))?;
+        let table = self.memo.table(&rows)?;
+        let wires = table
+            .columns
+            .values()
+            .flat_map(|value| value.without_derived_columns().wires())
+            .chain([table.valid]);
+        let cost =
+            weighted_cost_of(self.memo.tally.charge(&self.memo.scratch.circuit, &Vec::from_iter(wires)));
+        let is_shunned = layer.path == AccessPath::Timeline && self.memo.scratch.options.prefers_projections;
+        Ok(cost + if is_shunned { SHUNNED } else { gates_to_total(&table, columns) })
     }
 
     /// Counts a relation's gates, so that a sample that follows is not charged for what it has in common with it.

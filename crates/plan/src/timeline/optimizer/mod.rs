@@ -19,6 +19,7 @@ use trefoil_gates::Cost;
 use trefoil_sql::{ColumnId, Scalar, Type};
 
 use super::logical::display::Names;
+use super::logical::duplicates::without_implied;
 use super::logical::form::{Definition, Form, Row};
 use super::logical::layers::AccessPath;
 use super::logical::scalars::{assuming, replaced, size, without_repeats};
@@ -81,7 +82,8 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         let simplest = self.form.conjuncts(without_repeats(terms.clone()));
         let simplest = self.with_context(|cx| skip_peers::in_filter(cx, simplest));
         let reduced = reduce_filter(self.form, simplest, row);
-        let (risky, safe): (Vec<_>, Vec<_>) = reduced.into_iter().partition(Scalar::can_fail);
+        let (risky, safe): (Vec<_>, Vec<_>) =
+            without_implied(self.form, reduced).into_iter().partition(Scalar::can_fail);
         let (valid, safe) = projections::place_filter(self, row, safe)?;
         let mut rows = RowSet { row, valid, known: Vec::new() };
         // What can fail comes last, and only for the rows that are left.

@@ -14,6 +14,7 @@ use crate::timeline::logical::form::{Kind, ONWARD, Ordering, Select};
 use crate::timeline::logical::layers::{self, Contribution, Layer};
 use crate::timeline::logical::parts::{Part, Parts};
 use crate::timeline::logical::scalars::{is_null, not_null, unguarded};
+use crate::timeline::logical::thresholds::as_existence;
 use crate::timeline::{Obstacle, Planned};
 
 impl Translator<'_, '_> {
@@ -137,7 +138,7 @@ impl Translator<'_, '_> {
     }
 
     fn contribution(
-        &self,
+        &mut self,
         branch: &Branch,
         keys: &[ColumnId],
         parts: &Parts,
@@ -151,12 +152,11 @@ impl Translator<'_, '_> {
             true => branch.read(&part.term),
             false => Scalar::null(part.id.ty()),
         };
-        Contribution {
-            select: branch.select.clone(),
-            keys: keys.iter().map(key).collect(),
-            terms: parts.parts.iter().map(term).collect(),
-            is_plain: once_for.is_none(),
-        }
+        let (keys, terms): (Vec<_>, Vec<_>) =
+            (keys.iter().map(key).collect(), parts.parts.iter().map(term).collect());
+        let [keys, terms] = [keys, terms]
+            .map(|values| values.into_iter().map(|value| as_existence(&mut self.form, value)).collect());
+        Contribution { select: branch.select.clone(), keys, terms, is_plain: once_for.is_none() }
     }
 
     /// The one row of each key that has any of the contributions.
@@ -198,6 +198,10 @@ impl Translator<'_, '_> {
         let (outside, filter): (Vec<_>, Vec<_>) = filter.into_iter().partition(is_outside);
         if !filter.iter().chain(&values).chain(&terms).all(|scalar| self.form.reads_only(scalar, row)) {
             return Err(Obstacle::ListsPairs);
+        }
+        if self.form.is_unique_on(row, &filter, &values) {
+            let columns = keys.iter().copied().zip(values).chain(results(parts, terms)).collect();
+            return Ok(Branch { select: Select::of(row, filter).and(outside), columns });
         }
         // If the earliest date is asked for, the earliest row stands for its group; otherwise the latest.
         let is_date = |term: &Scalar| self.form.date_of(term).is_some() && self.form.is_never_null(term);
