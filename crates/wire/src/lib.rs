@@ -9,6 +9,7 @@
 mod channel;
 mod endpoint;
 mod error;
+mod exchange;
 #[cfg(any(test, feature = "testing"))]
 pub mod fuzzing;
 mod identity;
@@ -32,11 +33,12 @@ pub use channel::{Channel, Receiver, Sender};
 pub use endpoint::{Endpoint, Service, VERSION as PROTOCOL_VERSION};
 pub use error::WireError;
 pub use identity::{Peer, Role};
+pub use ipnet::IpNet;
 pub use keys::{Authority, Credential, PrivateKey, PublicKey, Signature, random_bytes};
 pub use network::{Network, PartyInfo, Profile, SigningKey, SigningKeys};
-pub use network_file::NetworkFile;
+pub use network_file::{NetworkFile, NetworkFileError, PartyEntry};
 pub use policy::{Approval, Budget, Policy, Rules, Steward, Terms, Withdrawal, Zeros};
-pub use revocation::Revocations;
+pub use revocation::{Revocation, RevocationFile, Revocations};
 pub use shaping::Shaping;
 
 /// A party's number: 0, 1 or 2.
