@@ -117,10 +117,12 @@ fn plan(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) -> Result
     };
     let query = Guarded { rel: narrow::keys(query.rel), ..query };
     let as_written = build(Lowering::new(schema, sizes, &options, ids.clone(), false), &query, &fields);
-    Ok(as_written.unwrap_or_else(|NeedsRewriting| {
+    Ok(as_written.unwrap_or_else(|NeedsRewriting(obstacle)| {
         let query = Guarded { rel: rewrite::rewrite(query.rel, &mut ids, schema, sizes), ..query };
-        let rewritten = build(Lowering::new(schema, sizes, &options, ids, true), &query, &fields);
-        rewritten.unwrap_or_else(|NeedsRewriting| unreachable!("any join can be sorted"))
+        let mut lowering = Lowering::new(schema, sizes, &options, ids, true);
+        lowering.first_obstacle = obstacle;
+        let rewritten = build(lowering, &query, &fields);
+        rewritten.unwrap_or_else(|NeedsRewriting(_)| unreachable!("any join can be sorted"))
     }))
 }
 

@@ -10,8 +10,8 @@ use crate::explain::{Purpose, Step, Steps, describe};
 use crate::general::{General, Orders};
 use crate::timeline::{self, Obstacle};
 
-/// A join has to sort, and should first be rewritten for that.
-pub(crate) struct NeedsRewriting;
+/// A join has to sort, and should first be rewritten for that. It has the obstacle to scans of the query as it was written.
+pub(crate) struct NeedsRewriting(pub Option<Obstacle>);
 
 /// The building of one query's circuit.
 pub(crate) struct Lowering<'a> {
@@ -28,6 +28,8 @@ pub(crate) struct Lowering<'a> {
     pub scratch: Option<Box<Scratch<'a>>>,
     /// Why scans could not answer the operator whose inputs are being lowered.
     obstacle: Option<Obstacle>,
+    /// Why they could not answer the query as it was written. What the rewriting adds is of no use to a researcher.
+    pub first_obstacle: Option<Obstacle>,
     orders: Orders,
     /// Whether the joins are in the form that sorting wants.
     is_rewritten: bool,
@@ -63,6 +65,7 @@ impl<'a> Lowering<'a> {
             printed_plans: Vec::new(),
             scratch: None,
             obstacle: None,
+            first_obstacle: None,
             orders,
             is_rewritten,
         }
@@ -96,7 +99,7 @@ impl<'a> Lowering<'a> {
             }
         }
         if matches!(rel, Rel::Join { .. }) && !self.is_rewritten && !is_summary(rel) {
-            return Err(NeedsRewriting);
+            return Err(NeedsRewriting(self.obstacle.clone().or(obstacle)));
         }
         let needed = match rel {
             Rel::Project { .. } | Rel::Aggregate { .. } | Rel::UnionAll { .. } => rel.columns_read(),
@@ -104,7 +107,8 @@ impl<'a> Lowering<'a> {
         };
         let step = self.begin(describe(rel, self.schema), Purpose::of(rel));
         if let Some(obstacle) = obstacle.clone().filter(|_| !matches!(rel, Rel::Aggregate { .. })) {
-            self.steps.blame(&step, obstacle);
+            let first = self.first_obstacle.clone().filter(|_| matches!(rel, Rel::Join { .. }));
+            self.steps.blame(&step, first.unwrap_or(obstacle));
         }
         let outer = std::mem::replace(&mut self.obstacle, obstacle);
         let inputs: Result<Vec<Table>, _> =

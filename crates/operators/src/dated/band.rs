@@ -22,6 +22,8 @@ use crate::segments::{Lanes, Op};
 /// A scan of more bits than this costs about as much as a sort, and takes too long to plan.
 const MAX_CARRIED_BITS: usize = 4800;
 const MAX_BLOCK_ROWS: usize = 32;
+/// About the operations for one bit at one level of a scan.
+const OPERATIONS_PER_LEVEL: usize = 5;
 
 /// Whether any of `sources` has `low <= value < low + width`, where `low` is the target's.
 pub struct Band {
@@ -92,12 +94,25 @@ struct Buckets {
 
 impl Timeline {
     /// The band's answer at each target, among the sources that scans in `directions` meet before it. `None` if too
-    /// many buckets are in reach.
-    pub fn any_in_band(&self, c: &mut Circuit, band: &Band, directions: &[Direction]) -> Option<Wire> {
+    /// many buckets are in reach, or their scans would add more than about `max_operations` to the circuit.
+    pub fn any_in_band(
+        &self,
+        c: &mut Circuit,
+        band: &Band,
+        directions: &[Direction],
+        max_operations: usize,
+    ) -> Option<Wire> {
         let buckets = self.buckets(band)?;
         let mut found = Vec::new();
         for &direction in directions {
-            found.push(Sweep::new(c, self, band, buckets, direction)?.found(c));
+            let sweep = Sweep::new(c, self, band, buckets, direction)?;
+            let levels = bits_for(sweep.lanes.shape.rows() as u128);
+            if directions.len() * buckets.classes * sweep.offers[0].len() * levels * OPERATIONS_PER_LEVEL
+                > max_operations
+            {
+                return None;
+            }
+            found.push(sweep.found(c));
         }
         let found = word::any(c, &found);
         // The place of a band that lies outside the buckets means nothing.
@@ -127,9 +142,10 @@ impl Buckets {
     fn place(self, c: &mut Circuit, number: &Number) -> Place {
         let last = (self.count * self.width - 1).min(u128::try_from(&number.high - self.base).unwrap_or(0));
         let number = number.offset(-self.base).within(c, 0, last);
-        let (bucket, within) = divided(c, &number, self.width);
+        let (bucket, within) = number.divided_bitwise(c, self.width);
         let is_own_class = self.classes as u128 == self.count;
-        let class = if is_own_class { bucket.binary(c) } else { divided(c, &bucket, self.classes as u128).1 };
+        let class =
+            if is_own_class { bucket.binary(c) } else { bucket.divided_bitwise(c, self.classes as u128).1 };
         Place {
             bucket: word::resize(&bucket.binary(c), bits_for(self.count)),
             within,
@@ -432,10 +448,4 @@ impl Decoded {
             }
         }
     }
-}
-
-/// The quotient, and the bits of the remainder.
-fn divided(c: &mut Circuit, number: &Number, divisor: u128) -> (Number, Vec<Wire>) {
-    let (quotient, rest) = number.divided(c, &Number::constant(divisor));
-    (quotient, word::resize(&rest.binary(c), bits_for(divisor - 1)))
 }

@@ -185,6 +185,6 @@ impl Timeline {
         };
         let band =
             Band { sources, value: date, low, width, bounds, first_date: 0, is_ordered: true, differs: None };
-        self.any_in_band(c, &band, &[direction])
+        self.any_in_band(c, &band, &[direction], usize::MAX)
     }
 }

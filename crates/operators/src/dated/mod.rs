@@ -4,6 +4,7 @@
 //! and *target* rows receive the folds. What is known of where each sort sits saves scans.
 
 mod band;
+mod by_value;
 mod gaps;
 mod regroup;
 mod shifted;
@@ -16,6 +17,7 @@ use trefoil_schema::{DerivedColumn, Extent, Layout};
 
 use crate::segments::{Op, Segments};
 pub use band::{Band, Bounds};
+pub use by_value::ByValue;
 
 /// The tables in whose rows something can lie, by their ranks in the timeline, counted from 1.
 /// Rank 0 is the first row of a key, whatever its table.

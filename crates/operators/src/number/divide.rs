@@ -64,6 +64,21 @@ impl Number {
         (Number::new(&quotient, 0, &high / least), Number::new(&remainder, 0, high.min(most - 1)))
     }
 
+    /// The quotient by a constant and the bits of the remainder, where `self` is not negative. It takes half the gates
+    /// of [`Number::divided`], and more rounds.
+    pub fn divided_bitwise(&self, c: &mut Circuit, divisor: u128) -> (Number, Vec<Wire>) {
+        let (twos, high) =
+            (divisor.trailing_zeros() as usize, self.high.clone().max(BigInt::zero()) / divisor);
+        let (odd, bits) = (divisor >> twos, self.binary(c));
+        let upper = bits.get(twos..).unwrap_or_default();
+        let (quotient, rest) = match odd {
+            1 => (upper.to_vec(), Vec::new()),
+            _ => bitwise_division(c, upper, &word::constant(odd, word::bits_for(odd)), high.bits() as usize),
+        };
+        let remainder = [word::resize(&bits, twos), rest].concat();
+        (Number::new(&quotient, 0, high), word::resize(&remainder, word::bits_for(divisor - 1)))
+    }
+
     /// The least and the greatest value of a number that is positive wherever it counts.
     pub(crate) fn positive_range(&self) -> (BigInt, BigInt) {
         (self.low.clone().max(BigInt::one()), self.high.clone().max(BigInt::one()))

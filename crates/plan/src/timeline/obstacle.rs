@@ -39,6 +39,8 @@ pub(crate) enum Obstacle {
     FarWindow,
     /// Too many groups to count them side by side, or distinct values or percentiles in many groups.
     ManyGroups,
+    /// A range, between two rows, of a value that the timeline is not in the order of.
+    WideRange,
     /// ORDER BY.
     Order,
 }
@@ -81,6 +83,9 @@ impl Obstacle {
             Obstacle::ManyGroups => {
                 "restrict the grouped columns to lists of values, group by bands, or declare narrower domains"
             }
+            Obstacle::WideRange => {
+                "reduce one side to a row for each key, or bound the offset, such as the stay, with a filter"
+            }
             Obstacle::Order => "aggregate before ORDER BY, or add a LIMIT",
         };
         Some(advice.to_owned())
@@ -116,6 +121,9 @@ impl Display for Obstacle {
             }
             Obstacle::ManyGroups => {
                 "the groups, or the distinct values in them, are too many to count side by side"
+            }
+            Obstacle::WideRange => {
+                "rows are matched by a range that does not follow the indexed date closely enough"
             }
             Obstacle::Order => "the rows are wanted in an order",
         };

@@ -59,7 +59,10 @@ impl Form {
             Some(_) => false,
             None => match scalar {
                 Scalar::Literal(..) => !is_null(scalar),
-                Scalar::Case { .. } => false,
+                Scalar::IsNull(_) => true,
+                Scalar::Case { branches, otherwise } => {
+                    branches.iter().all(|(_, then)| self.is_never_null(then)) && self.is_never_null(otherwise)
+                }
                 Scalar::Call(Function::Coalesce, choices) => choices.iter().any(|x| self.is_never_null(x)),
                 _ => scalar.children().into_iter().all(|child| self.is_never_null(child)),
             },

@@ -23,7 +23,7 @@ pub struct Case(Vec<(Scalar, Scalar)>);
 
 impl Case {
     /// The conditions that the expressions have these values.
-    fn conditions(&self) -> impl Iterator<Item = Scalar> {
+    pub fn conditions(&self) -> impl Iterator<Item = Scalar> {
         self.0.iter().map(|(piece, value)| match value {
             Scalar::Literal(Constant::Null, _) => piece.clone().is_null(),
             _ => piece.clone().compare(Comparison::Eq, value.clone()),
@@ -132,8 +132,14 @@ pub fn bands(
     if value.can_fail() || sum.ty() != Type::Integer || most - least > MAX_TABULATED {
         return None;
     }
-    let at = |sum_is: Scalar| match simplify(replaced(value.clone(), sum, &sum_is)) {
+    let mut at = |sum_is: Scalar| match simplify(replaced(value.clone(), sum, &sum_is)) {
         literal @ Scalar::Literal(..) => Some(literal),
+        constant if constant.columns().is_empty() => {
+            match &domains.values(form, Row::HEAD, &[], &constant)?[..] {
+                [only] => Some(Scalar::Literal(only.clone(), constant.ty())),
+                _ => None,
+            }
+        }
         _ => None,
     };
     let values = (least..=most)

@@ -58,6 +58,11 @@ impl Linear {
         (Linear { terms: taken, constant: 0 }, Linear { terms: left, constant: self.constant })
     }
 
+    /// The conditions that the sum is not NULL.
+    pub fn is_present(&self) -> Vec<Scalar> {
+        self.terms.keys().map(|term| !term.clone().is_null()).collect()
+    }
+
     /// The sum with every sign changed.
     pub fn negated(&self) -> Linear {
         Linear {

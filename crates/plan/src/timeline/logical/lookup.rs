@@ -4,7 +4,7 @@ use trefoil_operators::dated::Interval;
 use trefoil_sql::{Comparison, Scalar};
 
 use super::form::{Definition, Fold, Form, Kind, Row, Select};
-use super::linear::{difference, difference_in};
+use super::linear::{Linear, difference, difference_in};
 use super::scalars::not_null;
 
 /// A correlated aggregate: for each `target` row, a fold over the `source` rows of its key that match it.
@@ -66,7 +66,15 @@ impl Lookup {
 
     /// If `term` says that a value of the source differs from one that does not read it, those two.
     pub fn inequality(&self, form: &Form, term: &Scalar) -> Option<[Scalar; 2]> {
-        let Scalar::Compare(Comparison::Ne, a, b) = term else { return None };
+        self.sides(form, Comparison::Ne, term)
+    }
+
+    /// Likewise for any comparison that is the same either way round.
+    pub fn sides(&self, form: &Form, wanted: Comparison, term: &Scalar) -> Option<[Scalar; 2]> {
+        let Scalar::Compare(comparison, a, b) = term else { return None };
+        if *comparison != wanted || term.can_fail() {
+            return None;
+        }
         let is_apart = |[theirs, own]: &[&Scalar; 2]| {
             form.reads_only(theirs, self.source) && !form.reads(own, self.source)
         };
@@ -76,6 +84,56 @@ impl Lookup {
     /// That the source has a date, if the lookup has a window.
     pub fn source_is_dated(&self, form: &mut Form) -> Option<Scalar> {
         if self.days == Interval::ALL { None } else { form.date(self.source).map(not_null) }
+    }
+}
+
+/// `lows <= value <= highs`, where `value` reads only a lookup's source, and the bounds do not read it.
+pub struct ValueRange {
+    pub value: Linear,
+    pub lows: Vec<Linear>,
+    pub highs: Vec<Linear>,
+}
+
+impl ValueRange {
+    /// The `predicates` of a lookup, if they say no more than that. Of two bounds that differ by a constant, only the
+    /// tighter is kept.
+    pub fn of(form: &Form, lookup: &Lookup, predicates: &[Scalar]) -> Option<ValueRange> {
+        let slacks = predicates.iter().map(|term| Linear::inequalities(term).filter(|_| !term.can_fail()));
+        let slacks = slacks.collect::<Option<Vec<_>>>()?.concat();
+        let is_theirs = |term: &Scalar| form.reads(term, lookup.source);
+        let (mut value, _) = slacks.first()?.split(is_theirs);
+        let leading = value.terms.iter().min_by_key(|(term, _)| form.date_of(term).is_none())?;
+        if *leading.1 < 0 {
+            value = value.negated();
+        }
+        let (mut lows, mut highs) = (Vec::<Linear>::new(), Vec::<Linear>::new());
+        for slack in slacks {
+            let (theirs, rest) = slack.split(is_theirs);
+            let is_low = theirs == value;
+            if !is_low && theirs != value.negated()
+                || !rest.terms.keys().all(|term| form.reads_only(term, lookup.target))
+            {
+                return None;
+            }
+            let (bounds, bound) = if is_low { (&mut lows, rest.negated()) } else { (&mut highs, rest) };
+            match bounds.iter_mut().find(|other| other.terms == bound.terms) {
+                Some(other) if is_low => other.constant = other.constant.max(bound.constant),
+                Some(other) => other.constant = other.constant.min(bound.constant),
+                None => bounds.push(bound),
+            }
+        }
+        value.terms.keys().all(|term| form.reads_only(term, lookup.source)).then_some(ValueRange {
+            value,
+            lows,
+            highs,
+        })
+    }
+
+    /// The same range, said of the negated value.
+    pub fn negated(&self) -> ValueRange {
+        let [lows, highs] =
+            [&self.highs, &self.lows].map(|bounds| bounds.iter().map(Linear::negated).collect());
+        ValueRange { value: self.value.negated(), lows, highs }
     }
 }
 

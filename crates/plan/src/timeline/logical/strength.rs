@@ -11,7 +11,7 @@ use super::algebra::UNORDERED;
 use super::form::{Definition, Fold, Form, Kind, Ordering, Row, Select, Window};
 use super::linear::{Linear, difference, difference_in};
 use super::lookup::Lookup;
-use super::scalars::{all_in_turn, is_null, is_true, not_null, rises_with, zero};
+use super::scalars::{all_in_turn, guarded, is_null, is_true, not_null, rises_with, zero};
 
 /// Beyond this, a total that stops saves too little.
 const HIGHEST_CAP: i128 = 1 << 24;
@@ -46,6 +46,11 @@ fn reduce_terms(form: &mut Form, terms: Vec<Scalar>, row: Row, gap_bits: usize) 
 fn reduce_with(form: &mut Form, scalar: Scalar, row: Row, gap_bits: usize) -> Scalar {
     if let Some(by_gap) = by_gap(form, &scalar, gap_bits, &[]) {
         return by_gap;
+    }
+    if let Some(terms) = without_extreme(form, &scalar, row) {
+        let present = Linear::inequalities(&scalar).into_iter().flatten().flat_map(|sum| sum.is_present());
+        let (holds, present) = (is_true(Scalar::all(terms)), present.collect());
+        return guarded(reduce_terms(form, present, row, gap_bits), holds);
     }
     match scalar {
         Scalar::Compare(how, value, bound) if value.ty().scale().is_some() && bound.as_number().is_some() => {
@@ -228,11 +233,10 @@ fn without_extreme(form: &mut Form, term: &Scalar, row: Row) -> Option<Vec<Scala
         return None;
     }
     let dated = fold.select.and([not_null(fold.argument.clone())]);
-    if *term == column.clone().is_null() {
-        return Some(vec![!is_true(Scalar::all(form.exists(dated)))]);
-    }
-    if *term == not_null(column.clone()) {
-        return Some(form.exists(dated));
+    if let Scalar::IsNull(of) = term {
+        let sum = Linear::of(of).filter(|sum| sum.terms.contains_key(&column))?;
+        let present = sum.with_term_as(&column, &fold.argument).is_present();
+        return Some(vec![!is_true(Scalar::all(form.exists(dated.and(present))))]);
     }
     let mut terms = Vec::new();
     for slack in Linear::inequalities(term)? {

@@ -50,7 +50,18 @@ fn look_up(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
     }
     if !lookup.is_plain(o.form) {
         let by_scans = |o: &mut Optimizer<'_, '_>| without_residual(o, lookup);
-        return sorted::unless_scans_are_cheaper(o, by_scans, |o| sorted::scan(o, lookup));
+        if lookup
+            .residual
+            .iter()
+            .all(|term| matches!(term, Scalar::Compare(Comparison::Eq | Comparison::NotDistinct, ..)))
+        {
+            let by_sorting =
+                |o: &mut Optimizer<'_, '_>| sorted::scan(o, lookup).or_else(|_| sorted::range(o, lookup));
+            return sorted::unless_scans_are_cheaper(o, sorted::LEAST_GATES_TO_SORT, by_scans, by_sorting);
+        }
+        return sorted::unless_scans_are_cheaper(o, sorted::LEAST_GATES_TO_SORT_BY_KEY, by_scans, |o| {
+            sorted::range(o, lookup)
+        });
     }
     if let Some(stored) = from_derived_columns(o, lookup) {
         return stored;

@@ -24,7 +24,7 @@ use super::logical::layers::AccessPath;
 use super::logical::scalars::{assuming, replaced, size, without_repeats};
 use super::logical::strength::{reduce, reduce_filter};
 use super::physical::{Expression, Node, NodeId, Operator};
-use super::rules::skip_peers;
+use super::rules::{Context, pick_each, skip_peers};
 use super::{Obstacle, Planned};
 pub use layers::FEW_CASES;
 pub use memo::Memo;
@@ -81,6 +81,10 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         let simplest = self.form.conjuncts(without_repeats(terms.clone()));
         let simplest = self.with_context(|cx| skip_peers::in_filter(cx, simplest));
         let reduced = reduce_filter(self.form, simplest, row);
+        let picked = |cx: &mut Context<'_>| {
+            reduced.into_iter().map(|term| pick_each::at_each_target(cx, term, row, &terms)).collect()
+        };
+        let reduced: Vec<Scalar> = self.with_context(picked);
         let (risky, safe): (Vec<_>, Vec<_>) = reduced.into_iter().partition(Scalar::can_fail);
         let (valid, safe) = projections::place_filter(self, row, safe)?;
         let mut rows = RowSet { row, valid, known: Vec::new() };
@@ -105,6 +109,7 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         let simplest = assuming(scalar.clone(), &rows.known);
         let simplest = self.with_context(|cx| skip_peers::in_value(cx, simplest, &rows.known));
         let (reduced, mut inputs) = (reduce(self.form, simplest, rows.row), BTreeMap::new());
+        let reduced = self.with_context(|cx| pick_each::at_each_target(cx, reduced, rows.row, &rows.known));
         let reduced = projections::with_imports(self, rows, reduced, &mut inputs)?;
         let value = self.compute(rows, reduced, inputs)?;
         if rows.known.is_empty() || scalar.children().is_empty() {

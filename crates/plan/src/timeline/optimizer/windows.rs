@@ -6,7 +6,7 @@ use trefoil_sql::{AggregateFunction, Bound, Comparison, DatePart, Function, Scal
 
 use super::Optimizer;
 use super::folds::derived_plane;
-use super::sorted::unless_scans_are_cheaper;
+use super::sorted::{LEAST_GATES_TO_SORT, unless_scans_are_cheaper};
 use crate::timeline::logical::algebra::UNORDERED;
 use crate::timeline::logical::form::{Definition, Form, Ordering, Row, Window};
 use crate::timeline::logical::linear::Linear;
@@ -63,7 +63,7 @@ pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
         return o.add(Operator::Window(scan));
     }
     let (by_scans, by_sorting) = (Operator::Window(scan.clone()), Operator::SortedWindow(scan));
-    unless_scans_are_cheaper(o, |o| o.add(by_scans), |o| o.add(by_sorting))
+    unless_scans_are_cheaper(o, LEAST_GATES_TO_SORT, |o| o.add(by_scans), |o| o.add(by_sorting))
 }
 
 /// The same function, without tie-breakers that make no difference.

@@ -83,6 +83,12 @@ impl Printer<'_> {
             Operator::Gap { rows, direction, bits, .. } => {
                 format!("gap to {} {direction:?} in {bits} bits", self.name(rows))
             }
+            Operator::RangeScan(ref scan) => {
+                let [argument, sources, value, high] =
+                    [scan.argument, scan.sources, scan.value, scan.high].map(|node| self.name(node));
+                let low = scan.low.map(|low| self.name(low)).unwrap_or_default();
+                format!("sort and scan {:?} {argument} of {sources} with {value} in {low}..{high}", scan.kind)
+            }
             Operator::Band(ref band) => {
                 let [sources, value, low] = [band.sources, band.value, band.low].map(|node| self.name(node));
                 let differs = band.differs.map(|[a, b]| format!(" and {} <> {}", self.name(a), self.name(b)));

@@ -133,6 +133,7 @@ impl Emitter<'_, '_> {
                 let gap = super::scan::gap(self, path, rows, direction, bits)?;
                 if is_nullable { gap } else { gap.with_null(Wire::ZERO) }
             }
+            Operator::RangeScan(ref scan) => super::sorted::range(self, path, scan)?,
             Operator::Band(ref band) => super::scan::band(self, path, band)?,
             Operator::ToProjection(input) => self.move_to_projection(path, input)?,
             Operator::FromProjection { table, flag, targets } => {

@@ -77,6 +77,7 @@ pub enum Operator {
         is_nullable: bool,
     },
     Band(BandScan),
+    RangeScan(RangeScan),
     /// A value of the timeline, moved to the projection that is this node's access path.
     ToProjection(NodeId),
     /// A flag of a table's projection, moved to that table's rows in the timeline. If there are `targets`, it is
@@ -146,6 +147,23 @@ pub struct SortedScan {
     /// True at all sources. Unless both sides of each value are one, it is true at no target.
     pub is_source: NodeId,
     pub scan: Scan,
+}
+
+/// For each row, a fold over those `sources` of its key whose `value` is at most the row's `high`. The rows are sorted
+/// by those two.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RangeScan {
+    /// [`Kind::Last`] takes the source with the greatest value.
+    pub kind: Kind,
+    pub argument: NodeId,
+    pub sources: NodeId,
+    pub value: NodeId,
+    pub high: NodeId,
+    /// If set, there is no result unless the greatest of those values is at least this.
+    pub low: Option<NodeId>,
+    /// If no row is both a source and a target, it is true at all sources and at no target.
+    pub is_source: Option<NodeId>,
+    pub max_rows: usize,
 }
 
 /// A window function over rows that are in the order of their dates.

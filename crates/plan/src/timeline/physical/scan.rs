@@ -50,17 +50,20 @@ pub fn along(c: &mut Circuit, timeline: &Timeline, scan: &Scan, inputs: &Inputs)
         };
         Some(op.mask(c, inputs.has_date, &folded))
     };
-    fold(c, scan, &inputs.argument, inputs.sources, &reach).ok_or(Obstacle::SlidingExtreme)
+    fold(c, scan.kind, scan.max_rows, &inputs.argument, inputs.sources, &reach)
+        .ok_or(Obstacle::SlidingExtreme)
 }
 
-fn fold(
+/// A fold of `argument` over the `sources` in reach, of which there are at most `max_rows`.
+pub fn fold(
     c: &mut Circuit,
-    scan: &Scan,
+    kind: Kind,
+    max_rows: usize,
     argument: &Value,
     sources: Wire,
     reach: segments::Reach<'_>,
 ) -> Option<Value> {
-    match scan.kind {
+    match kind {
         Kind::Exists => return reach(c, Op::Max, &[sources]).map(|any| Value::boolean(any[0])),
         Kind::First => return segments::one_row(c, argument, sources, Op::First, reach),
         Kind::Last => return segments::one_row(c, argument, sources, Op::Last, reach),
@@ -69,10 +72,10 @@ fn fold(
         }
         Kind::CountTo(_) | Kind::Total | Kind::Min | Kind::Max => {}
     }
-    let partial = Partial::of_rows(c, function_of(scan.kind), argument, Wire::ONE)?;
-    let value = segments::aggregate(c, &partial, sources, scan.max_rows, reach)?.finish(c);
+    let partial = Partial::of_rows(c, function_of(kind), argument, Wire::ONE)?;
+    let value = segments::aggregate(c, &partial, sources, max_rows, reach)?.finish(c);
     // The sum of nothing comes out as zero, so nobody need find out whether there was anything.
-    Some(if matches!(scan.kind, Kind::Min | Kind::Max) { value } else { value.with_null(Wire::ZERO) })
+    Some(if matches!(kind, Kind::Min | Kind::Max) { value } else { value.with_null(Wire::ZERO) })
 }
 
 /// See [`Operator::Gap`](super::Operator::Gap). It is NULL where there is no such row.
@@ -116,7 +119,10 @@ pub fn band(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &BandScan) ->
         is_ordered,
         differs,
     };
-    let mut found = timeline.any_in_band(c, &band, &scan.directions).ok_or(Obstacle::TooExpensive)?;
+    // A wide table is a large circuit, and must leave room for the rest of the plan.
+    let max_operations = emitter.emitted.max_operations.saturating_sub(c.size()) / 2;
+    let mut found =
+        timeline.any_in_band(c, &band, &scan.directions, max_operations).ok_or(Obstacle::TooExpensive)?;
     if scan.can_match_itself {
         let itself = band.matches_itself(c);
         found = c.or(found, itself);

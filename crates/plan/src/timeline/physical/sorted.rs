@@ -4,12 +4,13 @@
 //! the same values share their comparisons.
 
 use trefoil_circuits::scan::Direction;
-use trefoil_gates::Wire;
+use trefoil_gates::{Circuit, Wire};
 use trefoil_operators::Value;
-use trefoil_operators::segments::{Partitions, Regrouped};
+use trefoil_operators::segments::{Op, Partitions, Regrouped, one_row};
 
-use super::{Emitter, SortedScan, WindowScan, scan};
+use super::{Emitter, RangeScan, SortedScan, WindowScan, scan};
 use crate::explain::Purpose;
+use crate::timeline::logical::form::Kind;
 use crate::timeline::logical::layers::AccessPath;
 use crate::timeline::{Obstacle, Planned};
 
@@ -80,6 +81,44 @@ pub fn scan(emitter: &mut Emitter<'_, '_>, path: AccessPath, sorted: &SortedScan
         };
         let value = scan::along(c, &timeline, scan, &inputs)?;
         Ok(rows.back(c, &value))
+    })
+}
+
+/// See [`RangeScan`].
+pub fn range(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &RangeScan) -> Planned<Value> {
+    let (sources, argument) = (emitter.flag(scan.sources)?, emitter.value(scan.argument)?);
+    let (value, high) = (emitter.value(scan.value)?, emitter.value(scan.high)?);
+    let low = scan.low.map(|low| emitter.value(low)).transpose()?;
+    let is_source = scan.is_source.map(|is_source| emitter.flag(is_source)).transpose()?;
+    let timeline = emitter.timeline(path);
+    emitter.sorting(Purpose::Join, Obstacle::WideRange, |emitter| {
+        let c = &mut emitter.lowering.circuit;
+        let ends: Vec<Value> = low
+            .into_iter()
+            .flat_map(|low| [value.clone(), low])
+            .map(|end| end.with_null(Wire::ZERO))
+            .collect();
+        let payload: Vec<Wire> =
+            ends.iter().chain([&argument]).flat_map(Value::wires).chain([sources]).collect();
+        let (value, high) = (value.number(c), high.number(c));
+        let rows = timeline.by_value(c, [&value, &high], is_source, &payload);
+        let (sources, argument) =
+            (rows.among_sources(c, sources), argument.map_wires(|wire| rows.wire(c, wire)));
+        let reach =
+            |c: &mut Circuit, op: Op, bits: &[Wire]| Some(rows.keys.through(c, Direction::Forward, op, bits));
+        let mut result =
+            scan::fold(c, scan.kind, scan.max_rows, &argument, sources, &reach).ok_or(Obstacle::Holistic)?;
+        if let [value, low] = &ends[..] {
+            let [value, low] = [value, low].map(|end| end.map_wires(|wire| rows.wire(c, wire)));
+            let greatest = one_row(c, &value, sources, Op::Last, &reach).expect("a scan can carry a value");
+            let (greatest, low) = (greatest.number(c), low.number(c));
+            let is_too_low = greatest.is_less(c, &low);
+            result = result.or_null(c, is_too_low);
+        }
+        if scan.kind == Kind::Exists {
+            result = Value::boolean(result.is_true(c));
+        }
+        Ok(rows.back(c, &result))
     })
 }
 

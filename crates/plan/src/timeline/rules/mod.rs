@@ -11,16 +11,19 @@ mod count_by_maxima;
 mod decide_by_ranges;
 mod differ_in_some_bit;
 mod distribute_total;
+mod drop_date_bound;
 pub mod enumerate_values;
 mod expand_least;
 mod first_row_in_window;
 mod month_lengths;
 mod nearest_in_window;
 pub mod nest_join;
+pub mod pick_each;
 mod pick_the_extreme;
 mod same_day_as_nearest;
 pub mod skip_peers;
 mod split_disjunction;
+mod split_ranges;
 mod split_window;
 #[cfg(test)]
 mod testing;
@@ -55,8 +58,14 @@ use NotApplicable::{Because, OtherShape};
 
 /// The rules for a lookup with residual predicates. A stage is tried only if those before it give no plan.
 pub const FOR_RESIDUALS: &[&[&dyn Rule]] = &[
+    &[&pick_each::PickEachSource],
     &[&value_in_band::ValueInBand],
-    &[&decide_by_ranges::DecideByRanges, &same_day_as_nearest::SameDayAsNearest, &expand_least::ExpandLeast],
+    &[
+        &decide_by_ranges::DecideByRanges,
+        &same_day_as_nearest::SameDayAsNearest,
+        &expand_least::ExpandLeast,
+        &split_ranges::SplitRanges,
+    ],
     &[
         &compare_with_extreme::CompareWithExtreme,
         &split_window::SplitWindow::InTwo,
@@ -67,7 +76,7 @@ pub const FOR_RESIDUALS: &[&[&dyn Rule]] = &[
         &any_different::AnyDifferent,
         &differ_in_some_bit::DifferInSomeBit,
         &split_disjunction::SplitDisjunction,
-        &distribute_total::DistributeTotal,
+        &distribute_total::DistributeTotal, &drop_date_bound::DropDateBound,
     ],
 ];
 
@@ -77,7 +86,7 @@ pub const INSTEAD_OF_A_SCAN: &[&dyn Rule] =
 
 /// The rules that compete with that scan.
 pub const BESIDE_A_SCAN: &[&dyn Rule] =
-    &[&first_row_in_window::FirstRowInWindow, &pick_the_extreme::PickTheExtreme];
+    &[&first_row_in_window::FirstRowInWindow, &pick_the_extreme::PickTheExtreme, &pick_each::PickEachSource];
 
 /// What a rule may use: the logical form, and public facts about values.
 pub struct Context<'c> {

@@ -4,13 +4,15 @@ use trefoil_operators::dated::{Bounds, Interval};
 use trefoil_sql::{Comparison, Scalar, Type};
 
 use super::{Because, Context, NotApplicable, OtherShape, Rule};
-use crate::timeline::logical::form::{Band, Definition, Form, Kind};
-use crate::timeline::logical::linear::{Linear, days_of};
-use crate::timeline::logical::lookup::Lookup;
+use crate::timeline::logical::form::{Band, Definition, Form, Kind, Row};
+use crate::timeline::logical::linear::{Linear, days_of, difference_in};
+use crate::timeline::logical::lookup::{Lookup, ValueRange};
 use crate::timeline::logical::scalars::{is_true, not_null, rises_with};
 
 /// So many offsets may reach the target's own day. Each is a plain window of its own.
 const MAX_EARLY: i128 = 16;
+/// An equality is made part of the band if that makes no more numbers than this.
+const MAX_STRETCHED: i128 = 1 << 24;
 
 /// `Exists(s: 0 <= f(s) - g(t) < width)` is the operator `AnyInBand`. It covers the days after a discharge, the days
 /// after any earlier discharge, and an age at a visit, however many years of birth a key has.
@@ -49,11 +51,14 @@ impl Rule for ValueInBand {
 }
 
 /// `low <= value < low + width`, and perhaps that a value of the source differs from one of the target.
+#[derive(Clone)]
 struct Test {
     value: Linear,
     low: Linear,
     width: i128,
     differs: Option<[Scalar; 2]>,
+    /// Likewise two values that must be equal.
+    equal: Option<[Scalar; 2]>,
 }
 
 /// The test's `value` and `low`, less their rows' dates, and the ranges of those.
@@ -81,38 +86,27 @@ impl Offsets {
 impl Test {
     /// The lookup's predicates, if they say no more than that.
     fn of(form: &Form, lookup: &Lookup) -> Option<Test> {
-        let (mut slacks, mut differs) = (Vec::new(), None);
-        for term in &lookup.residual {
-            match lookup.inequality(form, term) {
-                _ if term.can_fail() => return None,
-                Some(sides) if differs.is_none() => differs = Some(sides),
-                _ => slacks.extend(Linear::inequalities(term)?),
-            }
-        }
-        let is_theirs = |term: &Scalar| form.reads(term, lookup.source);
-        let rising = slacks.iter().find(|slack| slack.split(is_theirs).0.terms.values().next() > Some(&0))?;
-        let (mut from, mut to) = (None, None);
-        for slack in &slacks {
-            if slack.terms == rising.terms {
-                from = from.max(Some(-slack.constant));
-            } else if slack.negated().terms == rising.terms {
-                to = Some(to.unwrap_or(slack.constant).min(slack.constant));
-            } else {
-                return None;
-            }
-        }
-        let (value, rest) = rising.split(is_theirs);
-        let low = Linear { constant: from?, ..rest.negated() };
-        let is_apart = value.terms.keys().all(|term| form.reads_only(term, lookup.source))
-            && low.terms.keys().all(|term| form.reads_only(term, lookup.target));
-        is_apart.then_some(Test { value, low, width: to? - from? + 1, differs })
+        let mut rest = lookup.residual.clone();
+        let mut take = |how: Comparison, is_wanted: bool| {
+            let sides = |(place, term)| Some((place, lookup.sides(form, how, term)?));
+            let (place, sides) = rest.iter().enumerate().find_map(sides).filter(|_| is_wanted)?;
+            rest.remove(place);
+            Some(sides)
+        };
+        let differs = take(Comparison::Ne, true);
+        let equal = take(Comparison::Eq, lookup.residual.len() > 1 + usize::from(differs.is_some()));
+        let ValueRange { value, lows, highs } = ValueRange::of(form, lookup, &rest)?;
+        let ([low], [high]) = (&lows[..], &highs[..]) else { return None };
+        let width = high.constant - low.constant + 1;
+        (low.terms == high.terms).then(|| Test { value, low: low.clone(), width, differs, equal })
     }
 
     /// If the two sides are their rows' dates plus something, that.
     fn offsets(&self, form: &mut Form, lookup: &Lookup) -> Option<(Scalar, Scalar)> {
         let (theirs, own) = lookup.dates(form)?;
         let (mut value, mut low) = (self.value.clone(), self.low.clone());
-        let has_dates = (value.terms.remove(&theirs), low.terms.remove(&own)) == (Some(1), Some(1));
+        let has_dates = (value.terms.remove(&theirs), low.terms.remove(&own)) == (Some(1), Some(1))
+            && self.equal.is_none();
         has_dates.then(|| (value.to_scalar(), low.to_scalar()))
     }
 
@@ -125,12 +119,11 @@ impl Test {
         let (low, differs) = (self.low.to_scalar(), self.differs.clone());
         let [theirs, own] =
             [0, 1].map(|side| differs.iter().map(|sides| not_null(sides[side].clone())).collect::<Vec<_>>());
-        let present = |sum: &Linear| sum.terms.keys().cloned().map(not_null).collect::<Vec<_>>();
-        let filter = form.conjuncts([&lookup.own[..], &present(&self.value), &theirs].concat());
+        let filter = form.conjuncts([&lookup.own[..], &self.value.is_present(), &theirs].concat());
         let (row, source, width) = (lookup.target, lookup.source, self.width.unsigned_abs());
         let band = Band { row, source, filter, value, low, width, bounds, days, is_ordered, differs };
         let found = form.define(Definition::AnyInBand(Box::new(band)), Type::Boolean);
-        Scalar::all(form.conjuncts([present(&self.low), own].concat()).into_iter().chain([found]))
+        Scalar::all(form.conjuncts([self.low.is_present(), own].concat()).into_iter().chain([found]))
     }
 
     /// Whether a source lies in the band that begins so many days from the target's date.
@@ -148,13 +141,44 @@ fn among_all(cx: &mut Context<'_>, lookup: &Lookup, test: &Test) -> Result<Scala
     if lookup.days != Interval::ALL {
         return Err(OtherShape);
     }
-    let mut bounds = (0, 0);
-    for (term, &factor) in &test.value.terms {
-        let (least, most) = cx.domain(lookup.source, &lookup.own, term)?.bounds.ok_or(OtherShape)?;
+    let values = bounds_of(cx, lookup.source, &lookup.own, &test.value)?;
+    let lows = bounds_of(cx, lookup.target, &[], &test.low)?;
+    let covered = (lows.0, lows.1 + test.width - 1);
+    let (mut lookup, mut test, mut bounds) = (lookup.clone(), test.clone(), values);
+    // Values that no band covers need no buckets.
+    if test.equal.is_some() || 4 * (covered.1 - covered.0) < 3 * (values.1 - values.0) {
+        bounds = covered;
+        let within = Interval { low: Some(covered.0), high: Some(covered.1) };
+        lookup.own.extend(difference_in(within, &test.value.to_scalar(), &Scalar::integer(0)));
+    }
+    // Each value of an equality gets a stretch of numbers of its own.
+    if let Some([theirs, own]) = test.equal.take() {
+        let (least, most) = cx.domain(lookup.source, &lookup.own, &theirs)?.bounds.ok_or(OtherShape)?;
+        let stretch = covered.1 - covered.0 + 1;
+        if theirs.ty() != Type::Integer || (most - least).saturating_mul(stretch) > MAX_STRETCHED {
+            return Err(Because("the two rows must also be equal in a column with many values"));
+        }
+        *test.value.terms.entry(theirs).or_default() += stretch;
+        *test.low.terms.entry(own).or_default() += stretch;
+        bounds = (covered.0 + least * stretch, covered.1 + most * stretch);
+    }
+    Ok(test.operator(cx.form, &lookup, Bounds::Fixed(bounds.0, bounds.1), Interval::ALL))
+}
+
+/// The least and the greatest value of a sum, at the rows `row` that pass `filter`.
+fn bounds_of(
+    cx: &mut Context<'_>,
+    row: Row,
+    filter: &[Scalar],
+    sum: &Linear,
+) -> Result<(i128, i128), NotApplicable> {
+    let mut bounds = (sum.constant, sum.constant);
+    for (term, &factor) in &sum.terms {
+        let (least, most) = cx.domain(row, filter, term)?.bounds.ok_or(OtherShape)?;
         bounds =
             (bounds.0 + (least * factor).min(most * factor), bounds.1 + (least * factor).max(most * factor));
     }
-    Ok(test.operator(cx.form, lookup, Bounds::Fixed(bounds.0, bounds.1), Interval::ALL))
+    Ok(bounds)
 }
 
 /// If only the target has an offset, and all but a few put its band after its own day.
