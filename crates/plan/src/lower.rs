@@ -99,7 +99,7 @@ impl<'a> Lowering<'a> {
             }
         }
         if matches!(rel, Rel::Join { .. }) && !self.is_rewritten && !is_summary(rel) {
-            return Err(NeedsRewriting(self.obstacle.clone().or(obstacle)));
+            return Err(NeedsRewriting(obstacle));
         }
         let needed = match rel {
             Rel::Project { .. } | Rel::Aggregate { .. } | Rel::UnionAll { .. } => rel.columns_read(),

@@ -94,8 +94,13 @@ impl<'a> Memo<'a> {
 
     /// Adds a node, unless its operator cannot do what it asks.
     pub(super) fn add(&mut self, node: Node) -> Planned<NodeId> {
+        let (size, sorts) = (self.scratch.circuit.size(), node.operator.sorts());
         let id = self.nodes.add(node);
         self.value(id)?;
+        // The limit is for scans that are no better than a sort. The query's budget of steps bounds the sorts.
+        if sorts {
+            self.emitted.max_operations += self.scratch.circuit.size() - size;
+        }
         Ok(id)
     }
 

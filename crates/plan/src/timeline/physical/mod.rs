@@ -94,6 +94,13 @@ pub enum Operator {
     },
 }
 
+impl Operator {
+    /// Whether it puts the rows in another order, and back.
+    pub fn sorts(&self) -> bool {
+        matches!(self, Operator::SortedWindow(_) | Operator::SortedScan(_) | Operator::RangeScan(_))
+    }
+}
+
 /// An expression over other nodes of the same access path.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Expression {

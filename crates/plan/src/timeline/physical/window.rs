@@ -34,9 +34,7 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
     }
     let mut results = Vec::new();
     for valid in classes.one_hot(c, rows) {
-        if c.size() > emitter.emitted.max_operations {
-            return Err(Obstacle::WidePartition);
-        }
+        let size = c.size();
         let partitions = Partitions { whole, peers, direction, valid, is_dense: false, max_rows };
         let result = match &tie_breakers {
             None => {
@@ -45,6 +43,10 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
             Some(keys) => keys.function(c, partitions, window, &arguments).ok_or(Obstacle::WindowOrder),
         };
         results.push((valid, result?));
+        // The first class pays for what all of them have in common. The others are like the second.
+        if results.len() == 2 && size + (c.size() - size) * classes.size() > emitter.emitted.max_operations {
+            return Err(Obstacle::WidePartition);
+        }
     }
     let (_, last) = results.pop().expect("there is a class");
     Ok(if results.is_empty() { last } else { Value::select(c, &results, &last) })

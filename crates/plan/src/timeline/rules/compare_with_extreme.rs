@@ -4,8 +4,8 @@ use trefoil_sql::{Arithmetic, Comparison, Scalar};
 
 use super::{Because, Context, NotApplicable, OtherShape, Rule};
 use crate::timeline::logical::form::{Form, Kind, Row};
-use crate::timeline::logical::linear::Linear;
-use crate::timeline::logical::lookup::Lookup;
+use crate::timeline::logical::linear::{Linear, days_of};
+use crate::timeline::logical::lookup::{Lookup, ValueRange};
 use crate::timeline::logical::scalars::{guarded, replaced, rises_with};
 
 /// `Exists(s: f(s.x) >= t.y) = f(Max(s.x)) >= t.y`, if `f` never falls. Likewise for `Min`, and for the extreme
@@ -25,7 +25,8 @@ impl Rule for CompareWithExtreme {
             return Err(Because("the other row is bounded on two sides, or in two columns"));
         }
         if lookup.kind != Kind::Exists && (lookup.kind, &lookup.argument) != (kind, &value) {
-            return Err(Because("more is asked than whether a matching row exists"));
+            return of_same_sum(cx, lookup)
+                .ok_or(Because("more is asked than whether a matching row exists"));
         }
         let select = lookup.select(cx.form, lookup.days, &[]);
         let best = cx.form.fold(select, kind, value.clone());
@@ -40,6 +41,27 @@ impl Rule for CompareWithExtreme {
         let tests: Vec<Scalar> = lookup.residual.iter().map(test).collect();
         Ok(if lookup.kind == Kind::Exists { Scalar::all(tests) } else { guarded(tests, best) })
     }
+}
+
+/// The greatest of a sum that the predicates bound from below, such as the latest end of the periods that hold a day.
+/// Likewise the least.
+fn of_same_sum(cx: &mut Context<'_>, lookup: &Lookup) -> Option<Scalar> {
+    let (range, asked) = (ValueRange::of(cx.form, lookup, &lookup.residual)?, Linear::of(&lookup.argument)?);
+    let (how, bounds) = match lookup.kind {
+        Kind::Max if range.highs.is_empty() => (Comparison::Ge, range.lows),
+        Kind::Min if range.lows.is_empty() => (Comparison::Le, range.highs),
+        _ => return None,
+    };
+    if asked.terms != range.value.terms {
+        return None;
+    }
+    let select = lookup.select(cx.form, lookup.days, &[]);
+    let best = cx.form.fold(select, lookup.kind, lookup.argument.clone());
+    let test = |bound: Linear| {
+        days_of(best.clone())
+            .compare(how, Linear { constant: bound.constant + asked.constant, ..bound }.to_scalar())
+    };
+    Some(guarded(bounds.into_iter().map(test).collect(), best.clone()))
 }
 
 /// The one value of `source` that `condition` reads, and whether its greatest or least is the likeliest to pass.

@@ -22,10 +22,16 @@ impl Rule for DropDateBound {
     }
 
     fn apply(&self, cx: &mut Context<'_>, lookup: &Lookup) -> Result<Scalar, NotApplicable> {
-        let ([predicate], Some((theirs, own))) = (&lookup.residual[..], lookup.dates(cx.form)) else { return Err(OtherShape) };
+        let ([predicate], Some((theirs, own))) = (&lookup.residual[..], lookup.dates(cx.form)) else {
+            return Err(OtherShape);
+        };
         let (outside, extreme) = match lookup.days {
-            Interval { low: None, high: Some(high) } => (Interval { low: Some(high + 1), high: None }, Kind::Min),
-            Interval { low: Some(low), high: None } => (Interval { low: None, high: Some(low - 1) }, Kind::Max),
+            Interval { low: None, high: Some(high) } => {
+                (Interval { low: Some(high + 1), high: None }, Kind::Min)
+            }
+            Interval { low: Some(low), high: None } => {
+                (Interval { low: None, high: Some(low - 1) }, Kind::Max)
+            }
             _ => return Err(OtherShape),
         };
         let unbounded = lookup.select(cx.form, Interval::ALL, &lookup.residual);
@@ -36,9 +42,11 @@ impl Rule for DropDateBound {
         if !matches!(lookup.kind, Kind::Total | Kind::CountTo(_)) || lookup.argument.can_fail() {
             return Err(OtherShape);
         }
-        let holds_outside = decided(cx, &Lookup { days: outside, ..lookup.clone() }, predicate).ok_or(OtherShape)?;
+        let holds_outside =
+            decided(cx, &Lookup { days: outside, ..lookup.clone() }, predicate).ok_or(OtherShape)?;
         let outside = lookup.select(cx.form, outside, &holds_outside);
-        let [all, outside] = [unbounded, outside].map(|select| or_zero(cx.form.fold(select, Kind::Total, lookup.argument.clone())));
+        let [all, outside] = [unbounded, outside]
+            .map(|select| or_zero(cx.form.fold(select, Kind::Total, lookup.argument.clone())));
         Ok(all.arithmetic(Arithmetic::Subtract, outside))
     }
 }

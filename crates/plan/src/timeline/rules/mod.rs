@@ -76,7 +76,8 @@ pub const FOR_RESIDUALS: &[&[&dyn Rule]] = &[
         &any_different::AnyDifferent,
         &differ_in_some_bit::DifferInSomeBit,
         &split_disjunction::SplitDisjunction,
-        &distribute_total::DistributeTotal, &drop_date_bound::DropDateBound,
+        &distribute_total::DistributeTotal,
+        &drop_date_bound::DropDateBound,
     ],
 ];
 

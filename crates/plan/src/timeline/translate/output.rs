@@ -89,8 +89,11 @@ impl Translator<'_, '_> {
             return self.totals(&layers, keys, parts, totals);
         }
         if layers.len() > FEW_CASES {
-            let first = self.totals(&layers[..1], keys, parts, totals)?;
-            self.optimizer().estimate(&first)?;
+            // The first case is often of its own kind, such as a range with an open end.
+            for early in layers[..2].chunks(1) {
+                let early = self.totals(early, keys, parts, totals)?;
+                self.optimizer().estimate(&early)?;
+            }
             let sample = self.optimizer().begin_sample(layers.len());
             let middle = self.totals(&layers[layers.len() / 2..][..1], keys, parts, totals)?;
             self.optimizer().extrapolate(sample, &middle)?;
