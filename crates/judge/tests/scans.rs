@@ -280,3 +280,16 @@ fn values_in_a_band_agree_with_the_general_operators() {
         assert!(odd.check(&sql) || more.contains("x."), "no rule for {sql}");
     }
 }
+
+#[test]
+fn a_sort_by_value_agrees_with_the_general_operators() {
+    let mut rng = StdRng::seed_from_u64(6);
+    for _ in 0..6 {
+        let odd = Odd { prefers_sorts: true, ..Odd::new(&mut rng) };
+        for sql in queries(include_str!("scans/ranges.sql")) {
+            let (query, rows) = odd.answer(sql, true);
+            assert_eq!(rows, odd.answer(sql, false).1, "{sql}");
+            assert!(query.operators.iter().all(|step| !step.description.starts_with("subquery, by sorting")), "{sql}");
+        }
+    }
+}

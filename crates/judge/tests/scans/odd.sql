@@ -58,3 +58,10 @@ SELECT k, MIN(v + 3), MAX(d + v), MIN(v * 1000) FROM b WHERE v <> 2 GROUP BY k;
 
 -- An argument that can raise an error, over a window of months.
 SELECT MIN(100 / (ABS(y.v) + 1)) FROM a x JOIN b y ON y.k = x.k AND y.d >= x.d AND y.d < x.d + INTERVAL '2' MONTH;
+
+-- Ranges of a difference, few rows for each key, and ranges that take a sort.
+SELECT x.k, x.d, (SELECT COUNT(*) FROM b y WHERE y.k = x.k AND ABS(y.d - x.d) BETWEEN 2 AND 9) FROM a x;
+SELECT x.k, x.d, x.v, EXISTS (SELECT 1 FROM b y WHERE y.k = x.k AND (x.d - y.d IN (1, 4) OR y.d NOT BETWEEN x.d - 20 AND x.d + 3)) FROM a x;
+SELECT x.k, x.d, (SELECT SUM(y.v) FROM (SELECT k, v, MIN(d) AS d FROM b WHERE v IN (1, 2, 9) GROUP BY k, v) y WHERE y.k = x.k AND (y.d - x.d) % 3 <> 1) FROM a x;
+SELECT x.k, x.v, (SELECT SUM(y.v) FROM b y WHERE y.k = x.k AND y.d - x.d BETWEEN 2 AND 30) FROM (SELECT k, v, MIN(d) AS d FROM a WHERE v < 1 OR v IS NULL GROUP BY k, v) x;
+SELECT x.k, x.d, x.v, EXISTS (SELECT 1 FROM p y WHERE y.k = x.k AND y.v / 4 = x.v / 4 AND y.d - x.d BETWEEN -9 AND 20) FROM a x;

@@ -6,6 +6,7 @@
 //! lookup before and after.
 
 mod any_different;
+mod any_unequal;
 mod compare_with_extreme;
 mod count_by_maxima;
 mod decide_by_ranges;
@@ -79,6 +80,7 @@ pub const FOR_RESIDUALS: &[&[&dyn Rule]] = &[
         &distribute_total::DistributeTotal,
         &drop_date_bound::DropDateBound,
     ],
+    &[&any_unequal::AnyUnequal],
 ];
 
 /// The rules that replace the scan of a plain lookup, wherever they apply.
