@@ -2,7 +2,7 @@
 
 use trefoil_gates::{Circuit, Wire};
 
-use crate::tradeoff::{rows, weighted_cost};
+use crate::tradeoff::rows;
 use crate::word::{self, bit, bits_for, majority, resize};
 
 /// `a + b`.
@@ -19,7 +19,7 @@ pub fn subtract(c: &mut Circuit, a: &[Wire], b: &[Wire], width: usize) -> Vec<Wi
 pub fn add_with_carry(c: &mut Circuit, a: &[Wire], b: &[Wire], carry: Wire, width: usize) -> Vec<Wire> {
     let rows = rows(c, a.iter().chain(b).copied().chain([carry]));
     let (bits, levels) = (width as u64, bits_for(width as u128) as u64);
-    if weighted_cost(rows * bits, bits) <= weighted_cost(rows * bits * levels, levels + 1) {
+    if c.costs.weigh(rows * bits, bits) <= c.costs.weigh(rows * bits * levels, levels + 1) {
         add_rippled(c, a, b, carry, width)
     } else {
         add_parallel(c, a, b, carry, width)

@@ -2,7 +2,7 @@
 
 use trefoil_gates::{Circuit, Cost, Wire};
 
-use crate::tradeoff::{rows, weighted_cost, weighted_cost_of};
+use crate::tradeoff::rows;
 use crate::word::{self, all, any, bits_for, constant, majority, pairs};
 
 /// `a == b`.
@@ -24,27 +24,27 @@ pub fn less(c: &mut Circuit, a: &[Wire], b: &[Wire]) -> Wire {
 /// `a < b`, or `if_equal` where they are equal.
 pub fn less_or(c: &mut Circuit, a: &[Wire], b: &[Wire], if_equal: Wire) -> Wire {
     let (width, rows) = (a.len().max(b.len()), rows(c, a.iter().chain(b).copied()));
-    let depth = tree_depth(width, rows);
+    let depth = tree_depth(c, width, rows);
     // A tree has two products a bit to prove, and a ripple one.
     let tree = Cost {
         gates: rows * carry_gates(width, depth) as u64,
         products: 2 * rows * width as u64,
         rounds: depth as u32,
     };
-    let is_rippled = weighted_cost(rows * width as u64, width as u64) <= weighted_cost_of(tree);
+    let is_rippled = c.costs.weigh(rows * width as u64, width as u64) <= c.costs.weigh_counted(tree);
     carry_out(c, &borrow_pairs(a, b), if_equal, if is_rippled { width } else { depth })
 }
 
 /// `a < b` in a few more rounds than the fewest, and only if they pay. For hundreds in a row.
 pub fn less_shallow(c: &mut Circuit, a: &[Wire], b: &[Wire]) -> Wire {
-    let depth = tree_depth(a.len().max(b.len()), rows(c, a.iter().chain(b).copied()));
+    let depth = tree_depth(c, a.len().max(b.len()), rows(c, a.iter().chain(b).copied()));
     less_within(c, a, b, depth)
 }
 
 /// The best depth for a tree. Past three times the least, it saves next to nothing.
-fn tree_depth(width: usize, rows: u64) -> usize {
-    let price_at = |&depth: &usize| weighted_cost(rows * carry_gates(width, depth) as u64, depth as u64);
-    (least_depth(width)..=width.min(3 * least_depth(width))).min_by_key(price_at).unwrap_or(0)
+fn tree_depth(c: &Circuit, width: usize, rows: u64) -> usize {
+    let cost_at = |&depth: &usize| c.costs.weigh(rows * carry_gates(width, depth) as u64, depth as u64);
+    (least_depth(width)..=width.min(3 * least_depth(width))).min_by_key(cost_at).unwrap_or(0)
 }
 
 /// `a < b` in at most `depth` rounds, or as few as can be. From one gate a bit, when `depth` is the

@@ -5,13 +5,13 @@
 
 use trefoil_gates::{Circuit, Wire};
 
-use crate::tradeoff::{GATES_PER_ROUND, rows};
+use crate::tradeoff::rows;
 use crate::word::pairs;
 
 /// The greater of `a` and `b` where `has_a` is set, and `b` elsewhere. Three to five products a bit.
 pub fn greater(c: &mut Circuit, has_a: Wire, a: &[Wire], b: &[Wire]) -> Vec<Wire> {
     let bits = pairs(a, b);
-    let is_small = 2 * bits.len() as u64 * rows(c, a.iter().chain(b).copied()) < GATES_PER_ROUND;
+    let is_small = 2 * bits.len() as u64 * rows(c, a.iter().chain(b).copied()) < c.costs.gates_per_round();
     // Whether the higher bits have left the matter open, or decided it for `a`.
     let (mut is_open, mut a_won, mut result) = (has_a, Wire::ZERO, Vec::new());
     for (a, b) in bits.into_iter().rev() {

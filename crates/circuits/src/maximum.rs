@@ -8,7 +8,6 @@ use trefoil_gates::{Circuit, Shape, Wire};
 
 use crate::compare::{equal, less};
 use crate::reduce::gather_lanes;
-use crate::tradeoff::weighted_cost;
 use crate::word::{self, bits_for};
 
 /// A heat has at most `2^MAX_LEVELS` entrants.
@@ -54,20 +53,20 @@ impl Field {
     }
 
     /// The price of heats of `2^levels`, whose winners are picked out for so many classes.
-    fn cost(self, levels: u32, classes: usize) -> u64 {
+    fn cost(self, c: &Circuit, levels: u32, classes: usize) -> u64 {
         // One chunk is the work of one core.
         let bits = self.shape.rows() * self.lanes * self.width * if self.shape.chunks == 1 { 4 } else { 1 };
         let picking = classes * (bits + (bits >> levels)) / 2;
         let rounds = if levels == 0 { 1 } else { bits_for(self.width as u128) as u32 + 2 + levels };
-        weighted_cost((bits * ((1 << levels) - 1) * 3 / 4 + picking) as u64, rounds.into())
+        c.costs.weigh((bits * ((1 << levels) - 1) * 3 / 4 + picking) as u64, rounds.into())
     }
 
     /// For each number of levels still to go, the price of all heats, and the levels of the next.
-    fn schedule(self) -> Vec<(u64, u32)> {
+    fn schedule(self, c: &Circuit) -> Vec<(u64, u32)> {
         let (all, mut best) = (self.shape.len.ilog2(), vec![(0, 0)]);
         for left in 1..=all {
             let with = |levels: u32| {
-                (self.after(all - left).cost(levels, 1) + best[(left - levels) as usize].0, levels)
+                (self.after(all - left).cost(c, levels, 1) + best[(left - levels) as usize].0, levels)
             };
             best.push((1..=left.min(MAX_LEVELS)).map(with).min().unwrap_or_default());
         }
@@ -84,8 +83,8 @@ impl Field {
         number: &[Wire],
     ) -> (Field, Vec<Wire>) {
         let (by_class, all) = (Field { lanes: classes, ..self }, self.shape.len.ilog2());
-        let later = by_class.schedule();
-        let total = |&levels: &u32| self.cost(levels, classes) + later[(all - levels) as usize].0;
+        let later = by_class.schedule(c);
+        let total = |&levels: &u32| self.cost(c, levels, classes) + later[(all - levels) as usize].0;
         let levels = (0..=all.min(MAX_LEVELS)).min_by_key(total).unwrap_or(0);
         let [valids, codes, numbers] = [&[valid], code, number].map(|wires| self.entrants(c, wires, levels));
         let same_class = self.pairwise(c, &codes, equal);
@@ -118,7 +117,7 @@ impl Field {
 
     /// One row for each lane.
     fn winners(mut self, c: &mut Circuit, mut number: Vec<Wire>) -> Vec<Wire> {
-        let schedule = self.schedule();
+        let schedule = self.schedule(c);
         while self.shape.len > 1 {
             let levels = schedule[self.shape.len.ilog2() as usize].1;
             let entrants = self.entrants(c, &number, levels);

@@ -4,11 +4,11 @@
 //! again on the way down. Where a level has many rows it is work-efficient (Brent and Kung, 1982):
 //! two combinations a row, in two rounds. Where it has few it is shallow (Sklansky, 1960).
 
-use trefoil_gates::{Circuit, Cost, Mark, Shape, Wire};
+use trefoil_gates::{Circuit, Cost, CostModel, Mark, Shape, Wire};
 
 use crate::add::add_rippled;
 use crate::reduce::Combine;
-use crate::tradeoff::{GATES_PER_ROUND, SHORTEST_SUM};
+use crate::tradeoff::SHORTEST_SUM;
 use crate::word::{self, resize};
 
 /// Which way a scan runs. "Earlier" and "before" are meant in this direction.
@@ -60,7 +60,7 @@ pub fn scan(
     element: &[Wire],
     combine: Combine<'_>,
 ) -> Scanned {
-    scan_tree(c, shape, element, &Tree::new(direction, element, combine, None))
+    scan_tree(c, shape, element, &Tree::new(c.costs, direction, element, combine, None))
 }
 
 /// As [`scan`], for an operation that can `fold` any number of elements with one gate for each bit.
@@ -72,7 +72,7 @@ fn scan_wide(
     fold: Fold<'_>,
 ) -> Scanned {
     let combine = |c: &mut Circuit, earlier: &[Wire], later: &[Wire]| fold(c, &[earlier, later]);
-    scan_tree(c, shape, element, &Tree::new(direction, element, &combine, Some(fold)))
+    scan_tree(c, shape, element, &Tree::new(c.costs, direction, element, &combine, Some(fold)))
 }
 
 fn scan_tree(c: &mut Circuit, shape: Shape, element: &[Wire], tree: &Tree<'_>) -> Scanned {
@@ -117,6 +117,7 @@ type CarryIn<'a> = &'a mut dyn FnMut(&mut Circuit, &[Wire]) -> Vec<Wire>;
 type Fold<'a> = &'a dyn Fn(&mut Circuit, &[&[Wire]]) -> Vec<Wire>;
 
 struct Tree<'a> {
+    costs: CostModel,
     direction: Direction,
     combine: Combine<'a>,
     fold: Option<Fold<'a>>,
@@ -125,19 +126,26 @@ struct Tree<'a> {
 }
 
 impl<'a> Tree<'a> {
-    fn new(direction: Direction, element: &[Wire], combine: Combine<'a>, fold: Option<Fold<'a>>) -> Tree<'a> {
-        Tree { direction, combine, fold, gates: cost_of(element, combine).gates }
+    fn new(
+        costs: CostModel,
+        direction: Direction,
+        element: &[Wire],
+        combine: Combine<'a>,
+        fold: Option<Fold<'a>>,
+    ) -> Tree<'a> {
+        Tree { costs, direction, combine, fold, gates: cost_of(element, combine).gates }
     }
 
     /// Whether it is worth a round on the way down to make the shallow part of the tree `times` shorter.
     fn is_worth_a_level(&self, shape: Shape, times: usize) -> bool {
         let saved = shape.rows() - shape.rows() / times;
-        self.gates * saved as u64 * u64::from((shape.len / times).max(1).ilog2()) / 2 >= GATES_PER_ROUND
+        self.gates * saved as u64 * u64::from((shape.len / times).max(1).ilog2()) / 2
+            >= self.costs.gates_per_round()
     }
 
     /// Whether a node of four rows should take one round on the way down, for two more products a bit and two gates.
     fn is_worth_flattening(&self, quarter: Shape) -> bool {
-        self.gates * quarter.rows() as u64 <= 2 * GATES_PER_ROUND
+        self.gates * quarter.rows() as u64 <= 2 * self.costs.gates_per_round()
     }
 
     /// The combination of all that comes before each row.

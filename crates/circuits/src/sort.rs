@@ -13,7 +13,6 @@ use crate::merge::merge_all;
 use crate::network::runs::{Pool, Run};
 use crate::network::{Lanes, Packing, Tiler, Tiling, exchange};
 use crate::sample;
-use crate::tradeoff::weighted_cost;
 use crate::word::bits_for;
 
 /// The most gates to spend on comparing all pairs: a quarter of a second of one core, where the
@@ -112,8 +111,8 @@ fn shuffled_sizes(c: &Circuit, shape: Shape, key_bits: usize, width: usize) -> O
     let is_forced = c.shuffles == Shuffles::Always;
     let tasks = rows.div_ceil(Tiling::usual(rows, width).rows.max(LEAST_SHUFFLED_ROWS));
     let tasks = if is_forced { tasks.max(shape.chunks.min(4)) } else { tasks };
-    let sizes = sample::Sizes::new(rows, tasks.next_power_of_two(), key_bits, width);
-    (is_forced || sizes.cost < network_cost(rows, key_bits, width)).then_some(sizes)
+    let sizes = sample::Sizes::new(c.costs, rows, tasks.next_power_of_two(), key_bits, width);
+    (is_forced || sizes.cost < network_cost(c, rows, key_bits, width)).then_some(sizes)
 }
 
 /// Whether [`sort`] would shuffle a table of this shape, with so many wires in its key and in all.
@@ -126,11 +125,11 @@ fn comparator_cost(key_bits: usize, width: usize) -> usize {
 }
 
 /// About what the network costs.
-fn network_cost(rows: usize, key_bits: usize, width: usize) -> u64 {
+fn network_cost(c: &Circuit, rows: usize, key_bits: usize, width: usize) -> u64 {
     let levels = bits_for(rows as u128 - 1) as u64;
     let (comparators, layers) =
         (rows as u64 * levels * levels.saturating_sub(1) / 4, levels * (levels + 1) / 2);
-    weighted_cost(
+    c.costs.weigh(
         comparators * comparator_cost(key_bits, width) as u64,
         layers * (bits_for(key_bits as u128) as u64 + 2),
     )
@@ -157,7 +156,7 @@ pub fn smallest(c: &mut Circuit, rows: &Rows, count: usize) -> Rows {
 fn sifting(c: &Circuit, rows: &Lanes, count: usize) -> Option<sample::Sifting> {
     let (key_bits, width) = (rows.key_bits, rows.wires.len());
     (c.shuffles != Shuffles::Never && key_bits > 0 && count > 0).then_some(())?;
-    let sifting = sample::Sifting::new(rows.shape, count, key_bits, width)?;
+    let sifting = sample::Sifting::new(c.costs, rows.shape, count, key_bits, width)?;
     let (dropped, levels) = (rows.shape.chunks * (rows.shape.len - sifting.room), bits_for(count as u128));
     let saved = dropped * (levels * (levels + 1) + 2) / 4 * comparator_cost(key_bits, width);
     (c.shuffles == Shuffles::Always || sifting.cost < saved as u64).then_some(sifting)

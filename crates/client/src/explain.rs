@@ -81,8 +81,8 @@ pub async fn run(profile: &Profile, sql: &str) -> Result<Forecast, QueryError> {
     let (Description { snapshot, sizes, .. }, schema) = SchemaClient::new(endpoint).newest().await?;
     let researcher = if let Role::Researcher(name) = &profile.role { name.as_str() } else { "" };
     let permit = Basis::of(profile, sql).permit(&profile.network.policy, researcher, sql)?;
-    let sql = sql.to_owned();
-    let explain = move || Explanation::of(&schema.version.schema, &sizes, &sql, &permit);
+    let (sql, links) = (sql.to_owned(), profile.network.links);
+    let explain = move || Explanation::of(&schema.version.schema, &sizes, &sql, &permit, links);
     let explained = tokio::task::spawn_blocking(explain).await;
     let explanation = explained.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))?;
     Ok(Forecast { explanation, snapshot, cores })

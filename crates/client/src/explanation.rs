@@ -12,6 +12,7 @@ use trefoil_protocol::summary::GraphSummary;
 use trefoil_protocol::work::PLACING_FLIGHTS;
 use trefoil_schema::{Schema, Sizes};
 use trefoil_store::upload::Failure;
+use trefoil_wire::Links;
 
 /// A query's plan, and its cost if no attempt fails.
 #[derive(Clone, Debug, Serialize)]
@@ -34,9 +35,15 @@ pub struct Explanation {
 
 impl Explanation {
     /// Compiles `sql` as the parties would. It blocks for as long as that takes.
-    pub fn of(schema: &Schema, sizes: &Sizes, sql: &str, permit: &Permit) -> Result<Explanation, Refusal> {
+    pub fn of(
+        schema: &Schema,
+        sizes: &Sizes,
+        sql: &str,
+        permit: &Permit,
+        links: Links,
+    ) -> Result<Explanation, Refusal> {
         let explain = || {
-            let Plan { graph, operators, .. } = plan(schema, sizes, sql, permit)?;
+            let Plan { graph, operators, .. } = plan(schema, sizes, sql, permit, links)?;
             let summary = GraphSummary::of(&graph, &Class::Query(String::new()));
             let bytes: Vec<u64> =
                 graph.stages.iter().map(|stage| trefoil_mpc::cost(&stage.program).bytes).collect();

@@ -10,7 +10,7 @@ use trefoil_bits::Plane;
 use trefoil_budget as budget;
 
 use crate::rows::{RowOp, Shuffles};
-use crate::{Linear, Pattern, Route, Shape, Wire};
+use crate::{CostModel, Linear, Pattern, Route, Shape, Wire};
 
 /// What a stage boundary adds to [`Circuit::depth`]: the placement, and the workers' handshake.
 const ROUNDS_PER_ROUTE: u32 = 2;
@@ -98,6 +98,8 @@ pub struct Cost {
 pub struct Circuit {
     /// Whether its sorts may shuffle.
     pub shuffles: Shuffles,
+    /// By what its operators choose their form.
+    pub costs: CostModel,
     pub(crate) nodes: Vec<Node>,
     /// The nodes that are not among any node's `readers`. Few are, and the others are found without
     /// hashing, in memory that was just used.
@@ -120,6 +122,7 @@ impl Circuit {
     pub fn new() -> Circuit {
         let mut circuit = Circuit {
             shuffles: Shuffles::Never,
+            costs: CostModel::default(),
             nodes: Vec::new(),
             known: FxHashMap::default(),
             products: FxHashMap::default(),

@@ -9,6 +9,7 @@
 //! a loop by a secret.
 
 mod circuit;
+mod cost_model;
 mod digest;
 mod graph;
 mod linear;
@@ -22,6 +23,7 @@ mod tally;
 mod wire;
 
 pub use circuit::{Circuit, Cost, Label, Mark};
+pub use cost_model::CostModel;
 pub use graph::{Graph, Input, Origin, Outputs, Stage, Task};
 pub use linear::{Linear, Pattern};
 pub use plain::Plain;

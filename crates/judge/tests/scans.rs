@@ -289,7 +289,10 @@ fn a_sort_by_value_agrees_with_the_general_operators() {
         for sql in queries(include_str!("scans/ranges.sql")) {
             let (query, rows) = odd.answer(sql, true);
             assert_eq!(rows, odd.answer(sql, false).1, "{sql}");
-            assert!(query.operators.iter().all(|step| !step.description.starts_with("subquery, by sorting")), "{sql}");
+            assert!(
+                query.operators.iter().all(|step| !step.description.starts_with("subquery, by sorting")),
+                "{sql}"
+            );
         }
     }
 }

@@ -56,7 +56,13 @@ impl DevNetwork {
         if let Policy::Guarded(rules) = &mut policy {
             rules.stewards.push(Steward { name: STEWARD.to_owned(), key: steward_key.public() });
         }
-        let network = Network { hospitals: (1..=hospitals).collect(), schema, policy, parties: [a?, b?, c?] };
+        let network = Network {
+            hospitals: (1..=hospitals).collect(),
+            schema,
+            policy,
+            links: Default::default(),
+            parties: [a?, b?, c?],
+        };
         Ok(Self { network, servers: None, authorities, signing_keys, steward_key })
     }
 

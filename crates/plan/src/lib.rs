@@ -11,6 +11,7 @@ mod settings;
 mod timeline;
 
 use trefoil_budget as budget;
+pub use trefoil_gates::CostModel;
 use trefoil_gates::Graph;
 use trefoil_operators::{CellChecks, Finished, OnSmall, Page, finish};
 use trefoil_schema::{Schema, Sizes};
@@ -37,6 +38,8 @@ pub struct Options {
     /// Likewise, whether to sort within each key even where scans would cost less.
     pub prefers_sorts: bool,
     pub sort: SortOptions,
+    /// What bytes, products and rounds take on the network.
+    pub costs: CostModel,
     /// The disclosure policy, unless the network is open.
     pub disclosure: Option<Disclosure>,
 }
@@ -49,6 +52,7 @@ impl Default for Options {
             prefers_sorts: false,
             prints_plans: false,
             sort: SortOptions::default(),
+            costs: CostModel::default(),
             disclosure: None,
         }
     }

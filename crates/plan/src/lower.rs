@@ -55,7 +55,7 @@ impl<'a> Lowering<'a> {
         is_rewritten: bool,
     ) -> Lowering<'a> {
         let (mut circuit, faults, steps): (Circuit, _, _) = Default::default();
-        circuit.shuffles = options.sort.shuffles;
+        (circuit.shuffles, circuit.costs) = (options.sort.shuffles, options.costs);
         let orders =
             if options.scans { Orders::stored(&mut circuit, schema, sizes) } else { Orders::default() };
         Lowering {

@@ -1,7 +1,8 @@
 //! From a query's text to its plan, in the one way that all parties and clients share.
 
-use trefoil_plan::{Options, PlanError, Query as Plan};
+use trefoil_plan::{CostModel, Options, PlanError, Query as Plan};
 use trefoil_schema::{Schema, Sizes};
+use trefoil_wire::Links;
 
 use crate::approval::Permit;
 use crate::query::Refusal;
@@ -9,9 +10,17 @@ use crate::query::Refusal;
 /// Planners recurse over the query. Only the pages that are touched take memory.
 pub const STACK_BYTES: usize = 256 << 20;
 
-/// Compiles `sql` as far as the `permit` allows. It needs a stack of [`STACK_BYTES`].
-pub fn plan(schema: &Schema, sizes: &Sizes, sql: &str, permit: &Permit) -> Result<Plan, Refusal> {
-    let options = Options { disclosure: permit.disclosure, ..Options::default() };
+/// Compiles `sql` as far as the `permit` allows, for a network with these `links`. It needs a stack of [`STACK_BYTES`].
+pub fn plan(
+    schema: &Schema,
+    sizes: &Sizes,
+    sql: &str,
+    permit: &Permit,
+    links: Links,
+) -> Result<Plan, Refusal> {
+    let costs = CostModel { delay_us: 1000 * u64::from(links.delay_ms.get()), ..CostModel::default() };
+    let costs = links.mbit_s.map_or(costs, |mbit_s| costs.with_mbit_s(mbit_s.get().into()));
+    let options = Options { disclosure: permit.disclosure, costs, ..Options::default() };
     let query = trefoil_plan::compile(schema, sizes, sql, &options)
         .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })?;
     let (bits, rows) = (query.result.output_bits(), query.result.padded_rows());

@@ -33,7 +33,7 @@ pub use endpoint::{Endpoint, Service, VERSION as PROTOCOL_VERSION};
 pub use error::WireError;
 pub use identity::{Peer, Role};
 pub use keys::{Authority, Credential, PrivateKey, PublicKey, Signature, random_bytes};
-pub use network::{Network, PartyInfo, Profile, SigningKey, SigningKeys};
+pub use network::{Links, Network, PartyInfo, Profile, SigningKey, SigningKeys};
 pub use network_file::NetworkFile;
 pub use policy::{Approval, Budget, Policy, Rules, Steward, Terms, Zeros};
 pub use revocation::Revocations;

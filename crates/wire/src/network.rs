@@ -1,5 +1,6 @@
 //! The public description of a network, and a client's credentials for it.
 
+use std::num::{NonZeroU16, NonZeroU32};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -16,8 +17,27 @@ pub struct Network {
     pub schema: String,
     /// What results may disclose.
     pub policy: Policy,
+    /// The links between the parties, by which queries are planned.
+    #[serde(default)]
+    pub links: Links,
     /// The three parties.
     pub parties: [PartyInfo; PARTIES],
+}
+
+/// The links between the parties, as the operators declare them. A wrong figure costs time, and changes no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Links {
+    /// The delay each way.
+    pub delay_ms: NonZeroU16,
+    /// The speed from one party to another, if it cannot keep up with their processors.
+    pub mbit_s: Option<NonZeroU32>,
+}
+
+impl Default for Links {
+    fn default() -> Links {
+        Links { delay_ms: NonZeroU16::new(5).expect("five is not zero"), mbit_s: None }
+    }
 }
 
 /// How to know a party, and where to find it.

@@ -17,7 +17,13 @@ impl World {
         let policy = Policy::guarded(11);
         Self {
             authorities,
-            network: Network { hospitals: vec![1, 2], schema: String::new(), policy, parties },
+            network: Network {
+                hospitals: vec![1, 2],
+                schema: String::new(),
+                policy,
+                links: Default::default(),
+                parties,
+            },
         }
     }
 

@@ -2,10 +2,9 @@
 //!
 //! They are worked out in integers, so that all parties get the same. `docs/shuffle.md` derives them.
 
-use trefoil_gates::Shape;
 use trefoil_gates::rows::{Pass, RowOp, SURETY, surely_at_most};
+use trefoil_gates::{CostModel, Shape};
 
-use crate::tradeoff::weighted_cost;
 use crate::word::bits_for;
 
 /// The sample is this part of the table, or else about [`SAMPLE_ROWS`] rows: one task sorts it while all others wait.
@@ -29,7 +28,7 @@ pub(crate) struct Sizes {
     pub(super) buckets: Option<Buckets>,
     /// For each bucket.
     pub(super) levels: Vec<Level>,
-    /// About what the sort costs, as by [`cost`].
+    /// About what the sort costs, as the cost model weighs it.
     pub cost: u64,
 }
 
@@ -61,22 +60,22 @@ pub(super) fn tag_bits(shape: Shape) -> usize {
 
 impl Sizes {
     /// For `rows` rows of `width` wires, `key_bits` of them the key, in `chunks` buckets: a power of two.
-    pub fn new(rows: usize, chunks: usize, key_bits: usize, width: usize) -> Sizes {
+    pub fn new(costs: CostModel, rows: usize, chunks: usize, key_bits: usize, width: usize) -> Sizes {
         let shape =
             Shape::new(chunks, rows.div_ceil(chunks).next_multiple_of(if rows > 1 << 12 { 512 } else { 1 }));
         let (tag_bits, rows) = (tag_bits(shape), shape.rows() as u64);
         let (key_bits, moves) = ((key_bits + tag_bits) as u64, if chunks == 1 { 3 } else { 6 });
         let mut total =
-            weighted_cost(rows * (width + tag_bits) as u64 * moves, moves * u64::from(Pass::FLIGHTS));
+            costs.weigh(rows * (width + tag_bits) as u64 * moves, moves * u64::from(Pass::FLIGHTS));
         let buckets = (chunks > 1).then(|| {
             let sampled = (shape.len / SAMPLED_PART).clamp(1, LEAST_SAMPLED.max(SAMPLE_ROWS / chunks));
-            let (sample_levels, sample_cost) = levels(chunks * sampled, key_bits);
+            let (sample_levels, sample_cost) = levels(costs, chunks * sampled, key_bits);
             let steps = u64::from(chunks.ilog2());
-            total += sample_cost + weighted_cost(steps * rows * key_bits, steps * COMPARISON_FLIGHTS);
+            total += sample_cost + costs.weigh(steps * rows * key_bits, steps * COMPARISON_FLIGHTS);
             Buckets::new(shape, sampled, sample_levels)
         });
         let room = buckets.as_ref().map_or(shape.len, |buckets| buckets.room);
-        let (levels, buckets_cost) = levels(room, chunks as u64 * key_bits);
+        let (levels, buckets_cost) = levels(costs, room, chunks as u64 * key_bits);
         Sizes { shape, buckets, levels, cost: total + buckets_cost }
     }
 }
@@ -110,31 +109,36 @@ pub(crate) struct Sifting {
     pub(super) levels: Vec<Level>,
     /// The rows that are left of each chunk.
     pub room: usize,
-    /// About what it costs, as by [`cost`].
+    /// About what it costs, as the cost model weighs it.
     pub cost: u64,
 }
 
 impl Sifting {
     /// The sample is about as large as what is left. `None` unless that is less than there was.
-    pub fn new(shape: Shape, count: usize, key_bits: usize, width: usize) -> Option<Sifting> {
+    pub fn new(
+        costs: CostModel,
+        shape: Shape,
+        count: usize,
+        key_bits: usize,
+        width: usize,
+    ) -> Option<Sifting> {
         let sampled = (surely_at_most(count) * shape.len).isqrt().clamp(1, shape.len);
         let (room, tag_bits) = (rows_with(count, sampled, shape.len), tag_bits(shape));
         (room < shape.len).then(|| {
-            let (levels, sorting) = levels(sampled, (shape.chunks * (key_bits + tag_bits)) as u64);
+            let (levels, sorting) = levels(costs, sampled, (shape.chunks * (key_bits + tag_bits)) as u64);
             let gates = shape.rows() * (3 * (width + tag_bits) + key_bits + tag_bits);
-            let cost =
-                sorting + weighted_cost(gates as u64, 3 * u64::from(Pass::FLIGHTS) + COMPARISON_FLIGHTS);
+            let cost = sorting + costs.weigh(gates as u64, 3 * u64::from(Pass::FLIGHTS) + COMPARISON_FLIGHTS);
             Sifting { count, sampled, levels, room, cost }
         })
     }
 }
 
 /// The cheapest levels that sort `rows` rows, if one comparison takes `gates`; and their price.
-fn levels(rows: usize, gates: u64) -> (Vec<Level>, u64) {
-    let weighted_cost_of = |levels: &[Level], gates: u64| -> u64 {
+fn levels(costs: CostModel, rows: usize, gates: u64) -> (Vec<Level>, u64) {
+    let cost_of = |levels: &[Level], gates: u64| -> u64 {
         let own = |level: &Level| {
             let steps = (level.sorted + 1).ilog2() as usize;
-            weighted_cost(
+            costs.weigh(
                 (steps * level.new + level.pairs) as u64 * gates,
                 (steps as u64 + 1) * COMPARISON_FLIGHTS,
             )
@@ -149,12 +153,11 @@ fn levels(rows: usize, gates: u64) -> (Vec<Level>, u64) {
             let fits = level.pairs <= FEW_PAIRS.max(MAX_PAIRS_PER_ROW * rows);
             (fits || level.new <= level.sorted + 1).then(|| [&before[..], &[level]].concat())
         };
-        let cheapest =
-            best.iter().enumerate().filter_map(way).min_by_key(|way| weighted_cost_of(way, THRIFT * gates));
+        let cheapest = best.iter().enumerate().filter_map(way).min_by_key(|way| cost_of(way, THRIFT * gates));
         best.push(cheapest.expect("doubling always fits"));
     }
     let levels = best.pop().expect("it is never empty");
-    let cost = weighted_cost_of(&levels, gates);
+    let cost = cost_of(&levels, gates);
     (levels, cost)
 }
 

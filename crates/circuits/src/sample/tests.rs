@@ -39,7 +39,7 @@ proptest! {
         keys in prop::collection::vec(prop_oneof![0..4u128, 4090..4096u128, 0..4096u128], 300),
     ) {
         let shape = Shape::new(chunks, len);
-        let mut sizes = Sizes::new(shape.rows(), 1 << buckets, 12, 32);
+        let mut sizes = Sizes::new(Default::default(), shape.rows(), 1 << buckets, 12, 32);
         if doubles {
             sizes.levels = doubling(sizes.levels.iter().map(|level| level.new).sum());
         }
@@ -67,7 +67,7 @@ proptest! {
 #[test]
 fn sorts_a_table_whose_bounds_are_far_below_the_worst_case() {
     let shape = Shape::new(5, 40_001);
-    let sizes = Sizes::new(shape.rows(), 8, 12, 32);
+    let sizes = Sizes::new(Default::default(), shape.rows(), 8, 12, 32);
     assert!(sizes.buckets.as_ref().is_some_and(|buckets| buckets.room < shape.rows() / 5));
     check(shape, &sizes, |row| (row * row) as u128);
     check(shape, &sizes, |_| 4095);
@@ -77,7 +77,7 @@ fn sorts_a_table_whose_bounds_are_far_below_the_worst_case() {
 fn what_is_opened_is_equally_likely_whatever_the_data() {
     let (shape, mut c) = (Shape::new(2, 2), Circuit::new());
     let rows = lanes(&mut c, shape, 2);
-    let mut sizes = Sizes::new(4, 2, 2, 2);
+    let mut sizes = Sizes::new(Default::default(), 4, 2, 2, 2);
     sizes.levels = doubling(4);
     let sorted = sort(&mut c, &rows, &sizes);
     assert_opens_alike(
@@ -91,7 +91,7 @@ fn the_places_that_are_opened_are_equally_likely_whatever_they_are() {
     let (shape, mut c) = (Shape::new(2, 2), Circuit::new());
     let mut rows = lanes(&mut c, shape, 2);
     rows.wires.push(rows.wires[0]);
-    let placed = place(&mut c, &rows, &Sizes::new(4, 2, 2, 3));
+    let placed = place(&mut c, &rows, &Sizes::new(Default::default(), 4, 2, 2, 3));
     assert_opens_alike(&c.finish(&[(shape, placed)]), &[[3, 2, 1, 0], [1, 0, 3, 2], [2, 0, 3, 1]]);
 }
 
@@ -155,7 +155,7 @@ fn there_is_no_cliff_past_a_power_of_two() {
     let gates = |rows: usize| {
         let (shape, mut c) = (Shape::single(rows), Circuit::new());
         let (rows, chunks) = (lanes(&mut c, shape, 64), rows.div_ceil(1 << 18).next_power_of_two());
-        let sorted = sort(&mut c, &rows, &Sizes::new(shape.len, chunks, 64, 64));
+        let sorted = sort(&mut c, &rows, &Sizes::new(Default::default(), shape.len, chunks, 64, 64));
         c.finish(&[(shape, sorted.wires)]).cost().gates
     };
     let (at, past) = (gates(1 << 22), gates((1 << 22) + 1));
@@ -173,7 +173,10 @@ fn sifting_keeps_the_smallest_rows_and_breaks_ties_by_place() {
         let mut bench = Bench::default();
         bench.circuit.shuffles = Shuffles::Always;
         let wires = bench.number(shape, 28, &values);
-        assert!(Sifting::new(shape, count, 12, 28).is_some_and(|sifting| sifting.room < shape.len / 4));
+        assert!(
+            Sifting::new(Default::default(), shape, count, 12, 28)
+                .is_some_and(|sifting| sifting.room < shape.len / 4)
+        );
         let rows = Rows { shape, key: wires[..12].to_vec(), payload: wires[12..].to_vec() };
         let Rows { shape, key, payload } = smallest(&mut bench.circuit, &rows, count);
         values.sort_by_key(|value| value % 4096);

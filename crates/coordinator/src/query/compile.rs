@@ -28,7 +28,7 @@ impl Queries {
             false => Some(self.ledger.schema_of(&newest).await?.version.schema.clone()),
         };
         let turn = self.compilers.take(&query.researcher).await;
-        let sql = query.request.sql.clone();
+        let (sql, links) = (query.request.sql.clone(), self.links);
         let Manifest { schema: schema_id, sizes, datasets, .. } = snapshot.manifest.clone();
         // The position covers the schema, except for snapshot 0, whose schema is the network file's.
         let label = Digest::of("trefoil query on a snapshot", &(query.label, snapshot.position, schema_id));
@@ -37,7 +37,7 @@ impl Queries {
         let compile = move || {
             let _turn = turn;
             newer_schema.map_or(Ok(()), |newer| check_newest(&newer, &sql, &permit))?;
-            let Plan { graph, result: layout, .. } = plan(&schema, &sizes, &sql, &permit)?;
+            let Plan { graph, result: layout, .. } = plan(&schema, &sizes, &sql, &permit, links)?;
             Ok((
                 Prepared::new(JobSpec { label, account, graph, datasets, sink: Sink::Return, class }),
                 layout,

@@ -21,7 +21,7 @@ use trefoil_protocol::retention::Ticket;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position};
 use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
-use trefoil_wire::{Channel, Policy, PublicKey, Role, Sender, Signature};
+use trefoil_wire::{Channel, Links, Network, Policy, PublicKey, Role, Sender, Signature};
 
 pub(crate) use self::detached::Detached;
 pub(crate) use self::stewards::WithdrawnStudies;
@@ -46,6 +46,7 @@ pub(crate) struct Queries {
     detached: Detached,
     withdrawn: WithdrawnStudies,
     policy: Policy,
+    links: Links,
     compilers: turns::Turns,
     by_label: Mutex<HashMap<Digest, Weak<Query>>>,
 }
@@ -89,7 +90,7 @@ impl Queries {
         audit: Arc<Audit>,
         detached: Detached,
         withdrawn: WithdrawnStudies,
-        policy: Policy,
+        network: &Network,
     ) -> Arc<Self> {
         let compilers = turns::Turns::new(std::thread::available_parallelism().map_or(1, usize::from));
         Arc::new(Self {
@@ -98,7 +99,8 @@ impl Queries {
             audit,
             detached,
             withdrawn,
-            policy,
+            policy: network.policy.clone(),
+            links: network.links,
             compilers,
             by_label: Mutex::default(),
         })

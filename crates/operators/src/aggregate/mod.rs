@@ -145,8 +145,7 @@ impl Rows<'_> {
     fn gates_to_sort(&self, groups: usize, payload: usize) -> usize {
         let levels = word::bits_for(self.shape.rows() as u128);
         let layers = levels * (levels + 1) / 2;
-        let for_rounds =
-            trefoil_circuits::tradeoff::weighted_cost(0, 4 * layers as u64) as usize / self.shape.rows();
+        let for_rounds = self.c.costs.weigh(0, 4 * layers as u64) as usize / self.shape.rows();
         layers * (2 * word::bits_for(groups as u128) + payload) / 2 + for_rounds
     }
 
@@ -168,7 +167,7 @@ impl Rows<'_> {
     fn percentile(&self, c: &mut Circuit, grouping: &Grouping, measure: &Measure<'_>) -> Option<Value> {
         let (groups, width) = (grouping.size(), measure.argument.ordered(c).0.len());
         let is_expensive = groups * width > MAX_COUNTERS
-            || percentile::cheapest_digit(self.shape, groups, width).1
+            || percentile::cheapest_digit(self.c, self.shape, groups, width).1
                 > self.gates_to_sort(groups, 2 * width);
         if groups > 1 && is_expensive {
             return None;

@@ -6,7 +6,6 @@
 use num_bigint::BigInt;
 use trefoil_circuits::add::add_all;
 use trefoil_circuits::histogram::{gates_per_row, sums_by_class};
-use trefoil_circuits::tradeoff::weighted_cost;
 use trefoil_circuits::{compare, word};
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_sql::{AggregateFunction, Fraction};
@@ -27,10 +26,10 @@ pub(super) struct Sample<'a> {
 }
 
 /// The bits in a digit, and the gates a row for all passes.
-pub(super) fn cheapest_digit(shape: Shape, groups: usize, width: usize) -> (usize, usize) {
+pub(super) fn cheapest_digit(c: &Circuit, shape: Shape, groups: usize, width: usize) -> (usize, usize) {
     let gates = |bits: usize| width.div_ceil(bits) * (gates_per_row(groups << bits, 0) + groups * bits);
     let cost = |bits: usize| {
-        weighted_cost((gates(bits) * shape.rows()) as u64, width.div_ceil(bits) as u64 * ROUNDS_PER_PASS)
+        c.costs.weigh((gates(bits) * shape.rows()) as u64, width.div_ceil(bits) as u64 * ROUNDS_PER_PASS)
     };
     let bits = (1..=MAX_DIGIT_BITS).filter(|bits| groups << bits <= 1 << 11).min_by_key(|&bits| cost(bits));
     (bits.unwrap_or(1), gates(bits.unwrap_or(1)))
@@ -80,7 +79,7 @@ impl Sample<'_> {
         let flip = |bits: &[Wire]| bits.iter().map(|bit| bit.inverted_if(descending)).collect::<Vec<_>>();
         let (mut rank, mut agrees, mut found) = (rank.binary(c), self.valid, Vec::new());
         let groups = self.grouping.size();
-        for digit in flip(&bits).rchunks(cheapest_digit(self.shape, groups, bits.len()).0) {
+        for digit in flip(&bits).rchunks(cheapest_digit(self.c, self.shape, groups, bits.len()).0) {
             let code = [digit, self.grouping.code()].concat();
             let counts =
                 sums_by_class(c, self.shape, agrees, &code, groups << digit.len(), &[vec![Wire::ONE]])

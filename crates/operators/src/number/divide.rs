@@ -7,7 +7,6 @@ use num_bigint::BigInt;
 use num_integer::Integer;
 use num_traits::{One, Zero};
 use trefoil_circuits::add::{add, add_all, add_with_carry, subtract};
-use trefoil_circuits::tradeoff::weighted_cost;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 
@@ -195,7 +194,7 @@ impl Digits {
             // One chunk is the work of one core.
             let lanes =
                 (rows.rows() << (bits - usize::from(bits == 1))) * if rows.chunks == 1 { 4 } else { 1 };
-            width.div_ceil(bits) as u64 * weighted_cost((lanes * 5 * (rest_width + bits)) as u64, 8)
+            width.div_ceil(bits) as u64 * c.costs.weigh((lanes * 5 * (rest_width + bits)) as u64, 8)
         };
         let bits = rows
             .filter(|_| is_secret)

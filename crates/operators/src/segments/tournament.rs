@@ -6,7 +6,6 @@
 
 use trefoil_circuits::compare::less;
 use trefoil_circuits::scan::Direction;
-use trefoil_circuits::tradeoff::GATES_PER_ROUND;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 
@@ -33,7 +32,7 @@ impl Segments {
     pub fn greatest_row(self, c: &mut Circuit, direction: Direction, valid: Wire, score: &[Wire]) -> Wire {
         let gain = |level: &u32| 3 * (score.len() * (self.shape.rows() >> level)) as u64;
         let levels = (0..self.shape.len.trailing_zeros())
-            .filter(|level| gain(level) > ROUNDS_PER_LEVEL * GATES_PER_ROUND);
+            .filter(|level| gain(level) > ROUNDS_PER_LEVEL * c.costs.gates_per_round());
         self.greatest_row_by(c, direction, valid, score, levels.count())
     }
 

@@ -2,7 +2,6 @@
 //! stays where it is. Whether that is cheaper than a sort is known from the sizes.
 
 use trefoil_circuits::compare::equal;
-use trefoil_circuits::tradeoff::weighted_cost;
 use trefoil_circuits::word::{self, bits_for};
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_operators::Table;
@@ -10,6 +9,7 @@ use trefoil_sql::Scalar;
 
 use super::keys::Keyed;
 use super::{General, Side};
+use crate::CostModel;
 
 /// The most planes that all rows together are spread into. It bounds the size of the plan.
 const MAX_PLANES: usize = 1 << 16;
@@ -28,7 +28,8 @@ impl General<'_> {
         let payload: Vec<Wire> = few.payload().into_iter().filter(|wire| !theirs.contains(wire)).collect();
         // Comparisons with constants share nearly all their gates.
         let to_compare = if theirs.iter().all(|&bit| self.c.is_public(bit)) { 2 } else { theirs.len() };
-        if few.shape.len * (to_compare + payload.len()) > gates_to_sort(&probe.side, ours.len()) {
+        if few.shape.len * (to_compare + payload.len()) > gates_to_sort(self.c.costs, &probe.side, ours.len())
+        {
             return None;
         }
         let shape = probe.side.table.shape;
@@ -55,7 +56,7 @@ impl General<'_> {
         let read = on.columns();
         few.columns.retain(|id, _| read.contains(id));
         let payload = few.payload();
-        if 2 * few.shape.len * payload.len() > gates_to_sort(left, payload.len()) {
+        if 2 * few.shape.len * payload.len() > gates_to_sort(self.c.costs, left, payload.len()) {
             return None;
         }
         let shape = left.table.shape;
@@ -97,10 +98,10 @@ fn each_row(c: &mut Circuit, from: Shape, wires: &[Wire], to: Shape) -> Vec<Vec<
 }
 
 /// About what each row pays to be sorted by so many bits, with its share of the rounds.
-pub fn gates_to_sort(side: &Side<'_>, key_bits: usize) -> usize {
+pub fn gates_to_sort(costs: CostModel, side: &Side<'_>, key_bits: usize) -> usize {
     let levels = bits_for(side.rows as u128);
     let layers = levels * (levels + 1) / 2;
     let gates = side.rows * layers * (key_bits + side.table.payload().len()) / 2;
-    weighted_cost(gates as u64, (layers * bits_for(key_bits as u128 + 2)) as u64) as usize
+    costs.weigh(gates as u64, (layers * bits_for(key_bits as u128 + 2)) as u64) as usize
         / side.table.shape.rows()
 }

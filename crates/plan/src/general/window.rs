@@ -65,7 +65,7 @@ impl General<'_> {
             .collect();
         groups.columns.retain(|id, _| !partition.contains(id));
         // If the rows would have to be sorted to look them up, the scans come cheaper.
-        let is_cheap = groups.shape.rows() * groups.payload().len() <= gates_to_sort(input, 1);
+        let is_cheap = groups.shape.rows() * groups.payload().len() <= gates_to_sort(self.c.costs, input, 1);
         is_cheap.then(|| self.left_look_up(Side::of(groups), input.clone(), &keys))
     }
 

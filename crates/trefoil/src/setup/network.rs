@@ -1,10 +1,11 @@
 //! `trefoil network`: the one public file that all three parties sign.
 
+use std::num::{NonZeroU16, NonZeroU32};
 use std::path::{Path, PathBuf};
 
 use trefoil_protocol::schema::schema_changes;
 use trefoil_schema::Schema;
-use trefoil_wire::{Network, NetworkFile, PartyInfo};
+use trefoil_wire::{Links, Network, NetworkFile, PartyInfo};
 
 use super::party::KeysOption;
 use super::policy::PolicyOptions;
@@ -42,6 +43,12 @@ pub struct Draft {
     hospitals: u32,
     #[command(flatten)]
     policy: PolicyOptions,
+    /// The delay between the parties, each way. With longer delays, plans spend more bytes to save rounds
+    #[arg(long, value_name = "MS", default_value_t = Links::default().delay_ms)]
+    delay_ms: NonZeroU16,
+    /// The speed of the links between the parties, if it is limited. With slower links, plans send fewer bytes
+    #[arg(long, value_name = "MBIT")]
+    mbit: Option<NonZeroU32>,
     /// The network file to write
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -80,6 +87,7 @@ fn draft(arguments: Draft) -> Result<(), Failure> {
         hospitals: (1..=arguments.hospitals).collect(),
         schema,
         policy: arguments.policy.read()?,
+        links: Links { delay_ms: arguments.delay_ms, mbit_s: arguments.mbit },
         parties: [party(0)?, party(1)?, party(2)?],
     });
     describe(&network_file);
@@ -90,6 +98,8 @@ fn describe(network_file: &NetworkFile) {
     let (network, unsigned) = (network_file.proposed(), network_file.unsigned_by());
     println!("fingerprint  {}", network_file.fingerprint());
     println!("hospitals    {}", network.hospitals.len());
+    let speed = network.links.mbit_s.map(|mbit_s| format!(", {mbit_s} Mbit/s")).unwrap_or_default();
+    println!("links        {} ms each way{speed}", network.links.delay_ms);
     for line in network.policy.describe() {
         println!("policy       {line}");
     }

@@ -1,7 +1,6 @@
 //! The rows that leave the timeline: where to gather them, and whether many cases of them beat a sort.
 
 use trefoil_circuits::histogram::gates_per_row;
-use trefoil_circuits::tradeoff::weighted_cost_of;
 use trefoil_gates::{Mark, Wire};
 use trefoil_operators::{Grouping, Table, Value};
 use trefoil_sql::{ColumnId, Scalar};
@@ -102,8 +101,12 @@ impl Optimizer<'_, '_> {
             .values()
             .flat_map(|value| value.without_derived_columns().wires())
             .chain([table.valid]);
-        let cost =
-            weighted_cost_of(self.memo.tally.charge(&self.memo.scratch.circuit, &Vec::from_iter(wires)));
+        let cost = self
+            .memo
+            .scratch
+            .circuit
+            .costs
+            .weigh_counted(self.memo.tally.charge(&self.memo.scratch.circuit, &Vec::from_iter(wires)));
         let is_shunned = layer.path == AccessPath::Timeline && self.memo.scratch.options.prefers_projections;
         Ok(cost + if is_shunned { SHUNNED } else { gates_to_total(&table, columns) })
     }

@@ -14,7 +14,6 @@ mod windows;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use trefoil_circuits::tradeoff::weighted_cost_of;
 use trefoil_gates::Cost;
 use trefoil_sql::{ColumnId, Scalar, Type};
 
@@ -69,6 +68,11 @@ impl<'o, 'a> Optimizer<'o, 'a> {
 
     fn add(&mut self, operator: Operator) -> Planned<NodeId> {
         self.memo.add(Node { path: self.path, operator })
+    }
+
+    /// A cost as one number, by the network's cost model.
+    fn weigh(&self, cost: Cost) -> u64 {
+        self.memo.scratch.circuit.costs.weigh_counted(cost)
     }
 
     fn names(&self) -> Names<'_> {
@@ -250,7 +254,7 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         }
         let costed: Vec<_> =
             alternatives.into_iter().map(|alternative| self.costed(|o| plan(o, alternative))).collect();
-        match costed.iter().flatten().min_by_key(|(cost, _)| weighted_cost_of(*cost)) {
+        match costed.iter().flatten().min_by_key(|(cost, _)| self.weigh(*cost)) {
             Some(&(_, node)) => Ok(node),
             None => Err(costed.into_iter().find_map(Result::err).unwrap_or(Obstacle::TooExpensive)),
         }

@@ -7,7 +7,6 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_circuits::tradeoff::weighted_cost_of;
 use trefoil_sql::{ColumnId, Scalar, Type};
 
 use super::{Optimizer, RowSet};
@@ -197,7 +196,7 @@ fn on_cheapest_path(
     let is_forced = o.memo.scratch.options.prefers_projections;
     if (is_forced || here.gates > GATES_TO_MOVE * o.form.range(Row::HEAD).max_rows as u64)
         && let Ok((there, exported)) = o.costed(|o| export(o, row, terms, table))
-        && (is_forced || weighted_cost_of(there) < weighted_cost_of(here))
+        && (is_forced || o.weigh(there) < o.weigh(here))
     {
         best = exported;
     }

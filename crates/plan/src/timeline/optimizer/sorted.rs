@@ -1,6 +1,5 @@
 //! Where scans in the timeline's order cost too much or cannot do it: a sort within each key, and a move back.
 
-use trefoil_circuits::tradeoff::weighted_cost_of;
 use trefoil_gates::Checkpoint;
 use trefoil_operators::dated::TagRange;
 use trefoil_sql::{Comparison, Function, Scalar, Type};
@@ -53,7 +52,8 @@ impl Optimizer<'_, '_> {
     pub fn is_sort_cheaper(&mut self, by_sorting: &Relation, by_scans: &Relation) -> bool {
         let costs = [by_sorting, by_scans].map(|relation| {
             let wires = self.memo.table(relation).ok()?.wires();
-            Some(weighted_cost_of(self.tentatively(|o| o.memo.tally.charge(&o.memo.scratch.circuit, &wires))))
+            let cost = self.tentatively(|o| o.memo.tally.charge(&o.memo.scratch.circuit, &wires));
+            Some(self.weigh(cost))
         });
         matches!(costs, [Some(of_sort), Some(of_scans)] if SORT_GATE_WEIGHT * of_sort < of_scans)
     }
@@ -75,7 +75,7 @@ pub fn unless_scans_are_cheaper<'o, 'a>(
         o.memo.scratch.options.prefers_sorts || o.memo.sorts.are_taken && per_row >= LEAST_GATES_TO_MOVE;
     if (is_forced || per_row >= least_gates_to_sort)
         && let Ok((of_sort, sorted)) = o.costed(by_sorting)
-        && (is_forced || SORT_GATE_WEIGHT * weighted_cost_of(of_sort) < weighted_cost_of(of_scans))
+        && (is_forced || SORT_GATE_WEIGHT * o.weigh(of_sort) < o.weigh(of_scans))
     {
         return Ok(sorted);
     }
