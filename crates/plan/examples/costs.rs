@@ -9,7 +9,7 @@ use std::error::Error;
 use std::path::Path;
 use std::time::Instant;
 
-use trefoil_plan::{Disclosure, Options, compile};
+use trefoil_plan::{CostModel, Disclosure, Options, compile};
 use trefoil_schema::{Schema, Sizes};
 
 /// Patients, encounters and medications.
@@ -32,7 +32,10 @@ fn main() -> Result<(), Box<dyn Error>> {
         (_, true) => Some(Disclosure { suppresses: true, ..Disclosure::self_service(11) }),
         _ => None,
     };
-    let options = Options { disclosure, prints_plans: has("--physical"), ..Options::default() };
+    let number = |name: &str| flags.iter().find_map(|flag| flag.strip_prefix(name)).map(str::parse::<u64>).transpose();
+    let costs = CostModel { delay_us: 1000 * number("--delay-ms=")?.unwrap_or(5), ..CostModel::default() };
+    let costs = number("--mbit=")?.map_or(costs, |mbit_s| costs.with_mbit_s(mbit_s));
+    let options = Options { disclosure, costs, prints_plans: has("--physical"), ..Options::default() };
 
     println!(
         "{:<36} {:>9} {:>12} {:>6} {:>6} {:>7}",

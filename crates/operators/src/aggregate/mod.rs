@@ -107,7 +107,7 @@ impl Rows<'_> {
         };
         let partials: Vec<Option<Partial>> = measures.iter().map(partial).collect();
         let folded: Vec<Partial> = partials.iter().flatten().cloned().collect();
-        if !self.is_cheaper_than_sort(grouping.size(), &folded) {
+        if !self.is_cheaper_than_sort(c, grouping.size(), &folded) {
             return None;
         }
         let (present, folded, key_counts) =
@@ -125,7 +125,7 @@ impl Rows<'_> {
         Some((present, values))
     }
 
-    fn is_cheaper_than_sort(&self, groups: usize, partials: &[Partial]) -> bool {
+    fn is_cheaper_than_sort(&self, c: &Circuit, groups: usize, partials: &[Partial]) -> bool {
         let parts = || partials.iter().flat_map(|partial| &partial.parts);
         let planes = |fold| {
             parts()
@@ -138,14 +138,14 @@ impl Rows<'_> {
         let gates = gates_per_row(groups, summed) + (4 + groups * 3 / 2) * compared;
         groups == 1
             || groups * (1 + summed + compared) <= MAX_COUNTERS
-                && gates <= self.gates_to_sort(groups, summed + compared)
+                && gates <= self.gates_to_sort(c, groups, summed + compared)
     }
 
     /// About what a row pays to be sorted by its group and scanned, a small table's rounds included.
-    fn gates_to_sort(&self, groups: usize, payload: usize) -> usize {
+    fn gates_to_sort(&self, c: &Circuit, groups: usize, payload: usize) -> usize {
         let levels = word::bits_for(self.shape.rows() as u128);
         let layers = levels * (levels + 1) / 2;
-        let for_rounds = self.c.costs.weigh(0, 4 * layers as u64) as usize / self.shape.rows();
+        let for_rounds = c.costs.weigh(0, 4 * layers as u64) as usize / self.shape.rows();
         layers * (2 * word::bits_for(groups as u128) + payload) / 2 + for_rounds
     }
 
@@ -167,8 +167,8 @@ impl Rows<'_> {
     fn percentile(&self, c: &mut Circuit, grouping: &Grouping, measure: &Measure<'_>) -> Option<Value> {
         let (groups, width) = (grouping.size(), measure.argument.ordered(c).0.len());
         let is_expensive = groups * width > MAX_COUNTERS
-            || percentile::cheapest_digit(self.c, self.shape, groups, width).1
-                > self.gates_to_sort(groups, 2 * width);
+            || percentile::cheapest_digit(c, self.shape, groups, width).1
+                > self.gates_to_sort(c, groups, 2 * width);
         if groups > 1 && is_expensive {
             return None;
         }

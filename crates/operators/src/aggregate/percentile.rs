@@ -79,7 +79,7 @@ impl Sample<'_> {
         let flip = |bits: &[Wire]| bits.iter().map(|bit| bit.inverted_if(descending)).collect::<Vec<_>>();
         let (mut rank, mut agrees, mut found) = (rank.binary(c), self.valid, Vec::new());
         let groups = self.grouping.size();
-        for digit in flip(&bits).rchunks(cheapest_digit(self.c, self.shape, groups, bits.len()).0) {
+        for digit in flip(&bits).rchunks(cheapest_digit(c, self.shape, groups, bits.len()).0) {
             let code = [digit, self.grouping.code()].concat();
             let counts =
                 sums_by_class(c, self.shape, agrees, &code, groups << digit.len(), &[vec![Wire::ONE]])
