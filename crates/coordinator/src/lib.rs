@@ -126,7 +126,8 @@ async fn stand_and_serve(
 
         let (inbox, schedule) = scheduling::start(jobs.clone());
         let scheduler = (endpoint.party() == SCHEDULING_PARTY).then_some(inbox);
-        let queries = Queries::new(jobs.clone(), ledger.clone(), audit.clone(), detached, withdrawn, &config.network);
+        let queries =
+            Queries::new(jobs.clone(), ledger.clone(), audit.clone(), detached, withdrawn, &config.network);
         queries.resume_detached().await;
         let coordinator = Arc::new(Coordinator {
             name: own.name.clone(),

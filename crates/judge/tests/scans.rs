@@ -296,3 +296,14 @@ fn a_sort_by_value_agrees_with_the_general_operators() {
         }
     }
 }
+
+#[test]
+fn conditions_between_rows_agree_with_the_general_operators() {
+    let mut rng = StdRng::seed_from_u64(7);
+    for _ in 0..8 {
+        let odd = Odd::new(&mut rng);
+        for sql in queries(include_str!("scans/between_rows.sql")) {
+            odd.check(sql);
+        }
+    }
+}

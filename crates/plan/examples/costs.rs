@@ -32,7 +32,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         (_, true) => Some(Disclosure { suppresses: true, ..Disclosure::self_service(11) }),
         _ => None,
     };
-    let number = |name: &str| flags.iter().find_map(|flag| flag.strip_prefix(name)).map(str::parse::<u64>).transpose();
+    let number =
+        |name: &str| flags.iter().find_map(|flag| flag.strip_prefix(name)).map(str::parse::<u64>).transpose();
     let costs = CostModel { delay_us: 1000 * number("--delay-ms=")?.unwrap_or(5), ..CostModel::default() };
     let costs = number("--mbit=")?.map_or(costs, |mbit_s| costs.with_mbit_s(mbit_s));
     let options = Options { disclosure, costs, prints_plans: has("--physical"), ..Options::default() };

@@ -59,6 +59,9 @@ mod tests {
     #[test]
     fn rewrites() {
         let sql = "(SELECT COUNT(*) FROM s WHERE s.k = t.k AND t.d BETWEEN s.d AND s.d + s.n)";
-        insta::assert_snapshot!(before_and_after(&DropDateBound, sql), @"");
+        insta::assert_snapshot!(before_and_after(&DropDateBound, sql), @r"
+        Total(1 of s2: t1.date >= s2.date AND t1.date <= (s2.date + s2.n))
+        = (Coalesce(Total(1 of s2: t1.date <= (s2.date + s2.n)), 0) - Coalesce(Total(1 of s2: (s2.date - t1.date) >= 1), 0))
+        ");
     }
 }

@@ -138,6 +138,10 @@ mod tests {
     fn rewrites() {
         let sql = "EXISTS (SELECT 1 FROM (SELECT k, n, MIN(d) AS d FROM s WHERE n IN (1, 9) GROUP BY k, n) s
                            WHERE s.k = t.k AND (s.d - t.d) % 7 = 0)";
-        insta::assert_snapshot!(before_and_after(&PickEachSource, sql).replace(" OR ", "\nOR "), @"");
+        insta::assert_snapshot!(before_and_after(&PickEachSource, sql).replace(" OR ", "\nOR "), @r"
+        Exists(s2: s2.n IN (1, 9) AND row number(s2) = 1 AND ((s2.date - t1.date) % 7) = 0)
+        = ((Exists(s3) AND ((Last(s3.date of s3) - t1.date) % 7) = 0)
+        OR (Exists(s4) AND ((Last(s4.date of s4) - t1.date) % 7) = 0))
+        ");
     }
 }

@@ -119,6 +119,8 @@ mod tests {
     #[test]
     fn rewrites() {
         let sql = "EXISTS (SELECT 1 FROM s WHERE s.k = t.k AND ABS(s.d - t.d) >= 7)";
-        insta::assert_snapshot!(before_and_after(&SplitRanges, sql), @"");
+        insta::assert_snapshot!(before_and_after(&SplitRanges, sql), @r"
+        [OtherShape, OtherShape]
+        ");
     }
 }
