@@ -22,8 +22,6 @@ use crate::segments::{Lanes, Op};
 /// A scan of more bits than this costs about as much as a sort, and takes too long to plan.
 const MAX_CARRIED_BITS: usize = 4800;
 const MAX_BLOCK_ROWS: usize = 32;
-/// About the operations for one bit at one level of a scan.
-const OPERATIONS_PER_LEVEL: usize = 5;
 
 /// Whether any of `sources` has `low <= value < low + width`, where `low` is the target's.
 pub struct Band {
@@ -107,7 +105,9 @@ impl Timeline {
         for &direction in directions {
             let sweep = Sweep::new(c, self, band, buckets, direction)?;
             let levels = bits_for(sweep.lanes.shape.rows() as u128);
-            if directions.len() * buckets.classes * sweep.offers[0].len() * levels * OPERATIONS_PER_LEVEL
+            // About the operations for one bit at one level of the scan.
+            let operations = if band.is_ordered { 6 } else { 30 };
+            if directions.len() * buckets.classes * sweep.offers[0].len() * levels * operations
                 > max_operations
             {
                 return None;

@@ -1,61 +1,88 @@
-//! Takes a patient's bucket where the patient is read, so that a join moves its few bits and not the whole identifier.
+//! The disclosure policy's counts of patients, above a join that is not on the patient.
+//!
+//! A distinct count cannot be taken in parts, so it would make the join list all its pairs. A lower bound can:
+//!
+//! `COUNT(DISTINCT bucket)` = the sum, over a few buckets `b`, of `BOOL_OR(bucket = b)`.
 
-use trefoil_sql::{ColumnId, ColumnIds, Function, JoinKind, Rel, Scalar, Type};
+use trefoil_sql::{
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel,
+    Scalar, Type,
+};
 
-/// The same aggregate, with a column from below its joins in place of each [`Function::Bucket`].
-pub fn below_joins(mut node: Rel, ids: &mut ColumnIds) -> Rel {
-    let Rel::Aggregate { input, aggregates, .. } = &mut node else { return node };
-    let mut made: Vec<(ColumnId, ColumnId)> = Vec::new();
-    for (_, aggregate) in aggregates {
-        let Scalar::Call(Function::Bucket, of) = &aggregate.argument else { continue };
-        let Some(patient) =
-            of[0].as_column().filter(|&patient| lists_pairs(input) && !is_joined_on(input, patient))
-        else {
-            continue;
+use super::Rewriter;
+use super::block::Block;
+
+/// A join with a leaf of no more rows leaves the patient's rows in their order, where they are counted by blocks.
+const MAX_LOOKUP_ROWS: u128 = 1 << 16;
+
+type Columns<T> = Vec<(ColumnId, T)>;
+
+impl Rewriter<'_> {
+    /// The aggregates with such counts taken apart, and how to put those together again.
+    pub(super) fn spread_buckets(
+        &mut self,
+        block: &mut Block,
+        aggregates: Columns<Aggregate>,
+    ) -> (Columns<Aggregate>, Columns<Scalar>) {
+        let (mut parts, mut sums, mut buckets) = (Vec::new(), Vec::new(), Columns::new());
+        for (id, count) in aggregates {
+            let patient = match block.inline(count.argument.clone()) {
+                Scalar::Call(Function::Bucket, of) => of[0].as_column(),
+                _ => None,
+            };
+            let Some(patient) = patient.filter(|&patient| self.would_list_pairs(block, patient)) else {
+                parts.push((id, count));
+                continue;
+            };
+            let known = buckets.iter().find(|(of, _)| *of == patient).map(|(_, bucket)| *bucket);
+            let bucket = known.unwrap_or_else(|| self.add_bucket(block, patient));
+            buckets.push((patient, bucket));
+            let is_hit = |number: u32| {
+                let is_in = Scalar::from(bucket).compare(Comparison::Eq, Scalar::integer(number.into()));
+                let (hit, any) =
+                    (self.ids.fresh(Type::Boolean), Aggregate::new(AggregateFunction::Max, is_in));
+                parts.push((hit, Aggregate { filter: count.filter.clone(), ..any }));
+                Scalar::Call(Function::Coalesce, vec![hit.into(), Scalar::FALSE]).cast(Type::Integer)
+            };
+            sums.push((id, total(&(0..self.buckets).map(is_hit).collect::<Vec<_>>())));
+        }
+        (parts, sums)
+    }
+
+    fn would_list_pairs(&self, block: &Block, patient: ColumnId) -> bool {
+        let Some(own) = block.leaf_with(&ColumnSet::from([patient])) else { return false };
+        let is_joined_on = |term: &Scalar| term.as_equality_with(&ColumnSet::from([patient])).is_some();
+        if let Rel::Join { kind: JoinKind::Left, right, on, .. } = &block.leaves[own]
+            && right.columns().contains(&patient)
+        {
+            return !on.conjuncts().iter().any(is_joined_on);
+        }
+        let is_large =
+            |(place, leaf): (usize, &Rel)| place != own && self.estimates.rows(leaf) > MAX_LOOKUP_ROWS;
+        !block.conditions.iter().any(is_joined_on) && block.leaves.iter().enumerate().any(is_large)
+    }
+
+    /// Gives the patient's leaf a narrow column for the bucket, so that the patient itself need not be moved.
+    fn add_bucket(&mut self, block: &mut Block, patient: ColumnId) -> ColumnId {
+        let own = block.leaf_with(&ColumnSet::from([patient])).expect("the patient is in a leaf");
+        let rows = match &mut block.leaves[own] {
+            Rel::Join { kind: JoinKind::Left, right, .. } if right.columns().contains(&patient) => {
+                &mut **right
+            }
+            leaf => leaf,
         };
-        let bucket =
-            made.iter().find(|(known, _)| *known == patient).map(|(_, bucket)| *bucket).unwrap_or_else(
-                || {
-                    let bucket = ids.fresh(Type::Integer);
-                    add_bucket(input, patient, bucket);
-                    made.push((patient, bucket));
-                    bucket
-                },
-            );
-        aggregate.argument = bucket.into();
-    }
-    node
-}
-
-/// Whether `rel` is a join in which rows of both sides may be repeated, so that all of them will move.
-fn lists_pairs(rel: &Rel) -> bool {
-    match rel {
-        Rel::Filter { input, .. } | Rel::Project { input, .. } => lists_pairs(input),
-        Rel::Join { kind: JoinKind::Inner | JoinKind::Left, left, right, on } => {
-            !right.matches_once(on) && !left.matches_once(on) || lists_pairs(left) || lists_pairs(right)
-        }
-        _ => false,
+        let bucket = Scalar::Call(Function::Bucket, vec![patient.into()]);
+        rows.materialize(
+            bucket.arithmetic(Arithmetic::Remainder, Scalar::integer(self.buckets.into())),
+            self.ids,
+        )
     }
 }
 
-/// Whether a join reads `patient`. Its pairs then come in order of the patient, who is counted without a sort.
-fn is_joined_on(rel: &Rel, patient: ColumnId) -> bool {
-    let mut is_read = false;
-    rel.walk(&mut |node| is_read |= matches!(node, Rel::Join { on, .. } if on.columns().contains(&patient)));
-    is_read
-}
-
-/// Gives `rel` the column `bucket`, as far down as `patient` comes from.
-fn add_bucket(rel: &mut Rel, patient: ColumnId, bucket: ColumnId) {
-    match rel {
-        Rel::Join { kind: JoinKind::Inner | JoinKind::Left, left, right, .. } => {
-            add_bucket(if left.columns().contains(&patient) { left } else { right }, patient, bucket);
-        }
-        Rel::Filter { input, .. } if lists_pairs(input) => add_bucket(input, patient, bucket),
-        Rel::Project { input, columns } if lists_pairs(input) && input.columns().contains(&patient) => {
-            add_bucket(input, patient, bucket);
-            columns.push((bucket, bucket.into()));
-        }
-        _ => *rel = rel.take().extend(vec![(bucket, Scalar::Call(Function::Bucket, vec![patient.into()]))]),
+/// The sum of some numbers, as a shallow tree.
+fn total(terms: &[Scalar]) -> Scalar {
+    match terms.split_at(terms.len() / 2) {
+        ([], only) => only[0].clone(),
+        (low, high) => total(low).arithmetic(Arithmetic::Add, total(high)),
     }
 }

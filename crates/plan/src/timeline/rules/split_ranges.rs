@@ -23,7 +23,9 @@ impl Rule for SplitRanges {
 
     fn apply(&self, cx: &mut Context<'_>, lookup: &Lookup) -> Result<Scalar, NotApplicable> {
         let ranged = |(place, term): (usize, &Scalar)| {
-            let is_plain = Linear::inequalities(term).is_some() || lookup.inequality(cx.form, term).is_some();
+            let is_sum = |slack: &Linear| slack.terms.keys().all(|term| cx.form.free(term).len() <= 1);
+            let is_range = Linear::inequalities(term).is_some_and(|slacks| slacks.iter().all(is_sum));
+            let is_plain = is_range || lookup.inequality(cx.form, term).is_some();
             if is_plain || term.can_fail() { None } else { Some((place, ranges(cx.form, term)?)) }
         };
         let (place, (sum, ranges)) = lookup.residual.iter().enumerate().find_map(ranged).ok_or(OtherShape)?;
