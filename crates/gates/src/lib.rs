@@ -10,6 +10,7 @@
 
 mod circuit;
 mod cost_model;
+mod cutting;
 mod digest;
 mod graph;
 mod linear;

@@ -38,6 +38,8 @@ pub struct TaskCost {
     pub output_bytes: u64,
     /// Roughly, nanoseconds of a processor.
     pub work: u64,
+    /// What it sends to the other parties.
+    pub sent_bytes: u64,
     /// The flights of its gates.
     pub rounds: u32,
     /// The flights from its last gate to its last verdict.
@@ -73,6 +75,7 @@ impl TaskCost {
             working_bytes: Self::FIXED_BYTES + copied_bytes + cost.peak_memory_bytes.max(loading_bytes),
             output_bytes,
             work: program.products() + input_bytes + output_bytes,
+            sent_bytes: cost.bytes,
             rounds: cost.rounds,
             proof_flights: cost.proof_flights,
         }
@@ -139,6 +142,26 @@ impl GraphSummary {
         self.stages.iter().map(|stage| stage.tasks.len() as u64 * stage.cost.work).sum()
     }
 
+    /// The flights of the gates on the longest path of tasks.
+    pub fn rounds(&self) -> u32 {
+        let mut done_at = vec![0; self.stages.len()];
+        for task in &self.tasks {
+            let ready_at = task.inputs.iter().map(|&input| done_at[self.tasks[input].stage]).max();
+            let end = ready_at.unwrap_or(0) + self.stages[task.stage].cost.rounds;
+            done_at[task.stage] = done_at[task.stage].max(end);
+        }
+        done_at.into_iter().max().unwrap_or(0)
+    }
+
+    /// Whether each task of the stage `reader` reads its own chunk of `stage` and no other, which can then be freed.
+    fn is_chunkwise(&self, stage: usize, reader: usize) -> bool {
+        let (read, readers) = (&self.stages[stage].tasks, self.stages[reader].tasks.clone());
+        let reads_only = |(task, own): (TaskIndex, TaskIndex)| {
+            self.tasks[task].inputs.iter().filter(|input| read.contains(input)).eq([&own])
+        };
+        read.len() == readers.len() && readers.zip(read.clone()).all(reads_only)
+    }
+
     /// The most bytes of outputs that wait for a reader at once, if the stages run in order.
     pub fn peak_output_bytes(&self) -> u64 {
         let mut last_read_in: Vec<usize> = (0..self.stages.len()).collect();
@@ -147,7 +170,12 @@ impl GraphSummary {
         }
         let bytes =
             |stage: usize| self.stages[stage].tasks.len() as u64 * self.stages[stage].cost.output_bytes;
-        let alive_in = |now: usize| (0..=now).filter(|&stage| last_read_in[stage] >= now).map(bytes).sum();
+        let alive_in = |now: usize| {
+            let alive: u64 = (0..=now).filter(|&stage| last_read_in[stage] >= now).map(bytes).sum();
+            let replaced =
+                (0..now).filter(|&stage| last_read_in[stage] == now && self.is_chunkwise(stage, now));
+            alive - replaced.map(bytes).sum::<u64>().min(bytes(now))
+        };
         (0..self.stages.len()).map(alive_in).max().unwrap_or(0)
     }
 }
