@@ -278,7 +278,9 @@ impl Timeline {
                 let met = self.keys.before(c, direction, op, bits);
                 self.days.spread(c, direction, &met)
             }
-            days if shifted::is_near_enough_to_step(days, bits.len()) => self.fold_by_steps(c, side, op, bits),
+            days if shifted::is_near_enough_to_step(days, bits.len()) => {
+                self.fold_by_steps(c, side, op, bits)
+            }
             days => self.fold_shifted(c, direction, days as i128, op, bits),
         }
     }

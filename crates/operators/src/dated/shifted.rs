@@ -42,7 +42,8 @@ impl Timeline {
             };
             let previous: Vec<Wire> = fold.iter().map(previous).collect();
             changes.insert(0, word::xor(c, &previous, &before_today));
-            let by_gap: Vec<_> = has_gap[1..].iter().copied().zip(changes.iter().map(Vec::as_slice)).collect();
+            let by_gap: Vec<_> =
+                has_gap[1..].iter().copied().zip(changes.iter().map(Vec::as_slice)).collect();
             let change = word::select(c, &by_gap);
             let at_first_row = word::xor(c, &before_today, &change);
             fold = self.days.spread(c, direction, &at_first_row);

@@ -19,7 +19,7 @@ use crate::timeline::physical::{Emitted, Emitter, Node, NodeId, Nodes, Plan, Rel
 use crate::timeline::{Obstacle, Planned};
 
 /// Scans that take a larger circuit than this are no better than a sort.
-const MAX_OPERATIONS: usize = 1 << 20;
+const MAX_OPERATIONS: usize = 1 << 21;
 /// In the scratch circuit, parameters are planes of this dataset.
 const PARAMETERS: usize = usize::MAX;
 
