@@ -33,6 +33,8 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 
 - [sql-front-end](sql-front-end.md): DataFusion's planner, behind a pass that respells the query.
 - [scan-planner](scan-planner.md): a normal form in which joins on the patient become scans.
+- [physical-plan](physical-plan.md): a plan that is a value, rules that are named, and a memo against ordered rewriting.
+- [between-rows](between-rows.md): bands, tournaments and skipped peers: the conditions between two rows that used to sort.
 - [spelling](spelling.md): queries that mean the same, and a grammar that checks that they cost the same; CTEs planned once.
 - [sorting-within-keys](sorting-within-keys.md): a patient's rows in another order for a while, and totals of totals.
 - [first-sight](first-sight.md): what each new set of cohort queries cost before anything was changed for it.

@@ -17,3 +17,5 @@ SELECT x.k, x.d, x.v, EXISTS (SELECT 1 FROM b y WHERE y.k = x.k AND (x.d - y.d I
 SELECT x.k, x.d, (SELECT SUM(y.v) FROM (SELECT k, v, MIN(d) AS d FROM b WHERE v IN (1, 2, 9) GROUP BY k, v) y WHERE y.k = x.k AND (y.d - x.d) % 3 <> 1) FROM a x;
 SELECT x.k, x.v, (SELECT SUM(y.v) FROM b y WHERE y.k = x.k AND y.d - x.d BETWEEN 2 AND 30) FROM (SELECT k, v, MIN(d) AS d FROM a WHERE v < 1 OR v IS NULL GROUP BY k, v) x;
 SELECT x.k, x.d, x.v, EXISTS (SELECT 1 FROM p y WHERE y.k = x.k AND y.v / 4 = x.v / 4 AND y.d - x.d BETWEEN -9 AND 20) FROM a x;
+SELECT x.k, x.d, (SELECT COUNT(*) FROM (SELECT k, v, MIN(d) AS d FROM b WHERE v BETWEEN 0 AND 9 GROUP BY k, v) y WHERE y.k = x.k AND y.d > DATE '1970-01-03' AND y.v <> 4 AND ABS(y.d - x.d) >= 2) FROM a x;
+SELECT x.k, x.d, (SELECT SUM(y.v) FROM b y WHERE y.k = x.k AND x.d - y.d BETWEEN 2 AND 7), (SELECT MAX(y.v) FROM a y WHERE y.k = x.k AND y.d - x.d >= 5) FROM a x;

@@ -31,7 +31,8 @@ impl Rule for PickEachSource {
         }
         let between = Lookup { own: Vec::new(), ..lookup.clone() }.to_fold(cx.form);
         let mut values = Vec::new();
-        for (_, pick) in picks(cx, lookup.source, &lookup.own).ok_or(OtherShape)? {
+        for (is_this, _) in groups(cx, lookup.source, &lookup.own).ok_or(OtherShape)? {
+            let pick = cx.form.new_pick(lookup.source, cx.form.conjuncts(lookup.own.iter().cloned().chain([is_this])), None);
             let Fold { select, argument, .. } =
                 of_pick(cx.form, &between, lookup.source, pick).ok_or(OtherShape)?;
             let counts = [cx.form.exists(Select::of(pick, Vec::new())), select.filter].concat();
@@ -63,11 +64,12 @@ fn for_each_target(cx: &mut Context<'_>, column: &Scalar, target: Row, known: &[
     let Definition::Fold(fold) = cx.form.definition_of(column)?.clone() else { return None };
     let lookup = Lookup::new(cx.form, &fold, fold.select.only_row()?, target);
     let is_cheap = fold.kind == Kind::Exists || is_one_scan(cx.form, &lookup);
-    if is_cheap || !cx.form.reads(column, target) || picks(cx, lookup.source, &lookup.own).is_some() {
+    if is_cheap || !cx.form.reads(column, target) || groups(cx, lookup.source, &lookup.own).is_some() {
         return None;
     }
     let mut branches = Vec::new();
-    for (is_this, pick) in picks(cx, target, known)? {
+    for (is_this, is_first) in groups(cx, target, known)? {
+        let pick = cx.form.new_pick(target, is_first, None);
         let Fold { select, kind, argument } = of_pick(cx.form, &fold, target, pick)?;
         branches.push((is_this, cx.form.define_fold(select, kind, argument)));
     }
@@ -92,8 +94,8 @@ fn is_one_scan(form: &Form, lookup: &Lookup) -> bool {
         && (is_near || is_nearest || matches!(lookup.kind, Kind::Exists | Kind::CountTo(..=2)))
 }
 
-/// If `filter` keeps the first row of each of a few groups: the condition for each group, and its pick.
-fn picks(cx: &mut Context<'_>, row: Row, filter: &[Scalar]) -> Option<Vec<(Scalar, Row)>> {
+/// If `filter` keeps the first row of each of a few groups: the condition for each group, and those for its first row.
+fn groups(cx: &mut Context<'_>, row: Row, filter: &[Scalar]) -> Option<Vec<(Scalar, Vec<Scalar>)>> {
     let (is_first, groups) = filter.iter().find_map(|term| {
         let groups = cx.form.first_of_groups(term).filter(|groups| groups.row == row)?;
         let is_whole = !groups.partition.is_empty() && groups.filter.iter().all(|term| filter.contains(term));
@@ -107,11 +109,11 @@ fn picks(cx: &mut Context<'_>, row: Row, filter: &[Scalar]) -> Option<Vec<(Scala
         groups.filter.iter().chain(filter.iter().filter(is_plain)).cloned().collect();
     let cases =
         cases(cx.form, cx.domains, &groups.partition, &narrowing).filter(|cases| cases.len() <= MAX_PICKS)?;
-    let pick = |conditions: Vec<Scalar>| {
+    let group = |conditions: Vec<Scalar>| {
         let filter = [&groups.filter[..], &conditions, std::slice::from_ref(&is_first)].concat();
-        (Scalar::all(conditions), cx.form.new_pick(row, filter, None))
+        (Scalar::all(conditions), filter)
     };
-    Some(cases.iter().map(|case| case.conditions().collect()).map(pick).collect())
+    Some(cases.iter().map(|case| case.conditions().collect()).map(group).collect())
 }
 
 /// The fold with the columns of `pick` in place of those of `row`.

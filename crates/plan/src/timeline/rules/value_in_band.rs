@@ -145,8 +145,8 @@ fn among_all(cx: &mut Context<'_>, lookup: &Lookup, test: &Test) -> Result<Scala
     let lows = bounds_of(cx, lookup.target, &[], &test.low)?;
     let covered = (lows.0, lows.1 + test.width - 1);
     let (mut lookup, mut test, mut bounds) = (lookup.clone(), test.clone(), values);
-    // Values that no band covers need no buckets.
-    if test.equal.is_some() || 4 * (covered.1 - covered.0) < 3 * (values.1 - values.0) {
+    // Values that no band covers need no buckets. Unless they are most, it pays more to share a table among bands.
+    if test.equal.is_some() || 4 * (covered.1 - covered.0) < values.1 - values.0 {
         bounds = covered;
         let within = Interval { low: Some(covered.0), high: Some(covered.1) };
         lookup.own.extend(difference_in(within, &test.value.to_scalar(), &Scalar::integer(0)));
