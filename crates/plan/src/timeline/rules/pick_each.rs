@@ -32,7 +32,11 @@ impl Rule for PickEachSource {
         let between = Lookup { own: Vec::new(), ..lookup.clone() }.to_fold(cx.form);
         let mut values = Vec::new();
         for (is_this, _) in groups(cx, lookup.source, &lookup.own).ok_or(OtherShape)? {
-            let pick = cx.form.new_pick(lookup.source, cx.form.conjuncts(lookup.own.iter().cloned().chain([is_this])), None);
+            let pick = cx.form.new_pick(
+                lookup.source,
+                cx.form.conjuncts(lookup.own.iter().cloned().chain([is_this])),
+                None,
+            );
             let Fold { select, argument, .. } =
                 of_pick(cx.form, &between, lookup.source, pick).ok_or(OtherShape)?;
             let counts = [cx.form.exists(Select::of(pick, Vec::new())), select.filter].concat();
@@ -69,6 +73,10 @@ fn for_each_target(cx: &mut Context<'_>, column: &Scalar, target: Row, known: &[
     }
     let mut branches = Vec::new();
     for (is_this, is_first) in groups(cx, target, known)? {
+        // The rows cannot be picked by a fold that is to be found from the picks.
+        if is_first.iter().any(|term| term.columns().into_iter().any(|id| *column == id.into())) {
+            return None;
+        }
         let pick = cx.form.new_pick(target, is_first, None);
         let Fold { select, kind, argument } = of_pick(cx.form, &fold, target, pick)?;
         branches.push((is_this, cx.form.define_fold(select, kind, argument)));
