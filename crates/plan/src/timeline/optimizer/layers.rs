@@ -66,9 +66,13 @@ impl Optimizer<'_, '_> {
         columns: &[ColumnId],
         parts: &Parts,
     ) -> Planned<Layer> {
-        // The last is at a pick if there is one, and in a projection if there is one.
-        let cheapest =
-            (0..layers.len()).rev().find(|&at| self.layer(&layers[at], columns, parts).is_ok()).unwrap_or(0);
+        let mut cheapest = 0;
+        if layers.len() > 1 {
+            let cost = |layer: &Layer| self.tentatively(|o| o.charge_layer(layer, columns, parts));
+            let costs: Vec<Planned<u64>> = layers.iter().map(cost).collect();
+            cheapest = (0..layers.len()).min_by_key(|&at| costs[at].clone().unwrap_or(u64::MAX)).unwrap_or(0);
+            self.charge_layer(&layers[cheapest], columns, parts)?;
+        }
         Ok(layers.swap_remove(cheapest))
     }
 

@@ -249,14 +249,15 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         mut alternatives: Vec<A>,
         mut plan: impl FnMut(&mut Self, A) -> Planned<NodeId>,
     ) -> Planned<NodeId> {
-        let mut obstacle = None;
-        for alternative in alternatives.drain(..) {
-            match plan(self, alternative) {
-                Ok(node) => return Ok(node),
-                Err(own) => obstacle = obstacle.or(Some(own)),
-            }
+        if alternatives.len() == 1 {
+            return plan(self, alternatives.remove(0));
         }
-        Err(obstacle.unwrap_or(Obstacle::TooExpensive))
+        let costed: Vec<_> =
+            alternatives.into_iter().map(|alternative| self.costed(|o| plan(o, alternative))).collect();
+        match costed.iter().flatten().min_by_key(|(cost, _)| self.weigh(*cost)) {
+            Some(&(_, node)) => Ok(node),
+            None => Err(costed.into_iter().find_map(Result::err).unwrap_or(Obstacle::TooExpensive)),
+        }
     }
 }
 

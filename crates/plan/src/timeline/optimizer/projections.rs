@@ -192,7 +192,14 @@ fn on_cheapest_path(
     if o.memo.best.contains_key(&(named, row, AccessPath::Timeline)) {
         return Ok(named.into());
     }
-    let best = export(o, row, terms, table).or_else(|_| o.value_at(row, &all))?;
+    let (here, mut best) = o.costed(|o| o.value_at(row, &all))?;
+    let is_forced = o.memo.scratch.options.prefers_projections;
+    if (is_forced || here.gates > GATES_TO_MOVE * o.form.range(Row::HEAD).max_rows as u64)
+        && let Ok((there, exported)) = o.costed(|o| export(o, row, terms, table))
+        && (is_forced || o.weigh(there) < o.weigh(here))
+    {
+        best = exported;
+    }
     o.memo.best.insert((named, row, AccessPath::Timeline), Ok(best));
     Ok(named.into())
 }
