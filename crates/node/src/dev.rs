@@ -59,6 +59,7 @@ impl DevNetwork {
         let network = Network {
             hospitals: (1..=hospitals).collect(),
             schema,
+            capacities: Vec::new(),
             policy,
             links: Default::default(),
             parties: [a?, b?, c?],

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use trefoil_schema::Packing;
 use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError};
 
 use crate::links::ImpairedLink;
@@ -32,6 +33,8 @@ pub struct Status {
     pub schema_version: u32,
     /// Whether the party's network file asks for another.
     pub schema_change: SchemaChange,
+    /// Whether its timelines are in blocks as far as that is declared.
+    pub packing: Packing,
     /// The party's workers.
     pub workers: Vec<WorkerStatus>,
     /// Workers that have died or been cut off within the last hour, and have not come back.

@@ -4,6 +4,7 @@ use std::num::{NonZeroU16, NonZeroU32};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use trefoil_schema::Capacity;
 
 use crate::{Approval, Authority, PARTIES, Policy, PrivateKey, PublicKey, Role, Signature, WireError};
 
@@ -15,6 +16,9 @@ pub struct Network {
     pub hospitals: Vec<u32>,
     /// The tables, as SQL.
     pub schema: String,
+    /// The timelines that are kept in blocks, and the room for each.
+    #[serde(default)]
+    pub capacities: Vec<Capacity>,
     /// What results may disclose.
     pub policy: Policy,
     /// The links between the parties, by which queries are planned.

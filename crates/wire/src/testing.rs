@@ -20,6 +20,7 @@ impl World {
             network: Network {
                 hospitals: vec![1, 2],
                 schema: String::new(),
+                capacities: Vec::new(),
                 policy,
                 links: Default::default(),
                 parties,

@@ -11,6 +11,7 @@ use super::party::KeysOption;
 use super::policy::PolicyOptions;
 use crate::failure::{Blame, Failure};
 use crate::files;
+use crate::tune::Proposal;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -49,6 +50,9 @@ pub struct Draft {
     /// The speed of the links between the parties, if it is limited. With slower links, plans send fewer bytes
     #[arg(long, value_name = "MBIT")]
     mbit: Option<NonZeroU32>,
+    /// The capacities for blocks, from `trefoil tune` [default: no blocks]
+    #[arg(long, value_name = "FILE")]
+    capacities: Option<PathBuf>,
     /// The network file to write
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -81,11 +85,15 @@ pub fn run(command: Command) -> Result<(), Failure> {
 
 fn draft(arguments: Draft) -> Result<(), Failure> {
     let schema = files::read_text(&arguments.schema)?;
-    Schema::parse(&schema, arguments.hospitals).or_bad_input(arguments.schema.display())?;
+    let tables = Schema::parse(&schema, arguments.hospitals).or_bad_input(arguments.schema.display())?;
+    let proposal = arguments.capacities.as_deref().map(files::read_toml::<Proposal>).transpose()?;
+    let capacities = proposal.map_or(Vec::new(), |proposal| proposal.capacities);
+    tables.with_capacities(&capacities).or_bad_input("--capacities")?;
     let party = |party: usize| files::read_toml::<PartyInfo>(Path::new(&arguments.parties[party]));
     let network_file = NetworkFile::draft(Network {
         hospitals: (1..=arguments.hospitals).collect(),
         schema,
+        capacities,
         policy: arguments.policy.read()?,
         links: Links { delay_ms: arguments.delay_ms, mbit_s: arguments.mbit },
         parties: [party(0)?, party(1)?, party(2)?],

@@ -1,5 +1,6 @@
 //! The ledger of three real parties, under honest and cheating callers and failing disks.
 
+mod blocks;
 pub mod cluster;
 mod log;
 mod results;
@@ -196,6 +197,7 @@ async fn a_cheating_proposer_gets_no_merge_and_no_signature() {
                 parent,
                 pending_changes: vec![pending.digest()],
                 schema: cluster.first_schema,
+                packs: false,
                 time_s: 0,
                 nonce: 0,
             };
@@ -236,6 +238,7 @@ async fn a_cheating_proposer_cannot_have_signed_shares_deleted() {
         parent,
         pending_changes: vec![PendingChange::Withdraw(name).digest()],
         schema: cluster.first_schema,
+        packs: false,
         time_s: 0,
         nonce: 0,
     };
