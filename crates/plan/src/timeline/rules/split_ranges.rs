@@ -122,7 +122,8 @@ mod tests {
     fn rewrites() {
         let sql = "EXISTS (SELECT 1 FROM s WHERE s.k = t.k AND ABS(s.d - t.d) >= 7)";
         insta::assert_snapshot!(before_and_after(&SplitRanges, sql), @r"
-        [OtherShape, OtherShape]
+        Exists(s2: Abs((s2.date - t1.date)) >= 7)
+        = (Exists(s2: (((0 - (t1.date - 1970-01-01)) + (s2.date - 1970-01-01)) - 0) <= -7) OR Exists(s2: (((0 - (t1.date - 1970-01-01)) + (s2.date - 1970-01-01)) - 0) >= 7))
         ");
     }
 }
