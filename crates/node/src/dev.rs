@@ -61,6 +61,7 @@ impl DevNetwork {
             schema,
             capacities: Vec::new(),
             policy,
+            links: Default::default(),
             parties: [a?, b?, c?],
         };
         Ok(Self { network, servers: None, authorities, signing_keys, steward_key })

@@ -1,6 +1,6 @@
 //! Counts what queries cost on Tidewater at full size, without running them.
 //!
-//!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--physical] [--guarded] workload/queries/cohort/*.sql
+//!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--physical] [--mbit=N] [--delay-ms=N] [--guarded] workload/queries/cohort/*.sql
 //!
 //! `--guarded` counts them for an approved researcher who asks for suppression, and `--self-service` for another.
 //! `--block=4` counts them on a timeline in blocks of four, which is what `trefoil tune` proposes for these records.
@@ -10,7 +10,7 @@ use std::error::Error;
 use std::path::Path;
 use std::time::Instant;
 
-use trefoil_plan::{Disclosure, Options, compile};
+use trefoil_plan::{CostModel, Disclosure, Options, compile};
 use trefoil_schema::{Capacity, Schema, Sizes};
 
 /// Patients, encounters and medications.
@@ -39,7 +39,11 @@ fn main() -> Result<(), Box<dyn Error>> {
         (_, true) => Some(Disclosure { suppresses: true, ..Disclosure::self_service(11) }),
         _ => None,
     };
-    let options = Options { disclosure, prints_plans: has("--physical"), ..Options::default() };
+    let number =
+        |name: &str| flags.iter().find_map(|flag| flag.strip_prefix(name)).map(str::parse::<u64>).transpose();
+    let costs = CostModel { delay_us: 1000 * number("--delay-ms=")?.unwrap_or(5), ..CostModel::default() };
+    let costs = number("--mbit=")?.map_or(costs, |mbit_s| costs.with_mbit_s(mbit_s));
+    let options = Options { disclosure, costs, prints_plans: has("--physical"), ..Options::default() };
 
     println!(
         "{:<36} {:>9} {:>12} {:>6} {:>6} {:>7}",

@@ -11,6 +11,7 @@ mod settings;
 mod timeline;
 
 use trefoil_budget as budget;
+pub use trefoil_gates::CostModel;
 use trefoil_gates::Graph;
 use trefoil_operators::{CellChecks, Finished, OnSmall, Page, finish};
 use trefoil_schema::{Schema, Sizes};
@@ -37,6 +38,8 @@ pub struct Options {
     /// Likewise, whether to sort within each key even where scans would cost less.
     pub prefers_sorts: bool,
     pub sort: SortOptions,
+    /// What bytes, products and rounds take on the network.
+    pub costs: CostModel,
     /// The disclosure policy, unless the network is open.
     pub disclosure: Option<Disclosure>,
 }
@@ -49,6 +52,7 @@ impl Default for Options {
             prefers_sorts: false,
             prints_plans: false,
             sort: SortOptions::default(),
+            costs: CostModel::default(),
             disclosure: None,
         }
     }
@@ -129,13 +133,12 @@ fn plan(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) -> Result
     };
     let query = Guarded { rel: narrow::keys(query.rel), ..query };
     let as_written = build(Lowering::new(schema, sizes, &options, ids.clone(), false), &query, &fields);
-    Ok(as_written.unwrap_or_else(|NeedsRewriting| {
-        let query = Guarded {
-            rel: rewrite::rewrite(query.rel, &mut ids, schema, sizes, options.min_buckets()),
-            ..query
-        };
-        let rewritten = build(Lowering::new(schema, sizes, &options, ids, true), &query, &fields);
-        rewritten.unwrap_or_else(|NeedsRewriting| unreachable!("any join can be sorted"))
+    Ok(as_written.unwrap_or_else(|NeedsRewriting(obstacle)| {
+        let rel = rewrite::rewrite(query.rel, &mut ids, schema, sizes, options.min_buckets());
+        let mut lowering = Lowering::new(schema, sizes, &options, ids, true);
+        lowering.first_obstacle = obstacle;
+        let rewritten = build(lowering, &Guarded { rel, ..query }, &fields);
+        rewritten.unwrap_or_else(|NeedsRewriting(_)| unreachable!("any join can be sorted"))
     }))
 }
 

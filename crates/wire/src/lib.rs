@@ -35,7 +35,7 @@ pub use error::WireError;
 pub use identity::{Peer, Role};
 pub use ipnet::IpNet;
 pub use keys::{Authority, Credential, PrivateKey, PublicKey, Signature, random_bytes};
-pub use network::{Network, PartyInfo, Profile, SigningKey, SigningKeys};
+pub use network::{Links, Network, PartyInfo, Profile, SigningKey, SigningKeys};
 pub use network_file::{NetworkFile, NetworkFileError, PartyEntry};
 pub use policy::{Approval, Budget, Policy, Rules, Steward, Terms, Withdrawal, Zeros};
 pub use revocation::{Revocation, RevocationFile, Revocations};

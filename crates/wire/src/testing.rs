@@ -22,6 +22,7 @@ impl World {
                 schema: String::new(),
                 capacities: Vec::new(),
                 policy,
+                links: Default::default(),
                 parties,
             },
         }

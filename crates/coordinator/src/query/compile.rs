@@ -29,7 +29,7 @@ impl Queries {
         let later_schemas =
             pending.into_iter().chain((newest.schema != snapshot.manifest.schema).then_some(newest_schema));
         let turn = self.compilers.take(&query.researcher).await;
-        let sql = query.request.sql.clone();
+        let (sql, links) = (query.request.sql.clone(), self.links);
         let Manifest { schema: schema_id, sizes, datasets, .. } = snapshot.manifest.clone();
         // The position covers the schema, except for snapshot 0, whose schema is the network file's.
         let label = Digest::of("trefoil query on a snapshot", &(query.label, snapshot.position, schema_id));
@@ -40,7 +40,7 @@ impl Queries {
             for later in later_schemas {
                 check_newest(&later.version.schema, &sql, &permit)?;
             }
-            let Plan { graph, result: layout, .. } = plan(&schema, &sizes, &sql, &permit)?;
+            let Plan { graph, result: layout, .. } = plan(&schema, &sizes, &sql, &permit, links)?;
             Ok((
                 Prepared::new(JobSpec { label, account, graph, datasets, sink: Sink::Return, class }),
                 layout,

@@ -23,7 +23,7 @@ use trefoil_protocol::retention::Ticket;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position};
 use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
-use trefoil_wire::{Channel, Policy, PublicKey, Role, Sender, Signature};
+use trefoil_wire::{Channel, Links, Network, Policy, PublicKey, Role, Sender, Signature};
 
 pub(crate) use self::detached::Detached;
 pub(crate) use self::stewards::WithdrawnStudies;
@@ -50,6 +50,7 @@ pub(crate) struct Queries {
     detached: Detached,
     withdrawn: WithdrawnStudies,
     policy: Policy,
+    links: Links,
     compilers: turns::Turns,
     by_label: Mutex<HashMap<Digest, Weak<Query>>>,
     /// Of the last coordinator's long queries whose clients have not come back yet.
@@ -95,7 +96,7 @@ impl Queries {
         audit: Arc<Audit>,
         detached: Detached,
         withdrawn: WithdrawnStudies,
-        policy: Policy,
+        network: &Network,
     ) -> Arc<Self> {
         let compilers = turns::Turns::new(std::thread::available_parallelism().map_or(1, usize::from));
         Arc::new(Self {
@@ -104,7 +105,8 @@ impl Queries {
             audit,
             detached,
             withdrawn,
-            policy,
+            policy: network.policy.clone(),
+            links: network.links,
             compilers,
             by_label: Mutex::default(),
             inherited: Mutex::default(),

@@ -1,6 +1,7 @@
-//! Folds up to a day that is far from the target's own: merge the timeline with a shifted copy.
+//! Folds up to a day other than the target's own or the next.
 //!
-//! This is the general way, and at some thousands of gates a row the most expensive.
+//! The general way is to merge the timeline with a shifted copy, at some thousands of gates a row. A few days are
+//! cheaper to step through.
 
 use trefoil_circuits::add::add;
 use trefoil_circuits::compact::{compact, prefix_sum};
@@ -10,10 +11,46 @@ use trefoil_circuits::sort::Rows;
 use trefoil_circuits::word::{self, bits_for};
 use trefoil_gates::{Circuit, Shape, Wire};
 
-use super::Timeline;
+use super::{Side, Timeline};
 use crate::segments::{Op, Segments};
 
+/// About the products a row that a merge takes, beside those for the bits that it moves.
+const PRODUCTS_TO_MERGE: u128 = 4000;
+
+/// Whether a fold of so many `bits`, from so many `days` back, costs less by [`Timeline::fold_by_steps`].
+pub(super) fn is_near_enough_to_step(days: u128, bits: usize) -> bool {
+    days <= 16 && bits as u128 * days * (days + 6) / 2 <= PRODUCTS_TO_MERGE
+}
+
 impl Timeline {
+    /// The fold of all sources that lie at least `side.near` days back, where those are few.
+    ///
+    /// If the last day with any row is `g` days back, the sources `n` days back are those `n - g` days back from there.
+    /// So each number of days follows from the lesser ones of the row before.
+    pub(super) fn fold_by_steps(&self, c: &mut Circuit, side: Side, op: Op, bits: &[Wire]) -> Vec<Wire> {
+        let Side { direction, near, .. } = side;
+        let gap = self.gap(c, direction, Wire::ONE, bits_for(near - 1));
+        let (&is_far, gap) = gap.split_last().expect("a gap has its flag");
+        let has_gap = word::one_hot(c, !is_far, gap, near as usize);
+        let before_today = self.fold_from(c, Side { near: 1, sources_trail: false, ..side }, op, bits);
+        // For one day, two days and so on: how the fold of the row before differs from this row's `before_today`.
+        let (mut fold, mut changes) = (before_today.clone(), Vec::new());
+        for _ in 1..near {
+            let previous = |&wire: &Wire| match wire.as_constant() {
+                Some(_) => wire,
+                None => c.shift_rows(self.keys.shape, wire, direction.step()),
+            };
+            let previous: Vec<Wire> = fold.iter().map(previous).collect();
+            changes.insert(0, word::xor(c, &previous, &before_today));
+            let by_gap: Vec<_> =
+                has_gap[1..].iter().copied().zip(changes.iter().map(Vec::as_slice)).collect();
+            let change = word::select(c, &by_gap);
+            let at_first_row = word::xor(c, &before_today, &change);
+            fold = self.days.spread(c, direction, &at_first_row);
+        }
+        fold
+    }
+
     /// The fold of the `bits` of all rows of the key that a scan meets at least `days` before each row.
     /// If that is negative, it takes in rows that come after.
     pub(super) fn fold_shifted(

@@ -7,7 +7,6 @@ use num_bigint::BigInt;
 use num_integer::Integer;
 use num_traits::{One, Zero};
 use trefoil_circuits::add::{add, add_all, add_with_carry, subtract};
-use trefoil_circuits::tradeoff::weighted_cost;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 
@@ -62,6 +61,21 @@ impl Number {
         let (dividend, divisor) = (self.binary(c), divisor.binary(c));
         let (quotient, remainder) = long_division(c, &dividend, &divisor, (&high / &least).bits() as usize);
         (Number::new(&quotient, 0, &high / least), Number::new(&remainder, 0, high.min(most - 1)))
+    }
+
+    /// The quotient by a constant and the bits of the remainder, where `self` is not negative. It takes half the gates
+    /// of [`Number::divided`], and more rounds.
+    pub fn divided_bitwise(&self, c: &mut Circuit, divisor: u128) -> (Number, Vec<Wire>) {
+        let (twos, high) =
+            (divisor.trailing_zeros() as usize, self.high.clone().max(BigInt::zero()) / divisor);
+        let (odd, bits) = (divisor >> twos, self.binary(c));
+        let upper = bits.get(twos..).unwrap_or_default();
+        let (quotient, rest) = match odd {
+            1 => (upper.to_vec(), Vec::new()),
+            _ => bitwise_division(c, upper, &word::constant(odd, word::bits_for(odd)), high.bits() as usize),
+        };
+        let remainder = [word::resize(&bits, twos), rest].concat();
+        (Number::new(&quotient, 0, high), word::resize(&remainder, word::bits_for(divisor - 1)))
     }
 
     /// The least and the greatest value of a number that is positive wherever it counts.
@@ -180,7 +194,7 @@ impl Digits {
             // One chunk is the work of one core.
             let lanes =
                 (rows.rows() << (bits - usize::from(bits == 1))) * if rows.chunks == 1 { 4 } else { 1 };
-            width.div_ceil(bits) as u64 * weighted_cost((lanes * 5 * (rest_width + bits)) as u64, 8)
+            width.div_ceil(bits) as u64 * c.costs.weigh((lanes * 5 * (rest_width + bits)) as u64, 8)
         };
         let bits = rows
             .filter(|_| is_secret)

@@ -4,7 +4,6 @@
 //! spread over the rows, so the circuit also makes every gate that reads only such results once for each block.
 
 use trefoil_circuits::scan::{self, Direction, Scanned};
-use trefoil_circuits::tradeoff::weighted_cost_of;
 use trefoil_gates::{Circuit, Wire};
 
 use super::lanes::deal;
@@ -79,7 +78,7 @@ impl Blocks {
         // A copy takes fewer gates than a second fold, but has to wait for the first.
         let copied = self.segments.spread(c, Direction::Forward, &at_first);
         let ways = [both_ways, copied].into_iter();
-        let cheaper = ways.min_by_key(|wires| weighted_cost_of(c.cost_since(mark, wires)));
+        let cheaper = ways.min_by_key(|wires| c.costs.weigh_counted(c.cost_since(mark, wires)));
         self.in_rows(c, &cheaper.expect("there are two"))
     }
 

@@ -1,11 +1,12 @@
 //! `trefoil network`: the one public file that all three parties sign.
 
+use std::num::{NonZeroU16, NonZeroU32};
 use std::path::PathBuf;
 
 use similar::ChangeTag;
 use trefoil_protocol::schema::schema_changes;
 use trefoil_schema::Schema;
-use trefoil_wire::{Network, NetworkFile, PARTIES, PartyEntry, PartyInfo};
+use trefoil_wire::{Links, Network, NetworkFile, PARTIES, PartyEntry, PartyInfo};
 
 use super::keys::{Keys, KeysOption, Signed};
 use super::policy::PolicyOptions;
@@ -40,6 +41,12 @@ pub struct Draft {
     /// The network file in force, unless this is the first
     #[arg(long, value_name = "FILE")]
     replaces: Option<PathBuf>,
+    /// The delay between the parties, each way. With longer delays, plans spend more bytes to save rounds
+    #[arg(long, value_name = "MS", default_value_t = Links::default().delay_ms)]
+    delay_ms: NonZeroU16,
+    /// The speed of the links between the parties, if it is limited. With slower links, plans send fewer bytes
+    #[arg(long, value_name = "MBIT")]
+    mbit: Option<NonZeroU32>,
     /// The capacities for blocks, from `trefoil tune` [default: no blocks]
     #[arg(long, value_name = "FILE")]
     capacities: Option<PathBuf>,
@@ -176,6 +183,7 @@ fn draft(arguments: Draft) -> Result<(), Failure> {
         schema,
         capacities,
         policy,
+        links: Links { delay_ms: arguments.delay_ms, mbit_s: arguments.mbit },
         parties,
     });
     file.check_entries().or_bad_input("the parties' entries")?;

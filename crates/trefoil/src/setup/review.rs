@@ -44,7 +44,7 @@ pub fn print_line(tag: ChangeTag, text: &str) {
 /// All but the schema, one term on each line.
 fn terms(file: &NetworkFile) -> String {
     // Every field is named, so that a new one cannot go unshown.
-    let Network { hospitals, schema: _, capacities, policy, parties } = file.proposed();
+    let Network { hospitals, schema: _, capacities, policy, links, parties } = file.proposed();
     let mut lines =
         vec![format!("version      {}", file.version()), format!("hospitals    {}", ranges(hospitals))];
     lines.extend(
@@ -52,6 +52,8 @@ fn terms(file: &NetworkFile) -> String {
             format!("capacity     {capacity}, measured on snapshot {}", capacity.measured_at)
         }),
     );
+    let speed = links.mbit_s.map(|mbit_s| format!(", {mbit_s} Mbit/s")).unwrap_or_default();
+    lines.push(format!("links        {} ms each way{speed}", links.delay_ms));
     lines.extend(policy.describe().iter().map(|line| format!("policy       {line}")));
     for (party, info) in parties.iter().enumerate() {
         lines.extend(party_terms(party, info));

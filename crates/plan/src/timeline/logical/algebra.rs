@@ -61,6 +61,7 @@ impl Form {
             Some(_) => false,
             None => match scalar {
                 Scalar::Literal(..) => !is_null(scalar),
+                Scalar::IsNull(_) => true,
                 Scalar::Case { branches, otherwise } => {
                     branches.iter().all(|(_, then)| self.is_never_null(then)) && self.is_never_null(otherwise)
                 }

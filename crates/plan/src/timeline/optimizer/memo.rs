@@ -19,7 +19,7 @@ use crate::timeline::physical::{Emitted, Emitter, Node, NodeId, Nodes, Plan, Rel
 use crate::timeline::{Obstacle, Planned};
 
 /// Scans that take a larger circuit than this are no better than a sort.
-const MAX_OPERATIONS: usize = 1 << 20;
+const MAX_OPERATIONS: usize = 1 << 21;
 /// In the scratch circuit, parameters are planes of this dataset.
 const PARAMETERS: usize = usize::MAX;
 
@@ -107,8 +107,13 @@ impl<'a> Memo<'a> {
 
     /// Adds a node, unless its operator cannot do what it asks.
     pub(super) fn add(&mut self, node: Node) -> Planned<NodeId> {
+        let (size, sorts) = (self.scratch.circuit.size(), node.operator.sorts());
         let id = self.nodes.add(node);
         self.value(id)?;
+        // The limit is for scans that are no better than a sort. The query's budget of steps bounds the sorts.
+        if sorts {
+            self.emitted.max_operations += self.scratch.circuit.size() - size;
+        }
         Ok(id)
     }
 

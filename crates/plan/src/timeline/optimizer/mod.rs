@@ -14,7 +14,6 @@ mod windows;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use trefoil_circuits::tradeoff::weighted_cost_of;
 use trefoil_gates::Cost;
 use trefoil_sql::{ColumnId, Scalar, Type};
 
@@ -25,7 +24,7 @@ use super::logical::layers::AccessPath;
 use super::logical::scalars::{assuming, replaced, size, without_repeats};
 use super::logical::strength::{reduce, reduce_filter};
 use super::physical::{Expression, Node, NodeId, Operator};
-use super::rules::skip_peers;
+use super::rules::{Context, pick_each, skip_peers};
 use super::{Obstacle, Planned};
 pub use layers::FEW_CASES;
 pub use memo::Memo;
@@ -71,6 +70,11 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         self.memo.add(Node { path: self.path, operator })
     }
 
+    /// A cost as one number, by the network's cost model.
+    fn weigh(&self, cost: Cost) -> u64 {
+        self.memo.scratch.circuit.costs.weigh_counted(cost)
+    }
+
     fn names(&self) -> Names<'_> {
         Names { form: self.form, schema: self.memo.scratch.schema, table_group: self.memo.table_group() }
     }
@@ -82,6 +86,10 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         let simplest = self.form.conjuncts(without_repeats(terms.clone()));
         let simplest = self.with_context(|cx| skip_peers::in_filter(cx, simplest));
         let reduced = reduce_filter(self.form, simplest, row);
+        let picked = |cx: &mut Context<'_>| {
+            reduced.into_iter().map(|term| pick_each::at_each_target(cx, term, row, &terms)).collect()
+        };
+        let reduced: Vec<Scalar> = self.with_context(picked);
         let (risky, safe): (Vec<_>, Vec<_>) =
             without_implied(self.form, reduced).into_iter().partition(Scalar::can_fail);
         let (valid, safe) = projections::place_filter(self, row, safe)?;
@@ -107,6 +115,7 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         let simplest = assuming(scalar.clone(), &rows.known);
         let simplest = self.with_context(|cx| skip_peers::in_value(cx, simplest, &rows.known));
         let (reduced, mut inputs) = (reduce(self.form, simplest, rows.row), BTreeMap::new());
+        let reduced = self.with_context(|cx| pick_each::at_each_target(cx, reduced, rows.row, &rows.known));
         let reduced = projections::with_imports(self, rows, reduced, &mut inputs)?;
         let value = self.compute(rows, reduced, inputs)?;
         if rows.known.is_empty() || scalar.children().is_empty() {
@@ -245,7 +254,7 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         }
         let costed: Vec<_> =
             alternatives.into_iter().map(|alternative| self.costed(|o| plan(o, alternative))).collect();
-        match costed.iter().flatten().min_by_key(|(cost, _)| weighted_cost_of(*cost)) {
+        match costed.iter().flatten().min_by_key(|(cost, _)| self.weigh(*cost)) {
             Some(&(_, node)) => Ok(node),
             None => Err(costed.into_iter().find_map(Result::err).unwrap_or(Obstacle::TooExpensive)),
         }

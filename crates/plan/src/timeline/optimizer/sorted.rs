@@ -1,19 +1,21 @@
 //! Where scans in the timeline's order cost too much or cannot do it: a sort within each key, and a move back.
 
-use trefoil_circuits::tradeoff::weighted_cost_of;
 use trefoil_gates::Checkpoint;
 use trefoil_operators::dated::TagRange;
-use trefoil_sql::{Comparison, Scalar, Type};
+use trefoil_sql::{Comparison, Function, Scalar, Type};
 
-use super::{Memo, Optimizer, folds};
-use crate::timeline::Planned;
-use crate::timeline::logical::form::{Form, Row};
-use crate::timeline::logical::lookup::Lookup;
-use crate::timeline::logical::scalars::not_null;
-use crate::timeline::physical::{NodeId, Operator, Relation, SortedScan};
+use super::{Memo, Optimizer, RowSet, folds};
+use crate::timeline::logical::form::{Fold, Form, Kind, Row};
+use crate::timeline::logical::linear::Linear;
+use crate::timeline::logical::lookup::{Lookup, ValueRange};
+use crate::timeline::logical::scalars::{guarded, not_null};
+use crate::timeline::physical::{NodeId, Operator, RangeScan, Relation, SortedScan};
+use crate::timeline::{Obstacle, Planned};
 
 /// No sort takes fewer gates for each row, so none is planned beside scans that do.
-const LEAST_GATES_TO_SORT: u64 = 1500;
+pub const LEAST_GATES_TO_SORT: u64 = 1500;
+/// Likewise for a sort by the key and a value, where [`SORT_GATE_WEIGHT`] is allowed for.
+const LEAST_GATES_TO_SORT_BY_KEY: u64 = 5000;
 /// Nor does it take fewer to move a value through a sort that is there already.
 const LEAST_GATES_TO_MOVE: u64 = 50;
 /// A sort also moves rows in memory and proves the moves, so each of its gates takes the time of two or three others.
@@ -50,7 +52,8 @@ impl Optimizer<'_, '_> {
     pub fn is_sort_cheaper(&mut self, by_sorting: &Relation, by_scans: &Relation) -> bool {
         let costs = [by_sorting, by_scans].map(|relation| {
             let wires = self.memo.table(relation).ok()?.wires();
-            Some(weighted_cost_of(self.tentatively(|o| o.memo.tally.charge(&o.memo.scratch.circuit, &wires))))
+            let cost = self.tentatively(|o| o.memo.tally.charge(&o.memo.scratch.circuit, &wires));
+            Some(self.weigh(cost))
         });
         matches!(costs, [Some(of_sort), Some(of_scans)] if SORT_GATE_WEIGHT * of_sort < of_scans)
     }
@@ -59,6 +62,7 @@ impl Optimizer<'_, '_> {
 /// The cheaper of what `by_scans` and `by_sorting` plan. If neither has a plan, the former says why.
 pub fn unless_scans_are_cheaper<'o, 'a>(
     o: &mut Optimizer<'o, 'a>,
+    least_gates_to_sort: u64,
     by_scans: impl FnOnce(&mut Optimizer<'o, 'a>) -> Planned<NodeId>,
     by_sorting: impl FnOnce(&mut Optimizer<'o, 'a>) -> Planned<NodeId>,
 ) -> Planned<NodeId> {
@@ -69,9 +73,9 @@ pub fn unless_scans_are_cheaper<'o, 'a>(
     let per_row = of_scans.products / o.memo.emitter().timeline(o.path).keys.shape.rows() as u64;
     let is_forced =
         o.memo.scratch.options.prefers_sorts || o.memo.sorts.are_taken && per_row >= LEAST_GATES_TO_MOVE;
-    if (is_forced || per_row >= LEAST_GATES_TO_SORT)
+    if (is_forced || per_row >= least_gates_to_sort)
         && let Ok((of_sort, sorted)) = o.costed(by_sorting)
-        && (is_forced || SORT_GATE_WEIGHT * weighted_cost_of(of_sort) < weighted_cost_of(of_scans))
+        && (is_forced || SORT_GATE_WEIGHT * o.weigh(of_sort) < o.weigh(of_scans))
     {
         return Ok(sorted);
     }
@@ -89,7 +93,7 @@ pub fn look_up<'o, 'a>(
     let rows = [lookup.source, lookup.target];
     let Some(equalities) = equalities(o.form, lookup).filter(|_| !o.memo.sorts.by_scans.contains(&rows))
     else {
-        return by_scans(o);
+        return unless_scans_are_cheaper(o, LEAST_GATES_TO_SORT_BY_KEY, by_scans, |o| range(o, lookup));
     };
     let by_scans_alone = |o: &mut Optimizer<'o, 'a>| {
         o.memo.sorts.by_scans.push(rows);
@@ -97,7 +101,8 @@ pub fn look_up<'o, 'a>(
         o.memo.sorts.by_scans.pop();
         planned
     };
-    unless_scans_are_cheaper(o, by_scans_alone, |o| scan(o, lookup, &equalities))
+    let by_sorting = |o: &mut Optimizer<'o, 'a>| scan(o, lookup, &equalities).or_else(|_| range(o, lookup));
+    unless_scans_are_cheaper(o, LEAST_GATES_TO_SORT, by_scans_alone, by_sorting)
 }
 
 /// A residual predicate that says that a value of the source is one of the target.
@@ -145,4 +150,56 @@ fn scan(o: &mut Optimizer<'_, '_>, lookup: &Lookup, equalities: &[Equality<'_>])
     let is_source = o.filter(lookup.source, &[])?;
     let scan = folds::scan_of(o, &plain, None)?;
     o.add(Operator::SortedScan(Box::new(SortedScan { equal, is_source, scan })))
+}
+
+/// A lookup whose predicates bound one value of the source. In the order of that value, it is a scan.
+fn range(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
+    if o.memo.sorts.by_scans.contains(&[lookup.source, lookup.target]) {
+        return Err(Obstacle::TooExpensive);
+    }
+    let predicates = Lookup { own: Vec::new(), ..lookup.clone() }.to_fold(o.form).select.filter;
+    let range = ValueRange::of(o.form, lookup, &predicates).ok_or(Obstacle::ListsPairs)?;
+    let is_of_value =
+        Linear::of(&lookup.argument).is_some_and(|argument| argument.terms == range.value.terms);
+    let (kind, range) = match lookup.kind {
+        _ if !o.form.reads_only(&lookup.argument, lookup.source) => return Err(Obstacle::ListsPairs),
+        Kind::Max if is_of_value && !range.highs.is_empty() => (Kind::Last, range),
+        Kind::Min if is_of_value && !range.lows.is_empty() => (Kind::Last, range.negated()),
+        Kind::First | Kind::Last => return Err(Obstacle::ListsPairs),
+        kind if range.highs.is_empty() => (kind, range.negated()),
+        kind if range.lows.is_empty() || kind == Kind::Exists => (kind, range),
+        _ => return Err(Obstacle::ListsPairs),
+    };
+    let rows = o.rows(lookup.source, &[lookup.own.clone(), range.value.is_present()].concat())?;
+    let mut tightest = |function, bounds: &[Linear]| match bounds {
+        [only] => o.value_at(lookup.target, &only.to_scalar()),
+        _ => {
+            o.value_at(lookup.target, &Scalar::Call(function, bounds.iter().map(Linear::to_scalar).collect()))
+        }
+    };
+    let high = tightest(Function::Least, &range.highs)?;
+    let low = if range.lows.is_empty() { None } else { Some(tightest(Function::Greatest, &range.lows)?) };
+    let is_apart = o.form.range(lookup.source).tags.is_apart_from(o.form.range(lookup.target).tags);
+    let scan = RangeScan {
+        kind,
+        argument: o.value(&rows, &lookup.argument)?,
+        sources: rows.valid.expect("a filter has a node"),
+        value: o.value_at(lookup.source, &range.value.to_scalar())?,
+        high,
+        low,
+        is_source: if is_apart { Some(o.filter(lookup.source, &[])?) } else { None },
+        max_rows: o.max_rows_of_key(lookup.source, &lookup.own),
+    };
+    let found = o.add(Operator::RangeScan(scan))?;
+    // A bound that is NULL admits no source.
+    let are_bounds = Scalar::all(range.lows.iter().chain(&range.highs).flat_map(Linear::is_present));
+    let Fold { select, kind: asked, argument } = lookup.to_fold(o.form);
+    let whole = o.form.define_fold(select, asked, argument);
+    let named = o.form.name(lookup.target, whole);
+    let result = if kind == Kind::Exists {
+        Scalar::all([are_bounds, named.into()])
+    } else {
+        guarded(vec![are_bounds], named.into())
+    };
+    o.compute(&RowSet::all(lookup.target), result, [(named, found)].into())
 }

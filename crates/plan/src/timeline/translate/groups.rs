@@ -73,11 +73,16 @@ impl Translator<'_, '_> {
                 grouped.push(branch);
                 continue;
             }
+            let pieces = contributions.into_iter().map(|contribution| self.split_keys(contribution));
             let mut layers = Vec::new();
-            for contribution in contributions {
-                for contribution in self.split_keys(contribution)? {
-                    let root = layers::roots(&self.form, &contribution)[0];
-                    layers.push(layers::layer(&mut self.form, &contribution, root, parts));
+            for pieces in apart(pieces.collect::<Planned<Vec<_>>>()?.concat(), |piece| &piece.keys) {
+                if is_one_group(&self.form, &pieces) {
+                    grouped.push(self.one_group(&pieces, keys, parts));
+                    continue;
+                }
+                for piece in pieces {
+                    let root = layers::roots(&self.form, &piece)[0];
+                    layers.push(layers::layer(&mut self.form, &piece, root, parts));
                 }
             }
             for layers in apart(layers, |layer| &layer.keys) {
