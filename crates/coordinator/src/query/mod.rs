@@ -297,7 +297,7 @@ impl Query {
 
     /// The snapshot that it was admitted on.
     fn snapshot(&self) -> Option<Position> {
-        Some(self.started.get()?.as_ref().ok()?.admission.snapshot)
+        Some(self.admission()?.snapshot)
     }
 
     fn view(&self) -> Option<watch::Ref<'_, View>> {

@@ -1,6 +1,7 @@
 //! The real scheduler among simulated workers. A failure replays from the seed in its message.
 
 mod isolation;
+mod links;
 mod world;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -224,17 +225,21 @@ fn workers_keep_to_their_partners_after_a_stall() {
 
 #[test]
 fn every_job_ends_whatever_fails() {
+    for_each_seed(|seed, outlines| storm(seed, outlines, |_, _| ()));
+}
+
+fn for_each_seed(run: fn(u64, &[Arc<GraphSummary>])) {
     let outlines = [scan(1, 5), scan(9, 20), scan(40, 40), butterfly(3)];
     let seeds = std::env::var("TREFOIL_SEEDS").map_or(200, |count| count.parse().unwrap());
     // Seed 167 once found two jobs that each waited for the other's room.
     for seed in 0..seeds {
-        let outcome = std::panic::catch_unwind(|| storm(seed, &outlines));
+        let outcome = std::panic::catch_unwind(|| run(seed, &outlines));
         assert!(outcome.is_ok(), "seed {seed}");
     }
 }
 
-/// Submits jobs and injects faults at random, then repairs all and waits for the jobs.
-fn storm(seed: u64, outlines: &[Arc<GraphSummary>]) {
+/// Submits jobs and injects faults at random, then repairs all and waits for the jobs. `more` follows each step.
+fn storm(seed: u64, outlines: &[Arc<GraphSummary>], more: fn(&mut World, &mut StdRng)) {
     let mut random = StdRng::seed_from_u64(seed);
     let mut world = World::new(std::array::from_fn(|_| random.random_range(1..5)));
     let mut jobs = Vec::new();
@@ -262,6 +267,7 @@ fn storm(seed: u64, outlines: &[Arc<GraphSummary>]) {
                 world.start_coordinator(party);
             }
         }
+        more(&mut world, &mut random);
         world.run_for(Duration::from_millis(random.random_range(0..400)));
     }
     for job in jobs {

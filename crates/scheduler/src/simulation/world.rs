@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trefoil_protocol::job::{Class, JobId};
+use trefoil_protocol::links::{ImpairedLink, Impairment, Target};
 use trefoil_protocol::schedule::{Capacity, Member, Opened, Progress, WorkerId};
 use trefoil_protocol::summary::GraphSummary;
 use trefoil_store::Digest;
@@ -16,7 +17,10 @@ pub const STEP: Duration = Duration::from_millis(5);
 pub const CAPACITY: Capacity = Capacity { cores: 4, memory_bytes: 2 << 30, link_mbit: None };
 const SUSPECT_STEPS: u32 = 30;
 const GIVE_UP_STEPS: u32 = 600;
+/// After so many steps both ends know that a link is dead, and break off whatever waits on it.
+const PROBE_STEPS: u32 = 320;
 
+type Node = (Party, WorkerId);
 type Key = (JobId, AttemptName);
 /// The attempts that compute, by their worker and their rank.
 type Busy = BTreeMap<(WorkerId, u32), u64>;
@@ -62,6 +66,8 @@ pub struct World {
     commands: Vec<SchedulerCommand>,
     /// The parties whose coordinator is down.
     away: BTreeSet<Party>,
+    /// The dead links, each in both directions, and for how many steps they have been.
+    cuts: BTreeMap<[Node; 2], u32>,
     serial: u64,
 }
 
@@ -80,6 +86,7 @@ impl World {
             reports,
             commands,
             away,
+            cuts: BTreeMap::new(),
             serial,
         };
         for (party, count) in workers.into_iter().enumerate() {
@@ -154,7 +161,45 @@ impl World {
                 party,
                 Report::Hello { members: self.machines[party].iter().map(member).collect(), jobs },
             );
+            for id in self.machines[party].keys().copied().collect::<Vec<_>>() {
+                self.report_links((party, id));
+            }
         }
+    }
+
+    pub fn cut(&mut self, [a, b]: [Node; 2]) {
+        self.cuts.entry([a, b]).or_default();
+        self.cuts.entry([b, a]).or_default();
+    }
+
+    pub fn heal(&mut self) {
+        std::mem::take(&mut self.cuts).into_keys().for_each(|[from, _]| self.report_links(from));
+    }
+
+    fn report_links(&mut self, from: Node) {
+        let known = self.cuts.iter().filter(|(ends, steps)| ends[0] == from && **steps >= PROBE_STEPS);
+        let dead = |(&[_, (party, id)], _): (&[Node; 2], _)| ImpairedLink {
+            to: Target::Worker(party, id),
+            impairment: Impairment::Dead,
+        };
+        self.report(from.0, Report::Links(from.1, known.map(dead).collect()));
+    }
+
+    fn probe_links(&mut self) {
+        self.cuts.values_mut().for_each(|steps| *steps += 1);
+        let found = self.cuts.iter().filter(|(_, steps)| **steps == PROBE_STEPS).map(|(ends, _)| ends[0]);
+        found.collect::<Vec<_>>().into_iter().for_each(|from| self.report_links(from));
+    }
+
+    /// For how long the oldest dead link that an attempt needs has been dead: for gates, or to fetch an input.
+    fn cut_for(&self, job: JobId, real: &Real) -> Option<u32> {
+        let own = real.placement.workers;
+        let gates = (0..PARTIES).map(|party| [party, (party + 1) % PARTIES].map(|end| (end, own[end])));
+        let inputs = real.unsettled.iter().filter_map(|&input| self.attempts.get(&(job, input)));
+        let fetches = inputs.filter(|input| !input.placement.checkpoint).flat_map(|input| {
+            (0..PARTIES).map(move |party| [(party, own[party]), (party, input.placement.workers[party])])
+        });
+        gates.chain(fetches).filter_map(|ends| self.cuts.get(&ends).copied()).max()
     }
 
     fn opened(&self, job: JobId) -> Opened {
@@ -206,6 +251,7 @@ impl World {
             self.commands.push(self.scheduler.heartbeat(self.now));
         }
         self.miss_heartbeats();
+        self.probe_links();
         self.work();
     }
 
@@ -322,6 +368,11 @@ impl World {
     fn advance(&mut self, (job, name): Key, busy: &Busy) {
         let real = &self.attempts[&(job, name)];
         let Some(machines) = self.running(real) else { return };
+        match if self.cuts.is_empty() { None } else { self.cut_for(job, real) } {
+            Some(PROBE_STEPS..) => return self.fail(job, name),
+            Some(_) => return,
+            None => {}
+        }
         let share = |(&id, machine): (_, &Machine)| {
             let rank = self.rank(job);
             let more_urgent: u64 = busy.range((id, 0)..(id, rank)).map(|(_, attempts)| attempts).sum();
