@@ -32,7 +32,7 @@ use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
 use trefoil_store::Scratch;
 use trefoil_wire::mesh::Mesh;
 use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
-use trefoil_wire::{Endpoint, Sender, Service};
+use trefoil_wire::{Endpoint, Sender, Service, WireError};
 
 use self::attempt::Attempt;
 use self::cache::StoredPlanes;
@@ -128,6 +128,7 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
     });
     tracing::info!(%gate_address, %fetch_address, "worker started");
     let _stop = StopAttempts(worker.clone());
+    let _watching = worker.start_watching_links().map_err(WireError::from)?;
     let fetches = trefoil_node::asynchronous(fetches)?;
     let record = async {
         while let Some((attempt, state)) = reported.recv().await {
@@ -136,8 +137,7 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
     };
     let (commands, fetches) = (worker.take_commands(), fetch::serve(&worker, fetches));
     let work = async {
-        let upkeep = async { tokio::join!(worker.forget_when_orphaned(), worker.watch_links()) };
-        tokio::join!(commands, upkeep, worker.keep_reporting(), record, fetches)
+        tokio::join!(commands, worker.forget_when_orphaned(), worker.keep_reporting(), record, fetches)
     };
     tokio::select! {
         _ = work => {}

@@ -5,10 +5,13 @@
 //! finds: the scheduler decides how to go round it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use trefoil_node::meter::{Meter, PROBE_PERIOD};
 use trefoil_node::probe_port;
 use trefoil_protocol::links::{ImpairedLink, Impairment, Neighbour, Target};
@@ -152,8 +155,19 @@ impl Links {
 }
 
 impl Worker {
+    /// Watches the links until the result is dropped. It takes a thread and a runtime of its own: behind the thousands
+    /// of reads of a large merge, the probes would wait so long that every link seemed dead.
+    pub(crate) fn start_watching_links(self: &Arc<Self>) -> io::Result<DropGuard> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let (worker, stop) = (self.clone(), CancellationToken::new());
+        let guard = stop.clone().drop_guard();
+        let watch = move || runtime.block_on(stop.run_until_cancelled(worker.watch_links()));
+        std::thread::Builder::new().name("link probes".into()).spawn(watch)?;
+        Ok(guard)
+    }
+
     /// Probes the worker's links for ever, and tells the coordinator of each change.
-    pub(crate) async fn watch_links(&self) {
+    async fn watch_links(&self) {
         let (mut probes, mut known) = (JoinSet::new(), Vec::new());
         loop {
             tokio::time::sleep(PROBE_PERIOD).await;
