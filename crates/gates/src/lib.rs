@@ -19,6 +19,7 @@ mod program;
 mod route;
 pub mod rows;
 mod staging;
+mod tally;
 mod wire;
 
 pub use circuit::{Circuit, Cost, Label, Mark};
@@ -27,4 +28,5 @@ pub use linear::{Linear, Pattern};
 pub use plain::Plain;
 pub use program::{Factor, Gates, Program};
 pub use route::{Piece, Route};
+pub use tally::{Checkpoint, Tally};
 pub use wire::{Shape, Wire};

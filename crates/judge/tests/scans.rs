@@ -255,3 +255,28 @@ fn a_count_in_a_far_window_keeps_the_order_of_a_day() {
         );
     }
 }
+
+#[test]
+fn values_in_a_band_agree_with_the_general_operators() {
+    let mut rng = StdRng::seed_from_u64(5);
+    for _ in 0..150 {
+        let odd = Odd::new(&mut rng);
+        let (low, step): (i32, i32) = (rng.random_range(-6..=6), rng.random_range(1..=5));
+        let high = low + [0, 1, rng.random_range(0..40)][rng.random_range(0..3)];
+        let [x, y] = [(); 2].map(|()| ["a", "b", "a", "p"][rng.random_range(0..4)]);
+        let offset = |row| format!("({row}.d + ({row}.v + 3) * {step})");
+        let differences = [
+            format!("y.d - {}", offset("x")),
+            format!("x.d - {}", offset("y")),
+            format!("{} - {}", offset("y"), offset("x")),
+            format!("y.v * {step} - x.v"),
+            "EXTRACT(DOY FROM x.d)::int - y.v".to_owned(),
+            "y.d - DATE '1970-01-01' - x.v".to_owned(),
+        ];
+        let difference = &differences[rng.random_range(0..differences.len())];
+        let more = ["", "", "AND y.v <> x.v", "AND y.d > x.d", "AND y.v > 4"][rng.random_range(0..5)];
+        let matches = format!("FROM {y} y WHERE y.k = x.k AND {difference} BETWEEN {low} AND {high} {more}");
+        let sql = format!("SELECT x.k, x.d, x.v, EXISTS (SELECT 1 {matches}) FROM {x} x");
+        assert!(odd.check(&sql) || more.contains("x."), "no rule for {sql}");
+    }
+}

@@ -8,8 +8,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use trefoil_operators::dated::TagRange;
+use trefoil_operators::dated::{Bounds, Interval, TagRange};
 use trefoil_sql::{Bound, ColumnId, ColumnIds, Frame, FrameUnit, Scalar, Type, WindowFunction};
+
+use super::signature::Signatures;
 
 /// A variable for one row of the timeline.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,6 +20,15 @@ pub struct Row(usize);
 impl Row {
     /// The first row of each key. Padding rows count as such, but no filter is true of their key.
     pub const HEAD: Row = Row(0);
+
+    /// The row with this number in a signature.
+    pub(super) fn numbered(number: usize) -> Row {
+        Row(number)
+    }
+
+    pub(super) fn number(self) -> usize {
+        self.0
+    }
 }
 
 impl fmt::Display for Row {
@@ -125,12 +136,33 @@ pub struct Window {
     pub function: WindowFunction,
     /// A count or a rank may stop anywhere from this number on.
     pub cap: Option<u128>,
+    /// Whether a row that has a peer of its date on the side that the function looks at may see itself instead.
+    pub skips_peers: bool,
+}
+
+/// Whether any row `source` that passes `filter` has `low <= value < low + width`, where `low` is that of `row`.
+/// It is right where `low` is not NULL, and keeps to the `bounds`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Band {
+    pub row: Row,
+    pub source: Row,
+    pub filter: Vec<Scalar>,
+    pub value: Scalar,
+    pub low: Scalar,
+    pub width: u128,
+    pub bounds: Bounds,
+    /// The days from the row within which any such source is known to lie.
+    pub days: Interval,
+    /// Whether `value` depends on the date alone, and never falls with it.
+    pub is_ordered: bool,
+    /// A value of the source and one of the row, neither NULL, that must differ too.
+    pub differs: Option<[Scalar; 2]>,
 }
 
 /// Where a column's values come from.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Definition {
-    /// The key, which all rows contribution.
+    /// The key, which all rows share.
     Key,
     /// The column by which the timeline orders a key's rows. We call it the date.
     Date(Row),
@@ -163,14 +195,7 @@ pub enum Definition {
         bits: usize,
         is_nullable: bool,
     },
-    /// Whether any row `source` lies in the `width` days that begin `offset` days after the date of `row`.
-    /// It is right where that row has a date, and the offset is not negative.
-    AnyAfter {
-        row: Row,
-        source: Row,
-        offset: Scalar,
-        width: u128,
-    },
+    AnyInBand(Box<Band>),
     /// A column of a relation of one row, by its place among the plan's parameters.
     Global(usize),
 }
@@ -187,11 +212,14 @@ pub struct Storage {
     pub tables: BTreeMap<usize, (TagRange, usize)>,
 }
 
-/// The rows and columns of one query. Equal definitions are one column.
+/// The rows and columns of one query. Equal definitions are one column, whatever the rows that they bind.
 pub struct Form {
     ids: ColumnIds,
     ranges: Vec<Range>,
-    picks: BTreeMap<Select, Row>,
+    signatures: Signatures,
+    /// The picks and the folds, by their signatures.
+    picks: BTreeMap<(Fold, Vec<Row>), Row>,
+    folds: BTreeMap<(Fold, Vec<Row>), ColumnId>,
     columns: BTreeMap<Definition, ColumnId>,
     definitions: BTreeMap<ColumnId, (Definition, Rows)>,
     /// Whether the key can be NULL.
@@ -206,11 +234,13 @@ impl Form {
     /// An empty form, whose columns are numbered from `ids`.
     pub fn new(ids: ColumnIds, storage: Storage) -> Form {
         let Storage { is_key_nullable, is_date_nullable, first_of_key, rows, tables } = storage;
-        let (ranges, picks, columns, definitions, date_type) = Default::default();
+        let (ranges, signatures, picks, folds, columns, definitions, date_type) = Default::default();
         let mut form = Form {
             ids,
             ranges,
+            signatures,
             picks,
+            folds,
             columns,
             definitions,
             is_key_nullable,
@@ -262,13 +292,15 @@ impl Form {
     /// `presence` is a cheaper way to tell that a key has one, if the caller knows any.
     pub fn new_pick(&mut self, base: Row, filter: Vec<Scalar>, presence: Option<Vec<Scalar>>) -> Row {
         let select = Select::of(base, filter);
-        if let Some(&known) = self.picks.get(&select) {
+        let signature =
+            self.signature(&Fold { select: select.clone(), kind: Kind::Exists, argument: Scalar::TRUE });
+        if let Some(&known) = self.picks.get(&signature) {
             return known;
         }
         let pick = self.new_subset(base, select.filter.clone());
         let presence = presence.unwrap_or_else(|| self.exists(Select::of(pick, Vec::new())));
         self.ranges[pick.0].presence = Some(presence);
-        self.picks.insert(select, pick);
+        self.picks.insert(signature, pick);
         pick
     }
 
@@ -279,12 +311,12 @@ impl Form {
 
     /// Says what a pick was picked from.
     pub fn note_candidates(&mut self, pick: Row, candidates: Candidates) {
-        self.ranges[pick.0].candidates = Some(candidates);
+        self.ranges[pick.0].candidates.get_or_insert(candidates);
     }
 
     /// The rows of which no key has two.
     pub fn picks(&self) -> impl Iterator<Item = Row> {
-        self.picks.values().copied()
+        self.picks.values().copied().collect::<Rows>().into_iter()
     }
 
     /// Whether no key has two such rows.
@@ -305,11 +337,22 @@ impl Form {
         if let Definition::Date(_) = definition {
             self.date_type = Some(ty);
         }
-        let id = self.ids.fresh(ty);
+        let mut id = self.ids.fresh(ty);
+        if let Definition::Fold(fold) = &definition {
+            let signature = self.signature(fold);
+            id = *self.folds.entry(signature).or_insert(id);
+        }
         let free = self.free_in_definition(&definition);
         self.columns.insert(definition.clone(), id);
-        self.definitions.insert(id, (definition, free));
+        self.definitions.entry(id).or_insert((definition, free));
         id.into()
+    }
+
+    fn signature(&mut self, fold: &Fold) -> (Fold, Vec<Row>) {
+        let mut signatures = std::mem::take(&mut self.signatures);
+        let signature = signatures.of_fold(self, fold);
+        self.signatures = signatures;
+        signature
     }
 
     /// A column that stands for an expression about `row`.
@@ -373,9 +416,9 @@ impl Form {
             | Definition::Stored { row, .. }
             | Definition::Tag { row, .. }
             | Definition::Moved { row, .. }
-            | Definition::AnyAfter { row, .. }
             | Definition::Window(Window { row, .. })
             | Definition::Gap { window: Window { row, .. }, .. } => Rows::from([*row]),
+            Definition::AnyInBand(band) => Rows::from([band.row]),
             Definition::Fold(Fold { select, argument, .. }) => {
                 &self.free_in(select.filter.iter().chain([argument])) - &select.rows
             }

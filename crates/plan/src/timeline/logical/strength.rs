@@ -10,7 +10,8 @@ use trefoil_sql::{AggregateFunction, Arithmetic, Comparison, Function, Scalar, T
 use super::algebra::UNORDERED;
 use super::form::{Definition, Fold, Form, Kind, Ordering, Row, Select, Window};
 use super::linear::{Linear, difference, difference_in};
-use super::scalars::{all_in_turn, is_null, not_null, rises_with, zero};
+use super::lookup::Lookup;
+use super::scalars::{all_in_turn, is_null, is_true, not_null, rises_with, zero};
 
 /// Beyond this, a total that stops saves too little.
 const HIGHEST_CAP: i128 = 1 << 24;
@@ -33,6 +34,8 @@ fn reduce_terms(form: &mut Form, terms: Vec<Scalar>, row: Row, gap_bits: usize) 
     // Where a gap must be short, having no neighbour need not be told from having a far one.
     let tests = terms.iter().filter_map(|term| as_gap_test(form, term));
     let short: Vec<Window> = tests.filter(|test| test.days.high.is_some()).map(|test| test.window).collect();
+    let terms =
+        terms.into_iter().flat_map(|term| without_extreme(form, &term, row).unwrap_or(vec![term])).collect();
     let terms = near_picks(form, terms, row);
     let reduce = |term: Scalar| {
         by_gap(form, &term, gap_bits, &short).unwrap_or_else(|| reduce_with(form, term, row, gap_bits))
@@ -180,7 +183,7 @@ fn is_count(form: &Form, scalar: &Scalar) -> bool {
     }
 }
 
-/// The bits of a gap that all the comparisons in `scalars` can contribution.
+/// The bits of a gap that all the comparisons in `scalars` can share.
 fn gap_bits(form: &Form, scalars: &[Scalar]) -> usize {
     let mut longest = 0;
     for scalar in scalars {
@@ -209,6 +212,42 @@ fn as_gap_test(form: &Form, scalar: &Scalar) -> Option<GapTest> {
         let days = if is_earlier { difference(scalar, own, other) } else { difference(scalar, other, own) }?;
         Some(GapTest { window: window.clone(), days }).filter(|test| test.reach() < LONGEST_GAP)
     })
+}
+
+/// A test of the nearest date that only a sort could find, as tests for a row: `Min(s.date: p) <= y` is true just
+/// where `Exists(s: p AND s.date <= y)` is.
+fn without_extreme(form: &mut Form, term: &Scalar, row: Row) -> Option<Vec<Scalar>> {
+    let (column, fold, source) = term.columns().into_iter().find_map(|column| {
+        let Definition::Fold(fold) = form.definition(column) else { return None };
+        let source = form.date_of(&fold.argument).filter(|&source| fold.select.only_row() == Some(source))?;
+        let is_wanted =
+            matches!(fold.kind, Kind::Min | Kind::Max) && !form.reads(term, source) && source != row;
+        is_wanted.then(|| (Scalar::from(column), fold.clone(), source))
+    })?;
+    if term.can_fail() || Lookup::new(form, &fold, source, row).residual.is_empty() {
+        return None;
+    }
+    let dated = fold.select.and([not_null(fold.argument.clone())]);
+    if *term == column.clone().is_null() {
+        return Some(vec![!is_true(Scalar::all(form.exists(dated)))]);
+    }
+    if *term == not_null(column.clone()) {
+        return Some(form.exists(dated));
+    }
+    let mut terms = Vec::new();
+    for slack in Linear::inequalities(term)? {
+        let &factor @ (1 | -1) = slack.terms.get(&column)? else { return None };
+        let slack = slack.with_term_as(&column, &fold.argument);
+        if (factor < 0) == (fold.kind == Kind::Min) {
+            terms.extend(form.exists(dated.and([slack.at_least_zero()])));
+        } else {
+            let others = slack.terms.keys().filter(|&other| *other != fold.argument).cloned().map(not_null);
+            terms.extend(form.exists(dated.and(others)));
+            let fails = Linear { constant: -slack.constant - 1, ..slack.negated() };
+            terms.push(!is_true(Scalar::all(form.exists(dated.and([fails.at_least_zero()])))));
+        }
+    }
+    Some(terms)
 }
 
 /// Turns the conditions on the days between `row` and a pick into a window, which carries fewer bits.

@@ -3,16 +3,18 @@
 //! A scan can do a fold over one row whose only relation to the target is a window of days. Any other fold is
 //! rewritten by the rules, until only such folds are left.
 
-use trefoil_operators::dated::{self, Interval};
+use trefoil_circuits::scan::Direction;
+use trefoil_operators::dated::{self, Interval, TagRange};
 use trefoil_schema::DerivedColumn;
 use trefoil_sql::{Comparison, Scalar, Type};
 
 use super::layers::FEW_CASES;
 use super::{Optimizer, sorted, windows};
-use crate::timeline::logical::form::{Definition, Fold, Kind, Row, Select};
+use crate::timeline::logical::form::{Band, Definition, Fold, Kind, Row, Select};
 use crate::timeline::logical::lookup::Lookup;
 use crate::timeline::logical::scalars::{is_true, not_null, replaced, rises_with};
-use crate::timeline::physical::{NodeId, Operator, Runs, Scan};
+use crate::timeline::physical::{BandScan, NodeId, Operator, Runs, Scan};
+use crate::timeline::rules::enumerate_values::Case;
 use crate::timeline::rules::{self, NotApplicable, Rule, enumerate_values, nest_join};
 use crate::timeline::{Obstacle, Planned};
 
@@ -115,12 +117,12 @@ fn plan_rewritten(
 
 /// Goes through the values of one row's part in the predicates, unless a sample of them shows a sort to be cheaper.
 fn enumerate(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Result<NodeId, NotApplicable> {
-    let cases = o.with_context(|cx| enumerate_values::split(cx, fold))?;
-    let plan = |o: &mut Optimizer<'_, '_>, cases: &[(Select, Scalar)]| {
+    let splits = o.with_context(|cx| enumerate_values::splits(cx, fold))?;
+    let plan = |o: &mut Optimizer<'_, '_>, cases: &[Case]| {
         let value = enumerate_values::combine(o.form, fold, cases.to_vec());
         plan_rewritten(o, target, Rewritten { rule: "one scan for each value", value })
     };
-    let plan_all = |o: &mut Optimizer<'_, '_>| {
+    let plan_all = |o: &mut Optimizer<'_, '_>, cases: &[Case]| {
         if cases.len() > FEW_CASES {
             // The first pays for what all of them have in common.
             plan(o, &cases[..1])?;
@@ -129,9 +131,10 @@ fn enumerate(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Result<Node
             let wires = o.memo.value(middle)?.wires();
             o.extrapolate_wires(sample, &wires)?;
         }
-        plan(o, &cases)
+        plan(o, cases)
     };
-    plan_all(o).map_err(|_| NotApplicable::Because("a scan for each value would cost more than a sort"))
+    let planned = splits.iter().find_map(|cases| plan_all(o, cases).ok());
+    planned.ok_or(NotApplicable::Because("a scan for each value would cost more than a sort"))
 }
 
 /// If the only predicate is that both rows lie in one period, such as a month, those periods.
@@ -220,4 +223,40 @@ pub fn scan_of(o: &mut Optimizer<'_, '_>, lookup: &Lookup, periods: Option<Runs>
         _ => None,
     };
     Ok(Scan { kind, argument, sources, window, periods, has_date, is_single, takes_nearest, max_rows })
+}
+
+/// See [`Band`].
+pub fn band(o: &mut Optimizer<'_, '_>, band: &Band) -> Planned<NodeId> {
+    let rows = o.rows(band.source, &band.filter)?;
+    // An ordered value has to be right between the sources too.
+    let value =
+        if band.is_ordered { o.value_at(band.source, &band.value)? } else { o.value(&rows, &band.value)? };
+    let differs = match &band.differs {
+        Some([theirs, own]) => Some([o.value(&rows, theirs)?, o.value_at(band.row, own)?]),
+        None => None,
+    };
+    let [source, target] = [band.source, band.row].map(|row| o.form.range(row).tags);
+    let timeline = o.memo.emitted.whole();
+    let directions =
+        if band.days.low >= Some(1) || target != TagRange::HEAD && timeline.precedes(target, source) {
+            vec![Direction::Backward]
+        } else if band.days.high.is_some_and(|high| high < 0)
+            || source != TagRange::HEAD && timeline.precedes(source, target)
+        {
+            vec![Direction::Forward]
+        } else {
+            vec![Direction::Forward, Direction::Backward]
+        };
+    let band = BandScan {
+        sources: rows.valid.expect("a filter has a node"),
+        value,
+        low: o.value_at(band.row, &band.low)?,
+        width: band.width,
+        bounds: band.bounds,
+        is_ordered: band.is_ordered,
+        differs,
+        can_match_itself: directions.len() > 1 && !source.is_apart_from(target),
+        directions,
+    };
+    o.add(Operator::Band(band))
 }

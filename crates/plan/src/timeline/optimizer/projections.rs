@@ -8,7 +8,6 @@
 use std::collections::BTreeMap;
 
 use trefoil_circuits::tradeoff::weighted_cost_of;
-use trefoil_gates::Mark;
 use trefoil_sql::{ColumnId, Scalar, Type};
 
 use super::{Optimizer, RowSet};
@@ -67,7 +66,7 @@ fn is_native(o: &Optimizer<'_, '_>, column: ColumnId, table: usize) -> bool {
         Definition::Moved { from, .. } => is_here(from),
         Definition::Fold(ref fold) => fold.select.rows.iter().all(|&row| form.is_of(row, table)),
         Definition::Window(ref window) | Definition::Gap { ref window, .. } => form.is_of(window.row, table),
-        Definition::AnyAfter { source, .. } => form.is_of(source, table),
+        Definition::AnyInBand(ref band) => form.is_of(band.source, table) && form.is_of(band.row, table),
     }
 }
 
@@ -80,7 +79,7 @@ fn is_expensive(form: &Form, column: ColumnId) -> bool {
                 || form.free_in(filter).len() > 1
                 || filter.iter().any(|term| reads_expensive(form, term))
         }
-        Definition::Window(_) | Definition::Gap { .. } | Definition::AnyAfter { .. } => true,
+        Definition::Window(_) | Definition::Gap { .. } | Definition::AnyInBand(_) => true,
         Definition::Moved { value, .. } => reads_expensive(form, value),
         _ => false,
     }
@@ -194,14 +193,11 @@ fn on_cheapest_path(
     if o.memo.best.contains_key(&(named, row, AccessPath::Timeline)) {
         return Ok(named.into());
     }
-    let mut best = o.value_at(row, &all)?;
-    // Whole costs are compared. What a loser has built is at hand, and would look free the next time.
-    let (here, is_forced) =
-        (o.memo.cost_since(Mark::default(), best)?, o.memo.scratch.options.prefers_projections);
+    let (here, mut best) = o.costed(|o| o.value_at(row, &all))?;
+    let is_forced = o.memo.scratch.options.prefers_projections;
     if (is_forced || here.gates > GATES_TO_MOVE * o.form.range(Row::HEAD).max_rows as u64)
-        && let Ok(exported) = export(o, row, terms, table)
-        && (is_forced
-            || weighted_cost_of(o.memo.cost_since(Mark::default(), exported)?) < weighted_cost_of(here))
+        && let Ok((there, exported)) = o.costed(|o| export(o, row, terms, table))
+        && (is_forced || weighted_cost_of(there) < weighted_cost_of(here))
     {
         best = exported;
     }

@@ -9,6 +9,7 @@ mod any_different;
 mod compare_with_extreme;
 mod count_by_maxima;
 mod decide_by_ranges;
+mod differ_in_some_bit;
 mod distribute_total;
 pub mod enumerate_values;
 mod expand_least;
@@ -16,12 +17,14 @@ mod first_row_in_window;
 mod month_lengths;
 mod nearest_in_window;
 pub mod nest_join;
-mod offset_window;
+mod pick_the_extreme;
 mod same_day_as_nearest;
+pub mod skip_peers;
 mod split_disjunction;
 mod split_window;
 #[cfg(test)]
 mod testing;
+mod value_in_band;
 mod walk;
 
 use trefoil_sql::Scalar;
@@ -52,7 +55,7 @@ use NotApplicable::{Because, OtherShape};
 
 /// The rules for a lookup with residual predicates. A stage is tried only if those before it give no plan.
 pub const FOR_RESIDUALS: &[&[&dyn Rule]] = &[
-    &[&offset_window::OffsetWindow],
+    &[&value_in_band::ValueInBand],
     &[&decide_by_ranges::DecideByRanges, &same_day_as_nearest::SameDayAsNearest, &expand_least::ExpandLeast],
     &[
         &compare_with_extreme::CompareWithExtreme,
@@ -60,7 +63,12 @@ pub const FOR_RESIDUALS: &[&[&dyn Rule]] = &[
         &split_window::SplitWindow::InThree,
         &month_lengths::MonthLengths,
     ],
-    &[&any_different::AnyDifferent, &split_disjunction::SplitDisjunction, &distribute_total::DistributeTotal],
+    &[
+        &any_different::AnyDifferent,
+        &differ_in_some_bit::DifferInSomeBit,
+        &split_disjunction::SplitDisjunction,
+        &distribute_total::DistributeTotal,
+    ],
 ];
 
 /// The rules that replace the scan of a plain lookup, wherever they apply.
@@ -68,7 +76,8 @@ pub const INSTEAD_OF_A_SCAN: &[&dyn Rule] =
     &[&count_by_maxima::CountByMaxima, &nearest_in_window::NearestInWindow];
 
 /// The rules that compete with that scan.
-pub const BESIDE_A_SCAN: &[&dyn Rule] = &[&first_row_in_window::FirstRowInWindow];
+pub const BESIDE_A_SCAN: &[&dyn Rule] =
+    &[&first_row_in_window::FirstRowInWindow, &pick_the_extreme::PickTheExtreme];
 
 /// What a rule may use: the logical form, and public facts about values.
 pub struct Context<'c> {
