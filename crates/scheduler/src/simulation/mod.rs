@@ -225,14 +225,16 @@ fn workers_keep_to_their_partners_after_a_stall() {
 
 #[test]
 fn every_job_ends_whatever_fails() {
-    for_each_seed(|seed, outlines| storm(seed, outlines, |_, _| ()));
+    for_each_seed(200, |seed, outlines| storm(seed, outlines, |_, _| ()));
 }
 
-fn for_each_seed(run: fn(u64, &[Arc<GraphSummary>])) {
+/// `TREFOIL_SEEDS` gives another count, and `TREFOIL_FIRST_SEED` where to begin.
+fn for_each_seed(usual_count: u64, run: fn(u64, &[Arc<GraphSummary>])) {
     let outlines = [scan(1, 5), scan(9, 20), scan(40, 40), butterfly(3)];
-    let seeds = std::env::var("TREFOIL_SEEDS").map_or(200, |count| count.parse().unwrap());
+    let setting = |name, usual| std::env::var(name).map_or(usual, |value| value.parse().unwrap());
+    let first = setting("TREFOIL_FIRST_SEED", 0);
     // Seed 167 once found two jobs that each waited for the other's room.
-    for seed in 0..seeds {
+    for seed in first..first + setting("TREFOIL_SEEDS", usual_count) {
         let outcome = std::panic::catch_unwind(|| run(seed, &outlines));
         assert!(outcome.is_ok(), "seed {seed}");
     }
