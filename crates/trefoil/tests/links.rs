@@ -130,9 +130,13 @@ fn a_cut_between_parties_gives_exit_3_from_queries_and_from_status() {
     cut(gate_ports(&network, 2));
     let down = status(&network);
     assert_eq!(down.code, Some(3), "{}", down.stdout);
+    let ticket = Ended::of(network.client("query", "researcher").args(["--detach", COUNT])).succeeds();
+    // It began later, so the detached query has by then waited for longer than one that is not detached.
     count(&network).fails(3, &[]);
     assert!(status(&network).stdout.contains("No worker of party 1 has a link to a worker of party 2."));
     heal();
+    let fetched = Ended::of(network.client("fetch", "researcher").args(["--format", "csv", ticket.trim()]));
+    assert_eq!(fetched.succeeds(), "n\n3\n");
     assert_works(&network, "healed");
     status(&network).succeeds();
 }

@@ -9,6 +9,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use trefoil_node::Quota;
@@ -29,6 +30,7 @@ const RECORDS_PER_WRITE: usize = 100;
 const MAX_REASON_CHARS: usize = 500;
 /// With so many records waiting for the catalog, no more queries are taken.
 const MAX_UNWRITTEN: usize = 1024;
+const PAGES_AT_ONCE: usize = 16;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
@@ -183,9 +185,11 @@ async fn read_since<E, Read: Future<Output = Result<Page, E>>>(
     mut take: impl FnMut(u64, Entry),
 ) -> Result<(), E> {
     let mut entries = Entries::default();
-    for page in (0..=read(0).await?.newest).rev() {
-        let records: Vec<Record> =
-            read(page).await?.records.iter().filter_map(|bytes| decode(bytes)).collect();
+    // A takeover waits for a day's pages.
+    let mut pages =
+        futures::stream::iter((0..=read(0).await?.newest).rev()).map(&read).buffered(PAGES_AT_ONCE);
+    while let Some(page) = pages.next().await {
+        let records: Vec<Record> = page?.records.iter().filter_map(|bytes| decode(bytes)).collect();
         let is_far_enough = records.first().is_some_and(|oldest| oldest.time_s < since_s);
         for record in records.into_iter().rev() {
             let number = record.previous.number.saturating_add(1);

@@ -58,6 +58,7 @@ pub struct Job {
     pub stalled_since: Option<Instant>,
     /// When any of its attempts last moved on.
     pub last_progress: Instant,
+    pub is_detached: bool,
     pub has_scratch: bool,
     pub last_fault: Option<String>,
     /// By all attempts.
@@ -83,6 +84,7 @@ impl Job {
             view: watch::Sender::new(View { tasks: (0, needed), ..View::default() }),
             stalled_since: Some(Instant::now()),
             last_progress: Instant::now(),
+            is_detached: false,
             last_fault: None,
             sent_bytes: 0,
             last_watched: Instant::now(),
@@ -110,9 +112,13 @@ impl Job {
         self.view.is_closed() && (!self.is_background() || now - self.last_watched > LINGER)
     }
 
-    pub fn has_waited_too_long(&self, now: Instant) -> bool {
+    /// A detached query's time begins only when the `last_outage` has ended.
+    pub fn has_waited_too_long(&self, now: Instant, last_outage: Instant) -> bool {
         let timeout = TIMEOUT[usize::from(self.is_background())];
-        self.stalled_since.is_some_and(|since| now - since > timeout)
+        let start = |since: Instant| {
+            if self.is_detached { last_outage.clamp(since, since + MAX_OUTAGE) } else { since }
+        };
+        self.stalled_since.is_some_and(|since| now - start(since) > timeout)
             && self.view.borrow().ended.is_none()
             && !self.outlasts_outage(now)
     }

@@ -78,7 +78,9 @@ pub struct JobTable {
     /// The workers that left without being drained, and when; the oldest first.
     lost_workers: VecDeque<(SocketAddr, Instant)>,
     /// Whether the coordinator, or every worker, gets no answer from the store.
-    lacks_store: bool,
+    pub(super) lacks_store: bool,
+    /// When no job could run, or the store was down, for the last time.
+    last_outage: Instant,
 }
 
 /// Jobs.
@@ -105,6 +107,7 @@ impl JobTable {
             neighbours: Vec::new(),
             lost_workers: VecDeque::new(),
             lacks_store: false,
+            last_outage: last_tick,
         }
     }
 
@@ -186,6 +189,10 @@ impl JobTable {
         }
     }
 
+    pub fn detach(&mut self, id: JobId) {
+        self.jobs.entry(id).and_modify(|job| job.is_detached = true);
+    }
+
     pub fn plan(&self, id: JobId) -> Option<Arc<Plan>> {
         self.jobs.get(&id).map(|job| job.plan.clone())
     }
@@ -248,7 +255,11 @@ impl JobTable {
 
         let abandoned = self.jobs.iter_mut().filter_map(|(&id, job)| job.is_abandoned(now).then_some(id));
         abandoned.collect::<Vec<_>>().into_iter().for_each(|id| self.close(id, None));
-        let stalled = self.jobs.iter().filter_map(|(&id, job)| job.has_waited_too_long(now).then_some(id));
+        if self.last_ready.is_none() || self.lacks_store {
+            self.last_outage = now;
+        }
+        let is_overdue = |job: &Job| job.has_waited_too_long(now, self.last_outage);
+        let stalled = self.jobs.iter().filter_map(|(&id, job)| is_overdue(job).then_some(id));
         for id in stalled.collect::<Vec<_>>() {
             let why = match (self.workers.is_empty(), self.last_ready) {
                 (true, _) => "it has no worker",

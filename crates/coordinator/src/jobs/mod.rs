@@ -188,6 +188,16 @@ impl Jobs {
         &self.scratch
     }
 
+    /// Whether the coordinator, or every worker, gets no answer from the store.
+    pub(crate) fn lacks_store(&self) -> bool {
+        self.job_table.lock().lacks_store
+    }
+
+    /// Nobody waits at a terminal for this job, so it may wait out an outage.
+    pub(crate) fn detach(&self, job: JobId) {
+        self.job_table.lock().detach(job);
+    }
+
     pub(crate) fn worker_ids(&self) -> Vec<WorkerId> {
         self.job_table.lock().worker_ids().into_iter().collect()
     }

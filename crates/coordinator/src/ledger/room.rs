@@ -1,4 +1,4 @@
-//! Telling hospitals that the store is full, where they would otherwise wait for a merge that cannot end.
+//! Telling hospitals that the store or the catalog is full or down, where they would otherwise wait for a merge that cannot end.
 
 use std::convert::Infallible;
 
@@ -27,12 +27,15 @@ impl Ledger {
         Ok(())
     }
 
-    /// Fails if uploads have been waiting, and the store has just refused a write.
+    /// Fails if no snapshot can be stored here at present.
     pub(super) fn check_writable(&self) -> Result<(), Failure> {
-        if *self.refuses_writes.borrow() {
-            return Err(Failure::Unavailable("its store refuses writes, and may be full".into()));
-        }
-        Ok(())
+        let faults = [
+            (self.parts.term.is_failing(), "its catalog takes no writes"),
+            (self.parts.jobs.lacks_store(), "its store does not answer"),
+            (*self.refuses_writes.borrow(), "its store refuses writes, and may be full"),
+        ];
+        let fault = faults.into_iter().find(|(is_present, _)| *is_present);
+        fault.map_or(Ok(()), |(_, why)| Err(Failure::Unavailable(why.into())))
     }
 
     /// Tries a write now and again while uploads wait. A store that is only slow does not fail it.

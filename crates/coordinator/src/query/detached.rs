@@ -15,7 +15,7 @@ use trefoil_node::Retention;
 use trefoil_protocol::approval::Basis;
 use trefoil_protocol::audit::Question;
 use trefoil_protocol::job::Outcome;
-use trefoil_protocol::query::{Admission, Refusal};
+use trefoil_protocol::query::{Admission, MAX_OUTAGE, Refusal};
 use trefoil_protocol::retention::{Stage, StoredResult, Ticket, Waiting};
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
@@ -109,6 +109,13 @@ impl Detached {
         self.write(name, Some(&ended)).await?;
         *record = ended;
         Ok(())
+    }
+
+    /// A result that has been computed is worth waiting out an outage of the catalog for.
+    async fn await_catalog(&self) {
+        while (RETRY_PAUSE..MAX_OUTAGE).contains(&self.term.since_renewal()) {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
     }
 
     async fn forget(&self, name: &str) -> Result<(), StoreError> {
@@ -282,6 +289,7 @@ impl Queries {
             trail.note_refusal(&refusal.to_string());
         }
         for _ in 0..STORE_TRIES {
+            self.detached.await_catalog().await;
             let Err(error) = self.detached.end(&name, query.label, &ending).await else { break };
             tracing::warn!(%error, "cannot store a detached query's result");
             tokio::time::sleep(RETRY_PAUSE).await;
@@ -294,10 +302,12 @@ impl Queries {
     async fn outcome_of(&self, query: &Query) -> Result<(Admission, Outcome), Refusal> {
         let started =
             query.started.get_or_init(|| self.start(query)).await.as_ref().map_err(Refusal::clone)?;
+        self.jobs.detach(started.admission.job);
         let mut view = started.view.clone();
         let ended = view.wait_for(|view| view.ended.is_some()).await.ok().and_then(|view| view.ended.clone());
         let ended = ended.ok_or_else(|| Failure::Unavailable("the coordinator is stopping".into()))?;
         let outcome = ended.map_err(Failure::from)?;
+        self.detached.await_catalog().await;
         query.trail().expect("it has started").clear_for_answer().await?;
         Ok((started.admission.clone(), outcome))
     }

@@ -6,6 +6,7 @@
 //! and the catalog still has all that was written before.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,8 @@ pub struct Term {
     note: watch::Sender<Vec<u8>>,
     /// When the last pulse was written.
     renewed: watch::Sender<Instant>,
+    /// Whether the last pulse has failed.
+    is_failing: AtomicBool,
 }
 
 impl Term {
@@ -62,7 +65,15 @@ impl Term {
             match campaign(&*catalog, candidate, &claim, timeout, &mut challenge).await {
                 Ok(revision) => {
                     let (note, renewed) = (watch::Sender::default(), watch::Sender::new(Instant::now()));
-                    return Self { catalog, claim, fence: Fence::new(revision), pulse_period, note, renewed };
+                    return Self {
+                        catalog,
+                        claim,
+                        fence: Fence::new(revision),
+                        pulse_period,
+                        note,
+                        renewed,
+                        is_failing: false.into(),
+                    };
                 }
                 Err(error) => tracing::warn!(%error, "cannot stand for election yet"),
             }
@@ -74,7 +85,9 @@ impl Term {
     pub async fn hold(&self) -> StoreError {
         loop {
             sleep(self.pulse_period).await;
-            match self.pulse().await {
+            let pulse = self.pulse().await;
+            self.is_failing.store(matches!(pulse, Err(StoreError::Catalog(_))), Ordering::Relaxed);
+            match pulse {
                 Ok(()) => _ = self.renewed.send_replace(Instant::now()),
                 Err(error @ (StoreError::Fenced | StoreError::WentBack)) => return error,
                 Err(error) => tracing::warn!(%error, "cannot renew this coordinator's term"),
@@ -95,6 +108,11 @@ impl Term {
         self.note.send_replace(note);
     }
 
+    /// Whether the catalog has refused the last pulse, or not answered it.
+    pub fn is_failing(&self) -> bool {
+        self.is_failing.load(Ordering::Relaxed)
+    }
+
     /// How long ago the catalog last took a pulse.
     pub fn since_renewal(&self) -> Duration {
         self.renewed.borrow().elapsed()
@@ -113,6 +131,10 @@ impl Term {
 
     /// Makes the writes, all or none, if [`Term::confirm`] would succeed.
     pub async fn write(&self, writes: &[Cell<'_>]) -> Result<(), StoreError> {
+        // Writes take turns, so a queue of them would each wait for the timeout of the one before.
+        if self.is_failing() {
+            return Err(StoreError::catalog("it takes no writes"));
+        }
         self.fence.write(&*self.catalog, writes).await
     }
 
