@@ -59,6 +59,7 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 - [shared-scans](shared-scans.md): why waiting queries do not share a scan.
 - [links](links.md): threads for gates, an imitated delay, and 40 ms of entropy.
 - [operating](operating.md): telling which party is slow, and stopping a node.
+- [years](years.md): a full etcd, a log that only grows, and a withdrawal among 6,570 batches.
 - [partial-failures](partial-failures.md): finding a dead link, going round it, and what "ready" means.
 - [identity-and-audit](identity-and-audit.md): letting people in, and writing down what they ask.
 - [audit-restoration](audit-restoration.md): copying lost queries from the other parties, and whose word to take.

@@ -20,7 +20,8 @@ second would be 360,000 connections a second among 300 workers. So a worker prob
 links into a party only while one of them is in doubt: 4 a second when idle, and 128 at most.
 
 What it cannot see: a link that passes small packets and not large ones, or only the connections that exist already. Those are left to
-TCP's user timeout and to the doubling of late tasks. A link held to 64 kbit/s was not named, and work went round it all the same.
+TCP's user timeout and to the doubling of late tasks. A link held to 64 kbit/s was not named, and cost a gap of up to 6 s. A probe with a payload would see it, but
+would measure the far process too.
 
 ## Going round it
 
@@ -53,5 +54,8 @@ tested by it. It runs only when somebody looks, so the tests that compare all tr
 **Wrong guesses.** The first version gave back a test that had ended a quarter of a second before, and two of the new tests caught
 it saying ready after a cut. And the first rehearsal lost a whole timeline at all three parties with no fault at all: SeaweedFS's parts find
 each other by sockets in /tmp, named by their ports, so the three stores were one. The new check that a write is listed at once is what pointed there.
+
+We also thought that a kernel's answer made the probes immune to load. But the *asker* can be busy: behind the 10,000 reads of a large withdrawal,
+a worker's probes waited so long in its own runtime that it called every link dead, and broke off 19 attempts. They now have a thread of their own.
 
 [docs/faults.md](../docs/faults.md) has the figures.
