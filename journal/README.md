@@ -22,6 +22,7 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 - [scan-trees](scan-trees.md): the shape of a scan's tree, which trades gates for rounds.
 - [date-windows](date-windows.md): windows of days by scans, and the help that is stored for them.
 - [narrow-copies](narrow-copies.md): the small tables kept a second time on their own, and moving a bit there and back.
+- [blocks](blocks.md): patients padded to whole blocks in one timeline; what gains, what loses, and why there are no tiers.
 - [fewer-scans](fewer-scans.md): waits between scans that algebra removes, and those that it does not.
 - [grouped-counts](grouped-counts.md): counts, sums, maxima and percentiles by group, with no sort.
 - [stored-orders](stored-orders.md): rows partitioned at night, so that a bit is counted once and not once for each group.
@@ -33,6 +34,8 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 
 - [sql-front-end](sql-front-end.md): DataFusion's planner, behind a pass that respells the query.
 - [scan-planner](scan-planner.md): a normal form in which joins on the patient become scans.
+- [spelling](spelling.md): queries that mean the same, and a grammar that checks that they cost the same; CTEs planned once.
+- [sorting-within-keys](sorting-within-keys.md): a patient's rows in another order for a while, and totals of totals.
 - [first-sight](first-sight.md): what each new set of cohort queries cost before anything was changed for it.
 - [joins-by-sorting](joins-by-sorting.md): the other joins; which list their pairs, and which only sum them.
 - [disclosure-policy](disclosure-policy.md): why there are two sets of rules with a steward between them, and how cells are masked.

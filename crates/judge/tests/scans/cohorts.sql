@@ -471,3 +471,9 @@ covered AS (SELECT *, MAX(stop) OVER (PARTITION BY patient_id ORDER BY start_dat
 numbered AS (SELECT *, SUM(CASE WHEN covered_to IS NULL OR start_date > covered_to + 10 THEN 1 ELSE 0 END)
                        OVER (PARTITION BY patient_id ORDER BY start_date, stop) AS era FROM covered)
 SELECT COUNT(*), SUM(days) FROM (SELECT MAX(stop) - MIN(start_date) AS days FROM numbered GROUP BY patient_id, era) eras;
+SELECT COUNT(*) FILTER (WHERE longest >= 7), COUNT(*) FILTER (WHERE NOT (longest < 2)), COUNT(*) FILTER (WHERE (least_code <= 'E04') IS NULL), COUNT(*) FILTER (WHERE NOT (cheapest > 50.01)),
+    COUNT(any_long), COUNT(*) FILTER (WHERE all_long), COUNT(*) FILTER (WHERE NOT any_long) FROM (
+    SELECT patient_id, MAX(length_of_stay) AS longest, MIN(dx_code) AS least_code, MIN(charge) AS cheapest, BOOL_OR(length_of_stay > 2) AS any_long,
+    BOOL_AND(length_of_stay > 0) AS all_long FROM encounters WHERE enc_type <> 'AV' GROUP BY 1) t;
+SELECT kinds, COUNT(*), SUM(visits) FROM (SELECT s.patient_id, s.admit_date, s.enc_type, COUNT(DISTINCT e.dx_group) FILTER (WHERE e.dx_group IN (2, 3, 6)) AS kinds, COUNT(e.patient_id) AS visits
+    FROM (SELECT DISTINCT patient_id, admit_date, enc_type FROM encounters) s LEFT JOIN encounters e ON e.patient_id = s.patient_id AND e.admit_date < s.admit_date GROUP BY 1, 2, 3) t GROUP BY 1;

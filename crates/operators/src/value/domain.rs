@@ -30,11 +30,18 @@ impl Value {
     /// The same value in the rows where it is known to be in `set`, and so not NULL.
     pub(crate) fn restricted(&self, set: &Set) -> Value {
         let sets: Vec<Set> = self.possible.as_deref().into_iter().chain([set]).cloned().collect();
-        Value {
-            null: Wire::ZERO,
-            possible: Some(Arc::new(Set::shared_by(&sets, sets.len()))),
-            ..self.clone()
+        let (possible, mut form) = (Set::shared_by(&sets, sets.len()), self.form.clone());
+        // The bits that all its texts begin with need not be compared or moved.
+        if let Form::Bytes(bits) = &mut form
+            && let flips = possible.flips_among_texts(bits.len() / 8)
+            && let ([first, .., end], 0) = (&flips[..], flips.len() % 2)
+        {
+            let varying = (first ^ (end - 1_u8)).bits() as usize;
+            for (place, bit) in bits.iter_mut().enumerate().skip(varying) {
+                *bit = Wire::constant(first.bit(place as u64));
+            }
         }
+        Value { null: Wire::ZERO, possible: Some(Arc::new(possible)), form, ..self.clone() }
     }
 
     /// The same text, known to be the first `count` characters of `whole`. It may then have few possibilities.

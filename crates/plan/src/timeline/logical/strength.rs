@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use trefoil_circuits::scan::Direction;
 use trefoil_circuits::word::bits_for;
 use trefoil_operators::dated::Interval;
-use trefoil_sql::{AggregateFunction, Arithmetic, Comparison, Function, Scalar, Type, WindowFunction};
+use trefoil_sql::{
+    AggregateFunction, Arithmetic, Comparison, Function, Scalar, Type, WindowFunction, simplify,
+};
 
 use super::algebra::UNORDERED;
 use super::form::{Definition, Fold, Form, Kind, Ordering, Row, Select, Window};
@@ -57,7 +59,7 @@ fn reduce_with(form: &mut Form, scalar: Scalar, row: Row, gap_bits: usize) -> Sc
             let value = reduce_with(form, *value, row, gap_bits);
             let value =
                 if let Some(cap) = cap { capped(form, value, cap.max(1).unsigned_abs()) } else { value };
-            value.compare(how, *bound)
+            simplify(value.compare(how, *bound))
         }
         Scalar::Call(Function::Least, values) if values[0].ty() == Type::Integer => {
             let cap = values

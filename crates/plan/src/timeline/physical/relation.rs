@@ -18,7 +18,8 @@ impl Emitter<'_, '_> {
                 let shape = self.timeline(self.nodes[*valid].path).keys.shape;
                 let valid = self.flag(*valid)?;
                 let columns = columns.iter().map(|&(id, node)| Ok((id, self.value(node)?)));
-                Table { shape, valid, columns: columns.collect::<Planned<_>>()? }
+                let table = Table { shape, valid, columns: columns.collect::<Planned<_>>()? };
+                self.thinned(table)
             }
             Relation::Empty(columns) => Table::literal(&mut self.lowering.circuit, columns, &[]),
             Relation::Append(inputs) => {
@@ -50,6 +51,19 @@ impl Emitter<'_, '_> {
         })
     }
 
+    /// A table of keys has one row for each block. But one that has the key itself stays where it is, since it is
+    /// known there to be in the key's order.
+    fn thinned(&mut self, table: Table) -> Table {
+        if self.has_stored_key(&table) {
+            return table;
+        }
+        let thinned = table.thinned(&mut self.lowering.circuit);
+        if let Some(&flagged) = self.emitted.flagged_keys.get(&table.valid) {
+            self.emitted.flagged_keys.insert(thinned.valid, flagged);
+        }
+        thinned
+    }
+
     fn aggregate(&mut self, table: Table, max_rows: usize, totals: &Totals) -> Table {
         let step = self.lowering.begin("total over all keys".to_owned(), Purpose::Group);
         let table = self.lowering.general().aggregate_table(table, max_rows, &totals.keys, &totals.calls);
@@ -66,7 +80,9 @@ impl Emitter<'_, '_> {
         let step = self.lowering.begin("total over all keys".to_owned(), Purpose::Group);
         let Lowering { circuit: c, faults, schema, sizes, .. } = &mut *self.lowering;
         let indexes = stored_indexes(c, schema, sizes, table.shape);
-        let key_counts = Some(KeyCounts { starts: runs.first, counts: &totals.key_counts });
+        let halvings = (runs.shape.len / table.shape.len).ilog2();
+        let starts = (0..halvings).fold(runs.first, |starts, _| c.unzip(starts, 1).0);
+        let key_counts = Some(KeyCounts { starts, counts: &totals.key_counts });
         match aggregate_with_keys(c, faults, &table, &totals.keys, &totals.calls, &indexes, key_counts) {
             Some(table) => Ok(self.end_totals(step, table, totals)),
             None => {
