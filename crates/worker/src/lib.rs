@@ -298,7 +298,12 @@ impl Worker {
             }
             Command::Forget(sibling) => self.siblings.forget(sibling),
             Command::Neighbours(mut all) => {
-                all.retain(|other| other.id != self.mesh.address());
+                let parties = &self.endpoint.network().parties;
+                let may_be_dialled = |other: &Neighbour| {
+                    other.party == self.endpoint.party()
+                        || parties[other.party].may_have_worker_at(other.address.ip())
+                };
+                all.retain(|other| other.id != self.mesh.address() && may_be_dialled(other));
                 self.links.set_neighbours(all.iter().copied());
                 all.retain(|other| other.party == self.endpoint.party());
                 holdings.siblings = all;
