@@ -24,10 +24,7 @@ pub struct Request {
 }
 
 /// Which snapshot a query reads. The researcher signs it, so no party can put an older one in its place.
-///
-/// It is encoded as the one number that a request has always ended in, since audit logs outlast releases.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(from = "u64", into = "u64")]
 pub enum Reading {
     /// The party's newest.
     Newest {
@@ -36,24 +33,6 @@ pub enum Reading {
     },
     /// The one with this number, which must be kept, or be the newest.
     Retained(u64),
-}
-
-/// Marks a [`Reading::Retained`]. No log is that long.
-const RETAINED: u64 = 1 << 63;
-
-impl From<Reading> for u64 {
-    fn from(reading: Reading) -> u64 {
-        match reading {
-            Reading::Newest { at_least } => at_least.min(RETAINED - 1),
-            Reading::Retained(number) => number.min(RETAINED - 1) | RETAINED,
-        }
-    }
-}
-
-impl From<u64> for Reading {
-    fn from(code: u64) -> Reading {
-        code.checked_sub(RETAINED).map_or(Reading::Newest { at_least: code }, Reading::Retained)
-    }
 }
 
 impl Request {
@@ -131,20 +110,4 @@ pub enum Refusal {
     /// Anything else.
     #[error(transparent)]
     Failed(#[from] Failure),
-}
-
-#[cfg(test)]
-mod tests {
-    use trefoil_store::{decode, encode};
-
-    use super::*;
-
-    #[test]
-    fn requests_in_old_audit_logs_keep_their_bytes() {
-        let old = encode(&(Digest::default(), "SELECT 1", 300u64));
-        let request: Request = decode(&old).unwrap();
-        assert!(matches!(request.reading, Reading::Newest { at_least: 300 }));
-        assert_eq!(encode(&request), old);
-        assert!(matches!(decode(&encode(&Reading::Retained(300))), Some(Reading::Retained(300))));
-    }
 }

@@ -16,6 +16,10 @@ use zeroize::Zeroizing;
 
 use crate::{Party, Peer, Role, WireError};
 
+/// The format of all that is signed, or kept in a catalog. Each signature names it and covers it. It changes when a
+/// release can no longer read the records of the one before.
+pub const RECORD_VERSION: u8 = 1;
+
 /// Bytes from the operating system's generator.
 pub fn random_bytes<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];
@@ -43,7 +47,8 @@ impl PrivateKey {
 
     /// Signs `message`. The `context` names the purpose, so that no signature serves two.
     pub fn sign(&self, context: &str, message: &[u8]) -> Signature {
-        Signature(self.pair().sign(&blake3::derive_key(context, message)).as_ref().to_vec())
+        let bytes = self.pair().sign(&signed_bytes(RECORD_VERSION, context, message)).as_ref().to_vec();
+        Signature { version: RECORD_VERSION, bytes }
     }
 
     /// A secret that only this key's holder can compute, another for each `context`.
@@ -90,9 +95,9 @@ impl PublicKey {
     /// Whether `signature` is this key's, on `message`, for the purpose `context`.
     #[must_use]
     pub fn verifies(&self, context: &str, message: &[u8], signature: &Signature) -> bool {
-        UnparsedPublicKey::new(&ED25519, &self.0)
-            .verify(&blake3::derive_key(context, message), &signature.0)
-            .is_ok()
+        let (key, signed) =
+            (UnparsedPublicKey::new(&ED25519, &self.0), signed_bytes(signature.version, context, message));
+        signature.version == RECORD_VERSION && key.verify(&signed, &signature.bytes).is_ok()
     }
 }
 
@@ -112,20 +117,30 @@ impl From<PublicKey> for String {
 
 /// An Ed25519 signature.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Signature(Vec<u8>);
+pub struct Signature {
+    /// The [`RECORD_VERSION`] of what was signed.
+    version: u8,
+    bytes: Vec<u8>,
+}
+
+fn signed_bytes(version: u8, context: &str, message: &[u8]) -> Vec<u8> {
+    [&[version][..], &blake3::derive_key(context, message)].concat()
+}
 
 impl fmt::Display for Signature {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        self.0.iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+        [self.version].iter().chain(&self.bytes).try_for_each(|byte| write!(f, "{byte:02x}"))
     }
 }
 
 impl Signature {
     /// Reads back what `Display` wrote.
     pub fn from_hex(hex: &str) -> Option<Self> {
+        let (version, hex) = hex.split_at_checked(2)?;
         let (first, second) = hex.split_at_checked(64)?;
         let [first, second] = [first, second].map(|half| blake3::Hash::from_hex(half).ok());
-        Some(Self([*first?.as_bytes(), *second?.as_bytes()].concat()))
+        let bytes = [*first?.as_bytes(), *second?.as_bytes()].concat();
+        Some(Self { version: u8::from_str_radix(version, 16).ok()?, bytes })
     }
 }
 

@@ -31,7 +31,7 @@ pub use channel::{Channel, Receiver, Sender};
 pub use endpoint::{Endpoint, Service, VERSION as PROTOCOL_VERSION};
 pub use error::WireError;
 pub use identity::{Peer, Role};
-pub use keys::{Authority, Credential, PrivateKey, PublicKey, Signature, random_bytes};
+pub use keys::{Authority, Credential, PrivateKey, PublicKey, RECORD_VERSION, Signature, random_bytes};
 pub use network::{Network, PartyInfo, Policy, Profile, SigningKey, SigningKeys};
 pub use network_file::NetworkFile;
 pub use revocation::Revocations;

@@ -3,6 +3,7 @@
 mod cheating;
 #[cfg(target_os = "linux")]
 mod floods;
+mod formats;
 mod independence;
 mod message;
 mod tapped;

@@ -1,0 +1,134 @@
+//! A network's catalogs and stores, as the first release with this record format wrote them.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use trefoil_client::upload::{Acknowledgment, list_batches_against, withdraw};
+use trefoil_client::{audit, query};
+use trefoil_node::dev::DevNetwork;
+use trefoil_schema::Datum;
+use trefoil_store::{Entry, Manifest, catalog, decode, encode};
+use trefoil_wire::{PARTIES, Policy, RECORD_VERSION, Role};
+
+use crate::ledger::tests::cluster::{Cluster, SCHEMA};
+
+/// Bytes by name, in hexadecimal.
+type Named = BTreeMap<String, String>;
+
+#[derive(Serialize, Deserialize)]
+struct Fixture {
+    /// Made for this file, and of no other use.
+    keys: DevNetwork,
+    receipts: Vec<Acknowledgment>,
+    catalogs: Vec<Named>,
+    stores: Vec<Named>,
+}
+
+fn bytes_of(hex: &str) -> Vec<u8> {
+    (0..hex.len()).step_by(2).map(|at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap()).collect()
+}
+
+fn read_files(root: &Path, folder: &Path, files: &mut Named) {
+    for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+        if path.is_dir() {
+            read_files(root, &path, files);
+        } else {
+            files.insert(
+                path.strip_prefix(root).unwrap().display().to_string(),
+                super::hex(&fs::read(&path).unwrap()),
+            );
+        }
+    }
+}
+
+async fn assert_sum(cluster: &Cluster, sum: i64) {
+    let researcher = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+    let sql = "SELECT SUM(p) FROM (SELECT person AS p FROM visits GROUP BY person) t";
+    assert_eq!(query::run(&researcher, sql, None, drop).await.unwrap().rows.rows, [[Datum::Integer(sum)]]);
+}
+
+impl Fixture {
+    fn path() -> PathBuf {
+        let name = format!("formats/records-{RECORD_VERSION}-manifest-{}.json", Manifest::FORMAT);
+        Path::new(env!("CARGO_MANIFEST_DIR")).join(name)
+    }
+
+    async fn record() -> Self {
+        let cluster = Cluster::start();
+        let receipts = vec![
+            cluster.upload(1, "first", &[10, 30, 30]).await.unwrap(),
+            cluster.upload(2, "second", &[200]).await.unwrap(),
+        ];
+        assert_sum(&cluster, 240).await;
+        let (mut catalogs, mut stores) = (vec![Named::new(); PARTIES], vec![Named::new(); PARTIES]);
+        (0..PARTIES).for_each(|party| cluster.kill_party(party));
+        for party in 0..PARTIES {
+            let catalog = catalog::open(cluster.path(party, "catalog").to_str().unwrap()).await.unwrap();
+            let cells = catalog.list("").await.unwrap().into_iter();
+            catalogs[party].extend(cells.map(|(key, value)| (key, super::hex(&value))));
+            read_files(&cluster.path(party, "store"), &cluster.path(party, "store"), &mut stores[party]);
+        }
+        Self { keys: cluster.keys.clone(), receipts, catalogs, stores }
+    }
+
+    /// Starts a network with these keys and this data, on ports of its own.
+    async fn start(&self) -> Cluster {
+        let (mut cluster, mut keys) = (Cluster::stopped(SCHEMA, Policy::Open), self.keys.clone());
+        for party in 0..PARTIES {
+            keys.network.parties[party].coordinators = cluster.network.parties[party].coordinators.clone();
+            let catalog = catalog::open(cluster.path(party, "catalog").to_str().unwrap()).await.unwrap();
+            for (key, value) in &self.catalogs[party] {
+                assert!(catalog.swap(&[], &[(key, Some(&bytes_of(value)))]).await.unwrap());
+            }
+            for (name, content) in &self.stores[party] {
+                let path = cluster.path(party, "store").join(name);
+                fs::create_dir_all(path.parent().unwrap()).unwrap();
+                fs::write(path, bytes_of(content)).unwrap();
+            }
+        }
+        cluster
+            .hospitals
+            .iter_mut()
+            .for_each(|(&number, it)| *it = keys.profile(Role::Hospital(number)).unwrap());
+        (cluster.network, cluster.keys) = (keys.network.clone(), keys);
+        (0..PARTIES).for_each(|party| cluster.start_party(party));
+        cluster
+    }
+}
+
+#[tokio::test]
+async fn stored_data_of_this_format_is_read_queried_and_merged() {
+    if super::is_recording() && !Fixture::path().exists() {
+        fs::write(Fixture::path(), serde_json::to_vec_pretty(&Fixture::record().await).unwrap()).unwrap();
+    }
+    let fixture: Fixture =
+        serde_json::from_slice(&fs::read(Fixture::path()).expect("see docs/formats.md")).unwrap();
+    for (_, entry) in fixture.catalogs[0].iter().filter(|(key, _)| key.starts_with("log/")) {
+        assert_eq!(encode(&decode::<Entry>(&bytes_of(entry)).unwrap()), bytes_of(entry));
+    }
+
+    let cluster = fixture.start().await;
+    assert_sum(&cluster, 240).await;
+    assert!(fixture.receipts.iter().all(|receipt| receipt.is_signed_in(&cluster.network)));
+    assert_eq!(list_batches_against(&cluster.hospitals[&1], &fixture.receipts).await.unwrap().len(), 1);
+    let auditor = cluster.keys.profile(Role::Auditor("eve".into())).unwrap();
+    let report = audit::audit(&auditor, &Default::default()).await.unwrap();
+    assert_eq!((report.queries.len(), report.findings, report.notes), (2, vec![], vec![]));
+
+    // The first merge reads the old timeline, and the second the old batches.
+    cluster.upload(3, "third", &[1]).await.unwrap();
+    assert_sum(&cluster, 241).await;
+    withdraw(&cluster.hospitals[&2], "second").await.unwrap();
+    assert_sum(&cluster, 41).await;
+}
+
+#[tokio::test]
+async fn a_catalog_of_another_format_is_refused() {
+    let cluster = Cluster::stopped(SCHEMA, Policy::Open);
+    let catalog = catalog::open(cluster.path(0, "catalog").to_str().unwrap()).await.unwrap();
+    assert!(catalog.swap(&[], &[(&format!("format/{}", RECORD_VERSION + 1), Some(b"1"))]).await.unwrap());
+    let term = catalog::Term::win(catalog, "a", crate::ELECTION_TIMEOUT).await;
+    assert!(term.check_format().await.unwrap_err().to_string().contains("go back to that release"));
+}
