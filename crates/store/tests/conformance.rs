@@ -33,6 +33,7 @@ async fn s3_is_a_store() {
     let shares = Shares::open(&servers.store()).unwrap();
     until_ok(|| shares.folders()).await;
     is_a_store(&servers.store()).await;
+    assert!(matches!(&shares.inspect().await[..], [warning] if warning.contains("SeaweedFS")));
 }
 
 #[tokio::test]
@@ -48,6 +49,30 @@ async fn etcd_is_a_catalog_even_with_a_member_down() {
     let catalog = open(&servers.catalog()).await;
     until_ok(|| catalog.get("anything")).await;
     is_a_catalog(&servers.catalog()).await;
+}
+
+#[tokio::test]
+#[ignore = "needs etcd"]
+async fn etcd_that_is_full_of_old_values_recovers_and_stays_small() {
+    let (folder, servers) = (TempDir::new().unwrap(), servers());
+    let _members = [0, 1, 2].map(|member| {
+        let mut command = servers.etcd(member, folder.path());
+        command.arg("--quota-backend-bytes=4000000");
+        Server::start(command)
+    });
+    let (catalog, value) = (open(&servers.catalog()).await, vec![7; 20_000]);
+    let write = async || catalog.swap(&[], &[("pulse", Some(&value))]).await;
+    until_ok(write).await;
+    while write().await.is_ok() {}
+    until_ok(|| async { catalog.compact().await.and(write().await) }).await;
+    for _ in 0..30 {
+        catalog.compact().await.unwrap();
+        // etcd compacts in the background.
+        sleep(TIMEOUT).await;
+        for _ in 0..10 {
+            write().await.unwrap();
+        }
+    }
 }
 
 #[tokio::test]
@@ -74,6 +99,11 @@ async fn is_a_store(location: &str) {
         assert_eq!(shares.get(&id).await.unwrap().commitment(), id.commitment);
     }
     assert_eq!(BTreeSet::from_iter(shares.folders().await.unwrap()), [upload, timelines].into());
+    let many = (0..=u8::MAX).map(|byte| Folder::Upload(Digest([byte; 32])));
+    for folders in [[upload, timelines].into(), many.chain([timelines]).collect()] {
+        let all = [written, seeded, raw].map(|id| (id.folder, id.commitment));
+        assert_eq!(shares.list_all(folders).await.unwrap(), all.into());
+    }
     notices_damage(location, &shares, written).await;
 
     shares.retain(timelines, &[seeded.commitment].into()).await.unwrap();
@@ -81,6 +111,7 @@ async fn is_a_store(location: &str) {
     shares.retain(upload, &BTreeSet::new()).await.unwrap();
     assert_eq!(shares.list(upload).await.unwrap(), BTreeSet::new());
     assert!(matches!(shares.read(&raw, &[0]).await, Err(StoreError::Damaged(_))));
+    shares.test_writing("test").await.unwrap();
     has_scratch_space(&Scratch::open(location).unwrap()).await;
 }
 
@@ -214,17 +245,41 @@ async fn keeps_a_log_and_repairs_it(location: &str, term: Arc<Term>) {
     logs[0] = log(0, term.clone()).await.unwrap();
     assert_eq!(logs[0].history().head().number, 0);
     exchange(&logs).await;
-    assert_eq!(log(0, term).await.unwrap().history().head(), head);
+    assert_eq!(log(0, term.clone()).await.unwrap().history().head(), head);
+
+    // However long the log gets, the catalog keeps little of it, and a page that is lost comes back.
+    for _ in 0..200 {
+        let snapshot = Snapshot { parent: logs[0].history().head(), ..Snapshot::default() };
+        let signatures = [logs[1].sign(&snapshot).await.unwrap(), logs[2].sign(&snapshot).await.unwrap()];
+        logs[0].propose(async { Ok::<_, LogError>((snapshot, signatures)) }).await.unwrap();
+        exchange(&logs).await;
+    }
+    let head = logs[0].history().head();
+    for _ in 0..2 {
+        logs[0].archive().await.unwrap();
+        assert_eq!(open(location).await.list("log/").await.unwrap().len(), 202 - 128);
+        assert_eq!(log(0, term.clone()).await.unwrap().history().head(), head);
+        std::fs::write(folders[0].path().join("log-pages/1/content"), "damage").unwrap();
+        logs[0] = log(0, term.clone()).await.unwrap();
+        assert_eq!(logs[0].history().head().number, 64);
+        while logs[0].history().head() != head {
+            run_round(&logs, 0).await;
+        }
+    }
 }
 
 async fn exchange(logs: &[Log]) {
     for party in [0, 1, 2, 0, 1, 2] {
-        let ask = async |question| {
-            let [a, b] = [1, 2].map(|step| (party + step) % 3);
-            Ok::<_, LogError>([(a, logs[a].excerpt(question).await?), (b, logs[b].excerpt(question).await?)])
-        };
-        assert!(logs[party].run_round(ask).await.unwrap());
+        assert!(run_round(logs, party).await);
     }
+}
+
+async fn run_round(logs: &[Log], party: usize) -> bool {
+    let ask = async |question| {
+        let [a, b] = [1, 2].map(|step| (party + step) % 3);
+        Ok::<_, LogError>([(a, logs[a].excerpt(question).await?), (b, logs[b].excerpt(question).await?)])
+    };
+    logs[party].run_round(ask).await.unwrap()
 }
 
 async fn open(location: &str) -> Arc<dyn Catalog> {

@@ -14,10 +14,12 @@ mod output;
 mod progress;
 mod proxy;
 mod query;
+mod remerge;
 mod serve;
 mod setup;
 mod shell;
 mod status;
+mod steward;
 mod synth;
 
 use std::process::ExitCode;
@@ -49,6 +51,12 @@ enum Command {
     /// Keep a snapshot, so that figures can be made again after later uploads
     #[command(subcommand)]
     Snapshots(keeping::Snapshots),
+    /// List, add or remove what stewards have approved for you
+    #[command(subcommand)]
+    Approvals(steward::Approvals),
+    /// Approve studies and queries, and release results, as a steward
+    #[command(subcommand)]
+    Steward(steward::Command),
     /// Show a query's plan and what it will cost, without running it
     Explain(explain::Arguments),
     /// Ask queries at a prompt
@@ -65,7 +73,7 @@ enum Command {
     Withdraw(hospital::Withdraw),
     /// Verify the three parties' logs of who asked what, and compare them
     Audit(audit::Arguments),
-    /// Get a profile, as a hospital, a researcher or an auditor
+    /// Get a profile, as a hospital, a researcher, a steward or an auditor
     #[command(subcommand)]
     Enrol(setup::enrol::Command),
     /// Make a party's keys, its nodes' settings and its clients' certificates
@@ -79,6 +87,8 @@ enum Command {
     Log(log::Command),
     /// Show each party's nodes, queue, snapshot and alarms, and what is slow
     Status(status::Arguments),
+    /// Make the timelines anew from the raw batches, with an auditor's profile
+    Remerge(ProfileOption),
     /// Run one coordinator or worker
     Node(serve::Arguments),
     /// Stop a node on this machine without failing a query
@@ -102,6 +112,8 @@ impl Command {
             Command::Tickets(profile) => keeping::tickets(profile).await,
             Command::Discard(arguments) => keeping::discard(arguments).await,
             Command::Snapshots(command) => keeping::snapshots(command).await,
+            Command::Approvals(command) => steward::approvals(command),
+            Command::Steward(command) => steward::run(command).await,
             Command::Explain(arguments) => explain::run(arguments).await,
             Command::Shell(profile) => shell::run(profile).await,
             Command::Console(arguments) => console::run(arguments).await,
@@ -115,6 +127,7 @@ impl Command {
             Command::Network(command) => setup::network::run(command),
             Command::Log(command) => log::run(command).await,
             Command::Status(arguments) => status::run(arguments).await,
+            Command::Remerge(profile) => remerge::run(profile).await,
             Command::Node(arguments) => serve::run(arguments).await,
             Command::Drain(arguments) => serve::drain::run(arguments).await,
             Command::Dev(command) => dev::run(command).await,

@@ -2,8 +2,9 @@
 
 use tokio::sync::oneshot;
 use trefoil_plan::{Query as Plan, ResultLayout};
+use trefoil_protocol::approval::Permit;
 use trefoil_protocol::job::{Class, JobSpec, Sink};
-use trefoil_protocol::planning::{STACK_BYTES, plan};
+use trefoil_protocol::planning::{STACK_BYTES, check_newest, plan};
 use trefoil_protocol::query::Refusal;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Manifest};
@@ -18,10 +19,16 @@ impl Queries {
         &self,
         query: &Query,
         snapshot: &Pinned,
+        permit: Permit,
     ) -> Result<(Prepared, ResultLayout), Refusal> {
         let schema = self.ledger.schema_of(&snapshot.manifest).await?.version.schema.clone();
+        let newest = self.ledger.pin_newest().await?.manifest.clone();
+        let newer_schema = match newest.schema == snapshot.manifest.schema {
+            true => None,
+            false => Some(self.ledger.schema_of(&newest).await?.version.schema.clone()),
+        };
         let turn = self.compilers.take(&query.researcher).await;
-        let (policy, sql) = (self.policy, query.request.sql.clone());
+        let sql = query.request.sql.clone();
         let Manifest { schema: schema_id, sizes, datasets, .. } = snapshot.manifest.clone();
         // The position covers the schema, except for snapshot 0, whose schema is the network file's.
         let label = Digest::of("trefoil query on a snapshot", &(query.label, snapshot.position, schema_id));
@@ -29,7 +36,8 @@ impl Queries {
         let class = Class::Query(query.researcher.clone());
         let compile = move || {
             let _turn = turn;
-            let Plan { graph, result: layout, .. } = plan(&schema, &sizes, &sql, policy)?;
+            newer_schema.map_or(Ok(()), |newer| check_newest(&newer, &sql, &permit))?;
+            let Plan { graph, result: layout, .. } = plan(&schema, &sizes, &sql, &permit)?;
             Ok((
                 Prepared::new(JobSpec { label, account, graph, datasets, sink: Sink::Return, class }),
                 layout,

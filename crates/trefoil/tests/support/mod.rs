@@ -11,7 +11,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 /// Nothing in the engine knows the Tidewater tables, so these tests use others.
-const SCHEMA: &str = "
+pub const SCHEMA: &str = "
     CREATE TABLE visits (
         person INTEGER NOT NULL,
         hospital_id SMALLINT NOT NULL,
@@ -73,6 +73,15 @@ impl Network {
         let network = Network::with_schema(SCHEMA, &[&["--hospitals", "2"], more].concat());
         network.upload(1, "first", "1,1,2021-03-01,a,10.50\n2,1,2021-03-02,\"b,c\",\n").succeeds();
         network.upload(2, "first", "1,2,2021-03-09,icu,99.00\n3,2,2024-02-29,,0.25\n").succeeds();
+        network
+    }
+
+    /// The same tables under the default policy, with no rows yet.
+    pub fn guarded() -> Network {
+        let network = Network(tempfile::tempdir().unwrap());
+        let schema = network.write("schema.sql", SCHEMA);
+        Ended::of(network.dev("up").args(["--hospitals", "1", "--workers", "1", "--schema"]).arg(schema))
+            .succeeds();
         network
     }
 

@@ -52,11 +52,7 @@ pub fn roots(form: &Form, contribution: &Contribution) -> Vec<Row> {
         needs_pick(form, &contribution.select.filter, pick)
             && scalars().any(|scalar| reads_pick(form, scalar, pick))
     };
-    let picks: Vec<Row> = form.picks().filter(is_root).collect();
-    // But a sum takes one scan to reach the first row, and two to reach a row in the middle.
-    let is_sum = |id| matches!(form.definition(id), Definition::Fold(fold) if fold.kind == Kind::Total);
-    let has_sums = scalars().flat_map(Scalar::columns).any(is_sum);
-    (picks.is_empty() || has_sums).then_some(Row::HEAD).into_iter().chain(picks).collect()
+    [Row::HEAD].into_iter().chain(form.picks().filter(is_root)).collect()
 }
 
 /// Whether `scalar`, or the filter of a fold in it, reads a column of `pick`.
@@ -134,6 +130,21 @@ pub fn merge(form: &mut Form, mut layers: Vec<Layer>, parts: &Parts) -> Option<L
     let is_with_first = |layer: &Layer| layer.path == layers[0].path && layer.row != Row::HEAD;
     let path = if layers.iter().all(is_with_first) { layers[0].path } else { AccessPath::Timeline };
     Some(Layer { row: overlay.row, path, filter: Vec::new(), keys, terms })
+}
+
+/// The dates of several sets of rows as those of one, so that the first or the last of all is one pick.
+pub fn dates_as_one(form: &mut Form, dates: &[(Select, Scalar)]) -> Option<(Select, Scalar)> {
+    let [(_, first), _, ..] = dates else { return None };
+    let mut parts = Vec::new();
+    for (select, date) in dates {
+        let row = select.only_row()?;
+        if form.date_of(date) != Some(row) || !select.filter.iter().all(|term| form.reads_only(term, row)) {
+            return None;
+        }
+        parts.push((row, &select.filter[..]));
+    }
+    let row = overlay(form, parts).row;
+    Some((Select::of(row, Vec::new()), form.define(Definition::Date(row), first.ty())))
 }
 
 /// A variable for the rows of all the `parts`, each a variable and a filter.

@@ -5,13 +5,16 @@
 pub mod algebra;
 pub mod cases;
 pub mod display;
+pub mod duplicates;
 pub mod form;
 pub mod layers;
 pub mod linear;
 pub mod lookup;
 pub mod parts;
 pub mod scalars;
+mod signature;
 pub mod strength;
+pub mod totals;
 
 use form::Row;
 use trefoil_sql::{Constant, Scalar};

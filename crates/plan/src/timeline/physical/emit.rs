@@ -92,6 +92,11 @@ impl Emitter<'_, '_> {
         Ok(value)
     }
 
+    /// The values of several nodes.
+    pub(super) fn values(&mut self, ids: &[NodeId]) -> Planned<Vec<Value>> {
+        ids.iter().map(|&id| self.value(id)).collect()
+    }
+
     /// Where a node's value is true.
     pub(super) fn flag(&mut self, id: NodeId) -> Planned<Wire> {
         Ok(self.value(id)?.is_true(&mut self.lowering.circuit))
@@ -122,13 +127,13 @@ impl Emitter<'_, '_> {
             Operator::NullUnless { value, present } => self.value(value)?.with_null(!self.flag(present)?),
             Operator::Scan(ref scan) => super::scan::scan(self, path, scan)?,
             Operator::Window(ref window) => super::window::window(self, path, window)?,
+            Operator::SortedScan(ref scan) => super::sorted::scan(self, path, scan)?,
+            Operator::SortedWindow(ref window) => super::sorted::window(self, path, window)?,
             Operator::Gap { rows, direction, bits, is_nullable } => {
                 let gap = super::scan::gap(self, path, rows, direction, bits)?;
                 if is_nullable { gap } else { gap.with_null(Wire::ZERO) }
             }
-            Operator::AnyAfter { sources, offset, width } => {
-                super::scan::any_after(self, path, sources, offset, width)?
-            }
+            Operator::Band(ref band) => super::scan::band(self, path, band)?,
             Operator::ToProjection(input) => self.move_to_projection(path, input)?,
             Operator::FromProjection { table, flag, targets } => {
                 self.move_from_projection(table, flag, targets)?
@@ -189,6 +194,20 @@ impl Emitter<'_, '_> {
             segments = Segments::new(segments.shape, self.lowering.circuit.or(segments.first, begins));
         }
         Ok(segments)
+    }
+
+    /// The least date that the timeline can store.
+    pub(super) fn first_date(&self) -> i128 {
+        let schema = self.lowering.schema;
+        let mut tables = schema.table_groups[self.emitted.table_group]
+            .layout
+            .tables
+            .iter()
+            .map(|member| &schema.tables[member.table]);
+        match tables.find_map(|table| Some(&table.columns[table.order_column?].encoding)) {
+            Some(&Encoding::Offset { min, .. }) => min,
+            _ => 0,
+        }
     }
 
     /// The key or the date, with every value that it has in any table.

@@ -7,6 +7,7 @@ mod display;
 mod emit;
 mod relation;
 mod scan;
+mod sorted;
 mod tie_breakers;
 mod window;
 
@@ -65,6 +66,9 @@ pub enum Operator {
     },
     Scan(Scan),
     Window(Box<WindowScan>),
+    SortedScan(Box<SortedScan>),
+    /// A window function for which the rows are sorted by its classes and tie-breakers, however many values those have.
+    SortedWindow(Box<WindowScan>),
     /// The days to the nearest of `rows` that a scan has met, exact below `2^bits`.
     Gap {
         rows: NodeId,
@@ -72,12 +76,7 @@ pub enum Operator {
         bits: usize,
         is_nullable: bool,
     },
-    /// Whether any of `sources` lies in the `width` days that begin `offset` days after the row's date.
-    AnyAfter {
-        sources: NodeId,
-        offset: NodeId,
-        width: u128,
-    },
+    Band(BandScan),
     /// A value of the timeline, moved to the projection that is this node's access path.
     ToProjection(NodeId),
     /// A flag of a table's projection, moved to that table's rows in the timeline. If there are `targets`, it is
@@ -124,6 +123,31 @@ pub struct Scan {
     pub max_rows: usize,
 }
 
+/// For each row, whether any of the `sources` of its key has its `value` in the row's band. See [`dated::Band`].
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BandScan {
+    pub sources: NodeId,
+    pub value: NodeId,
+    pub low: NodeId,
+    pub width: u128,
+    pub bounds: dated::Bounds,
+    pub is_ordered: bool,
+    pub differs: Option<[NodeId; 2]>,
+    /// The scans that meet all such sources, but for the row itself.
+    pub directions: Vec<Direction>,
+    pub can_match_itself: bool,
+}
+
+/// A scan in which a source counts only if it has the same values as the target. The rows are sorted by those.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SortedScan {
+    /// Each value, at the sources and at the targets.
+    pub equal: Vec<[NodeId; 2]>,
+    /// True at all sources. Unless both sides of each value are one, it is true at no target.
+    pub is_source: NodeId,
+    pub scan: Scan,
+}
+
 /// A window function over rows that are in the order of their dates.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct WindowScan {
@@ -144,6 +168,8 @@ pub struct WindowScan {
     pub tie_breakers: Vec<TieBreaker>,
     /// Whether the function's argument is the same in all peers.
     pub is_argument_shared: bool,
+    /// Whether all peers but the first may take their own argument for the result.
+    pub skips_peers: bool,
     pub max_rows: usize,
 }
 
@@ -218,6 +244,8 @@ pub struct Totals {
     pub calls: Vec<(ColumnId, Aggregate)>,
     /// The calls that are sums of the input's column of the same id, and are zero over no rows.
     pub sums: Vec<ColumnId>,
+    /// Lower bounds on the distinct keys, each with the column that is true in the rows that it counts.
+    pub key_counts: Vec<(ColumnId, ColumnId)>,
 }
 
 /// The nodes of a plan, and of the alternatives that were costed beside it.

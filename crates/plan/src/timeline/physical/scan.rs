@@ -2,12 +2,12 @@
 
 use trefoil_circuits::scan::Direction;
 use trefoil_gates::{Circuit, Wire};
-use trefoil_operators::dated::{Interval, TagRange};
-use trefoil_operators::segments::{self, Op};
+use trefoil_operators::dated::{Band, Interval, TagRange, Timeline};
+use trefoil_operators::segments::{self, Op, Segments};
 use trefoil_operators::{Number, Partial, Value};
 use trefoil_sql::Type;
 
-use super::{Emitter, NodeId, Scan};
+use super::{BandScan, Emitter, NodeId, Scan};
 use crate::timeline::logical::algebra::function_of;
 use crate::timeline::logical::form::Kind;
 use crate::timeline::logical::layers::AccessPath;
@@ -18,18 +18,8 @@ pub fn scan(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &Scan) -> Pla
     let (sources, argument) = (emitter.flag(scan.sources)?, emitter.value(scan.argument)?);
     let has_date = scan.has_date.map_or(Ok(Wire::ONE), |has_date| emitter.flag(has_date))?;
     let periods = scan.periods.as_ref().map(|runs| emitter.segments(path, runs)).transpose()?;
-    let (timeline, window) = (emitter.timeline(path), scan.window);
-    let reach = |c: &mut Circuit, op: Op, bits: &[Wire]| {
-        let folded = match (periods, op, bits) {
-            (Some(periods), ..) => periods.whole(c, op, bits),
-            (None, Op::Max, &[flag]) => vec![timeline.any(c, window, flag, scan.is_single)],
-            _ if scan.takes_nearest => timeline.first_in_key(c, window, bits),
-            _ => timeline.fold(c, window, op, bits)?,
-        };
-        Some(op.mask(c, has_date, &folded))
-    };
-    let c = &mut emitter.lowering.circuit;
-    let value = fold(c, scan, &argument, sources, &reach).ok_or(Obstacle::SlidingExtreme)?;
+    let (timeline, window, c) = (emitter.timeline(path), scan.window, &mut emitter.lowering.circuit);
+    let value = along(c, &timeline, scan, &Inputs { argument, sources, has_date, periods })?;
     if scan.kind == Kind::Exists
         && window.days == Interval::ALL
         && periods.is_none()
@@ -39,6 +29,28 @@ pub fn scan(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &Scan) -> Pla
         emitter.emitted.flagged_keys.insert(c.and(timeline.keys.first, has_any), (timeline.keys, sources));
     }
     Ok(value)
+}
+
+/// The values of a [`Scan`]'s nodes.
+pub struct Inputs {
+    pub argument: Value,
+    pub sources: Wire,
+    pub has_date: Wire,
+    pub periods: Option<Segments>,
+}
+
+/// The scan along any timeline, given its inputs there.
+pub fn along(c: &mut Circuit, timeline: &Timeline, scan: &Scan, inputs: &Inputs) -> Planned<Value> {
+    let reach = |c: &mut Circuit, op: Op, bits: &[Wire]| {
+        let folded = match (inputs.periods, op, bits) {
+            (Some(periods), ..) => periods.whole(c, op, bits),
+            (None, Op::Max, &[flag]) => vec![timeline.any(c, scan.window, flag, scan.is_single)],
+            _ if scan.takes_nearest => timeline.first_in_key(c, scan.window, bits),
+            _ => timeline.fold(c, scan.window, op, bits)?,
+        };
+        Some(op.mask(c, inputs.has_date, &folded))
+    };
+    fold(c, scan, &inputs.argument, inputs.sources, &reach).ok_or(Obstacle::SlidingExtreme)
 }
 
 fn fold(
@@ -78,17 +90,36 @@ pub fn gap(
     Ok(Value::exact(Type::Integer, gap).or_null(c, !has_neighbour))
 }
 
-/// See [`Operator::AnyAfter`](super::Operator::AnyAfter).
-pub fn any_after(
-    emitter: &mut Emitter<'_, '_>,
-    path: AccessPath,
-    sources: NodeId,
-    offset: NodeId,
-    width: u128,
-) -> Planned<Value> {
-    let (sources, offset, timeline) =
-        (emitter.flag(sources)?, emitter.value(offset)?, emitter.timeline(path));
+/// See [`BandScan`].
+pub fn band(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &BandScan) -> Planned<Value> {
+    let &BandScan { width, bounds, is_ordered, .. } = scan;
+    let (sources, timeline) = (emitter.flag(scan.sources)?, emitter.timeline(path));
+    let (value, low) = (emitter.value(scan.value)?, emitter.value(scan.low)?);
+    let differs = scan.differs.iter().flatten().map(|&node| Ok(emitter.value(node)?.with_null(Wire::ZERO)));
+    let differs = differs.collect::<Planned<Vec<Value>>>()?;
+    if !differs.is_empty() && (!is_ordered || differs[0].ty() == Type::Double) {
+        return Err(Obstacle::TooExpensive);
+    }
+    let first_date = emitter.first_date();
     let c = &mut emitter.lowering.circuit;
-    let offset = offset.number(c);
-    timeline.any_after(c, sources, &offset, width).map(Value::boolean).ok_or(Obstacle::TooExpensive)
+    let differs = scan.differs.map(|_| {
+        let unified = Value::unify(c, &differs);
+        [0, 1].map(|side| unified[side].sort_key(c, false, false))
+    });
+    let band = Band {
+        sources,
+        value: value.number(c),
+        low: low.number(c),
+        width,
+        bounds,
+        first_date,
+        is_ordered,
+        differs,
+    };
+    let mut found = timeline.any_in_band(c, &band, &scan.directions).ok_or(Obstacle::TooExpensive)?;
+    if scan.can_match_itself {
+        let itself = band.matches_itself(c);
+        found = c.or(found, itself);
+    }
+    Ok(Value::boolean(found))
 }

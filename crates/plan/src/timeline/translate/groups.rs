@@ -5,18 +5,16 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_sql::{Aggregate, Bound, ColumnId, Comparison, Frame, FrameUnit, Scalar, WindowFunction};
+use trefoil_sql::{Aggregate, ColumnId, Comparison, Scalar, WindowFunction};
 
 use super::{Branch, Translator};
 use crate::timeline::logical::algebra::function_of;
-use crate::timeline::logical::form::{Form, Kind, Ordering, Select};
+use crate::timeline::logical::duplicates::{apart, is_one_group, lots, with_duplicates};
+use crate::timeline::logical::form::{Kind, ONWARD, Ordering, Select};
 use crate::timeline::logical::layers::{self, Contribution, Layer};
 use crate::timeline::logical::parts::{Part, Parts};
 use crate::timeline::logical::scalars::{is_null, not_null, unguarded};
 use crate::timeline::{Obstacle, Planned};
-
-/// A row and all after it.
-const ONWARD: Frame = Frame { unit: FrameUnit::Rows, start: Bound::Offset(0), end: Bound::Unbounded };
 
 impl Translator<'_, '_> {
     /// One row for each value of `keys`, of which one must be the key.
@@ -58,9 +56,12 @@ impl Translator<'_, '_> {
         keys: &[ColumnId],
         parts: &Parts,
     ) -> Planned<Vec<Branch>> {
-        let contributions = self.contributions(branches, keys, parts)?;
+        let mut contributions = self.contributions(branches, keys, parts)?;
+        if parts.parts.iter().all(|part| part.kind != Kind::Total) {
+            contributions = contributions.into_iter().map(|each| with_duplicates(&self.form, each)).collect();
+        }
         let mut grouped = Vec::new();
-        for contributions in apart(contributions, |contribution| &contribution.keys) {
+        for contributions in lots(&self.form, contributions) {
             if is_one_group(&self.form, &contributions) {
                 grouped.push(self.one_group(&contributions, keys, parts));
                 continue;
@@ -176,7 +177,13 @@ impl Translator<'_, '_> {
             let terms = contributions
                 .iter()
                 .map(|contribution| (contribution.select.clone(), contribution.terms[place].clone()));
-            self.form.fold_all(part.kind, part.id.ty(), terms.filter(|(_, term)| !is_null(term)).collect())
+            let mut terms: Vec<_> = terms.filter(|(_, term)| !is_null(term)).collect();
+            if part.kind != Kind::Total
+                && let Some(dates) = layers::dates_as_one(&mut self.form, &terms)
+            {
+                terms = vec![dates];
+            }
+            self.form.fold_all(part.kind, part.id.ty(), terms)
         };
         parts.parts.iter().enumerate().map(fold).collect()
     }
@@ -218,12 +225,6 @@ impl Translator<'_, '_> {
     }
 }
 
-/// Whether the contributions all go to one group of each key.
-fn is_one_group(form: &Form, contributions: &[Contribution]) -> bool {
-    form.free_in(&contributions[0].keys).is_empty()
-        && contributions.iter().all(|contribution| contribution.keys == contributions[0].keys)
-}
-
 /// The aggregate that takes a part's `term`. A total of ones is a count, which can be capped.
 fn taking(kind: Kind, term: Scalar) -> Aggregate {
     match unguarded(term.clone()) {
@@ -242,19 +243,4 @@ fn results(parts: &Parts, values: Vec<Scalar>) -> Vec<(ColumnId, Scalar)> {
         .iter()
         .map(|(id, result)| (*id, result.clone().substitute(&|part| values.get(&part).cloned())))
         .collect()
-}
-
-/// Sorts items into lots that can have no group in common, since their keys hold different constants.
-pub fn apart<T>(items: Vec<T>, keys: impl Fn(&T) -> &Vec<Scalar>) -> Vec<Vec<T>> {
-    let is_constant =
-        |&place: &usize| items.iter().all(|item| matches!(keys(item)[place], Scalar::Literal(..)));
-    let constant: Vec<usize> =
-        (0..items.first().map_or(0, |item| keys(item).len())).filter(is_constant).collect();
-    let mut lots: BTreeMap<Vec<Scalar>, Vec<T>> = BTreeMap::new();
-    for item in items {
-        lots.entry(constant.iter().map(|&place| keys(&item)[place].clone()).collect())
-            .or_default()
-            .push(item);
-    }
-    lots.into_values().collect()
 }
