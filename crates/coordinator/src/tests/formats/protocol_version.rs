@@ -6,10 +6,12 @@ use std::path::{Path, PathBuf};
 use quote::ToTokens;
 use syn::visit_mut::VisitMut;
 use trefoil_ingest::Source;
+use trefoil_plan::Disclosure;
+use trefoil_protocol::approval::Permit;
 use trefoil_protocol::planning::{STACK_BYTES, plan};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_store::Digest;
-use trefoil_wire::{PROTOCOL_VERSION, Policy};
+use trefoil_wire::PROTOCOL_VERSION;
 
 /// The crates that define what nodes and clients send each other.
 const CRATES: [&str; 9] =
@@ -89,8 +91,8 @@ fn plan_digests() -> Vec<[u8; 32]> {
         .flat_map(|it| files_under(&root().join(it), "sql"))
     {
         let sql = fs::read_to_string(file).unwrap();
-        let plans = [Policy::Open, Policy::Guarded { min_cell: 11 }]
-            .map(|policy| plan(&schema, &sizes, &sql, policy));
+        let plans = [None, Some(Disclosure::self_service(11)), Some(Disclosure::approved(11))]
+            .map(|disclosure| plan(&schema, &sizes, &sql, &Permit { disclosure, ..Permit::default() }));
         graphs.extend(plans.into_iter().flatten().map(|plan| plan.graph));
     }
     graphs.iter().map(|graph| graph.digest()).collect()
