@@ -34,7 +34,7 @@ pub use endpoint::{Endpoint, Service, VERSION as PROTOCOL_VERSION};
 pub use error::WireError;
 pub use identity::{Peer, Role};
 pub use ipnet::IpNet;
-pub use keys::{Authority, Credential, PrivateKey, PublicKey, Signature, random_bytes};
+pub use keys::{Authority, Credential, PrivateKey, PublicKey, RECORD_VERSION, Signature, random_bytes};
 pub use network::{Links, Network, PartyInfo, Profile, SigningKey, SigningKeys};
 pub use network_file::{NetworkFile, NetworkFileError, PartyEntry};
 pub use policy::{Approval, Budget, Policy, Rules, Steward, Terms, Withdrawal, Zeros};

@@ -4,6 +4,7 @@ mod blocks;
 mod cheating;
 #[cfg(target_os = "linux")]
 mod floods;
+mod formats;
 mod independence;
 mod message;
 mod stolen_keys;
