@@ -69,7 +69,6 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 - [identity-and-audit](identity-and-audit.md): letting people in, and writing down what they ask.
 - [revocation](revocation.md): a drafter who is not trusted, and getting revoked keys to every client.
 - [format-versions](format-versions.md): a test that reads the source, and a fixture that is run.
-
 - [audit-restoration](audit-restoration.md): copying lost queries from the other parties, and whose word to take.
 - [postgresql-catalog](postgresql-catalog.md): what clients ask before they ask anything.
 - [kept-and-detached](kept-and-detached.md): snapshots that are kept for a paper, and results that wait as shares.
