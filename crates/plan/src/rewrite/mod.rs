@@ -20,9 +20,13 @@ use measure::Measures;
 
 /// A tree with the same rows and columns as `rel`.
 pub fn rewrite(rel: Rel, ids: &mut ColumnIds, schema: &Schema, sizes: &Sizes, buckets: u32) -> Rel {
-    let columns = rel.columns();
-    let estimates = Estimates::new(&rel, schema, sizes);
-    prune::prune(Rewriter { ids, estimates, buckets }.rewrite(rel), &columns)
+    let mut rewrite_tree = |rel: Rel| {
+        let columns = rel.columns();
+        let estimates = Estimates::new(&rel, schema, sizes);
+        prune::prune(Rewriter { ids, estimates, buckets }.rewrite(rel), &columns)
+    };
+    let rel = rel.map_shared(&mut |shared, _| rewrite_tree(shared));
+    rewrite_tree(rel)
 }
 
 struct Rewriter<'a> {

@@ -4,7 +4,9 @@
 //! are folded apart. So an aggregate over a many-to-many join never sees the pairs.
 
 use trefoil_circuits::scan::Direction;
-use trefoil_sql::{AggregateFunction, Arithmetic, Comparison, Function, Scalar, Type, WindowFunction};
+use trefoil_sql::{
+    AggregateFunction, Arithmetic, Comparison, Function, Scalar, Type, WindowFunction, simplify,
+};
 
 use super::form::{Candidates, Definition, Fold, Form, Kind, Ordering, Row, Rows, Select, Window};
 use super::linear::Linear;
@@ -59,7 +61,9 @@ impl Form {
             Some(_) => false,
             None => match scalar {
                 Scalar::Literal(..) => !is_null(scalar),
-                Scalar::Case { .. } => false,
+                Scalar::Case { branches, otherwise } => {
+                    branches.iter().all(|(_, then)| self.is_never_null(then)) && self.is_never_null(otherwise)
+                }
                 Scalar::Call(Function::Coalesce, choices) => choices.iter().any(|x| self.is_never_null(x)),
                 _ => scalar.children().into_iter().all(|child| self.is_never_null(child)),
             },
@@ -130,8 +134,17 @@ impl Form {
         guarded(guard, value)
     }
 
-    /// `MAX(CASE WHEN c THEN 1 ELSE 0 END)` and its like only ask whether a row exists.
+    /// `BOOL_OR(c)`, `MAX(CASE WHEN c THEN 1 ELSE 0 END)` and their like only ask whether a row exists.
     fn extreme_of_two(&mut self, select: &Select, kind: Kind, argument: &Scalar) -> Option<Scalar> {
+        if argument.ty() == Type::Boolean
+            && !self.free(argument).is_disjoint(&select.rows)
+            && !argument.can_fail()
+        {
+            let [has_true, has_false] = [argument.clone(), simplify(!argument.clone())]
+                .map(|value| is_true(Scalar::all(self.exists(select.and([value])))));
+            let has_value = Scalar::Or(vec![has_true.clone(), has_false.clone()]);
+            return Some(guarded(vec![has_value], if kind == Kind::Max { has_true } else { !has_false }));
+        }
         let Scalar::Case { branches, otherwise } = argument else { return None };
         let [(condition, value)] = &branches[..] else { return None };
         let value_wins = (value.as_number()? > otherwise.as_number()?) == (kind == Kind::Max);
@@ -211,11 +224,7 @@ impl Form {
             partition.iter().find(|value| self.date_of(value).is_some() && self.is_never_null(value)).cloned()
         {
             for value in &mut partition {
-                if let Scalar::Arithmetic(Arithmetic::Add, day, offset) = value
-                    && **day == date
-                {
-                    *value = (**offset).clone();
-                }
+                *value = days_after(value, &date).unwrap_or(value).clone();
             }
         }
         let ty = function.ty();
@@ -266,6 +275,21 @@ impl Form {
             let is_whole = select.rows.contains(&window.row)
                 && window.filter.iter().all(|term| all.filter.contains(term));
             (is_whole && all.filter.iter().all(is_alike)).then(|| (window.clone(), all))
+        })
+    }
+
+    /// Whether no two rows `row` of a key that pass `filter` agree in `values`, since they are the first of such groups.
+    pub fn is_unique_on(&self, row: Row, filter: &[Scalar], values: &[Scalar]) -> bool {
+        let mut known: Vec<&Scalar> = values.iter().collect();
+        if let Some(date) =
+            values.iter().find(|value| self.date_of(value) == Some(row) && self.is_never_null(value))
+        {
+            known.extend(values.iter().filter_map(|value| days_after(value, date)));
+        }
+        filter.iter().filter_map(|term| self.first_of_groups(term)).any(|groups| {
+            groups.row == row
+                && groups.filter.iter().all(|term| filter.contains(term))
+                && groups.partition.iter().all(|value| self.follows_from(value, row, &known))
         })
     }
 
@@ -324,6 +348,14 @@ impl Form {
             _ => self.fold(select, kind, argument),
         };
         combined(kind, ty, parts.into_iter().map(fold).collect())
+    }
+}
+
+/// `x`, if `value` is `date + x`.
+fn days_after<'s>(value: &'s Scalar, date: &Scalar) -> Option<&'s Scalar> {
+    match value {
+        Scalar::Arithmetic(Arithmetic::Add, day, days) if **day == *date => Some(days),
+        _ => None,
     }
 }
 

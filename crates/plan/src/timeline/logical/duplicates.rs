@@ -6,10 +6,15 @@ use trefoil_sql::Scalar;
 
 use super::form::{Definition, Fold, Form, Kind, Select};
 use super::layers::Contribution;
+use super::scalars::{as_is_true, not_null};
 
 /// `f(DISTINCT r)` = `f(r)`, if `f` ignores duplicates and reads only what the DISTINCT compares.
 pub fn with_duplicates(form: &Form, mut contribution: Contribution) -> Contribution {
     while let Some((window, rows)) = form.before_distinct(&contribution.select) {
+        // Rows that are one to a group already are better left so.
+        if form.is_unique_on(window.row, &contribution.select.filter, &contribution.keys) {
+            break;
+        }
         let known: Vec<&Scalar> = window.partition.iter().collect();
         let mut read = contribution.keys.iter().chain(&contribution.terms);
         if !read.all(|value| form.follows_from(value, window.row, &known)) {
@@ -57,10 +62,28 @@ fn excludes(form: &Form, select: &Select, other: &Select) -> bool {
     })
 }
 
+/// The same conditions, without those that another plainly implies, as a row of a kind implies any row.
+pub fn without_implied(form: &Form, conditions: Vec<Scalar>) -> Vec<Scalar> {
+    if conditions.iter().any(Scalar::can_fail) {
+        return conditions;
+    }
+    let mut others = Select::default().and(form.conjuncts(conditions));
+    for place in (0..others.filter.len()).rev() {
+        let term = others.filter.remove(place);
+        if !implies(form, &others, &term) {
+            others.filter.insert(place, term);
+        }
+    }
+    others.filter
+}
+
 /// Whether `term` is plainly true of every combination of `select`.
 pub fn implies(form: &Form, select: &Select, term: &Scalar) -> bool {
     let is_within = |some: &Select, all: &Select| {
-        some.rows.is_subset(&all.rows) && some.filter.iter().all(|term| all.filter.contains(term))
+        let present = Scalar::all(all.filter.iter().cloned()).null_rejected();
+        let is_present = |term: &Scalar| present.iter().any(|&column| *term == not_null(column.into()));
+        some.rows.is_subset(&all.rows)
+            && some.filter.iter().all(|term| all.filter.contains(term) || is_present(term))
     };
     let exists = |term| match form.definition_of(term) {
         Some(Definition::Fold(Fold { select, kind: Kind::Exists, .. })) => Some(select),
@@ -74,7 +97,7 @@ pub fn implies(form: &Form, select: &Select, term: &Scalar) -> bool {
         }
         (Scalar::Or(terms), _) => terms.iter().any(|term| implies(form, select, term)),
         (Scalar::And(terms), _) => terms.iter().all(|term| implies(form, select, term)),
-        _ => false,
+        _ => as_is_true(term).is_some_and(|term| implies(form, select, term)),
     }
 }
 

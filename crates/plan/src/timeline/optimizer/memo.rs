@@ -6,11 +6,12 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_gates::{Circuit, Cost, Shape, Tally, Wire};
+use trefoil_gates::{Checkpoint, Circuit, Cost, Shape, Tally, Wire};
 use trefoil_operators::{Table, Value};
 use trefoil_schema::Layout;
 use trefoil_sql::{ColumnId, ColumnIds};
 
+use super::sorted::Sorts;
 use crate::lower::{Lowering, Scratch};
 use crate::timeline::logical::form::{Row, Storage};
 use crate::timeline::logical::layers::AccessPath;
@@ -34,6 +35,7 @@ pub struct Memo<'a> {
     /// The gates that the choices so far need.
     pub(super) tally: Tally,
     pub(super) emitted: Emitted,
+    pub(super) sorts: Sorts,
     nodes: Nodes,
 }
 
@@ -44,13 +46,23 @@ impl<'a> Memo<'a> {
         let mut emitted = Emitted::new(&mut scratch, table_group)?;
         emitted.max_operations = scratch.circuit.size() + MAX_OPERATIONS;
         let (best, table_rows, nodes) = Default::default();
-        Some(Memo { best, depth: 0, table_rows, scratch, tally, emitted, nodes })
+        Some(Memo { best, depth: 0, table_rows, scratch, tally, emitted, sorts: Sorts::default(), nodes })
     }
 
     /// The plan whose result is `root`. The scratch circuit goes back to the query.
     pub fn into_plan(self, root: Relation, query: &mut Lowering<'a>) -> Plan {
         query.scratch = Some(Box::new(Scratch { lowering: self.scratch, tally: self.tally }));
         Plan { table_group: self.emitted.table_group, nodes: self.nodes, root }
+    }
+
+    /// The present state of what has been paid for.
+    pub fn checkpoint(&self) -> Checkpoint {
+        self.tally.checkpoint()
+    }
+
+    /// Takes back what has been paid since `checkpoint`.
+    pub fn roll_back(&mut self, checkpoint: Checkpoint) {
+        self.tally.roll_back(checkpoint);
     }
 
     /// The tables that are planned for.

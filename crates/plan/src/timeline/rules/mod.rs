@@ -6,6 +6,7 @@
 //! lookup before and after.
 
 mod any_different;
+mod any_unequal;
 mod compare_with_extreme;
 mod count_by_maxima;
 mod decide_by_ranges;
@@ -69,6 +70,7 @@ pub const FOR_RESIDUALS: &[&[&dyn Rule]] = &[
         &split_disjunction::SplitDisjunction,
         &distribute_total::DistributeTotal,
     ],
+    &[&any_unequal::AnyUnequal],
 ];
 
 /// The rules that replace the scan of a plain lookup, wherever they apply.

@@ -115,18 +115,18 @@ impl Translator<'_, '_> {
             }
             inner.extend(taken);
         }
-        let as_written = self.merged_layers(contributions, keys, parts);
         if inner.is_empty() {
-            return as_written;
+            return self.merged_layers(contributions, keys, parts);
         }
-        let Ok(outer) = self.merged_layers(outer, keys, parts) else { return as_written };
-        let mut sets = Vec::from_iter(as_written.clone());
-        for inner in [inner, told] {
-            if let Ok(inner) = self.merged_layers(inner, keys, parts) {
-                sets.push(self.merged_by_row([&outer[..], &inner].concat(), parts));
-            }
+        let (start, mut sets) = (self.memo.checkpoint(), Vec::new());
+        for [outer, inner] in [[contributions, Vec::new()], [outer.clone(), inner], [outer, told]] {
+            let layers = self.merged_layers(outer, keys, parts);
+            let layers =
+                layers.and_then(|outer| Ok([outer, self.merged_layers(inner, keys, parts)?].concat()));
+            sets.extend(layers.map(|layers| self.merged_by_row(layers, parts)));
+            self.memo.roll_back(start);
         }
-        if sets.is_empty() { as_written } else { self.optimizer().cheapest_of_sets(sets, keys, parts) }
+        self.optimizer().cheapest_set(sets, keys, parts)
     }
 
     fn merged_layers(
