@@ -60,3 +60,18 @@ rows they would cost more than they save, and the orders are not made.
 **It helps only groupings by two columns**, chosen by a rule in `schema/src/partition.rs`: the widest code and the category of the widest
 dated table. A mean of charges by hospital still takes 401 gates a row. Each further order with copies of the amounts would cost another
 third of a night.
+
+
+## A third order, by the hospital
+
+With [blocks](blocks.md), the analysts' weighted 95th percentile was a mean of charges by hospital, at 12 gates for each summed bit. Nearly every
+study of a network is reported by site, and `hospital_id` is a column that the system knows, so it got an order with copies of the amounts.
+
+| counted under the policy | before | after |
+| --- | --- | --- |
+| `stay_and_charge_by_site`, gates a row; in blocks of four | 719; 807 | 398; 446 |
+| the weighted 95th percentile of the gates; in blocks | 719; 807 | 688; 560 |
+| a night, G gates; in blocks | 527; 633 | 639; 758 |
+| planes in a timeline | 519 | 599 |
+
+So one common shape halves, for a fifth more at night and 15% more disk. About 170 of the gates that are left are its `MAX`, which makes no use of the order.

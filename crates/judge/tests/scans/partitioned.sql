@@ -14,3 +14,7 @@ SELECT EXTRACT(YEAR FROM admit_date), enc_type, AVG(length_of_stay) FROM encount
 SELECT e.enc_type, SUM(e.charge), SUM(e.length_of_stay + 1) FROM encounters e
 WHERE EXISTS (SELECT 1 FROM medications m WHERE m.patient_id = e.patient_id AND m.start_date BETWEEN e.admit_date AND e.admit_date + 30)
 GROUP BY 1;
+
+SELECT hospital_id, COUNT(*), AVG(length_of_stay), MAX(length_of_stay), SUM(charge) FROM encounters WHERE enc_type <> 'AV' GROUP BY hospital_id;
+
+SELECT hospital_id, drug_id > 100, SUM(days_supply), SUM(encounter_id) FROM medications GROUP BY 1, 2;
