@@ -2,17 +2,17 @@
 
 ## The problem
 
-We wrote 40 queries of the kinds that analysts had used, each with a condition between two rows other than a plain window of days.
-Seventeen cost more than 3,200 gates a row. Figures are for 75 million rows, under the default policy.
+We wrote 38 queries of the kinds that analysts had used, each with a condition between two rows other than a plain window of days.
+Seventeen cost more than 3,200 gates a row. The table has some of those, and some from `workload/`. Figures are for 75 million rows, under the default policy.
 
 | shape | what does it | before | after |
 | --- | --- | --- | --- |
 | a band of age at the visit, on the raw `patients` | band | 1,031 | 188 |
-| five such bands, by sex, after a window between two tables | band | 1,830 | 676 |
+| five such bands, by sex, after a window between two tables | band | 1,830 | 692 |
 | decades of age at the visit | band, for each value of the key | 18,321 | 2,362 |
-| a stay within 30 days of discharge | band | 1,217 | 656 |
-| the same, with `encounter_id <>` | band | 45,416 | 2,529 |
-| a visit within 30 days of any earlier discharge | band | 11,265 | 907 |
+| a stay within 30 days of discharge | band | 1,217 | 664 |
+| the same, with `encounter_id <>` | band | 45,416 | 2,544 |
+| a visit within 30 days of any earlier discharge | band | 11,265 | 911 |
 | 335 to 395 days later | band | 1,531 | 495 |
 | the next visit after discharge, tested against 7 and 30 days | as `EXISTS` | 15,403 | 1,522 |
 | the first row, with ties broken by a 40-bit id | tournament | 419 | 186 |
@@ -33,8 +33,8 @@ one bucket and the least of the next decide. That was already how a window after
 and the far windows' classes, and takes ages and offsets of the source too.
 
 - **There is a floor.** A stay can last 1,023 days, so a target may ask about any of 35 buckets, of 10 bits each. Choosing among secret
-  bits takes a product for each. Bytes fell by half, but products only from 2,100 to 1,400. A secondary index by the day of discharge is
-  the way past that.
+  bits takes a product for each. Bytes fell by half, but products only from 2,100 to 1,400. Writing to the table and reading from it are products of
+  matrices, so Winograd's pairing of terms halves them: 1,060, for 7 more gates. A secondary index by the day of discharge is the way past that.
 - **Division was a fifth of it.** Multiplying by a reciprocal is shallow, but dividing bit by bit gives the remainder too, in half the gates.
 - **Dropping the values that no band covers** saved 15% for one band of age. But each band then had a table of its own, and 34 bands no longer
   fitted in a plan. It is now done only where it drops three quarters.
@@ -52,6 +52,9 @@ The same marks the row with a key's least value, which can be done in a projecti
 `LAG` with a wide tie-breaker needs each day in order, which is a sort. But most tests of it have one outcome for any neighbour of the same day:
 a fill cannot begin 30 days after the end of one that began with it. Ranges prove that. Then only the first and the last row of a day matter,
 and the others may see themselves. Where the outcome does depend on the peer (`date - LAG(discharge) BETWEEN 0 AND 30`), it still sorts.
+
+A duplicate is a peer of its twin, so a `DISTINCT` below such a window can go too. That took `readmission_with_transfers` from 2,276 gates and
+4,000 rounds to 457 and 580. It holds for `LAG` or for `LEAD`, but not for both at once: each twin would then be dropped for the other.
 
 ## A wrong answer
 

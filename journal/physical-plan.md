@@ -19,7 +19,7 @@ Three designs were weighed. Only the last was built.
 3. **A graph of operators, costed by emitting it into a scratch circuit.** The plan has no wires, and is emitted once more into the
    query's own circuit. Rules see domains through a trait of two methods, and make no gates.
 
-The first version (`9bc9bf7`) gave the same cost as the old planner for all but five of 190 queries. Emitting twice did not
+The first version (`9bc9bf7`) gave the same cost as the old planner for all but five of about 190 queries. Emitting twice did not
 show in the planning time, since the query's circuit no longer holds the losers. Errors that depend on the data now belong to the nodes
 that raise them, so choosing no longer has to save and restore them.
 

@@ -19,3 +19,5 @@ SELECT x.k, x.v, (SELECT SUM(y.v) FROM b y WHERE y.k = x.k AND y.d - x.d BETWEEN
 SELECT x.k, x.d, x.v, EXISTS (SELECT 1 FROM p y WHERE y.k = x.k AND y.v / 4 = x.v / 4 AND y.d - x.d BETWEEN -9 AND 20) FROM a x;
 SELECT x.k, x.d, (SELECT COUNT(*) FROM (SELECT k, v, MIN(d) AS d FROM b WHERE v BETWEEN 0 AND 9 GROUP BY k, v) y WHERE y.k = x.k AND y.d > DATE '1970-01-03' AND y.v <> 4 AND ABS(y.d - x.d) >= 2) FROM a x;
 SELECT x.k, x.d, (SELECT SUM(y.v) FROM b y WHERE y.k = x.k AND x.d - y.d BETWEEN 2 AND 7), (SELECT MAX(y.v) FROM a y WHERE y.k = x.k AND y.d - x.d >= 5) FROM a x;
+SELECT k, d, v, w FROM (SELECT *, LEAD(d) OVER o AS e, LEAD(v) OVER o AS w FROM (SELECT DISTINCT k, d, v / 4 AS v FROM a WHERE v >= 0) s WINDOW o AS (PARTITION BY k ORDER BY d, v)) t WHERE e IS NULL OR e > d + v;
+SELECT k, d, v FROM (SELECT *, LEAD(d) OVER o AS e, LAG(d) OVER o AS b FROM (SELECT DISTINCT k, d, v / 8 AS v FROM a WHERE v >= 0) s WINDOW o AS (PARTITION BY k ORDER BY d, v)) t WHERE (e IS NULL OR e > d + v) AND (b IS NULL OR b < d);

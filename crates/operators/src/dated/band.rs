@@ -353,7 +353,7 @@ impl Sweep {
             let offer: Vec<Wire> = ends.flat_map(|(end, counts)| word::mask(c, counts, end)).collect();
             Decoded::new(c, &row.value.class, classes, bits).scatter(c, &offer, &mut terms);
         }
-        terms.iter().map(|entry| entry.iter().map(|terms| c.dot(terms)).collect()).collect()
+        terms.iter().map(|entry| entry.iter().map(|terms| paired_dot(c, terms, false)).collect()).collect()
     }
 
     /// Whether a lane is the greatest of its bucket among those that are `passed` on, and whether it is the least.
@@ -431,12 +431,14 @@ impl Decoded {
 
     /// The class's entry.
     fn select(&self, c: &mut Circuit, entries: &[Vec<Wire>]) -> Vec<Wire> {
-        let select = |c: &mut Circuit, flags: &[Wire], entries: &[Vec<Wire>]| {
-            word::select(c, &flags.iter().copied().zip(entries.iter().map(Vec::as_slice)).collect::<Vec<_>>())
+        let of_group = |group: &[Vec<Wire>]| {
+            let terms = |bit: usize| {
+                self.low.iter().copied().zip(group.iter().map(|entry| entry[bit])).collect::<Vec<_>>()
+            };
+            (0..group[0].len()).map(|bit| paired_dot(c, &terms(bit), true)).collect()
         };
-        let groups: Vec<Vec<Wire>> =
-            entries.chunks(self.low.len()).map(|group| select(c, &self.low, group)).collect();
-        select(c, &self.high, &groups)
+        let groups: Vec<Vec<Wire>> = entries.chunks(self.low.len()).map(of_group).collect();
+        word::select(c, &self.high.iter().copied().zip(groups.iter().map(Vec::as_slice)).collect::<Vec<_>>())
     }
 
     /// Adds to each bit of each class's entry the product that is that bit of `word`, if the class is this one.
@@ -448,4 +450,21 @@ impl Decoded {
             }
         }
     }
+}
+
+/// One entry of a product of matrices, in half the products (Winograd, 1968):
+/// `x y + x' y' = (x + y') (x' + y) + x x' + y y'`. The last two terms are shared by a whole row, and a whole column.
+/// If `is_one_hot`, no two `x` are set.
+fn paired_dot(c: &mut Circuit, terms: &[(Wire, Wire)], is_one_hot: bool) -> Wire {
+    if terms.len() < 4 || terms.iter().any(|(_, y)| y.as_constant().is_some()) {
+        return c.dot(terms);
+    }
+    let (pairs, rest) = terms.as_chunks::<2>();
+    let mut mixed: Vec<_> =
+        pairs.iter().map(|&[(x, y), (other_x, other_y)]| (c.xor(x, other_y), c.xor(other_x, y))).collect();
+    mixed.extend(rest);
+    let (xs, ys): (Vec<_>, Vec<_>) =
+        pairs.iter().map(|&[(x, y), (other_x, other_y)]| ((x, other_x), (y, other_y))).unzip();
+    let sums = [c.dot(&mixed), if is_one_hot { Wire::ZERO } else { c.dot(&xs) }, c.dot(&ys)];
+    c.xor_all(&sums)
 }

@@ -38,6 +38,19 @@ pub fn in_value(cx: &mut Context<'_>, mut scalar: Scalar, known: &[Scalar]) -> S
     in_cases(cx, scalar)
 }
 
+/// Whether the `columns` are all LAG, or all LEAD, and `condition` is true of no row in which they see a peer.
+pub fn rejects_peers(cx: &mut Context<'_>, condition: &Scalar, columns: &[Scalar]) -> bool {
+    let mut are_all_by = |step: i64| {
+        columns.iter().all(|column| match &tie_broken(cx.form, column)[..] {
+            [(_, window)] if matches!(window.function, WindowFunction::Shift { offset, .. } if offset == step) => {
+                outcome_beside(cx, condition, window) == Some(false)
+            }
+            _ => false,
+        })
+    };
+    are_all_by(1) || are_all_by(-1)
+}
+
 /// A running sum of what only a day's first row can add, as one that need not tell a day's rows apart.
 pub fn running_sum(cx: &mut Context<'_>, window: &Window) -> Option<Window> {
     let WindowFunction::Aggregate(call, Frame { start: Bound::Unbounded, end: Bound::Offset(0), .. }) =

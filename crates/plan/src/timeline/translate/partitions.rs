@@ -9,6 +9,7 @@ use super::{Branch, Translator};
 use crate::timeline::logical::form::{Ordering, Row, Select};
 use crate::timeline::logical::layers::{common, overlay};
 use crate::timeline::logical::linear::difference_in;
+use crate::timeline::rules::skip_peers::rejects_peers;
 use crate::timeline::{Obstacle, Planned};
 
 impl Translator<'_, '_> {
@@ -33,7 +34,29 @@ impl Translator<'_, '_> {
         }
         let mut seen = needed & &read;
         seen.extend(functions.iter().flat_map(|(_, function)| function.scalars()).flat_map(Scalar::columns));
+        // A duplicate is a peer of its twin. If only rows that see no peer are wanted, DISTINCT makes no difference.
+        if let [branch] = &branches[..]
+            && let Some(all) = self.with_daily_duplicates(branch)
+            && let Ok(all) = self.functions_over(vec![all], partition, order, functions, &seen)
+        {
+            let columns: Vec<Scalar> = functions.iter().map(|(id, _)| all[0].columns[id].clone()).collect();
+            let condition = all[0].read(wanted);
+            if self.optimizer().with_context(|cx| rejects_peers(cx, &condition, &columns)) {
+                return Ok(all);
+            }
+        }
         self.functions_over(branches, partition, order, functions, &seen)
+    }
+
+    /// If the branch is the distinct rows of each date, and has nothing but their values: all those rows.
+    fn with_daily_duplicates(&self, branch: &Branch) -> Option<Branch> {
+        let (groups, select) = self.form.before_distinct(&branch.select)?;
+        let values: Vec<&Scalar> = groups.partition.iter().collect();
+        let is_daily = values.iter().any(|value| self.form.date_of(value).is_some());
+        let has_values_only =
+            branch.columns.values().all(|value| self.form.follows_from(value, groups.row, &values));
+        (is_daily && has_values_only && select.only_row().is_some())
+            .then(|| Branch { select, ..branch.clone() })
     }
 
     /// If the columns `read` come from one row, that row once however many combinations it is in.
