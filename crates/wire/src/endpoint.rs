@@ -2,24 +2,31 @@
 
 use std::collections::BTreeMap;
 use std::future::Future;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use rustls::pki_types::CertificateDer;
 use rustls::{ClientConfig, ServerConfig};
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::channel::Watchdog;
+use crate::exchange::LastHeard;
 use crate::limits::{ConnectionLimits, Guests};
+use crate::revocation::RECHECK_PERIOD;
 use crate::shaping::{self, Shaper};
-use crate::{Channel, Credential, Network, Party, Peer, Profile, Revocations, Role, Shaping, WireError, tls};
+use crate::{
+    Channel, Credential, Network, Party, Peer, Profile, PublicKey, Revocations, Role, Shaping, WireError, tls,
+};
 
 /// Changes whenever a message or a circuit does. Ends that differ refuse each other.
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A control connection on which the peer's machine acknowledges nothing for this long is closed.
 #[cfg(target_os = "linux")]
@@ -56,14 +63,21 @@ pub enum Service {
     SelfTest,
     /// Anyone asks a coordinator for the schema in force.
     Schema,
+    /// Anyone asks a coordinator which keys are revoked.
+    Revocations,
     /// An auditor has the timelines merged anew from the raw batches.
     Remerge,
 }
 
 impl Service {
+    /// Whether a client sends shares on it, or takes shares or receipts from it.
+    pub(crate) fn carries_shares(self) -> bool {
+        matches!(self, Self::Query | Self::Keep | Self::Storage)
+    }
+
     fn admits(self, peer: &Peer, own_party: Party) -> bool {
         match self {
-            Self::Status | Self::SelfTest | Self::Schema => true,
+            Self::Status | Self::SelfTest | Self::Schema | Self::Revocations => true,
             Self::Query => matches!(peer.role, Role::Researcher(_)),
             Self::Keep => matches!(peer.role, Role::Researcher(_) | Role::Steward(_) | Role::Coordinator),
             Self::Storage => matches!(peer.role, Role::Hospital(_) | Role::Coordinator),
@@ -75,6 +89,14 @@ impl Service {
     }
 }
 
+/// What is checked of the other end for as long as a connection is open.
+struct PeerCredentials {
+    peer: Peer,
+    key: PublicKey,
+    /// Where its root must still be believed by all three parties.
+    certificate: Option<CertificateDer<'static>>,
+}
+
 /// Credentials, ready for use. Clones are cheap.
 #[derive(Clone)]
 pub struct Endpoint {
@@ -83,23 +105,24 @@ pub struct Endpoint {
     /// A node's party, and how it accepts connections. Clients accept none.
     pub(crate) serving: Option<(Party, Arc<ServerConfig>)>,
     pub(crate) shaper: Arc<Shaper>,
-    revocations: Revocations,
+    revocations: Arc<Revocations>,
+    pub(crate) last_heard: Arc<LastHeard>,
 }
 
 impl Endpoint {
-    /// For a coordinator or worker of a network in which no key is revoked.
+    /// For a coordinator or worker that has no file of revocations.
     pub fn node(network: &Network, credential: &Credential, shaping: Shaping) -> Result<Self, WireError> {
-        Self::wary_node(network, credential, shaping, Revocations::default())
+        Self::node_with_revocations(network, credential, shaping, None)
     }
 
-    /// For a coordinator or worker that shuns the keys on a list.
-    pub fn wary_node(
+    /// For a coordinator or worker that reads revocations from `file`, again and again.
+    pub fn node_with_revocations(
         network: &Network,
         credential: &Credential,
         shaping: Shaping,
-        revocations: Revocations,
+        file: Option<PathBuf>,
     ) -> Result<Self, WireError> {
-        revocations.read()?;
+        let revocations = Arc::new(Revocations::new(network, file)?);
         let own =
             Peer::claimed_by(&tls::certificate(&credential.certificate)?).filter(|own| own.role.is_node());
         let Peer { party, .. } = own.ok_or_else(|| WireError::credentials("not a node's certificate"))?;
@@ -109,6 +132,7 @@ impl Endpoint {
             dialling: network.parties.iter().map(dial).collect::<Result<_, _>>()?,
             serving: Some((party, tls::server_config(network, party, credential, revocations.clone())?)),
             revocations,
+            last_heard: Arc::default(),
             shaper: Arc::new(Shaper::new(party, shaping)),
         })
     }
@@ -122,7 +146,8 @@ impl Endpoint {
                 .map(|(party, pem)| tls::client_config(party, &profile.key, pem))
                 .collect::<Result<_, _>>()?,
             serving: None,
-            revocations: Revocations::default(),
+            revocations: Arc::new(Revocations::new(&profile.network, None)?),
+            last_heard: Arc::default(),
             shaper: Arc::new(Shaper::new(0, Shaping::default())),
         })
     }
@@ -130,6 +155,11 @@ impl Endpoint {
     /// The network that this endpoint belongs to.
     pub fn network(&self) -> &Network {
         &self.network
+    }
+
+    /// The revocations that it knows.
+    pub fn revocations(&self) -> &Revocations {
+        &self.revocations
     }
 
     /// This node's party. Panics for a client.
@@ -143,13 +173,14 @@ impl Endpoint {
 
     /// Connects to `peer` at `address`.
     pub async fn connect(&self, peer: &Peer, address: &str, service: Service) -> Result<Channel, WireError> {
-        let channel = self.dial(peer, address).await?;
+        self.prepare_for(service).await?;
+        let channel = self.dial(peer, address, service).await?;
         channel.sender.post(&VERSION);
         channel.sender.post(&service);
         Ok(channel)
     }
 
-    async fn dial(&self, peer: &Peer, address: &str) -> Result<Channel, WireError> {
+    async fn dial(&self, peer: &Peer, address: &str, service: Service) -> Result<Channel, WireError> {
         let handshake = async {
             let stream = TcpStream::connect(address).await?;
             configure_control(socket2::SockRef::from(&stream))?;
@@ -160,10 +191,37 @@ impl Endpoint {
         let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         shaping::sleep_until(self.shaper.connected(peer)).await;
         let (_, peer_key) = tls::authenticated(stream.get_ref().1)?;
-        if !self.revocations.admit(&peer_key) {
-            return Err(WireError::Refused(format!("the key of {peer} is revoked")));
-        }
-        Ok(Channel::over(stream, peer.clone(), peer_key, self.shaper.clone()))
+        self.revocations.admit(peer, &peer_key)?;
+        let needs_current_root = self.serving.is_none() && service.carries_shares();
+        let certificates = stream.get_ref().1.peer_certificates().unwrap_or_default();
+        let certificate = certificates.first().filter(|_| needs_current_root).cloned();
+        let credentials = PeerCredentials { peer: peer.clone(), key: peer_key, certificate };
+        self.check(&credentials)?;
+        Ok(Channel::over(stream, peer.clone(), peer_key, self.shaper.clone(), self.watchdog(credentials)))
+    }
+
+    fn check(&self, PeerCredentials { peer, key, certificate }: &PeerCredentials) -> Result<(), WireError> {
+        self.revocations.check(peer, key)?;
+        certificate.iter().try_for_each(|certificate| self.check_root(peer.party, certificate))
+    }
+
+    fn watchdog(&self, credentials: PeerCredentials) -> Watchdog {
+        let endpoint = self.clone();
+        let watch = async move {
+            let revoked = async {
+                loop {
+                    tokio::time::sleep(RECHECK_PERIOD).await;
+                    if let Err(error) = endpoint.check(&credentials) {
+                        return error;
+                    }
+                }
+            };
+            tokio::select! {
+                error = revoked => tracing::warn!(%error, "hanging up"),
+                never = endpoint.keep_client_informed() => match never {},
+            }
+        };
+        watch.boxed().shared()
     }
 
     /// Connects to whichever of `party`'s coordinators answers first.
@@ -237,11 +295,11 @@ impl Endpoint {
                 let (service, channel) = accepted.map_err(|error| (from, error))?;
                 // It is not refused, since the client should try again.
                 let _counted = guests.admit(&channel.peer).ok_or((from, WireError::Closed))?;
-                let key = channel.peer_key;
-                tokio::select! {
-                    () = handle(service, channel) => {}
-                    () = endpoint.revocations.await_listing(&key) => tracing::warn!(%from, "a key was revoked"),
+                if service == Service::Revocations {
+                    channel.sender.post(&endpoint.report());
+                    return Ok(());
                 }
+                handle(service, channel).await;
                 Ok(())
             });
         }
@@ -252,7 +310,9 @@ impl Endpoint {
         configure_control(socket2::SockRef::from(&stream))?;
         let stream = TlsAcceptor::from(config.clone()).accept(stream).await?;
         let (peer, peer_key) = tls::authenticated(stream.get_ref().1)?;
-        let mut channel = Channel::over(stream, peer, peer_key, self.shaper.clone());
+        let watchdog =
+            self.watchdog(PeerCredentials { peer: peer.clone(), key: peer_key, certificate: None });
+        let mut channel = Channel::over(stream, peer, peer_key, self.shaper.clone(), watchdog);
         let reason = match channel.receiver.recv().await? {
             VERSION => match channel.receiver.recv::<Service>().await? {
                 service if service.admits(&channel.peer, *party) => return Ok((service, channel)),
@@ -315,7 +375,12 @@ mod tests {
     }
 
     async fn seen_as(endpoint: &Endpoint, party: Party, service: Service) -> Result<String, WireError> {
-        endpoint.connect_coordinator(party, service).await?.receiver.recv().await
+        // Only party 0 runs, so this does not first ask all three about revocations.
+        let address = &endpoint.network.parties[party].coordinators[1];
+        let mut channel = endpoint.dial(&Peer { party, role: Role::Coordinator }, address, service).await?;
+        channel.sender.post(&VERSION);
+        channel.sender.post(&service);
+        channel.receiver.recv().await
     }
 
     #[tokio::test]
@@ -337,7 +402,7 @@ mod tests {
         let (peer, address) =
             (Peer { party: 0, role: Role::Coordinator }, &world.network.parties[0].coordinators[1]);
         for (version, older) in [(VERSION - 1, "hospital 2"), (VERSION + 1, "party 0")] {
-            let mut channel = hospital.dial(&peer, address).await.unwrap();
+            let mut channel = hospital.dial(&peer, address, Service::Status).await.unwrap();
             channel.sender.post(&version);
             let error = channel.receiver.recv::<String>().await.unwrap_err();
             let expected = format!("hospital 2 version {version}; {older} must upgrade trefoil");
@@ -363,12 +428,12 @@ mod tests {
         let (listener, list) =
             (TcpListener::bind("127.0.0.1:0").await.unwrap(), tempfile::NamedTempFile::new().unwrap());
         let world = World::new(vec![listener.local_addr().unwrap().to_string()]);
-        let revocations = Revocations(Some(list.path().into()));
-        let server = Endpoint::wary_node(
+        let credential = world.credential(0, Role::Coordinator);
+        let server = Endpoint::node_with_revocations(
             &world.network,
-            &world.credential(0, Role::Coordinator),
+            &credential,
             Shaping::default(),
-            revocations,
+            Some(list.path().into()),
         )
         .unwrap();
         tokio::spawn(async move {
@@ -378,7 +443,7 @@ mod tests {
         let client = crate::rpc::Client::<(), ()>::coordinator(
             &Endpoint::client(&profile).unwrap(),
             0,
-            Service::Storage,
+            Service::Status,
         );
         let timeout = Duration::from_secs(60);
         client.call(&(), timeout).await.unwrap();

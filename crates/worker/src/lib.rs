@@ -32,7 +32,7 @@ use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
 use trefoil_store::Scratch;
 use trefoil_wire::mesh::Mesh;
 use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
-use trefoil_wire::{Endpoint, Sender, Service};
+use trefoil_wire::{Endpoint, Sender, Service, WireError};
 
 use self::attempt::Attempt;
 use self::cache::StoredPlanes;
@@ -131,16 +131,22 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
     });
     tracing::info!(%gate_address, %fetch_address, "worker started");
     let _stop = StopAttempts(worker.clone());
+    let _watching = worker.start_watching_links().map_err(WireError::from)?;
     let fetches = trefoil_node::asynchronous(fetches)?;
     let record = async {
         while let Some((attempt, state)) = reported.recv().await {
             worker.record(&attempt, state);
         }
     };
-    let (commands, fetches) = (worker.take_commands(), fetch::serve(&worker, fetches));
+    let commands = async {
+        // No gate is sent before it is known which keys are revoked.
+        let (endpoint, party) = (&worker.endpoint, worker.endpoint.party());
+        endpoint.learn_revocations(party).await;
+        tokio::join!(worker.take_commands(), endpoint.keep_learning_revocations([party]))
+    };
+    let fetches = fetch::serve(&worker, fetches);
     let work = async {
-        let upkeep = async { tokio::join!(worker.forget_when_orphaned(), worker.watch_links()) };
-        tokio::join!(commands, upkeep, worker.keep_reporting(), record, fetches)
+        tokio::join!(commands, worker.forget_when_orphaned(), worker.keep_reporting(), record, fetches)
     };
     tokio::select! {
         _ = work => {}
@@ -292,7 +298,12 @@ impl Worker {
             }
             Command::Forget(sibling) => self.siblings.forget(sibling),
             Command::Neighbours(mut all) => {
-                all.retain(|other| other.id != self.mesh.address());
+                let parties = &self.endpoint.network().parties;
+                let may_be_dialled = |other: &Neighbour| {
+                    other.party == self.endpoint.party()
+                        || parties[other.party].may_have_worker_at(other.address.ip())
+                };
+                all.retain(|other| other.id != self.mesh.address() && may_be_dialled(other));
                 self.links.set_neighbours(all.iter().copied());
                 all.retain(|other| other.party == self.endpoint.party());
                 holdings.siblings = all;

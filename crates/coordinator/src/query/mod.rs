@@ -262,7 +262,7 @@ impl Queries {
         // A start that was cut short with its connection is begun again, perhaps on a newer snapshot.
         let trail = Arc::new(self.audit.admit(query.question(snapshot.position))?);
         *query.trail.lock() = Some(trail.clone());
-        let permit = query.basis.permit(&self.policy, &query.researcher, &query.request.sql)?;
+        let permit = query.basis.permit(&self.policy_in_force(), &query.researcher, &query.request.sql)?;
         self.withdrawn.check(permit.study.as_ref())?;
         let (job, layout) = self.compile(query, &snapshot, permit.clone()).await?;
         let output = Output { study: permit.study, bits: layout.output_bits() };
@@ -299,7 +299,7 @@ impl Query {
 
     /// The snapshot that it was admitted on.
     fn snapshot(&self) -> Option<Position> {
-        Some(self.started.get()?.as_ref().ok()?.admission.snapshot)
+        Some(self.admission()?.snapshot)
     }
 
     fn view(&self) -> Option<watch::Ref<'_, View>> {

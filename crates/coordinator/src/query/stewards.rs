@@ -13,7 +13,7 @@ use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
 use trefoil_store::{StoreError, decode, encode};
-use trefoil_wire::{Endpoint, PARTIES, Party, PublicKey, Service, Withdrawal, rpc};
+use trefoil_wire::{Endpoint, PARTIES, Party, Policy, PublicKey, Service, Withdrawal, rpc};
 
 use super::Queries;
 
@@ -66,6 +66,17 @@ impl WithdrawnStudies {
 }
 
 impl Queries {
+    /// The network file's policy, less the stewards whose keys this party has revoked. Their approvals count no longer.
+    pub(super) fn policy_in_force(&self) -> Policy {
+        let (mut policy, endpoint) = (self.policy.clone(), self.ledger.endpoint());
+        if let Policy::Guarded(rules) = &mut policy {
+            rules
+                .stewards
+                .retain(|steward| !endpoint.revocations().is_revoked(endpoint.party(), &steward.key));
+        }
+        policy
+    }
+
     /// A certificate alone makes no steward: all three parties must have listed the key in the network file.
     pub(super) async fn run_steward_request(
         &self,

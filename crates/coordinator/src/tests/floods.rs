@@ -39,10 +39,12 @@ async fn drip(target: SocketAddr, thrown_out: Arc<AtomicUsize>) -> std::io::Resu
 /// Makes whole handshakes, and then says nothing. It is let in only if the profile is genuine.
 async fn loiter(endpoint: Endpoint, service: Service, thrown_out: Arc<AtomicUsize>) -> std::io::Result<()> {
     loop {
-        if let Ok(mut channel) = endpoint.connect_coordinator(0, service).await {
-            _ = channel.receiver.recv::<()>().await;
-            thrown_out.fetch_add(1, Ordering::Relaxed);
-        }
+        // A forger is thrown out already when it asks which keys are revoked.
+        let is_thrown_out = match endpoint.connect_coordinator(0, service).await {
+            Ok(mut channel) => channel.receiver.recv::<()>().await.is_err(),
+            Err(error) => !error.is_transient(),
+        };
+        thrown_out.fetch_add(usize::from(is_thrown_out), Ordering::Relaxed);
         sleep(PAUSE).await;
     }
 }
