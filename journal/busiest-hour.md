@@ -117,4 +117,8 @@ the mean and the two worst waits are shown.
 `median_stay` wasted a fifth of its bytes. It lies at the limit between short and long, which moved with each arrival, and our guess is
 that it gave up its tasks on crossing it. A job that has begun now changes its kind only at twice or half the limit.
 
-**Not solved.** Workers hold up to a quarter more than their 33,792 MiB.
+The whole hour, at 4f38f09, then had a p95 of 3.57 s with cohort queries alone and 5.07 s with the general ones, and a worst wait of 7.5 s.
+
+**Not solved.** Workers hold up to a quarter more than their 33,792 MiB. And where the p95 is itself a long query, the rules cost
+something: on a slice of the analysts' mix, five of 25 queries took 19 to 52 s while the cores were only 60% busy. Our guess is that long
+jobs lack memory, since 40% is kept for short ones even when none runs. Lending it to tasks that end within a second is the next thing to try.
