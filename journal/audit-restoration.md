@@ -26,6 +26,10 @@ text. It does need trust in the name: a certificate is good at one party only, s
 **A wrong guess.** Queries that had not ended were left for the next pass, in case they were still on their way to this party. A test that
 rebuilt all three parties within two seconds lost 4 of 30 queries that way. After a loss they are now copied at once; a duplicate does no harm.
 
+**A second wrong guess: that a party knows when it has lost records.** An *old* catalog looks sound. In a check under load, each party in turn came back
+with an old disk, and 4 of 131 answered queries were then in no log: each party had put off the newest queries, and had asked for two witnesses. Now a
+coordinator's first pass always counts as one after a loss.
+
 **What an attack on it found**, by reading. The first three are mended.
 
 - A corrupt party could make two witnesses of itself: one honest party took its word after a loss, and the other then read that copy. A copy

@@ -61,11 +61,10 @@ rows they would cost more than they save, and the orders are not made.
 dated table. A mean of charges by hospital still takes 401 gates a row. Each further order with copies of the amounts would cost another
 third of a night.
 
-
 ## A third order, by the hospital
 
 With [blocks](blocks.md), the analysts' weighted 95th percentile was a mean of charges by hospital, at 12 gates for each summed bit. Nearly every
-study of a network is reported by site, and `hospital_id` is a column that the system knows, so it got an order with copies of the amounts.
+study of a network is reported by site, and `hospital_id` is a column that the system knows, so we built an order by it, with copies of the amounts (fb4778f).
 
 | counted under the policy | before | after |
 | --- | --- | --- |
@@ -75,3 +74,6 @@ study of a network is reported by site, and `hospital_id` is a column that the s
 | planes in a timeline | 519 | 599 |
 
 So one common shape halves, for a fifth more at night and 15% more disk. About 170 of the gates that are left are its `MAX`, which makes no use of the order.
+
+**It was taken out again.** With blocks it brings the night to 1.44 times and the disk to 1.4 times of what they were, for every network, whatever it asks.
+And the 95th percentile of the *waits* is set by the queries that sort, which it does not touch. It belongs behind a `CREATE INDEX`, which is not built.

@@ -44,8 +44,12 @@ fn every_cohort_query_of_the_analysts_is_answered_rightly() {
             let sql = with_hostile_codes(&fs::read_to_string(file).unwrap());
             match oracle.judge(&sql).unwrap() {
                 Verdict::Right { .. } => true,
-                // PostgreSQL itself fails on some data, as by the logarithm of zero.
-                Verdict::Unjudged(_) => false,
+                // PostgreSQL itself fails on some data.
+                Verdict::Unjudged(error)
+                    if error.contains("logarithm of zero") || error.contains("division by zero") =>
+                {
+                    false
+                }
                 verdict => panic!("{verdict:?} on data {seed}:\n{sql}"),
             }
         };
@@ -55,7 +59,13 @@ fn every_cohort_query_of_the_analysts_is_answered_rightly() {
         [0, 1, 2, 3].map(|seed| scope.spawn(move || judge(seed))).map(|thread| thread.join().unwrap())
     });
     for (place, file) in files.iter().enumerate() {
-        assert!(judged.iter().any(|of_seed| of_seed[place]), "{file:?} was never judged");
+        // Odd seeds prefer the projections.
+        for parity in 0..2 {
+            assert!(
+                judged.iter().skip(parity).step_by(2).any(|of_seed| of_seed[place]),
+                "{file:?} was never judged"
+            );
+        }
     }
 }
 

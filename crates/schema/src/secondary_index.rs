@@ -1,14 +1,14 @@
 //! The further orders that each merge stores. Which there are follows from the schema alone.
 //!
-//! Each costs a night about 30 gates a row for every plane that it copies, so a table group has at most three,
-//! all for its widest dated table. One is by the low bits of that table's widest code, and makes counts
-//! by the code cheap. The others are by a category and by the hospital, with copies of the amounts, and make their sums cheap.
+//! Each costs a night about 30 gates a row for every plane that it copies, so a table group has at most two,
+//! both for its widest dated table. One is by the low bits of that table's widest code, and makes counts
+//! by the code cheap. The other is by a category, with copies of the amounts, and makes their sums cheap.
 
 use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, Encoding, Field, HOSPITAL_COLUMN, Table, TableLayout, Type};
+use crate::{Column, Encoding, Field, Table, TableLayout, Type};
 
 /// The bits that rows are ordered by.
 const KEY_BITS: usize = 3;
@@ -65,16 +65,6 @@ pub(crate) fn for_table_group(
     }
     let by_code =
         widest_code(CODE_BITS).map(|code| (code.start..code.start + KEY_BITS, code.skip(KEY_BITS).collect()));
-    // Among fewer hospitals than these, sums are cheap as the rows lie.
-    let hospital = columns().find(|(column, field)| {
-        column.name == HOSPITAL_COLUMN && is_code(column) && field.value.len() > KEY_BITS
-    });
-    let by_hospital = hospital.filter(|_| !amounts.is_empty()).map(|(_, Field { value, .. })| {
-        (
-            value.start..value.start + KEY_BITS,
-            value.clone().skip(KEY_BITS).chain(amounts.iter().copied()).collect(),
-        )
-    });
     let by_category = widest_code(KEY_BITS..KEY_BITS + 1).filter(|_| !amounts.is_empty()).zip(Some(amounts));
     let place = |(key, copied): (Range<usize>, Vec<usize>)| {
         // Nine blocks of an eighth of a chunk, half a plane for each layer, and a plane for the runs.
@@ -83,7 +73,7 @@ pub(crate) fn for_table_group(
         *next += planes;
         SecondaryIndexLayout { key, copied, planes: *next - planes..*next }
     };
-    by_code.into_iter().chain(by_category).chain(by_hospital).map(place).collect()
+    by_code.into_iter().chain(by_category).map(place).collect()
 }
 
 /// Whether rows are likely to be grouped by the column.

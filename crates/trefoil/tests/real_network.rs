@@ -3,6 +3,7 @@
 mod support;
 
 use std::fs;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use support::site::{COUNT, Site, stop};
@@ -126,6 +127,8 @@ fn the_audit_log_outlasts_the_loss_of_each_party_in_turn(site: &mut Site) {
     site.expect("audit --profile eve --heads heads", 0, "it has restored queries");
     assert_eq!(shown(site, "--heads heads"), 30);
 
+    a_query_outlasts_an_old_disk_at_each_party_in_turn(site);
+
     // If all three lose their logs at once, nothing restores them, and the auditor's own file shows that.
     for party in 0..3 {
         site.nodes.get_mut(&format!("coordinator-{party}")).map(stop);
@@ -135,5 +138,40 @@ fn the_audit_log_outlasts_the_loss_of_each_party_in_turn(site: &mut Site) {
     }
     (0..3).for_each(|party| drop(site.start(party, "coordinator")));
     site.ok(&format!("{COUNT} late"));
-    site.expect("audit --profile eve --heads heads", 4, "party 0");
+    site.expect("audit --profile eve --heads heads", 4, "are not what they were");
+}
+
+/// The next party goes back while the last has only just restored its log.
+fn a_query_outlasts_an_old_disk_at_each_party_in_turn(site: &mut Site) {
+    let restart_after = |site: &mut Site, party: usize, script: &str| {
+        site.nodes.get_mut(&format!("coordinator-{party}")).map(stop);
+        let script = script.replace('#', &party.to_string());
+        assert!(
+            Command::new("sh").args(["-c", &script]).current_dir(&site.folder).status().unwrap().success()
+        );
+        site.start(party, "coordinator");
+    };
+    (0..3).for_each(|party| {
+        restart_after(site, party, "cp -a catalog-# old-catalog-#; cp -a store-# old-store-#")
+    });
+    site.enrol("researcher", "recent", [9; 3]);
+    site.ok(&format!("{COUNT} recent"));
+    // Parties 1 and 2 go back together, so that only party 0 is a witness.
+    for parties in [&[1, 2][..], &[0]] {
+        parties.iter().for_each(|party| _ = site.nodes.get_mut(&format!("coordinator-{party}")).map(stop));
+        for &party in parties {
+            restart_after(
+                site,
+                party,
+                "rm -r catalog-# store-#; mv old-catalog-# catalog-#; mv old-store-# store-#",
+            );
+        }
+        support::eventually(|| {
+            let (code, report) = site.run("audit --profile eve --researcher recent");
+            code == 0
+                && report.contains("FROM visits")
+                && !report.contains("cannot be read")
+                && !report.contains("no record")
+        });
+    }
 }

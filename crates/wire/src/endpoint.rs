@@ -388,6 +388,9 @@ mod tests {
         let world = mirror().await;
         let hospital = Endpoint::client(&world.profile(Role::Hospital(2))).unwrap();
         assert_eq!(seen_as(&hospital, 0, Service::Storage).await.unwrap(), "hospital 2");
+        // The first of the party's addresses is dead.
+        let mut by_any_address = hospital.connect_coordinator(0, Service::Status).await.unwrap();
+        assert_eq!(by_any_address.receiver.recv::<String>().await.unwrap(), "hospital 2");
         assert!(matches!(seen_as(&hospital, 0, Service::Query).await, Err(WireError::Refused(_))));
         let foreign_worker = world.node(1, Role::Worker);
         assert!(matches!(seen_as(&foreign_worker, 0, Service::Work).await, Err(WireError::Refused(_))));

@@ -54,19 +54,23 @@ impl Endpoint {
     /// Checks that every party still believes the root under which `party` has shown `certificate` to a client.
     pub(crate) fn check_root(&self, party: Party, certificate: &CertificateDer) -> Result<(), WireError> {
         let (info, heard) = (&self.network().parties[party], self.last_heard.roots.lock().clone());
+        let (mut believed, mut doubter) = (Vec::new(), None);
         for (root, key) in info.roots().into_iter().zip(info.root_keys()?) {
             let doubts =
                 |roots: &Option<Roots>| roots.as_ref().is_some_and(|roots| !roots[party].contains(&key));
-            if let Some(witness) = heard.iter().position(doubts)
-                && tls::is_issued_by(&[root], certificate)
-            {
-                return Err(WireError::Refused(format!(
-                    "party {witness} no longer believes the root that this profile has for party {party}; \
-                     make the profile again from the newest network file"
-                )));
+            match heard.iter().position(doubts) {
+                Some(witness) => doubter = Some(witness),
+                None => believed.push(root),
             }
         }
-        Ok(())
+        // The thief of a root can make certificates that no test would trace to it. So a believed root must vouch.
+        match doubter {
+            Some(witness) if !tls::is_issued_by(&believed, certificate) => Err(WireError::Refused(format!(
+                "party {witness} no longer believes the root that this profile has for party {party}; \
+                 make the profile again from the newest network file"
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// Asks `party` unless it was heard within `max_age`. It is boxed because connecting calls it in turn.
@@ -149,5 +153,26 @@ impl Endpoint {
         }
         sleep(PERIOD).await;
         self.keep_learning_revocations(0..PARTIES).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Role;
+    use crate::testing::World;
+
+    #[test]
+    fn once_a_root_is_doubted_a_certificate_of_no_known_root_is_refused_too() {
+        let world = World::new(vec![]);
+        let client = Endpoint::client(&world.profile(Role::Hospital(1))).unwrap();
+        let [own, untraceable] = [1, 0]
+            .map(|party| tls::certificate(&world.credential(party, Role::Coordinator).certificate).unwrap());
+        assert!(client.check_root(1, &own).is_ok());
+
+        let mut roots = client.report().roots;
+        roots[1].clear();
+        client.last_heard.roots.lock()[2] = Some(roots);
+        assert!(client.check_root(1, &own).is_err() && client.check_root(1, &untraceable).is_err());
     }
 }

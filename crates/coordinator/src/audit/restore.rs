@@ -1,8 +1,10 @@
 //! Copies into this party's audit log the queries that it has lost, and that the other parties' logs still have.
 //!
-//! Usually a query is copied only if both others have it, since one of them may make things up. A party that has lost
-//! part of its log for certain also takes the word of one, or two losses in quick succession would lose a query for
-//! good. Each copy names its witnesses, and one with a single witness is not held against its researcher's quota. Nor
+//! Usually a query is copied only if both others have it, since one of them may make things up. A party that may have
+//! lost part of its log also takes the word of one, or two losses in quick succession would lose a query for good. That
+//! is so whenever a coordinator takes charge, since an old catalog looks like any other.
+//!
+//! Each copy names its witnesses, and one with a single witness is not held against its researcher's quota. Nor
 //! does it make its holder a second witness.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,18 +36,18 @@ const MAX_OTHER_BYTES: usize = 8 << 10;
 /// Keeps the log whole, for ever.
 pub(crate) async fn keep_restoring(audit: &Audit, endpoint: &Endpoint) -> Infallible {
     let mut scrubbed: Option<Instant> = None;
-    let (mut pause, mut patience) = (RETRY_PAUSE, FIRST_PATIENCE);
+    let (mut pause, mut patience, mut is_first) = (RETRY_PAUSE, FIRST_PATIENCE, true);
     loop {
         let pass = async {
             if scrubbed.is_none_or(|then| then.elapsed().as_secs() > DAY_S) {
                 audit.pages.scrub(audit.newest_page()).await?;
                 scrubbed = Some(Instant::now());
             }
-            restore(audit, endpoint, &mut patience).await
+            restore(audit, endpoint, is_first, &mut patience).await
         };
         match pass.await {
             Ok(()) => {
-                pause = RETRY_PAUSE;
+                (pause, is_first) = (RETRY_PAUSE, false);
                 tokio::time::sleep(PERIOD).await;
             }
             Err(failure) => {
@@ -57,9 +59,14 @@ pub(crate) async fn keep_restoring(audit: &Audit, endpoint: &Endpoint) -> Infall
     }
 }
 
-async fn restore(audit: &Audit, endpoint: &Endpoint, patience: &mut Duration) -> Result<(), Failure> {
+async fn restore(
+    audit: &Audit,
+    endpoint: &Endpoint,
+    is_first: bool,
+    patience: &mut Duration,
+) -> Result<(), Failure> {
     let (began_s, compared_s) = (now_s(), audit.pages.compared_s().await?);
-    let (since_s, is_after_loss) = (compared_s.saturating_sub(SLACK_S), compared_s == 0);
+    let (since_s, is_after_loss) = (compared_s.saturating_sub(SLACK_S), is_first || compared_s == 0);
     let mut missing = Missing::default();
     audit.flush().await;
     let note_own = |_, entry: Entry| _ = missing.own.insert(entry.question.identity());

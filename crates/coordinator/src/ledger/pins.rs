@@ -57,10 +57,12 @@ impl Ledger {
         Ok(self.pin_in(&history, position))
     }
 
-    /// Pins the snapshot on which an earlier coordinator admitted a query, unless this catalog lacks it.
+    /// Pins the snapshot on which an earlier coordinator admitted a query, unless this catalog lacks it or a
+    /// batch of it has been withdrawn.
     pub(crate) fn pin_again(&self, position: Position) -> Option<Pinned> {
         let history = self.log.history();
-        history.contains(position).then(|| self.pin_in(&history, position))
+        let is_readable = history.contains(position) && history.withdrawn_from(position.number).is_none();
+        is_readable.then(|| self.pin_in(&history, position))
     }
 
     /// The oldest snapshot that a query at this party reads, or can still come to read.

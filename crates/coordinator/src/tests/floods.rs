@@ -37,12 +37,17 @@ async fn drip(target: SocketAddr, thrown_out: Arc<AtomicUsize>) -> std::io::Resu
 }
 
 /// Makes whole handshakes, and then says nothing. It is let in only if the profile is genuine.
-async fn loiter(endpoint: Endpoint, service: Service, thrown_out: Arc<AtomicUsize>) -> std::io::Result<()> {
+async fn loiter(
+    endpoint: Endpoint,
+    service: Service,
+    is_forged: bool,
+    thrown_out: Arc<AtomicUsize>,
+) -> std::io::Result<()> {
     loop {
         // A forger is thrown out already when it asks which keys are revoked.
         let is_thrown_out = match endpoint.connect_coordinator(0, service).await {
             Ok(mut channel) => channel.receiver.recv::<()>().await.is_err(),
-            Err(error) => !error.is_transient(),
+            Err(error) => is_forged && !error.is_transient(),
         };
         thrown_out.fetch_add(usize::from(is_thrown_out), Ordering::Relaxed);
         sleep(PAUSE).await;
@@ -75,8 +80,12 @@ async fn floods_and_slow_clients_stop_no_upload_and_no_query() {
         (&cluster.hospitals[&2], Service::Storage, 80),
     ];
     for ((profile, service, connections), count) in clients.into_iter().zip(&counts[2..]) {
-        let endpoint = Endpoint::client(profile).unwrap();
-        (0..connections).for_each(|_| _ = flood.spawn(loiter(endpoint.clone(), service, count.clone())));
+        let (shared, is_forged) = (Endpoint::client(profile).unwrap(), std::ptr::eq(profile, &forger));
+        for _ in 0..connections {
+            // Forgers that shared an endpoint would take turns to ask about revocations.
+            let endpoint = if is_forged { Endpoint::client(profile).unwrap() } else { shared.clone() };
+            flood.spawn(loiter(endpoint, service, is_forged, count.clone()));
+        }
     }
     // Every limit has been reached.
     eventually(async || counts.iter().all(|count| count.load(Ordering::Relaxed) > 0)).await;

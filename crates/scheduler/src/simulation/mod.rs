@@ -197,6 +197,19 @@ fn checkpoints_in_s3_stay_in_memory_too_as_far_as_there_is_room() {
 }
 
 #[test]
+fn checkpoints_in_a_folder_take_only_the_memory_that_is_spare() {
+    for (workers, is_any_cached) in [(2, false), (16, true)] {
+        let mut world = World::new([workers; PARTIES]);
+        let job = world.submit(&butterfly(6), Class::Background);
+        world.finish(job);
+        let placements = &world.jobs[&job].placements;
+        assert!(placements.iter().all(|placed| placed.checkpoint));
+        assert_eq!(placements.iter().any(|placed| placed.cached), is_any_cached);
+        assert!(world.peak_bytes <= CAPACITY.memory_bytes);
+    }
+}
+
+#[test]
 fn a_small_merge_is_checkpointed_and_no_other_small_job() {
     for is_merge in [false, true] {
         let mut world = World::new([2; PARTIES]);

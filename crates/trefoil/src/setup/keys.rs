@@ -89,7 +89,7 @@ impl Keys {
         // The file last signed may be complete, although no node has been given it yet.
         let newest = self.last_signed.as_ref().map_or(0, |signed| signed.version).max(in_force);
         // A party that has lost its keys knows no number, and the other two see to it.
-        let has_lost_keys = newest == 0 && !self.entry.info.earlier_signing_keys.is_empty();
+        let has_lost_keys = in_force == 0 && !self.entry.info.earlier_signing_keys.is_empty();
         if has_lost_keys || (in_force < file.version() && file.version() <= newest.saturating_add(1)) {
             return Ok(());
         }
