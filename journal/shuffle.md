@@ -94,6 +94,12 @@ That is more for each row than the count at full size, since a smaller table spe
 **No wait in this entry is a fair one**: the machine's load was over 200 throughout. Whether a general query at full size ends in two minutes
 is not known. Its buckets' tasks are long, up to 3,500 rounds, and a worker that dies loses all of one.
 
+## Wider searches
+
+Most of a sort's rounds are steps of binary searches over few rows: the sample, and each bucket's first levels. There a step now compares each row with
+three or seven pivots side by side. For `polypharmacy`, which sorts 9.4 million rows, that took 1,929 rounds to 1,527, for 2% more gates.
+Without the fourfold weight on a sort's gates it is 1,295 rounds for 20% more, which gains little. Other sizes of sample and levels saved at most 6% of the rounds.
+
 ## Left undone
 
 - Joins that list their pairs still merge and expand by networks: one on `encounter_id` takes 10,000 gates a row.

@@ -243,13 +243,21 @@ fn order(c: &mut Circuit, rows: &Lanes, bounds: List, levels: &[Level]) -> List 
 }
 
 /// For each row, how many of the `pivots` are less. They are sorted, and one fewer than a power of two.
+///
+/// Each step settles some bits of the count, by comparing a row with evenly spaced pivots side by side.
 fn search(c: &mut Circuit, rows: &Lanes, pivots: &Lanes) -> List {
-    let steps = (0..(pivots.shape.len + 1).ilog2()).rev().map(|step| 1 << step);
-    steps.fold(zeros(rows.shape), |gaps, by| {
-        let middles = pick(c, pivots, gaps, by - 1);
-        let is_past = compare(c, &middles, rows);
-        c.steer(Steer::Advance { by }, &[gaps, is_past])
-    })
+    let (mut gaps, mut bits_left) = (zeros(rows.shape), (pivots.shape.len + 1).ilog2());
+    while bits_left > 0 {
+        let bits = sizes::bits_a_step(rows.shape, rows.key_bits, bits_left);
+        bits_left -= bits;
+        let (before, by) = (gaps, 1 << bits_left);
+        for number in 1..1 << bits {
+            let pivot = pick(c, pivots, before, number * by - 1);
+            let is_past = compare(c, &pivot, rows);
+            gaps = c.steer(Steer::Advance { by }, &[gaps, is_past]);
+        }
+    }
+    gaps
 }
 
 /// Whether each of `a` is less than its row of `b`, in the clear. Both sides must be

@@ -16,6 +16,8 @@ const LEAST_SAMPLED: usize = 2048;
 /// A level compares at most so many pairs for each row, or else [`FEW_PAIRS`]. That bounds its memory.
 const MAX_PAIRS_PER_ROW: usize = 3;
 const FEW_PAIRS: usize = 1 << 20;
+/// More would save few rounds, and make the circuit much longer.
+const MAX_BITS_A_STEP: u32 = 3;
 /// A sort's gates count so many times over against its rounds: they hold up other queries, and its rounds do not.
 const THRIFT: u64 = 4;
 /// The flights of one comparison in the clear, with its proof.
@@ -127,6 +129,17 @@ impl Sifting {
             Sifting { count, sampled, levels, room, cost }
         })
     }
+}
+
+/// How many of the `bits` of each row's gap one step of a search settles. `n` of them take `2^n - 1` comparisons.
+pub(super) fn bits_a_step(rows: Shape, key_bits: usize, bits: u32) -> u32 {
+    let comparisons = |step: u32| (1 << step) - 1;
+    let price = |&step: &u32| {
+        let gates = (comparisons(step) * rows.rows() * key_bits) as u64;
+        u64::from(bits.div_ceil(step)) * weighted_cost(THRIFT * gates, COMPARISON_FLIGHTS)
+    };
+    let fitting = (1..=MAX_BITS_A_STEP).filter(|&step| comparisons(step) * rows.len <= FEW_PAIRS);
+    fitting.min_by_key(price).unwrap_or(1)
 }
 
 /// The cheapest levels that sort `rows` rows, if one comparison takes `gates`; and their price.
