@@ -16,7 +16,7 @@ use trefoil_protocol::retention::{RetentionRequest, Ticket};
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
 use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
-use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Sender, Service, random_bytes};
+use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Sender, Service, WireError, random_bytes};
 
 use crate::retention::{RetentionClient, TIMEOUT};
 
@@ -97,7 +97,8 @@ pub async fn run(
     pinned: Option<u64>,
     mut progress: impl FnMut(Progress),
 ) -> Result<Answer, QueryError> {
-    let mut submissions = Submissions::new(profile, sql, Basis::of(profile, sql), pinned)?;
+    let mut submissions =
+        Submissions::new(profile, sql, Basis::of(profile, sql), pinned, random_bytes()).await?;
     loop {
         let (submission, admission) = submissions.next_admitted(&mut progress).await?;
         if let Some(outcomes) = submission.outcomes() {
@@ -125,9 +126,10 @@ async fn detach_on(
     sql: &str,
     pinned: Option<u64>,
 ) -> Result<Ticket, QueryError> {
-    let (retention, mut tries) = (RetentionClient::new(profile)?, 0);
+    // All tries are one series, so that together they stay within one query's bound on failed attempts.
+    let (retention, series, mut tries) = (RetentionClient::new(profile)?, random_bytes(), 0);
     loop {
-        let mut submissions = Submissions::new(profile, sql, basis.clone(), pinned)?;
+        let mut submissions = Submissions::new(profile, sql, basis.clone(), pinned, series).await?;
         let ticket = submissions.next_admitted(&mut |_| ()).await?.0.ticket;
         let Err(failure) = retention.all::<()>(&RetentionRequest::Detach(ticket)).await else {
             return Ok(ticket);
@@ -155,18 +157,17 @@ struct Submissions<'a> {
 }
 
 impl<'a> Submissions<'a> {
-    fn new(profile: &'a Profile, sql: &'a str, basis: Basis, pinned: Option<u64>) -> Result<Self, Failure> {
+    async fn new(
+        profile: &'a Profile,
+        sql: &'a str,
+        basis: Basis,
+        pinned: Option<u64>,
+        series: [u8; 16],
+    ) -> Result<Self, Failure> {
+        let endpoint = Endpoint::client(profile)?;
+        endpoint.await_revocations(TIMEOUT).await.map_err(|(party, error)| unanswered(error).at(party))?;
         let reading = pinned.map_or(Reading::Newest { at_least: 0 }, Reading::Retained);
-        Ok(Self {
-            profile,
-            endpoint: Endpoint::client(profile)?,
-            sql,
-            basis,
-            reading,
-            sent: 0,
-            series: random_bytes(),
-            current: None,
-        })
+        Ok(Self { profile, endpoint, sql, basis, reading, sent: 0, series, current: None })
     }
 
     /// Listens until there is news after which all three parties agree on the query.
@@ -226,6 +227,13 @@ impl<'a> Submissions<'a> {
             .boxed()
         };
         Ok(Submission { ticket, replies: select_all((0..PARTIES).map(replies_of)), said: Default::default() })
+    }
+}
+
+fn unanswered(error: WireError) -> Failure {
+    match Failure::from(error) {
+        Failure::Unavailable(why) => Failure::Unavailable(format!("its coordinator does not answer: {why}")),
+        other => other,
     }
 }
 

@@ -7,6 +7,7 @@ pub mod jobs;
 pub mod ledger;
 mod probes;
 mod query;
+mod revocations;
 mod scheduling;
 mod self_test;
 #[cfg(test)]
@@ -28,13 +29,14 @@ use trefoil_scheduler::SCHEDULING_PARTY;
 use trefoil_schema::SchemaVersion;
 use trefoil_store::catalog::{self, Catalog, Term};
 use trefoil_store::{ObjectId, RecordedSchema, Scratch, Shares, StoreError};
-use trefoil_wire::{Channel, Endpoint, Service, rpc};
+use trefoil_wire::{Channel, Endpoint, PARTIES, Service, rpc};
 
 use crate::audit::Audit;
 use crate::jobs::Jobs;
 use crate::ledger::{Ledger, Parts, Pinned, Schemas};
 use crate::probes::{Challenger, Prober};
 use crate::query::{Detached, Queries};
+use crate::revocations::StoredRevocations;
 use crate::scheduling::SchedulerInbox;
 use crate::self_test::SelfTests;
 
@@ -64,7 +66,9 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) ->
     let scratch = Scratch::open(&config.store)?;
     let catalog = catalog::open(&own.catalog).await?;
     let prober = Arc::new(Prober::new(&endpoint, &own.name));
+    let others = (0..PARTIES).filter(|&party| party != endpoint.party());
     tokio::select! {
+        never = endpoint.keep_learning_revocations(others) => match never {},
         _ = join(prober.run(&scratch, &*catalog), keep_compacting(&*catalog)) => unreachable!("neither ends"),
         ended = stand_and_serve(config, own, monitor, &endpoint, catalog.clone(), &prober) => ended,
     }
@@ -102,6 +106,7 @@ async fn stand_and_serve(
     let jobs = Jobs::new(endpoint, &config.store)?;
     let serve = async {
         term.check_format().await?;
+        let revocations = StoredRevocations::load(&term, endpoint).await?;
         while let Err(error) = shares.folders().await {
             tracing::warn!(%error, "waiting for the object store");
             tokio::time::sleep(ELECTION_TIMEOUT / 3).await;
@@ -144,6 +149,7 @@ async fn stand_and_serve(
         });
         tokio::select! {
             () = coordinator.work(&endpoint, listener, schedule, &shares, monitor) => {}
+            never = revocations.keep_storing(&term, &endpoint) => match never {},
             () = monitor.drain_by(coordinator.finish()) => {}
         }
         Ok::<_, NodeError>(())
@@ -216,7 +222,7 @@ impl Coordinator {
                 rpc::serve(channel, read).await;
             }
             (Service::Schedule, Some(scheduler)) => scheduler.serve(channel).await,
-            (Service::Schedule | Service::Fetch, _) => {
+            (Service::Schedule | Service::Fetch | Service::Revocations, _) => {
                 channel.refuse(format!("no {service:?} service here")).await
             }
         }
@@ -266,6 +272,8 @@ impl Coordinator {
             schema_version: manifest.schema.version,
             schema_change: self.ledger.schema_change(manifest.schema),
             uploads,
+            revoked_keys: self.ledger.endpoint().revocations().counts(),
+            lent_objects: self.ledger.lent_objects(),
             upload_wait_s: upload_wait.as_secs(),
             probes,
             standbys: self.prober.standbys(),

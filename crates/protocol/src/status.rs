@@ -49,6 +49,10 @@ pub struct Status {
     pub upload_wait_s: u64,
     /// How soon the party's coordinator is answered by all that it depends on.
     pub probes: Probes,
+    /// How many of each party's revocations it knows.
+    pub revoked_keys: [usize; PARTIES],
+    /// How many share objects, or parts of large ones, this coordinator has lent to each party.
+    pub lent_objects: [u64; PARTIES],
     /// The other parties' standbys. Only a coordinator in charge can be asked, so they speak through this one.
     pub standbys: Vec<Standby>,
     /// The last self-test, if it is recent.

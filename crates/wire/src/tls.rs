@@ -28,12 +28,23 @@ pub(crate) fn certificate(pem: &str) -> Result<CertificateDer<'static>, WireErro
     CertificateDer::from_pem_slice(pem.as_bytes()).map_err(WireError::credentials)
 }
 
-fn root_of(party: &PartyInfo) -> Result<RootCertStore, WireError> {
+fn store_of(pems: &[String]) -> Result<RootCertStore, WireError> {
     let mut roots = RootCertStore::empty();
-    for root in party.roots() {
-        roots.add(certificate(&root)?).map_err(WireError::credentials)?;
+    for root in pems {
+        roots.add(certificate(root)?).map_err(WireError::credentials)?;
     }
     Ok(roots)
+}
+
+pub(crate) fn is_issued_by(roots: &[String], certificate: &CertificateDer) -> bool {
+    // Certificates here are valid from 1975, and none ends before it was made.
+    let long_ago = UnixTime::since_unix_epoch(std::time::Duration::from_secs(1_000_000_000));
+    verifier_of(roots).is_ok_and(|verifier| verifier.verify_client_cert(certificate, &[], long_ago).is_ok())
+}
+
+fn verifier_of(roots: &[String]) -> Result<Arc<dyn ClientCertVerifier>, WireError> {
+    let builder = WebPkiClientVerifier::builder_with_provider(store_of(roots)?.into(), provider());
+    builder.build().map_err(WireError::credentials)
 }
 
 /// For dialling `party`: no other root is believed.
@@ -45,7 +56,7 @@ pub(crate) fn client_config(
     let mut config = ClientConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])
         .map_err(WireError::credentials)?
-        .with_root_certificates(root_of(party)?)
+        .with_root_certificates(store_of(&party.roots())?)
         .with_client_auth_cert(vec![certificate(pem)?], key.der())
         .map_err(WireError::credentials)?;
     config.resumption = Resumption::disabled();
@@ -57,13 +68,10 @@ pub(crate) fn server_config(
     network: &Network,
     party: Party,
     own: &Credential,
-    revocations: Revocations,
+    revocations: Arc<Revocations>,
 ) -> Result<Arc<ServerConfig>, WireError> {
-    let verifier_for = |party| {
-        let builder = WebPkiClientVerifier::builder_with_provider(root_of(party)?.into(), provider());
-        builder.build().map_err(WireError::credentials)
-    };
-    let by_party = network.parties.iter().map(verifier_for).collect::<Result<_, _>>()?;
+    let by_party =
+        network.parties.iter().map(|party| verifier_of(&party.roots())).collect::<Result<_, _>>()?;
     let verifier = Doorkeeper { party, by_party, hospitals: network.hospitals.clone(), revocations };
     let mut config = ServerConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&TLS13])
@@ -100,7 +108,7 @@ struct Doorkeeper {
     party: Party,
     by_party: Vec<Arc<dyn ClientCertVerifier>>,
     hospitals: Vec<u32>,
-    revocations: Revocations,
+    revocations: Arc<Revocations>,
 }
 
 impl Doorkeeper {
@@ -123,7 +131,8 @@ impl ClientCertVerifier for Doorkeeper {
         let peer = Peer::claimed_by(certificate).filter(|peer| self.admits(peer));
         let peer = peer.ok_or(CertificateError::ApplicationVerificationFailure)?;
         let verified = self.by_party[peer.party].verify_client_cert(certificate, intermediates, now)?;
-        key_in(certificate).filter(|key| self.revocations.admit(key)).ok_or(CertificateError::Revoked)?;
+        let key = key_in(certificate).ok_or(CertificateError::BadEncoding)?;
+        self.revocations.admit(&peer, &key).map_err(|_| CertificateError::Revoked)?;
         Ok(verified)
     }
 

@@ -260,7 +260,7 @@ impl Queries {
         // A start that was cut short with its connection is begun again, perhaps on a newer snapshot.
         let trail = Arc::new(self.audit.admit(query.question(snapshot.position))?);
         *query.trail.lock() = Some(trail.clone());
-        let permit = query.basis.permit(&self.policy, &query.researcher, &query.request.sql)?;
+        let permit = query.basis.permit(&self.policy_in_force(), &query.researcher, &query.request.sql)?;
         self.withdrawn.check(permit.study.as_ref())?;
         let (job, layout) = self.compile(query, &snapshot, permit.clone()).await?;
         let output = Output { study: permit.study, bits: layout.output_bits() };

@@ -6,13 +6,15 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use serde::{Deserialize, Serialize};
 use trefoil_node::{Config, CoordinatorConfig, Duty, Quota, WorkerConfig};
 use trefoil_wire::{
-    Authority, Credential, Network, Party, PartyInfo, Peer, PrivateKey, PublicKey, Revocations, Role,
+    Authority, Credential, IpNet, PartyEntry, PartyInfo, Peer, PrivateKey, PublicKey, Revocation,
+    RevocationFile, Role,
 };
 
-use super::{Application, Certified, agreed_network, write_new};
+use super::enrol::Who;
+use super::keys::{EarlierKeys, Keys, KeysOption};
+use super::{Application, Certified, review, write_new};
 use crate::failure::{Blame, Failure};
 use crate::files;
 
@@ -20,15 +22,22 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make a party's keys, and the public file that describes it
+    /// Make a party's keys, and its signed entry for the network file
     Init(Init),
-    /// End the use of the keys that have been replaced, in a party's public file
+    /// Make a new entry, with other addresses
+    Move {
+        #[command(flatten)]
+        addresses: Addresses,
+        #[command(flatten)]
+        entry: NewEntry,
+    },
+    /// Make a new entry, in which the keys that were replaced count no longer
     Retire {
         /// The last snapshot that the replaced signing key has signed
         #[arg(long, value_name = "N")]
         last_snapshot: u64,
-        /// The public file, which is changed in place
-        file: PathBuf,
+        #[command(flatten)]
+        entry: NewEntry,
     },
     /// Make a coordinator's settings, with a fresh key and certificate
     Coordinator(Coordinator),
@@ -36,7 +45,7 @@ pub enum Command {
     Worker(Worker),
     /// Certify a hospital, a researcher or an auditor, or renew their certificate
     Certify(Certify),
-    /// Add a key to the list that this party's nodes refuse
+    /// Revoke a key that this party has certified, for all nodes and clients
     Revoke(Revoke),
 }
 
@@ -45,30 +54,44 @@ pub struct Init {
     /// The party's number
     #[arg(long, value_name = "0|1|2", value_parser = clap::value_parser!(u8).range(0..=2))]
     party: u8,
+    #[command(flatten)]
+    addresses: Addresses,
+    /// The party's present keys, if the new ones are to replace them. They stay good until `trefoil party retire`
+    #[arg(long, value_name = "FILE")]
+    replaces: Option<PathBuf>,
+    /// The network file in force, if the party's present keys are lost
+    #[arg(long, value_name = "FILE", conflicts_with = "replaces")]
+    lost_from: Option<PathBuf>,
+    #[command(flatten)]
+    entry: NewEntry,
+}
+
+#[derive(clap::Args)]
+pub struct Addresses {
     /// Where the others reach its coordinator; once more for each standby
     #[arg(long = "coordinator", value_name = "HOST:PORT", required = true)]
     coordinators: Vec<String>,
+    /// A network that its workers are in, such as 198.51.100.0/24. No other address is dialled. May be repeated
+    #[arg(long = "workers", value_name = "IP/BITS", required = true)]
+    worker_networks: Vec<IpNet>,
+}
+
+#[derive(clap::Args)]
+pub struct NewEntry {
     #[command(flatten)]
     keys: KeysOption,
-    /// The party's present public file, if these keys are to replace its present ones. Those stay good meanwhile
-    #[arg(long, value_name = "FILE")]
-    replaces: Option<PathBuf>,
     /// The public file to write, for `trefoil network draft`
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
 }
 
 #[derive(clap::Args)]
-pub struct KeysOption {
-    /// The party's private keys
-    #[arg(long = "keys", value_name = "FILE")]
-    path: PathBuf,
-}
-
-#[derive(clap::Args)]
 struct Issue {
     #[command(flatten)]
     keys: KeysOption,
+    /// Use the keys that are being replaced, because not everybody has the network file with the new ones yet
+    #[arg(long)]
+    with_earlier_keys: bool,
     /// The certificate expires after this many days
     #[arg(long, value_name = "N", default_value_t = 365, value_parser = clap::value_parser!(u32).range(0..=3660))]
     days: u32,
@@ -138,12 +161,17 @@ pub struct Worker {
 pub struct Certify {
     #[command(flatten)]
     issue: Issue,
+    /// Whom you mean to certify. The application must be for just that
+    #[command(flatten)]
+    who: Who,
     /// From `trefoil enrol apply`. Check with its sender that the key is theirs
     application: PathBuf,
 }
 
 #[derive(clap::Args)]
 pub struct Revoke {
+    #[command(flatten)]
+    keys: KeysOption,
     /// The list, which is made if it does not exist
     #[arg(long, value_name = "FILE")]
     revoked: PathBuf,
@@ -152,38 +180,19 @@ pub struct Revoke {
     key: PublicKey,
 }
 
-/// All that a party must never lose or show.
-#[derive(Serialize, Deserialize)]
-pub struct Keys {
-    pub signing_key: PrivateKey,
-    /// As it was published. Made again, it would not be the same bytes.
-    root: String,
-    authority: Authority,
-}
-
-impl KeysOption {
-    pub fn load(&self) -> Result<Keys, Failure> {
-        files::read_toml(&self.path)
+impl Issue {
+    fn load_keys(&self) -> Result<Keys, Failure> {
+        let mut keys = self.keys.load()?;
+        if self.with_earlier_keys {
+            let earlier =
+                keys.earlier.take().ok_or_else(|| Failure::bad_input("these keys replace no others"))?;
+            (keys.signing_key, keys.authority) = (earlier.signing_key, earlier.authority);
+        }
+        Ok(keys)
     }
 }
 
 impl Keys {
-    /// Checks that a network has this party, with its own keys and in its own place.
-    pub fn find_self_in(&self, network: &Network) -> Result<(), Failure> {
-        let (party, listed) = (self.party(), &network.parties[self.party()]);
-        if !listed.roots().contains(&self.root) || !listed.signing_keys().contains(self.signing_key.public())
-        {
-            return Err(Failure::bad_input(format!(
-                "party {party} of that network file has other keys than these"
-            )));
-        }
-        Ok(())
-    }
-
-    fn party(&self) -> Party {
-        self.authority.party()
-    }
-
     fn certify(&self, role: Role, key: PublicKey, days: u32) -> Result<String, Failure> {
         let certificate = self.authority.certify_until(role.clone(), key, SystemTime::now() + days * DAY)?;
         let peer = Peer { party: self.party(), role };
@@ -192,12 +201,32 @@ impl Keys {
     }
 }
 
+impl NewEntry {
+    fn change(&self, change: impl FnOnce(&mut PartyInfo)) -> Result<(), Failure> {
+        let mut keys = self.keys.load()?;
+        keys.entry = keys.entry.changed(&keys.authority, change);
+        keys.earlier.take_if(|_| keys.entry.info.earlier_roots.is_empty());
+        self.keys.save(&keys)?;
+        self.publish(&keys.entry)
+    }
+
+    fn publish(&self, entry: &PartyEntry) -> Result<(), Failure> {
+        files::write_toml(&self.out, entry)?;
+        review::party_terms(entry.party, &entry.info).iter().for_each(|line| eprintln!("{line}"));
+        eprintln!(
+            "Tell the other two operators this fingerprint yourself, and not through whoever drafts the file:"
+        );
+        println!("{}", entry.fingerprint());
+        Ok(())
+    }
+}
+
 pub fn run(command: Command) -> Result<(), Failure> {
     match command {
         Command::Init(arguments) => init(arguments),
         Command::Coordinator(Coordinator { node, name, listen, catalog, queries_per_day }) => {
             let quota = Quota { queries_per_day: Some(queries_per_day), ..Quota::default() };
-            let signing_key = node.issue.keys.load()?.signing_key;
+            let signing_key = node.issue.load_keys()?.signing_key;
             let duty = Duty::Coordinator(CoordinatorConfig {
                 name,
                 listen,
@@ -219,61 +248,99 @@ pub fn run(command: Command) -> Result<(), Failure> {
             });
             configure(node, Role::Worker, duty)
         }
-        Command::Retire { file, last_snapshot } => {
-            let mut public: PartyInfo = files::read_toml(&file)?;
-            public.earlier_roots.clear();
-            public
-                .earlier_signing_keys
-                .iter_mut()
-                .for_each(|it| _ = it.last_snapshot.get_or_insert(last_snapshot));
-            files::write_toml(&file, &public)
+        Command::Move { addresses: Addresses { coordinators, worker_networks }, entry } => {
+            entry.change(|info| (info.coordinators, info.worker_networks) = (coordinators, worker_networks))
         }
+        Command::Retire { last_snapshot, entry } => entry.change(|info| retire(info, last_snapshot)),
         Command::Certify(arguments) => certify(arguments),
-        Command::Revoke(Revoke { revoked, key }) => revoke(&revoked, key),
+        Command::Revoke(Revoke { keys, revoked, key }) => revoke(&keys.load()?, &revoked, key),
     }
 }
 
-fn init(Init { party, coordinators, keys, replaces, out }: Init) -> Result<(), Failure> {
-    let (authority, signing_key) = (Authority::generate(party.into()), PrivateKey::generate());
-    let mut public = PartyInfo::new(authority.root()?, signing_key.public(), coordinators);
-    if let Some(earlier) = replaces.as_deref().map(files::read_toml::<PartyInfo>).transpose()? {
-        (public.earlier_roots, public.earlier_signing_keys) = (earlier.roots(), earlier.signing_keys().0);
+fn init(Init { party, addresses, replaces, lost_from, entry: new }: Init) -> Result<(), Failure> {
+    let (party, signing_key) = (usize::from(party), PrivateKey::generate());
+    let authority = Authority::generate(party);
+    let mut info = PartyInfo::new(authority.root()?, signing_key.public(), addresses.coordinators);
+    info.worker_networks = addresses.worker_networks;
+    let old = replaces.as_deref().map(files::read_toml::<Keys>).transpose()?;
+    let keys = match old {
+        Some(old) if old.party() != party => {
+            return Err(Failure::bad_input(format!("the keys to replace are party {}'s", old.party())));
+        }
+        Some(old) => {
+            info.earlier_signing_keys = old.entry.info.signing_keys().0;
+            let entry =
+                PartyEntry::new(&authority, info).succeeding(&authority, &old.authority, old.entry.info.root);
+            let earlier = Some(EarlierKeys { signing_key: old.signing_key, authority: old.authority });
+            Keys {
+                signing_key,
+                authority,
+                earlier,
+                entry,
+                in_force: old.in_force,
+                last_signed: old.last_signed,
+            }
+        }
+        None => {
+            // Anybody can make a file that vouches for itself, so it is not taken to be in force. The other parties
+            // will refuse the new entry unless it has the right signing keys.
+            if let Some(path) = lost_from {
+                info.earlier_signing_keys = super::agreed_file(&path)?.entry(party).info.signing_keys().0;
+            }
+            let entry = PartyEntry::new(&authority, info);
+            Keys { signing_key, authority, earlier: None, entry, in_force: None, last_signed: None }
+        }
+    };
+    write_new(&new.keys.path, &keys)?;
+    new.publish(&keys.entry)
+}
+
+/// The newest earlier key is set even if it was retired before, so that a wrong number can be corrected.
+fn retire(info: &mut PartyInfo, last_snapshot: u64) {
+    info.earlier_roots.clear();
+    for (place, key) in info.earlier_signing_keys.iter_mut().enumerate() {
+        if place == 0 || key.last_snapshot.is_none() {
+            key.last_snapshot = Some(last_snapshot);
+        }
     }
-    write_new(&keys.path, &Keys { signing_key, root: public.root.clone(), authority })?;
-    files::write_toml(&out, &public)
 }
 
 fn configure(Node { issue, network, store, revoked }: Node, role: Role, duty: Duty) -> Result<(), Failure> {
-    let (keys, network, key) = (issue.keys.load()?, agreed_network(&network)?, PrivateKey::generate());
-    keys.find_self_in(&network)?;
+    let (network, keys, key) =
+        (issue.keys.put_in_force(&network)?, issue.load_keys()?, PrivateKey::generate());
     let credential = Credential { certificate: keys.certify(role, key.public(), issue.days)?, key };
     let config =
         Config { store, revoked: Some(revoked), duty, credential, shaping: Default::default(), network };
     files::write_toml(&issue.out, &config)
 }
 
-fn certify(Certify { issue, application }: Certify) -> Result<(), Failure> {
-    let (keys, Application { key, role }) = (issue.keys.load()?, files::read_toml(&application)?);
-    if role.is_node() {
+fn certify(Certify { issue, who, application }: Certify) -> Result<(), Failure> {
+    let (keys, Application { key, role }) = (issue.load_keys()?, files::read_toml(&application)?);
+    if role != who.role() {
+        let applicant = Peer { party: keys.party(), role };
         return Err(Failure::bad_input(format!(
-            "{} asks to be made a node of this party",
+            "{} is an application to be {applicant}",
             application.display()
         )));
     }
-    files::write_toml(
-        &issue.out,
-        &Certified { party: keys.party(), certificate: keys.certify(role, key, issue.days)? },
-    )
+    let network_version = keys.in_force.as_ref().map_or(0, |file| file.version());
+    let certificate = keys.certify(role, key, issue.days)?;
+    files::write_toml(&issue.out, &Certified { party: keys.party(), network_version, certificate })
 }
 
-fn revoke(list: &Path, key: PublicKey) -> Result<(), Failure> {
+/// While a root is being replaced, some clients know only the old one and some only the new, so both sign.
+fn revoke(keys: &Keys, list: &Path, key: PublicKey) -> Result<(), Failure> {
+    let roots = [&keys.authority].into_iter().chain(keys.earlier.iter().map(|earlier| &earlier.authority));
+    let lines = roots.map(|root| Revocation::new(root, key).to_string()).collect::<Vec<_>>().join("\n");
     let append = || {
         let mut file = OpenOptions::new().create(true).append(true).open(list)?;
-        // In one write, so that no node reads half a key.
-        file.write_all(format!("\n{}\n", String::from(key)).as_bytes()).and_then(|()| file.sync_all())
+        // In one write, so that no node reads half a line.
+        file.write_all(format!("\n{lines}\n").as_bytes()).and_then(|()| file.sync_all())
     };
     append().or_bad_input(list.display())?;
-    let count = Revocations(Some(list.to_owned())).read()?.len();
+    let count = RevocationFile::read(list)?.keys.len();
     eprintln!("{} lists {count} keys. Copy it to each of the party's nodes.", list.display());
+    eprintln!("If the key was a node's, also send the other two operators this, for their own lists:");
+    println!("{lines}");
     Ok(())
 }
