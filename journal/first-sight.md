@@ -10,8 +10,10 @@ The goal is a set whose geometric mean under the default policy is within 1.25 t
 | --- | --- | --- | --- | --- | --- | --- |
 | 1 | 63f624c | 437 | 275 | 22,702 | 4 | 1 |
 | 2 | 43ad19f | 593 | 170 | 25,247 | 8 | 0 |
+| 3 | 613f8d5 | 380 | 146 | 2,993 | 3 | 0 |
 
-Both miss it, and the second by more. The rules that took the analysts' queries from 275 to 170 gained less on set 2: from 600 to 475, over the 27
+All three miss it. Set 3 was kept back until the work was over, and nothing has been changed for it. At 63f624c it would have cost 740, with a
+p95 of 27,260 and one query refused. The rules that took the analysts' queries from 275 to 170 gained less on set 2: from 600 to 475, over the 27
 of its queries that 63f624c can plan. After rules were written with each set in view, which is no longer first sight:
 
 | set | mean | of the analysts' then | weighted p95 | over 3,200 | refused |
@@ -92,3 +94,40 @@ The p95 was a join of a fill to its visit on `(patient_id, encounter_id)`: short
 | transfers_between_hospitals | 50,645 | 50,645 |
 | treated_share_dx201 | 23 | 23 |
 | weekend_admissions | 316 | 316 |
+
+## Set 3
+
+Under the default policy. In blocks of four its mean is 361.
+
+| query | gates a row | rounds |
+| --- | --- | --- |
+| active_prescriptions_midyear | 16 | 104 |
+| admissions_by_age_sex | 2,758 | 3,596 |
+| age_at_death | 122 | 169 |
+| baseline_table_3335_vs_1714 | 1,338 | 2,187 |
+| care_gap_dx520 | 107 | 286 |
+| charges_by_setting_dx201 | 275 | 137 |
+| days_covered_and_outcomes | 907 | 469 |
+| drug2567_without_indication | 37 | 118 |
+| dx98_then_dx309 | 89 | 174 |
+| ed_to_admission | 2,993 | 5,067 |
+| episodes_of_care | 7,642 | 5,445 |
+| high_cost_persistence | 53,008 | 21,074 |
+| incidence_dx412 | 414 | 271 |
+| long_stays | 2,785 | 4,019 |
+| monthly_admission_trend | 116 | 226 |
+| most_dispensed_2025 | 413 | 2,207 |
+| multi_site_prescribing | 829 | 4,224 |
+| new_drugs_after_discharge | 34,558 | 30,287 |
+| new_starts_drug93 | 10 | 85 |
+| patients_shared_with_hospital8 | 107 | 101 |
+| readmission_by_diagnosis | 718 | 735 |
+| retention_by_entry_year | 146 | 199 |
+| self_controlled_drug861 | 1,448 | 380 |
+| telehealth_users_by_race | 28 | 111 |
+| treatment_pattern_dx309 | 112 | 181 |
+| two_visit_definition | 191 | 183 |
+| visit_intervals_chronic | 668 | 332 |
+| visits_per_patient_on_861 | 658 | 506 |
+| women_with_y70_by_site | 110 | 197 |
+| yearly_patients_dx309 | 43 | 90 |

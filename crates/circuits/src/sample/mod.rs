@@ -248,7 +248,7 @@ fn order(c: &mut Circuit, rows: &Lanes, bounds: List, levels: &[Level]) -> List 
 fn search(c: &mut Circuit, rows: &Lanes, pivots: &Lanes) -> List {
     let (mut gaps, mut bits_left) = (zeros(rows.shape), (pivots.shape.len + 1).ilog2());
     while bits_left > 0 {
-        let bits = sizes::bits_a_step(rows.shape, rows.key_bits, bits_left);
+        let bits = sizes::bits_a_step(c.costs, rows.shape, rows.key_bits, bits_left);
         bits_left -= bits;
         let (before, by) = (gaps, 1 << bits_left);
         for number in 1..1 << bits {

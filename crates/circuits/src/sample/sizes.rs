@@ -136,11 +136,11 @@ impl Sifting {
 }
 
 /// How many of the `bits` of each row's gap one step of a search settles. `n` of them take `2^n - 1` comparisons.
-pub(super) fn bits_a_step(rows: Shape, key_bits: usize, bits: u32) -> u32 {
+pub(super) fn bits_a_step(costs: CostModel, rows: Shape, key_bits: usize, bits: u32) -> u32 {
     let comparisons = |step: u32| (1 << step) - 1;
     let price = |&step: &u32| {
         let gates = (comparisons(step) * rows.rows() * key_bits) as u64;
-        u64::from(bits.div_ceil(step)) * weighted_cost(THRIFT * gates, COMPARISON_FLIGHTS)
+        u64::from(bits.div_ceil(step)) * costs.weigh(THRIFT * gates, COMPARISON_FLIGHTS)
     };
     let fitting = (1..=MAX_BITS_A_STEP).filter(|&step| comparisons(step) * rows.len <= FEW_PAIRS);
     fitting.min_by_key(price).unwrap_or(1)
