@@ -59,3 +59,10 @@ We also thought that a kernel's answer made the probes immune to load. But the *
 a worker's probes waited so long in its own runtime that it called every link dead, and broke off 19 attempts. They now have a thread of their own.
 
 [docs/faults.md](../docs/faults.md) has the figures.
+
+## Two coordinators that each gave way to the other
+
+A coordinator that cannot renew its term stops if it hears that another is in charge. The test of a takeover failed once, beside a large load on the
+same disk, and passed 24 times alone. Locking the catalog for 3.5 s just after a takeover brought about the same failure: the new coordinator took the last
+pings of its predecessor for those of a successor, and the party was left with none. A ping now says for how long its sender has been in charge, and only
+a younger term counts.

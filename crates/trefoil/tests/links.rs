@@ -158,6 +158,24 @@ fn a_standby_takes_over_from_a_coordinator_that_nobody_can_reach() {
 }
 
 #[test]
+fn a_standby_that_has_just_taken_over_outlasts_a_stall_of_its_catalog() {
+    if !is_inside() {
+        return;
+    }
+    let network = Network::loaded(&["--standby"]);
+    let before = statuses(&network)[2]["coordinator"].clone();
+    cut(ports(&network, 2, "coordinator"));
+    let logs = network.path().join("party-2/logs").display().to_string();
+    eventually(|| run(&format!("cat {logs}/coordinator*")).contains("has taken over"));
+
+    let lock = "import sqlite3, sys, time; c = sqlite3.connect(sys.argv[1]); c.execute('BEGIN IMMEDIATE'); time.sleep(3.5)";
+    let catalog = network.path().join("party-2/catalog/catalog.db");
+    Ended::of(Command::new("python3").args(["-c", lock]).arg(catalog)).succeeds();
+    assert_works(&network, "after the stall");
+    assert_ne!(statuses(&network)[2]["coordinator"], before);
+}
+
+#[test]
 fn a_full_disk_refuses_uploads_and_shows_in_status_while_queries_go_on() {
     if !is_inside() {
         return;

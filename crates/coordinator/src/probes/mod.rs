@@ -45,7 +45,8 @@ const NO_ANSWER: &str = "no answer in time";
 #[derive(Serialize, Deserialize)]
 struct Ping {
     name: String,
-    is_in_charge: bool,
+    /// `None` for a standby.
+    in_charge_for: Option<Duration>,
     /// What it cannot reach.
     missing: BTreeSet<Dependency>,
 }
@@ -55,7 +56,8 @@ struct Pong {
     name: String,
     /// Those of the party that answers.
     workers: Vec<WorkerId>,
-    /// Whether another coordinator of the asker's party has lately said that it is in charge.
+    in_charge_for: Duration,
+    /// Whether another coordinator of the asker's party has lately said that it took charge after the asker did.
     has_rival: bool,
 }
 
@@ -120,6 +122,7 @@ struct State {
     catalog: Gauge,
     /// Set once this coordinator is in charge.
     term: Option<Arc<Term>>,
+    took_charge: Option<Instant>,
     is_listening: bool,
     /// When another party last said that a rival is in charge here.
     rival_reported: Option<Instant>,
@@ -198,15 +201,15 @@ impl Prober {
         }
     }
 
+    fn in_charge_for(&self) -> Option<Duration> {
+        self.state.lock().took_charge.map(|when| when.elapsed())
+    }
+
     fn ping(&self) -> Ping {
         let probes = self.probes();
         let missing =
             probes.all().filter(|(_, probe)| matches!(probe, Some(Err(_)))).map(|(target, _)| target);
-        Ping {
-            name: self.name.clone(),
-            is_in_charge: self.state.lock().term.is_some(),
-            missing: missing.collect(),
-        }
+        Ping { name: self.name.clone(), in_charge_for: self.in_charge_for(), missing: missing.collect() }
     }
 
     /// From now on, the other parties' pings should arrive.
@@ -218,7 +221,7 @@ impl Prober {
     pub fn standbys(&self) -> Vec<Standby> {
         let (state, now) = (self.state.lock(), Instant::now());
         let of_party = |party: Party| {
-            let pings = state.parties[party].recent_pings(now).filter(|ping| !ping.is_in_charge);
+            let pings = state.parties[party].recent_pings(now).filter(|ping| ping.in_charge_for.is_none());
             pings.map(move |ping| Standby { party, name: ping.name.clone(), missing: ping.missing.clone() })
         };
         self.other_parties().flat_map(of_party).collect()
@@ -248,15 +251,19 @@ impl Prober {
             let (workers, now) = (jobs.worker_ids(), Instant::now());
             ping.name = ping.name.chars().take(MAX_NAME_CHARS).collect();
             ping.missing.retain(|missing| !matches!(missing, Dependency::Party(PARTIES..)));
+            let in_charge_for = self.in_charge_for().unwrap_or_default();
             let contact = &mut self.state.lock().parties[party];
             contact.one_way_since = None;
             contact.pings.retain(|_, (when, _)| now - *when < RECENT);
-            let has_rival =
-                contact.recent_pings(now).any(|other| other.is_in_charge && other.name != ping.name);
+            let has_rival = contact.pings.values().any(|(when, other)| {
+                let ages = other.in_charge_for.zip(ping.in_charge_for);
+                other.name != ping.name
+                    && ages.is_some_and(|(its, own)| its.saturating_add(now - *when) < own)
+            });
             if contact.pings.len() < MAX_COORDINATORS {
                 contact.pings.insert(ping.name.clone(), (now, ping));
             }
-            std::future::ready(Pong { name: self.name.clone(), workers, has_rival })
+            std::future::ready(Pong { name: self.name.clone(), workers, in_charge_for, has_rival })
         };
         rpc::serve(channel, answer).await;
     }
@@ -304,6 +311,7 @@ impl Prober {
         {
             let mut state = self.state.lock();
             (state.term, state.lost_workers) = (Some(term.clone()), Default::default());
+            state.took_charge = Some(Instant::now());
         }
         let publish = async {
             let mut last_workers = std::mem::take(&mut report.lost_workers);
@@ -340,6 +348,7 @@ impl Prober {
         workers.collect()
     }
 
+    /// A predecessor that has yet to stop does not count, or a short stall of the catalog would stop both.
     async fn has_successor(&self) -> bool {
         if self.state.lock().rival_reported.is_some_and(|when| when.elapsed() < RECENT) {
             return true;
@@ -348,7 +357,8 @@ impl Prober {
         let ask = async |address: &String| {
             let peer = Peer { party, role: Role::Coordinator };
             let client = rpc::Client::<Ping, Pong>::at(&self.endpoint, peer, address.clone(), Service::Ping);
-            client.call(&self.ping(), PROBE_PERIOD).await.is_ok_and(|pong| pong.name != self.name)
+            let pong = client.call(&self.ping(), PROBE_PERIOD).await;
+            pong.is_ok_and(|pong| pong.name != self.name && Some(pong.in_charge_for) < self.in_charge_for())
         };
         join_all(self.endpoint.network().parties[party].coordinators.iter().map(ask)).await.contains(&true)
     }

@@ -26,16 +26,16 @@ const MAX_COUNTERS: usize = 20_000;
 /// The aggregates of each group, or `None` if the keys have so many possibilities that sorting is
 /// better. With no keys, that is so only for a `DISTINCT` aggregate of a wide value.
 ///
-/// The `partitions` are other orders of rows of the table's shape, which may make it cheaper.
+/// The `indexes` are other orders of rows of the table's shape, which may make it cheaper.
 pub fn aggregate_small(
     c: &mut Circuit,
     faults: &mut Faults,
     table: &Table,
     keys: &[ColumnId],
     aggregates: &[(ColumnId, Aggregate)],
-    partitions: &[SecondaryIndex],
+    indexes: &[SecondaryIndex],
 ) -> Option<Table> {
-    aggregate_with_keys(c, faults, table, keys, aggregates, partitions, None)
+    aggregate_with_keys(c, faults, table, keys, aggregates, indexes, None)
 }
 
 /// Lower bounds on the distinct keys of the timeline in each group, for a table whose rows are in its order.
@@ -54,7 +54,7 @@ pub fn aggregate_with_keys(
     table: &Table,
     keys: &[ColumnId],
     aggregates: &[(ColumnId, Aggregate)],
-    partitions: &[SecondaryIndex],
+    indexes: &[SecondaryIndex],
     key_counts: Option<KeyCounts<'_>>,
 ) -> Option<Table> {
     let counts = key_counts.map_or(&[][..], |it| it.counts);
@@ -64,7 +64,7 @@ pub fn aggregate_with_keys(
     let grouping = Grouping::new(c, &key_values)?;
     let measures: Vec<Measure> =
         aggregates.iter().map(|(_, aggregate)| Measure::new(c, faults, table, aggregate)).collect();
-    let rows = Rows { keys: &key_values, shape: table.shape, valid: table.valid, partitions, key_flags };
+    let rows = Rows { keys: &key_values, shape: table.shape, valid: table.valid, indexes, key_flags };
     let (present, values) = rows.aggregate(c, &measures)?;
     let ids = keys
         .iter()
@@ -94,7 +94,7 @@ struct Rows<'a> {
     keys: &'a [Value],
     shape: Shape,
     valid: Wire,
-    partitions: &'a [SecondaryIndex],
+    indexes: &'a [SecondaryIndex],
     key_flags: Option<KeyFlags<'a>>,
 }
 
@@ -112,7 +112,7 @@ impl Rows<'_> {
             return None;
         }
         let (present, folded, key_counts) =
-            grouping.fold(c, self.shape, self.valid, &folded, self.partitions, self.key_flags);
+            grouping.fold(c, self.shape, self.valid, &folded, self.indexes, self.key_flags);
         let mut folded = folded.iter();
         let value = |(measure, partial): (&Measure<'_>, &Option<Partial>)| match partial {
             Some(_) => Some(folded.next()?.finish(c)),
@@ -159,7 +159,7 @@ impl Rows<'_> {
         let mut keys = grouping.keys(c);
         let once = Aggregate { distinct: false, ..measure.aggregate.clone() };
         let measure = Measure { aggregate: &once, argument: keys.pop()?, when: Wire::ONE };
-        Rows { keys: &keys, shape: grouping.shape(), valid, partitions: &[], key_flags: None }
+        Rows { keys: &keys, shape: grouping.shape(), valid, indexes: &[], key_flags: None }
             .aggregate(c, &[measure])?
             .1
             .pop()
