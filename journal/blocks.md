@@ -88,7 +88,13 @@ that step. The step now lies at a random place.
 - A binary search among a block's sorted dates was to make a window around an index date cheap. On paper it takes 13 gates a row for 15.
 - A projection of `encounters` would spare the sums their 12%. It would take a fifth more disk, and a night of 1.5 times. It was not built.
 
+## Why the workload gets no blocks
+
+At first `tune` proposed blocks of four for it. The first load at full size then ended in a full disk: after three and a half minutes, packing had written 45 GB of
+checkpoints for the three parties, beside 14 GB of data, and was not done. We had counted its gates, and not its outputs. Blocks of four also cost the slowest
+queries 12%, and gained only 5% on a set of queries that nobody had seen. So `tune` now proposes none shorter than eight, and `dev tune` first looks at the disk.
+
 ## The checks
 
 Three in four of the judge's data sets are in blocks of 2, 4 or 8, with spare rows in the middle of patients too. On a real network of 1.25 million rows
-under the default policy, tuned and then given its nights, all 30 queries equalled DuckDB's. Nothing has been timed at full size.
+under the default policy, tuned and then given its nights, all 30 queries equalled DuckDB's. No query has been timed in blocks at full size.

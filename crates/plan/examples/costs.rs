@@ -3,7 +3,7 @@
 //!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--physical] [--mbit=N] [--delay-ms=N] [--guarded] workload/queries/cohort/*.sql
 //!
 //! `--guarded` counts them for an approved researcher who asks for suppression, and `--self-service` for another.
-//! `--block=4` counts them on a timeline in blocks of four, which is what `trefoil tune` proposes for these records.
+//! `--block=4` counts them on a timeline in blocks of four.
 //! A comment such as `-- weight: 5` says how often a query is asked, which the 95th percentile takes into account.
 
 use std::error::Error;

@@ -13,6 +13,8 @@ use crate::query;
 
 /// Longer blocks make work on a patient cheaper, but their spare rows make work on each row more expensive.
 const MAX_PERCENT: usize = 115;
+/// Shorter blocks make the slowest queries slower by about as much as they make the others faster.
+const MIN_BLOCK: usize = 8;
 
 /// What `tune` writes, and `network draft` reads.
 #[derive(Serialize, Deserialize)]
@@ -34,7 +36,7 @@ pub struct Arguments {
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct Choice {
-    /// Rows in a block: 2, 4, 8, 16 or 32, or 1 for no blocks [default: the most that lengthen the timeline by 15% or less]
+    /// Rows in a block: 2, 4, 8, 16 or 32, or 1 for no blocks [default: the most, from 8 on, that lengthen the timeline by 15% or less]
     #[arg(long, value_name = "N")]
     block: Option<usize>,
 }
@@ -70,8 +72,10 @@ pub async fn propose(profile: &Profile, choice: Choice) -> Result<Vec<Capacity>,
             let percent = (100 + blurred_percent(spare.try_into().ok()?, rows)).min(100 * block);
             Some(Capacity { key: group.name.clone(), block, percent, measured_at: answer.stats.snapshot })
         };
-        let is_worthwhile =
-            |capacity: &Capacity| choice.block.is_some() || 100 * capacity.room(rows) <= MAX_PERCENT * rows;
+        let is_worthwhile = |capacity: &Capacity| {
+            choice.block.is_some()
+                || capacity.block >= MIN_BLOCK && 100 * capacity.room(rows) <= MAX_PERCENT * rows
+        };
         let measured = blocks.iter().zip(answer.rows.rows.iter().flatten()).filter_map(capacity);
         match measured.filter(is_worthwhile).last() {
             Some(capacity) => {

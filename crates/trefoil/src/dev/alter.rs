@@ -87,7 +87,14 @@ pub async fn tune(dir: &Path, choice: Choice) -> Result<(), Failure> {
     let endpoint = Endpoint::client(&profile)?;
     deploy(&folder, &endpoint, &before).await?;
 
-    let wanted = Definition { capacities: propose(&profile, choice).await?, ..before };
+    let capacities = propose(&profile, choice).await?;
+    if !capacities.is_empty() && !has_disk_to_pack(&folder, &endpoint).await? {
+        eprintln!(
+            "Nothing is changed, since this disk has too little room for three parties to pack their timelines."
+        );
+        return Ok(());
+    }
+    let wanted = Definition { capacities, ..before };
     if let SchemaChange::Failed(why) | SchemaChange::Refused(why) =
         deploy(&folder, &endpoint, &wanted).await?
     {
@@ -101,6 +108,17 @@ pub async fn tune(dir: &Path, choice: Choice) -> Result<(), Failure> {
     }
     eprintln!("Queries see the new capacities.");
     Ok(())
+}
+
+async fn has_disk_to_pack(folder: &Folder, endpoint: &Endpoint) -> Result<bool, Failure> {
+    /// The three parties' checkpoints and new timelines, for each byte that a timeline would have in the clear.
+    const BYTES_TO_PACK: u64 = 16;
+
+    let (newest, recorded) = SchemaClient::new(endpoint).newest().await?;
+    let groups = recorded.version.schema.table_groups.iter().zip(&newest.sizes.table_groups);
+    let bytes: usize = groups.map(|(group, extent)| extent.rows * group.layout.planes / 8).sum();
+    let disk = rustix::fs::statvfs(&folder.0).or_bad_input(folder.0.display())?;
+    Ok(BYTES_TO_PACK * bytes as u64 <= disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
 /// Waits until no other change of the network file is under way.
