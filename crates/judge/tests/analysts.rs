@@ -55,8 +55,9 @@ fn every_cohort_query_of_the_analysts_is_answered_rightly() {
         };
         files.iter().map(is_judged).collect()
     };
-    let judged: [Vec<bool>; 4] = std::thread::scope(|scope| {
-        [0, 1, 2, 3].map(|seed| scope.spawn(move || judge(seed))).map(|thread| thread.join().unwrap())
+    let judged: [Vec<bool>; 8] = std::thread::scope(|scope| {
+        std::array::from_fn(|seed| scope.spawn(move || judge(seed as u64)))
+            .map(|thread| thread.join().unwrap())
     });
     for (place, file) in files.iter().enumerate() {
         // Odd seeds prefer the projections.

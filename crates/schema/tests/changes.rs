@@ -43,7 +43,11 @@ fn whatever_keeps_every_possible_row_is_allowed_and_described() {
         ),
         ("CREATE INDEX", "CREATE TABLE labs (a INT NOT NULL); CREATE INDEX", "labs is a new table, with a"),
         ("visits (person)", "visits (person, day)", "visits is sorted anew, by (person, day)"),
-        ("CREATE INDEX ON visits (person);", "", "visits loses its index"),
+        (
+            "CREATE INDEX ON visits (person);",
+            "",
+            "visits.person goes from patient to undeclared for the disclosure policy; visits loses its index",
+        ),
         (" CHECK (left_on >= day)", "", "visits loses CHECK (left_on >= day)"),
         ("VALUES (1)", "VALUES (2), (3)", "wards is replaced: it had 1 rows, and has 2"),
         ("note VARCHAR(5),\n        cost DECIMAL(6, 2),", "cost DECIMAL(6, 2), note VARCHAR(5),", ""),
