@@ -53,6 +53,20 @@ The projection of `patients` was to go. It stays: its rows cost 0.08 where a blo
 compared cheaply, and a network without a declaration has no blocks. Blocks made it cheaper instead, since a patient's bit now gets there for 4 gates and not 13,
 though in 24 more rounds.
 
+## Timed
+
+The analysts' hour at 46f637f, under the default policy, on 32 quiet cores of EPYC: 30 million encounters at twenty times the rate, which
+is the work of full size at ten times. One network ran the same arrivals twice, was tuned in 105 s (blocks of four, room for 110%), and
+ran them twice more. Every answer was right.
+
+| | median, s | p95, s | worst, s | the machine's core-seconds |
+| --- | --- | --- | --- | --- |
+| no blocks | 1.99, 1.93 | 45.8, 42.3 | 131, 133 | 5,914, 5,999 |
+| blocks | 2.09, 1.99 | 36.5, 35.0 | 133, 126 | 5,960, 5,811 |
+
+**The p95 fell by a fifth; the median and the processor time did not move.** The hour is near the machine's capacity, so the p95 is mostly
+a wait among the expensive queries, on one seed. The tuned runs came straight after packing, with no night's spare rows, and were not alternated with the others.
+
 ## The night
 
 | G gates, by `merge_costs 60000000` | |
