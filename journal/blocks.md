@@ -108,6 +108,9 @@ At first `tune` proposed blocks of four for it. The first load at full size then
 checkpoints for the three parties, beside 14 GB of data, and was not done. We had counted its gates, and not its outputs. Blocks of four also cost the slowest
 queries 12%, and gained only 5% on a set of queries that nobody had seen. So `tune` now proposes none shorter than eight, and `dev tune` first looks at the disk.
 
+The timing above came after that choice, and speaks against it: at half size, blocks of four took a fifth off the p95. We kept to it, because we do not know how much
+disk packing needs at full size, and a night would need it again every six weeks. Once packing writes fewer checkpoints, four should be the least again.
+
 ## The checks
 
 Three in four of the judge's data sets are in blocks of 2, 4 or 8, with spare rows in the middle of patients too. On a real network of 1.25 million rows
