@@ -13,16 +13,15 @@ export function tableCard(answer) {
 
   const facts = [
     answer.count > rows.length ? `the first ${count(rows.length)} of ${count(answer.count)} rows` : plural(rows.length, "row"),
-    `snapshot ${stats.snapshot}`,
+    ...(stats ? [`snapshot ${stats.snapshot}`] : []),
     duration(seconds),
-    `${bytes(stats.bytes_sent[0])} from each party`,
-    "every gate proved",
+    ...(stats ? [`${bytes(stats.bytes_sent[0])} from each party`, "every gate proved"] : []),
     ...(answer.suppression ? [answer.suppression] : []),
   ];
   const footer = h("div.footer", {}, facts.join(" · "));
   const save = (format) => () =>
     api.file(`answers/${number}/${format}`).then(
-      (blob) => download(`answer-snapshot-${stats.snapshot}.${format}`, blob),
+      (blob) => download(stats ? `answer-snapshot-${stats.snapshot}.${format}` : `answer.${format}`, blob),
       (problem) => show(footer, problemBox(problem)),
     );
   const exports = ["CSV", "JSON", "Parquet"].map((name) => button(name, save(name.toLowerCase())));

@@ -2,6 +2,7 @@
 
 pub mod approval;
 pub mod audit;
+pub mod enrolment;
 pub mod job;
 pub mod links;
 pub mod parcel;
@@ -12,4 +13,7 @@ pub mod schedule;
 pub mod schema;
 pub mod status;
 pub mod summary;
+pub mod tables;
+mod ticket;
+pub mod vocabulary;
 pub mod work;

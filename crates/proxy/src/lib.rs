@@ -6,9 +6,13 @@
 //! A [`Session`] knows nothing of the wire, and serves `trefoil shell` too.
 
 mod catalog;
+mod connection;
+mod copy;
 mod error;
 mod handlers;
+mod prepared;
 mod session;
+mod settings;
 mod text;
 mod values;
 mod views;
@@ -21,6 +25,7 @@ use std::time::Duration;
 use pgwire::api::ConnectionManager;
 use tokio::net::TcpListener;
 
+use connection::Connection;
 pub use error::{CONNECTION_FAILURE, DATA_CORRUPTED, Error};
 use handlers::{Handlers, Secret};
 pub use session::{Network, Outcome, Session};
@@ -57,9 +62,9 @@ impl Proxy {
                 tokio::time::sleep(Duration::from_millis(100)).await;
                 continue;
             };
-            let session = Arc::new(Session::new(self.network.clone()));
+            let connection = Arc::new(Connection::new(Session::new(self.network.clone())));
             let handlers =
-                Handlers { session, secret: self.secret.clone(), connections: connections.clone() };
+                Handlers { connection, secret: self.secret.clone(), connections: connections.clone() };
             tokio::spawn(pgwire::tokio::process_socket(socket, None, handlers));
         }
     }

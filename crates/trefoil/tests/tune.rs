@@ -75,3 +75,53 @@ fn tuning_makes_queries_cheaper_and_rows_that_do_not_fit_are_still_answered() {
     assert_eq!(assert_answer(&network, 30_000, 300_000), untuned);
     assert!(!has_lapsed(&network));
 }
+
+#[test]
+fn a_partial_index_makes_queries_of_its_rows_cheaper_until_too_many_are_planted() {
+    let schema = format!("{SCHEMA} CREATE INDEX ON visits (patient_id, day) WHERE day >= 20;");
+    let network = Network::with_schema(&schema, &[]);
+    let sql = "SELECT COUNT(*) AS n FROM visits a JOIN visits b USING (patient_id)
+               WHERE a.day > 25 AND b.day > 25 AND b.day - a.day BETWEEN 1 AND 40";
+    let bytes_sent = |expected: &str| {
+        let stats = network.path().join("stats.json");
+        let mut ask = network.client("query --format csv", "researcher");
+        assert_eq!(Ended::of(ask.arg("--stats").arg(&stats).arg(sql)).succeeds(), format!("n\n{expected}\n"));
+        let stats: serde_json::Value = serde_json::from_slice(&fs::read(stats).unwrap()).unwrap();
+        stats["bytes_sent"][0].as_u64().unwrap()
+    };
+    upload(&network, "history", 0..30_000, &[1, 2, 3, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 19, 30]);
+    let untuned = bytes_sent("0");
+    Ended::of(&mut network.dev("tune")).succeeds();
+    upload(&network, "night", 29_990..30_010, &[30, 40]);
+    let tuned = bytes_sent("30");
+    assert!(tuned < untuned / 3, "{tuned} bytes against {untuned}");
+
+    upload(&network, "planted", 40_000..44_000, &[50; 15]);
+    support::eventually(|| has_lapsed(&network));
+    bytes_sent("30");
+}
+
+#[test]
+fn advice_can_be_added_to_the_schema_and_makes_the_query_cheaper() {
+    let network = Network::with_schema(SCHEMA, &[]);
+    let (query, schema) = (network.path().join("spans.sql"), network.path().join("advised.sql"));
+    let sql = "SELECT COUNT(*) AS visits FROM visits WHERE day IN (11, 20, 37, 52, 90)";
+    fs::write(&query, sql).unwrap();
+    let advise = || Ended::of(network.client("advise", "researcher").arg(&query));
+    let bytes_sent = || {
+        let stats = network.path().join("stats.json");
+        let mut ask = network.client("query --format csv", "researcher");
+        assert_eq!(Ended::of(ask.arg("--stats").arg(&stats).arg(sql)).succeeds(), "visits\n60000\n");
+        let stats: serde_json::Value = serde_json::from_slice(&fs::read(stats).unwrap()).unwrap();
+        stats["bytes_sent"][0].as_u64().unwrap()
+    };
+    advise().fails(2, &["nothing is stored yet"]);
+    upload(&network, "history", 0..30_000, &[10, 11, 12, 20]);
+    let (before, advice) = (bytes_sent(), advise().succeeds());
+    assert!(advice.contains("to a night") && advice.contains("CREATE INDEX ON visits (day);"), "{advice}");
+
+    fs::write(&schema, format!("{SCHEMA}\n{advice}")).unwrap();
+    Ended::of(network.dev("alter").arg("--schema").arg(&schema)).succeeds();
+    assert!(bytes_sent() < before);
+    assert!(advise().succeeds().contains("No further index"));
+}

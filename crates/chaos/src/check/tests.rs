@@ -282,3 +282,81 @@ fn a_drain_is_no_excuse() {
     };
     assert_eq!(broken(unavailable), [Promise::Drain]);
 }
+
+#[test]
+fn a_replacement_must_be_one_snapshot() {
+    let replaced_in = |withdrawn: Option<u64>| {
+        broken(|record| {
+            record.drain(UNAVAILABLE_UPLOAD + 2..LIST);
+            record[UNAVAILABLE_UPLOAD + 1].call = Call::Replace(name("b"), SECOND, name("a"));
+            let list = vec![receipt("a", 1, withdrawn), receipt("b", 2, None)];
+            record.last_mut().unwrap().outcome = Outcome::Done(Reply::Receipts(list));
+        })
+    };
+    assert_eq!(replaced_in(Some(2)), []);
+    assert_eq!(replaced_in(Some(3)), [Promise::Replaced]);
+    assert_eq!(replaced_in(None), [Promise::Replaced]);
+}
+
+/// The record up to the first census, then one more batch in snapshot 2, and a census of `snapshot` that has `rows`.
+fn after(call: Call, withdrawn: Option<u64>, snapshot: u64, rows: Tables) -> Vec<Promise> {
+    broken(|record| {
+        record.drain(UNAVAILABLE_UPLOAD + 2..TWIN_CENSUS);
+        let [.., second, census, list] = &mut record[..] else { unreachable!() };
+        second.call = call;
+        census.call = Call::Pinned(snapshot, Question::Census);
+        census.outcome = answered(Question::Census, snapshot, &[rows]);
+        list.outcome =
+            Outcome::Done(Reply::Receipts(vec![receipt("a", 1, None), receipt("b", 2, withdrawn)]));
+    })
+}
+
+#[test]
+fn a_correction_must_take_out_the_rows_with_its_keys() {
+    let (correct, [claims, _, patients, visits]) = (|| Call::Correct(name("b"), FIRST), FIRST.tables(1));
+    let corrected = [claims, Vec::new(), patients.repeat(2), visits];
+    assert_eq!(after(correct(), None, 2, corrected), []);
+    assert_eq!(after(correct(), None, 2, FIRST.tables(1).map(|rows| rows.repeat(2))), [Promise::OneSnapshot]);
+}
+
+#[test]
+fn a_withdrawn_patient_must_leave_a_retained_snapshot_too() {
+    let list = Content { rows: 8, ..SECOND };
+    let (forget, patient) = (|| Call::Forget(name("b"), list, false), list.tables(1)[2][0].patient);
+    let without = FIRST.tables(1).map(|rows| rows.into_iter().filter(|row| row.patient != patient).collect());
+    assert_eq!(after(forget(), Some(4), 1, without), []);
+    assert_eq!(after(forget(), Some(4), 1, FIRST.tables(1)), [Promise::Forgotten]);
+}
+
+#[test]
+fn a_withdrawn_patient_is_gone_once_any_client_has_seen_the_list() {
+    let list = Content { rows: 8, ..SECOND };
+    let patient = list.tables(1)[2][0].patient;
+    let without = FIRST.tables(1).map(|rows| rows.into_iter().filter(|row| row.patient != patient).collect());
+    let pinned_at = |began_ms| {
+        broken(|record| {
+            record.drain(COHORT + 1..LIST);
+            record.drain(UNAVAILABLE_UPLOAD + 1..CENSUS);
+            let [.., forget, census, pinned, last] = &mut record[..] else { unreachable!() };
+            forget.call = Call::Forget(name("b"), list, false);
+            census.outcome = answered(Question::Census, 2, std::slice::from_ref(&without));
+            (pinned.call, pinned.outcome) = (Call::Pinned(1, Question::Census), first_census());
+            pinned.began_ms = began_ms;
+            last.outcome = Outcome::Done(Reply::Receipts(vec![receipt("a", 1, None), receipt("b", 2, None)]));
+        })
+    };
+    assert_eq!(pinned_at(62), []);
+    assert_eq!(pinned_at(70), [Promise::Forgotten]);
+}
+
+#[test]
+fn a_refresh_is_no_excuse_for_not_keeping_what_is_still_the_newest() {
+    let refused_before = |index| {
+        with_calls([
+            (CONFLICT, Call::Refresh, Outcome::Done(Reply::Nothing)),
+            (index, Call::Keep(2), refused("is not kept")),
+        ])
+    };
+    assert_eq!(refused_before(CENSUS), [Promise::Kept]);
+    assert_eq!(refused_before(COHORT + 1), []);
+}

@@ -10,3 +10,4 @@ mod message;
 mod stolen_keys;
 mod tapped;
 mod traffic;
+mod withheld;

@@ -24,6 +24,7 @@ type Watcher = Box<dyn FnMut(Message) + Send>;
 pub struct Tapped {
     pub cluster: Cluster,
     pub researcher: Profile,
+    pub auditor: Profile,
     wiring: Arc<Wiring>,
 }
 
@@ -77,14 +78,15 @@ impl Tapped {
                 wiring.endpoints.lock().insert(Peer { party, role }, endpoint);
             }
         }
-        for profile in cluster.hospitals.values_mut().chain([&mut researcher]) {
+        let mut auditor = cluster.keys.profile(Role::Auditor("eve".into())).unwrap();
+        for profile in cluster.hospitals.values_mut().chain([&mut researcher, &mut auditor]) {
             profile.network = cluster.network.clone();
             let endpoint = Endpoint::client(profile).unwrap();
             let seen_by = |party| (Peer { party, role: profile.role.clone() }, endpoint.clone());
             wiring.endpoints.lock().extend((0..PARTIES).map(seen_by));
         }
         (0..PARTIES).for_each(|party| cluster.start_party(party));
-        Self { cluster, researcher, wiring }
+        Self { cluster, researcher, auditor, wiring }
     }
 
     /// Returns when all three parties are ready, and have no query left.

@@ -130,3 +130,74 @@ fn planted_rows_cannot_steer_the_bit_to_tell_of_one_patient() {
     assert!(with.iter().zip(&without).filter(|(a, b)| a != b).count() <= 3, "one block shows");
     assert!((135..165).contains(&passed(&bits(blocks - 2 * step))));
 }
+
+/// Visits of which those on day 3 have a partial index, in blocks that always fit.
+fn with_partial_index(percent: Option<usize>) -> Schema {
+    let schema =
+        Schema::parse(&format!("{NARROW} CREATE INDEX ON visits (k, day) WHERE day > 2"), 1).unwrap();
+    let index = percent.map(|percent| Capacity::of_index(schema.partial_indexes(0)[0], percent, 0));
+    let capacities = [declared(&schema, 2, 200).capacities, Vec::from_iter(index)].concat();
+    schema.with_capacities(&capacities).unwrap()
+}
+
+/// A batch of visits, of which so many are on day 3.
+fn visits_on_days(schema: &Schema, rows: usize, passing: usize) -> (Tables, Batch) {
+    let mut builder = BatchBuilder::new(schema, 1);
+    let row = |row: usize| {
+        [row * 7 % 999, if row < passing { 3 } else { row % 3 }].map(|it| Datum::Integer(it as i64))
+    };
+    let rows: Vec<Vec<Datum>> = (0..rows).map(|number| row(number).into()).collect();
+    rows.iter().for_each(|row| builder.push(1, row).unwrap());
+    (vec![Vec::new(), rows], builder.finish().unwrap())
+}
+
+#[test]
+fn a_partial_index_is_stored_only_after_its_own_test_and_has_room_for_every_new_row() {
+    let (without, with) = (with_partial_index(None), with_partial_index(Some(10)));
+    let rooms = |snapshot: &Snapshot| Vec::from_iter(snapshot.sizes.subsets_of(1).map(|subset| subset.room));
+    let (mut snapshot, (mut all, batch)) =
+        (Snapshot::empty(&without), visits_on_days(&without, 1 << 15, 3000));
+    snapshot.merge(&[batch]);
+    snapshot.pack();
+    assert!(rooms(&snapshot).is_empty());
+
+    snapshot.merge_under(&with, &[]);
+    assert!(snapshot.sizes.packing == Packing::Due && rooms(&snapshot).is_empty() && snapshot.fits(0));
+    snapshot.pack();
+    snapshot.assert_holds(&all);
+    let room = rooms(&snapshot)[0];
+
+    let (night, batch) = visits_on_days(&with, 4096, 4096);
+    all[1].extend(night[1].clone());
+    snapshot.merge(&[batch]);
+    assert_eq!((snapshot.sizes.packing, rooms(&snapshot)), (Packing::Complete, vec![room + 4096]));
+    snapshot.assert_holds(&all);
+
+    let (history, batch) = visits_on_days(&with, 1 << 14, 1 << 14);
+    all[1].extend(history[1].clone());
+    snapshot.merge_under(
+        &with_partial_index(Some(10)).with_capacities(&with.capacities[1..]).unwrap(),
+        &[(&with, &batch)],
+    );
+    snapshot.merge_under(&with, &[]);
+    assert!(snapshot.sizes.packing == Packing::Due && rooms(&snapshot).is_empty() && !snapshot.fits(0));
+    snapshot.assert_holds(&all);
+}
+
+/// A hospital plants rows that pass the condition, to learn whether a victim has one elsewhere.
+#[test]
+fn planted_rows_cannot_steer_the_test_of_a_partial_index() {
+    const ROWS: usize = 1 << 13;
+    let schema = with_partial_index(Some(10));
+    let (room, step) = (schema.capacities[1].room(ROWS), schema.capacities[1].noise_step(ROWS));
+    let bits = |passing: usize| -> Vec<bool> {
+        let mut snapshot = Snapshot::empty(&schema);
+        snapshot.merge(&[visits_on_days(&schema, ROWS, passing).1]);
+        (0..200).map(|seed| snapshot.fits(seed)).collect()
+    };
+    let passed = |bits: &[bool]| bits.iter().filter(|&&bit| bit).count();
+    assert_eq!(passed(&bits(room + 1)), 0, "rows would be lost");
+    let (with, without) = (bits(room - step), bits(room - step - 1));
+    assert!((75..125).contains(&passed(&with)), "the noise does not halve in a step");
+    assert!(with.iter().zip(&without).filter(|(a, b)| a != b).count() <= 3, "one row shows");
+}

@@ -91,7 +91,9 @@ impl Bounds {
             Rel::Filter { predicate, .. } => {
                 return predicate.conjuncts().iter().for_each(|term| self.narrow(term));
             }
-            Rel::Shared { .. } => unreachable!("the policy is given copies"),
+            Rel::Shared { columns, .. } => {
+                columns.iter().map(|&(id, own)| (id, self.of(&own.into()))).collect()
+            }
             Rel::Values { .. } | Rel::Join { .. } | Rel::Sort { .. } => Vec::new(),
         };
         self.0.extend(made);

@@ -80,10 +80,13 @@ impl Binder<'_> {
             [] => unreachable!("a name has a part"),
         };
         let mut known = Vec::new();
-        for scope in self.scopes.iter().rev() {
+        for (level, scope) in self.scopes.iter().enumerate().rev() {
             let visible = scope.columns.iter().filter(|column| column.is_in(table.as_deref()));
             match visible.clone().filter(|column| column.name == name).collect::<Vec<_>>()[..] {
-                [column] => return Ok(column.expr(span)),
+                [column] => {
+                    self.outermost_read = self.outermost_read.min(level);
+                    return Ok(column.expr(span));
+                }
                 [] => known.extend(visible.map(|column| column.name.as_str())),
                 _ => {
                     let error = SqlError::new(format!("more than one table here has a column {name}"));
@@ -128,7 +131,8 @@ impl Binder<'_> {
         let parts: Vec<String> = name.0.iter().filter_map(|part| part.as_ident().map(fold)).collect();
         match parts.as_slice() {
             [only] => Ok(only.clone()),
-            [schema, last] if ["public", "pg_catalog"].contains(&schema.as_str()) => Ok(last.clone()),
+            // A network has one schema, under whatever name a researcher's tools know it.
+            [_, last] | [_, _, last] => Ok(last.clone()),
             _ => self.reject(format!("there is no {name}"), name.span()),
         }
     }

@@ -1,0 +1,68 @@
+//! Writes the files of synthetic hospitals in the OMOP Common Data Model, and a vocabulary for them.
+//!
+//! Like real ones, the records are untidy: some lie outside any observation period, share a day, or lack an end.
+
+mod concepts;
+mod person;
+
+use std::io;
+use std::path::Path;
+
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
+use rayon::prelude::*;
+use trefoil_schema::Schema;
+
+pub use concepts::{Concepts, Domain};
+
+use super::{Format, Record, WrittenBatch, write_batches};
+
+/// The DDL of the tables that are written.
+pub const SCHEMA: &str = concat!(
+    include_str!("../../../../../presets/omop/cdm.sql"),
+    include_str!("../../../../../presets/omop/declarations.sql")
+);
+
+/// A made-up network's patients. The same fields always give the same rows.
+#[derive(Clone, Copy, Debug)]
+pub struct Population {
+    /// Over all hospitals. Each has about 150 rows.
+    pub patients: u32,
+    pub concepts: Concepts,
+    pub hospitals: u32,
+    /// How many nightly batches, up to 7, follow the historical one. Each has about 1 visit in 1,750.
+    pub nights: u32,
+    pub seed: u64,
+}
+
+impl Population {
+    /// With more, the ids of records would not fit the model's integers.
+    pub const MAX_PATIENTS: u32 = 2_000_000;
+
+    /// Writes `hospital-H/night-N/TABLE.EXTENSION` under `folder`, for some `hospitals`.
+    pub fn write(&self, hospitals: &[u32], folder: &Path, format: Format) -> io::Result<Vec<WrittenBatch>> {
+        let schema = Schema::parse(SCHEMA, self.hospitals).map_err(io::Error::other)?;
+        let write = |&hospital| {
+            write_batches(&schema, (hospital, self.nights), self.records(&schema, hospital), folder, format)
+        };
+        Ok(hospitals.par_iter().map(write).collect::<io::Result<Vec<_>>>()?.concat())
+    }
+
+    /// All rows of one hospital, for those tables and columns of the model that `schema` has.
+    pub fn records(&self, schema: &Schema, hospital: u32) -> impl Iterator<Item = Record> {
+        let people = (1..=self.patients).filter(move |&person| self.hospitals_of(person).contains(&hospital));
+        let rows = people.flat_map(|person| person::rows(self, person));
+        let rows = rows.chain(person::directory(self, hospital)).filter(move |row| row.hospital == hospital);
+        rows.filter_map(|row| row.record(schema))
+    }
+
+    /// Where a person is at home, and where a tenth of the visits are.
+    fn hospitals_of(&self, person: u32) -> [u32; 2] {
+        [person, person / self.hospitals].map(|number| 1 + number % self.hospitals)
+    }
+
+    /// The generator's output is the same on every machine.
+    fn random(&self, serial: u64) -> Xoshiro256PlusPlus {
+        Xoshiro256PlusPlus::seed_from_u64(self.seed << 32 ^ serial)
+    }
+}
