@@ -53,21 +53,6 @@ class Plaintext:
         tables = sorted({file.stem for file in self.files(snapshot)})
         return sum(self.answer(f"SELECT count(*) FROM {table}", snapshot)[0][0] for table in tables)
 
-    def shown_part(self, sql, snapshot, text):
-        """For an answer whose small cells were suppressed: what is wrong with it or None, and the share of cells shown."""
-        def filled(rows, empty):
-            return sum(value != empty for row in rows for value in row)
-
-        right, ordered = self.answer(sql, snapshot), is_ordered(sql)
-        shown, unmatched = [row or [""] for row in csv.reader(io.StringIO(text))][1:], list(right)
-        for got in shown if ordered else sorted(shown, key=lambda row: -filled([row], "")):
-            fits = (len(got) == len(row) and all(a == "" or is_same(a, b) for a, b in zip(got, row)) for row in unmatched)
-            place = next((place for place, does in enumerate(fits) if does), None)
-            if place is None:
-                return f"has the row {got}, which is wrong or out of order", 0
-            del unmatched[0 if ordered else place:place + 1]
-        return None, filled(shown, "") / filled(right, None) if filled(right, None) else 1
-
     def difference(self, sql, snapshot, text):
         """Says how the CSV `text` differs from the right answer, or returns None."""
         right = self.answer(sql, snapshot)

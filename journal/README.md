@@ -6,7 +6,6 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 ## The whole system
 
 - [circuits-as-data](circuits-as-data.md): why a job is one circuit, which a compiler cuts into tasks.
-- [short-stages](short-stages.md): stages that do not wait for gates which a later stage can finish.
 - [baseline](baseline.md): the first version that worked, and what later ones are measured against.
 - [full-size](full-size.md): time, memory and disk at 75 million rows.
 
@@ -16,8 +15,6 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 - [one-proof](one-proof.md): one proof for a party's three roles, in half the time and always 5 flights.
 - [gate-throughput](gate-throughput.md): what a verified product costs, and where the time goes.
 - [huge-pages](huge-pages.md): the kernel's share of the wait, and a pool of planes that did not help.
-- [idle-cores](idle-cores.md): why a third of the cores were idle under a queue, and what memory had to do with it.
-- [faster-move](faster-move.md): a shuffle's move, proved in two rounds by tables of inner products.
 - [sweeps](sweeps.md): free steps fused tile by tile, which gained little; and room in memory, which gained more.
 
 ## Circuits and operators
@@ -26,10 +23,8 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 - [date-windows](date-windows.md): windows of days by scans, and the help that is stored for them.
 - [narrow-copies](narrow-copies.md): the small tables kept a second time on their own, and moving a bit there and back.
 - [blocks](blocks.md): patients padded to whole blocks in one timeline; what gains, what loses, and why there are no tiers.
-- [indexes](indexes.md): thermometers, what `CREATE INDEX` stores, and what tiers and stored permutations would add.
 - [fewer-scans](fewer-scans.md): waits between scans that algebra removes, and those that it does not.
 - [grouped-counts](grouped-counts.md): counts, sums, maxima and percentiles by group, with no sort.
-- [counting-sort](counting-sort.md): many groups and narrow keys, without comparisons.
 - [stored-orders](stored-orders.md): rows partitioned at night, so that a bit is counted once and not once for each group.
 - [arithmetic](arithmetic.md): exact fractions, division, products, and functions of one value.
 - [sorting](sorting.md): the cost of the merging network, and why three general queries missed their budget.
@@ -41,7 +36,6 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 - [scan-planner](scan-planner.md): a normal form in which joins on the patient become scans.
 - [physical-plan](physical-plan.md): a plan that is a value, rules that are named, and a memo against ordered rewriting.
 - [between-rows](between-rows.md): bands, tournaments and skipped peers: the conditions between two rows that used to sort.
-- [joins-within-a-key](joins-within-a-key.md): rules beside equalities, a sort of the projection alone, and the first pair of a join.
 - [spelling](spelling.md): queries that mean the same, and a grammar that checks that they cost the same; CTEs planned once.
 - [sorting-within-keys](sorting-within-keys.md): a patient's rows in another order for a while, and totals of totals.
 - [first-sight](first-sight.md): what each new set of cohort queries cost before anything was changed for it.
@@ -72,21 +66,13 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 - [operating](operating.md): telling which party is slow, and stopping a node.
 - [years](years.md): a full etcd, a log that only grows, and a withdrawal among 6,570 batches.
 - [partial-failures](partial-failures.md): finding a dead link, going round it, and what "ready" means.
-- [invitations](invitations.md): enrolment without the root, and sealing the catalog and a node's keys.
 - [identity-and-audit](identity-and-audit.md): letting people in, and writing down what they ask.
 - [revocation](revocation.md): a drafter who is not trusted, and getting revoked keys to every client.
 - [format-versions](format-versions.md): a test that reads the source, and a fixture that is run.
 - [audit-restoration](audit-restoration.md): copying lost queries from the other parties, and whose word to take.
 - [postgresql-catalog](postgresql-catalog.md): what clients ask before they ask anything.
-- [exports](exports.md): other spellings, the stale export, replacing a batch, and a time for the merge.
-- [corrections](corrections.md): matching a secret list against a timeline, why holes are not left, and a goal that was missed.
-- [studies](studies.md): an opt-in as an empty batch, and what the filter costs.
-- [at-rest](at-rest.md): a cipher that lets a plane be read alone, refreshing by a rewrite, and backups.
 - [kept-and-detached](kept-and-detached.md): snapshots that are kept for a paper, and results that wait as shares.
-- [saved-tables](saved-tables.md): a CTE that is planned once, a table as its lineage, and shares that may be lost.
-- [circe-scripts](circe-scripts.md): OHDSI's scripts as scans, by an assumption that is checked in secret.
 - [console](console.md): a page with no build step, and a cohort builder whose SQL never sorts.
-- [release](release.md): one reproducible build for the archive and the wheel.
 
 ## Testing and review
 
@@ -94,12 +80,8 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 - [postgresql-answers](postgresql-answers.md): PostgreSQL as the judge; its types, last digits and order at no cost; logarithms.
 - [analysts-queries](analysts-queries.md): what 92 queries written by hand found.
 - [fault-suite](fault-suite.md): judging clients' records by snapshot numbers, and the hangs that it found.
-- [simulation](simulation.md): whole networks in simulated time, by replacing the C library, and what that found.
 - [fuzzing](fuzzing.md): four targets for an hour, and a budget of steps for the planner.
 - [cheating-party](cheating-party.md): a relay with everybody's keys, which forges messages and records traffic.
 - [floods-and-tries](floods-and-tries.md): floods, the count of tries for a whole query, new root keys, and weighted sums.
 - [security-review](security-review.md): a complete break and its remedy; four readings, what they found, and the attacks that failed.
-- [second-security-review](second-security-review.md): errors and budgets as channels out of stored tables, studies and rewritten snapshots.
 - [policy-attack](policy-attack.md): a third of 100,000 rows in one day's budget, and the rules that broke.
-- [vocabulary](vocabulary.md): six million concepts in a file that the schema names; sets by cuckoo hashing, in projections.
-- [cohort-definitions](cohort-definitions.md): Circe's definitions as scans, overlapping periods, and what Achilles's queries needed.

@@ -61,9 +61,7 @@ A duplicate is a peer of its twin, so a `DISTINCT` below such a window can go to
 Picking each of a key's few rows at first dropped the source's other conditions. Our own test had no such condition. An unseen query on
 hostile data, and the random queries, both found it before it was merged.
 
-## What still cost thousands then
-
-Several of these were mended later: see [joins within a key](joins-within-a-key.md).
+## What still costs thousands
 
 | shape | gates a row | why |
 | --- | --- | --- |

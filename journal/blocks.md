@@ -102,42 +102,16 @@ that step. The step now lies at a random place.
 - A binary search among a block's sorted dates was to make a window around an index date cheap. On paper it takes 13 gates a row for 15.
 - A projection of `encounters` would spare the sums their 12%. It would take a fifth more disk, and a night of 1.5 times. It was not built.
 
-## Why the workload at first got no blocks
+## Why the workload gets no blocks
 
 At first `tune` proposed blocks of four for it. The first load at full size then ended in a full disk: after three and a half minutes, packing had written 45 GB of
 checkpoints for the three parties, beside 14 GB of data, and was not done. We had counted its gates, and not its outputs. Blocks of four also cost the slowest
-queries 12%, and gained only 5% on a set of queries that nobody had seen. So for a while `tune` proposed none shorter than eight.
+queries 12%, and gained only 5% on a set of queries that nobody had seen. So `tune` now proposes none shorter than eight, and `dev tune` first looks at the disk.
 
-The timing above came after that choice, and spoke against it: at half size, blocks of four took a fifth off the p95.
-
-## Making packing small
-
-`merge_costs` prints each stage's output, and a stage's checkpoints can go only when its last reader is done. That accounted for the 45 GB, and showed that **every night in blocks would have
-filled the disk too**. Figures are GB at one party.
-
-| cause | before | remedy | after |
-| --- | --- | --- | --- |
-| each layer across chunks was a stage, on 128 chunks where the rows fill 82 | 9.8 and half of the next 9.8 | one stage for them all, whose tasks take a strip of every chunk | 5.6 and 6.2 |
-| spare rows got their key and date by a running XOR across chunks, and all that was shifted was written out twice | 6.0 and 5.2 | they copy the last real row of their own block | 5.7 and 1.3 |
-| the orders waited for the *deepest* other plane, which in blocks is not in the *last* stage, so the whole timeline was checkpointed once more | 9.8 | they wait for all planes | none |
-| the night's longest stage was cut in the middle of a layer, where half as much again is alive | 5.7 and 8.6 | no cut that hands over more than 6.4 | 5.7 and 5.7 |
-| taking spare or corrected rows out had a stage for each layer too | 8.9 and half of the next 8.9 | strips, for 3% more gates | 5.7 and 5.1 |
-
-We had meant to move a few planes at a time. But one task must write all planes of a chunk, so the first ones would only have waited for the last.
-
-It was then run at 60 million encounters, with each party on a machine of its own, of 8 cores, and its store measured each second. The schema had an order by hospital in place of that by type, and about as many planes.
-
-| at one party | seconds | most in the store, GiB | most memory, GiB |
-| --- | --- | --- | --- |
-| the first load | 881 | 11.5 | 9.2 |
-| packing | 321 | 17.1 | 12.1 |
-| a night in blocks | 337 | 17.6 | 11.7 |
-| at rest | | 6.4 | |
-
-So three parties on one machine need 56 GB, where they took 44 without blocks and thermometers. The seconds are those of small machines with slow links.
-`tune` proposes blocks of four again, and each coordinator compares a packing's checkpoints with its own store before it begins.
+The timing above came after that choice, and speaks against it: at half size, blocks of four took a fifth off the p95. We kept to it, because we do not know how much
+disk packing needs at full size, and a night would need it again every six weeks. Once packing writes fewer checkpoints, four should be the least again.
 
 ## The checks
 
 Three in four of the judge's data sets are in blocks of 2, 4 or 8, with spare rows in the middle of patients too. On a real network of 1.25 million rows
-under the default policy, tuned and then given its nights, all 30 queries equalled DuckDB's. [indexes](indexes.md) has a timing of old against new.
+under the default policy, tuned and then given its nights, all 30 queries equalled DuckDB's. No query has been timed in blocks at full size.

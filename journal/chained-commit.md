@@ -70,10 +70,3 @@ stolen key would simply never propose it. The number is set after the party has 
 too low all the same, a coordinator refuses to start, where before it would have taken its log for damaged and dropped the rest.
 
 An object's header has the number of its share. So even a log that was forged before the theft was noticed cannot make a party lend the third share.
-
-## An entry that nobody can read
-
-A log that is damaged is fetched from the other two. We had not thought of all three failing to read the same entry, which a return to an earlier
-release brings about. We met it between two builds of our own. The parties were then level at snapshot 0, `COUNT(*)` was 0 with exit 0, and five
-minutes later the raw batches were deleted as unclaimed. Now a party that still has something unreadable after its newest entry, once it has heard from
-both others, does not start. The price is that an entry which only one party had stored, and whose copies are then damaged, needs an operator.

@@ -41,13 +41,6 @@ identifiers, which holds for linkage tokens and may not for serial numbers. So i
 Rows in another order have no blocks. There the bucket is the identifier folded to 12 bits by XOR, which is free; or to fewer, if that lets groups and
 buckets be counted side by side.
 
-**Clustered rows** ([counting-sort](counting-sort.md)) bring along the low 8 bits of each patient's number in the chunk. A patient's rows in a group lie together and have
-one number, so the runs of equal low bits are no more than the patients. A chunk's count is lowered by one if it has a row with the low bits of the patient who runs into it, and an
-earlier chunk that the patient may have come from had one too. Short numbers only make that happen more often, and never in the first chunk that has a row of the group. So the count is
-a lower bound, and zero only for none. It misses one of 11 patients at most one time in 25, and saves 75 gates a row over an exact count.
-
-The same low bits go through a stable sort of the whole table, for groups that cannot be listed. There no chunk has to be corrected.
-
 **A bug that a regular table found.** Whether a patient begins in a block was first read from parities of the starts, which are free. In a table with two rows for
 each patient every parity is even, so no block counted and every cell was masked. It is an OR now, for one gate a row.
 

@@ -21,7 +21,7 @@ links into a party only while one of them is in doubt: 4 a second when idle, and
 
 What it cannot see: a link that passes small packets and not large ones, or only the connections that exist already. Those are left to
 TCP's user timeout and to the doubling of late tasks. A link held to 64 kbit/s was not named, and cost a gap of up to 6 s. A probe with a payload would see it, but
-would measure the far process too. [A later one](simulation.md#narrow-links) does not.
+would measure the far process too.
 
 ## Going round it
 

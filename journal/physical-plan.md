@@ -81,5 +81,5 @@ failure is an `Obstacle`, with the predicate that had no rule and the reasons of
   pairs cost 13,400 and not 6,200.
 - The limit on a plan's size is shared by its losers. A table for a narrow band can take a million operations, and then left no room
   for anything else. Bands now refuse to take more than half of what is left, and a sort's own size is not counted.
-- Two fifths of the slowest planning was cache misses: each charge walked the scratch circuit's own nodes. A `Tally` now keeps a compact copy.
-  Over 150 cohort queries, on a loaded machine, the median takes 97 ms of processor time. Six take over a second, and the worst 2.5 s: they have a scan for each of 500 or more values.
+- Planning takes 79 ms at the median of the analysts' thirty and 0.5 s at worst, on a loaded machine. Queries with wide bands or
+  several sorts take 2 to 7 s.

@@ -40,13 +40,8 @@ fractions, and rounded at the 18th digit when they had to be summed: a third ans
 A quotient that does not end is never on a boundary by itself, so `FLOOR(x / 365.25)` stays exact. It must be summed or multiplied first, and then compared
 or cut (`convert/quotients.rs`). None of the 157 queries does that. The same circuit gives a quotient's text, which OHDSI's Achilles asks for.
 
-**A quotient of a quotient** was still exact, and one random query in 3,500 showed it. PostgreSQL gives a quotient no fewer digits than its operands
-have, and those differ from row to row. So each column that comes from quotients gets a companion with its number of digits, which is dropped again
-unless a rounded quotient reads it (`convert/scales.rs`). We had thought of refusing such queries, but `cost / (days / 365.25) > 1000` is one.
-
 We stopped short in three places, which docs/sql.md states. A sum that goes into `ROUND` stays exact, because person-years are written so, and would cost a hundred times
-as much for the sake of a tie. So does an average. So does a rate such as `ROUND(1000.0 * n / (days / 365.25), 2)`: rounding it as PostgreSQL does takes 304 rounds for 93, which is a second, and
-`SUM(days / 365.25)` takes 4,180 gates a row for 31. Ours is then the correctly rounded value, and PostgreSQL's can be one off in the last digit. And floats are exact: PostgreSQL's own sums of floats depend on the order of its rows.
+as much for the sake of a tie. So does an average. And floats are exact: PostgreSQL's own sums of floats depend on the order of its rows.
 
 ## Logarithms and exponentials
 

@@ -25,17 +25,3 @@ extended to subqueries and inner joins. R's DBI and JDBC's `getColumns` then nee
 
 The catalog is now built for each question, since views are in it. A lasting view is kept on the researcher's machine and not at
 the parties: there it would need agreement among three catalogs, and the text in the audit log would no longer say all that was asked.
-
-## More clients
-
-ADBC, polars, asyncpg, ibis, ODBC and half of JDBC's metadata failed at their first call. We ran each against a real PostgreSQL that logged
-its statements. Nearly all that was missing was arrays, a dozen columns, and `COPY`. An array is now held as PostgreSQL's text of it, with five
-functions on it, and no statement is recognised by its words.
-
-**The types of parameters.** asyncpg asks what type `$1` has before it sends a value. The binder takes no parameters, so the choices were to teach
-it inference, to guess from the column beside the parameter, or to try `CAST(NULL AS type)` for six types and take the first that binds. We chose
-the last, since it cannot disagree with the binder. The inferred type says only how to read the bytes: the value then goes in as an untyped literal,
-so `person / $1` is still a division of integers, although `$1` was described as `numeric`. A date is described as a `timestamp`, since a
-driver that is told `date` silently drops a time of day.
-
-Not tried: DuckDB's `postgres` extension. ibis 12 needs `sqlglot` below 28, with PostgreSQL itself too.

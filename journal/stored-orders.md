@@ -57,7 +57,7 @@ each bit is a radix sort. A pass costs 8.5 gates a row in blocks of 2^17.
 The 52 more rounds are not idle at full size: each has half a gate for every row, which is about 5 ms of the processors. Under 4 million
 rows they would cost more than they save, and the orders are not made.
 
-**It helped only groupings by two columns**, until [indexes](indexes.md) could be declared. They were guessed: the widest code and the category of the widest
+**It helps only groupings by two columns**, chosen by a rule in `schema/src/partition.rs`: the widest code and the category of the widest
 dated table. A mean of charges by hospital still takes 401 gates a row. Each further order with copies of the amounts would cost another
 third of a night.
 
@@ -76,4 +76,4 @@ study of a network is reported by site, and `hospital_id` is a column that the s
 So one common shape halves, for a fifth more at night and 15% more disk. About 170 of the gates that are left are its `MAX`, which makes no use of the order.
 
 **It was taken out again.** With blocks it brings the night to 1.44 times and the disk to 1.4 times of what they were, for every network, whatever it asks.
-And the 95th percentile of the *waits* is set by the queries that sort, which it does not touch. It belongs behind a `CREATE INDEX`, and [now is](indexes.md).
+And the 95th percentile of the *waits* is set by the queries that sort, which it does not touch. It belongs behind a `CREATE INDEX`, which is not built.

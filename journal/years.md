@@ -25,9 +25,6 @@ every batch, and two objects are read for each. Bundles are the next step if tha
 
 Three loops also looked at every batch for each object: the scrub, the lending of an object, and the listing at a start. They now use an index, or one sweep.
 
-**The audit log** expires, by default after ten years; [simulation](simulation.md#the-audit-logs-end) says how. The snapshot log does not. It has the commitments of the raw
-batches, so a checkpoint of it would be nearly as large.
-
 **Merging anew** changes no row, so the proposer alone decides on it. It is also done unasked when both copies of a part of the newest timeline are lost.
 
 **Not found.** Once, 21 of 36 uploads at once were not acknowledged, with 256 MiB for each party. Four tries on that same release, with two to four

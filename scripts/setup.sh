@@ -11,27 +11,15 @@ need() {
 }
 
 install_packages() {
-  local sudo=() before added
+  local sudo=()
   if ! command -v apt-get >/dev/null; then
     echo "Please install these with your package manager, and try again: $*" >&2
     return 1
   fi
   ((EUID == 0)) || sudo=(sudo)
   echo "Installing $*" >&2
-  before=$(enabled_services)
   "${sudo[@]}" apt-get update -qq
   "${sudo[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "$@" >/dev/null
-
-  # Debian starts a server when it is installed, and at every boot. The tests start their own, so that is undone.
-  mapfile -t added < <(comm -13 <(echo "$before") <(enabled_services))
-  ((${#added[@]})) || return 0
-  "${sudo[@]}" systemctl disable --quiet "${added[@]}"
-  [[ ! -d /run/systemd/system ]] || "${sudo[@]}" systemctl stop "${added[@]}"
-}
-
-enabled_services() {
-  systemctl list-unit-files --state=enabled --type=service,socket,timer --no-legend 2>/dev/null |
-    awk '$1 !~ /@/ { print $1 }' | sort || true
 }
 
 need_rust() {

@@ -33,11 +33,6 @@ CREATE TABLE claims (
     amount      INTEGER  NOT NULL CHECK (amount BETWEEN 0 AND 65535)
 );
 
--- Keys that many rows share, also across hospitals, so that a correction which reaches too far or too short shows.
-ALTER TABLE visits ADD PRIMARY KEY (amount);
-ALTER TABLE claims ADD PRIMARY KEY (amount);
-ALTER TABLE drugs  ADD PRIMARY KEY (amount);
-
 CREATE INDEX patients_by_patient ON patients (patient_id);
 CREATE INDEX visits_by_patient   ON visits   (patient_id, day);
 CREATE INDEX drugs_by_patient    ON drugs    (patient_id, day);

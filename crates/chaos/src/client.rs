@@ -1,6 +1,5 @@
 //! One call of the `trefoil` command, as a hospital or a researcher would make it.
 
-use std::ffi::OsString;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
@@ -9,54 +8,16 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use serde::Deserialize;
 
-use crate::data::{CORRECTIONS, Correction, LIST_PREFIX, PATIENTS, TABLES, csv};
+use crate::data::{TABLES, csv};
 use crate::record::{Answer, Call, Name, Outcome, Receipt, Reply};
 
 const POLL: Duration = Duration::from_millis(5);
 /// The file for a call's receipt or statistics.
 const REPORT: &str = "report.json";
 
-/// A way to run the `trefoil` command.
-pub trait Launcher: Send + Sync {
-    /// Runs it to its end. Returns `None` if it had to be killed at `limit`.
-    fn run(&self, invocation: Invocation, limit: Duration) -> Result<Option<ExitStatus>>;
-}
-
-/// One run of the command.
-pub struct Invocation {
-    /// All but the program's name.
-    pub arguments: Vec<OsString>,
-    pub stdout: File,
-    pub stderr: File,
-}
-
-/// The program in this file, as a process of this machine.
-pub struct Program(pub PathBuf);
-
-impl Launcher for Program {
-    fn run(
-        &self,
-        Invocation { arguments, stdout, stderr }: Invocation,
-        limit: Duration,
-    ) -> Result<Option<ExitStatus>> {
-        let (deadline, mut command) = (Instant::now() + limit, Command::new(&self.0));
-        command.args(arguments).stdin(Stdio::null()).stdout(stdout).stderr(stderr);
-        let mut child = command.spawn().with_context(|| format!("cannot run {}", self.0.display()))?;
-        while Instant::now() < deadline {
-            if let Some(status) = child.try_wait()? {
-                return Ok(Some(status));
-            }
-            std::thread::sleep(POLL);
-        }
-        child.kill()?;
-        child.wait()?;
-        Ok(None)
-    }
-}
-
 /// The command, and the folder with the clients' credentials.
-pub(crate) struct Client {
-    pub trefoil: Box<dyn Launcher>,
+pub struct Client {
+    pub trefoil: PathBuf,
     pub profiles: PathBuf,
     /// Where an upload that is interrupted leaves what the next try needs.
     pub work: tempfile::TempDir,
@@ -67,10 +28,9 @@ impl Client {
     pub fn call(&self, call: &Call, limit: Duration) -> Result<Option<Outcome>> {
         let scratch = tempfile::tempdir()?;
         let file = |name| scratch.path().join(name);
-        let arguments = self.arguments(call, scratch.path())?;
-        let invocation =
-            Invocation { arguments, stdout: File::create(file("out"))?, stderr: File::create(file("err"))? };
-        let Some(status) = self.trefoil.run(invocation, limit)? else { return Ok(None) };
+        let mut command = self.command(call, scratch.path())?;
+        command.stdin(Stdio::null()).stdout(File::create(file("out"))?).stderr(File::create(file("err"))?);
+        let Some(status) = run_within(command, limit)? else { return Ok(None) };
         let stdout = fs::read_to_string(file("out"))?;
         Ok(Some(if status.success() {
             Outcome::Done(reply(call, &stdout, &file(REPORT)).with_context(|| format!("after {call:?}"))?)
@@ -79,43 +39,21 @@ impl Client {
         }))
     }
 
-    fn arguments(&self, call: &Call, scratch: &Path) -> Result<Vec<OsString>> {
-        let mut command = Command::new("trefoil");
+    fn command(&self, call: &Call, scratch: &Path) -> Result<Command> {
+        let mut command = Command::new(&self.trefoil);
         let report = scratch.join(REPORT).display().to_string();
         let answer = ["--format=csv", "--stats", &report];
         match call {
-            Call::Upload(name, content) | Call::Replace(name, content, _) | Call::Correct(name, content) => {
+            Call::Upload(name, content) => {
                 command.args(["upload", "--batch", &name.name, "--receipt", &report]);
-                if let Call::Replace(.., old) = call {
-                    command.args(["--replaces", &old.name]);
-                }
-                for ((table, rows), correction) in
-                    TABLES.iter().zip(content.tables(name.hospital)).zip(CORRECTIONS)
-                {
+                for (table, rows) in TABLES.iter().zip(content.tables(name.hospital)) {
                     let path = scratch.join(format!("{table}.csv"));
                     fs::write(&path, csv(&rows))?;
-                    let option = match (call, correction) {
-                        (Call::Correct(..), Correction::Update) => "--update=",
-                        (Call::Correct(..), Correction::Delete) => "--delete=",
-                        _ => "",
-                    };
-                    command.arg(format!("{option}{table}={}", path.display()));
+                    command.arg(format!("{table}={}", path.display()));
                 }
-                command.arg("--work-dir").arg(self.work.path())
-            }
-            Call::Forget(name, content, waits) => {
-                let path = scratch.join("patients.csv");
-                fs::write(&path, csv(&content.tables(name.hospital)[PATIENTS]))?;
-                command.args(["withdraw", "--name", &name.name[LIST_PREFIX.len()..], "--receipt", &report]);
-                command
-                    .arg("--ignore-extra-columns")
-                    .arg("--patients")
-                    .arg(path)
-                    .args(waits.then_some("--wait"));
                 command.arg("--work-dir").arg(self.work.path())
             }
             Call::Withdraw(name) => command.args(["withdraw", "--batch", &name.name]),
-            Call::Refresh => command.arg("refresh"),
             Call::List(_) => command.args(["batches", "--json"]),
             Call::Query(question) => command.args(["query", &question.sql()]).args(answer),
             Call::Keep(number) => command.args(["snapshots", "keep", &number.to_string()]),
@@ -131,26 +69,34 @@ impl Client {
         };
         let profile = match call {
             Call::Upload(Name { hospital, .. }, _)
-            | Call::Replace(Name { hospital, .. }, ..)
-            | Call::Correct(Name { hospital, .. }, _)
-            | Call::Forget(Name { hospital, .. }, ..)
             | Call::Withdraw(Name { hospital, .. })
             | Call::List(hospital) => {
                 format!("hospital-{hospital}.toml")
             }
-            Call::Refresh => "auditor.toml".into(),
             _ => "researcher.toml".into(),
         };
         command.arg("--profile").arg(self.profiles.join(profile));
-        Ok(command.get_args().map(Into::into).collect())
+        Ok(command)
     }
+}
+
+fn run_within(mut command: Command, limit: Duration) -> Result<Option<ExitStatus>> {
+    let deadline = Instant::now() + limit;
+    let mut child = command.spawn().with_context(|| format!("cannot run {:?}", command.get_program()))?;
+    while Instant::now() < deadline {
+        if let Some(status) = child.try_wait()? {
+            return Ok(Some(status));
+        }
+        std::thread::sleep(POLL);
+    }
+    child.kill()?;
+    child.wait()?;
+    Ok(None)
 }
 
 fn reply(call: &Call, stdout: &str, report: &Path) -> Result<Reply> {
     Ok(match call {
-        Call::Upload(..) | Call::Replace(..) | Call::Correct(..) | Call::Forget(..) => {
-            Reply::Acknowledged(serde_json::from_slice::<Signed>(&fs::read(report)?)?.into())
-        }
+        Call::Upload(..) => Reply::Acknowledged(serde_json::from_slice::<Signed>(&fs::read(report)?)?.into()),
         Call::List(_) => Reply::Receipts(
             serde_json::from_str::<Vec<Signed>>(stdout)?.into_iter().map(Into::into).collect(),
         ),
@@ -162,12 +108,9 @@ fn reply(call: &Call, stdout: &str, report: &Path) -> Result<Reply> {
         Call::Status => {
             Reply::Running(serde_json::from_str::<Vec<Status>>(stdout)?.iter().map(|it| it.queries).sum())
         }
-        Call::Withdraw(_)
-        | Call::Refresh
-        | Call::Keep(_)
-        | Call::Release(_)
-        | Call::Discard(_)
-        | Call::Fault(..) => Reply::Nothing,
+        Call::Withdraw(_) | Call::Keep(_) | Call::Release(_) | Call::Discard(_) | Call::Fault(..) => {
+            Reply::Nothing
+        }
     })
 }
 

@@ -10,29 +10,12 @@ use serde::{Deserialize, Serialize};
 pub const SCHEMA: &str = include_str!("../schema.sql");
 /// Their names, in the order of [`Tables`].
 pub const TABLES: [&str; 4] = ["claims", "drugs", "patients", "visits"];
-/// The place of the table of patients among them.
-pub const PATIENTS: usize = 2;
-/// What a correction does with its rows for each table. The primary key is the amount.
-pub const CORRECTIONS: [Correction; 4] =
-    [Correction::Update, Correction::Delete, Correction::Insert, Correction::Update];
-/// How the parties' name for a list of withdrawn patients begins.
-pub const LIST_PREFIX: &str = "withdrawn patients ";
 /// Of sixteen rows, how many go to each table.
 const SIXTEENTHS: [usize; 4] = [1, 4, 2, 9];
 const DAYS_IN_MONTH: [u32; 12] = [31, 29, 31, 30, 31, 30, 31, 31, 30, 31, 30, 31];
 
 /// The rows of each table.
 pub type Tables = [Vec<Row>; 4];
-
-/// What becomes of some rows of a correction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Correction {
-    Insert,
-    /// They take the place of the hospital's rows with their keys.
-    Update,
-    /// The hospital's rows with their keys go.
-    Delete,
-}
 
 /// A row of any of the tables.
 #[derive(Clone, Copy, Debug)]

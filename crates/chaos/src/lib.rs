@@ -5,7 +5,7 @@
 //! Afterwards [`check`] holds the record against the promises in `docs/faults.md`.
 
 pub mod check;
-pub mod client;
+mod client;
 pub mod data;
 pub mod load;
 mod local;

@@ -16,7 +16,6 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rustix::process::Signal;
 
-use crate::client::Program;
 use crate::data::SCHEMA;
 use crate::load::{self, Load};
 use crate::local::{self, Network, Node};
@@ -109,7 +108,7 @@ pub fn run(options: &Options, load: &load::Options, trefoil: &Path, dir: &Path) 
     ];
     settings.extend(options.standby.then(|| "--standby".into()));
     network.dev("up", &settings)?;
-    let load = Load::new(load, Program(trefoil.into()), &network.dir.join("profiles"), &record)?;
+    let load = Load::new(load, trefoil, &network.dir.join("profiles"), &record)?;
     let (random, backups) = (load.random(0), dir.join("backups"));
     let mut nemesis = Nemesis { options, network: &network, load: &load, random, backups, rotten: None };
     load.run(|| nemesis.rage())?;

@@ -50,15 +50,7 @@ pub struct Name {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Call {
     Upload(Name, Content),
-    /// An upload that replaces the hospital's batch with the last name.
-    Replace(Name, Content, Name),
-    /// An upload that does with each table what [`CORRECTIONS`](crate::data::CORRECTIONS) says.
-    Correct(Name, Content),
-    /// The withdrawal of the people in the content's table of patients. With `true`, it waits for their erasure.
-    Forget(Name, Content, bool),
     Withdraw(Name),
-    /// An auditor has all shares drawn afresh.
-    Refresh,
     /// This hospital's list of its batches.
     List(u32),
     Query(Question),
@@ -75,19 +67,6 @@ pub enum Call {
     Status,
     /// A fault, by its kind and its victim. It is done when the network is ready again.
     Fault(String, String),
-}
-
-impl Call {
-    /// The batch that it sends, if it sends one.
-    pub fn batch(&self) -> Option<(&Name, &Content)> {
-        match self {
-            Call::Upload(name, content)
-            | Call::Replace(name, content, _)
-            | Call::Correct(name, content)
-            | Call::Forget(name, content, _) => Some((name, content)),
-            _ => None,
-        }
-    }
 }
 
 /// What came of it.
@@ -125,13 +104,6 @@ pub struct Receipt {
     pub added: u64,
     /// The first later snapshot that lacks it.
     pub withdrawn: Option<u64>,
-}
-
-impl Receipt {
-    /// Whether the snapshot with this number has the batch.
-    pub fn is_in(&self, number: u64) -> bool {
-        self.added <= number && self.withdrawn.is_none_or(|gone| number < gone)
-    }
 }
 
 /// A query's output and statistics.

@@ -2,37 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
-use std::path::Path;
 
 use crate::load::UNAVAILABLE;
-use anyhow::Result;
-
-use crate::check;
 use crate::record::{Call, Entry, Outcome};
-
-/// More of one kind only hide the others.
-const SHOWN_OF_EACH_PROMISE: usize = 3;
-
-/// Prints what a record shows, and says whether every promise was kept.
-pub fn judge(path: &Path) -> Result<bool> {
-    let record = crate::record::read(path)?;
-    let verdict = check::check(&record);
-    println!("{}", summary(&record));
-    println!("{} answers had their traffic compared with that on other rows", verdict.twins_compared);
-    let mut counts = BTreeMap::<_, usize>::new();
-    for violation in &verdict.violations {
-        if *counts.entry(violation.promise).and_modify(|count| *count += 1).or_insert(1)
-            <= SHOWN_OF_EACH_PROMISE
-        {
-            println!("BROKEN {:?}: {}", violation.promise, violation.detail.trim_end());
-        }
-    }
-    match counts.is_empty() {
-        true => println!("Every promise was kept."),
-        false => println!("Broken: {counts:?}"),
-    }
-    Ok(counts.is_empty())
-}
 
 /// A table of the calls in each phase, and a line that counts the faults.
 pub fn summary(record: &[Entry]) -> String {
@@ -40,10 +12,6 @@ pub fn summary(record: &[Entry]) -> String {
     for entry in record {
         let kind = match &entry.call {
             Call::Upload(..) => "upload",
-            Call::Replace(..) => "replace",
-            Call::Correct(..) => "correct",
-            Call::Forget(..) => "forget",
-            Call::Refresh => "refresh",
             Call::Withdraw(_) => "withdraw",
             Call::List(_) => "list",
             Call::Query(_) => "query",

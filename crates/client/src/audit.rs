@@ -1,22 +1,14 @@
 //! What an auditor does: fetch the parties' audit logs, check each, and compare them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::SystemTime;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 pub use trefoil_protocol::audit::Ending;
-use trefoil_protocol::audit::{
-    Entries, Entry, Event, Expiry, MIN_RETENTION_DAYS, Output, PAGE_RECORDS, Record, RemoteLog,
-};
-use trefoil_schema::Datum;
+use trefoil_protocol::audit::{Entries, Entry, Event, Output, PAGE_RECORDS, Record, RemoteLog};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position, decode};
 use trefoil_wire::{Endpoint, PARTIES, Party, Profile};
-
-const DAY_S: u64 = 24 * 3600;
-/// How far the clocks of the parties and of the auditor may be apart.
-const CLOCK_SLACK_S: u64 = DAY_S;
 
 /// The three logs, side by side.
 #[derive(Debug, Default, Serialize)]
@@ -39,9 +31,6 @@ pub struct Seen {
     pub heads: [Position; PARTIES],
     /// The queries that were answered. They outlast a chain that is lost and restored.
     pub answered: BTreeSet<Digest>,
-    /// When each of those was asked, which tells whether it may have expired since.
-    #[serde(default)]
-    pub times_s: BTreeMap<Digest, u64>,
 }
 
 /// One query, by all three parties' accounts.
@@ -57,9 +46,6 @@ pub struct AuditedQuery {
     pub snapshot: u64,
     /// The studies under which the parties allowed it. Honest parties name the same one, or none.
     pub studies: BTreeSet<String>,
-    /// Whether some party allowed it under no study.
-    #[serde(skip)]
-    is_self_service: bool,
     /// The padded size of its result: the largest that a party gives.
     pub output_bits: Option<u64>,
     /// What each party says of it.
@@ -97,8 +83,6 @@ impl Account {
 #[derive(Clone, Default)]
 struct Log {
     pages: Vec<Vec<Vec<u8>>>,
-    /// How many pages had expired before those.
-    expired_pages: u64,
     /// How many records it had before the last reading of the other logs. Only those are held against them.
     settled: usize,
 }
@@ -124,9 +108,8 @@ async fn refresh(remote: &RemoteLog, slot: &mut Result<Log, Failure>) {
     log.settled = log.pages.iter().map(Vec::len).sum();
     log.pages.pop_if(|last| (last.len() as u64) < PAGE_RECORDS);
     loop {
-        let number = log.expired_pages + log.pages.len() as u64;
+        let number = log.pages.len() as u64;
         match remote.page(number).await {
-            Ok(page) if number < page.oldest => *log = Log { expired_pages: page.oldest, ..Log::default() },
             Ok(page) => {
                 log.pages.push(page.records);
                 if number >= page.newest {
@@ -144,8 +127,6 @@ fn compare(logs: &[Result<Log, Failure>; PARTIES], earlier: &Seen) -> Report {
     let mut queries = BTreeMap::<Digest, AuditedQuery>::new();
     // For each query that must be in every log, a party that answered it.
     let mut witnesses = BTreeMap::<Digest, Party>::new();
-    // For each party, the time before which it has said that its records are deleted.
-    let mut horizons_s = [0; PARTIES];
     for (party, log) in logs.iter().enumerate() {
         let log = match log {
             Ok(log) => log,
@@ -157,9 +138,7 @@ fn compare(logs: &[Result<Log, Failure>; PARTIES], earlier: &Seen) -> Report {
             }
         };
         let records: Vec<Record> = log.pages.iter().flatten().filter_map(|bytes| decode(bytes)).collect();
-        let expiries = report.check_expiries(party, &records);
-        horizons_s[party] = expiries.iter().map(|expiry| expiry.before_s + CLOCK_SLACK_S).max().unwrap_or(0);
-        report.check_chain(party, &records, &expiries);
+        report.check_chain(party, &records);
         for entry in entries_of(&records[..log.settled.min(records.len())]) {
             if entry.ending == Some(Ending::Answered) && entry.restored_from.is_empty() {
                 witnesses.entry(entry.question.identity()).or_insert(party);
@@ -176,17 +155,13 @@ fn compare(logs: &[Result<Log, Failure>; PARTIES], earlier: &Seen) -> Report {
             query.or_insert_with(|| AuditedQuery::new(&entry, silence.clone())).add(party, entry);
         }
     }
-    report.findings.extend(
-        witnesses.iter().filter_map(|(identity, &party)| omission(&queries[identity], party, horizons_s)),
-    );
-    // Only what every log that was read has let go may be in none.
-    let horizon_s = (0..PARTIES).filter(|&party| logs[party].is_ok()).map(|party| horizons_s[party]).min();
-    report.seen.forget_before(horizon_s.unwrap_or(0));
-    let lost = report.seen.answered.iter().filter(|identity| !queries.contains_key(identity)).count();
+    report
+        .findings
+        .extend(witnesses.iter().filter_map(|(identity, &party)| omission(&queries[identity], party)));
+    let lost = earlier.answered.iter().filter(|identity| !queries.contains_key(identity)).count();
     if lost > 0 {
         report.findings.push(format!("{lost} answered queries that an earlier audit saw are in no log"));
     }
-    report.seen.times_s.extend(witnesses.keys().map(|identity| (*identity, queries[identity].time_s)));
     report.seen.answered.extend(witnesses.into_keys());
     report.queries = queries.into_values().collect();
     report.queries.sort_by_key(|query| query.time_s);
@@ -201,49 +176,13 @@ fn entries_of(records: &[Record]) -> Vec<Entry> {
     entries
 }
 
-impl Seen {
-    fn forget_before(&mut self, horizon_s: u64) {
-        for (identity, _) in self.times_s.extract_if(.., |_, time_s| *time_s < horizon_s) {
-            self.answered.remove(&identity);
-        }
-    }
-}
-
 impl Report {
-    /// Tells the auditor what a party has deleted, and returns the deletions that were allowed.
-    fn check_expiries(&mut self, party: Party, records: &[Record]) -> Vec<Expiry> {
-        let now_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
-        let latest_s = (now_s + CLOCK_SLACK_S).saturating_sub(u64::from(MIN_RETENTION_DAYS) * DAY_S);
-        let expiries = records.iter().filter_map(|record| match record.event {
-            Event::Expired(expiry) => Some(expiry),
-            _ => None,
-        });
-        let (allowed, early): (Vec<_>, Vec<_>) = expiries.partition(|expiry| expiry.before_s <= latest_s);
-        if !early.is_empty() {
-            self.findings.push(format!(
-                "party {party} has deleted records that are not {MIN_RETENTION_DAYS} days old"
-            ));
-        }
-        if let Some(Expiry { through, before_s }) = allowed.last() {
-            let (number, time) = (through.number, Datum::Timestamp(*before_s as i64 * 1_000_000));
-            self.notes.push(format!(
-                "party {party}'s first {number} records, all made before {time} UTC, have expired"
-            ));
-        }
-        allowed
-    }
-
     /// Checks that the chain is unbroken, and extends what was seen before. A party that lost part of it says so by
     /// restoring queries afterwards. It gains nothing by pretending to: no answered query may be missing either way.
-    fn check_chain(&mut self, party: Party, records: &[Record], expiries: &[Expiry]) {
+    fn check_chain(&mut self, party: Party, records: &[Record]) {
         let (known, mut head) = (self.seen.heads[party], Position::default());
         let last_restored = records.iter().rposition(|record| matches!(record.event, Event::Restored(_)));
-        if let Some(first) = records.first()
-            && expiries.iter().any(|expiry| expiry.through == first.previous)
-        {
-            head = first.previous;
-        }
-        let mut extends_known = known == head || known.number < head.number;
+        let mut extends_known = known == head;
         for (place, record) in records.iter().enumerate() {
             if record.previous != head {
                 let is_restored = last_restored.is_some_and(|last| last >= place);
@@ -272,12 +211,6 @@ impl Report {
 }
 
 impl AuditedQuery {
-    /// Whether any party says that it was planned over this hospital's rows.
-    pub fn may_have_read(&self, hospital: u32) -> bool {
-        self.is_self_service
-            || self.studies.iter().any(|study| trefoil_protocol::audit::Scope(study).includes(hospital))
-    }
-
     fn new(Entry { question, time_s, .. }: &Entry, accounts: [Account; PARTIES]) -> Self {
         Self {
             time_s: *time_s,
@@ -285,7 +218,6 @@ impl AuditedQuery {
             sql: question.request.sql.clone(),
             snapshot: question.snapshot.number,
             studies: BTreeSet::new(),
-            is_self_service: false,
             output_bits: None,
             accounts,
         }
@@ -294,7 +226,6 @@ impl AuditedQuery {
     fn add(&mut self, party: Party, Entry { time_s, output, ending, restored_from, .. }: Entry) {
         self.time_s = self.time_s.min(time_s);
         if let Some(Output { study, bits }) = output {
-            self.is_self_service |= study.is_none();
             self.studies.extend(study);
             self.output_bits = self.output_bits.max(Some(bits));
         }
@@ -310,10 +241,8 @@ impl AuditedQuery {
 }
 
 /// No party has shares of a result unless all three ran the query.
-fn omission(query: &AuditedQuery, witness: Party, horizons_s: [u64; PARTIES]) -> Option<String> {
-    let lacks =
-        |&party: &Party| query.accounts[party] == Account::Missing && query.time_s >= horizons_s[party];
-    let silent = (0..PARTIES).find(lacks)?;
+fn omission(query: &AuditedQuery, witness: Party) -> Option<String> {
+    let silent = query.accounts.iter().position(|account| *account == Account::Missing)?;
     let AuditedQuery { researcher, time_s, .. } = query;
     Some(format!(
         "party {witness} answered a query of {researcher} at time {time_s} that party {silent}'s log lacks"
@@ -353,7 +282,7 @@ mod tests {
     }
 
     fn whole(records: Vec<Vec<u8>>) -> Result<Log, Failure> {
-        Ok(Log { settled: records.len(), pages: vec![records], expired_pages: 0 })
+        Ok(Log { settled: records.len(), pages: vec![records] })
     }
 
     #[test]
@@ -366,36 +295,6 @@ mod tests {
         let record =
             Record { previous: Position::default(), time_s: 2, event: Event::Restored(entry.into()) };
         let report = compare(&[(); PARTIES].map(|()| whole(vec![encode(&record)])), &earlier);
-        assert_eq!(report.findings, ["1 answered queries that an earlier audit saw are in no log"]);
-    }
-
-    /// The log without its first query, and with a record that says so.
-    fn expired(log: &[Vec<u8>], before_s: u64) -> Vec<Vec<u8>> {
-        let position = |bytes: &Vec<u8>| decode::<Record>(bytes).unwrap().position();
-        let event = Event::Expired(Expiry { through: position(&log[1]), before_s });
-        let record = Record { previous: position(log.last().unwrap()), time_s: before_s, event };
-        [&log[2..], &[encode(&record)]].concat()
-    }
-
-    #[test]
-    fn an_expiry_is_noted_and_excuses_only_what_is_old() {
-        let key = PrivateKey::generate();
-        let log = log_of(&[asked(&key, "SELECT 1"), asked(&key, "SELECT 2")]);
-        let earlier = compare(&[(); PARTIES].map(|()| whole(log.clone())), &Seen::default()).seen;
-        let report = compare(&[(); PARTIES].map(|()| whole(expired(&log, 2))), &earlier);
-        assert_eq!((report.findings.len(), report.notes.len(), report.queries.len()), (0, PARTIES, 1));
-
-        let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
-        let early = compare(&[log.clone(), expired(&log, now_s), log.clone()].map(whole), &earlier).findings;
-        assert!(
-            ["not 90 days old", "broken", "log lacks"].iter().all(|it| early.concat().contains(it)),
-            "{early:?}"
-        );
-        let more = compare(&[log.clone(), expired(&log, 2)[1..].to_vec(), log.clone()].map(whole), &earlier);
-        assert!(more.findings[0].contains("chain is broken"));
-
-        let recent = Seen { times_s: earlier.answered.iter().map(|it| (*it, now_s)).collect(), ..earlier };
-        let report = compare(&[(); PARTIES].map(|()| whole(expired(&log, 2))), &recent);
         assert_eq!(report.findings, ["1 answered queries that an earlier audit saw are in no log"]);
     }
 

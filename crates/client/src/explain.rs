@@ -1,17 +1,11 @@
 //! What a query would cost on the network as it is now. Its text does not leave this machine.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tokio::task::spawn_blocking;
-use trefoil_protocol::query::Refusal;
+use trefoil_protocol::approval::Basis;
 use trefoil_protocol::status::Status;
-use trefoil_protocol::vocabulary::obtain;
-use trefoil_schema::Schema;
-use trefoil_sql::Dated;
 use trefoil_store::upload::Failure;
-use trefoil_vocabulary::Library;
 use trefoil_wire::{Endpoint, PARTIES, Profile, Role};
 
 pub use crate::explanation::Explanation;
@@ -75,11 +69,6 @@ impl Forecast {
 
 /// Asks the parties for the newest manifest, and plans `sql` for them.
 pub async fn run(profile: &Profile, sql: &str) -> Result<Forecast, QueryError> {
-    let dated = Dated::today(sql);
-    forecast(profile, &dated.text).await.map_err(|error| error.in_written_text(&dated))
-}
-
-async fn forecast(profile: &Profile, sql: &str) -> Result<Forecast, QueryError> {
     let endpoint = &Endpoint::client(profile).map_err(Failure::from)?;
     let ask = |party| async move {
         let status = Status::ask(endpoint, party, STATUS_TIMEOUT).await;
@@ -91,21 +80,10 @@ async fn forecast(profile: &Profile, sql: &str) -> Result<Forecast, QueryError> 
     let cores = statuses.iter().map(cores_of).min().unwrap_or(0);
     let (Description { snapshot, sizes, .. }, schema) = SchemaClient::new(endpoint).newest().await?;
     let researcher = if let Role::Researcher(name) = &profile.role { name.as_str() } else { "" };
-    let permit = crate::studies::permit(profile, researcher, sql).await?;
-    let explain = async |schema: Arc<Schema>| {
-        let (sizes, sql, permit, links) =
-            (sizes.clone(), sql.to_owned(), permit.clone(), profile.network.links);
-        let explained = spawn_blocking(move || Explanation::of(&schema, &sizes, &sql, &permit, links)).await;
-        explained.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
-    };
-    let schema = schema.version.schema;
-    let explanation = match (explain(schema.clone()).await, &schema.vocabulary) {
-        // A vocabulary can take gigabytes, so it is fetched only for a query that reads it.
-        (Err(Refusal::Failed(Failure::Unavailable(_))), Some(vocabulary)) => {
-            let file = obtain(endpoint, 0..PARTIES, &Arc::new(Library::of_user()), vocabulary.id).await?;
-            explain(Arc::new(schema.with_vocabulary(file))).await?
-        }
-        (explained, _) => explained?,
-    };
+    let permit = Basis::of(profile, sql).permit(&profile.network.policy, researcher, sql)?;
+    let (sql, links) = (sql.to_owned(), profile.network.links);
+    let explain = move || Explanation::of(&schema.version.schema, &sizes, &sql, &permit, links);
+    let explained = tokio::task::spawn_blocking(explain).await;
+    let explanation = explained.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))?;
     Ok(Forecast { explanation, snapshot, cores })
 }

@@ -1,4 +1,4 @@
-//! What a client remembers between runs: a researcher's views, the lineages of their tables and the texts of past queries, or a hospital's receipts.
+//! What a client remembers between runs: a researcher's views and the texts of past queries, or a hospital's receipts.
 //! Never an answer.
 
 use std::fs::{self, DirBuilder, File};
@@ -57,49 +57,19 @@ impl Notes {
     where
         T: DeserializeOwned + Serialize + Default,
     {
-        let folder = self.lock()?;
+        let (path, draft) = (self.path(name)?, self.path("draft")?);
+        let folder = File::open(&self.0)?;
+        folder.lock()?;
         let mut value = self.read(name)?;
         let result = change(&mut value);
-        self.write(&folder, name, Some(&value)).map(|()| result)
-    }
-
-    /// Puts `new` in place of `old`, and returns whether the file had that. `None` stands for no file.
-    pub fn replace<T>(&self, name: &str, old: Option<&T>, new: Option<&T>) -> io::Result<bool>
-    where
-        T: DeserializeOwned + Serialize + PartialEq,
-    {
-        let folder = self.lock()?;
-        let is_as_expected = self.read::<Option<T>>(name)?.as_ref() == old;
-        if is_as_expected && old != new {
-            self.write(&folder, name, new)?;
-        }
-        Ok(is_as_expected)
-    }
-
-    /// Deletes a file, if it exists.
-    pub fn remove(&self, name: &str) -> io::Result<()> {
-        if self.0.join(name).exists() { self.write(&self.lock()?, name, None::<&()>) } else { Ok(()) }
-    }
-
-    fn lock(&self) -> io::Result<File> {
-        let folder = File::open(self.path("")?)?;
-        folder.lock().map(|()| folder)
-    }
-
-    fn write(&self, locked_folder: &File, name: &str, value: Option<&impl Serialize>) -> io::Result<()> {
-        let (path, draft) = (self.path(name)?, self.path("draft")?);
         let write = || {
-            if let Some(value) = value {
-                let mut file = File::create(&draft)?;
-                file.write_all(&serde_json::to_vec_pretty(value)?)?;
-                file.sync_all()?;
-                fs::rename(&draft, &path)?;
-            } else {
-                fs::remove_file(&path)?;
-            }
-            locked_folder.sync_all()
+            let mut file = File::create(&draft)?;
+            file.write_all(&serde_json::to_vec_pretty(&value)?)?;
+            file.sync_all()?;
+            fs::rename(&draft, &path)?;
+            folder.sync_all()
         };
-        write().map_err(|error| about(&path, error))
+        write().map(|()| result).map_err(|error| about(&path, error))
     }
 }
 

@@ -4,20 +4,20 @@ use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::{BoxStream, SelectAll, select_all};
+use serde::Serialize;
+use trefoil_bits::Plane;
+use trefoil_mpc::Shared;
+use trefoil_operators::{DataError, Rows};
 use trefoil_protocol::approval::Basis;
-use trefoil_protocol::job::Outcome;
+use trefoil_protocol::job::{Delivery, Outcome};
 pub use trefoil_protocol::query::Progress;
 use trefoil_protocol::query::{Admission, Ask, MAX_OUTAGE, Reading, Refusal, Reply, Request};
 use trefoil_protocol::retention::{RetentionRequest, Ticket};
-use trefoil_sql::Dated;
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
 use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
 use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Sender, Service, WireError, random_bytes};
 
-pub use crate::answer::{Answer, Stats};
-use crate::answer::{alike, open};
-pub use crate::error::QueryError;
 use crate::retention::{RetentionClient, TIMEOUT};
 
 /// How often a query is sent afresh because a snapshot had reached some parties and not others.
@@ -28,47 +28,81 @@ const DETACH_TRIES: usize = 3;
 const MAX_OUTCOMES: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
+/// A query's result.
+pub struct Answer {
+    /// The table.
+    pub rows: Rows,
+    /// What it cost.
+    pub stats: Stats,
+}
+
+/// What a query read and cost, by the parties' own account.
+#[derive(Clone, Debug, Serialize)]
+pub struct Stats {
+    /// The number of the snapshot that was read.
+    pub snapshot: u64,
+    /// What each party sent to the other two in the attempts whose output was used, proofs included.
+    pub bytes_sent: [u64; PARTIES],
+    /// What all three sent in the other attempts.
+    pub bytes_wasted: u64,
+    /// Flights between parties on the longest dependent path.
+    pub rounds: u32,
+}
+
+/// Why a query has no result.
+#[derive(Debug, thiserror::Error)]
+pub enum QueryError {
+    /// The text is wrong, is not supported, or is against the policy.
+    #[error("{message}")]
+    Sql {
+        /// What is wrong.
+        message: String,
+        /// The bytes of the text that are at fault.
+        span: Option<std::ops::Range<usize>>,
+        /// How to repair it.
+        help: Option<String>,
+    },
+    /// The query ran, and the data made it fail.
+    #[error(transparent)]
+    Data(#[from] DataError),
+    /// Anything else.
+    #[error(transparent)]
+    Failed(#[from] Failure),
+}
+
+impl QueryError {
+    /// One party's refusal. All three find the same fault in a text, so there the party is not named.
+    pub(crate) fn at(refusal: Refusal, party: Party) -> QueryError {
+        match refusal {
+            Refusal::Failed(failure) => failure.at(party).into(),
+            sql => sql.into(),
+        }
+    }
+}
+
+impl From<Refusal> for QueryError {
+    fn from(refusal: Refusal) -> QueryError {
+        match refusal {
+            Refusal::Sql { message, span, help } => QueryError::Sql { message, span, help },
+            Refusal::Failed(failure) => QueryError::Failed(failure),
+        }
+    }
+}
+
 /// Runs a query on the retained snapshot `pinned`, or else on one no older than the newest that any party has.
 /// Dropping the future cancels it.
 pub async fn run(
     profile: &Profile,
     sql: &str,
     pinned: Option<u64>,
-    progress: impl FnMut(Progress),
-) -> Result<Answer, QueryError> {
-    run_on(Basis::of(profile, sql), profile, sql, pinned, progress).await
-}
-
-pub(crate) async fn run_on(
-    basis: Basis,
-    profile: &Profile,
-    sql: &str,
-    pinned: Option<u64>,
     mut progress: impl FnMut(Progress),
 ) -> Result<Answer, QueryError> {
-    let mut submissions = Submissions::new(profile, sql, basis, pinned, random_bytes()).await?;
-    let endpoint = submissions.endpoint.clone();
+    let mut submissions =
+        Submissions::new(profile, sql, Basis::of(profile, sql), pinned, random_bytes()).await?;
     loop {
         let (submission, admission) = submissions.next_admitted(&mut progress).await?;
         if let Some(outcomes) = submission.outcomes() {
-            return open(&admission, outcomes, &endpoint).await;
-        }
-    }
-}
-
-/// Runs a query that stores a table. The parties keep it open as long as the submission lasts.
-pub(crate) async fn settle(
-    profile: &Profile,
-    sql: &str,
-    snapshot: u64,
-    mut progress: impl FnMut(Progress),
-) -> Result<(Submission, [Outcome; PARTIES]), QueryError> {
-    let mut submissions =
-        Submissions::new(profile, sql, Basis::of(profile, sql), Some(snapshot), random_bytes()).await?;
-    loop {
-        if let Some(outcomes) = submissions.next_admitted(&mut progress).await?.0.outcomes() {
-            let outcomes = outcomes.map(Outcome::clone);
-            return Ok((submissions.current.expect("it was admitted"), outcomes));
+            return Answer::of(&admission, outcomes);
         }
     }
 }
@@ -82,12 +116,6 @@ pub async fn detach(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result
 pub async fn for_release(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result<Ticket, QueryError> {
     if profile.network.policy.rules().is_none_or(|rules| rules.stewards.is_empty()) {
         return Err(Failure::Refused("this network has no steward".into()).into());
-    }
-    if let Some(study) = &profile.study {
-        return Err(Failure::Refused(format!(
-            "a result for release reads all hospitals, and so is not part of the study {study}"
-        ))
-        .into());
     }
     detach_on(Basis::Release, profile, sql, pinned).await
 }
@@ -119,7 +147,7 @@ async fn detach_on(
 struct Submissions<'a> {
     profile: &'a Profile,
     endpoint: Endpoint,
-    sql: Dated,
+    sql: &'a str,
     basis: Basis,
     reading: Reading,
     sent: usize,
@@ -139,7 +167,7 @@ impl<'a> Submissions<'a> {
         let endpoint = Endpoint::client(profile)?;
         endpoint.await_revocations(TIMEOUT).await.map_err(|(party, error)| unanswered(error).at(party))?;
         let reading = pinned.map_or(Reading::Newest { at_least: 0 }, Reading::Retained);
-        Ok(Self { profile, endpoint, sql: Dated::today(sql), basis, reading, sent: 0, series, current: None })
+        Ok(Self { profile, endpoint, sql, basis, reading, sent: 0, series, current: None })
     }
 
     /// Listens until there is news after which all three parties agree on the query.
@@ -149,7 +177,7 @@ impl<'a> Submissions<'a> {
     ) -> Result<(&Submission, Admission), QueryError> {
         loop {
             let mut submission = self.current.take().map_or_else(|| self.submit(), Ok)?;
-            submission.hear(progress).await.map_err(|error| error.in_written_text(&self.sql))?;
+            submission.hear(progress).await?;
             let [Some(a), Some(b), Some(c)] = submission.said.each_ref().map(|said| said.admission.as_ref())
             else {
                 self.current = Some(submission);
@@ -162,10 +190,6 @@ impl<'a> Submissions<'a> {
                 }
                 Reading::Newest { at_least } if numbers != [numbers[0]; PARTIES] => {
                     *at_least = numbers.into_iter().fold(0, u64::max);
-                }
-                // One party may have heard that the snapshot is rewritten, or that a hospital has left the study, and another not yet.
-                Reading::Retained(_) if alike([a, b, c]).is_err() && self.sent < MAX_SUBMISSIONS => {
-                    tokio::time::sleep(RETRY_PAUSE).await;
                 }
                 _ => {
                     let admission = alike([a, b, c])?.clone();
@@ -181,12 +205,10 @@ impl<'a> Submissions<'a> {
             return Err(Failure::Unavailable("the parties do not agree on the newest snapshot".into()));
         }
         let nonce = Digest([random_bytes(), self.series].as_flattened().try_into().expect("two halves"));
-        let request = Request { nonce, sql: self.sql.text.clone(), reading: self.reading };
+        let request = Request { nonce, sql: self.sql.into(), reading: self.reading };
         let (ticket, signature) = (request.ticket(), request.sign(&self.profile.key));
-        let service =
-            if matches!(self.basis, Basis::OwnTotals(_)) { Service::Totals } else { Service::Query };
         let replies_of = |party| {
-            let reconnecting = ReconnectingClient::new(&self.endpoint, party, service);
+            let reconnecting = ReconnectingClient::new(&self.endpoint, party, Service::Query);
             let submit = Ask::Submit(request.clone(), signature.clone(), self.basis.clone());
             let next = move |mut attachment: Attachment| async move {
                 Some(((party, attachment.next().await), attachment))
@@ -216,8 +238,8 @@ fn unanswered(error: WireError) -> Failure {
 }
 
 /// One request, on its way at the three parties. Dropping it cancels it, unless it is detached.
-pub(crate) struct Submission {
-    pub ticket: Ticket,
+struct Submission {
+    ticket: Ticket,
     replies: SelectAll<BoxStream<'static, (Party, Result<Reply, Failure>)>>,
     said: [Said; PARTIES],
 }
@@ -266,6 +288,48 @@ impl Submission {
         };
         self.said[0].outcomes.iter().find_map(with_the_same_lineage)
     }
+}
+
+/// The admission that all three parties gave.
+pub(crate) fn alike([a, b, c]: [&Admission; PARTIES]) -> Result<&Admission, Failure> {
+    let different = || Failure::Tampered("the parties compiled the query differently".into());
+    (a == b && a == c).then_some(a).ok_or_else(different)
+}
+
+impl Answer {
+    /// Puts together three outcomes of one lineage.
+    pub(crate) fn of(admission: &Admission, outcomes: [&Outcome; PARTIES]) -> Result<Answer, QueryError> {
+        let traffic = outcomes.map(|outcome| outcome.traffic);
+        let stats = Stats {
+            snapshot: admission.snapshot.number,
+            bytes_sent: traffic.map(|traffic| traffic.bytes_sent),
+            bytes_wasted: traffic.iter().fold(0, |sum, traffic| traffic.bytes_wasted.saturating_add(sum)),
+            rounds: traffic.iter().fold(0, |most, traffic| traffic.rounds.max(most)),
+        };
+        Ok(Answer { rows: admission.layout.decode(&reconstruct(outcomes)?)?, stats })
+    }
+}
+
+/// Gets each share from both its holders, of whom at least one is honest, and compares them.
+fn reconstruct(outcomes: [&Outcome; PARTIES]) -> Result<Vec<Plane>, Failure> {
+    let malformed = || Failure::Tampered("the parties' shares of the result differ in size".into());
+    let [Some(a), Some(b), Some(c)] = outcomes.map(shares) else { return Err(malformed()) };
+    if a.len() != b.len() || a.len() != c.len() {
+        return Err(malformed());
+    }
+    let planes = (0..a.len()).map(|plane| trefoil_mpc::reconstruct([&a[plane], &b[plane], &c[plane]]));
+    planes
+        .collect::<Result<_, _>>()
+        .map_err(|tampering| Failure::Tampered(format!("in the result, {tampering}")))
+}
+
+/// A party's shares of the result's planes, unless they are malformed.
+fn shares(outcome: &Outcome) -> Option<Vec<Shared>> {
+    let [group] = &outcome.groups[..] else { return None };
+    let [Delivery::Shares([first, second])] = &group[..] else { return None };
+    let (first, second) = (first.planes()?, second.planes()?);
+    let alike = first.iter().map(Plane::len).eq(second.iter().map(Plane::len));
+    alike.then(|| first.into_iter().zip(second).map(|pair| Shared::new(pair.into())).collect())
 }
 
 /// The connection to one party, made again whenever it is lost.
@@ -328,6 +392,36 @@ impl Drop for Attachment {
     fn drop(&mut self) {
         if let Some(sender) = &self.sender {
             sender.post(&Ask::Leave);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_protocol::job::Packed;
+
+    use super::*;
+
+    fn outcome(shares: [&Plane; 2]) -> Outcome {
+        let groups = vec![vec![Delivery::Shares(shares.map(|share| Packed::new([share])))]];
+        Outcome { groups, lineage: Digest::default(), traffic: Default::default() }
+    }
+
+    #[test]
+    fn no_party_can_alter_or_resize_a_share_of_the_result() {
+        let secret = Plane::from_fn(70, |row| row % 3 == 0);
+        let held = trefoil_mpc::split(&secret);
+        let honest = held.each_ref().map(|held| outcome(held.shares()));
+        assert_eq!(reconstruct(honest.each_ref()).unwrap(), [secret]);
+
+        for (party, side) in (0..PARTIES).flat_map(|party| [(party, 0), (party, 1)]) {
+            let share = held[party].shares()[side];
+            for forged in [Plane::from_fn(70, |row| share.get(row) ^ (row == 69)), share.slice(0, 69)] {
+                let (mut shares, mut outcomes) = (held[party].shares(), honest.clone());
+                shares[side] = &forged;
+                outcomes[party] = outcome(shares);
+                assert!(matches!(reconstruct(outcomes.each_ref()), Err(Failure::Tampered(_))));
+            }
         }
     }
 }

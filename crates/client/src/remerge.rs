@@ -1,4 +1,4 @@
-//! Has the timelines made anew from the raw batches, or all shares drawn afresh.
+//! Has the timelines made anew from the raw batches.
 
 use std::time::Duration;
 
@@ -14,22 +14,14 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns the number of the new snapshot, once all three parties have it. It has the rows of the one before.
 pub async fn remerge(profile: &Profile) -> Result<u64, Failure> {
-    ask_proposer(profile, Service::Remerge).await
-}
-
-/// Returns the number of a snapshot that has none of the shares that are stored now, once all three parties have it.
-pub async fn refresh(profile: &Profile) -> Result<u64, Failure> {
-    ask_proposer(profile, Service::Refresh).await
-}
-
-async fn ask_proposer(profile: &Profile, service: Service) -> Result<u64, Failure> {
     let endpoint = &Endpoint::client(profile)?;
     let newest_at = async |party| {
         let status = Status::ask(endpoint, party, CALL_TIMEOUT).await;
         status.map(|status| status.snapshot).map_err(|error| Failure::from(error).at(party))
     };
     let after = persist(async || newest_at(PROPOSER).await.map(Some)).await?;
-    let proposer = rpc::Client::<u64, Result<Option<u64>, Failure>>::coordinator(endpoint, PROPOSER, service);
+    let proposer =
+        rpc::Client::<u64, Result<Option<u64>, Failure>>::coordinator(endpoint, PROPOSER, Service::Remerge);
     let made = persist(async || proposer.call(&after, CALL_TIMEOUT).await?).await?;
     let has_stored = &async |party| match newest_at(party).await? >= made {
         true => Ok(Some(())),

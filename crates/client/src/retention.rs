@@ -1,6 +1,5 @@
 //! Retained snapshots and detached queries. Each thing is asked of all three parties, and holds only if all agree.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use futures::future::join3;
@@ -14,8 +13,7 @@ use trefoil_protocol::status::Status;
 use trefoil_store::upload::Failure;
 use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Service, Withdrawal, rpc};
 
-use crate::answer::{Answer, alike, open};
-use crate::error::QueryError;
+use crate::query::{Answer, QueryError, alike};
 
 /// How long a party may be silent: enough for its coordinator to restart, or a standby to take over.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
@@ -39,7 +37,7 @@ impl RetentionClient {
 
     /// The number of the newest snapshot. It is the middle one of the three parties', so no one party sets it.
     pub async fn newest(&self) -> Result<u64, Failure> {
-        let ask = |party| async move {
+        let ask = async |party| {
             let status = Status::ask(&self.endpoint, party, TIMEOUT).await;
             status.map(|status| status.snapshot).map_err(|error| Failure::from(error).at(party))
         };
@@ -61,19 +59,6 @@ impl RetentionClient {
         kept.map(drop)
     }
 
-    /// As [`RetentionClient::keep`], unless the researcher has a lease that lasts longer.
-    pub async fn keep_at_least(&self, snapshot: u64, days: u32, researcher: &str) -> Result<(), Failure> {
-        let until_s = stamp() / 1_000_000 + u64::from(days) * 86_400;
-        let suffices = |lease: &Lease| {
-            (lease.snapshot, &*lease.researcher) == (snapshot, researcher) && lease.until_s >= until_s
-        };
-        if self.leases().await?.iter().any(suffices) {
-            Ok(())
-        } else {
-            self.keep(snapshot, days, researcher).await
-        }
-    }
-
     /// Ends this researcher's lease on a snapshot.
     pub async fn release(&self, snapshot: u64) -> Result<(), Failure> {
         self.all::<()>(&RetentionRequest::Release { snapshot, stamp: stamp() }).await.map(drop)
@@ -87,14 +72,6 @@ impl RetentionClient {
         leases.sort_by_key(|lease| (name(lease), std::cmp::Reverse(lease.until_s)));
         let copies = leases.chunk_by(|one, other| name(one) == name(other));
         Ok(copies.filter_map(|copies| copies.get(1).cloned()).collect())
-    }
-
-    /// The retained snapshots from which withdrawn patients have been taken, each with the last snapshot that withdrew
-    /// some. One party's word is enough, so that none can hide a change.
-    pub async fn changes(&self) -> Result<BTreeMap<u64, u64>, Failure> {
-        let mut changes = self.all::<Vec<(u64, u64)>>(&RetentionRequest::Changes).await?.concat();
-        changes.sort();
-        Ok(changes.into_iter().collect())
     }
 
     /// This researcher's detached queries, oldest first, each as far as the party that is furthest behind.
@@ -137,8 +114,7 @@ impl RetentionClient {
             let why = Failure::Unavailable("the parties kept the results of different attempts".into());
             return Err(ended_badly(why.into()));
         }
-        let admission = alike(shares.each_ref().map(|(admission, _)| admission))?;
-        open(admission, outcomes, &self.endpoint).await
+        Answer::of(alike(shares.each_ref().map(|(admission, _)| admission))?, outcomes)
     }
 
     /// Cancels a detached query, or deletes its result.
@@ -176,8 +152,7 @@ impl RetentionClient {
         &self,
         request: &RetentionRequest,
     ) -> Result<[T; PARTIES], Failure> {
-        each_party(|party| async move { self.one(party, request).await.map_err(|failure| failure.at(party)) })
-            .await
+        each_party(async |party| self.one(party, request).await.map_err(|failure| failure.at(party))).await
     }
 
     async fn one<T: DeserializeOwned>(&self, party: Party, request: &RetentionRequest) -> Result<T, Failure> {
@@ -199,7 +174,7 @@ fn stamp() -> u64 {
 }
 
 /// Waits for all three even if one fails, so that nothing is still under way when the caller undoes it.
-pub(crate) async fn each_party<T, F>(ask: impl Fn(Party) -> F) -> Result<[T; PARTIES], Failure>
+async fn each_party<T, F>(ask: impl Fn(Party) -> F) -> Result<[T; PARTIES], Failure>
 where
     F: Future<Output = Result<T, Failure>>,
 {

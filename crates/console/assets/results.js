@@ -13,15 +13,16 @@ export function tableCard(answer) {
 
   const facts = [
     answer.count > rows.length ? `the first ${count(rows.length)} of ${count(answer.count)} rows` : plural(rows.length, "row"),
-    ...(stats ? [`snapshot ${stats.snapshot}`] : []),
+    `snapshot ${stats.snapshot}`,
     duration(seconds),
-    ...(stats ? [`${bytes(stats.bytes_sent[0])} from each party`, "every gate proved"] : []),
+    `${bytes(stats.bytes_sent[0])} from each party`,
+    "every gate proved",
     ...(answer.suppression ? [answer.suppression] : []),
   ];
   const footer = h("div.footer", {}, facts.join(" · "));
   const save = (format) => () =>
     api.file(`answers/${number}/${format}`).then(
-      (blob) => download(stats ? `answer-snapshot-${stats.snapshot}.${format}` : `answer.${format}`, blob),
+      (blob) => download(`answer-snapshot-${stats.snapshot}.${format}`, blob),
       (problem) => show(footer, problemBox(problem)),
     );
   const exports = ["CSV", "JSON", "Parquet"].map((name) => button(name, save(name.toLowerCase())));

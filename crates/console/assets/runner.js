@@ -58,7 +58,6 @@ export function createRunner({ snapshot, cards, mark = () => {}, placeholder }) 
     if (!order) return;
     try {
       const forecast = await api.post("plan", { sql: order.sql }, signal);
-      if (!forecast) return show(cost, "A script: its statements run in turn.");
       show(cost, costLine(forecast, () => (plan.hidden = !plan.hidden)));
       show(plan, planTable(forecast.plan));
       show(fault);

@@ -10,7 +10,6 @@ use serde_json::{Value, json};
 use trefoil_client::explain::{self, Links};
 use trefoil_client::notes::Notes;
 use trefoil_client::retention::RetentionClient;
-use trefoil_client::tables::{Workspace, is_script};
 use trefoil_schema::Schema;
 use trefoil_wire::Profile;
 
@@ -25,7 +24,6 @@ const MAX_BODY_BYTES: u64 = 2 << 20;
 
 pub struct Api {
     pub profile: Profile,
-    pub workspace: Workspace,
     pub history: History,
     pub answers: Answers,
     schema: Schema,
@@ -40,9 +38,8 @@ struct Draft {
 
 impl Api {
     pub fn new(profile: Profile, schema: Schema, notes: Notes) -> Api {
-        let workspace = Workspace::new(profile.clone(), notes.clone(), None);
         let (history, answers) = (History::new(notes), Answers::default());
-        Api { profile, workspace, history, answers, schema, planning: Arc::default() }
+        Api { profile, history, answers, schema, planning: Arc::default() }
     }
 
     pub async fn answer(
@@ -74,19 +71,13 @@ impl Api {
         Ok(json!({"newest": retention.newest().await?, "kept": kept}))
     }
 
-    /// The query's cost, or what is wrong with it; or null for a script. Its text does not leave this machine.
+    /// The query's cost, or what is wrong with it. Its text does not leave this machine.
     async fn plan(self: Arc<Self>, Draft { sql }: Draft) -> Result<Value, Problem> {
-        if is_script(&sql) {
-            return Ok(Value::Null);
-        }
         // A request that is dropped while it waits costs nothing. One that has begun keeps its turn to the end.
         let turn = self.planning.clone().lock_owned().await;
         let planned = tokio::spawn(async move {
             let _turn = turn;
-            let prepared = self.workspace.prepare_text(&sql, None).await;
-            let prepared = prepared.map_err(|error| Problem::of_query(error.into(), &sql))?;
-            let forecast = explain::run(&self.profile, &prepared.sql).await;
-            forecast.map_err(|error| Problem::of_query(prepared.located(error), &sql))
+            explain::run(&self.profile, &sql).await.map_err(|error| Problem::of_query(error, &sql))
         });
         let forecast =
             planned.await.map_err(|_| Problem::bad_input("the planner failed on this query"))??;

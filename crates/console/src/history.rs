@@ -6,9 +6,9 @@ use std::time::SystemTime;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use trefoil_client::notes::Notes;
+use trefoil_client::query::Answer;
 
 use crate::problem::Problem;
-use crate::run::Shown;
 
 const FILE: &str = "console-history.json";
 const MAX_ENTRIES: usize = 200;
@@ -26,9 +26,9 @@ pub struct Entry {
 }
 
 impl Entry {
-    pub fn new(sql: String, cohort: Option<Value>, seconds: f64, ending: &Result<Shown, Problem>) -> Entry {
+    pub fn new(sql: String, cohort: Option<Value>, seconds: f64, ending: &Result<Answer, Problem>) -> Entry {
         let time_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
-        let snapshot = ending.as_ref().ok().and_then(|shown| Some(shown.stats.as_ref()?.snapshot));
+        let snapshot = ending.as_ref().ok().map(|answer| answer.stats.snapshot);
         let problem = ending.as_ref().err().map(|problem| problem.message.clone());
         Entry { time_s, sql, cohort, seconds, snapshot, problem }
     }

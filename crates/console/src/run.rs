@@ -10,8 +10,7 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use trefoil_client::export;
-use trefoil_client::query::{Answer, Progress, Stats};
-use trefoil_client::tables::Output;
+use trefoil_client::query::{self, Answer, Progress};
 use trefoil_operators::{Heading, Kind, Rows};
 use trefoil_schema::Datum;
 
@@ -32,12 +31,6 @@ pub struct Order {
     cohort: Option<Value>,
 }
 
-/// Rows for the page, with what they cost if the parties gave them.
-pub struct Shown {
-    pub rows: Rows,
-    pub stats: Option<Stats>,
-}
-
 impl Api {
     /// Sends a line of JSON for each bit of progress, and one for the ending. If the page hangs up, the query is
     /// dropped, and so cancelled on the cluster.
@@ -46,7 +39,9 @@ impl Api {
         tokio::spawn(async move {
             let (started, progress) = (Instant::now(), Mutex::new(Progress::default()));
             let ending = tokio::select! {
-                ending = self.last_output(&sql, snapshot, |now| *progress.lock() = now) => ending,
+                ending = query::run(&self.profile, &sql, snapshot, |now| *progress.lock() = now) => {
+                    ending.map_err(|error| Problem::of_query(error, &sql))
+                }
                 () = report_until_gone(&mut page, &progress) => Err(Problem::bad_input("cancelled")),
             };
             let seconds = started.elapsed().as_secs_f64();
@@ -60,25 +55,6 @@ impl Api {
             send(&mut page, &line).await;
         });
         crate::response("application/x-ndjson", body)
-    }
-
-    /// Runs a script. The page shows its last rows, or if it gives none, the statements that were done.
-    async fn last_output(
-        &self,
-        script: &str,
-        snapshot: Option<u64>,
-        progress: impl FnMut(Progress),
-    ) -> Result<Shown, Problem> {
-        let (mut last, mut tags) = (None, Vec::new());
-        let keep = |output| match output {
-            Output::Answer(Answer { rows, stats }) => last = Some(Shown { rows, stats: Some(stats) }),
-            Output::Rows(rows) => last = Some(Shown { rows, stats: None }),
-            Output::Done(tag) => tags.push(vec![Datum::Text(tag.to_owned())]),
-        };
-        let ending = self.workspace.run_script(script, snapshot, progress, keep).await;
-        ending.map_err(|error| Problem::of_query(error.into(), script))?;
-        let columns = vec![Heading { name: "done".into(), kind: Kind::Text }];
-        Ok(last.unwrap_or(Shown { rows: Rows { columns, rows: tags, suppression: None }, stats: None }))
     }
 }
 
@@ -100,7 +76,7 @@ pub struct Answers(Mutex<BTreeMap<u64, Rows>>);
 
 impl Answers {
     /// Keeps an answer, and gives what the page shows of it. Values go as text, so that no digit is lost.
-    fn show(&self, Shown { rows, stats }: Shown, seconds: f64) -> Value {
+    fn show(&self, Answer { rows, stats }: Answer, seconds: f64) -> Value {
         let column = |Heading { name, kind }: &Heading| {
             let kind = match kind {
                 Kind::Integer | Kind::Decimal { .. } | Kind::Double => "number",

@@ -1,7 +1,6 @@
 //! A coordinator: takes its party's uploads and queries. It keeps nothing that the catalog or the workers lack.
 
 mod audit;
-mod enrolment;
 #[cfg(any(test, feature = "testing"))]
 pub mod fuzzing;
 pub mod jobs;
@@ -15,7 +14,6 @@ mod self_test;
 mod testing;
 #[cfg(test)]
 mod tests;
-mod vocabularies;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,18 +23,15 @@ use tokio::net::TcpListener;
 use tokio::sync::OnceCell;
 use trefoil_node::monitor::{Condition, Monitor};
 use trefoil_node::{Config, CoordinatorConfig, NodeError, RELEASE, monitor};
-use trefoil_protocol::schema;
 use trefoil_protocol::schema::definition_of;
 use trefoil_protocol::status::{SelfTest, Status};
 use trefoil_scheduler::SCHEDULING_PARTY;
 use trefoil_schema::SchemaVersion;
 use trefoil_store::catalog::{self, Catalog, Term};
-use trefoil_store::upload::Failure;
-use trefoil_store::{Location, ObjectId, RecordedSchema, Scratch, Shares, StoreError};
+use trefoil_store::{ObjectId, RecordedSchema, Scratch, Shares, StoreError};
 use trefoil_wire::{Channel, Endpoint, PARTIES, Service, rpc};
 
 use crate::audit::Audit;
-use crate::enrolment::Enrolment;
 use crate::jobs::Jobs;
 use crate::ledger::{Ledger, Parts, Pinned, Schemas};
 use crate::probes::{Challenger, Prober};
@@ -44,7 +39,6 @@ use crate::query::{Detached, Queries};
 use crate::revocations::StoredRevocations;
 use crate::scheduling::SchedulerInbox;
 use crate::self_test::SelfTests;
-use crate::vocabularies::Vocabularies;
 
 /// How long a standby waits for a sign of life before it takes over.
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -62,7 +56,6 @@ struct Coordinator {
     ledger: Arc<Ledger>,
     queries: Arc<Queries>,
     audit: Arc<Audit>,
-    enrolment: Arc<Enrolment>,
     /// In the party that schedules.
     scheduler: Option<SchedulerInbox>,
 }
@@ -70,16 +63,14 @@ struct Coordinator {
 /// Waits to be elected, and then runs a coordinator until it is drained or another has taken its place.
 pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) -> Result<(), NodeError> {
     let endpoint = config.endpoint()?;
-    let store = &config.unlock_store()?;
-    let scratch = Scratch::open(store)?;
-    let catalog = catalog::open_with_key(&own.catalog, store.key.as_ref()).await?;
+    let scratch = Scratch::open(&config.store)?;
+    let catalog = catalog::open(&own.catalog).await?;
     let prober = Arc::new(Prober::new(&endpoint, &own.name));
     let others = (0..PARTIES).filter(|&party| party != endpoint.party());
     tokio::select! {
         never = endpoint.keep_learning_revocations(others) => match never {},
         _ = join(prober.run(&scratch, &*catalog), keep_compacting(&*catalog)) => unreachable!("neither ends"),
-        error = trefoil_node::refuse_wrong_key(store) => Err(error),
-        ended = stand_and_serve(config, store, own, monitor, &endpoint, catalog.clone(), &prober) => ended,
+        ended = stand_and_serve(config, own, monitor, &endpoint, catalog.clone(), &prober) => ended,
     }
 }
 
@@ -95,7 +86,6 @@ async fn keep_compacting(catalog: &dyn Catalog) {
 
 async fn stand_and_serve(
     config: &Config,
-    store: &Location,
     own: &CoordinatorConfig,
     monitor: &Monitor,
     endpoint: &Endpoint,
@@ -103,8 +93,8 @@ async fn stand_and_serve(
     prober: &Arc<Prober>,
 ) -> Result<(), NodeError> {
     let schema = RecordedSchema::new(SchemaVersion::first(definition_of(&config.network))?);
-    let schemas = Schemas::open(store, schema)?;
-    let shares = Shares::open(store)?;
+    let schemas = Schemas::open(&config.store, schema)?;
+    let shares = Shares::open(&config.store)?;
     let mut challenger = Challenger::default();
     let challenge = |note: &[u8]| challenger.should_take_over(prober, note);
     let term = tokio::select! {
@@ -113,32 +103,18 @@ async fn stand_and_serve(
         () = monitor.drain_by(async {}) => return Ok(()),
     };
 
-    let jobs = Jobs::new(endpoint, store)?;
+    let jobs = Jobs::new(endpoint, &config.store)?;
     let serve = async {
         term.check_format().await?;
-        catalog::check_key(term.catalog(), store.key.as_ref()).await?;
-        while let Err(error) = store.check_key().await.and(shares.folders().await) {
+        let revocations = StoredRevocations::load(&term, endpoint).await?;
+        while let Err(error) = shares.folders().await {
             tracing::warn!(%error, "waiting for the object store");
             tokio::time::sleep(ELECTION_TIMEOUT / 3).await;
         }
-        if let Err(error) = store.record_key().await {
-            tracing::warn!(%error, "cannot note in the store which key it has");
-        }
-        if let Some(key) = &store.key
-            && let Err(error) = term.adopt_key(key).await
-        {
-            tracing::warn!(%error, "cannot encrypt what the catalog has from before");
-        }
-        let revocations = StoredRevocations::load(&term, endpoint).await?;
-        let enrolment = Enrolment::new(endpoint, own, term.clone());
-        let audit = Audit::open(term.clone(), store, own.quota.clone(), own.retention.audit_days).await?;
+        let audit = Audit::open(term.clone(), &config.store, own.quota.clone()).await?;
         let withdrawn = query::WithdrawnStudies::open(term.clone()).await?;
-        let detached = Detached::open(term.clone(), store, own.retention.clone()).await?;
-        let tables =
-            query::StoredTables::open(endpoint.party(), term.clone(), store, own.retention.clone()).await?;
+        let detached = Detached::open(term.clone(), &config.store, own.retention.clone()).await?;
         let (endpoint, term, signing_key) = (endpoint.clone(), term.clone(), own.signing_key.clone());
-        let vocabularies =
-            Vocabularies::new(own.vocabularies.clone(), endpoint.clone(), schemas.of_network_file());
         let parts = Parts {
             endpoint: endpoint.clone(),
             term: term.clone(),
@@ -146,10 +122,8 @@ async fn stand_and_serve(
             schemas,
             signing_key,
             jobs: jobs.clone(),
-            merge_window: own.merge_window,
-            refresh_days: own.refresh_days,
         };
-        let ledger = Ledger::open(parts, store).await?;
+        let ledger = Ledger::open(parts, &config.store).await?;
         // Only the coordinator in charge listens, which is how everyone finds it.
         let listener = trefoil_node::asynchronous(trefoil_node::listen(own.listen)?.0)?;
         prober.note_listening();
@@ -157,15 +131,8 @@ async fn stand_and_serve(
 
         let (inbox, schedule) = scheduling::start(jobs.clone());
         let scheduler = (endpoint.party() == SCHEDULING_PARTY).then_some(inbox);
-        let queries = Queries::new(
-            jobs.clone(),
-            ledger.clone(),
-            audit.clone(),
-            (detached, tables),
-            withdrawn,
-            vocabularies,
-            &config.network,
-        );
+        let queries =
+            Queries::new(jobs.clone(), ledger.clone(), audit.clone(), detached, withdrawn, &config.network);
         queries.resume_detached().await;
         queries.inherit_resumable(&term).await?;
         let coordinator = Arc::new(Coordinator {
@@ -178,7 +145,6 @@ async fn stand_and_serve(
             ledger,
             queries,
             audit,
-            enrolment,
             scheduler,
         });
         tokio::select! {
@@ -216,12 +182,10 @@ impl Coordinator {
             self.jobs.watch_store_room(self.queries.retention().checkpoints_mib),
             schedule,
             self.ledger.run(),
-            self.queries.vocabularies.keep_sound(),
             self.audit.keep_writing(),
             self.audit.keep_archiving(),
             audit::keep_restoring(&self.audit, endpoint),
             self.queries.sweep_detached(),
-            self.queries.sweep_tables(),
             self.queries.keep_learning_withdrawals(endpoint),
             self.queries.record_resumable(&self.term),
             monitor.keep_noting(|| self.condition()),
@@ -230,38 +194,23 @@ impl Coordinator {
         );
     }
 
-    async fn describe(self: Arc<Self>, request: schema::Request) -> Result<schema::Reply, Failure> {
-        match request {
-            schema::Request::Newest => self.ledger.describe_newest().await.map(schema::Reply::Newest),
-            schema::Request::Record(id) => self.ledger.schema_record(id).await.map(schema::Reply::Record),
-            schema::Request::Vocabulary { id, offset } => self.queries.vocabularies.piece(id, offset).await,
-        }
-    }
-
     async fn serve(self: Arc<Self>, service: Service, channel: Channel) {
         match (service, &self.scheduler) {
             (Service::Status, _) => channel.sender.post(&self.status(None)),
             (Service::SelfTest, _) => channel.sender.post(&self.status(Some(self.test().await))),
             (Service::Ping, _) => self.prober.serve(channel, &self.jobs).await,
-            (Service::Schema, _) => rpc::serve(channel, |request| self.clone().describe(request)).await,
-            (Service::Remerge, _) => rpc::serve(channel, |after| self.ledger.clone().remerge(after)).await,
-            (Service::Refresh, _) => rpc::serve(channel, |after| self.ledger.clone().refresh(after)).await,
-            (Service::Studies, _) => {
-                let read = |(): ()| {
-                    let ledger = self.ledger.clone();
-                    async move { ledger.opt_ins(None).await }
-                };
-                rpc::serve(channel, read).await;
+            (Service::Schema, _) => {
+                rpc::serve(channel, |request| self.ledger.clone().describe(request)).await
             }
-            (Service::Query | Service::Totals, _) => self.queries.serve(channel).await,
-            (Service::Enrol, _) => self.enrolment.clone().serve(channel).await,
+            (Service::Remerge, _) => rpc::serve(channel, |after| self.ledger.clone().remerge(after)).await,
+            (Service::Query, _) => self.queries.serve(channel).await,
             (Service::Keep, _) => self.queries.serve_retention(channel).await,
             (Service::Storage, _) => self.ledger.clone().serve(channel).await,
             (Service::Work, _) => self.jobs.serve_worker(channel).await,
             (Service::Repair, _) => {
                 let repair = |object: ObjectId| {
-                    let queries = self.queries.clone();
-                    async move { queries.repair(object).await }
+                    let ledger = self.ledger.clone();
+                    async move { ledger.repair(object).await }
                 };
                 rpc::serve(channel, repair).await;
             }

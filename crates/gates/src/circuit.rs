@@ -9,7 +9,6 @@ use smallvec::{SmallVec, smallvec};
 use trefoil_bits::Plane;
 use trefoil_budget as budget;
 
-use crate::known::Known;
 use crate::rows::{RowOp, Shuffles};
 use crate::{CostModel, Linear, Pattern, Route, Shape, Wire};
 
@@ -99,16 +98,14 @@ pub struct Cost {
 pub struct Circuit {
     /// Whether its sorts may shuffle.
     pub shuffles: Shuffles,
-    /// Whether gates that are not urgent may be left to later stages, to save rounds. Tasks can then be larger than
-    /// [`Circuit::cut`] made them.
-    pub shortens_stages: bool,
     /// By what its operators choose their form.
     pub costs: CostModel,
     pub(crate) nodes: Vec<Node>,
     /// The nodes that are not among any node's `readers`. Few are, and the others are found without
     /// hashing, in memory that was just used.
-    hashed: FxHashMap<Definition, Wire>,
-    pub(crate) known: Known,
+    known: FxHashMap<Definition, Wire>,
+    /// Products that are stored beside their factors. The lesser factor comes first.
+    products: FxHashMap<[Wire; 2], Wire>,
     label: Label,
     /// For each label under which rows were sorted or merged, the most rows.
     sorted_rows: BTreeMap<Label, usize>,
@@ -125,11 +122,10 @@ impl Circuit {
     pub fn new() -> Circuit {
         let mut circuit = Circuit {
             shuffles: Shuffles::Never,
-            shortens_stages: false,
             costs: CostModel::default(),
             nodes: Vec::new(),
-            hashed: FxHashMap::default(),
-            known: Known::default(),
+            known: FxHashMap::default(),
+            products: FxHashMap::default(),
             label: Label::default(),
             sorted_rows: BTreeMap::new(),
         };
@@ -141,6 +137,17 @@ impl Circuit {
     /// A plane of a stored dataset. The job says what the datasets' numbers mean.
     pub fn stored(&mut self, dataset: usize, plane: usize, shape: Shape) -> Wire {
         self.add(Op::Stored { dataset, plane }, smallvec![], shape)
+    }
+
+    /// Says that `product` holds `a AND b`, so that no function of the two need take a gate.
+    pub fn know_product(&mut self, a: Wire, b: Wire, product: Wire) {
+        assert!(!a.is_inverted() && !b.is_inverted());
+        self.products.insert([a.min(b), a.max(b)], product);
+    }
+
+    /// Whether the product of these two, or of their complements, is known.
+    pub fn has_product(&self, a: Wire, b: Wire) -> bool {
+        self.products.contains_key(&[a.min(b).upright(), a.max(b).upright()])
     }
 
     /// Public bits.
@@ -186,8 +193,7 @@ impl Circuit {
             Some(&[x, y]) if y == a => x,
             _ => {
                 let shape = self.common_shape(&[a, b]);
-                self.in_digit(a, b, |a, b| a ^ b)
-                    .or_else(|| self.on_repeats(&[a, b], Circuit::xor_all))
+                self.on_repeats(&[a, b], Circuit::xor_all)
                     .or_else(|| self.on_halves(&[a, b], 1, Circuit::xor_all))
                     .unwrap_or_else(|| self.add(Op::Linear(Linear::Xor), smallvec![a, b], shape))
             }
@@ -252,8 +258,10 @@ impl Circuit {
         if a == Wire::ONE || a == b {
             return Some(b);
         }
-        if let Some(product) = self.in_digit(a, b, |a, b| a & b) {
-            return Some(product);
+        if let Some(&product) = self.products.get(&[a.upright(), b.upright()]) {
+            let terms = [(b.is_inverted(), a), (a.is_inverted(), b.upright())]
+                .map(|(has, term)| if has { term } else { Wire::ZERO });
+            return Some(self.xor_all(&[product, terms[0], terms[1]]));
         }
         (self.is_public(a) || self.is_public(b)).then(|| {
             let shape = self.common_shape(&[a, b]);
@@ -415,7 +423,7 @@ impl Circuit {
         let readers = definition.operands.iter().max().map(|newest| &mut self.nodes[newest.node()].readers);
         match readers.into_iter().flatten().find(|reader| **reader == 0) {
             Some(free) => *free = wire.node() as u32,
-            None => drop(self.hashed.insert(definition.clone(), wire)),
+            None => drop(self.known.insert(definition.clone(), wire)),
         }
         self.nodes.push(Node { definition, is_public, depth, label: self.label, readers: [0; 4] });
         wire
@@ -432,6 +440,6 @@ impl Circuit {
                 return Some(Wire::of_node(reader));
             }
         }
-        self.hashed.get(definition).copied()
+        self.known.get(definition).copied()
     }
 }

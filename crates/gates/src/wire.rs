@@ -38,7 +38,7 @@ impl Shape {
 /// One secret bit for each row of some [`Shape`], in a [`Circuit`](crate::Circuit).
 ///
 /// Two wires are equal if the circuit knows them to carry the same bits. `!wire` is free.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 pub struct Wire(u32);
 
 impl Wire {

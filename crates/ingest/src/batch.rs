@@ -32,29 +32,7 @@ pub struct BatchBuilder<'a> {
     /// `None` for the reference timeline, which holds the rows of all hospitals.
     hospital: Option<u32>,
     table_groups: Vec<PackedRows>,
-    tables: Vec<TableTally>,
-}
-
-/// What has been seen of one table's rows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct TableTally {
-    /// How many there are.
-    pub rows: usize,
-    /// It is equal for equal rows in any order. It is no secure hash, and must stay on the hospital's machine.
-    pub checksum: u64,
-}
-
-impl TableTally {
-    fn add(&mut self, row: &[u64]) {
-        // The finalizer of SplitMix64 (Steele, Lea and Flood, OOPSLA 2014).
-        let mix = |word: u64| {
-            let word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-            let word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-            word ^ word >> 31
-        };
-        self.checksum = self.checksum.wrapping_add(row.iter().fold(1, |hash, word| mix(mix(hash) ^ word)));
-        self.rows += 1;
-    }
+    rows: Vec<usize>,
 }
 
 impl<'a> BatchBuilder<'a> {
@@ -66,12 +44,7 @@ impl<'a> BatchBuilder<'a> {
     pub(crate) fn of_any_hospital(schema: &'a Schema) -> BatchBuilder<'a> {
         let table_groups =
             schema.table_groups.iter().map(|table_group| PackedRows::new(&table_group.layout)).collect();
-        BatchBuilder {
-            schema,
-            hospital: None,
-            table_groups,
-            tables: vec![TableTally::default(); schema.tables.len()],
-        }
+        BatchBuilder { schema, hospital: None, table_groups, rows: vec![0; schema.tables.len()] }
     }
 
     /// Adds a row, with a value for each column of the table; or else says all that is wrong with it.
@@ -105,13 +78,8 @@ impl<'a> BatchBuilder<'a> {
             table_group.pop();
             return Err(violations);
         }
-        self.tables[table].add(row);
+        self.rows[table] += 1;
         Ok(())
-    }
-
-    /// For each table, all its rows so far, held or not.
-    pub fn tallies(&self) -> &[TableTally] {
-        &self.tables
     }
 
     /// The rows of each table group. A caller that cannot hold them all takes them out as it goes.
@@ -121,7 +89,7 @@ impl<'a> BatchBuilder<'a> {
 
     /// The padded sizes of all the rows so far, held or not.
     pub fn sizes(&self) -> Result<Sizes, BadSizes> {
-        batch_sizes(self.schema, &self.tables.iter().map(|table| padded(table.rows)).collect::<Vec<_>>())
+        batch_sizes(self.schema, &self.rows.iter().copied().map(padded).collect::<Vec<_>>())
     }
 
     /// Sorts and pads the rows, all in memory.
@@ -136,7 +104,7 @@ impl<'a> BatchBuilder<'a> {
             .into_iter()
             .zip(&sizes.table_groups)
             .map(|(rows, &extent)| rows.into_chunks(extent));
-        Batch { planes: planes.collect(), sizes, rows: self.tables.iter().map(|table| table.rows).collect() }
+        Batch { planes: planes.collect(), sizes, rows: self.rows }
     }
 }
 

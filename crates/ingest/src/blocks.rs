@@ -7,7 +7,7 @@ use trefoil_bits::bits_for;
 use trefoil_circuits::add::add;
 use trefoil_circuits::compact::prefix_sum;
 use trefoil_circuits::compare::less_than_constant;
-use trefoil_circuits::expand::distribute_in_strips;
+use trefoil_circuits::expand::{distribute, running_xor};
 use trefoil_circuits::reduce::count_rows;
 use trefoil_circuits::scan::{Direction, sum_so_far};
 use trefoil_circuits::word;
@@ -15,7 +15,6 @@ use trefoil_gates::{Circuit, Graph, Shape, Wire};
 use trefoil_schema::{Capacity, Extent, Field, Layout, Packing, Schema, Sizes};
 
 use crate::merge::{Merge, Origin, with_derived_planes};
-use crate::projection::rows_in;
 use crate::stored::Stored;
 
 /// The noise is drawn from so many balanced bits, so that the few that it takes are nearly independent.
@@ -37,46 +36,33 @@ pub(crate) fn unpacked<'a>(
         .filter_map(|number| Some((number, schema.capacity(number)?)))
 }
 
-/// The job whose one bit says that [`pack_graph`] has room for every row, and some secret more, in the blocks and in the
-/// partial indexes.
+/// The job whose one bit says that [`pack_graph`] has room for every row, and some secret more.
 ///
 /// **The bit may be opened only for a snapshot whose packing is [due](Packing::Due)**, and always from the same job.
 pub fn fit_graph(schema: &Schema, sizes: &Sizes) -> Graph {
-    let (mut c, mut fits, mut next_noise) = (Circuit::new(), Vec::new(), sizes.table_groups.len());
+    let (mut c, mut fits) = (Circuit::new(), Vec::new());
     for (number, capacity) in unpacked(schema, sizes) {
         let extent = sizes.table_groups[number];
         let stored = Stored::new(&mut c, number, &schema.table_groups[number].layout, extent);
         let ends = Cuts::new(&mut c, number, &stored, capacity.block).ends;
         let needed = count_rows(&mut c, stored.shape, &[ends]);
-        fits.extend(has_room(&mut c, &needed, capacity, extent.rows, number));
-        for (index, capacity) in schema.partial_indexes_with_room(number) {
-            let rows = rows_in(&mut c, stored.layout.member(index.table), &index.subset(0), &stored.planes);
-            let needed = count_rows(&mut c, stored.shape, &[rows]);
-            fits.extend(has_room(&mut c, &needed, capacity, sizes.table_rows[index.table], next_noise));
-            next_noise += 1;
-        }
+        let (noise, is_endless) = noise(&mut c, number, capacity.noise_step(extent.rows));
+        let total = add(&mut c, &needed, &noise, needed.len().max(noise.len()) + 1);
+        let blocks = capacity.room(extent.rows) / capacity.block;
+        fits.extend([less_than_constant(&mut c, &total, blocks as u128 + 1), !is_endless]);
     }
     let all_fit = word::all(&mut c, &fits);
     c.finish(&[(Shape::single(1), vec![all_fit])])
-}
-
-/// Two flags that are both set if the `needed` blocks and some noise fit the `capacity` for tables of so many `rows`.
-/// Each test of one job must have a `number` of its own.
-fn has_room(c: &mut Circuit, needed: &[Wire], capacity: &Capacity, rows: usize, number: usize) -> [Wire; 2] {
-    let (noise, is_endless) = noise(c, number, capacity.noise_step(rows));
-    let total = add(c, needed, &noise, needed.len().max(noise.len()) + 1);
-    let blocks = capacity.room(rows) / capacity.block;
-    [less_than_constant(c, &total, blocks as u128 + 1), !is_endless]
 }
 
 /// A secret number: `step` for each head before a coin's first tail, and a uniform part below `step`. Given that it
 /// is at least some value, it has that very value with a chance of about `1 / step` at most.
 ///
 /// Also returns whether the coin showed no tail at all.
-fn noise(c: &mut Circuit, number: usize, step: usize) -> (Vec<Wire>, Wire) {
+fn noise(c: &mut Circuit, table_group: usize, step: usize) -> (Vec<Wire>, Wire) {
     let pool = Shape::single(POOL_ROWS);
-    // A shuffle is named after its key, so each number has an order of its own.
-    let balanced = c.each_chunk(pool, |row| (row + number) % POOL_ROWS < POOL_ROWS / 2);
+    // A shuffle is named after its key, so each table group has an order of its own.
+    let balanced = c.each_chunk(pool, |row| (row + table_group) % POOL_ROWS < POOL_ROWS / 2);
     let shuffled = c.shuffle_chunks(pool, &[balanced], &[])[0];
     let bits: Vec<Wire> =
         (0..step.ilog2() as usize + MAX_NOISE_STEPS).map(|row| c.slice(shuffled, row, 1)).collect();
@@ -105,7 +91,6 @@ pub fn pack_graph(schema: &Schema, old: &Sizes) -> Merge {
     for (number, capacity) in unpacked(schema, old) {
         let from = old.table_groups[number];
         sizes.set_blocks(schema, number, capacity.block, capacity.room(from.rows));
-        sizes.add_partial_projections(schema, number);
         let stored = Stored::new(&mut c, number, &schema.table_groups[number].layout, from);
         let (planes, is_padding) = packed(&mut c, number, &stored, sizes.table_groups[number]);
         origins[number] = Origin::Output(outputs.len());
@@ -145,32 +130,27 @@ fn packed(c: &mut Circuit, dataset: usize, stored: &Stored<'_>, extent: Extent) 
     let places = [places, prefix_sum(c, from, &[ends], number_bits).before].concat();
     let places = word::mask(c, is_real, &places);
 
-    let front = Shape::new(from.rows().div_ceil(to.len), to.len);
-    let [moved, places] = [[&[is_real], &stored.planes[..]].concat(), places]
-        .map(|wires| wires.into_iter().map(|wire| c.rechunk(from, wire, front)).collect::<Vec<_>>());
-    let mut planes = distribute_in_strips(c, front, &moved, &places, to);
-    let is_real = planes.remove(0);
-
-    // The real rows of a block come first in it, and the spare ones repeat the last of those.
-    let begins_block = c.each_chunk(to, |row| row % extent.block == 0);
-    let follows = c.and(is_real, !begins_block);
-    let is_followed = c.shift(to, follows, -1);
-    let is_last = c.xor(is_real, is_followed);
-    let of_last_row = |c: &mut Circuit, wire: Wire| {
-        let own = c.and(is_last, wire);
-        let once = c.parity(own, extent.block);
-        c.spread(once, extent.block)
-    };
-    let is_used = of_last_row(c, Wire::ONE);
+    // What spare rows repeat travels as its difference from the row before, and a running XOR fills the gaps.
+    let mut planes = stored.planes.clone();
     for plane in repeated_planes(layout) {
-        let last = of_last_row(c, planes[plane]);
-        let repeated = c.and(!is_real, last);
-        planes[plane] = c.xor(planes[plane], repeated);
+        let previous = c.shift_rows(from, planes[plane], 1);
+        let difference = c.xor(planes[plane], previous);
+        planes[plane] = c.and(is_real, difference);
     }
-    // Later stages then read this one's planes, and it need not write out again each part of them that they shift.
-    planes.iter_mut().for_each(|wire| *wire = c.cut(*wire));
+    let front = Shape::new(from.rows().div_ceil(to.len), to.len);
+    let [moved, places] = [[vec![is_real], planes].concat(), places]
+        .map(|wires| wires.into_iter().map(|wire| c.rechunk(from, wire, front)).collect::<Vec<_>>());
+    let mut planes = distribute(c, front, &moved, &places, to);
+
+    // A block is in use if its first row is.
+    let heads = (0..extent.block.ilog2()).fold(planes.remove(0), |wire, _| c.unzip(wire, 1).0);
+    let is_used = c.spread(heads, extent.block);
+    for plane in repeated_planes(layout) {
+        let filled = running_xor(c, to, planes[plane]);
+        planes[plane] = c.and(is_used, filled);
+    }
     planes.resize(layout.planes, Wire::ZERO);
-    (planes, c.cut(!is_used))
+    (planes, !is_used)
 }
 
 /// The planes that a spare row has in common with the row before it.

@@ -5,8 +5,7 @@ use trefoil_circuits::greatest::greater;
 use trefoil_circuits::scan::{Direction, any_so_far, scan};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_operators::derive_from_row;
-use trefoil_schema::{DerivedColumn, DerivedStructure, Field, Layout};
+use trefoil_schema::{DerivedColumn, Field, Layout};
 
 /// Fills in the derived planes of merged rows, and returns them with those that `packed_planes` adds.
 pub(crate) fn derive(
@@ -24,22 +23,20 @@ pub(crate) fn derive(
     rows.cut_keys_into_days();
     let packed = packed_planes(rows.c, rows.planes);
     // What is made in an early stage has to be kept for the last, and at full size that is gigabytes.
-    // So scans start only with the stage that has the flags, and functions of one row wait for all else.
+    // So scans start only with the stage that has the flags, and products wait for all else.
+    let (products, others): (Vec<_>, Vec<_>) = layout
+        .derived_planes()
+        .filter(|&(_, plane)| rows.planes[plane] == Wire::ZERO)
+        .partition(|(derived_columns, _)| matches!(derived_columns, DerivedColumn::Product { .. }));
     let merged = rows.planes[..layout.batch_planes].to_vec();
-    let flagged = rows.c.shift_rows(shape, is_padding, 1);
-    rows.hold_back(&merged, flagged);
-    for (column, plane) in layout.derived_planes() {
-        if rows.planes[plane] == Wire::ZERO {
-            rows.derive(column, plane);
+    let mut latest = rows.c.shift_rows(shape, is_padding, 1);
+    for group in [others, products] {
+        for (plane, &wire) in merged.iter().enumerate() {
+            rows.planes[plane] = rows.c.after(wire, latest);
         }
-    }
-    let all_else = [&rows.planes[layout.batch_planes..], &packed[..]].concat();
-    let latest = rows.c.xor_all(&all_else);
-    rows.hold_back(&merged, latest);
-    for DerivedStructure { kind, planes: own } in &layout.derived {
-        if let Some(wires) = derive_from_row(c, kind, &planes) {
-            planes[own.clone()].copy_from_slice(&wires);
-        }
+        group.into_iter().for_each(|(derived_columns, plane)| rows.derive(derived_columns, plane));
+        let made = rows.planes.iter().chain(&packed).copied();
+        latest = made.max_by_key(|&wire| rows.c.depth(wire)).unwrap_or(latest);
     }
     [planes, packed].concat()
 }
@@ -53,13 +50,6 @@ pub(crate) struct Rows<'a> {
 }
 
 impl Rows<'_> {
-    /// Lets no gate read the planes from hospitals before `other` is ready.
-    fn hold_back(&mut self, merged: &[Wire], other: Wire) {
-        for (plane, &wire) in merged.iter().enumerate() {
-            self.planes[plane] = self.c.after(wire, other);
-        }
-    }
-
     /// Makes [`Layout::first_of_order`] from [`Layout::first_of_key`].
     pub fn cut_keys_into_days(&mut self) {
         if let Some(first_of_key) = self.layout.first_of_key {
@@ -97,6 +87,9 @@ impl Rows<'_> {
             }
             DerivedColumn::HasRow { table } => {
                 return Some(self.in_key(first_of_key, self.planes[layout.member(table).tag]));
+            }
+            DerivedColumn::Product { plane } => {
+                return Some(self.c.and(self.planes[plane], self.planes[plane + 1]));
             }
             DerivedColumn::FirstOfYear => self.is_as_before(order.year.clone()?.planes.chain(order.null)),
             DerivedColumn::FirstOfSpan { bits, is_odd } => self.is_in_span_as_before(order, bits, is_odd),

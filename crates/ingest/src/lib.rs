@@ -5,7 +5,6 @@
 //! 2. The parties do not trust that. They run [`check_graph`] on the shares, and open one bit.
 //! 3. They run [`merge_graph`] on the batches that passed and the old timeline, and store the result.
 //!    Whatever was encoded under an earlier version of the schema is converted on the way.
-//!    A batch can also bring lists of rows to take out ([`merge_graph_with_lists`], [`rewrite_graph`]).
 //! 4. Where the network has declared room for blocks, they now and then open the bit of [`fit_graph`], and if it is
 //!    set they run [`pack_graph`].
 //!
@@ -17,27 +16,21 @@ mod blocks;
 mod check;
 mod convert;
 mod derived;
-mod lists;
 mod merge;
 mod packed;
 mod padding;
 mod projection;
 mod reference;
-mod remainder;
-mod rewrite;
 mod secondary_indexes;
 mod shortcut;
 mod stored;
 
-pub use batch::{Batch, BatchBuilder, TableTally, Violation};
+pub use batch::{Batch, BatchBuilder, Violation};
 pub use blocks::{fit_graph, pack_graph};
 pub use check::check_graph;
 pub use convert::Source;
-pub use lists::{Sent, says_whose_rows};
-pub use merge::{Merge, Origin, merge_graph, merge_graph_with_lists, merge_graph_with_remainder};
+pub use merge::{Merge, Origin, merge_graph};
 pub use packed::{PackedRows, RowFormat};
 pub use padding::{BadSizes, batch_sizes, padded};
 pub use projection::Projection;
-pub use reference::{Timeline, derived_plane, rows_in, values_of_rows, with_derived};
-pub use remainder::Remainder;
-pub use rewrite::{copy_graph, rewrite_graph};
+pub use reference::{Timeline, derived_plane, with_derived};

@@ -5,14 +5,12 @@ use trefoil_circuits::sort::{Rows, sort};
 use trefoil_circuits::word;
 use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Graph, Route, Shape, Wire};
-use trefoil_schema::{Extent, Layout, Packing, ProjectionLayout, Schema, Sizes, Table, TableGroup};
+use trefoil_schema::{Extent, Layout, Packing, Schema, Sizes, Table, TableGroup};
 
 use crate::blocks::unpacked;
 use crate::convert::{Run, Source};
 use crate::derived::derive;
-use crate::lists::{Input, Purge, Sent};
-use crate::remainder::Remainder;
-use crate::stored::{Stored, sort_planes};
+use crate::stored::sort_planes;
 use crate::{projection, secondary_indexes};
 
 /// A compiled merge.
@@ -42,54 +40,22 @@ pub enum Origin {
 /// A timeline in blocks stays so while the new rows are few. Otherwise it loses its blocks, and packing is due. If
 /// packing was due already, and this merge comes in its place, the declaration lapses.
 ///
-/// To withdraw a batch, merge all the others into [`Sizes::empty`], or see [`merge_graph_with_remainder`].
+/// To withdraw a batch, merge all the others into [`Sizes::empty`].
 pub fn merge_graph(schema: &Schema, old: Source<'_>, batches: &[Source<'_>]) -> Merge {
-    merge_graph_with_lists(
-        schema,
-        old,
-        &Vec::from_iter(batches.iter().map(|&source| Sent { source, hospital: 0 })),
-    )
-}
-
-/// As [`merge_graph`], and takes out the rows that the batches' lists name, as far as they are in an earlier batch or
-/// in the old timelines. Those must [say whose rows they are](crate::says_whose_rows). A timeline that may lose rows
-/// loses its blocks.
-pub fn merge_graph_with_lists(schema: &Schema, old: Source<'_>, batches: &[Sent<'_>]) -> Merge {
-    merge_graph_with_remainder(schema, old, None, batches)
-}
-
-/// As [`merge_graph_with_lists`], but takes only the `remainder` of the old timelines, if there is one. The batches then
-/// include those that are to stay of the hospitals whose rows have left.
-pub fn merge_graph_with_remainder(
-    schema: &Schema,
-    old: Source<'_>,
-    remainder: Option<&Remainder>,
-    batches: &[Sent<'_>],
-) -> Merge {
-    let inputs = Input::all(old.schema.table_groups.len(), batches);
-    let rows_of = |(number, table): (usize, &Table)| {
-        let kept = remainder.map_or(old.rows_of(&table.name), |remainder| remainder.rows_of(number));
-        kept + batches.iter().map(|batch| batch.source.rows_of(&table.name)).sum::<usize>()
-    };
-    let mut sizes = Sizes::new(schema, schema.tables.iter().enumerate().map(rows_of).collect());
+    let sources = || [old].into_iter().chain(batches.iter().copied());
+    let rows_of = |table: &Table| sources().map(|source| source.rows_of(&table.name)).sum();
+    let mut sizes = Sizes::new(schema, schema.tables.iter().map(rows_of).collect());
     let (mut c, mut outputs, mut origins) = (Circuit::new(), Vec::new(), Vec::new());
     // A shuffle's seeds come from the salts of what the job reads, and a hospital chose those of its batch.
     c.shuffles = if batches.is_empty() { Shuffles::WhereCheaper } else { Shuffles::Never };
     for (number, TableGroup { layout, .. }) in schema.table_groups.iter().enumerate() {
-        let remainder = remainder.filter(|remainder| remainder.shrinks(schema, layout, old));
-        let may_lose_rows = remainder.is_some() || Purge::is_needed(schema, layout, &inputs);
-        if !may_lose_rows
-            && let Some((block, rows)) = lengthened(schema, old, &sizes, number)
-            && let Some(partial) = partial_projections(schema, old, &sizes, number)
-        {
+        if let Some((block, rows)) = lengthened(schema, old, &sizes, number) {
             sizes.set_blocks(schema, number, block, rows);
-            sizes.projections.extend(partial);
         }
         let extent = sizes.table_groups[number];
         let is_unchanged = |&earlier: &usize| {
             let was = old.sizes.table_groups[earlier];
-            !may_lose_rows
-                && (was.rows, was.block) == (extent.rows, extent.block)
+            (was.rows, was.block) == (extent.rows, extent.block)
                 && old.schema.table_groups[earlier].layout == *layout
         };
         if extent.rows == 0 {
@@ -98,8 +64,13 @@ pub fn merge_graph_with_remainder(
             sizes.take_over(layout, number, old.sizes, earlier);
             origins.push(Origin::Unchanged(earlier));
         } else {
+            let (mut runs, mut first_dataset) = (Vec::new(), 0);
+            for source in sources() {
+                runs.extend(source.runs(&mut c, first_dataset, schema, layout, extent.block));
+                first_dataset += source.schema.table_groups.len();
+            }
             origins.push(Origin::Output(outputs.len()));
-            outputs.push(dataset(&mut c, schema, &sizes, number, old, remainder, &inputs));
+            outputs.push(dataset(&mut c, schema, &sizes, number, &runs));
         }
     }
     sizes.packing = match old.sizes.packing {
@@ -123,54 +94,20 @@ fn lengthened(schema: &Schema, old: Source<'_>, sizes: &Sizes, table_group: usiz
     (block == capacity.block && rows <= capacity.max_rows(sizes.rows_of(layout))).then_some((block, rows))
 }
 
-/// The projections of the partial indexes of a timeline that keeps its blocks. `None` if one of them is new, since its
-/// room has then to be tested.
-fn partial_projections(
-    schema: &Schema,
-    old: Source<'_>,
-    sizes: &Sizes,
-    table_group: usize,
-) -> Option<Vec<ProjectionLayout>> {
-    let indexes = schema.partial_indexes_with_room(table_group).into_iter();
-    indexes
-        .map(|(index, _)| Some(index.projection(index.room_after(sizes, old.schema, old.sizes)?)))
-        .collect()
-}
-
 /// All planes of a table group's new dataset.
 fn dataset(
     c: &mut Circuit,
     schema: &Schema,
     sizes: &Sizes,
     table_group: usize,
-    old: Source<'_>,
-    remainder: Option<&Remainder>,
-    batches: &[Input<'_>],
+    runs: &[Run<'_>],
 ) -> (Shape, Vec<Wire>) {
     let (layout, extent) = (&schema.table_groups[table_group].layout, sizes.table_groups[table_group]);
     let shape = Shape::new(extent.chunks, extent.len);
-    let purge = Purge::new(c, schema, layout, batches);
-    let mut runs = match remainder {
-        Some(remainder) => Vec::from_iter(remainder.run(c, schema, layout, old)),
-        None => old.runs(c, 0, schema, layout, extent.block),
-    };
-    runs.iter_mut().for_each(|run| run.provenance = purge.provenance_of_timeline(c, &run.stored));
-    for &batch in batches {
-        let own = batch.sent.source.runs(c, batch.first_dataset, schema, layout, extent.block);
-        runs.extend(own.into_iter().map(|run| Run { provenance: purge.provenance_of_batch(batch), ..run }));
-    }
-    let (mut planes, mut is_padding) = match layout.key {
-        Some(_) => merged(c, layout, &runs, extent),
-        None => (appended(c, &runs, shape), Wire::ZERO),
-    };
-    let provenance = planes.split_off(layout.planes);
-    if let Some(purged) = purge.apply(c, &Stored { layout, shape, planes: planes.clone() }, &provenance) {
-        planes[..layout.batch_planes].copy_from_slice(&purged);
-        is_padding = !c.xor_all(&Stored { layout, shape, planes: purged }.tags());
-    }
     if layout.key.is_none() {
-        return (shape, planes);
+        return (shape, appended(c, layout, runs, shape));
     }
+    let (planes, is_padding) = merged(c, layout, runs, extent);
     with_derived_planes(c, schema, sizes, table_group, planes, is_padding)
 }
 
@@ -195,29 +132,26 @@ pub(crate) fn with_derived_planes(
     (shape, planes)
 }
 
-/// The runs, end to end: their planes, and then their provenance.
-fn appended(c: &mut Circuit, runs: &[Run<'_>], to: Shape) -> Vec<Wire> {
+/// The runs, end to end.
+fn appended(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], to: Shape) -> Vec<Wire> {
     let pieces =
         runs.iter().enumerate().flat_map(|(i, run)| Route::rows_of(i, run.stored.shape, 0..run.rows));
     let route = Route::packed(runs.iter().map(|run| run.stored.shape).collect(), pieces, to);
-    let runs: Vec<Vec<Wire>> =
-        runs.iter().map(|run| [&run.stored.planes[..], &run.provenance].concat()).collect();
-    (0..runs[0].len())
-        .map(|wire| c.route(&route, &Vec::from_iter(runs.iter().map(|run| run[wire]))))
-        .collect()
+    let sources = |plane: usize| runs.iter().map(|run| run.stored.planes[plane]).collect::<Vec<_>>();
+    (0..layout.planes).map(|plane| c.route(&route, &sources(plane))).collect()
 }
 
 /// Every plane costs a gate in every comparator. So the tags travel as a rank in the key, and what
-/// can be derived does not travel at all. Returns the planes followed by the provenance, and which rows are padding.
+/// can be derived does not travel at all. Also returns which rows are padding.
 fn merged(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], extent: Extent) -> (Vec<Wire>, Wire) {
     let to = Shape::new(extent.chunks, extent.len);
     let years = [&layout.key, &layout.order].into_iter().flatten().filter_map(|field| field.year.clone());
     let payload: Vec<usize> = years.flat_map(|year| year.planes).chain(layout.payload.clone()).collect();
-    let in_order = |&Run { ref stored, rows: len, is_sorted, is_spare, ref provenance }: &Run<'_>| {
+    let in_order = |&Run { ref stored, rows: len, is_sorted, is_spare }: &Run<'_>| {
         let rows = Rows {
             shape: stored.shape,
             key: stored.sort_key_with(c, (extent.block > 1).then_some(is_spare)),
-            payload: [&stored.wires(payload.iter().copied())[..], provenance].concat(),
+            payload: stored.wires(payload.iter().copied()),
         };
         (if is_sorted { rows } else { sort(c, &rows) }, len)
     };
@@ -234,9 +168,8 @@ fn merged(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], extent: Extent) ->
     let (rank, sorted) = key.split_at(key.len() - sort_planes(layout).count());
     let tags = word::one_hot(c, !is_padding, rank, layout.tables.len());
 
-    let mut planes = vec![Wire::ZERO; layout.planes + result.payload.len() - payload.len()];
+    let mut planes = vec![Wire::ZERO; layout.planes];
     let places = layout.tables.iter().map(|table| table.tag).chain(sort_planes(layout)).chain(payload);
-    let places = places.chain(layout.planes..);
     places.zip([&tags, sorted, &result.payload].concat()).for_each(|(plane, wire)| planes[plane] = wire);
     (planes, is_padding)
 }

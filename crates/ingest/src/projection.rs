@@ -8,24 +8,19 @@ use trefoil_circuits::packed_planes::{PackedPlanes, PackedRange};
 use trefoil_circuits::scan::{Direction, any_so_far};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_operators::derive_from_row;
-use trefoil_schema::{Derived, DerivedColumn, ProjectionLayout, Schema, Sizes, Subset, TableLayout};
+use trefoil_schema::{DerivedColumn, ProjectionLayout, Schema, Sizes};
 
 use crate::derived::Rows;
 use crate::shortcut::Shortcut;
 
-/// Where the copy of one table, or of some of its rows, is stored.
+/// Where the copy of one table is stored.
 #[derive(Clone, Debug)]
 pub struct Projection {
     pub table: usize,
-    /// The tables whose rows it has: that one, and any that are declared with it.
-    pub tables: Vec<usize>,
-    /// Their rows come first, and then padding.
+    /// The table's rows come first, and then padding.
     pub shape: Shape,
-    /// The planes that mark those rows in the timeline.
-    tags: Vec<usize>,
-    /// If it has only some of those, where the plane is that marks them.
-    mark: Option<PackedRange>,
+    /// The plane that marks those rows in the timeline.
+    tag: usize,
     layout: ProjectionLayout,
     compaction_network: CompactionNetwork,
     switches: Vec<PackedRange>,
@@ -50,11 +45,6 @@ impl Projection {
         lay_out(schema, sizes, table_group).1
     }
 
-    /// Which of the table's rows it has, unless it has all.
-    pub fn subset(&self) -> Option<&Subset> {
-        self.layout.subset.as_ref()
-    }
-
     /// Whether the copy has this plane of the timeline.
     pub fn has_plane(&self, plane: usize) -> bool {
         self.planes.iter().any(|(number, _)| *number == plane)
@@ -70,7 +60,8 @@ impl Projection {
 
     /// The table's rows of some wires of the timeline.
     pub fn narrow(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
-        let (switches, tag) = (self.stored_switches(c), self.rows_in_timeline(c));
+        let (switches, tag) =
+            (self.stored_switches(c), c.stored(self.dataset.table_group, self.tag, self.dataset.shape));
         let moved = |&wire: &Wire| {
             self.by_shortcut(c, wire).unwrap_or_else(|| {
                 let own = c.and(tag, wire);
@@ -83,27 +74,16 @@ impl Projection {
     fn by_shortcut(&self, c: &mut Circuit, wire: Wire) -> Option<Wire> {
         let shortcut = self.shortcut.filter(|_| c.repeated(wire).is_some())?;
         let stored: Vec<Wire> = self.shortcut_ranges.iter().map(|range| self.read(c, range)).collect();
-        let moved = shortcut.take(c, &stored, wire)?;
-        let tags = self.tags.iter().map(|&tag| self.plane(c, tag)).collect::<Option<Vec<_>>>()?;
-        let tag = c.xor_all(&tags);
+        let (moved, tag) = (shortcut.take(c, &stored, wire)?, self.plane(c, self.tag)?);
         Some(c.and(tag, moved))
     }
 
     /// A wire of the copy in the table's rows of the timeline, and zero in the others.
     pub fn widen(&self, c: &mut Circuit, wire: Wire) -> Wire {
-        let (switches, tag) = (self.stored_switches(c), self.rows_in_timeline(c));
+        let (switches, tag) =
+            (self.stored_switches(c), c.stored(self.dataset.table_group, self.tag, self.dataset.shape));
         let wide = self.compaction_network.widen(c, &switches, wire);
         c.and(tag, wide)
-    }
-
-    /// Set in the rows of the timeline that the copy has.
-    fn rows_in_timeline(&self, c: &mut Circuit) -> Wire {
-        if let Some(mark) = &self.mark {
-            return self.read(c, mark);
-        }
-        let Dataset { table_group, shape, .. } = self.dataset;
-        let tags: Vec<Wire> = self.tags.iter().map(|&tag| c.stored(table_group, tag, shape)).collect();
-        c.xor_all(&tags)
     }
 
     fn stored_switches(&self, c: &mut Circuit) -> Vec<Wire> {
@@ -120,13 +100,10 @@ impl Projection {
     fn make(&self, c: &mut Circuit, schema: &Schema, timeline: &mut [Wire]) -> Vec<Wire> {
         let (layout, wide) = (&schema.table_groups[self.dataset.table_group].layout, self.dataset.shape);
         let first_of_key = layout.first_of_key.expect("a family with copies has a key");
-        let mark = self.subset().map(|subset| rows_in(c, layout.member(self.table), subset, timeline));
-        let tag =
-            mark.unwrap_or_else(|| c.xor_all(&Vec::from_iter(self.tags.iter().map(|&tag| timeline[tag]))));
+        let tag = timeline[self.tag];
         let switches = self.compaction_network.switches(c, tag);
         let has_earlier = any_so_far(c, wide, Direction::Forward, timeline[first_of_key], tag).before[0];
-        let copied =
-            Vec::from_iter(self.layout.planes.iter().copied().filter(|&it| it < layout.batch_planes));
+        let copied = &self.layout.planes;
         // A masked plane that was made any sooner would wait between stages.
         let wires = copied.iter().map(|&plane| c.after(timeline[plane], has_earlier));
         let wires: Vec<Wire> = wires.chain([has_earlier]).collect();
@@ -138,17 +115,11 @@ impl Projection {
             planes[plane] = wire.inverted_if(plane == first_of_key);
         }
 
-        for structure in layout.derived.iter().filter(|structure| self.has_plane(structure.planes.start)) {
-            if let Some(wires) = derive_from_row(c, &structure.kind, &planes) {
-                planes[structure.planes.clone()].copy_from_slice(&wires);
-            }
-        }
-
         let mut rows = Rows { c, layout, shape: self.shape, planes: &mut planes };
         rows.cut_keys_into_days();
         for &(derived_columns, plane) in &self.layout.derived_columns {
             rows.derive(derived_columns, plane);
-            if matches!(derived_columns, DerivedColumn::Record { table, .. } if table == self.table) {
+            if let DerivedColumn::Record { .. } = derived_columns {
                 let record = self.compaction_network.widen(rows.c, &switches, rows.planes[plane]);
                 timeline[plane] = rows.c.and(tag, record);
             }
@@ -162,17 +133,8 @@ impl Projection {
             .into_iter()
             .chain(self.planes.iter().map(|(plane, _)| planes[*plane]))
             .chain(shortcut)
-            .chain(mark)
             .collect()
     }
-}
-
-/// Set in the rows of a table that are in the `subset`, given the `planes` of its timeline.
-pub(crate) fn rows_in(c: &mut Circuit, table: &TableLayout, subset: &Subset, planes: &[Wire]) -> Wire {
-    let field = &table.columns[subset.column];
-    let condition = Derived::Condition { value: field.value.clone(), flips: subset.flips.clone() };
-    let passes = derive_from_row(c, &condition, planes).expect("a condition is a function of one row")[0];
-    word::all(c, &[planes[table.tag], !field.null.map_or(Wire::ZERO, |plane| planes[plane]), passes])
 }
 
 /// The planes that hold a table group's copies. Some help in its `timeline` is made on the way.
@@ -188,8 +150,7 @@ pub(crate) fn packed_planes(
     for copy in &copies {
         let packed_ranges =
             copy.switches.iter().chain(copy.planes.iter().map(|(_, packed_range)| packed_range));
-        let packed_ranges = packed_ranges.chain(&copy.shortcut_ranges).chain(&copy.mark);
-        wires.extend(packed_ranges.zip(copy.make(c, schema, timeline)));
+        wires.extend(packed_ranges.chain(&copy.shortcut_ranges).zip(copy.make(c, schema, timeline)));
     }
     packed_planes.pack(c, &wires)
 }
@@ -200,10 +161,7 @@ fn lay_out(schema: &Schema, sizes: &Sizes, table_group: usize) -> (PackedPlanes,
     let mut packed_planes = PackedPlanes::new(wide);
     let copy = |stored: &ProjectionLayout| {
         let table = stored.table;
-        let (tables, tags): (Vec<_>, _) =
-            stored.tables(layout).map(|member| (member.table, member.tag)).unzip();
-        let rows: usize = tables.iter().map(|&table| sizes.table_rows[table]).sum();
-        let rows = stored.subset.as_ref().map_or(rows, |it| it.room.min(rows)).max(1);
+        let rows = sizes.table_rows[table];
         let len = rows.next_power_of_two().min(wide.len.div_ceil(2));
         let shape = Shape::new(rows.div_ceil(len), len);
         let compaction_network = CompactionNetwork::new(wide, shape);
@@ -223,10 +181,8 @@ fn lay_out(schema: &Schema, sizes: &Sizes, table_group: usize) -> (PackedPlanes,
         let dataset = Dataset { table_group, shape: wide, first_packed: layout.planes };
         Projection {
             table,
-            tables,
             shape,
-            tags,
-            mark: stored.subset.as_ref().map(|_| packed_planes.reserve(wide)),
+            tag: layout.member(table).tag,
             layout: stored.clone(),
             compaction_network,
             switches,

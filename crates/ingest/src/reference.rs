@@ -5,10 +5,7 @@ use std::ops::Range;
 use trefoil_bits::Plane;
 use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape};
-use trefoil_schema::{
-    DatePart, Datum, Derived, DerivedColumn, DerivedStructure, Extent, Field, Layout, ProjectionLayout,
-    Schema, Sizes, Subset, TableLayout, calendar,
-};
+use trefoil_schema::{Datum, DerivedColumn, Extent, Field, Layout, ProjectionLayout, Schema, Sizes};
 
 use crate::blocks::repeated_planes;
 use crate::{BatchBuilder, Violation, projection, secondary_indexes};
@@ -22,8 +19,7 @@ pub struct Timeline {
 
 impl Timeline {
     /// The timeline of these rows of each table, from any hospitals. Each table adds `padding`
-    /// padding rows, and `chunk_len` is a power of two. Every table that can have a projection has one,
-    /// and so has every partial index.
+    /// padding rows, and `chunk_len` is a power of two. Every table that can have a projection has one.
     pub fn from_rows(
         schema: &Schema,
         tables: &[Vec<Vec<Datum>>],
@@ -47,19 +43,12 @@ impl Timeline {
             planes.map(|plane| with_gap(&plane, batch.rows[layout.tables[0].table] / 2, padding)).collect()
         };
         let layouts = schema.table_groups.iter().map(|table_group| &table_group.layout);
-        let table_groups: Vec<Vec<Plane>> = layouts.zip(&batch.planes).map(table_group).collect();
+        let table_groups = layouts.zip(&batch.planes).map(table_group).collect();
         let copyable = schema
             .table_groups
             .iter()
             .flat_map(|table_group| table_group.layout.copyable(&batch.sizes.table_rows));
-        let mut projections: Vec<_> = copyable.map(|table| ProjectionLayout::new(schema, table)).collect();
-        for (number, planes) in table_groups.iter().enumerate() {
-            let indexes = schema.partial_indexes(number).into_iter();
-            for index in indexes.filter(|index| batch.sizes.table_rows[index.table] > 0) {
-                let rows = rows_in(schema.table_layout(index.table), &index.subset(0), planes);
-                projections.push(index.projection(rows.len() + padding));
-            }
-        }
+        let projections = copyable.map(|table| ProjectionLayout::new(schema, table)).collect();
         let mut timeline = Timeline { table_groups, sizes: Sizes { projections, ..batch.sizes.clone() } };
         (0..schema.table_groups.len()).for_each(|table_group| timeline.add_copies(schema, table_group));
         Ok(timeline)
@@ -141,16 +130,6 @@ fn origins_in_blocks(layout: &Layout, planes: &[Plane], block: usize) -> Vec<(us
     origins
 }
 
-/// The rows of a timeline that are in a `subset` of one table.
-pub fn rows_in(table: &TableLayout, subset: &Subset, planes: &[Plane]) -> Vec<usize> {
-    let field = &table.columns[subset.column];
-    let condition = Derived::Condition { value: field.value.clone(), flips: subset.flips.clone() };
-    let passes = values_of_rows(&condition, planes).expect("a condition is a function of one row");
-    let has_value =
-        |row: usize| planes[table.tag].get(row) && field.null.is_none_or(|it| !planes[it].get(row));
-    (0..passes.len()).filter(|&row| passes[row] == 1 && has_value(row)).collect()
-}
-
 fn tagged_rows(layout: &Layout, planes: &[Plane]) -> usize {
     (0..planes[0].len()).filter(|&row| layout.tables.iter().any(|table| planes[table.tag].get(row))).count()
 }
@@ -186,41 +165,8 @@ fn with_spare_rows(layout: &Layout, mut planes: Vec<Plane>, chunk_len: usize, ro
         planes[plane] = derived_plane(layout, &planes, derived_columns)
             .expect("a family with help has a key and an order");
     }
-    for DerivedStructure { kind, planes: own } in &layout.derived {
-        if let Some(values) = values_of_rows(kind, &planes) {
-            for (bit, plane) in own.clone().enumerate() {
-                planes[plane] = Plane::from_fn(values.len(), |row| values[row] >> bit & 1 == 1);
-            }
-        }
-    }
     secondary_indexes::derive_plain(layout, chunk_len, &mut planes);
     planes
-}
-
-/// For a structure that is a function of one row, the number that its planes should spell in each row.
-pub fn values_of_rows(kind: &Derived, planes: &[Plane]) -> Option<Vec<u64>> {
-    let each_row = |bits: &Range<usize>, function: &dyn Fn(u128) -> u64| {
-        let number =
-            |row| bits.clone().rev().fold(0, |high, plane| 2 * high + u128::from(planes[plane].get(row)));
-        Some((0..planes[0].len()).map(|row| function(number(row))).collect())
-    };
-    match *kind {
-        Derived::Thermometer { ref digit } => each_row(digit, &|value| {
-            let steps = (1..=value).filter(|step| !step.is_power_of_two()).count();
-            (1 << steps) - 1
-        }),
-        Derived::DatePart { ref days, first, part, .. } => each_row(days, &|value| {
-            let day = (first + value as i128) as i32;
-            match part {
-                DatePart::Month => calendar::civil(day).map_or(0, |(_, month, _)| u64::from(month) - 1),
-                DatePart::DayOfWeek => (day + 4).rem_euclid(7) as u64,
-            }
-        }),
-        Derived::Condition { ref value, ref flips } => {
-            each_row(value, &|value| flips.partition_point(|&flip| flip <= value) as u64 % 2)
-        }
-        Derived::Column(_) | Derived::Order(_) => None,
-    }
 }
 
 /// What a plane of help should hold, given the other planes.
@@ -238,6 +184,9 @@ pub fn derived_plane(layout: &Layout, planes: &[Plane], derived_columns: Derived
     Some(match derived_columns {
         DerivedColumn::LastOfKey => last_of(first_of_key),
         DerivedColumn::LastOfOrder => last_of(&planes[layout.first_of_order?]),
+        DerivedColumn::Product { plane } => {
+            Plane::from_fn(rows, |row| planes[plane].get(row) && planes[plane + 1].get(row))
+        }
         DerivedColumn::HasRow { table } => {
             let (tag, all) = (&planes[layout.member(table).tag], Vec::from_iter(0..rows));
             let keys = all.chunk_by(|_, &row| !first_of_key.get(row));

@@ -8,16 +8,16 @@ use trefoil_schema::{Layout, SecondaryIndexLayout};
 
 /// Fills in the planes of the layout's secondary indexes.
 pub(crate) fn derive(c: &mut Circuit, layout: &Layout, shape: Shape, planes: &mut [Wire]) {
-    for (stored, own) in layout.orders() {
+    for stored in &layout.partitions {
         let copied: Vec<Wire> = stored.copied.iter().map(|&plane| planes[plane]).collect();
         let partition = SecondaryIndex::new(c, shape, &planes[stored.key.clone()], &copied);
-        planes[own.clone()].copy_from_slice(&partition.store(c, own.len()));
+        planes[stored.planes.clone()].copy_from_slice(&partition.store(c, stored.planes.len()));
     }
 }
 
 /// The same on plain bits. Switches have no simpler definition than the circuit that sets them.
 pub(crate) fn derive_plain(layout: &Layout, chunk_len: usize, planes: &mut [Plane]) {
-    let numbers = || layout.orders().flat_map(|(_, planes)| planes);
+    let numbers = || layout.partitions.iter().flat_map(|partition| partition.planes.clone());
     let (mut c, shape) = (Circuit::new(), Shape::new(planes[0].len() / chunk_len, chunk_len));
     if shape.chunks == 0 || !SecondaryIndexLayout::is_kept(chunk_len) {
         numbers().for_each(|number| planes[number] = Plane::zeros(shape.rows()));

@@ -5,15 +5,12 @@
 
 mod answer;
 mod choices;
-pub mod cohorts;
 mod data;
 mod generate;
 mod mangle;
 mod network;
-pub mod omop;
 mod plain;
 mod postgres;
-pub mod script;
 pub mod tpch;
 mod trial;
 

@@ -40,20 +40,6 @@ enum Judge {
         #[arg(long, default_value_t = 20)]
         datasets: u64,
     },
-    /// Tries given queries on plain bits, on synthetic hospitals in the OMOP Common Data Model.
-    Omop {
-        /// Each query in them ends with a semicolon at the end of a line.
-        #[arg(required = true)]
-        files: Vec<PathBuf>,
-        #[arg(long, default_value_t = 30)]
-        patients: u32,
-        #[arg(long, default_value_t = 1000)]
-        concepts: u64,
-        #[arg(long, default_value_t = 1)]
-        seed: u64,
-    },
-    /// Tries random cohort definitions on plain bits, against Circe's scripts. It prints those that are not right.
-    Cohorts(cohorts::Cohorts),
     /// Runs TPC-H on a network of three parties on this machine, and prints each query's seconds and bytes.
     Tpch(tpch::Benchmark),
     /// Compiles damaged queries, and prints those that crash the planner.
@@ -89,10 +75,6 @@ fn main() -> Result<ExitCode> {
                 .iter()
                 .try_fold(true, |passed, query| given(&mut oracle, query, datasets).map(|ok| ok && passed))?
         }
-        Judge::Omop { files, patients, concepts, seed } => {
-            on_omop(&mut omop::Omop::new(patients, concepts, seed)?, &files)?
-        }
-        Judge::Cohorts(cohorts) => definitions(&cohorts)?,
         Judge::Tpch(benchmark) => benchmark.run()?,
         Judge::Mangle { seed, count } => {
             let schema = Schema::parse(SCHEMA, 18)?;
@@ -143,45 +125,6 @@ fn given(oracle: &mut Oracle, query: &str, datasets: u64) -> Result<bool> {
     }
     println!("right, {worst:?}, {all_rows} rows in all: {query}");
     Ok(true)
-}
-
-/// Prints for each query what came of it, and what self-service would say. Returns whether none was wrong.
-fn on_omop(omop: &mut omop::Omop, files: &[PathBuf]) -> Result<bool> {
-    let mut passed = true;
-    for file in files {
-        for (sql, number) in omop::queries_in(file)?.iter().zip(1..) {
-            let started = std::time::Instant::now();
-            let outcome = omop.judge(sql)?;
-            let policy = omop.refusal_in_self_service(sql).unwrap_or_else(|| "self-service".to_owned());
-            println!(
-                "{}:{number}\t{:.1} s\t{outcome}\t{policy}",
-                file.display(),
-                started.elapsed().as_secs_f64()
-            );
-            passed &= !matches!(outcome, omop::Outcome::Wrong(_));
-        }
-    }
-    Ok(passed)
-}
-
-fn definitions(cohorts: &cohorts::Cohorts) -> Result<bool> {
-    let (mut right, mut with_rows) = (0, 0);
-    cohorts.run(|cohorts::Trial { seed, definition, outcome, refusal, cost }| {
-        refusal.iter().for_each(|refusal| println!("seed {seed}: {refusal}"));
-        match cost {
-            Some(Ok(gates)) => println!("seed {seed}: storing it takes {gates} gates a row"),
-            Some(Err(why)) => println!("seed {seed}: {why}"),
-            None => {}
-        }
-        match outcome {
-            omop::Outcome::Right { rows } => {
-                (right, with_rows) = (right + 1, with_rows + u64::from(rows > 0))
-            }
-            other => println!("seed {seed}: {other}\n{definition}"),
-        }
-    })?;
-    println!("{right} of {} are right, and {with_rows} of those are not empty", cohorts.count);
-    Ok(right == cohorts.count)
 }
 
 fn workload(folder: &Path, queries: &Trials) -> Result<()> {

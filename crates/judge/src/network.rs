@@ -58,9 +58,7 @@ impl Network {
 
     /// Runs the program, and returns what it printed.
     pub fn call(&self, arguments: &[impl AsRef<std::ffi::OsStr>]) -> Result<String> {
-        let mut command = Command::new(&self.trefoil);
-        command.env("TREFOIL_VOCABULARIES", self.folder().join("vocabularies"));
-        let output = command.args(arguments).current_dir(&self.folder).output();
+        let output = Command::new(&self.trefoil).args(arguments).current_dir(&self.folder).output();
         let output = output.with_context(|| format!("cannot run {}", self.trefoil.display()))?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         Ok(String::from_utf8(output.stdout)?)

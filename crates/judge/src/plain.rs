@@ -1,12 +1,9 @@
 //! The whole engine, on plain bits.
 
 use anyhow::{Result, anyhow};
-use trefoil_bits::Plane;
-use trefoil_gates::Graph;
 use trefoil_ingest::Timeline;
-use trefoil_plan::{Disclosure, Options, Purpose, Shuffles, SortOptions, StoredTable, TablePlan};
+use trefoil_plan::{Disclosure, Options, Purpose, Shuffles, SortOptions};
 use trefoil_schema::{Datum, Schema};
-use trefoil_vocabulary::VocabularyFile;
 
 use crate::{Data, Rows};
 
@@ -14,12 +11,8 @@ use crate::{Data, Rows};
 pub struct Plain {
     schema: Schema,
     timeline: Timeline,
-    /// The datasets of the stored tables, which follow those of the timelines: for each chunk, its planes.
-    stored: Vec<Vec<Vec<Plane>>>,
     /// What [`Plain::run`] compiles with.
     pub options: Options,
-    /// Where the client finds names.
-    pub vocabulary: Option<VocabularyFile>,
 }
 
 /// What a query gave.
@@ -60,7 +53,7 @@ impl Plain {
         // Nor would they be worked on in their projections.
         let prefers_projections = rows % 2 == 1;
         let options = Options { sort, prefers_projections, ..Default::default() };
-        Ok(Plain { schema: schema.clone(), timeline, stored: Vec::new(), options, vocabulary: None })
+        Ok(Plain { schema: schema.clone(), timeline, options })
     }
 
     /// The same, under a disclosure policy with this least cell, if there is one.
@@ -73,9 +66,6 @@ impl Plain {
     /// a join's rows if it is told to.
     pub fn run(&self, sql: &str) -> Result<Run> {
         self.run_with(sql, &self.options).or_else(|error| {
-            if error.to_string() == trefoil_plan::SECOND_MATCH {
-                return self.run(&sql.replace("join_matches = 'single'", "join_matches = 'any'"));
-            }
             if !error.to_string().starts_with("a join has more") || sql.contains("join_rows") {
                 return Err(error);
             }
@@ -85,37 +75,11 @@ impl Plain {
         })
     }
 
-    /// Stores the CTE of `sql` that has this `fingerprint`, as the parties would. Later queries read it.
-    pub fn store(&mut self, sql: &str, fingerprint: [u8; 32]) -> Result<()> {
-        let TablePlan { graph, layout } =
-            trefoil_plan::compile_table(&self.schema, &self.timeline.sizes, sql, fingerprint, &self.options)?;
-        let first_dataset = self.schema.table_groups.len() + self.stored.len();
-        for (planes, (shape, _)) in self.evaluate(&graph).into_iter().zip(&layout.datasets) {
-            let chunk =
-                |at: usize| planes.iter().map(|plane| plane.slice(at * shape.len, shape.len)).collect();
-            self.stored.push((0..shape.chunks).map(chunk).collect());
-        }
-        self.options.stored_tables.push(StoredTable { fingerprint, layout, first_dataset });
-        Ok(())
-    }
-
-    fn evaluate(&self, graph: &Graph) -> Vec<Vec<Plane>> {
-        let stored = |dataset: usize, plane: usize, chunk: usize| match dataset
-            .checked_sub(self.schema.table_groups.len())
-        {
-            Some(of_table) => self.stored[of_table][chunk][plane].clone(),
-            None => self.timeline.plane(dataset, plane, chunk),
-        };
-        trefoil_gates::plain::evaluate(graph, stored)
-    }
-
     /// Compiles `sql` with these options, runs its circuit, and decodes the result.
     pub fn run_with(&self, sql: &str, options: &Options) -> Result<Run> {
         let query = trefoil_plan::compile(&self.schema, &self.timeline.sizes, sql, options)?;
-        let mut answer = query.result.decode(&self.evaluate(&query.graph)[0])?;
-        if let Some(file) = &self.vocabulary {
-            trefoil_client::names::look_up(&mut answer, &query.result, file)?;
-        }
+        let stored = |table_group, plane, chunk| self.timeline.plane(table_group, plane, chunk);
+        let answer = query.result.decode(&trefoil_gates::plain::evaluate(&query.graph, stored)[0])?;
         let cell = |datum: Datum| (datum != Datum::Null).then(|| datum.to_string());
         let rows = answer.rows.into_iter().map(|row| row.into_iter().map(cell).collect()).collect();
         let methods = query.sorts().map(|sort| match sort.purpose {

@@ -26,8 +26,6 @@ const MEDIAN: &str = "CREATE SCHEMA extra; SET search_path = public, extra;
 /// A connection to this process's server, with a database of its own.
 pub struct Postgres {
     client: Client,
-    /// What another client needs to connect to the same database.
-    pub connection: String,
 }
 
 impl Postgres {
@@ -40,10 +38,7 @@ impl Postgres {
         server.connect("postgres")?.batch_execute(&format!("CREATE DATABASE {database}"))?;
         let mut client = server.connect(&database)?;
         client.batch_execute(MEDIAN)?;
-        Ok(Postgres {
-            client,
-            connection: format!("host={} user=judge dbname={database}", server.folder.display()),
-        })
+        Ok(Postgres { client })
     }
 
     /// Replaces all tables with those that `sql` makes.
@@ -56,13 +51,10 @@ impl Postgres {
         Ok(self.client.batch_execute(sql)?)
     }
 
-    /// Adds the rows of a file with a header, and with commas or with tabs and no quoting, to a table.
+    /// Adds the rows of a CSV file, which has a header, to a table.
     pub fn copy(&mut self, table: &str, file: &Path) -> Result<()> {
-        let text = std::fs::read(file)?;
-        let has_tabs = text.iter().take_while(|&&byte| byte != b'\n').any(|&byte| byte == b'\t');
-        let tabs = if has_tabs { ", DELIMITER E'\\t', QUOTE E'\\b'" } else { "" };
-        let mut rows = self.client.copy_in(&format!("COPY {table} FROM STDIN (FORMAT csv, HEADER{tabs})"))?;
-        rows.write_all(&text)?;
+        let mut rows = self.client.copy_in(&format!("COPY {table} FROM STDIN (FORMAT csv, HEADER)"))?;
+        rows.write_all(&std::fs::read(file)?)?;
         rows.finish()?;
         self.execute(&format!("ANALYZE {table}"))
     }

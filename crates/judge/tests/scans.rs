@@ -52,30 +52,12 @@ fn rows_that_are_sorted_within_their_keys_come_back_with_the_right_values() {
     }
 }
 
-/// A forced shuffle clusters the rows of many groups, and sorts narrow keys by counting.
-#[test]
-fn many_groups_and_windows_over_all_patients_are_right_by_every_method() {
-    let mut oracle = Oracle::open().unwrap();
-    for seed in 0..4 {
-        oracle.load(&Data::hostile(&oracle.schema, seed, 1)).unwrap();
-        let options = &mut oracle.plain.options;
-        options.prefers_projections = seed % 2 == 1;
-        options.sort.shuffles = if seed < 3 { Shuffles::Always } else { Shuffles::Never };
-        for sql in queries(include_str!("scans/grouped.sql")) {
-            let verdict = oracle.judge(sql).unwrap();
-            assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?} on data {seed}:\n{sql}");
-        }
-    }
-}
-
 #[test]
 fn patients_are_counted_by_their_number_of_rows_however_large() {
     let mut oracle = Oracle::open().unwrap();
     let mut data = Data::hostile(&oracle.schema, 0, 1);
     let row = data.tables[1][0].clone();
-    for (patient, rows) in
-        [(9001, 511), (9002, 512), (9003, 512), (9004, 700), (9005, 255), (9006, 256), (9007, 256)]
-    {
+    for (patient, rows) in [(9001, 511), (9002, 512), (9003, 512), (9004, 700)] {
         data.tables[1].extend(std::iter::repeat_n([&[Datum::Integer(patient)], &row[1..]].concat(), rows));
     }
     data.chunk_len = 256;
@@ -93,42 +75,6 @@ fn sums_in_a_stored_order_are_right() {
     for sql in queries(include_str!("scans/partitioned.sql")) {
         let verdict = oracle.judge(sql).unwrap();
         assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?}:\n{sql}");
-    }
-}
-
-/// Some of the queries keep within an index's condition, and some just fail to.
-#[test]
-fn partial_indexes_answer_only_for_their_own_rows() {
-    let indexes = "
-        CREATE INDEX ON encounters (patient_id, admit_date) WHERE length_of_stay >= 2;
-        CREATE INDEX ON encounters (patient_id, admit_date) INCLUDE (hospital_id) WHERE dx_code LIKE 'E0%';
-        CREATE INDEX ON medications (patient_id, start_date, drug_id) WHERE start_date >= '2020-01-01';
-        CREATE INDEX ON medications ((drug_id <= 14), patient_id, start_date, days_supply);";
-    let mut oracle = Oracle::open().unwrap();
-    oracle.schema = Schema::parse(&format!("{SCHEMA}{indexes}"), 18).unwrap();
-    for seed in 0..6 {
-        oracle.load(&Data::hostile(&oracle.schema, seed, 2)).unwrap();
-        oracle.plain.options.prefers_projections = seed > 0;
-        for sql in queries(include_str!("scans/partial_indexes.sql")) {
-            let verdict = oracle.judge(sql).unwrap();
-            assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?} on data {seed}:\n{sql}");
-        }
-    }
-}
-
-#[test]
-fn queries_of_inpatient_stays_cost_their_share() {
-    let schema = Schema::parse(SCHEMA, 18).unwrap();
-    let mut sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
-    sizes.projections.push(schema.partial_indexes(0)[0].projection(5_000_000));
-    for name in
-        ["median_stay", "readmission_from_discharge", "stay_and_charge_by_site", "top_inpatient_groups"]
-    {
-        let path =
-            format!("{}/../../workload/analysts/queries/cohort/{name}.sql", env!("CARGO_MANIFEST_DIR"));
-        let query = compile(&schema, &sizes, &std::fs::read_to_string(path).unwrap(), &Options::default());
-        let cost = query.unwrap().graph.cost();
-        assert!(cost.gates <= 60 * 75_000_000, "{name}: {cost:?}");
     }
 }
 
@@ -215,8 +161,7 @@ impl Odd {
 
     fn answer(&self, sql: &str, scans: bool) -> (Query, Vec<Vec<Datum>>) {
         let Odd { prefers_projections, prefers_sorts, .. } = *self;
-        let options =
-            Options { scans, prefers_projections, prefers_sorts, prints_plans: true, ..Options::default() };
+        let options = Options { scans, prefers_projections, prefers_sorts, ..Options::default() };
         let query = compile(&self.schema, &self.timeline.sizes, sql, &options).unwrap();
         let planes = trefoil_gates::plain::evaluate(&query.graph, |table_group, plane, chunk| {
             self.timeline.plane(table_group, plane, chunk)
@@ -363,44 +308,4 @@ fn conditions_between_rows_agree_with_the_general_operators() {
             odd.check(sql);
         }
     }
-}
-
-/// Checks a file's queries on a few sets of rows, and that each is planned as `is_expected` of its physical plans.
-fn check_plans(file: &str, seed: u64, prefers_sorts: bool, is_expected: impl Fn(&str) -> bool) {
-    let mut rng = StdRng::seed_from_u64(seed);
-    for _ in 0..4 {
-        let odd = Odd { prefers_sorts, ..Odd::new(&mut rng) };
-        for sql in queries(file) {
-            let (query, rows) = odd.answer(sql, true);
-            assert_eq!(rows, odd.answer(sql, false).1, "{sql}");
-            let plans = query.physical_plans.join("\n");
-            assert!(is_expected(&plans), "{sql}\n{plans}\n{:#?}", Vec::from_iter(query.sorts()));
-            assert!(
-                query.operators.iter().all(|step| !step.description.contains("join, by sorting")),
-                "{sql}"
-            );
-        }
-    }
-}
-
-#[test]
-fn a_sort_of_the_projection_alone_agrees_with_the_general_operators() {
-    check_plans(include_str!("scans/small_tables.sql"), 8, true, |plans| {
-        plans.contains("sort the projection")
-    });
-}
-
-#[test]
-fn ranges_beside_equalities_agree_with_the_general_operators() {
-    check_plans(include_str!("scans/ranges_and_equalities.sql"), 9, true, |plans| !plans.is_empty());
-}
-
-#[test]
-fn periods_first_pairs_and_episodes_agree_with_the_general_operators() {
-    check_plans(include_str!("scans/periods_and_first_pairs.sql"), 10, false, |plans| !plans.is_empty());
-}
-
-#[test]
-fn joins_with_one_match_or_few_kinds_agree_with_the_general_operators() {
-    check_plans(include_str!("scans/one_match_or_few_kinds.sql"), 11, false, |plans| !plans.is_empty());
 }

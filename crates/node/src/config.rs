@@ -3,14 +3,9 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_store::catalog::{self, Catalog};
-use trefoil_store::{Location, StoreError};
-use trefoil_wire::{Credential, Endpoint, Network, Party, PrivateKey, Registrar, Shaping, WireError};
-
-use crate::{KeySource, MergeWindow};
+use trefoil_wire::{Credential, Endpoint, Network, PrivateKey, Shaping, WireError};
 
 /// All that a node needs. It holds private keys.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,8 +13,6 @@ use crate::{KeySource, MergeWindow};
 pub struct Config {
     /// The party's object store: a folder, or the URL of an S3 bucket.
     pub store: String,
-    /// What that is encrypted under. With none, it is not.
-    pub store_key: Option<KeySource>,
     /// The file that lists the keys which it must not talk to.
     pub revoked: Option<PathBuf>,
     /// What the node does.
@@ -34,14 +27,6 @@ pub struct Config {
 }
 
 impl Config {
-    /// The party's store, with its key. That may take a passphrase's hash, or a command.
-    pub fn unlock_store(&self) -> Result<Location, StoreError> {
-        Ok(Location {
-            address: self.store.clone(),
-            key: self.store_key.as_ref().map(KeySource::key).transpose()?,
-        })
-    }
-
     /// The node's way to its peers, which refuses revoked keys.
     pub fn endpoint(&self) -> Result<Endpoint, WireError> {
         Endpoint::node_with_revocations(&self.network, &self.credential, self.shaping, self.revoked.clone())
@@ -51,7 +36,6 @@ impl Config {
 /// The two kinds of node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-#[allow(clippy::large_enum_variant, reason = "a node has one")]
 pub enum Duty {
     /// Takes uploads and queries, once it is elected.
     Coordinator(CoordinatorConfig),
@@ -77,28 +61,6 @@ pub struct CoordinatorConfig {
     /// How much it keeps for researchers.
     #[serde(default)]
     pub retention: Retention,
-    /// When uploads are merged. Only party 0 decides that. With none, they are merged as they come.
-    pub merge_window: Option<MergeWindow>,
-    /// Shares are drawn afresh when they are so many days old. Only party 0 decides that too.
-    pub refresh_days: Option<u32>,
-    /// The folder for vocabularies. By default it is in the user's cache.
-    pub vocabularies: Option<PathBuf>,
-    /// The certificate of the party's [`Registrar`], in PEM. With none, only the root enrols clients.
-    pub registrar: Option<String>,
-}
-
-impl CoordinatorConfig {
-    /// The catalog, for a command that runs beside the coordinator. It is encrypted under the key of the `store`.
-    pub async fn open_catalog(&self, store: &Location) -> Result<Arc<dyn Catalog>, StoreError> {
-        let catalog = catalog::open_with_key(&self.catalog, store.key.as_ref()).await?;
-        catalog::check_key(&*catalog, store.key.as_ref()).await?;
-        Ok(catalog)
-    }
-
-    /// What enrols clients in the name of `party`.
-    pub fn registrar(&self, party: Party) -> Option<Registrar> {
-        Some(Registrar::new(party, &self.signing_key, self.registrar.clone()?))
-    }
 }
 
 /// How many queries a party takes from a researcher in any 24 hours. Refused ones count too, or the policy could
@@ -127,15 +89,7 @@ pub struct Retention {
     pub results_each: usize,
     /// How long after its start a detached query is deleted.
     pub result_days: u32,
-    /// The most stored tables of one researcher. A new one takes the place of their oldest, which can be made again.
-    pub tables_each: usize,
-    /// The most room that those may take.
-    pub tables_mib_each: u64,
-    /// The room for the stored tables of all researchers.
-    pub tables_mib: u64,
-    /// How long a record stays in the audit log. With fewer than 90 days, it is 90.
-    pub audit_days: u32,
-    /// The room in the store for the checkpoints of running queries, and of a packing. By default it is 30% of a folder's free space,
+    /// The room in the store for the checkpoints of running queries. By default it is 30% of a folder's free space,
     /// and has no bound in S3.
     pub checkpoints_mib: Option<u64>,
 }
@@ -148,10 +102,6 @@ impl Default for Retention {
             snapshot_days: 730,
             results_each: 32,
             result_days: 7,
-            tables_each: 32,
-            tables_mib_each: 2 << 10,
-            tables_mib: 16 << 10,
-            audit_days: 3653,
             checkpoints_mib: None,
         }
     }
@@ -171,7 +121,7 @@ pub struct WorkerConfig {
     pub fetch_port: u16,
     /// The processors that it can count on. Work is shared out in proportion.
     pub cores: usize,
-    /// For the whole process: running tasks, their outputs, the cache of stored planes, and what the allocator keeps.
+    /// For running tasks, their outputs, and the cache of stored planes.
     pub memory_mib: u64,
     /// What it can send to each other party, in Mbit/s. If it is told, urgent queries get the links first.
     #[serde(default)]

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trefoil_store::{Servers, StoreKey};
+use trefoil_store::Servers;
 use trefoil_wire::{
     Authority, Budget, Network, PARTIES, Party, PartyInfo, Policy, PrivateKey, Profile, Role, Shaping,
     Steward, Terms, WireError, random_bytes,
@@ -80,11 +80,6 @@ impl DevNetwork {
         &self.authorities[party]
     }
 
-    /// A key for the store of `party`, which is always the same.
-    pub fn store_key(&self, party: Party) -> StoreKey {
-        self.signing_keys[party].secret("trefoil local network's store key").into()
-    }
-
     /// A new client's credentials.
     pub fn profile(&self, role: Role) -> Result<Profile, WireError> {
         Profile::enrol(role, &self.authorities, &self.network)
@@ -122,10 +117,6 @@ impl DevNetwork {
             signing_key: self.signing_keys[party].clone(),
             quota: Default::default(),
             retention: Default::default(),
-            merge_window: None,
-            refresh_days: None,
-            vocabularies: Some(party_dir.join("vocabularies")),
-            registrar: Some(self.authorities[party].certify_registrar(&self.signing_keys[party])?),
         });
         self.node(party, Role::Coordinator, duty, party_dir)
     }
@@ -159,7 +150,6 @@ impl DevNetwork {
     fn node(&self, party: Party, role: Role, duty: Duty, party_dir: &Path) -> Result<Config, WireError> {
         Ok(Config {
             store: self.location(party, Servers::store, &party_dir.join("store")),
-            store_key: None,
             revoked: None,
             duty,
             credential: self.authorities[party].enrol_node(role)?,

@@ -11,11 +11,6 @@ use trefoil_gates::{Circuit, Shape, Wire};
 pub struct Faults(BTreeMap<String, BTreeMap<Shape, Vec<Wire>>>);
 
 impl Faults {
-    /// The error of a number that has more bits than any may.
-    pub const NUMBER_TOO_LARGE: &str = "a number is out of range";
-    /// The error of a text that has more bytes than any may.
-    pub const TEXT_TOO_LONG: &str = "a text is too long";
-
     /// Fails the query with `message` if any of `rows` is set. Rows that do not count must be clear.
     pub fn raise(&mut self, shape: Shape, rows: Wire, message: &str) {
         if rows != Wire::ZERO {
@@ -39,7 +34,7 @@ impl Faults {
     }
 
     /// Each message, and one row that says whether it was raised.
-    pub fn flags(&self, c: &mut Circuit) -> Vec<(String, Wire)> {
+    pub(crate) fn flags(&self, c: &mut Circuit) -> Vec<(String, Wire)> {
         let mut flags = Vec::new();
         for (message, shapes) in &self.0 {
             let in_shape = |(&shape, wires): (&Shape, &Vec<Wire>)| {

@@ -5,35 +5,28 @@
 //! circuit. What they build depends on domains and shapes alone, never on the data.
 
 mod aggregate;
-mod clustered;
 pub mod dated;
-mod derived;
 mod expression;
 mod faults;
-mod hashed_set;
 mod lookup;
 mod moves;
 mod number;
 mod ordered;
 mod result;
 pub mod segments;
-mod subset;
 mod table;
 mod value;
 
 pub use aggregate::{
-    Fold, Grouping, KeyCount, KeyCounts, Part, Partial, aggregate_listed_groups, stored_indexes,
+    Fold, Grouping, KeyCounts, Part, Partial, aggregate_small, aggregate_with_keys, stored_indexes,
 };
-pub use clustered::KeyNumbers;
-pub use derived::derive_from_row;
 pub use faults::Faults;
 pub use moves::Copies;
 pub use number::{Number, Sum};
 pub use ordered::{Merged, Ordered};
 pub use result::{
-    CellChecks, DataError, Finished, FirstResultLayout, Heading, Kind, OnSmall, Page, ResultLayout, Rows,
-    Suppression, finish, first_rows,
+    CellChecks, DataError, Finished, Heading, Kind, OnSmall, Page, ResultLayout, Rows, Suppression, finish,
+    first_rows,
 };
-pub use subset::implies_subset;
 pub use table::Table;
 pub use value::{Listing, Value};

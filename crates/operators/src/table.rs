@@ -7,7 +7,7 @@ use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{ColumnId, Constant, Scalar};
 
 use crate::expression::{Evaluator, restrictions};
-use crate::{Faults, Value, derived};
+use crate::{Faults, Value};
 
 /// A bag of rows among padding. The columns mean nothing in a row that is not valid.
 #[derive(Clone, Debug)]
@@ -32,8 +32,6 @@ impl Table {
         let extent = sizes.table_groups[table.table_group];
         let is_empty = extent.chunks == 0;
         let shape = if is_empty { Shape::single(1) } else { Shape::new(extent.chunks, extent.len) };
-        let stored = |c: &mut Circuit, plane| (!is_empty).then(|| c.stored(table.table_group, plane, shape));
-        derived::make_known(c, &schema.table_groups[table.table_group].layout, stored);
         let mut plane = |plane| if is_empty { Wire::ZERO } else { c.stored(table.table_group, plane, shape) };
         let valid = plane(layout.tag);
         let column = |&(id, number): &(ColumnId, usize)| {
@@ -94,22 +92,6 @@ impl Table {
             }
             _ => self.clone(),
         }
-    }
-
-    /// The same table, as much shorter as its chunks allow, given that no `block` rows in a row have two that are valid.
-    pub fn with_one_row_of_each_block(&self, c: &mut Circuit, block: usize) -> Table {
-        let block = 1 << block.ilog2().min(self.shape.len.trailing_zeros());
-        if block == 1 {
-            return self.clone();
-        }
-        let shorter = self.map_wires(self.shape.with_len(self.shape.len / block), |wire| {
-            if wire.as_constant().is_some() {
-                return wire;
-            }
-            let own = c.and(self.valid, wire);
-            c.parity(own, block)
-        });
-        Table { valid: c.parity(self.valid, block), ..shorter }
     }
 
     /// All its wires.

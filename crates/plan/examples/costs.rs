@@ -3,7 +3,7 @@
 //!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--physical] [--mbit=N] [--delay-ms=N] [--guarded] workload/queries/cohort/*.sql
 //!
 //! `--guarded` counts them for an approved researcher who asks for suppression, and `--self-service` for another.
-//! `--block=4` counts them on a timeline in blocks of four, and `--schema=FILE` with other indexes on the same tables.
+//! `--block=4` counts them on a timeline in blocks of four.
 //! A comment such as `-- weight: 5` says how often a query is asked, which the 95th percentile takes into account.
 
 use std::error::Error;
@@ -13,17 +13,10 @@ use std::time::Instant;
 use trefoil_plan::{CostModel, Disclosure, Options, compile};
 use trefoil_schema::{Capacity, Schema, Sizes};
 
-/// As in the binary, so that planning takes as long.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
-const TIDEWATER: &str = include_str!("../../../workload/schema.sql");
 /// Patients, encounters and medications.
 const TABLE_ROWS: [usize; 3] = [6_000_000, 60_000_000, 9_000_000];
 /// For each length of block, the percent of those rows that the analysts' records take.
 const CAPACITIES: [(usize, usize); 4] = [(2, 103), (4, 110), (8, 124), (16, 157)];
-/// The room that a partial index has beside blocks. The analysts' inpatient stays need so much.
-const PARTIAL_PERCENT: usize = 8;
 
 struct Counted {
     name: String,
@@ -32,23 +25,14 @@ struct Counted {
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
+    let schema = Schema::parse(include_str!("../../../workload/schema.sql"), 18)?;
     let (flags, files): (Vec<_>, Vec<_>) =
         std::env::args().skip(1).partition(|argument| argument.starts_with("--"));
     let has = |flag: &str| flags.iter().any(|given| given == flag);
-    let other_ddl = flags.iter().find_map(|flag| flag.strip_prefix("--schema=")).map(std::fs::read_to_string);
-    let schema = Schema::parse(other_ddl.transpose()?.as_deref().unwrap_or(TIDEWATER), 18)?;
-    let schema = Schema {
-        hospitals_read: has("--study").then(|| (1..=18).filter(|k| ![4, 11].contains(k)).collect()),
-        ..schema
-    };
     let mut sizes = Sizes::new(&schema, TABLE_ROWS.to_vec());
     for (block, percent) in CAPACITIES.into_iter().filter(|(block, _)| has(&format!("--block={block}"))) {
         let capacity = Capacity { key: "patient_id".into(), block, percent, measured_at: 0 };
         sizes.set_blocks(&schema, 0, block, capacity.room(TABLE_ROWS.iter().sum()));
-        for index in schema.partial_indexes(0) {
-            let room = Capacity::of_index(index, PARTIAL_PERCENT, 0).room(TABLE_ROWS[index.table]);
-            sizes.projections.push(index.projection(room));
-        }
     }
     let disclosure = match (has("--guarded"), has("--self-service")) {
         (true, _) => Some(Disclosure { suppresses: true, ..Disclosure::approved(11) }),

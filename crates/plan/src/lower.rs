@@ -91,9 +91,7 @@ impl<'a> Lowering<'a> {
     /// The rows of `rel`. Columns other than those `needed` may hold anything.
     pub fn lower(&mut self, rel: &Rel, needed: &ColumnSet) -> Result<Table, NeedsRewriting> {
         if let Rel::Shared { source, columns } = rel {
-            let stored = (self.options.scans && source.is_stored())
-                .then(|| timeline::lower(self, rel, &rel.columns()));
-            return stored.and_then(Result::ok).map_or_else(|| self.lower_shared(source, columns), Ok);
+            return self.lower_shared(source, columns);
         }
         let mut obstacle = None;
         if self.options.scans && combines_rows(rel) {
@@ -104,11 +102,7 @@ impl<'a> Lowering<'a> {
             match table {
                 Ok(table) => return Ok(table),
                 // The pairs would not have been needed, but for what stopped the operator that reads them.
-                // Grouping them by other columns is no obstacle, though, except to what reads the groups.
-                Err(Obstacle::ListsPairs) => {
-                    let outer = self.obstacle.clone().filter(|outer| *outer != Obstacle::GroupOffKey);
-                    obstacle = outer.or(Some(Obstacle::ListsPairs));
-                }
+                Err(Obstacle::ListsPairs) => obstacle = self.obstacle.clone().or(Some(Obstacle::ListsPairs)),
                 Err(own) => obstacle = Some(own),
             }
         }
@@ -128,9 +122,6 @@ impl<'a> Lowering<'a> {
         let inputs: Result<Vec<Table>, _> =
             rel.inputs().into_iter().map(|input| self.lower(input, &needed)).collect();
         self.obstacle = outer;
-        if let (Rel::Aggregate { keys, aggregates, .. }, Ok(inputs)) = (rel, &inputs) {
-            self.steps.blame(&step, Obstacle::of_groups(&inputs[0], keys, aggregates));
-        }
         let table = inputs.map(|inputs| self.general().lower(rel, inputs));
         self.end(step, table.iter().flat_map(Table::wires));
         table

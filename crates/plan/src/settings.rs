@@ -1,27 +1,12 @@
 //! `SET name = value;` before a query. It is part of the text, so the researcher signs it too.
 
-use crate::{Options, PlanError, Shuffles, TableSettings};
+use crate::{Options, PlanError, Shuffles};
 
 /// No table with more rows could be held.
 const MAX_JOIN_ROWS: usize = 1 << 32;
 
 /// The options that `text` asks for, and the text with its settings blanked, so that places stay.
 pub fn take(text: &str, options: &Options) -> Result<(String, Options), PlanError> {
-    take_all(text, options, &mut TableSettings::default())
-}
-
-/// What the settings before a query say of stored tables. A fault in them is left for the planner to report.
-pub fn table_settings(text: &str) -> TableSettings {
-    let mut tables = TableSettings::default();
-    _ = take_all(text, &Options::default(), &mut tables);
-    tables
-}
-
-fn take_all(
-    text: &str,
-    options: &Options,
-    tables: &mut TableSettings,
-) -> Result<(String, Options), PlanError> {
     let (mut options, mut query) = (options.clone(), text.to_owned());
     loop {
         let start = text.len() - skip_comments(&query).len();
@@ -31,13 +16,12 @@ fn take_all(
             break;
         }
         let span = start..start + statement.len() + 1;
-        apply(setting, &mut options, tables).ok_or_else(|| PlanError {
+        apply(setting, &mut options).ok_or_else(|| PlanError {
             message: "this setting is not understood".to_owned(),
             span: Some(span.clone()),
             help: Some(format!(
                 "the settings are `SET join_rows = N;`, with N from 1 to {MAX_JOIN_ROWS}, `SET sort_method = 'shuffle';`, \
-                 `'network'` or `'cheapest'`, `SET join_matches = 'single';` or `'any'`, \
-                 `SET patient_counts = 'exact';` or `'cheapest'`, and \
+                 `'network'` or `'cheapest'`, `SET patient_counts = 'exact';` or `'cheapest'`, and \
                  `SET small_cells = 'suppress';` or `'withhold'`"
             )),
         })?;
@@ -47,7 +31,7 @@ fn take_all(
     Ok((query, options))
 }
 
-fn apply(setting: &str, options: &mut Options, tables: &mut TableSettings) -> Option<()> {
+fn apply(setting: &str, options: &mut Options) -> Option<()> {
     let setting = setting.to_ascii_lowercase();
     let (name, value) = setting.split_once('=')?;
     let value = value.trim();
@@ -67,16 +51,9 @@ fn apply(setting: &str, options: &mut Options, tables: &mut TableSettings) -> Op
         ("patient_counts", how @ ("exact" | "cheapest")) => {
             options.disclosure.iter_mut().for_each(|disclosure| disclosure.counts_exactly = how == "exact");
         }
-        ("join_matches", how @ ("single" | "any")) => options.single_matches = how == "single",
-        ("stored_tables", names) => tables.read = names.split(',').map(digest).collect::<Option<_>>()?,
-        ("store", fingerprint) => tables.store = Some(digest(fingerprint)?),
         _ => return None,
     }
     Some(())
-}
-
-fn digest(hexadecimal: &str) -> Option<[u8; 32]> {
-    blake3::Hash::from_hex(hexadecimal).ok().map(Into::into)
 }
 
 fn skip_comments(mut text: &str) -> &str {

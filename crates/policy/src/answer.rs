@@ -48,9 +48,6 @@ impl Guard<'_> {
                 help,
             ));
         };
-        if let Some(refusal) = self.refusal {
-            return Err(refusal);
-        }
         // A row's place in the order would tell what is masked in it.
         cells.row.extend(cells.supports_of(&sorted_by));
         self.mask_before_errors(

@@ -31,7 +31,7 @@ impl Cells {
         columns.iter().filter_map(|id| self.columns.get(id)).flatten().copied().collect()
     }
 
-    pub fn all(&self) -> ColumnSet {
+    fn all(&self) -> ColumnSet {
         self.columns.values().flatten().chain(&self.row).copied().collect()
     }
 }

@@ -2,16 +2,12 @@
 //! out: of an aggregate by its own condition, of a group by its keys, and of a table by its filter.
 
 use trefoil_sql::{
-    Aggregate, AggregateFunction, Arithmetic, ColumnId, Field, Frame, JoinKind, Rel, Scalar, Type,
-    WindowFunction, normalize,
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, Frame, JoinKind, Rel, Scalar, Type, WindowFunction,
 };
 
 use crate::cells::Cells;
 use crate::counting::{Counted, Counts};
 use crate::{Guard, coalesce, unless_zero};
-
-/// Copies can double with each step of a lineage.
-const MAX_COPIED_NODES: usize = 1000;
 
 impl Guard<'_> {
     /// The support of those in a group whom an aggregate leaves out, if it can leave out any.
@@ -64,17 +60,9 @@ impl Guard<'_> {
             .extend(others)
     }
 
-    /// A condition on a shared relation is a table's filter too, but comes down to the table only in a copy.
-    pub(crate) fn check_all_filters(&mut self, rel: &Rel, fields: &[Field]) {
-        let wanted = fields.iter().map(|field| field.column).collect();
-        let copies = rel.has_shared().then(|| rel.with_few_copies(MAX_COPIED_NODES, self.ids)).flatten();
-        let copies = copies.map(|copies| normalize(copies, &wanted, self.schema, self.ids));
-        self.check_filters(copies.as_ref().unwrap_or(rel), true);
-    }
-
     /// Makes the answer depend on the patients whom the filter of each table leaves out. If the table `selects` the
     /// rows that are aggregated, also on those whom it keeps: `NOT IN` a few leaves out a few.
-    fn check_filters(&mut self, rel: &Rel, selects: bool) {
+    pub(crate) fn check_filters(&mut self, rel: &Rel, selects: bool) {
         match rel {
             Rel::Filter { input, predicate } if let Rel::Scan { table, columns } = &**input => {
                 self.check_filter(*table, columns.clone(), predicate, selects);
@@ -84,11 +72,6 @@ impl Guard<'_> {
             } => {
                 self.check_filters(left, selects);
                 self.check_filters(right, false);
-            }
-            Rel::Shared { source, .. } => {
-                if self.filters_checked.insert((source.number, selects)) {
-                    self.check_filters(&source.rel, selects);
-                }
             }
             // Cells have supports of their own.
             Rel::Aggregate { input, keys, .. }

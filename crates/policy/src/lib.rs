@@ -18,10 +18,7 @@ mod empty;
 mod lineage;
 mod rows;
 mod self_service;
-mod shared;
 pub mod template;
-
-use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_schema::Schema;
 use trefoil_sql::{ColumnId, ColumnIds, Comparison, Field, Function, JoinKind, Rel, Scalar, SqlError, Type};
@@ -68,25 +65,15 @@ impl Disclosure {
 
     /// Refuses a query that may not be asked, and adds to any other the checks that depend on data.
     pub fn guard(self, rel: Rel, fields: &[Field], schema: &Schema, ids: &mut ColumnIds) -> Result<Guarded> {
-        let rel = empty::without_rows(rel, fields, schema, ids);
+        let rel = empty::without_rows(with_copies(rel, fields, schema, ids)?, fields, schema, ids);
         let is_self_service = self.clearance == Clearance::SelfService;
         if is_self_service {
             self_service::check(&rel, schema)?;
         }
-        let (lineage, overall, checked, filters_checked) = Default::default();
-        let mut guard = Guard {
-            disclosure: self,
-            is_self_service,
-            schema,
-            ids,
-            lineage,
-            overall,
-            checked,
-            filters_checked,
-            refusal: None,
-        };
+        let (lineage, overall) = Default::default();
+        let mut guard = Guard { disclosure: self, is_self_service, schema, ids, lineage, overall };
         if is_self_service {
-            guard.check_all_filters(&rel, fields);
+            guard.check_filters(&rel, true);
         }
         guard.answer(rel, fields)
     }
@@ -103,7 +90,25 @@ impl Disclosure {
     }
 }
 
+/// The most tables that a query may read, counted once for each use.
+const MAX_COPIED_TABLES: usize = 500;
+
 type Result<T> = std::result::Result<T, SqlError>;
+
+/// The checks depend on what each use of a CTE does with its rows, so each use gets a copy.
+fn with_copies(rel: Rel, fields: &[Field], schema: &Schema, ids: &mut ColumnIds) -> Result<Rel> {
+    if !rel.has_shared() {
+        return Ok(rel);
+    }
+    if rel.copied_size() > MAX_COPIED_TABLES {
+        let why = format!(
+            "with each CTE written out wherever it is used, the query reads over {MAX_COPIED_TABLES} tables"
+        );
+        return Err(refusal(why, "use each large CTE once, or split the query"));
+    }
+    let wanted = fields.iter().map(|field| field.column).collect();
+    Ok(trefoil_sql::normalize(rel.with_copies(ids), &wanted, schema, ids))
+}
 
 fn refusal(why: impl std::fmt::Display, help: impl Into<String>) -> SqlError {
     SqlError {
@@ -114,7 +119,6 @@ fn refusal(why: impl std::fmt::Display, help: impl Into<String>) -> SqlError {
 }
 
 /// What is known about a relation.
-#[derive(Clone)]
 enum Known {
     Rows(Rows),
     Cells(Cells),
@@ -139,20 +143,11 @@ struct Guard<'a> {
     lineage: Lineage<'a>,
     /// Relations of one row, each with a support that every value of the answer depends on.
     overall: Vec<(Rel, ColumnId)>,
-    /// The shared relations that have their checks, by their numbers and places.
-    checked: BTreeMap<(usize, Place), shared::Checked>,
-    /// The shared relations whose filters have been seen, each with whether it selected the rows there.
-    filters_checked: BTreeSet<(usize, bool)>,
-    /// The first thing that was found that a study does not allow.
-    refusal: Option<SqlError>,
 }
 
 impl Guard<'_> {
     /// `rel` with the columns that the checks need.
     fn relation(&mut self, rel: Rel, place: Place) -> (Rel, Known) {
-        if let Rel::Shared { source, columns } = rel {
-            return self.shared(&source, columns, place);
-        }
         let below = place.max(match rel {
             Rel::Filter { .. } | Rel::Project { .. } | Rel::UnionAll { .. } => Place::Shown,
             Rel::Aggregate { .. } => Place::Aggregated,
@@ -165,9 +160,6 @@ impl Guard<'_> {
             input
         });
         self.lineage.follow(&node, self.schema);
-        if known.iter().any(|input| matches!(input, Known::Rows(_))) {
-            self.check_in_study(&node);
-        }
         if self.makes_cells(&node, &known, place) {
             let (node, cells) = self.counted(node, known, place);
             (node, Known::Cells(cells))
@@ -177,16 +169,6 @@ impl Guard<'_> {
         } else {
             let (node, rows) = self.of_rows(node, known);
             (node, Known::Rows(rows))
-        }
-    }
-
-    /// A plan may work out an expression in rows that a filter leaves out, and so in those of a hospital that is not in
-    /// the study. So it must be unable to fail whatever its columns hold.
-    fn check_in_study(&mut self, node: &Rel) {
-        if self.schema.hospitals_read.is_some() && self.refusal.is_none() {
-            self.refusal = self_service::Failures::default()
-                .find(node)
-                .map(|(what, instead)| refusal(format!("a study does not allow {what}"), instead));
         }
     }
 

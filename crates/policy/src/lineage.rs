@@ -51,7 +51,7 @@ impl<'a> Lineage<'a> {
             Rel::UnionAll { columns, .. } => {
                 each(columns, |sources| self.one_of(&Vec::from_iter(sources.iter().map(|&id| id.into()))))
             }
-            Rel::Shared { columns, .. } => each(columns, |&own| self.of(&own.into())),
+            Rel::Shared { .. } => unreachable!("the policy is given copies"),
             Rel::Values { .. } | Rel::Filter { .. } | Rel::Join { .. } | Rel::Sort { .. } => Vec::new(),
         };
         self.0.extend(made);

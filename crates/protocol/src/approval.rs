@@ -1,18 +1,13 @@
 //! On whose authority a query is asked, and what that allows. Each party works this out from public facts.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 use trefoil_plan::Disclosure;
 use trefoil_policy::template;
-use trefoil_schema::{HOSPITAL_COLUMN, Schema, Table};
 use trefoil_store::upload::Failure;
-use trefoil_wire::{Approval, Budget, OptIn, Policy, Profile, Role, Rules, Study, Terms, Zeros};
+use trefoil_wire::{Approval, Budget, Policy, Profile, Role, Rules, Terms, Zeros};
 
 /// The study under which the audit log lists a result that waits for release. No real study has a space in its name.
 const FOR_RELEASE: &str = "for release";
-/// Likewise, a hospital's query for its own totals.
-const OWN_TOTALS: &str = "own totals";
 
 /// What a researcher relies on in asking a query.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,10 +18,6 @@ pub enum Basis {
     Approval(Box<Approval>),
     /// Nothing yet. The result stays in shares until a steward releases it.
     Release,
-    /// The study of this name, which reads the hospitals that have opted into it.
-    Study(String),
-    /// It is no researcher, but this hospital, which asks for the [totals](totals_query) of its own rows.
-    OwnTotals(u32),
 }
 
 /// What one query is allowed.
@@ -38,18 +29,6 @@ pub struct Permit {
     pub budget: Option<Budget>,
     /// For the audit log.
     pub study: Option<String>,
-    /// The only hospitals whose rows it reads. With `None`, it reads all.
-    pub hospitals: Option<BTreeSet<u32>>,
-}
-
-/// The one query that a hospital may ask: the rows of each table that says whose they are.
-pub fn totals_query(schema: &Schema) -> String {
-    let count = |table: &Table| {
-        let (label, name) = (table.name.replace('\'', "''"), table.name.replace('"', "\"\""));
-        format!("SELECT '{label}' AS \"table\", COUNT(*) AS \"rows\" FROM \"{name}\"")
-    };
-    let signed = schema.tables.iter().filter(|table| table.column(HOSPITAL_COLUMN).is_some());
-    signed.map(count).collect::<Vec<_>>().join(" UNION ALL ") + " ORDER BY 1"
 }
 
 /// Why an approval does not allow a query.
@@ -70,12 +49,8 @@ pub enum Unapproved {
 }
 
 impl Basis {
-    /// The study that the profile has chosen. Or else an approval in it that allows `sql`, if there is one: first one
-    /// for this very query.
+    /// An approval in the profile that allows `sql`, if there is one. One for this very query goes before a study.
     pub fn of(profile: &Profile, sql: &str) -> Basis {
-        if let Some(study) = &profile.study {
-            return Basis::Study(study.clone());
-        }
         let (Some(rules), Role::Researcher(researcher)) = (profile.network.policy.rules(), &profile.role)
         else {
             return Basis::SelfService;
@@ -85,91 +60,28 @@ impl Basis {
         best.map_or(Basis::SelfService, |approval| Basis::Approval(Box::new(approval.clone())))
     }
 
-    /// What `researcher` may do with `sql` on this basis, given the `opt_ins` that stand.
-    pub fn permit(
-        &self,
-        policy: &Policy,
-        opt_ins: &[OptIn],
-        researcher: &str,
-        sql: &str,
-    ) -> Result<Permit, Failure> {
-        let Some(rules) = policy.rules() else {
-            return match self {
-                Basis::Study(_) => Err(Failure::Refused("an open network has no studies".into())),
-                Basis::OwnTotals(hospital) => Ok(own_totals(*hospital)),
-                _ => Ok(Permit::default()),
-            };
-        };
+    /// What `researcher` may do with `sql` on this basis.
+    pub fn permit(&self, policy: &Policy, researcher: &str, sql: &str) -> Result<Permit, Failure> {
+        let Some(rules) = policy.rules() else { return Ok(Permit::default()) };
         let approved =
             Disclosure { shows_zeros: rules.zeros != Zeros::Nobody, ..Disclosure::approved(rules.min_cell) };
         Ok(match self {
             Basis::SelfService => {
                 let shows_zeros = rules.zeros == Zeros::Everybody;
                 let disclosure = Disclosure { shows_zeros, ..Disclosure::self_service(rules.min_cell) };
-                Permit { disclosure: Some(disclosure), budget: Some(rules.self_service), ..Permit::default() }
+                Permit { disclosure: Some(disclosure), budget: Some(rules.self_service), study: None }
             }
             Basis::Approval(approval) => {
                 let Terms { study, budget, .. } = &approval.terms;
                 check(approval, rules, researcher, Some(sql))
                     .map_err(|why| Failure::Refused(format!("the approval {study} does not hold: {why}")))?;
-                Permit {
-                    disclosure: Some(approved),
-                    budget: Some(*budget),
-                    study: Some(study.clone()),
-                    hospitals: None,
-                }
+                Permit { disclosure: Some(approved), budget: Some(*budget), study: Some(study.clone()) }
             }
-            Basis::Release => Permit {
-                disclosure: Some(approved),
-                budget: None,
-                study: Some(FOR_RELEASE.to_owned()),
-                hospitals: None,
-            },
-            Basis::Study(name) => {
-                Permit { disclosure: Some(approved), ..in_study(name, rules, opt_ins, researcher)? }
+            Basis::Release => {
+                Permit { disclosure: Some(approved), budget: None, study: Some(FOR_RELEASE.to_owned()) }
             }
-            Basis::OwnTotals(hospital) => own_totals(*hospital),
         })
     }
-}
-
-/// A hospital knows its own rows, so no cell is too small for it.
-fn own_totals(hospital: u32) -> Permit {
-    Permit { study: Some(OWN_TOTALS.to_owned()), hospitals: Some([hospital].into()), ..Permit::default() }
-}
-
-/// A steward may sign several terms under one name. Each hospital counts only as far as those that it has signed allow,
-/// and the least of their budgets holds.
-fn in_study(name: &str, rules: &Rules, opt_ins: &[OptIn], researcher: &str) -> Result<Permit, Failure> {
-    let mut fitting: Vec<&OptIn> = opt_ins.iter().collect();
-    let mut require = |holds: &dyn Fn(&Study) -> bool, otherwise: String| {
-        fitting.retain(|opt_in| holds(&opt_in.study));
-        if fitting.is_empty() { Err(Failure::Refused(otherwise)) } else { Ok(()) }
-    };
-    require(
-        &|it| it.terms.name == name,
-        format!("no hospital is in the study {name}; see `trefoil study list`"),
-    )?;
-    require(&|it| it.is_signed_under(rules), format!("the steward who signed the study {name} has left"))?;
-    require(
-        &|it| it.terms.researchers.iter().any(|it| it == researcher),
-        format!("the study {name} does not name {researcher}"),
-    )?;
-    require(&|it| it.terms.until_s > now_s(), format!("the study {name} has expired"))?;
-    let least = |a: Budget, b: Budget| Budget {
-        query_bits: a.query_bits.min(b.query_bits),
-        day_bits: a.day_bits.min(b.day_bits),
-    };
-    Ok(Permit {
-        disclosure: None,
-        budget: fitting.iter().map(|opt_in| opt_in.study.terms.budget).reduce(least),
-        study: Some(name.to_owned()),
-        hospitals: Some(fitting.iter().map(|opt_in| opt_in.hospital).collect()),
-    })
-}
-
-fn now_s() -> u64 {
-    std::time::UNIX_EPOCH.elapsed().map_or(u64::MAX, |elapsed| elapsed.as_secs())
 }
 
 /// Whether `approval` holds for `researcher` now, and for `sql` if that is given.
@@ -180,13 +92,14 @@ pub fn check(
     sql: Option<&str>,
 ) -> Result<(), Unapproved> {
     let terms = &approval.terms;
+    let now_s = std::time::UNIX_EPOCH.elapsed().map_or(u64::MAX, |elapsed| elapsed.as_secs());
     if !rules.has_signer_of(approval) {
         return Err(Unapproved::NotSigned);
     }
     if terms.researcher != researcher {
         return Err(Unapproved::OtherResearcher(terms.researcher.clone()));
     }
-    if terms.until_s <= now_s() {
+    if terms.until_s <= now_s {
         return Err(Unapproved::Expired);
     }
     match (&terms.template, sql) {

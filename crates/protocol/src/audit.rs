@@ -8,13 +8,10 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position};
 use trefoil_wire::{Endpoint, Party, PublicKey, Service, Signature, rpc};
 
-use crate::approval::Permit;
 use crate::query::Request;
 
 /// How many records an auditor gets at once.
 pub const PAGE_RECORDS: u64 = 64;
-/// No party may delete a record sooner.
-pub const MIN_RETENTION_DAYS: u32 = 90;
 
 /// One link of the chain.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,8 +39,7 @@ impl Record {
 pub enum Event {
     /// It is on the disk before any share of the result leaves the party.
     Asked(Box<Question>),
-    /// It has been compiled, and is allowed. This too is on the disk before any share leaves. If the query is then
-    /// closed without having run, a second such record says that it gave out no bits.
+    /// It has been compiled, and is allowed. This too is on the disk before any share leaves.
     Planned {
         /// The number of the record of its asking.
         asked: u64,
@@ -59,17 +55,6 @@ pub enum Event {
         /// How.
         ending: Ending,
     },
-    /// The party is about to delete the oldest records, since its retention period has passed.
-    Expired(Expiry),
-}
-
-/// What is left of the records that a party has deleted.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Expiry {
-    /// The last of them. Its digest covers them all, so a copy that was made earlier can still be checked.
-    pub through: Position,
-    /// All were made before this time, in seconds since 1970.
-    pub before_s: u64,
 }
 
 /// Who asked what, on which snapshot.
@@ -83,45 +68,17 @@ pub struct Question {
     pub request: Request,
     /// The researcher's own, on the request.
     pub signature: Signature,
-    /// What it was run on. The digest of a retained snapshot that has been rewritten covers its new timelines too.
+    /// What it was run on.
     pub snapshot: Position,
 }
 
 /// What a query gives out. It follows from the plan, and so is public.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Output {
-    /// The study that allows it, or `None` for self-service. See [`Scope`].
+    /// The study that allows it, or `None` for self-service.
     pub study: Option<String>,
     /// The padded size of the result.
     pub bits: u64,
-}
-
-/// A study as the log spells it: its name, and after that the hospitals that were read, unless it reads all.
-#[derive(Clone, Copy)]
-pub struct Scope<'a>(pub &'a str);
-
-impl<'a> Scope<'a> {
-    const BEFORE_HOSPITALS: &'static str = ", of hospitals ";
-
-    /// The spelling for a query with this permit.
-    pub fn of(permit: &Permit) -> Option<String> {
-        let (name, Some(hospitals)) = (permit.study.clone()?, &permit.hospitals) else {
-            return permit.study.clone();
-        };
-        let numbers: Vec<String> = hospitals.iter().map(u32::to_string).collect();
-        Some(name + Self::BEFORE_HOSPITALS + &numbers.join(" "))
-    }
-
-    /// The study's name.
-    pub fn name(self) -> &'a str {
-        self.0.split_once(Self::BEFORE_HOSPITALS).map_or(self.0, |(name, _)| name)
-    }
-
-    /// Whether the query could read this hospital's rows.
-    pub fn includes(self, hospital: u32) -> bool {
-        let listed = self.0.split_once(Self::BEFORE_HOSPITALS);
-        listed.is_none_or(|(_, numbers)| numbers.split(' ').any(|number| number.parse() == Ok(hospital)))
-    }
 }
 
 /// All that one party's log says of one asking.
@@ -149,11 +106,8 @@ impl Entries {
     /// Takes the next older record, and gives the entry that begins with it, if one does.
     pub fn take(&mut self, record: Record) -> Option<Entry> {
         match record.event {
-            Event::Planned { asked, output } => {
-                _ = self.later.entry(asked).or_default().0.get_or_insert(output)
-            }
+            Event::Planned { asked, output } => self.later.entry(asked).or_default().0 = Some(output),
             Event::Ended { asked, ending } => self.later.entry(asked).or_default().1 = Some(ending),
-            Event::Expired(_) => {}
             Event::Restored(entry) => return Some(*entry),
             Event::Asked(question) => {
                 let number = record.previous.number.saturating_add(1);
@@ -192,9 +146,7 @@ pub enum Ending {
 /// A stretch of a party's log. Page `n` has the records from number `n * PAGE_RECORDS` on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Page {
-    /// The number of the log's oldest page. Those before it have expired.
-    pub oldest: u64,
-    /// The number of its newest page.
+    /// The number of the log's newest page.
     pub newest: u64,
     /// Encoded, as they are stored. Those that the party has lost are left out.
     pub records: Vec<Vec<u8>>,
@@ -211,7 +163,7 @@ impl RemoteLog {
     /// Centuries of queries. A party that claims more pages is keeping its reader busy.
     const MAX_PAGES: u64 = 1 << 22;
 
-    /// That of `party`. Only auditors, hospitals and coordinators are served.
+    /// That of `party`. Only auditors and coordinators are served.
     pub fn new(endpoint: &Endpoint, party: Party) -> Self {
         Self { party, client: rpc::Client::coordinator(endpoint, party, Service::Audit) }
     }
@@ -220,10 +172,7 @@ impl RemoteLog {
     pub async fn page(&self, number: u64) -> Result<Page, Failure> {
         let page = self.client.call(&number, Self::TIMEOUT).await.map_err(Failure::from).flatten();
         let page = page.map_err(|failure| failure.at(self.party))?;
-        if page.oldest > page.newest
-            || page.newest > Self::MAX_PAGES
-            || page.records.len() as u64 > PAGE_RECORDS
-        {
+        if page.newest > Self::MAX_PAGES || page.records.len() as u64 > PAGE_RECORDS {
             return Err(Failure::Tampered("the audit log has an impossible size".into()).at(self.party));
         }
         Ok(page)

@@ -9,7 +9,6 @@ use trefoil_gates::Graph;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Commitment, Dataset, Digest, Folder};
 
-pub use crate::summary::Class;
 use crate::summary::GraphSummary;
 
 /// Names a job by all that it computes. Parties that disagree on anything get different names, and nothing runs.
@@ -52,6 +51,20 @@ pub enum Sink {
     Return,
     /// They are stored durably in this folder.
     Store(Folder),
+}
+
+/// Who waits for a job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Class {
+    /// A researcher, by name.
+    Query(String),
+    /// A hospital. The job has capacity of its own, and yields the processors to queries.
+    Background,
+}
+
+impl Class {
+    /// The query of a self-test, which is nobody's.
+    pub const SELF_TEST: Self = Self::Query(String::new());
 }
 
 /// This party's part of one chunk of one group of outputs. Its two shares are in the order of `shares_of`.

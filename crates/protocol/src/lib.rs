@@ -2,7 +2,6 @@
 
 pub mod approval;
 pub mod audit;
-pub mod enrolment;
 pub mod job;
 pub mod links;
 pub mod parcel;
@@ -13,7 +12,4 @@ pub mod schedule;
 pub mod schema;
 pub mod status;
 pub mod summary;
-pub mod tables;
-mod ticket;
-pub mod vocabulary;
 pub mod work;

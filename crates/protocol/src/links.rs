@@ -4,10 +4,9 @@ use std::fmt;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use trefoil_wire::{Party, mesh};
+use trefoil_wire::Party;
 
-/// One run of one worker.
-pub type WorkerId = mesh::Address;
+use crate::schedule::WorkerId;
 
 /// The far end of one of a worker's links.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -21,7 +20,7 @@ pub enum Target {
 /// What is wrong with a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Impairment {
-    /// It is much slower than its like, is narrow or loses packets, or it has only just recovered.
+    /// It is much slower than its like or loses packets, or it has only just recovered.
     Slow,
     /// Nothing gets through.
     Dead,
@@ -53,6 +52,6 @@ impl fmt::Display for Target {
 
 impl fmt::Display for Impairment {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(if *self == Self::Dead { "dead" } else { "slow, narrow or lossy" })
+        f.write_str(if *self == Self::Dead { "dead" } else { "slow or lossy" })
     }
 }

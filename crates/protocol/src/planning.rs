@@ -1,8 +1,7 @@
 //! From a query's text to its plan, in the one way that all parties and clients share.
 
-use trefoil_plan::{CostModel, Options, PlanError, Query as Plan, StoredTable, TablePlan};
+use trefoil_plan::{CostModel, Options, PlanError, Query as Plan};
 use trefoil_schema::{Schema, Sizes};
-use trefoil_store::upload::Failure;
 use trefoil_wire::Links;
 
 use crate::approval::Permit;
@@ -19,52 +18,11 @@ pub fn plan(
     permit: &Permit,
     links: Links,
 ) -> Result<Plan, Refusal> {
-    plan_with_stored(schema, sizes, sql, permit, links, Vec::new())
-}
-
-/// Compiles the storing of the CTE of `sql` that has this `fingerprint`. It may read other `stored_tables`.
-pub fn plan_table(
-    schema: &Schema,
-    sizes: &Sizes,
-    sql: &str,
-    fingerprint: [u8; 32],
-    permit: &Permit,
-    links: Links,
-    stored_tables: Vec<StoredTable>,
-) -> Result<TablePlan, Refusal> {
-    let options = Options {
-        disclosure: permit.disclosure,
-        costs: costs_of(links),
-        stored_tables,
-        ..Options::default()
-    };
-    trefoil_plan::compile_table(schema, sizes, sql, fingerprint, &options).map_err(refusal)
-}
-
-fn costs_of(links: Links) -> CostModel {
     let costs = CostModel { delay_us: 1000 * u64::from(links.delay_ms.get()), ..CostModel::default() };
-    links.mbit_s.map_or(costs, |mbit_s| costs.with_mbit_s(mbit_s.get().into()))
-}
-
-/// As [`plan`], where some of the query's CTEs are `stored_tables`.
-pub fn plan_with_stored(
-    schema: &Schema,
-    sizes: &Sizes,
-    sql: &str,
-    permit: &Permit,
-    links: Links,
-    stored_tables: Vec<StoredTable>,
-) -> Result<Plan, Refusal> {
-    let options = Options {
-        disclosure: permit.disclosure,
-        costs: costs_of(links),
-        stored_tables,
-        ..Options::default()
-    };
-    let restricted =
-        permit.hospitals.clone().map(|read| Schema { hospitals_read: Some(read), ..schema.clone() });
-    let query = trefoil_plan::compile(restricted.as_ref().unwrap_or(schema), sizes, sql, &options)
-        .map_err(refusal)?;
+    let costs = links.mbit_s.map_or(costs, |mbit_s| costs.with_mbit_s(mbit_s.get().into()));
+    let options = Options { disclosure: permit.disclosure, costs, ..Options::default() };
+    let query = trefoil_plan::compile(schema, sizes, sql, &options)
+        .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })?;
     let (bits, rows) = (query.result.output_bits(), query.result.padded_rows());
     match permit.budget.map(|budget| budget.query_bits).filter(|&budget| bits > budget) {
         None => Ok(query),
@@ -86,13 +44,6 @@ pub fn plan_with_stored(
 /// parties need not agree on which schema is the newest.
 pub fn check_newest(newest: &Schema, sql: &str, permit: &Permit) -> Result<(), Refusal> {
     let Some(disclosure) = permit.disclosure else { return Ok(()) };
-    trefoil_plan::check_policy(newest, sql, disclosure).map_err(refusal)
-}
-
-/// The planner's only failure that is not the query's fault is that of reading the vocabulary.
-fn refusal(error: PlanError) -> Refusal {
-    if error.lacks_vocabulary() {
-        return Failure::Unavailable(error.message).into();
-    }
-    Refusal::Sql { message: error.message, span: error.span, help: error.help }
+    trefoil_plan::check_policy(newest, sql, disclosure)
+        .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })
 }

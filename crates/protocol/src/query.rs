@@ -102,35 +102,6 @@ pub struct Admission {
     pub job: JobId,
     /// How to read the result.
     pub layout: ResultLayout,
-    /// If it reads a retained snapshot that has lost patients: the last snapshot that withdrew some.
-    pub changed_by: Option<u64>,
-}
-
-/// An [`Admission`] as it is stored with a detached query's result. The log has the rest.
-#[derive(Serialize, Deserialize)]
-pub struct StoredAdmission(Position, JobId, ResultLayout);
-
-impl StoredAdmission {
-    /// What is stored of `admission`.
-    pub fn of(admission: &Admission) -> Self {
-        Self(admission.snapshot, admission.job, admission.layout.clone())
-    }
-
-    /// The whole admission.
-    pub fn with(self, changed_by: Option<u64>) -> Admission {
-        let Self(snapshot, job, layout) = self;
-        Admission { snapshot, job, layout, changed_by }
-    }
-}
-
-/// A [`StoredAdmission`] of an earlier release.
-#[derive(Deserialize)]
-pub struct FirstAdmission(Position, JobId, trefoil_operators::FirstResultLayout);
-
-impl From<FirstAdmission> for StoredAdmission {
-    fn from(FirstAdmission(snapshot, job, layout): FirstAdmission) -> StoredAdmission {
-        StoredAdmission(snapshot, job, layout.into())
-    }
 }
 
 /// Why a party gives no result.

@@ -1,6 +1,9 @@
 //! What a researcher can ask a party to keep: snapshots, and the results of detached queries. And what a steward
 //! can decide about those.
 
+use std::fmt;
+use std::str::FromStr;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trefoil_store::Digest;
@@ -8,9 +11,35 @@ use trefoil_store::upload::Failure;
 use trefoil_wire::Withdrawal;
 
 use crate::audit::Question;
-use crate::query::{Progress, Refusal};
-use crate::tables::TableRequest;
-pub use crate::ticket::Ticket;
+use crate::query::{Progress, Refusal, Request};
+
+const TICKET_DIGITS: usize = 12;
+
+/// Names a detached query among those of its researcher. It is no secret.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket(u64);
+
+impl Request {
+    /// The beginning of the nonce.
+    pub fn ticket(&self) -> Ticket {
+        Ticket(self.nonce.0[..TICKET_DIGITS / 2].iter().fold(0, |sum, &byte| sum << 8 | u64::from(byte)))
+    }
+}
+
+impl fmt::Display for Ticket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:0TICKET_DIGITS$x}", self.0)
+    }
+}
+
+impl FromStr for Ticket {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let number = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == TICKET_DIGITS);
+        number.map(Self).ok_or_else(|| format!("a ticket is {TICKET_DIGITS} hexadecimal digits"))
+    }
+}
 
 /// A call on [`trefoil_wire::Service::Keep`]. Each may be repeated. Who asks is known from the certificate.
 #[derive(Serialize, Deserialize)]
@@ -51,13 +80,6 @@ pub enum RetentionRequest {
     WithdrawStudy(Withdrawal),
     /// For a steward or another party: gives every [`Withdrawal`].
     Withdrawals,
-    /// Gives the retained snapshots from which patients have been taken, each with the last snapshot that withdrew some.
-    Changes,
-    /// About my stored tables, and those that are shared.
-    Table(TableRequest),
-    /// For another party: gives the lineage of the shares that are stored for the detached query with this label, if any
-    /// are yet. It is refused if none will be.
-    StoredLineage(Digest),
 }
 
 /// The encoding of what a retention request gives.

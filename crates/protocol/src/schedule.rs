@@ -7,8 +7,10 @@ use trefoil_wire::{PARTIES, mesh};
 
 use crate::job::JobId;
 use crate::links::ImpairedLink;
-pub use crate::links::WorkerId;
 use crate::summary::TaskIndex;
+
+/// One run of one worker.
+pub type WorkerId = mesh::Address;
 
 /// The scheduler's name for an attempt. It only routes messages: an attempt's id comes from its three workers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -93,8 +95,6 @@ pub struct Priority {
     pub yields: bool,
     /// Whether it is far more expensive than most queries. It then pushes nothing out of a cache.
     pub is_long: bool,
-    /// Whether it is a sort or a merge behind a short job, and so should use only cores that would be idle.
-    pub stands_back: bool,
     /// Whether it has yet to be admitted.
     pub is_queued: bool,
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trefoil_schema::{Change, Definition, SchemaError, Sizes, VocabularyId};
+use trefoil_schema::{Change, Definition, SchemaError, Sizes};
 use trefoil_store::SchemaId;
 use trefoil_wire::Network;
 
@@ -30,8 +30,6 @@ pub enum Request {
     Newest,
     /// Asks for the record of a schema that some snapshot has had.
     Record(SchemaId),
-    /// Asks for the piece of a vocabulary's file that begins at `offset`.
-    Vocabulary { id: VocabularyId, offset: u64 },
 }
 
 /// From a coordinator.
@@ -39,7 +37,7 @@ pub enum Request {
 pub enum Reply {
     /// The party's newest snapshot.
     Newest(Description),
-    /// The record or the piece that was asked for. The client checks it against its digest.
+    /// The record that was asked for. The client checks it against its digest.
     Record(Bytes),
 }
 

@@ -6,19 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use trefoil_gates::{Graph, Stage, Task};
 
-/// Who waits for a job.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Class {
-    /// A researcher, by name.
-    Query(String),
-    /// A hospital. The job has capacity of its own, and yields the processors to queries.
-    Background,
-}
-
-impl Class {
-    /// The query of a self-test, which is nobody's.
-    pub const SELF_TEST: Self = Self::Query(String::new());
-}
+use crate::job::Class;
 
 /// A task's place in [`GraphSummary::tasks`], after all the tasks that it reads from.
 pub type TaskIndex = usize;
@@ -176,20 +164,6 @@ impl GraphSummary {
 
     /// The most bytes of outputs that wait for a reader at once, if the stages run in order.
     pub fn peak_output_bytes(&self) -> u64 {
-        self.output_bytes_in_each_stage().into_iter().max().unwrap_or(0)
-    }
-
-    /// The most that a merge takes of a party's store. Its last stages write timelines, which take a third of what
-    /// both shares in full would, and take the place of the checkpoints that they read.
-    pub fn peak_store_bytes(&self) -> u64 {
-        let is_final = |stage: &StageSummary| self.is_final(stage.tasks.start);
-        let alive = self.output_bytes_in_each_stage().into_iter().zip(&self.stages);
-        let checkpoints = alive.filter(|(_, stage)| !is_final(stage)).map(|(bytes, _)| bytes).max();
-        let timelines: u64 = self.finals.iter().map(|&task| self.stage_of(task).cost.output_bytes).sum();
-        checkpoints.unwrap_or(0).max(timelines / 3)
-    }
-
-    fn output_bytes_in_each_stage(&self) -> Vec<u64> {
         let mut last_read_in: Vec<usize> = (0..self.stages.len()).collect();
         for task in &self.tasks {
             task.inputs.iter().for_each(|&input| last_read_in[self.tasks[input].stage] = task.stage);
@@ -202,7 +176,7 @@ impl GraphSummary {
                 (0..now).filter(|&stage| last_read_in[stage] == now && self.is_chunkwise(stage, now));
             alive - replaced.map(bytes).sum::<u64>().min(bytes(now))
         };
-        (0..self.stages.len()).map(alive_in).collect()
+        (0..self.stages.len()).map(alive_in).max().unwrap_or(0)
     }
 }
 

@@ -5,25 +5,19 @@ use std::ops::Range;
 
 use pgwire::error::{ErrorInfo, PgWireError};
 use trefoil_client::query::QueryError;
-use trefoil_client::tables::{self, TableError};
 use trefoil_client::upload::Failure;
 
 /// The network is unavailable.
 pub const CONNECTION_FAILURE: &str = "08006";
 pub const NOT_SUPPORTED: &str = "0A000";
 pub const DATA_EXCEPTION: &str = "22000";
-pub const INVALID_VALUE: &str = "22023";
 pub const READ_ONLY: &str = "25006";
-pub const UNDEFINED_STATEMENT: &str = "26000";
 pub const LOGIN_REFUSED: &str = "28000";
 pub const DEPENDENT_OBJECTS: &str = "2BP01";
-pub const UNDEFINED_CURSOR: &str = "34000";
 /// The class "syntax error or access rule violation".
 pub const BAD_QUERY: &str = "42000";
 pub const UNDEFINED_OBJECT: &str = "42704";
-pub const UNDEFINED_TABLE: &str = "42P01";
 pub const DUPLICATE_TABLE: &str = "42P07";
-pub const CANCELLED: &str = "57014";
 pub const IO_ERROR: &str = "58030";
 /// Tampering was detected.
 pub const DATA_CORRUPTED: &str = "XX001";
@@ -62,18 +56,6 @@ impl Error {
         let span = span.and_then(own).filter(|span| text.get(span.clone()).is_some());
         let position = span.as_ref().map(|span| text[..span.start].chars().count() + 1);
         Error { code, message, hint: help, span, position }
-    }
-
-    /// As [`Error::of_query`], for a statement that may be about the researcher's tables.
-    pub(crate) fn of_tables(error: impl Into<tables::Error>, prefix_len: usize, text: &str) -> Error {
-        match error.into() {
-            tables::Error::Query(error) => Error::of_query(error, prefix_len, text),
-            tables::Error::Notes(error) => error.into(),
-            tables::Error::Table(error @ TableError::Exists(_)) => Error::new(DUPLICATE_TABLE, error),
-            tables::Error::Table(error @ TableError::Missing(_)) => Error::new(UNDEFINED_TABLE, error),
-            tables::Error::Table(error @ TableError::ReadOnly(_)) => Error::new(READ_ONLY, error),
-            tables::Error::Table(error) => Error::new(BAD_QUERY, error),
-        }
     }
 
     /// The same, for one who is shown another text.

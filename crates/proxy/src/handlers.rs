@@ -11,25 +11,19 @@ use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramAuth, gen_salted_pas
 use pgwire::api::auth::{AuthSource, DefaultServerParameterProvider, LoginInfo, Password, StartupHandler};
 use pgwire::api::cancel::{CancelHandler, DefaultCancelHandler};
 use pgwire::api::portal::{Format, Portal};
-use pgwire::api::query::{ExtendedQueryHandler, SimpleQueryHandler, send_describe_response};
-use pgwire::api::results::{DescribePortalResponse, FieldInfo, Response, Tag};
+use pgwire::api::query::{ExtendedQueryHandler, SimpleQueryHandler};
+use pgwire::api::results::{DescribePortalResponse, FieldFormat, FieldInfo, Response, Tag};
 use pgwire::api::stmt::QueryParser;
-use pgwire::api::store::PortalStore;
 use pgwire::api::{
-    ClientInfo, ClientPortalStore, ConnectionManager, ErrorHandler, PgWireConnectionState,
-    PgWireServerHandlers, Type,
+    ClientInfo, ConnectionManager, ErrorHandler, PgWireConnectionState, PgWireServerHandlers, Type,
 };
 use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
 use pgwire::messages::PgWireBackendMessage as Message;
-use pgwire::messages::extendedquery::{Describe, TARGET_TYPE_BYTE_PORTAL};
 use trefoil_client::query::Progress;
-use trefoil_operators::Rows;
 
-use crate::connection::{Connection, Reply};
-use crate::error::{CONNECTION_FAILURE, Error, LOGIN_REFUSED};
-use crate::prepared::{Prepared, bound};
-use crate::session::Outcome;
-use crate::settings::SERVER_VERSION;
+use crate::catalog::SERVER_VERSION;
+use crate::error::{BAD_QUERY, Error, LOGIN_REFUSED};
+use crate::session::{Outcome, Session};
 use crate::text::Text;
 use crate::values;
 
@@ -63,18 +57,18 @@ impl AuthSource for Secret {
 
 /// For one connection.
 pub struct Handlers {
-    pub connection: Arc<Connection>,
+    pub session: Arc<Session>,
     pub secret: Arc<Secret>,
     pub connections: Arc<ConnectionManager>,
 }
 
 impl PgWireServerHandlers for Handlers {
     fn simple_query_handler(&self) -> Arc<impl SimpleQueryHandler> {
-        self.connection.clone()
+        self.session.clone()
     }
 
     fn extended_query_handler(&self) -> Arc<impl ExtendedQueryHandler> {
-        Arc::new(Extended(self.connection.clone()))
+        Arc::new(Extended(self.session.clone()))
     }
 
     fn startup_handler(&self) -> Arc<impl StartupHandler> {
@@ -115,60 +109,50 @@ fn notice(text: String) -> Message {
 }
 
 /// Runs one statement, and tells the client now and then how far it is.
-async fn run(
-    connection: &Connection,
+async fn respond(
+    session: &Session,
     client: &mut (impl Sink<Message> + Unpin),
     sql: &str,
-) -> Result<Reply, Error> {
-    let gone = |_| Error::new(CONNECTION_FAILURE, "the client has gone");
+    format: &Format,
+) -> Result<Response, Error> {
     let (report, progress) = tokio::sync::watch::channel(Progress::default());
-    let mut running = std::pin::pin!(connection.execute(sql, move |now| _ = report.send(now)));
-    let reply = loop {
-        if let Ok(reply) = tokio::time::timeout(NOTICE_EVERY, &mut running).await {
-            break reply?;
+    let mut running = std::pin::pin!(session.execute(sql, move |now| _ = report.send(now)));
+    let outcome = loop {
+        if let Ok(outcome) = tokio::time::timeout(NOTICE_EVERY, &mut running).await {
+            break outcome?;
         }
         let text = match *progress.borrow() {
             Progress { queued_behind: Some(ahead), .. } => format!("waiting behind {ahead} other jobs"),
             Progress { done, total, .. } => format!("{done} of {total} tasks are done"),
         };
-        client.send(notice(text)).await.map_err(gone)?;
+        if client.send(notice(text)).await.is_err() {
+            return Ok(Response::EmptyQuery);
+        }
     };
-    if let Reply::Outcome(Outcome::Rows(rows)) | Reply::Fetched(rows) | Reply::Copy(rows, _) = &reply
+    if let Outcome::Rows(rows) = &outcome
         && let Some(suppression) = rows.suppression
+        && client.send(notice(suppression.to_string())).await.is_err()
     {
-        client.send(notice(suppression.to_string())).await.map_err(gone)?;
+        return Ok(Response::EmptyQuery);
     }
-    Ok(reply)
-}
-
-fn response(reply: Reply, format: &Format) -> Response {
-    match reply {
-        Reply::Outcome(Outcome::Rows(rows)) => Response::Query(values::response(rows, format)),
-        Reply::Outcome(Outcome::Done(tag)) => Response::Execution(Tag::new(tag)),
-        Reply::Outcome(Outcome::Began) => Response::TransactionStart(Tag::new("BEGIN")),
-        Reply::Outcome(Outcome::Ended(tag)) => Response::TransactionEnd(Tag::new(tag)),
-        Reply::Fetched(rows) => {
-            let mut response = values::response(rows, format);
-            response.set_command_tag("FETCH");
-            Response::Query(response)
-        }
-        Reply::Moved(count) => Response::Execution(Tag::new("MOVE").with_rows(count)),
-        Reply::Copy(rows, options) => {
-            options.response(rows).map_or_else(|error| Response::Error(error.into_info()), Response::CopyOut)
-        }
-    }
+    Ok(match outcome {
+        Outcome::Rows(rows) => Response::Query(values::response(rows, format)),
+        Outcome::Done(tag) => Response::Execution(Tag::new(tag)),
+        Outcome::Began => Response::TransactionStart(Tag::new("BEGIN")),
+        Outcome::Ended(tag) => Response::TransactionEnd(Tag::new(tag)),
+    })
 }
 
 #[async_trait]
-impl SimpleQueryHandler for Connection {
+impl SimpleQueryHandler for Session {
     async fn do_query<C>(&self, client: &mut C, query: &str) -> PgWireResult<Vec<Response>>
     where
         C: Sink<Message> + Unpin + Send,
     {
         let mut responses = Vec::new();
         for statement in Text::new(query)?.statements().collect::<Vec<_>>() {
-            match run(self, client, statement).await {
-                Ok(reply) => responses.push(response(reply, &Format::UnifiedText)),
+            match respond(self, client, statement, &Format::UnifiedText).await {
+                Ok(response) => responses.push(response),
                 Err(error) => {
                     responses.push(Response::Error(error.into_info()));
                     break;
@@ -179,8 +163,40 @@ impl SimpleQueryHandler for Connection {
     }
 }
 
+/// Parameters become literals, since a plan depends on its constants.
 #[derive(Clone)]
-struct Extended(Arc<Connection>);
+struct Extended(Arc<Session>);
+
+#[derive(Clone)]
+struct Prepared {
+    sql: String,
+    /// One for each parameter, if the client gave it.
+    types: Vec<Option<Type>>,
+}
+
+impl Prepared {
+    fn bound<'a>(&self, value: impl Fn(usize) -> (FieldFormat, Option<&'a [u8]>)) -> Result<String, Error> {
+        let literal = |(index, ty): (usize, &Option<Type>)| {
+            let (format, bytes) = value(index);
+            values::literal(ty.as_ref(), format, bytes)
+        };
+        Text::new(&self.sql)?
+            .bound(&self.types.iter().enumerate().map(literal).collect::<Result<Vec<_>, _>>()?)
+    }
+}
+
+fn bound(portal: &Portal<Prepared>) -> Result<String, Error> {
+    let (prepared, given) = (&portal.statement.statement, portal.parameters.len());
+    if given < prepared.types.len() {
+        return Err(Error::new(
+            BAD_QUERY,
+            format!("{given} parameters were given, not {}", prepared.types.len()),
+        ));
+    }
+    prepared.bound(|index| {
+        (values::format_of(&portal.parameter_format, index), portal.parameters[index].as_deref())
+    })
+}
 
 #[async_trait]
 impl QueryParser for Extended {
@@ -190,11 +206,17 @@ impl QueryParser for Extended {
     where
         C: ClientInfo + Unpin + Send + Sync,
     {
-        Ok(Prepared::new(sql, types)?)
+        let text = Text::new(sql)?;
+        let types = (0..text.parameters()).map(|index| types.get(index).cloned().flatten()).collect();
+        match text.statements().collect::<Vec<_>>()[..] {
+            [] => Ok(None),
+            [sql] => Ok(Some(Prepared { sql: sql.to_owned(), types })),
+            _ => Err(Error::new(BAD_QUERY, "a prepared statement holds one command").into()),
+        }
     }
 
     fn get_parameter_types(&self, prepared: &Prepared) -> PgWireResult<Vec<Type>> {
-        Ok(prepared.describe(&self.0)?.parameters.clone())
+        Ok(prepared.types.iter().map(|ty| ty.clone().unwrap_or(Type::UNKNOWN)).collect())
     }
 
     fn get_result_schema(
@@ -202,7 +224,8 @@ impl QueryParser for Extended {
         prepared: &Prepared,
         format: Option<&Format>,
     ) -> PgWireResult<Vec<FieldInfo>> {
-        Ok(values::fields(&prepared.describe(&self.0)?.columns, format.unwrap_or(&Format::UnifiedText)))
+        let with_nulls = prepared.bound(|_| (FieldFormat::Text, None))?;
+        Ok(values::fields(&self.0.describe(&with_nulls)?, format.unwrap_or(&Format::UnifiedText)))
     }
 }
 
@@ -215,21 +238,6 @@ impl ExtendedQueryHandler for Extended {
         Arc::new(self.clone())
     }
 
-    async fn on_describe<C>(&self, client: &mut C, message: Describe) -> PgWireResult<()>
-    where
-        C: ClientInfo + ClientPortalStore + Sink<Message> + Unpin + Send + Sync,
-        C::PortalStore: PortalStore<Statement = Prepared>,
-        C::Error: Debug,
-        PgWireError: From<C::Error>,
-    {
-        let name = message.name.as_deref().filter(|_| message.target_type == TARGET_TYPE_BYTE_PORTAL);
-        let Some(columns) = name.and_then(|name| self.0.cursor_columns(name)) else {
-            return self._on_describe(client, message).await;
-        };
-        let fields = values::fields(&columns, &Format::UnifiedText);
-        send_describe_response(client, &DescribePortalResponse::new(fields)).await
-    }
-
     async fn do_describe_portal<C>(
         &self,
         _: &mut C,
@@ -238,21 +246,17 @@ impl ExtendedQueryHandler for Extended {
     where
         C: Send,
     {
-        let mut rows =
-            Rows { columns: self.0.describe(&bound(portal)?)?, rows: Vec::new(), suppression: None };
-        portal.statement.statement.conform(&mut rows);
-        Ok(DescribePortalResponse::new(values::fields(&rows.columns, &portal.result_column_format)))
+        let columns = self.0.describe(&bound(portal)?)?;
+        Ok(DescribePortalResponse::new(values::fields(&columns, &portal.result_column_format)))
     }
 
     async fn do_query<C>(&self, client: &mut C, portal: &Portal<Prepared>, _: usize) -> PgWireResult<Response>
     where
         C: Sink<Message> + Unpin + Send,
     {
-        let mut reply = run(&self.0, client, &bound(portal)?).await?;
-        if let Reply::Outcome(Outcome::Rows(rows)) = &mut reply {
-            portal.statement.statement.conform(rows);
-        }
-        Ok(response(reply, &portal.result_column_format))
+        respond(&self.0, client, &bound(portal)?, &portal.result_column_format)
+            .await
+            .map_err(PgWireError::from)
     }
 }
 
@@ -261,7 +265,6 @@ mod tests {
     use pgwire::api::DefaultClient;
 
     use super::*;
-    use crate::error::BAD_QUERY;
 
     #[test]
     fn no_error_during_a_login_leaves_the_connection_open() {

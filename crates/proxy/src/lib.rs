@@ -6,13 +6,9 @@
 //! A [`Session`] knows nothing of the wire, and serves `trefoil shell` too.
 
 mod catalog;
-mod connection;
-mod copy;
 mod error;
 mod handlers;
-mod prepared;
 mod session;
-mod settings;
 mod text;
 mod values;
 mod views;
@@ -25,7 +21,6 @@ use std::time::Duration;
 use pgwire::api::ConnectionManager;
 use tokio::net::TcpListener;
 
-use connection::Connection;
 pub use error::{CONNECTION_FAILURE, DATA_CORRUPTED, Error};
 use handlers::{Handlers, Secret};
 pub use session::{Network, Outcome, Session};
@@ -62,9 +57,9 @@ impl Proxy {
                 tokio::time::sleep(Duration::from_millis(100)).await;
                 continue;
             };
-            let connection = Arc::new(Connection::new(Session::new(self.network.clone())));
+            let session = Arc::new(Session::new(self.network.clone()));
             let handlers =
-                Handlers { connection, secret: self.secret.clone(), connections: connections.clone() };
+                Handlers { session, secret: self.secret.clone(), connections: connections.clone() };
             tokio::spawn(pgwire::tokio::process_socket(socket, None, handlers));
         }
     }

@@ -13,16 +13,6 @@ pub struct Text<'a> {
     tokens: Vec<(Token, Range<usize>)>,
 }
 
-/// What the tokens around a parameter say of its type.
-#[derive(Clone, Default)]
-pub(crate) struct Usage {
-    /// The first word of the type that it is cast to, or nothing.
-    pub cast: String,
-    pub is_array: bool,
-    /// Whether it follows LIMIT or OFFSET.
-    pub is_row_count: bool,
-}
-
 impl<'a> Text<'a> {
     /// Fails if a string, a name or a comment is left open.
     pub fn new(text: &'a str) -> Result<Text<'a>, Error> {
@@ -78,52 +68,6 @@ impl<'a> Text<'a> {
     /// The text from token number `index` on.
     pub fn from(&self, index: usize) -> &'a str {
         self.tokens.get(index).map_or("", |(_, place)| &self.text[place.start..])
-    }
-
-    /// The text of the tokens from number `first` up to number `end`.
-    pub(crate) fn between(&self, first: usize, end: usize) -> &'a str {
-        match self.tokens.get(first..end) {
-            Some(tokens @ [(_, first), ..]) => &self.text[first.start..tokens[tokens.len() - 1].1.end],
-            _ => "",
-        }
-    }
-
-    /// The items of the list whose parenthesis is token number `open`, and the number of the token after it.
-    pub(crate) fn list(&self, open: usize) -> Option<(Vec<&'a str>, usize)> {
-        if self.tokens.get(open)?.0 != Token::LParen {
-            return None;
-        }
-        let (mut items, mut first, mut depth) = (Vec::new(), open + 1, 0);
-        for (index, (token, _)) in self.tokens.iter().enumerate().skip(first) {
-            match token {
-                Token::LParen | Token::LBracket => depth += 1,
-                Token::RParen | Token::RBracket if depth > 0 => depth -= 1,
-                Token::Comma | Token::RParen if depth == 0 => {
-                    items.push(self.between(first, index));
-                    first = index + 1;
-                    if *token == Token::RParen {
-                        return Some((items, first));
-                    }
-                }
-                _ => {}
-            }
-        }
-        None
-    }
-
-    /// How `$number` is first used.
-    pub(crate) fn usage(&self, number: usize) -> Option<Usage> {
-        let wanted = Token::Placeholder(format!("${number}"));
-        let at = self.tokens.iter().position(|(token, _)| *token == wanted)?;
-        let is = |index: usize, token: Token| self.tokens.get(index).is_some_and(|found| found.0 == token);
-        let before = |count: usize| at.checked_sub(count).map(|index| self.word(index)).unwrap_or_default();
-        let is_cast = is(at + 1, Token::DoubleColon) || (before(2) == "cast" && self.word(at + 1) == "as");
-        Some(Usage {
-            cast: if is_cast { self.word(at + 2) } else { String::new() },
-            is_array: (is_cast && is(at + 3, Token::LBracket))
-                || (matches!(before(2).as_str(), "any" | "all") && is(at - 1, Token::LParen)),
-            is_row_count: matches!(before(1).as_str(), "limit" | "offset"),
-        })
     }
 
     /// The highest `n` of any `$n`.

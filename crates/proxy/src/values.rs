@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use bytes::{Buf, BufMut, BytesMut};
+use bytes::{BufMut, BytesMut};
 use pgwire::api::Type;
 use pgwire::api::portal::Format;
 use pgwire::api::results::{FieldFormat, FieldInfo, QueryResponse};
 use pgwire::messages::data::DataRow;
-use postgres_types::Kind as Shape;
 use trefoil_operators::{Heading, Kind, Rows};
 use trefoil_schema::Datum;
 use trefoil_schema::calendar::MICROS_PER_DAY;
@@ -52,27 +51,16 @@ pub fn response(Rows { columns, rows, .. }: Rows, format: &Format) -> QueryRespo
     let encode = move |row: Vec<Datum>| {
         let mut data = BytesMut::new();
         for ((datum, column), format) in row.iter().zip(&columns).zip(&formats) {
-            put_field(&mut data, datum, column.kind, *format)?;
+            let bytes = match format {
+                FieldFormat::Text => datum.to_string().into_bytes(),
+                FieldFormat::Binary => binary(datum, column.kind)?,
+            };
+            data.put_i32(if *datum == Datum::Null { -1 } else { bytes.len() as i32 });
+            data.put_slice(&bytes);
         }
         Ok(DataRow::new(data, row.len() as i16))
     };
     QueryResponse::new(fields, futures::stream::iter(rows.into_iter().map(encode)))
-}
-
-/// Appends a value after its length, which is -1 for NULL.
-pub fn put_field(
-    data: &mut impl BufMut,
-    datum: &Datum,
-    kind: Kind,
-    format: FieldFormat,
-) -> Result<(), Error> {
-    let bytes = match format {
-        FieldFormat::Text => datum.to_string().into_bytes(),
-        FieldFormat::Binary => binary(datum, kind)?,
-    };
-    data.put_i32(if *datum == Datum::Null { -1 } else { bytes.len() as i32 });
-    data.put_slice(&bytes);
-    Ok(())
 }
 
 fn binary(datum: &Datum, kind: Kind) -> Result<Vec<u8>, Error> {
@@ -116,36 +104,17 @@ fn read_numeric(bytes: &[u8]) -> Option<Datum> {
     })
 }
 
-/// The type that a cast names by its first word, and that of its array.
-pub fn named(word: &str) -> Option<(Type, Type)> {
-    Some(match word {
-        "smallint" | "int2" | "int" | "integer" | "int4" | "bigint" | "int8" => {
-            (Type::INT8, Type::INT8_ARRAY)
-        }
-        "oid" => (Type::OID, Type::OID_ARRAY),
-        "numeric" | "decimal" => (Type::NUMERIC, Type::NUMERIC_ARRAY),
-        "real" | "float" | "float4" | "float8" | "double" => (Type::FLOAT8, Type::FLOAT8_ARRAY),
-        "bool" | "boolean" => (Type::BOOL, Type::BOOL_ARRAY),
-        "date" => (Type::DATE, Type::DATE_ARRAY),
-        "timestamp" => (Type::TIMESTAMP, Type::TIMESTAMP_ARRAY),
-        "interval" => (Type::INTERVAL, Type::INTERVAL_ARRAY),
-        _ => return None,
-    })
-}
-
-/// The text of a parameter that was sent in the binary form of `ty`.
-pub fn read(ty: &Type, bytes: &[u8]) -> Result<String, Error> {
-    let text = match ty.kind() {
-        Shape::Array(element) => read_array(element.name(), bytes),
-        _ => read_binary(ty.name(), bytes),
+/// A parameter as SQL. Whatever its bytes, it is one literal.
+pub fn literal(ty: Option<&Type>, format: FieldFormat, bytes: Option<&[u8]>) -> Result<String, Error> {
+    let name = ty.map_or("unknown", Type::name);
+    let text = match (bytes, format) {
+        (None, _) => None,
+        (Some(bytes), FieldFormat::Text) => Some(String::from_utf8(bytes.into()).ok()),
+        (Some(bytes), FieldFormat::Binary) => Some(read_binary(name, bytes)),
     };
-    text.ok_or_else(|| Error::new(DATA_EXCEPTION, format!("a malformed {} parameter", ty.name())))
-}
-
-/// A parameter as SQL. Whatever its text, it is one literal.
-pub fn literal(ty: Option<&Type>, text: Option<String>) -> Result<String, Error> {
-    // An array's elements take the type of what they are compared with.
-    let name = ty.filter(|ty| !matches!(ty.kind(), Shape::Array(_))).map_or("unknown", Type::name);
+    let text = text
+        .map(|text| text.ok_or_else(|| Error::new(DATA_EXCEPTION, format!("a malformed {name} parameter"))));
+    let text = text.transpose()?;
     let quoted = text.as_ref().map_or("NULL".to_owned(), |text| format!("'{}'", text.replace('\'', "''")));
     let is_number = |text: &String| text.parse::<f64>().is_ok_and(f64::is_finite);
     Ok(match name {
@@ -161,28 +130,6 @@ pub fn literal(ty: Option<&Type>, text: Option<String>) -> Result<String, Error>
     })
 }
 
-/// The number of dimensions, flags and the elements' type; each dimension's length and first index; the elements.
-fn read_array(element: &str, mut bytes: &[u8]) -> Option<String> {
-    let dimensions = bytes.try_get_u32().ok().filter(|count| *count <= 1)?;
-    bytes = bytes.get(8 + 8 * dimensions as usize..)?;
-    let mut elements = Vec::new();
-    while !bytes.is_empty() {
-        let Ok(len) = usize::try_from(bytes.try_get_i32().ok()?) else {
-            elements.push("NULL".to_owned());
-            continue;
-        };
-        let text = read_binary(element, bytes.split_off(..len)?)?;
-        elements.push(format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\"")));
-    }
-    Some(format!("{{{}}}", elements.join(",")))
-}
-
-fn read_interval(mut bytes: &[u8]) -> Option<String> {
-    let (micros, days, months) =
-        (bytes.try_get_i64().ok()?, bytes.try_get_i32().ok()?, bytes.try_get_i32().ok()?);
-    Some(format!("{months} months {days} days {micros} microseconds"))
-}
-
 fn read_binary(ty: &str, bytes: &[u8]) -> Option<String> {
     let int4 = || bytes.try_into().ok().map(i32::from_be_bytes);
     let int8 = || bytes.try_into().ok().map(i64::from_be_bytes);
@@ -196,7 +143,6 @@ fn read_binary(ty: &str, bytes: &[u8]) -> Option<String> {
         "bool" => (*bytes.first()? != 0).to_string(),
         "date" => Datum::Date(int4()?.checked_add(EPOCH_DAY)?).to_string(),
         "timestamp" => Datum::Timestamp(int8()?.checked_add(EPOCH_MICROS)?).to_string(),
-        "interval" => read_interval(bytes)?,
         _ => String::from_utf8(bytes.into()).ok()?,
     })
 }
@@ -214,7 +160,7 @@ mod tests {
 
     #[test]
     fn a_parameter_cannot_break_out() {
-        let text = |ty, text: &str| literal(ty, Some(text.to_owned())).unwrap();
+        let text = |ty, text: &str| literal(ty, FieldFormat::Text, Some(text.as_bytes())).unwrap();
         assert_eq!(text(None, "' OR true --"), "''' OR true --'");
         assert_eq!(text(Some(&Type::INT4), "1 OR true"), "CAST('1 OR true' AS int4)");
         assert_eq!(text(Some(&Type::INT4), "-1"), "(-1)");

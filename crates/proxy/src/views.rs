@@ -5,7 +5,6 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use trefoil_client::notes::Notes;
 use trefoil_client::query::QueryError;
-use trefoil_client::tables::{Name, Workspace};
 use trefoil_operators::Heading;
 use trefoil_schema::Schema;
 use trefoil_sql::SqlError;
@@ -46,14 +45,14 @@ impl Views {
     }
 
     /// `CREATE [OR REPLACE] [TEMPORARY] VIEW name [(columns)] AS query`.
-    pub fn create(&self, text: &Text<'_>, schema: &Schema, workspace: &Workspace) -> Result<(), Error> {
+    pub fn create(&self, text: &Text<'_>, schema: &Schema) -> Result<(), Error> {
         let words = text.words();
         let replaces = words[1..].starts_with(&["or".into(), "replace".into()]);
         let kind = if replaces { 3 } else { 1 };
         let is_temporary = matches!(text.word(kind).as_str(), "temp" | "temporary");
         let at = kind + usize::from(is_temporary) + 1;
         if text.word(at - 1) != "view" {
-            return Err(Error::new(NOT_SUPPORTED, "only tables and views can be created"));
+            return Err(Error::new(NOT_SUPPORTED, "only views can be created"));
         }
         let keyword = words.iter().skip(at + 1).position(|word| word == "as");
         let keyword = keyword.ok_or_else(|| Error::new(BAD_QUERY, "write CREATE VIEW name AS query"))?;
@@ -62,11 +61,10 @@ impl Views {
 
         let taken = || Error::new(DUPLICATE_TABLE, format!("relation \"{name}\" already exists"));
         let exists = self.all()?.iter().any(|view| view.name == name);
-        let is_own_table = workspace.has(&Name { schema: None, table: name.clone() })?;
-        if is_own_table || schema.all_tables().any(|table| table.name == name) {
+        if schema.all_tables().any(|table| table.name == name) {
             return Err(taken());
         }
-        self.change(is_temporary, schema, workspace, |views| {
+        self.change(is_temporary, schema, |views| {
             let view = View { name: name.clone(), definition, columns: Vec::new() };
             match views.iter_mut().find(|view| view.name == name) {
                 Some(old) if replaces => *old = view,
@@ -77,12 +75,8 @@ impl Views {
         })
     }
 
-    pub fn drop_temporary(&self) {
-        self.temporary.lock().clear();
-    }
-
     /// `DROP VIEW [IF EXISTS] name`.
-    pub fn drop(&self, text: &Text<'_>, schema: &Schema, workspace: &Workspace) -> Result<(), Error> {
+    pub fn drop(&self, text: &Text<'_>, schema: &Schema) -> Result<(), Error> {
         let is_optional = text.word(2) == "if";
         let at = if is_optional { 4 } else { 2 };
         let name = text.word(at);
@@ -94,7 +88,7 @@ impl Views {
             return if is_optional { Ok(()) } else { Err(missing) };
         }
         let is_temporary = self.temporary.lock().iter().any(|view| view.name == name);
-        let dropped = self.change(is_temporary, schema, workspace, |views| {
+        let dropped = self.change(is_temporary, schema, |views| {
             views.retain(|view| view.name != name);
             Ok(())
         });
@@ -109,7 +103,6 @@ impl Views {
         &self,
         is_temporary: bool,
         schema: &Schema,
-        workspace: &Workspace,
         change: impl FnOnce(&mut Vec<View>) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let mut temporary = self.temporary.lock();
@@ -119,7 +112,7 @@ impl Views {
             let mut views = lists.concat();
             for last in 0..views.len() {
                 let select = format!("SELECT * FROM \"{}\"", views[last].name.replace('"', "\"\""));
-                let columns = columns(&views[..=last], &Text::new(&select)?, schema, workspace);
+                let columns = columns(&views[..=last], &Text::new(&select)?, schema);
                 views[last].columns = columns.map_err(Error::without_place)?;
             }
             *temporary = views.split_off(lists[0].len());
@@ -134,7 +127,7 @@ impl Views {
 }
 
 /// The query with those of the `views` that it may use, and the length of all that comes before its own text.
-pub fn spelled_out(views: &[View], query: &Text<'_>) -> (String, usize) {
+pub fn spelled_out(views: &[View], query: &Text<'_>, settings: &str) -> (String, usize) {
     let (mut words, mut used) = (query.words(), Vec::new());
     for View { name, definition, .. } in views.iter().rev() {
         if words.contains(name) {
@@ -144,22 +137,14 @@ pub fn spelled_out(views: &[View], query: &Text<'_>) -> (String, usize) {
     }
     let (open, close) =
         if used.is_empty() { (String::new(), "") } else { (format!("WITH {} (", used.join(", ")), "\n)") };
-    (format!("{open}{}{close}", query.text), open.len())
+    (format!("{settings}{open}{}{close}", query.text), settings.len() + open.len())
 }
 
 /// The columns that a query would return.
-pub fn columns(
-    views: &[View],
-    query: &Text<'_>,
-    schema: &Schema,
-    workspace: &Workspace,
-) -> Result<Vec<Heading>, Error> {
-    let (sql, prefix_len) = spelled_out(views, query);
-    let prepared =
-        workspace.prepare_locally(&sql).map_err(|error| Error::of_tables(error, prefix_len, query.text))?;
-    let described =
-        trefoil_sql::describe(schema, &prepared.sql).map_err(|SqlError { message, span, help }| {
-            Error::of_query(prepared.located(QueryError::Sql { message, span, help }), prefix_len, query.text)
-        });
-    Ok(described?.fields.iter().map(Heading::of).collect())
+pub fn columns(views: &[View], query: &Text<'_>, schema: &Schema) -> Result<Vec<Heading>, Error> {
+    let (sql, prefix_len) = spelled_out(views, query, "");
+    let parsed = trefoil_sql::parse(schema, &sql).map_err(|SqlError { message, span, help }| {
+        Error::of_query(QueryError::Sql { message, span, help }, prefix_len, query.text)
+    });
+    Ok(parsed?.fields.iter().map(Heading::of).collect())
 }

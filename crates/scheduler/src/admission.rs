@@ -2,19 +2,15 @@
 
 use std::time::Duration;
 
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, LONG_SHARE};
 use crate::job::Job;
-use crate::load::LONG_SHARE;
 
-/// A job that would take longer than this alone, rounds and bandwidth included, checkpoints every task. That adds about a
-/// fifth to its work, and a query pays it at every run, so a query may risk more than a merge.
-const MAX_QUERY_AT_RISK: Duration = Duration::from_secs(20);
-const MAX_MERGE_AT_RISK: Duration = Duration::from_secs(10);
+/// A job that would take longer than this alone, rounds and bandwidth included, checkpoints every task.
+const MAX_TIME_AT_RISK: Duration = Duration::from_secs(10);
 /// A merge whose outputs are smaller than this checkpoints them, since that costs next to nothing. Otherwise faults
 /// that come faster than a whole merge would keep uploads waiting for as long as they last.
 const SMALL_MERGE_BYTES: u64 = 32 << 20;
-/// The shares of the workers' memory for the outputs of jobs that do not checkpoint: of short ones and those that
-/// may borrow, and of other long ones.
+/// The shares of the workers' memory for the outputs of short jobs, and of long ones, that do not checkpoint.
 const SHORT_OUTPUTS_SHARE: f64 = 0.5;
 const LONG_OUTPUTS_SHARE: f64 = 0.2;
 
@@ -31,14 +27,13 @@ pub fn admit<'a>(job: &Job, others: impl Iterator<Item = &'a Job> + Clone, fleet
     let in_memory =
         promised_bytes(others.clone().filter(|it| it.is_long() == job.is_long()), Storage::Memory);
     let in_store = promised_bytes(others, Storage::Checkpoints);
-    let is_confined = job.is_background() || job.is_long() && !job.may_borrow;
-    let share = if is_confined { LONG_OUTPUTS_SHARE } else { SHORT_OUTPUTS_SHARE };
+    let share = if job.is_long() || job.is_background() { LONG_OUTPUTS_SHARE } else { SHORT_OUTPUTS_SHARE };
     let memory_room = (share * fleet.memory_bytes() as f64) as u64;
 
     let has_memory = in_memory + needed <= memory_room;
     // A coordinator refuses a query that its store could never hold, and a merge has to be tried in any case.
     let has_store = in_store + needed <= fleet.store_room_bytes() || job.is_background();
-    let prefers_store = fleet.time_alone(&job.size) > max_time_at_risk(job)
+    let prefers_store = fleet.time_alone(&job.size) > MAX_TIME_AT_RISK
         || job.summary().is_merge && needed < SMALL_MERGE_BYTES
         || !has_memory && (job.is_long() || job.is_background() || needed > memory_room);
     if prefers_store && has_store {
@@ -58,13 +53,9 @@ pub fn admit<'a>(job: &Job, others: impl Iterator<Item = &'a Job> + Clone, fleet
 /// from now on.
 pub fn has_outgrown_memory<'a>(job: &Job, others: impl Iterator<Item = &'a Job>, fleet: &Fleet) -> bool {
     job.storage == Some(Storage::Memory)
-        && job.own_time() > max_time_at_risk(job)
+        && job.own_time() > MAX_TIME_AT_RISK
         && promised_bytes(others, Storage::Checkpoints) + job.size.peak_output_bytes
             <= fleet.store_room_bytes()
-}
-
-fn max_time_at_risk(job: &Job) -> Duration {
-    if job.is_background() { MAX_MERGE_AT_RISK } else { MAX_QUERY_AT_RISK }
 }
 
 fn promised_bytes<'a>(jobs: impl Iterator<Item = &'a Job>, storage: Storage) -> u64 {

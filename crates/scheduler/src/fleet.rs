@@ -1,31 +1,241 @@
-//! The three parties' workers together.
+//! The three parties' workers: who has room, and who has which chunk in its cache.
 
-use std::collections::BTreeSet;
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
+use trefoil_protocol::job::JobId;
 use trefoil_protocol::schedule::{Capacity, Member, StoreRoom, WorkerId};
 use trefoil_wire::{PARTIES, Party};
 
-use crate::Time;
-use crate::crew::{Chunk, Crew, Need, Worker};
 use crate::job::Size;
-use crate::load::{Allowance, Charge, Claim};
+use crate::{STAGES_AHEAD, Time};
 
+/// The most attempts of short jobs, and of long ones, for each core. Each is a thread, with up to three for its proofs.
+const MAX_ATTEMPTS_PER_CORE: [u32; 2] = [64, 16];
+/// The share of a worker's memory that long jobs may take, outputs included. The rest is ready for short ones.
+pub const LONG_SHARE: f64 = 0.6;
+/// The share of its memory and threads up to which attempts of long jobs are placed, or any before their inputs exist.
+const EARLY_SHARE: f64 = 0.8;
 /// The time of a flight is the least of those that were seen lately: it rises by this part of the way to a longer one.
 const FLIGHT_RISE: f64 = 0.01;
 const MAX_FLIGHT: Duration = Duration::from_secs(1);
+/// A worker is notably slow if its tasks take this many times as long as the others'.
+const NOTABLE_RATIO: f64 = 1.5;
+/// One slow stage among many workers is chance, and moving a chunk costs a read of the store. So a worker counts as
+/// slow only after this many in a row.
+const SLOW_STAGES: u32 = 3;
+/// A worker's usual partner is passed over only if it is this many times as busy as another.
+const PARTNER_SLACK: f64 = 1.5;
+const MAX_SLOWNESS: f64 = 64.0;
 /// How soon a worker's slowness is forgotten, if nothing confirms it.
 const SLOWNESS_HALF_LIFE: Duration = Duration::from_secs(30);
+const MAX_HOMES: usize = 1 << 20;
 
-/// One worker of each party.
-pub type Team = [WorkerId; PARTIES];
+/// What an attempt takes of each of its workers while it runs, or waits for its inputs.
+#[derive(Clone, Copy)]
+pub struct Claim {
+    pub job: JobId,
+    /// What it gives back when it ends.
+    pub bytes: u64,
+    /// What it keeps.
+    pub output_bytes: u64,
+    pub is_long: bool,
+    /// How many stages of gates it waits for.
+    pub ahead: u32,
+}
 
+/// An attempt that is to be placed.
+pub struct Need {
+    pub claim: Claim,
+    pub chunk: usize,
+    /// The number of tasks in its stage.
+    pub chunks: usize,
+    /// Whether it reads planes that its chunk's home has in its cache.
+    pub has_home: bool,
+    /// Whether its job gets one attempt on each worker, however full that is.
+    pub is_protected: bool,
+    /// For a long job: the share of the memory that more urgent long jobs are about to need.
+    pub reserved_share: f64,
+    /// Taken only if there is no other.
+    pub avoid: Vec<WorkerId>,
+}
+
+/// What an attempt takes of each of its workers.
+pub enum Charge {
+    /// Outputs that wait for their readers.
+    Held {
+        bytes: u64,
+        is_long: bool,
+    },
+    /// An attempt that is not expected to end, but still has its memory.
+    Stuck {
+        bytes: u64,
+        is_long: bool,
+    },
+    Working(Claim),
+}
+
+#[derive(Default)]
+struct Load {
+    bytes: u64,
+    /// The part of `bytes` that long jobs have.
+    long_bytes: u64,
+    has_stuck: bool,
+    /// Of working attempts: those of short jobs, then those of long ones.
+    attempts: [u32; 2],
+    /// For each job, the memory of its attempts by how far ahead they are. Those that are further ahead run later,
+    /// in the memory that the others give back, so only the largest sum counts.
+    levels: BTreeMap<JobId, [u64; STAGES_AHEAD as usize + 1]>,
+}
+
+impl Load {
+    fn level(claim: &Claim) -> usize {
+        claim.ahead.min(STAGES_AHEAD) as usize
+    }
+
+    /// The memory that `claim` would add, beside its outputs.
+    fn extra_bytes(&self, claim: &Claim) -> u64 {
+        let levels = self.levels.get(&claim.job).copied().unwrap_or_default();
+        (levels[Self::level(claim)] + claim.bytes).saturating_sub(levels.into_iter().fold(0, u64::max))
+    }
+
+    fn add(&mut self, charge: &Charge) {
+        let (bytes, is_long) = match *charge {
+            Charge::Held { bytes, is_long } | Charge::Stuck { bytes, is_long } => (bytes, is_long),
+            Charge::Working(claim) => {
+                let extra_bytes = self.extra_bytes(&claim) + claim.output_bytes;
+                self.attempts[usize::from(claim.is_long)] += 1;
+                self.levels.entry(claim.job).or_default()[Self::level(&claim)] += claim.bytes;
+                (extra_bytes, claim.is_long)
+            }
+        };
+        self.has_stuck |= matches!(charge, Charge::Stuck { .. });
+        self.bytes += bytes;
+        self.long_bytes += if is_long { bytes } else { 0 };
+    }
+}
+
+struct Worker {
+    member: Member,
+    /// 1 for a worker as fast as the others.
+    slowness: f64,
+    /// In how many of its last stages it was notably slow.
+    slow_stages: u32,
+    /// How many chunks are at home here, by the number of chunks in their table.
+    homes: BTreeMap<usize, u32>,
+    load: Load,
+}
+
+impl Worker {
+    fn speed(&self) -> f64 {
+        f64::from(self.member.capacity.cores.max(1)) / self.slowness
+    }
+
+    fn homes_among(&self, chunks: usize) -> f64 {
+        self.homes.get(&chunks).map_or(0.0, |&count| count.into())
+    }
+
+    fn has_room(&self, need: &Need) -> bool {
+        let (load, claim) = (&self.load, &need.claim);
+        // One attempt of each kind is always taken, so that too little memory means slow and never stuck.
+        let is_first = load.attempts[usize::from(claim.is_long)] == 0
+            || need.is_protected && !load.levels.contains_key(&claim.job);
+        is_first && claim.ahead == 0 || self.can_hold(claim, need.reserved_share)
+    }
+
+    fn can_hold(&self, claim: &Claim, reserved_share: f64) -> bool {
+        let (load, capacity, extra_bytes) = (&self.load, self.member.capacity, self.load.extra_bytes(claim));
+        let within = |bytes: u64, share: f64| {
+            (bytes + extra_bytes + claim.output_bytes) as f64 <= share * capacity.memory_bytes as f64
+        };
+        let (kind, is_early) = (usize::from(claim.is_long), claim.ahead > 0);
+        let max_attempts = f64::from(MAX_ATTEMPTS_PER_CORE[kind]) * f64::from(capacity.cores.max(1));
+        let has_threads =
+            f64::from(load.attempts[kind]) < max_attempts * if is_early { EARLY_SHARE } else { 1.0 };
+        let has_memory = match claim.is_long {
+            true => within(load.bytes, EARLY_SHARE) && within(load.long_bytes, LONG_SHARE - reserved_share),
+            false => within(load.bytes, if is_early && extra_bytes > 0 { EARLY_SHARE } else { 1.0 }),
+        };
+        has_threads && has_memory
+    }
+}
+
+/// One party's workers.
+#[derive(Default)]
+struct Crew {
+    workers: BTreeMap<WorkerId, Worker>,
+    /// The sum of their speeds.
+    speed: f64,
+    /// The worker that has a chunk in its cache, by the chunk's number and the number of chunks.
+    homes: HashMap<(usize, usize), WorkerId>,
+    store: StoreRoom,
+    /// From the scheduler to the party, once that has been timed.
+    flight: Option<Duration>,
+}
+
+impl Crew {
+    fn available(&self) -> impl Iterator<Item = &Worker> {
+        let heard = || self.workers.values().filter(|worker| !worker.member.suspected);
+        let all_drain = heard().all(|worker| worker.member.draining);
+        heard().filter(move |worker| all_drain || !worker.member.draining)
+    }
+
+    /// A query's task waits for room at its chunk's home, where its stored planes and its inputs are. Other tasks
+    /// go to the worker at the place `partner` if they can: each new pair of workers costs a dozen connections.
+    fn choose(&mut self, need: &Need, partner: Option<usize>) -> Option<WorkerId> {
+        let home = if need.has_home { self.home(need.chunk, need.chunks) } else { None };
+        let avoided = |worker: &Worker| need.avoid.contains(&worker.member.id);
+        // With fewer chunks than workers, homes alone would leave some idle while others queue.
+        let crowded = |worker: &Worker| {
+            let attempts = worker.load.attempts[usize::from(need.claim.is_long)];
+            need.chunks < self.workers.len() && attempts / 4 >= worker.member.capacity.cores
+        };
+        let home = home.map(|home| &self.workers[&home]);
+        if let Some(home) = home.filter(|home| {
+            !home.member.suspected && !home.member.draining && !avoided(home) && !crowded(home)
+        }) {
+            match (home.has_room(need), home.load.has_stuck) {
+                (true, _) => return Some(home.member.id),
+                (false, false) => return None,
+                // Its room may be long in coming.
+                (false, true) => {}
+            }
+        }
+        let busy = |worker: &Worker| f64::from(worker.load.attempts.iter().sum::<u32>() + 1) / worker.speed();
+        let candidates = self.available().filter(|worker| worker.has_room(need));
+        let partner = partner.and_then(|place| self.workers.keys().nth(place % self.workers.len().max(1)));
+        let cost = |worker: &Worker| {
+            busy(worker) / if Some(&worker.member.id) == partner { PARTNER_SLACK } else { 1.0 }
+        };
+        let best = candidates.min_by(|a, b| avoided(a).cmp(&avoided(b)).then(cost(a).total_cmp(&cost(b))));
+        best.map(|worker| worker.member.id)
+    }
+
+    /// A chunk's home. It moves only if its worker has gone, or has more than its share.
+    fn home(&mut self, chunk: usize, chunks: usize) -> Option<WorkerId> {
+        if let Some(home) = self.homes.get(&(chunk, chunks)).and_then(|home| self.workers.get_mut(home)) {
+            // A share is rounded up, but a slow worker's down: even one task on it may be the last to end.
+            let most = chunks as f64 * home.speed() / self.speed + 1.0 / home.slowness;
+            if home.homes_among(chunks) < most {
+                return Some(home.member.id);
+            }
+            home.homes.entry(chunks).and_modify(|count| *count = count.saturating_sub(1));
+        }
+        self.homes.remove(&(chunk, chunks));
+        let fullness = |worker: &Worker| (worker.homes_among(chunks) + 1.0) / worker.speed();
+        let home = self.workers.values_mut().min_by(|a, b| fullness(a).total_cmp(&fullness(b)))?;
+        *home.homes.entry(chunks).or_default() += 1;
+        self.homes.insert((chunk, chunks), home.member.id);
+        Some(home.member.id)
+    }
+}
+
+/// All three parties' workers.
 #[derive(Default)]
 pub struct Fleet {
     crews: [Crew; PARTIES],
     last_pass: Time,
-    /// The workers that have come, gone or changed since the jobs were last told.
-    changed: BTreeSet<(Party, WorkerId)>,
     /// What the party with least has: cores, bytes of memory, and megabits a second.
     cores: u64,
     memory_bytes: u64,
@@ -34,29 +244,30 @@ pub struct Fleet {
 
 impl Fleet {
     pub fn replace(&mut self, party: Party, members: &[Member]) {
-        let crew = &mut self.crews[party];
-        let gone = crew.workers.extract_if(.., |id, _| members.iter().all(|member| member.id != *id));
-        self.changed.extend(gone.map(|(id, _)| (party, id)));
-        self.changed.extend(members.iter().map(|member| (party, member.id)));
-        members.iter().for_each(|&member| crew.insert(member));
+        self.crews[party].workers.retain(|id, _| members.iter().any(|member| member.id == *id));
+        members.iter().for_each(|&member| self.insert(party, member));
         self.take_stock();
     }
 
     pub fn update(&mut self, party: Party, member: Member) {
-        self.changed.insert((party, member.id));
-        self.crews[party].insert(member);
+        self.insert(party, member);
         self.take_stock();
     }
 
-    pub fn remove(&mut self, party: Party, worker: WorkerId) {
-        if self.crews[party].workers.remove(&worker).is_some() {
-            self.changed.insert((party, worker));
-            self.take_stock();
-        }
+    fn insert(&mut self, party: Party, member: Member) {
+        let new = || Worker {
+            member,
+            slowness: 1.0,
+            slow_stages: 0,
+            homes: BTreeMap::new(),
+            load: Load::default(),
+        };
+        self.crews[party].workers.entry(member.id).or_insert_with(new).member = member;
     }
 
-    pub fn take_changed(&mut self) -> BTreeSet<(Party, WorkerId)> {
-        std::mem::take(&mut self.changed)
+    pub fn remove(&mut self, party: Party, worker: WorkerId) {
+        self.crews[party].workers.remove(&worker);
+        self.take_stock();
     }
 
     /// Whether a worker is suspected, or `None` if it has gone.
@@ -66,12 +277,6 @@ impl Fleet {
 
     pub fn is_manned(&self) -> bool {
         self.crews.iter().all(|crew| !crew.workers.is_empty())
-    }
-
-    /// Whether no worker is charged with anything.
-    #[cfg(test)]
-    pub fn is_idle(&self) -> bool {
-        self.crews.iter().all(Crew::is_idle)
     }
 
     /// Whether an attempt could be placed on other workers than it was.
@@ -128,108 +333,76 @@ impl Fleet {
         self.time_busy(size) + flight * size.rounds
     }
 
+    /// Forgets all loads, which the jobs then charge afresh.
     pub fn begin_pass(&mut self, now: Time) {
         let kept = 0.5_f64.powf((now - self.last_pass).div_duration_f64(SLOWNESS_HALF_LIFE));
         self.last_pass = now;
-        self.crews.iter_mut().for_each(|crew| crew.forget_slowness(kept));
-    }
-
-    /// Takes back what an attempt on `team` was charged `before`, and charges it anew.
-    pub fn recharge(&mut self, team: &Team, before: Option<Charge>, after: Option<Charge>) {
-        if before == after {
-            return;
-        }
-        for (crew, &id) in self.crews.iter_mut().zip(team) {
-            crew.change_load(id, |load| {
-                before.inspect(|charge| load.remove(charge));
-                after.inspect(|charge| load.add(charge));
-            });
+        for crew in &mut self.crews {
+            for worker in crew.workers.values_mut() {
+                worker.load = Load::default();
+                worker.slowness = 1.0 + (worker.slowness - 1.0) * kept;
+            }
+            crew.speed = crew.workers.values().map(Worker::speed).sum();
+            if crew.homes.len() > MAX_HOMES {
+                crew.homes.clear();
+                crew.workers.values_mut().for_each(|worker| worker.homes.clear());
+            }
         }
     }
 
-    /// Whether `claim` fits on each worker of `team`, beside what it has been charged.
-    pub fn can_hold(&self, team: &Team, claim: &Claim, allowance: Allowance) -> bool {
-        self.crews.iter().zip(team).all(|(crew, id)| {
-            let worker = crew.workers.get(id);
-            worker.is_none_or(|worker| crew.load(*id).can_hold(worker.member.capacity, claim, allowance))
-        })
+    pub fn charge(&mut self, workers: &[WorkerId; PARTIES], charge: &Charge) {
+        for (crew, id) in self.crews.iter_mut().zip(workers) {
+            crew.workers.entry(*id).and_modify(|worker| worker.load.add(charge));
+        }
     }
 
-    /// Finds room on one worker of each party: on those that have the task's `lane`, if they can take it.
-    pub fn choose(&self, need: &Need, lane: Option<Team>) -> Option<Team> {
-        let ([a, b, c], lane_at) = (&self.crews, |party: Party| lane.map(|team| team[party]));
-        let first = a.choose(need, lane_at(0), None)?;
+    /// Whether `claim` fits on each of `workers`, beside what they have been charged.
+    pub fn can_hold(&self, workers: &[WorkerId; PARTIES], claim: &Claim) -> bool {
+        let mut workers = self.crews.iter().zip(workers).filter_map(|(crew, id)| crew.workers.get(id));
+        workers.all(|worker| worker.can_hold(claim, 0.0))
+    }
+
+    /// Makes `workers` the homes of a chunk that has none: an earlier scheduler has filled their caches with it.
+    pub fn adopt_homes(&mut self, chunk: usize, chunks: usize, workers: &[WorkerId; PARTIES]) {
+        for (crew, id) in self.crews.iter_mut().zip(workers) {
+            if let Some(worker) = crew.workers.get_mut(id)
+                && let Entry::Vacant(home) = crew.homes.entry((chunk, chunks))
+            {
+                *worker.homes.entry(chunks).or_default() += 1;
+                home.insert(*id);
+            }
+        }
+    }
+
+    /// Takes room on one worker of each party, or on none.
+    pub fn reserve(&mut self, need: &Need) -> Option<[WorkerId; PARTIES]> {
+        let [a, b, c] = &mut self.crews;
+        let first = a.choose(need, None)?;
         let place = Some(a.workers.range(..first).count());
-        Some([first, b.choose(need, lane_at(1), place)?, c.choose(need, lane_at(2), place)?])
+        let workers = [first, b.choose(need, place)?, c.choose(need, place)?];
+        self.charge(&workers, &Charge::Working(need.claim));
+        Some(workers)
     }
 
     /// Learns who is slow from the times that the attempts of one stage took, which should all be `usual`.
-    pub fn learn(&mut self, timings: &[(Duration, Team)], usual: Duration) {
+    pub fn learn(&mut self, timings: &[(Duration, [WorkerId; PARTIES])], usual: Duration) {
         for (party, crew) in self.crews.iter_mut().enumerate() {
-            crew.learn(timings.iter().map(|(time, team)| (*time, team[party])), usual);
+            let mut totals = BTreeMap::<WorkerId, (Duration, u32)>::new();
+            for (time, workers) in timings {
+                let (sum, count) = totals.entry(workers[party]).or_default();
+                (*sum, *count) = (*sum + *time, *count + 1);
+            }
+            for (id, (sum, count)) in totals {
+                let Some(worker) = crew.workers.get_mut(&id) else { continue };
+                // Shares are rounded to whole chunks, and one that has more than its due is slower through no fault.
+                let excess = f64::from(count) / (timings.len() as f64 * worker.speed() / crew.speed).max(1.0);
+                let ratio = (sum / count).div_duration_f64(usual) / excess.max(1.0);
+                worker.slow_stages = if ratio > NOTABLE_RATIO { worker.slow_stages + 1 } else { 0 };
+                // A known laggard's share is tuned finely.
+                if worker.slowness > NOTABLE_RATIO || worker.slow_stages >= SLOW_STAGES {
+                    worker.slowness = (worker.slowness * ratio).clamp(1.0, MAX_SLOWNESS);
+                }
+            }
         }
-    }
-}
-
-/// What [`crate::lanes`] needs to know.
-impl Fleet {
-    /// For each of so many `chunks`, the workers that have it in their caches.
-    pub fn homes(&mut self, chunks: usize) -> Option<Vec<Team>> {
-        let [a, b, c] = self.crews.each_mut().map(|crew| crew.homes(chunks));
-        Some(a?.into_iter().zip(b?).zip(c?).map(|((a, b), c)| [a, b, c]).collect())
-    }
-
-    /// Makes `team` the home of a chunk that has none: an earlier scheduler has filled their caches with it.
-    pub fn adopt_home(&mut self, chunk: Chunk, team: &Team) {
-        self.crews.iter_mut().zip(team).for_each(|(crew, &id)| crew.adopt_home(chunk, id));
-    }
-
-    /// The usual partners: the workers that have the same place in their parties.
-    pub fn teams(&self) -> Vec<Team> {
-        let crews = self.crews.each_ref().map(|crew| crew.workers.keys().copied().collect::<Vec<_>>());
-        let count = if self.is_manned() { crews.iter().map(Vec::len).fold(0, usize::max) } else { 0 };
-        (0..count).map(|place| crews.each_ref().map(|crew| crew[place % crew.len()])).collect()
-    }
-
-    fn all_of(&self, team: &Team, test: impl Fn(&Worker) -> bool) -> bool {
-        self.crews.iter().zip(team).all(|(crew, id)| crew.workers.get(id).is_some_and(&test))
-    }
-
-    pub fn takes_work(&self, team: &Team) -> bool {
-        self.all_of(team, Worker::takes_work)
-    }
-
-    /// Whether all three take work, and are not known to be slow.
-    pub fn is_fit(&self, team: &Team) -> bool {
-        self.all_of(team, |worker| worker.takes_work() && !worker.is_slow())
-    }
-
-    pub fn add_backlog(&mut self, team: &Team, work: u64) {
-        for (crew, &id) in self.crews.iter_mut().zip(team) {
-            crew.change_load(id, |load| load.backlog += work);
-        }
-    }
-
-    pub fn remove_backlog(&mut self, team: &Team, work: u64) {
-        for (crew, &id) in self.crews.iter_mut().zip(team) {
-            crew.change_load(id, |load| load.backlog -= work);
-        }
-    }
-
-    /// The nanoseconds until the busiest worker of `team` would be through its backlog, and `more_work`.
-    pub fn backlog_ns(&self, team: &Team, more_work: u64) -> f64 {
-        let of = |(crew, id): (&Crew, &WorkerId)| {
-            let work = (crew.load(*id).backlog + more_work) as f64;
-            crew.workers.get(id).map_or(f64::INFINITY, |worker| work / worker.speed())
-        };
-        self.crews.iter().zip(team).map(of).fold(0.0, f64::max)
-    }
-
-    /// The same if each party's backlog were spread evenly.
-    pub fn even_backlog_ns(&self) -> f64 {
-        let of = |crew: &Crew| {
-            crew.workers.keys().map(|&id| crew.load(id).backlog as f64).sum::<f64>() / crew.speed
-        };
-        self.crews.iter().map(of).fold(0.0, f64::max)
     }
 }

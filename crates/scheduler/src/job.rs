@@ -1,26 +1,37 @@
-//! One job: how it stands among the others, and where its missing tasks go.
+//! One job's attempts: which are healthy, which are missing, and which are of no more use.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use trefoil_protocol::job::{Class, JobId};
-use trefoil_protocol::schedule::{AttemptName, Placement, Progress, SchedulerCommand, WorkerId};
-use trefoil_protocol::summary::{GraphSummary, TaskIndex};
+use trefoil_protocol::schedule::{AttemptName, Placement, Progress, WorkerId};
+use trefoil_protocol::summary::{GraphSummary, StageSummary, TaskCost, TaskIndex};
 use trefoil_wire::{PARTIES, Party};
 
 use crate::Time;
 use crate::admission::Storage;
-use crate::crew::{Chunk, Need};
-use crate::fleet::Fleet;
-use crate::lanes::{Lanes, SecondHomes};
-use crate::load::Allowance;
-use crate::tasks::{Context, Placeable, Tasks};
-use crate::timing::Moment;
+use crate::fleet::{Charge, Claim, Fleet};
 
-/// Where each task reads all of the stage before, a little news can cost a million steps. So a job rests this long for
-/// each step of its last review, which is several times what the step took, and others need not wait for the scheduler.
-const REST_PER_STEP: Duration = Duration::from_nanos(250);
+/// The tasks of a stage cost the same, so one is late once it has taken this many times as long as is usual in its
+/// stage, and [`LATE_SLACK`] more. Tasks of long jobs get the processors unevenly, and so more patience.
+const LATE_FACTOR: [u32; 2] = [2, 4];
+const LATE_SLACK: Duration = Duration::from_millis(250);
+/// With nothing to compare it to, a task is late only after this long, and a generous time for its cost.
+const LATE_ALONE: Duration = Duration::from_secs(5);
+/// A task is tried again when it is late, and a third time if that attempt takes this many times as long again.
+const VERY_LATE_FACTOR: u32 = 3;
+/// A task that keeps failing waits this long before its third try, and twice as long before each further one.
+const FIRST_BACKOFF: Duration = Duration::from_millis(20);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// After this many attempts a task is no longer placed early: each new attempt at any input would need another.
+const EARLY_TRIES: u32 = 3;
+const HEDGING_TRIES: u32 = 8;
+/// A review follows every link between two tasks, and a large merge has millions. So a long job rests this long for
+/// each between two reviews, and short ones need not wait for the scheduler.
+const REST_PER_LINK: Duration = Duration::from_nanos(50);
+const MIN_REST: Duration = Duration::from_millis(10);
 const MAX_REST: Duration = Duration::from_millis(300);
 /// A long job keeps room for so many of its next stages from less urgent ones.
 const STAGES_RESERVED: usize = 2;
@@ -50,14 +61,104 @@ impl Size {
     }
 }
 
-/// What a job's placements draw on, beside the fleet.
-pub struct Supplies<'a> {
-    pub second_homes: &'a mut SecondHomes,
-    pub next_serial: &'a mut u64,
-    /// How much more of its checkpoints may stay in memory too.
-    pub cache_room_bytes: u64,
-    /// See [`Allowance::reserved_share`].
-    pub reserved_share: f64,
+/// A time by the scheduler's clock, and by a job's own, which is slow while other jobs come first.
+#[derive(Clone, Copy, Default)]
+struct Moment {
+    real: Time,
+    own: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Health {
+    /// It is dropped.
+    Lost,
+    /// It runs on, but another attempt is placed beside it.
+    Doubtful,
+    Healthy,
+}
+
+struct Attempt {
+    placement: Placement,
+    /// `None` where a party does not have it.
+    progress: [Option<Progress>; PARTIES],
+    failed: bool,
+    late: bool,
+    /// It has read its inputs and they are settled, so it no longer matters what becomes of them.
+    independent: bool,
+    /// Since when it has had nothing to wait for.
+    ready_since: Option<Moment>,
+    /// How many stages of gates it waits for.
+    ahead: u32,
+    health: Health,
+}
+
+impl Attempt {
+    fn new(placement: Placement, progress: Option<Progress>) -> Self {
+        Self {
+            placement,
+            progress: [progress; PARTIES],
+            failed: false,
+            late: false,
+            independent: false,
+            ready_since: None,
+            ahead: 0,
+            health: Health::Healthy,
+        }
+    }
+
+    fn has_reached(&self, progress: Progress) -> bool {
+        self.progress.iter().all(|&at| at >= Some(progress))
+    }
+
+    fn is_settled(&self) -> bool {
+        self.has_reached(Progress::Settled)
+    }
+
+    /// How many stages of gates a reader of its outputs waits for.
+    fn reader_ahead(&self) -> u32 {
+        if self.has_reached(Progress::Computed) { 0 } else { self.ahead + 1 }
+    }
+}
+
+#[derive(Clone, Default)]
+struct TaskState {
+    /// The healthy attempt that has come furthest.
+    best: Option<AttemptName>,
+    tries: u32,
+    failures: u32,
+    not_before: Time,
+    /// How many of its attempts have been late.
+    late_attempts: u32,
+    /// The workers of its last attempt that was late, or that failed when others had failed already.
+    avoid: Option<[WorkerId; PARTIES]>,
+}
+
+impl TaskState {
+    /// An attempt has failed though its workers and inputs seem sound. Once may be chance.
+    fn fail_unexplained(&mut self, workers: [WorkerId; PARTIES], now: Time) {
+        self.failures += 1;
+        if let Some(doublings) = self.failures.checked_sub(2) {
+            self.not_before = now + MAX_BACKOFF.min(FIRST_BACKOFF * (1 << doublings.min(16)));
+            self.avoid = Some(workers);
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+struct StageState {
+    timings: Vec<(Duration, [WorkerId; PARTIES])>,
+    /// The time that it took half of the stage's tasks to settle.
+    usual: Option<Duration>,
+    settled: usize,
+}
+
+/// What a job needs done now.
+pub struct Review {
+    /// Tasks that need an attempt, each after its inputs.
+    pub missing: Vec<TaskIndex>,
+    pub dropped: Vec<AttemptName>,
+    /// If the job is done: an attempt for each final task.
+    pub winners: Option<Vec<AttemptName>>,
 }
 
 #[derive(Default)]
@@ -73,8 +174,6 @@ pub struct Job {
     pub owners_backlog: f64,
     /// Whether it gets a share of the workers however many more urgent jobs there are.
     pub is_protected: bool,
-    /// Whether, if it is long, it may use the memory that is kept for short jobs while they leave it idle.
-    pub may_borrow: bool,
     /// When no other job last came before it.
     pub last_led: Time,
     /// How fast its own clock goes. Its tasks take as long as other jobs leave them, and that does not make them late.
@@ -86,22 +185,30 @@ pub struct Job {
     /// The memory that it lacks for its next stages.
     pub upcoming_bytes: u64,
     is_long: bool,
-    /// Whether its attempts are charged as those of a long job.
-    is_charged_as_long: bool,
+    /// It has become long since it began, and may have more memory than long jobs get.
+    must_shrink: bool,
     work_left: u64,
     clock: Moment,
-    /// When its last review began, and how many steps its tasks had taken until then.
-    last_review: (Time, u64),
+    rest: Duration,
+    next_review: Time,
+    summary: Arc<GraphSummary>,
     class: Option<Class>,
-    tasks: Tasks,
-    lanes: Lanes,
+    /// In the order of their tasks, and so each after its inputs.
+    attempts: BTreeMap<AttemptName, Attempt>,
+    tasks: Vec<TaskState>,
+    stages: Vec<StageState>,
+    /// Of any one task.
+    max_tries: u32,
 }
 
 impl Job {
     pub fn describe(&mut self, summary: Arc<GraphSummary>, class: Class, now: Time) {
+        self.tasks = vec![TaskState::default(); summary.tasks.len()];
+        self.stages = vec![StageState::default(); summary.stages.len()];
         self.size = Size::of(&summary);
-        self.tasks.describe(summary);
-        (self.class, self.work_left) = (Some(class), self.size.work);
+        let links: usize = summary.tasks.iter().map(|task| task.inputs.len()).sum();
+        self.rest = REST_PER_LINK.mul_f64(links as f64).clamp(MIN_REST, MAX_REST);
+        (self.summary, self.class, self.work_left) = (summary, Some(class), self.size.work);
         (self.arrived, self.last_led, self.clock.real) = (now, now, now);
     }
 
@@ -110,6 +217,7 @@ impl Job {
     }
 
     pub fn set_long(&mut self, is_long: bool) {
+        self.must_shrink |= is_long && !self.is_long && self.storage.is_some();
         self.is_long = is_long;
     }
 
@@ -129,7 +237,7 @@ impl Job {
     }
 
     pub fn summary(&self) -> &Arc<GraphSummary> {
-        self.tasks.summary()
+        &self.summary
     }
 
     pub fn class(&self) -> Option<&Class> {
@@ -149,159 +257,322 @@ impl Job {
     }
 
     pub fn is_to_be_reviewed(&self, now: Time) -> bool {
-        let (began, steps_before) = self.last_review;
-        let rest = REST_PER_STEP.mul_f64((self.tasks.steps() - steps_before) as f64).min(MAX_REST);
-        self.can_run() && (now >= began + rest || self.is_long != self.is_charged_as_long)
+        self.can_run() && (!self.is_long || now >= self.next_review)
     }
 
     pub fn has_begun(&self) -> bool {
-        self.storage.is_some() || self.tasks.has_attempts()
-    }
-
-    /// The size of its checkpoints that are, or will be, in the workers' memory too.
-    pub fn cached_bytes(&self) -> u64 {
-        self.tasks.cached_bytes()
-    }
-
-    fn context(&self, job: JobId) -> Context {
-        Context { job, is_long: self.is_long, is_background: self.is_background(), clock: self.clock }
-    }
-
-    fn chunk_of(&self, task: TaskIndex) -> Chunk {
-        Chunk { number: self.summary().task(task).chunk, of: self.summary().stage_of(task).tasks.len() }
+        self.storage.is_some() || !self.attempts.is_empty()
     }
 
     /// Tells the fleet where an earlier scheduler has run the job's chunks.
     pub fn adopt_homes(&self, fleet: &mut Fleet) {
-        for placement in self.tasks.placements() {
-            fleet.adopt_home(self.chunk_of(placement.name.task), &placement.workers);
+        for (name, attempt) in self.attempts.range(..AttemptName { task: self.tasks.len(), serial: 0 }) {
+            let (chunk, chunks) =
+                (self.summary.task(name.task).chunk, self.summary.stage_of(name.task).tasks.len());
+            fleet.adopt_homes(chunk, chunks, &attempt.placement.workers);
         }
     }
 
     pub fn open_at(&mut self, party: Party, attempts: Vec<(Placement, Progress)>) {
         (self.open[party], self.finished) = (true, false);
-        self.tasks.open_at(party, attempts);
+        for attempt in self.attempts.values_mut() {
+            // While a coordinator was away, no news did not mean no progress.
+            (attempt.progress[party], attempt.ready_since) = (None, None);
+        }
+        for (placement, progress) in attempts {
+            let attempt =
+                self.attempts.entry(placement.name).or_insert_with(|| Attempt::new(placement, None));
+            attempt.progress[party] = Some(progress);
+        }
     }
 
     /// Returns all attempts: with one party's part gone, none is of any use.
-    pub fn close_at(&mut self, party: Party, fleet: &mut Fleet) -> Vec<AttemptName> {
+    pub fn close_at(&mut self, party: Party) -> impl Iterator<Item = AttemptName> {
         (self.open[party], self.storage) = (false, None);
-        self.release(fleet)
-    }
-
-    /// Gives back all that it has of the workers, and returns its attempts.
-    pub fn release(&mut self, fleet: &mut Fleet) -> Vec<AttemptName> {
-        self.lanes.release(fleet);
-        self.tasks.clear(fleet)
+        std::mem::take(&mut self.attempts).into_keys()
     }
 
     pub fn advance(&mut self, party: Party, name: AttemptName, progress: Progress, now: Time) {
-        self.tasks.advance(party, name, progress, Moment { real: now, ..self.clock });
+        let Some(attempt) = self.attempts.get_mut(&name).filter(|attempt| !attempt.is_settled()) else {
+            return;
+        };
+        let had_inputs = attempt.has_reached(Progress::Running);
+        attempt.progress[party] = attempt.progress[party].max(Some(progress));
+        // The time that a cold cache took tells nothing of the workers' speed.
+        if !had_inputs && attempt.has_reached(Progress::Running) {
+            attempt.ready_since = attempt.ready_since.and(Some(Moment { real: now, ..self.clock }));
+        }
+        if let Some(since) = attempt.ready_since.filter(|_| attempt.is_settled()) {
+            let stage = &mut self.stages[self.summary.tasks[name.task].stage];
+            stage.timings.push((now - since.real, attempt.placement.workers));
+            stage.settled += 1;
+        }
     }
 
     pub fn fail(&mut self, name: AttemptName) {
-        self.tasks.fail(name);
+        self.attempts.entry(name).and_modify(|attempt| attempt.failed = true);
     }
 
-    pub fn reconsider(&mut self, workers: &BTreeSet<(Party, WorkerId)>) {
-        self.tasks.reconsider(workers);
+    pub fn add(&mut self, placement: Placement, ahead: u32) {
+        let name = placement.name;
+        let ready_since = (ahead == 0).then_some(self.clock);
+        self.attempts
+            .insert(name, Attempt { ahead, ready_since, ..Attempt::new(placement, Some(Progress::Placed)) });
+        let state = &mut self.tasks[name.task];
+        (state.best, state.tries) = (Some(name), state.tries + 1);
+        self.max_tries = self.max_tries.max(state.tries);
     }
 
-    /// Takes in the news since its last review, and returns the commands that end attempts or the job.
-    pub fn review(&mut self, id: JobId, fleet: &mut Fleet) -> Vec<SchedulerCommand> {
-        let (context, mut dropped) = (self.context(id), Vec::new());
-        self.last_review = (self.clock.real, self.tasks.steps());
-        if std::mem::replace(&mut self.is_charged_as_long, self.is_long) != self.is_long {
-            // It may have more memory than long jobs get.
-            let must_shrink = self.is_long && self.storage.is_some();
-            let allowance = Allowance { may_borrow: self.may_borrow, ..Allowance::default() };
-            dropped = self.tasks.change_kind(context, must_shrink.then_some(allowance), fleet);
-        }
-        let Some(changes) = self.tasks.review(context, fleet) else { return Vec::new() };
-        for task in changes.computed {
-            self.lanes.advance(self.chunk_of(task), self.summary().stage_of(task).cost.work, fleet);
-        }
-        self.measure_what_is_left();
-        let winners = self.tasks.winners();
-        self.finished = winners.is_some();
-        if self.finished {
-            self.lanes.release(fleet);
-        }
-        let finish = winners.map(|winners| SchedulerCommand::Finish(id, winners));
-        let drops = dropped.into_iter().chain(changes.dropped).map(|name| SchedulerCommand::Drop(id, name));
-        finish.into_iter().chain(drops).collect()
+    /// The attempts that a new attempt at `task` would read, and how many stages it would wait; or `None` if it
+    /// cannot be placed yet.
+    pub fn inputs_for(&self, task: TaskIndex, now: Time) -> Option<(Vec<AttemptName>, u32)> {
+        let mut ahead = 0;
+        let input = |&input: &TaskIndex| {
+            let name = self.tasks[input].best?;
+            let attempt = self.attempts.get(&name)?;
+            ahead = attempt.reader_ahead().max(ahead);
+            // A checkpoint is written only when it is settled.
+            (attempt.is_settled() || !attempt.placement.checkpoint).then_some(name)
+        };
+        let inputs = self.summary.tasks[task].inputs.iter().map(input).collect::<Option<_>>()?;
+        let TaskState { not_before, tries, .. } = self.tasks[task];
+        (not_before <= now && (ahead == 0 || tries < EARLY_TRIES)).then_some((inputs, ahead))
     }
 
-    fn measure_what_is_left(&mut self) {
-        let stages = self.tasks.summary().stages.iter().zip(self.tasks.unfinished());
-        let left = stages.map(|(stage, it)| (stage.cost, it.missing + it.running, it.running));
-        let left = left.filter(|&(_, tasks, _)| tasks > 0);
-        self.work_left = left.clone().map(|(cost, tasks, _)| tasks * cost.work).sum();
-        let next = left.clone().take(STAGES_RESERVED).map(|(cost, tasks, _)| tasks * cost.working_bytes);
-        let running_bytes = left.map(|(cost, _, running)| running * cost.working_bytes).sum();
-        self.upcoming_bytes = next.max().unwrap_or(0).saturating_sub(running_bytes);
+    pub fn workers_to_avoid(&self, task: TaskIndex) -> Vec<WorkerId> {
+        self.tasks[task].avoid.into_iter().flatten().collect()
     }
 
-    /// Places what it can of its missing tasks. Notes whether there was room for all whose inputs are ready.
-    pub fn place(&mut self, id: JobId, fleet: &mut Fleet, mut supplies: Supplies) -> Vec<Placement> {
-        let (mut placements, mut start) = (Vec::new(), 0);
-        self.lacks_room = false;
-        while let Some(next) = self.tasks.next_placeable(start, self.clock.real) {
-            start = next.task + 1;
-            if let Some(placement) = self.place_task(id, &next, fleet, &mut supplies) {
-                placements.push(placement);
+    /// Whether a settled attempt's outputs are with the coordinator or in the store, and need no worker.
+    fn is_durable(&self, attempt: &Attempt) -> bool {
+        let task = self.summary.tasks.get(attempt.placement.name.task);
+        attempt.is_settled()
+            && (attempt.placement.checkpoint || task.is_some_and(|task| task.first_reader.is_none()))
+    }
+
+    pub fn claim(&self, id: JobId, task: TaskIndex, ahead: u32) -> Claim {
+        let TaskCost { working_bytes, output_bytes, .. } = self.summary.stage_of(task).cost;
+        let bytes = working_bytes.saturating_sub(output_bytes);
+        Claim { job: id, bytes, output_bytes, is_long: self.is_long, ahead }
+    }
+
+    /// The size of its checkpoints that are, or will be, in the workers' memory too.
+    pub fn cached_bytes(&self) -> u64 {
+        let cached = self.attempts.values().filter(|attempt| attempt.placement.cached);
+        let tasks = cached.filter_map(|attempt| self.summary.tasks.get(attempt.placement.name.task));
+        tasks.map(|task| self.summary.stages[task.stage].cost.output_bytes).sum()
+    }
+
+    /// Adds what its attempts take to their workers' loads. If the job has just become long, it gives up the
+    /// attempts that are beyond the share of long jobs, and returns their names.
+    pub fn charge(&mut self, id: JobId, fleet: &mut Fleet) -> Vec<AttemptName> {
+        let (is_long, must_shrink, mut evicted) =
+            (self.is_long, std::mem::take(&mut self.must_shrink), Vec::new());
+        let takes_memory = |attempt: &Attempt| attempt.placement.cached || !self.is_durable(attempt);
+        for (name, attempt) in self.attempts.iter().filter(|(_, attempt)| takes_memory(attempt)) {
+            let Some(task) = self.summary.tasks.get(name.task) else { continue };
+            let cost = self.summary.stages[task.stage].cost;
+            let fits =
+                || fleet.can_hold(&attempt.placement.workers, &self.claim(id, name.task, attempt.ahead));
+            if must_shrink && !attempt.has_reached(Progress::Computed) && !fits() {
+                evicted.push(*name);
                 continue;
             }
-            self.lacks_room |= next.ahead == 0;
-            // In the background any worker would have done, so all are full.
-            if self.is_background() {
-                break;
+            let charge = match attempt.health {
+                _ if attempt.is_settled() => Charge::Held { bytes: cost.output_bytes, is_long },
+                Health::Lost | Health::Doubtful => Charge::Stuck { bytes: cost.working_bytes, is_long },
+                Health::Healthy => Charge::Working(self.claim(id, name.task, attempt.ahead)),
+            };
+            fleet.charge(&attempt.placement.workers, &charge);
+        }
+        evicted.iter().for_each(|name| _ = self.attempts.remove(name));
+        evicted
+    }
+
+    pub fn review(&mut self, fleet: &mut Fleet, now: Time) -> Review {
+        self.next_review = now + self.rest;
+        self.time_stages(fleet);
+        self.tasks.iter_mut().for_each(|task| task.best = None);
+        for name in self.attempts.keys().copied().collect::<Vec<_>>() {
+            self.judge(name, fleet, now);
+        }
+        let (missing, kept) = self.demand();
+        let dropped: Vec<_> = self.attempts.extract_if(.., |name, _| !kept.contains(name)).collect();
+        let settled =
+            |&task: &TaskIndex| self.tasks[task].best.filter(|best| self.attempts[best].is_settled());
+        let winners: Option<Vec<_>> = self.summary.finals.iter().map(settled).collect();
+        self.finished = winners.is_some();
+        self.measure_what_is_left(&missing);
+        Review { missing, dropped: dropped.into_iter().map(|(name, _)| name).collect(), winners }
+    }
+
+    fn measure_what_is_left(&mut self, missing: &[TaskIndex]) {
+        let cost_of = |task: TaskIndex| self.summary.stage_of(task).cost;
+        let best = self.tasks.iter().filter_map(|task| self.attempts.get_key_value(task.best.as_ref()?));
+        let running = best.filter(|(_, attempt)| !attempt.has_reached(Progress::Computed));
+        let running: Vec<_> = running.map(|(name, _)| name.task).collect();
+        self.work_left = running.iter().chain(missing).map(|&task| cost_of(task).work).sum();
+
+        let mut bytes_by_stage = BTreeMap::<usize, u64>::new();
+        for &task in running.iter().chain(missing) {
+            *bytes_by_stage.entry(self.summary.tasks[task].stage).or_default() += cost_of(task).working_bytes;
+        }
+        let wanted_bytes = bytes_by_stage.into_values().take(STAGES_RESERVED).max().unwrap_or(0);
+        self.upcoming_bytes =
+            wanted_bytes.saturating_sub(running.iter().map(|&task| cost_of(task).working_bytes).sum());
+    }
+
+    /// Whether its tasks get the processors too unevenly for their times to say much of their workers.
+    fn runs_unevenly(&self) -> bool {
+        self.is_long || self.is_background()
+    }
+
+    /// Finds each stage's usual time once half of it has settled, and learns from it once all of it has.
+    fn time_stages(&mut self, fleet: &mut Fleet) {
+        let teaches = !self.runs_unevenly();
+        for (stage, summary) in self.stages.iter_mut().zip(&self.summary.stages) {
+            let tasks = summary.tasks.len();
+            if stage.usual.is_none() && tasks > 1 && 2 * stage.settled >= tasks {
+                stage.usual = stage.timings.iter().map(|&(time, _)| time).max();
+            }
+            if stage.usual.is_some() && stage.settled >= tasks && !stage.timings.is_empty() {
+                let mut timings = std::mem::take(&mut stage.timings);
+                timings.sort_unstable();
+                let median = timings[(timings.len() - 1) / 2].0;
+                if teaches && timings.len() >= tasks && !median.is_zero() {
+                    fleet.learn(&timings, median);
+                }
             }
         }
-        placements
     }
 
-    fn place_task(
-        &mut self,
-        id: JobId,
-        &Placeable { task, ahead }: &Placeable,
-        fleet: &mut Fleet,
-        supplies: &mut Supplies,
-    ) -> Option<Placement> {
-        let (context, chunk, summary) = (self.context(id), self.chunk_of(task), self.tasks.summary());
-        let (claim, is_read) =
-            (context.claim(summary.stage_of(task).cost, ahead), summary.tasks[task].first_reader.is_some());
-        let Self { may_borrow, is_protected, .. } = *self;
-        let allowance = Allowance { may_borrow, is_protected, reserved_share: supplies.reserved_share };
-        // A merge reads each stored chunk once, so no cache would help it.
-        let lane = match context.is_background {
-            true => None,
-            false => self.lanes.team(chunk, summary, supplies.second_homes, fleet),
-        };
-        let need = Need { claim, allowance, chunk, avoid: self.tasks.workers_to_avoid(task) };
-        let workers = fleet.choose(&need, lane)?;
-        self.lanes.follow(chunk, workers, fleet);
-
-        let name = AttemptName { task, serial: *supplies.next_serial };
-        *supplies.next_serial += 1;
-        let checkpoint = self.storage == Some(Storage::Checkpoints);
-        let cached = checkpoint && is_read && claim.output_bytes < supplies.cache_room_bytes;
-        supplies.cache_room_bytes -= if cached { claim.output_bytes } else { 0 };
-        let placement = Placement { name, workers, inputs: self.tasks.inputs_for(task), checkpoint, cached };
-        self.tasks.add(placement.clone(), ahead, context, fleet);
-        Some(placement)
-    }
-}
-
-#[cfg(test)]
-impl Job {
-    pub fn steps(&self) -> u64 {
-        self.tasks.steps()
-    }
-
-    pub fn assert_up_to_date(&mut self, id: JobId, fleet: &mut Fleet) {
-        if self.can_run() && self.last_review.0 == self.clock.real {
-            self.tasks.assert_up_to_date(self.context(id), fleet);
+    /// Settles one attempt's health, after that of its inputs.
+    fn judge(&mut self, name: AttemptName, fleet: &Fleet, now: Time) {
+        let attempt = &self.attempts[&name];
+        let Some(task) = self.summary.tasks.get(name.task) else { return };
+        let inputs = || attempt.placement.inputs.iter().map(|input| self.attempts.get(input));
+        let independent = attempt.independent
+            || attempt.is_settled()
+            || attempt.has_reached(Progress::Running)
+                && inputs().all(|input| input.is_some_and(Attempt::is_settled));
+        let ahead = if independent { None } else { inputs().flatten().map(Attempt::reader_ahead).max() };
+        let ahead = ahead.unwrap_or(0);
+        let first_late = !attempt.late && self.is_late(attempt, task.stage, fleet);
+        let mut health = self.own_health(attempt, fleet);
+        if !independent {
+            health = inputs()
+                .map(|input| input.map_or(Health::Lost, |input| input.health))
+                .fold(health, Health::min);
         }
+        // One that still waits for its inputs has done no work, and its room is better given to another.
+        if ahead > 0 && (health == Health::Doubtful || self.is_overtaken(name.task)) {
+            health = Health::Lost;
+        }
+
+        let attempt = self.attempts.get_mut(&name).expect("it was just read");
+        (attempt.independent, attempt.ahead, attempt.health) = (independent, ahead, health);
+        let state = &mut self.tasks[name.task];
+        if attempt.failed {
+            attempt.health = Health::Lost;
+            if health == Health::Healthy {
+                state.fail_unexplained(attempt.placement.workers, now);
+            }
+        } else if health != Health::Healthy || ahead > 0 {
+            // Its time tells nothing of its workers' speed while it waits for something else.
+            attempt.ready_since = None;
+        } else if first_late {
+            let (workers, since) =
+                (attempt.placement.workers, attempt.ready_since.take().unwrap_or(self.clock));
+            (attempt.late, attempt.health, state.avoid) = (true, Health::Doubtful, Some(workers));
+            state.late_attempts += 1;
+            self.stages[task.stage].timings.push((now - since.real, workers));
+        } else {
+            attempt.ready_since.get_or_insert(self.clock);
+        }
+        if attempt.health == Health::Healthy {
+            let rank =
+                |name: &AttemptName| (self.attempts[name].progress.into_iter().min(), Reverse(name.serial));
+            state.best = state.best.into_iter().chain([name]).max_by_key(rank);
+        }
+    }
+
+    /// Whether all of a task's inputs exist, be it from other attempts than those that it waits for.
+    fn is_overtaken(&self, task: TaskIndex) -> bool {
+        let best = |&input: &TaskIndex| self.attempts.get(&self.tasks[input].best?);
+        let mut inputs = self.summary.tasks[task].inputs.iter().map(best);
+        inputs.all(|input| input.is_some_and(|input| input.has_reached(Progress::Computed)))
+    }
+
+    /// An attempt's health, whatever that of its inputs.
+    fn own_health(&self, attempt: &Attempt, fleet: &Fleet) -> Health {
+        if attempt.progress.contains(&None) {
+            return Health::Lost;
+        }
+        if self.is_durable(attempt) {
+            return Health::Healthy;
+        }
+        let of_worker = |(party, &worker)| match fleet.suspects(party, worker) {
+            None => Health::Lost,
+            Some(true) if self.heeds_suspicion() => Health::Doubtful,
+            Some(_) => Health::Healthy,
+        };
+        let timely = if attempt.late && !attempt.is_settled() { Health::Doubtful } else { Health::Healthy };
+        attempt.placement.workers.iter().enumerate().map(of_worker).fold(timely, Health::min)
+    }
+
+    /// Most suspicions on an overloaded machine are false. So a merge waits to be sure, and a query stops hedging
+    /// before that could use up a task's tries.
+    fn heeds_suspicion(&self) -> bool {
+        !self.is_background() && self.max_tries < HEDGING_TRIES
+    }
+
+    fn is_late(&self, attempt: &Attempt, stage: usize, fleet: &Fleet) -> bool {
+        let Some(since) = attempt.ready_since.filter(|_| !attempt.is_settled()) else { return false };
+        let StageSummary { tasks, cost } = &self.summary.stages[stage];
+        let limit = match self.stages[stage].usual {
+            Some(usual) => usual * LATE_FACTOR[usize::from(self.runs_unevenly())] + LATE_SLACK,
+            None => {
+                let (work, sent_bytes) =
+                    (cost.work * tasks.len() as u64, cost.sent_bytes * tasks.len() as u64);
+                let busy = fleet.time_busy(&Size { work, sent_bytes, ..Size::default() });
+                LATE_ALONE
+                    + Duration::from_millis(100) * cost.rounds
+                    + busy.max(Duration::from_nanos(cost.work)) * 20
+            }
+        };
+        let limit = match self.tasks[attempt.placement.name.task].late_attempts {
+            0 => limit,
+            1 => limit * VERY_LATE_FACTOR,
+            // If three are late, the cause is not their workers.
+            _ => return false,
+        };
+        self.clock.own - since.own > limit && fleet.has_choice()
+    }
+
+    /// Works back from the job's outputs to the tasks that lack an attempt, and the attempts worth keeping.
+    fn demand(&self) -> (Vec<TaskIndex>, BTreeSet<AttemptName>) {
+        let mut needed = vec![false; self.tasks.len()];
+        self.summary.finals.iter().for_each(|&task| needed[task] = true);
+        let (mut missing, mut kept, mut read) = (Vec::new(), BTreeSet::new(), BTreeSet::<AttemptName>::new());
+        let mut attempts = self.attempts.iter().rev().skip_while(|(name, _)| name.task >= self.tasks.len());
+        let mut next = attempts.next();
+        for (task, TaskState { best, .. }) in self.tasks.iter().enumerate().rev() {
+            if needed[task] && best.is_none() {
+                missing.push(task);
+                self.summary.tasks[task].inputs.iter().for_each(|&input| needed[input] = true);
+            }
+            // Until one attempt at a task has settled, all that are not lost race for it.
+            let decided = best.is_some_and(|best| self.attempts[&best].is_settled());
+            while let Some((&name, attempt)) = next.filter(|(name, _)| name.task == task) {
+                let wanted = read.contains(&name) || needed[task] && (*best == Some(name) || !decided);
+                if wanted && attempt.health != Health::Lost {
+                    kept.insert(name);
+                    read.extend(attempt.placement.inputs.iter().filter(|_| !attempt.is_settled()));
+                }
+                next = attempts.next();
+            }
+        }
+        missing.reverse();
+        (missing, kept)
     }
 }

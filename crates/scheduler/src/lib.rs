@@ -4,37 +4,30 @@
 //! no clock, socket or randomness of its own: [`Report`]s go in and [`SchedulerCommand`]s come out, so a simulation can drive
 //! the real thing from a seed. It keeps nothing that the three coordinators cannot tell it again.
 //!
-//! There is no code for recovery as such. After any news, `tasks` works out which tasks lack a healthy attempt and
-//! which attempts are of no more use. `lanes` says where the former should run, and `fleet` finds room for them.
-//! `priority` says which job comes first, and `admission` whether one may begin.
+//! There is no code for recovery as such. After any news, [`job`] works out afresh which tasks lack a healthy
+//! attempt and which attempts are of no more use, and [`fleet`] finds room for the former.
+//! [`priority`] says which job comes first, and [`admission`] whether one may begin.
 
 mod admission;
-mod attempt;
-mod crew;
 mod fleet;
 mod job;
-mod lanes;
 mod links;
-mod load;
 mod priority;
 #[cfg(test)]
 mod simulation;
-mod tasks;
-mod timing;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use trefoil_protocol::job::{Class, JobId};
-use trefoil_protocol::schedule::{Priority, Report, SchedulerCommand};
-use trefoil_protocol::summary::GraphSummary;
+use trefoil_protocol::schedule::{AttemptName, Placement, Priority, Report, SchedulerCommand};
+use trefoil_protocol::summary::{GraphSummary, TaskIndex};
 use trefoil_wire::{PARTIES, Party};
 
 use self::admission::Storage;
-use self::fleet::Fleet;
-use self::job::{Job, Supplies};
-use self::lanes::SecondHomes;
+use self::fleet::{Fleet, Need};
+use self::job::Job;
 use self::links::Links;
 use self::priority::RecentQueries;
 
@@ -56,7 +49,6 @@ const STAGES_AHEAD: u32 = 4;
 pub struct Scheduler {
     connected: [bool; PARTIES],
     fleet: Fleet,
-    second_homes: SecondHomes,
     links: Links,
     jobs: BTreeMap<JobId, Job>,
     recent: RecentQueries,
@@ -75,7 +67,6 @@ impl Scheduler {
         Self {
             connected: [false; PARTIES],
             fleet: Fleet::default(),
-            second_homes: SecondHomes::default(),
             links: Links::default(),
             jobs: BTreeMap::new(),
             recent: RecentQueries::default(),
@@ -117,8 +108,7 @@ impl Scheduler {
             }
             Report::Closed(id) => {
                 if let Some(job) = self.jobs.get_mut(&id) {
-                    let dropped = job.close_at(party, &mut self.fleet);
-                    self.commands.extend(dropped.into_iter().map(|name| SchedulerCommand::Drop(id, name)));
+                    self.commands.extend(job.close_at(party).map(|name| SchedulerCommand::Drop(id, name)));
                 }
             }
             Report::Progress(id, name, progress) => {
@@ -147,20 +137,14 @@ impl Scheduler {
     /// What all three parties should do now. Call it after each burst of reports, and now and then.
     pub fn commands(&mut self, now: Time) -> Vec<SchedulerCommand> {
         self.links.steer(&mut self.fleet);
-        for (_, mut job) in self.jobs.extract_if(.., |_, job| !job.open.contains(&true)) {
-            job.release(&mut self.fleet);
-        }
-        let changed = self.fleet.take_changed();
-        if !changed.is_empty() {
-            self.jobs.values_mut().for_each(|job| job.reconsider(&changed));
-        }
+        self.jobs.retain(|_, job| job.open.contains(&true));
         self.jobs.values_mut().for_each(|job| job.tick(now));
         if self.is_ready() {
             self.fleet.begin_pass(now);
             self.welcome_new_jobs(now);
             let order = priority::order(&mut self.jobs, &mut self.recent, &self.fleet, now);
-            let reviewed = self.review(now);
-            self.place_in_order(&order, &reviewed, now);
+            let missing = self.review(now);
+            self.place_in_order(&order, missing, now);
             self.prioritise(&order, now);
         } else {
             self.jobs.values_mut().for_each(|job| job.pace = 0.0);
@@ -178,17 +162,24 @@ impl Scheduler {
         }
     }
 
-    /// Reviews the jobs that have rested, and returns them.
-    fn review(&mut self, now: Time) -> BTreeSet<JobId> {
-        let mut reviewed = BTreeSet::new();
-        for (&id, job) in self.jobs.iter_mut().filter(|(_, job)| job.is_to_be_reviewed(now)) {
-            self.commands.extend(job.review(id, &mut self.fleet));
-            reviewed.insert(id);
+    /// Judges the attempts, and charges them to their workers. Returns the tasks that lack one.
+    fn review(&mut self, now: Time) -> BTreeMap<JobId, Vec<TaskIndex>> {
+        let mut missing = BTreeMap::new();
+        for (&id, job) in &mut self.jobs {
+            let mut dropped = Vec::new();
+            if job.is_to_be_reviewed(now) {
+                let review = job.review(&mut self.fleet, now);
+                self.commands.extend(review.winners.map(|winners| SchedulerCommand::Finish(id, winners)));
+                missing.insert(id, review.missing);
+                dropped = review.dropped;
+            }
+            dropped.extend(job.charge(id, &mut self.fleet));
+            self.commands.extend(dropped.into_iter().map(|name| SchedulerCommand::Drop(id, name)));
         }
-        reviewed
+        missing
     }
 
-    fn place_in_order(&mut self, order: &[JobId], reviewed: &BTreeSet<JobId>, now: Time) {
+    fn place_in_order(&mut self, order: &[JobId], mut missing: BTreeMap<JobId, Vec<TaskIndex>>, now: Time) {
         // Once a job has to wait for room, no later one of its kind, short or long, is admitted.
         let mut waiting = [false; 2];
         for &id in order {
@@ -206,8 +197,8 @@ impl Scheduler {
                 continue;
             }
             let reserved_share = reserved_bytes as f64 / self.fleet.memory_bytes().max(1) as f64;
-            if reviewed.contains(&id) {
-                self.place(id, reserved_share);
+            if let Some(tasks) = missing.remove(&id) {
+                self.place(id, tasks, reserved_share, now);
             }
             *waiting |= self.jobs[&id].lacks_room;
             reserved_bytes += if is_long { self.jobs[&id].upcoming_bytes } else { 0 };
@@ -247,15 +238,47 @@ impl Scheduler {
         storage.is_some()
     }
 
-    fn place(&mut self, id: JobId, reserved_share: f64) {
-        let cache_room_bytes = match admission::cache_bytes(&self.jobs[&id], &self.fleet) {
+    /// Places what it can of the `missing` tasks. Notes whether there was room for all whose inputs are ready.
+    fn place(&mut self, id: JobId, missing: Vec<TaskIndex>, reserved_share: f64, now: Time) {
+        let mut cache_room_bytes = match admission::cache_bytes(&self.jobs[&id], &self.fleet) {
             0 => 0,
             bytes => bytes.saturating_sub(self.jobs.values().map(Job::cached_bytes).sum()),
         };
-        let (second_homes, next_serial) = (&mut self.second_homes, &mut self.next_serial);
-        let supplies = Supplies { second_homes, next_serial, cache_room_bytes, reserved_share };
         let job = self.jobs.get_mut(&id).expect("the job was just reviewed");
-        let placements = job.place(id, &mut self.fleet, supplies);
-        self.commands.extend(placements.into_iter().map(|placement| SchedulerCommand::Place(id, placement)));
+        let summary = job.summary().clone();
+        job.lacks_room = false;
+        for task in missing {
+            let Some((inputs, ahead)) = job.inputs_for(task, now) else { continue };
+            if ahead > STAGES_AHEAD {
+                continue;
+            }
+            let (chunk, chunks) = (summary.task(task).chunk, summary.stage_of(task).tasks.len());
+            let need = Need {
+                claim: job.claim(id, task, ahead),
+                chunk,
+                chunks,
+                has_home: !job.is_background(),
+                is_protected: job.is_protected,
+                reserved_share,
+                avoid: job.workers_to_avoid(task),
+            };
+            let Some(workers) = self.fleet.reserve(&need) else {
+                job.lacks_room |= ahead == 0;
+                // In the background any worker would have done, so all are full.
+                if job.is_background() {
+                    break;
+                }
+                continue;
+            };
+            let name = AttemptName { task, serial: self.next_serial };
+            self.next_serial += 1;
+            let checkpoint = job.storage == Some(Storage::Checkpoints);
+            let is_read = summary.tasks[task].first_reader.is_some();
+            let cached = checkpoint && is_read && need.claim.output_bytes < cache_room_bytes;
+            cache_room_bytes -= if cached { need.claim.output_bytes } else { 0 };
+            let placement = Placement { name, workers, inputs, checkpoint, cached };
+            job.add(placement.clone(), ahead);
+            self.commands.push(SchedulerCommand::Place(id, placement));
+        }
     }
 }

@@ -2,10 +2,6 @@
 //!
 //! One end of each such link is left out of the [`Fleet`], as if that worker had gone, so that all the workers that
 //! remain can reach each other. The rest of the scheduler then need not know of links.
-//!
-//! Among hundreds of busy workers, some link always seems slow. Dropping a worker's attempts and moving its chunks for
-//! that would cost more than the link does. So if only a few are left out, and for slow links alone, they *rest*: they
-//! finish what they have, like workers that drain. An attempt that is really held up is late beside all the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,10 +12,6 @@ use trefoil_wire::{PARTIES, Party};
 use crate::fleet::Fleet;
 
 type Node = (Party, WorkerId);
-
-/// Workers rest only in a party of so many, and if they are no more than this share of it.
-const MIN_CREW_TO_REST: usize = 8;
-const MAX_RESTING_SHARE: f64 = 0.25;
 
 /// All the workers that the parties have, and what they say of their links.
 #[derive(Default)]
@@ -64,28 +56,7 @@ impl Links {
         for node in before.difference(&self.left_out) {
             self.members.get(node).inspect(|member| fleet.update(node.0, **member));
         }
-        let resting = self.resting();
-        for node @ &(party, worker) in &self.left_out {
-            if resting.contains(node) {
-                fleet.update(party, Member { draining: true, ..self.members[node] });
-            } else {
-                fleet.remove(party, worker);
-            }
-        }
-    }
-
-    /// Those that are left out, but may finish their attempts.
-    fn resting(&self) -> BTreeSet<Node> {
-        let (conflicts, without_store) =
-            (self.conflicts(Impairment::Dead), self.without_store(Impairment::Dead));
-        let are_few: [bool; PARTIES] = std::array::from_fn(|party| {
-            let left_out = self.left_out.iter().filter(|node| node.0 == party).count();
-            let size = self.crew(party).count();
-            size >= MIN_CREW_TO_REST && left_out as f64 <= MAX_RESTING_SHARE * size as f64
-        });
-        let may_rest =
-            |node: &Node| are_few[node.0] && conflicts.count(node) == 0 && !without_store.contains(node);
-        self.left_out.iter().copied().filter(may_rest).collect()
+        self.left_out.iter().for_each(|&(party, worker)| fleet.remove(party, worker));
     }
 
     /// Slow links are gone round only if that leaves each party half of its workers. More of them than that are the
@@ -199,8 +170,12 @@ mod tests {
         WorkerId { run, socket: ([10, 0, 0, 1], 1).into() }
     }
 
-    /// Parties of these `sizes` whose workers say that some links are impaired. A link to nobody is one to the store.
-    fn reported(sizes: [u64; PARTIES], impaired: &[(Place, Option<Place>)], how: Impairment) -> Links {
+    /// Who is left out when these links are impaired. A link to nobody is one to the store.
+    fn left_out(
+        sizes: [u64; PARTIES],
+        impaired: &[(Place, Option<Place>)],
+        how: Impairment,
+    ) -> Option<Vec<Place>> {
         let (mut links, capacity) =
             (Links::default(), Capacity { cores: 1, memory_bytes: 1, link_mbit: None });
         for (party, run) in (0..PARTIES).flat_map(|party| (0..sizes[party]).map(move |run| (party, run))) {
@@ -214,15 +189,6 @@ mod tests {
                 &Report::Links(id(run), to.map(|to| ImpairedLink { to, impairment: how }).collect()),
             );
         }
-        links
-    }
-
-    fn left_out(
-        sizes: [u64; PARTIES],
-        impaired: &[(Place, Option<Place>)],
-        how: Impairment,
-    ) -> Option<Vec<Place>> {
-        let mut links = reported(sizes, impaired, how);
         links.steer(&mut Fleet::default());
         (!links.is_blocked()).then(|| links.left_out.iter().map(|(party, id)| (*party, id.run)).collect())
     }
@@ -237,18 +203,6 @@ mod tests {
             // It is the worker that nobody reaches that goes, and not those who say so.
             let unreachable = [((0, 0), Some((1, 0))), ((0, 1), Some((1, 0))), ((2, 1), Some((1, 0)))];
             assert_eq!(left_out([2, 2, 2], &unreachable, how), Some(vec![(1, 0)]));
-        }
-    }
-
-    #[test]
-    fn among_many_workers_one_with_a_slow_link_keeps_its_attempts() {
-        for (size, how, is_kept) in
-            [(8, Impairment::Slow, true), (8, Impairment::Dead, false), (4, Impairment::Slow, false)]
-        {
-            let (mut links, mut fleet) =
-                (reported([size; PARTIES], &[((2, 0), None)], how), Fleet::default());
-            links.steer(&mut fleet);
-            assert_eq!(fleet.suspects(2, id(0)).is_some(), is_kept);
         }
     }
 

@@ -18,8 +18,6 @@ use crate::job::Job;
 /// A job is long if it would take this long alone, and [`LONG_RATIO`] times as long as the cheaper recent queries.
 const MIN_LONG_JOB: Duration = Duration::from_secs(4);
 const LONG_RATIO: u32 = 4;
-/// A query that takes no longer than this alone may borrow memory.
-const MAX_BORROWER: Duration = Duration::from_secs(20);
 /// A job that has begun changes its kind only if it is past the limit by this factor, since that can cost it attempts.
 const HYSTERESIS: u32 = 2;
 /// Queries are recent for this long, and so many of them at most.
@@ -81,7 +79,6 @@ pub fn order(
             (Some(_), true) => alone > limit / HYSTERESIS,
             (Some(_), false) => alone > limit.saturating_mul(HYSTERESIS),
         });
-        job.may_borrow = !job.is_background() && alone <= MAX_BORROWER;
         job.is_protected =
             oldest.contains(&Some(id)) && (job.is_background() || age > MIN_PROTECTED_AGE + 2 * alone);
         let busy = fleet.time_busy(&job.size).max(Duration::from_nanos(1));
@@ -105,13 +102,11 @@ pub fn owners_backlog<'a>(job: &Job, others: impl Iterator<Item = &'a Job>) -> f
 /// What the workers are told of the jobs in `order`. It also sets the pace of each job's clock.
 pub fn assign(jobs: &mut BTreeMap<JobId, Job>, order: &[JobId], fleet: &Fleet, now: Time) -> Vec<Priority> {
     let (mut priorities, mut turn) = (Vec::new(), None);
-    let (mut rank, mut busy_ahead, mut is_long_ahead, mut is_short_ahead) = (0, Duration::ZERO, false, false);
+    let (mut rank, mut busy_ahead, mut is_long_ahead) = (0, Duration::ZERO, false);
     for &id in order {
         let job = jobs.get_mut(&id).expect("it was just ranked");
         let (is_long, is_queued) = (job.is_long(), !job.has_begun());
-        let (yields, stands_back) =
-            (is_long || rank > 0, is_long && !job.may_borrow && is_short_ahead && rank > 0);
-        priorities.push(Priority { job: id, rank, yields, is_long, stands_back, is_queued });
+        priorities.push(Priority { job: id, rank, yields: is_long || rank > 0, is_long, is_queued });
         // How much of the time is the job's own is not known, so it is taken to be less than it is.
         job.pace = match rank {
             _ if is_queued || is_long_ahead => 0.0,
@@ -128,16 +123,11 @@ pub fn assign(jobs: &mut BTreeMap<JobId, Job>, order: &[JobId], fleet: &Fleet, n
         if !is_queued {
             busy_ahead += fleet.time_busy(&job.size);
             is_long_ahead |= is_long;
-            is_short_ahead |= !is_long;
             rank += u32::from(busy_ahead > NEGLIGIBLE);
         }
     }
     if let Some(turn) = turn {
-        for priority in &mut priorities {
-            let has_turn = priority.job == turn;
-            priority.rank = if has_turn { 0 } else { priority.rank + 1 };
-            priority.stands_back &= !has_turn;
-        }
+        priorities.iter_mut().for_each(|it| it.rank = if it.job == turn { 0 } else { it.rank + 1 });
     }
     priorities
 }

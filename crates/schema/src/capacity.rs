@@ -7,12 +7,10 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{PartialIndex, Schema, SchemaError, TableGroup};
+use crate::{Schema, SchemaError, TableGroup};
 
 /// The noise is spread over about this part of the blocks...
 const BLOCKS_PER_NOISE_STEP: usize = 512;
-/// ...or for a partial index, over this part of its table's rows...
-const ROWS_PER_NOISE_STEP: usize = 2048;
 /// ...and over no fewer than these.
 const LEAST_NOISE_STEP: usize = 256;
 /// The room that is added for the noise, in steps. The noise passes it with a chance of 2^-12.
@@ -20,16 +18,15 @@ const MARGIN_STEPS: usize = 12;
 /// Uploads may lengthen a timeline by this part of its room, before it is packed anew.
 const GROWTH_DIVISOR: usize = 16;
 
-/// The declared blocks of one timeline, or the room in one of its partial indexes.
+/// The declared blocks of one timeline.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Capacity {
-    /// The name of the timeline's key column, or [the rows of the index](crate::PartialIndex::rows).
+    /// The name of the timeline's key column.
     pub key: String,
-    /// The rows in each block. For an index it is 1.
+    /// The rows in each block.
     pub block: usize,
-    /// The rows of the timeline, spare ones included, in percent of its tables' padded rows. Or the rows of the
-    /// index, in percent of its table's.
+    /// The rows of the timeline, spare ones included, in percent of its tables' padded rows.
     pub percent: usize,
     /// The snapshot on which that was measured. It makes a declaration new even if its figures are the same.
     #[serde(default)]
@@ -52,17 +49,7 @@ impl Capacity {
     /// The lengths that a block may have.
     pub const BLOCKS: [usize; 5] = [2, 4, 8, 16, 32];
 
-    /// The room for the rows of a partial index, in percent of its table's.
-    pub fn of_index(index: PartialIndex<'_>, percent: usize, measured_at: u64) -> Capacity {
-        Capacity { key: index.rows(), block: 1, percent, measured_at }
-    }
-
-    /// Whether it is that of a partial index.
-    pub fn is_of_index(&self) -> bool {
-        self.block == 1
-    }
-
-    /// The rows of a newly packed timeline, or index, whose tables have so many.
+    /// The rows of a newly packed timeline whose tables have so many.
     pub fn room(&self, table_rows: usize) -> usize {
         (self.declared_blocks(table_rows) + MARGIN_STEPS * self.noise_step(table_rows)) * self.block
     }
@@ -74,11 +61,7 @@ impl Capacity {
 
     /// The blocks over which the chance of a refusal doubles, a power of two.
     pub fn noise_step(&self, table_rows: usize) -> usize {
-        let wanted = match self.is_of_index() {
-            true => table_rows / ROWS_PER_NOISE_STEP,
-            false => self.declared_blocks(table_rows) / BLOCKS_PER_NOISE_STEP,
-        };
-        1 << wanted.max(LEAST_NOISE_STEP).ilog2()
+        1 << (self.declared_blocks(table_rows) / BLOCKS_PER_NOISE_STEP).max(LEAST_NOISE_STEP).ilog2()
     }
 
     fn declared_blocks(&self, table_rows: usize) -> usize {
@@ -89,9 +72,6 @@ impl Capacity {
 impl fmt::Display for Capacity {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Capacity { key, block, percent, .. } = self;
-        if self.is_of_index() {
-            return write!(f, "a copy of the {key}, with room for {percent}% of that table's rows");
-        }
         write!(f, "the rows of each {key} in blocks of {block}, with room for {percent}% of the rows")
     }
 }
@@ -108,20 +88,11 @@ impl Schema {
     pub fn with_capacities(mut self, capacities: &[Capacity]) -> Result<Schema, SchemaError> {
         for (place, Capacity { key, block, percent, .. }) in capacities.iter().enumerate() {
             let refuse = |why: String| Err(SchemaError::new(format!("the capacity for {key} {why}")));
+            if !self.table_groups.iter().any(|group| group.name == *key && group.can_have_blocks()) {
+                return refuse("needs an index on that column and a date".into());
+            }
             if capacities[..place].iter().any(|earlier| earlier.key == *key) {
                 return refuse("is declared twice".into());
-            }
-            let mut indexes = (0..self.table_groups.len()).flat_map(|group| self.partial_indexes(group));
-            if indexes.any(|index| index.rows() == *key) {
-                if *block != 1 || !(1..=100).contains(percent) {
-                    return refuse("must have a block of 1, and be from 1 to 100 percent".into());
-                }
-                continue;
-            }
-            if !self.table_groups.iter().any(|group| group.name == *key && group.can_have_blocks()) {
-                return refuse(
-                    "needs an index on that column and a date, or a partial index of those rows".into(),
-                );
             }
             if !Capacity::BLOCKS.contains(block) {
                 return refuse(format!("must have a block of one of {:?} rows", Capacity::BLOCKS));

@@ -4,10 +4,9 @@
 //! place in the new one. That is transitive, so a batch of any age can be brought straight to the newest schema.
 //! Tables and columns are matched by name.
 
-use std::collections::BTreeSet;
 use std::fmt;
 
-use crate::{Capacity, Column, Domain, HOSPITAL_COLUMN, Privacy, Reference, Schema, SchemaError, Table};
+use crate::{Capacity, Column, Domain, HOSPITAL_COLUMN, Privacy, Schema, SchemaError, Table};
 
 /// One difference between two schemas, for the operators who are to sign it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,14 +43,10 @@ pub(crate) fn between(old: &Schema, new: &Schema) -> Result<Vec<Change>, SchemaE
         comparison
             .allow("the store", format!("keeps {capacity}; the parties will open whether that is enough"));
     }
-    for capacity @ Capacity { key, .. } in
+    for Capacity { key, .. } in
         old.capacities.iter().filter(|old| new.capacities.iter().all(|new| new.key != old.key))
     {
-        let lost = match capacity.is_of_index() {
-            true => format!("a copy of the {key}"),
-            false => format!("the rows of each {key} in blocks"),
-        };
-        comparison.allow("the store", format!("no longer keeps {lost}"));
+        comparison.allow("the store", format!("no longer keeps the rows of each {key} in blocks"));
     }
     if comparison.refused.is_empty() {
         return Ok(comparison.allowed);
@@ -88,26 +83,10 @@ impl Comparison {
         }
         self.declarations(Some(old), new);
         self.rules(old, new);
-        self.primary_key(old, new);
-        for index in old.indexes.iter().filter(|old| new.indexes.iter().all(|new| new.text != old.text)) {
-            self.allow(&new.name, format!("loses the index on ({})", index.text));
-        }
-        for index in new.indexes.iter().filter(|new| old.indexes.iter().all(|old| old.text != new.text)) {
-            self.allow(&new.name, format!("gains an index on ({})", index.text));
-        }
         match (old.index(), new.index()) {
             (before, now) if before == now => {}
             (_, now) if now.is_empty() => self.allow(&new.name, "loses its index"),
             (_, now) => self.allow(&new.name, format!("is sorted anew, by ({})", now.join(", "))),
-        }
-    }
-
-    fn primary_key(&mut self, old: &Table, new: &Table) {
-        let [before, now] = [old, new].map(|table| BTreeSet::from_iter(table.primary_key_names()));
-        if before.is_empty() && !now.is_empty() {
-            self.allow(&new.name, format!("gains the primary key ({})", new.primary_key_names().join(", ")));
-        } else if before != now {
-            self.refuse(&new.name, "changes or loses its primary key, but hospitals' corrections go by it");
         }
     }
 
@@ -167,27 +146,19 @@ impl Comparison {
         }
     }
 
-    /// No stored bit depends on them, so they can change in any way.
+    /// Their rows are part of the schema, so they can change in any way.
     fn public_tables(&mut self, old: &Schema, new: &Schema) {
         for gone in old.references.iter().filter(|it| new.reference(&it.table.name).is_none()) {
             self.allow(&gone.table.name, "is no longer a public table");
         }
         for reference in &new.references {
-            let (name, earlier) = (&reference.table.name, old.reference(&reference.table.name));
-            let count = |reference: &Reference| reference.rows.as_ref().map(Vec::len);
-            match (earlier.map(count), count(reference)) {
-                _ if earlier == Some(reference) => {}
-                (_, None) => self.allow(name, "is a public table, with the vocabulary's rows"),
-                (Some(Some(before)), Some(rows)) => {
-                    self.allow(name, format!("is replaced: it had {before} rows, and has {rows}"));
-                }
-                (_, Some(rows)) => self.allow(name, format!("is a new public table of {rows} rows")),
+            let (name, rows) = (&reference.table.name, reference.rows.len());
+            match old.reference(name) {
+                None => self.allow(name, format!("is a new public table of {rows} rows")),
+                Some(earlier) if earlier == reference => {}
+                Some(earlier) => self
+                    .allow(name, format!("is replaced: it had {} rows, and has {rows}", earlier.rows.len())),
             }
-        }
-        if old.vocabulary != new.vocabulary {
-            let now =
-                new.vocabulary.as_ref().map_or("is dropped".to_owned(), |it| format!("is now {}", it.id));
-            self.allow("the vocabulary", now);
         }
     }
 }

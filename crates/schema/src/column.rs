@@ -5,11 +5,6 @@ use trefoil_bits::bits_for;
 
 use crate::{Datum, Privacy, Type};
 
-/// A query can count up to `2^this` groups side by side.
-const MAX_CODE_BITS: usize = 14;
-/// A whole number with more values is not taken for an amount.
-const MAX_AMOUNT_VALUES: u128 = 1 << 16;
-
 /// One column of a table.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Column {
@@ -99,21 +94,6 @@ impl Domain {
         }
     }
 
-    /// Whether a `CHECK` names its values one by one.
-    pub fn is_listed(&self) -> bool {
-        matches!(self, Domain::Ordinals(_) | Domain::Strings(_))
-    }
-
-    /// The number of its values, or the greatest number if there are more.
-    pub fn values(&self) -> u128 {
-        match self {
-            Domain::Range { min, max } => max.abs_diff(*min).saturating_add(1),
-            Domain::Ordinals(list) => list.len() as u128,
-            Domain::Strings(strings) => strings.len() as u128,
-            Domain::Text { .. } => u128::MAX,
-        }
-    }
-
     /// Whether the value with this ordinal is allowed.
     pub fn has_ordinal(&self, ordinal: i128) -> bool {
         match self {
@@ -134,23 +114,6 @@ impl Domain {
 }
 
 impl Column {
-    /// Whether it always holds one of so few codes that their groups can be counted side by side.
-    pub fn is_code(&self) -> bool {
-        let is_whole = matches!(self.ty, Type::SmallInt | Type::Integer | Type::BigInt);
-        !self.nullable && (is_whole || self.domain.is_listed()) && self.encoding.bits() <= MAX_CODE_BITS
-    }
-
-    /// Whether it is likely to be summed: a decimal, or a whole number that may be unknown and has a declared range.
-    pub fn is_amount(&self) -> bool {
-        match (self.ty, &self.domain) {
-            (Type::Decimal { .. }, _) => true,
-            (Type::SmallInt | Type::Integer | Type::BigInt, Domain::Range { .. }) => {
-                self.nullable && self.domain.values() <= MAX_AMOUNT_VALUES
-            }
-            _ => false,
-        }
-    }
-
     /// The column's domain as a rule, to be shown to whoever broke it.
     pub fn rule(&self) -> String {
         let show = |ordinal: &i128| self.show(*ordinal);

@@ -4,17 +4,15 @@ use std::mem::take;
 
 use sqlparser::ast::{
     CharacterLength, ColumnDef, ColumnOption, CommentObject, CreateIndex, CreateTable, DataType,
-    ExactNumberInfo, Ident, Insert, ObjectName, Statement, TableConstraint, TableObject, TimezoneInfo,
+    ExactNumberInfo, Expr, Ident, IndexColumn, Insert, ObjectName, Statement, TableConstraint, TableObject,
+    TimezoneInfo,
 };
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
-use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use sqlparser::tokenizer::{Token, Tokenizer};
 
-use crate::{
-    Column, DeclaredProjection, Domain, HOSPITAL_COLUMN, Privacy, Reference, Schema, Table, Type, alter,
-    check, index, privacy, reference,
-};
+use crate::{Column, Domain, HOSPITAL_COLUMN, Privacy, Reference, Table, Type, check, privacy};
 
 /// Every byte of declared width is eight planes for every row, used or not.
 const LONGEST_TEXT_BYTES: u64 = 1024;
@@ -34,13 +32,11 @@ impl SchemaError {
     }
 }
 
-/// What a DDL file declares. Its secret tables are not yet put in table groups.
-pub(crate) fn read(ddl: &str, hospitals: u32) -> Result<Schema, SchemaError> {
-    let statements = statements(ddl)?;
-    let public = reference::declared_public(&statements);
-    let vocabulary = reference::declared_vocabulary(&statements).map_err(SchemaError)?;
-    let (statements, dropped_columns) = alter::apply(statements, &public).map_err(SchemaError)?;
-    let (mut public_indexes, mut patterns) = (Vec::new(), Vec::new());
+/// The secret tables of a DDL file, not yet put in table groups, and its public ones.
+pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<(Vec<Table>, Vec<Reference>), SchemaError> {
+    check_depth(ddl)?;
+    let statements =
+        Parser::parse_sql(&PostgreSqlDialect {}, ddl).map_err(|error| SchemaError(error.to_string()))?;
     let (mut tables, mut inserts) = (Vec::<Table>::new(), Vec::new());
     for statement in &statements {
         match statement {
@@ -53,16 +49,8 @@ pub(crate) fn read(ddl: &str, hospitals: u32) -> Result<Schema, SchemaError> {
                     table(create, hospitals).map_err(|why| SchemaError(format!("table {name}: {why}")))?;
                 tables.push(table);
             }
-            Statement::CreateIndex(create) if public.contains(&last_name(&create.table_name)) => {
-                public_indexes.push(create);
-            }
             Statement::CreateIndex(create) => {
                 index(create, &mut tables).map_err(|why| SchemaError(format!("`{create}`: {why}")))?;
-            }
-            Statement::Comment { object_type: CommentObject::Column, object_name, comment, .. }
-                if alter::is_pattern(&object_name.to_string()) =>
-            {
-                patterns.push((object_name, comment.as_deref().unwrap_or_default()));
             }
             Statement::Comment { object_type: CommentObject::Column, object_name, comment, .. } => {
                 privacy::declare(object_name, comment.as_deref().unwrap_or_default(), &mut tables)
@@ -72,78 +60,17 @@ pub(crate) fn read(ddl: &str, hospitals: u32) -> Result<Schema, SchemaError> {
             Statement::Insert(insert) => inserts.push(insert),
             other => {
                 return Err(SchemaError(format!(
-                    "only CREATE TABLE, ALTER TABLE, DROP TABLE, CREATE INDEX, COMMENT ON and INSERT are allowed, not `{other}`"
+                    "only CREATE TABLE, CREATE INDEX, COMMENT ON and INSERT are allowed, not `{other}`"
                 )));
             }
         }
     }
-    let mut references = references(&inserts, &mut tables)?;
-    for name in &public {
-        references.push(in_vocabulary(name, &public_indexes, &mut tables).map_err(SchemaError)?);
-    }
-    for (pattern, comment) in patterns {
-        privacy::declare_all(pattern, comment, &mut tables)
-            .map_err(|why| SchemaError(format!("the comment on {pattern}: {why}")))?;
-    }
+    let references = references(&inserts, &mut tables)?;
     if tables.is_empty() {
         return Err(SchemaError("there is no CREATE TABLE in it for hospitals to fill".to_owned()));
     }
     privacy::complete(&mut tables).map_err(SchemaError)?;
-    let declared_projections = declared_projections(&statements, &tables).map_err(SchemaError)?;
-    let (table_groups, capacities) = Default::default();
-    Ok(Schema {
-        tables,
-        table_groups,
-        references,
-        vocabulary,
-        dropped_columns,
-        declared_projections,
-        capacities,
-        hospitals_read: None,
-    })
-}
-
-fn declared_projections(
-    statements: &[Statement],
-    tables: &[Table],
-) -> Result<Vec<DeclaredProjection>, String> {
-    let declarations = reference::declarations(statements, CommentObject::Table);
-    let projection = |(name, declared): (String, String)| {
-        let list = declared
-            .strip_prefix("projection")
-            .ok_or("after `trefoil:` write public or projection".to_owned());
-        let projection = list.and_then(|list| DeclaredProjection::parse(&name, list, tables));
-        projection.map_err(|why| format!("the comment on {name}: {why}"))
-    };
-    declarations.filter(|(_, declared)| declared != "public").map(projection).collect()
-}
-
-/// A published model's DDL has a placeholder before each name, as in `@cdmDatabaseSchema.person`. It is left out.
-fn statements(ddl: &str) -> Result<Vec<Statement>, SchemaError> {
-    check_depth(ddl)?;
-    let dialect = PostgreSqlDialect {};
-    let tokens = Tokenizer::new(&dialect, ddl).tokenize_with_location();
-    let mut kept: Vec<TokenWithSpan> = Vec::new();
-    for token in tokens.map_err(|error| SchemaError(error.to_string()))? {
-        match (&kept[..], &token.token) {
-            ([.., at, _], Token::Period) if at.token == Token::AtSign => kept.truncate(kept.len() - 2),
-            _ => kept.push(token),
-        }
-    }
-    let statements = Parser::new(&dialect).with_tokens_with_locations(kept).parse_statements();
-    statements.map_err(|error| SchemaError(error.to_string()))
-}
-
-/// Takes out of `tables` one whose rows are in the vocabulary.
-fn in_vocabulary(name: &str, indexes: &[&CreateIndex], tables: &mut Vec<Table>) -> Result<Reference, String> {
-    let Some(place) = tables.iter().position(|table| table.name == name) else {
-        return Err(format!("{name} is declared public, but there is no such table, or INSERT fills it"));
-    };
-    let table = tables.remove(place);
-    let own = indexes.iter().filter(|index| last_name(&index.table_name) == name);
-    let indexes = own
-        .map(|index| index.columns.iter().map(|part| index::column_in(&part.column.expr, &table)).collect());
-    Ok(Reference { indexes: indexes.collect::<Result<_, _>>()?, table, rows: None })
+    Ok((tables, references))
 }
 
 /// Refuses what would overflow the stack. Of a list in brackets, only the longest item counts.
@@ -180,11 +107,7 @@ fn references(inserts: &[&Insert], tables: &mut Vec<Table>) -> Result<Vec<Refere
         let name =
             if let TableObject::TableName(name) = &insert.table { last_name(name) } else { String::new() };
         let filled = tables.extract_if(.., |table| table.name == name);
-        references.extend(filled.map(|table| Reference {
-            table,
-            rows: Some(Vec::new()),
-            indexes: Vec::new(),
-        }));
+        references.extend(filled.map(|table| Reference { table, rows: Vec::new() }));
         let reference = references.iter_mut().find(|reference| reference.table.name == name);
         let inserted =
             reference.map_or(Err("there is no such table".to_owned()), |public| public.insert(insert));
@@ -201,16 +124,11 @@ fn table(create: &CreateTable, hospitals: u32) -> Result<Table, String> {
         table_group: 0,
         key_column: None,
         order_column: None,
-        primary_key: Vec::new(),
-        indexes: Vec::new(),
     };
     for definition in &create.columns {
         let column = column(definition).map_err(|why| format!("column {}: {why}", definition.name))?;
         if table.column_number(&column.name).is_some() {
             return Err(format!("column {} is declared twice", column.name));
-        }
-        if definition.options.iter().any(|it| matches!(it.option, ColumnOption::PrimaryKey(_))) {
-            table.primary_key.push(table.columns.len());
         }
         table.columns.push(column);
     }
@@ -241,11 +159,8 @@ fn constrain(constraint: &TableConstraint, table: &mut Table) -> Result<(), Stri
         TableConstraint::Check(constraint) => check::apply(&constraint.expr, table)?,
         TableConstraint::PrimaryKey(key) => {
             for part in &key.columns {
-                let number = index::column_in(&part.column.expr, table)?;
+                let number = indexed_column(part, table)?;
                 table.columns[number].nullable = false;
-                if !table.primary_key.contains(&number) {
-                    table.primary_key.push(number);
-                }
             }
         }
         TableConstraint::Unique(_) | TableConstraint::ForeignKey(_) => {}
@@ -350,11 +265,29 @@ fn cut_to_members(column: &mut Column, hospitals: u32) -> Result<(), String> {
     Ok(())
 }
 
+/// Shares are kept in one order, by a key and at most one more column. A table's first index gives
+/// that order; further columns and further indexes change nothing.
 fn index(create: &CreateIndex, tables: &mut [Table]) -> Result<(), String> {
     let name = last_name(&create.table_name);
     let table =
         tables.iter_mut().find(|table| table.name == name).ok_or(format!("there is no table {name}"))?;
-    index::declare(create, table)
+    if create.predicate.is_some() {
+        return Err("an index covers a whole table; remove the WHERE".to_owned());
+    }
+    let columns =
+        create.columns.iter().map(|part| indexed_column(part, table)).collect::<Result<Vec<_>, _>>()?;
+    if table.key_column.is_none() {
+        table.key_column = columns.first().copied();
+        table.order_column = columns.iter().copied().find(|&column| Some(column) != table.key_column);
+    }
+    Ok(())
+}
+
+fn indexed_column(part: &IndexColumn, table: &Table) -> Result<usize, String> {
+    match &part.column.expr {
+        Expr::Identifier(ident) => column_number(ident, table),
+        other => Err(format!("only a column can be indexed, not `{other}`")),
+    }
 }
 
 pub(crate) fn column_number(ident: &Ident, table: &Table) -> Result<usize, String> {
@@ -366,6 +299,6 @@ pub(crate) fn name(ident: &Ident) -> String {
 }
 
 /// The name without its schema: there is only one.
-pub(crate) fn last_name(qualified: &ObjectName) -> String {
+fn last_name(qualified: &ObjectName) -> String {
     qualified.0.last().and_then(|part| part.as_ident()).map(name).unwrap_or_default()
 }

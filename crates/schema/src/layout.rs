@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use trefoil_bits::bits_for;
 
 use crate::{
-    Column, Derived, DerivedColumn, DerivedStructure, Encoding, SchemaError, SecondaryIndexLayout, Table,
-    Type, calendar, derived,
+    Column, DerivedColumn, Encoding, SchemaError, SecondaryIndexLayout, Table, Type, calendar,
+    derived_columns, secondary_index,
 };
 
 /// Dates that can span more years than this get no year planes: checking them would cost too much.
@@ -45,8 +45,10 @@ pub struct Layout {
     pub first_of_key: Option<usize>,
     /// Likewise for the pair (key, order): the first row of a day. Present if `order` is.
     pub first_of_order: Option<usize>,
-    /// What all further planes hold.
-    pub derived: Vec<DerivedStructure>,
+    /// Further orders of each chunk, for sums by group.
+    pub partitions: Vec<SecondaryIndexLayout>,
+    /// What the last planes of a timeline hold.
+    pub derived_columns: Vec<DerivedColumn>,
     /// The number of planes in a timeline. Its dataset has more if some tables have projections.
     pub planes: usize,
 }
@@ -84,20 +86,9 @@ pub struct Year {
 }
 
 impl Layout {
-    /// The derived columns, each with its plane.
+    /// Each kind of help that is stored, with its plane.
     pub fn derived_planes(&self) -> impl Iterator<Item = (DerivedColumn, usize)> {
-        self.derived.iter().filter_map(|DerivedStructure { kind, planes }| match kind {
-            &Derived::Column(column) => Some((column, planes.start)),
-            _ => None,
-        })
-    }
-
-    /// The further orders of each chunk, each with its planes.
-    pub fn orders(&self) -> impl Iterator<Item = (&SecondaryIndexLayout, Range<usize>)> {
-        self.derived.iter().filter_map(|DerivedStructure { kind, planes }| match kind {
-            Derived::Order(order) => Some((order, planes.clone())),
-            _ => None,
-        })
+        self.derived_columns.iter().copied().zip(self.planes - self.derived_columns.len()..)
     }
 
     /// Where a table of the schema lies, which must be one of this table group.
@@ -134,7 +125,7 @@ impl Field {
     }
 }
 
-pub(crate) fn stored_years(column: &Column) -> Option<(i32, i32)> {
+fn stored_years(column: &Column) -> Option<(i32, i32)> {
     let (Type::Date, &Encoding::Offset { min, max }) = (column.ty, &column.encoding) else { return None };
     let year = |day: i128| Some(calendar::civil(day.try_into().ok()?)?.0);
     Some((year(min)?, year(max)?)).filter(|(first, last)| last - first < MAX_STORED_YEARS)
@@ -184,12 +175,14 @@ fn lay_out(tables: &mut [Table], mut members: Vec<usize>) -> Result<Layout, Sche
 
     let batch_planes = payload.end;
     let mut planes = batch_planes;
-    let mut flag = |wanted: bool| {
+    let mut derived = |wanted: bool| {
         planes += usize::from(wanted);
         wanted.then(|| planes - 1)
     };
-    let (first_of_key, first_of_order) = (flag(key.is_some()), flag(order.is_some()));
-    let derived = derived::for_table_group(tables, &layouts, order.as_ref(), &mut planes);
+    let (first_of_key, first_of_order) = (derived(key.is_some()), derived(order.is_some()));
+    let partitions = secondary_index::for_table_group(tables, &layouts, &mut planes);
+    let derived_columns = derived_columns::for_table_group(tables, &layouts, order.as_ref());
+    planes += derived_columns.len();
     Ok(Layout {
         key,
         order,
@@ -198,7 +191,8 @@ fn lay_out(tables: &mut [Table], mut members: Vec<usize>) -> Result<Layout, Sche
         batch_planes,
         first_of_key,
         first_of_order,
-        derived,
+        partitions,
+        derived_columns,
         planes,
     })
 }

@@ -8,7 +8,6 @@
 //! A network's schema changes. Each [`SchemaVersion`] is recorded with its layouts, and stored data is read by
 //! that record alone.
 
-mod alter;
 pub mod calendar;
 mod capacity;
 mod change;
@@ -16,47 +15,30 @@ mod check;
 mod column;
 mod datum;
 mod ddl;
-mod derived;
 mod derived_columns;
-mod first_format;
-mod index;
 mod layout;
-mod lists;
-mod partial_index;
 mod privacy;
 mod projection;
 mod reference;
 mod rule;
 mod secondary_index;
 mod sizes;
-mod thermometer;
 mod version;
-pub mod vocabulary;
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
-
-pub use alter::DroppedColumn;
 pub use capacity::{Capacity, Packing};
 pub use change::Change;
 pub use column::{Column, Domain, Encoding};
 pub use datum::{Datum, Type};
 pub use ddl::SchemaError;
-pub use derived::{Derived, DerivedStructure};
 pub use derived_columns::DerivedColumn;
-pub use first_format::FirstSchemaRecord;
-pub use index::{DatePart, Index, IndexKind, quoted};
 pub use layout::{Field, Layout, TableGroup, TableLayout, Year};
-pub use lists::WITHDRAWN_PATIENTS;
-pub use partial_index::{PartialIndex, Subset};
 pub use privacy::Privacy;
-pub use projection::{DeclaredProjection, ProjectionLayout};
+pub use projection::ProjectionLayout;
 pub use reference::Reference;
 pub use rule::Rule;
 pub use secondary_index::SecondaryIndexLayout;
 pub use sizes::{Extent, Sizes};
 pub use version::{Definition, SchemaRecord, SchemaVersion};
-pub use vocabulary::{Vocabulary, VocabularyError, VocabularyId, VocabularyRows};
 
 /// The column, in any table, in which a hospital's rows must hold its own number.
 pub const HOSPITAL_COLUMN: &str = "hospital_id";
@@ -70,16 +52,8 @@ pub struct Schema {
     pub table_groups: Vec<TableGroup>,
     /// The public tables, which are not among `tables`.
     pub references: Vec<Reference>,
-    /// The file that has the rows of the public tables which the DDL does not fill.
-    pub vocabulary: Option<Vocabulary>,
-    /// The columns that the DDL creates and then drops.
-    pub dropped_columns: Vec<DroppedColumn>,
-    /// The projections that it asks for.
-    pub declared_projections: Vec<DeclaredProjection>,
     /// The timelines that are to be kept in blocks.
     pub capacities: Vec<Capacity>,
-    /// If a query may read only some hospitals' rows: their numbers. It is set for one query, and never stored.
-    pub hospitals_read: Option<BTreeSet<u32>>,
 }
 
 /// One table of the schema.
@@ -97,25 +71,15 @@ pub struct Table {
     pub key_column: Option<usize>,
     /// The column that orders the table's rows within a key, if its index has one.
     pub order_column: Option<usize>,
-    /// The columns by which a hospital names a row of its own, to update or delete it. Nothing relies on their being unique.
-    pub primary_key: Vec<usize>,
-    /// Its indexes after the first.
-    pub indexes: Vec<Index>,
 }
 
 impl Schema {
-    /// Reads `CREATE TABLE`, `ALTER TABLE`, `DROP TABLE`, `CREATE INDEX`, `COMMENT ON` and `INSERT` statements, for a
-    /// network whose hospitals are numbered from 1 to `hospitals`.
+    /// Reads `CREATE TABLE`, `CREATE INDEX`, `COMMENT ON` and `INSERT` statements, for a network whose hospitals are
+    /// numbered from 1 to `hospitals`.
     pub fn parse(ddl: &str, hospitals: u32) -> Result<Schema, SchemaError> {
-        let mut schema = ddl::read(ddl, hospitals)?;
-        schema.table_groups = layout::table_groups(&mut schema.tables)?;
-        Ok(schema)
-    }
-
-    /// The same schema, with its vocabulary open.
-    pub fn with_vocabulary(&self, rows: Arc<dyn VocabularyRows>) -> Schema {
-        let vocabulary = self.vocabulary.as_ref().map(|named| Vocabulary { id: named.id, rows: Some(rows) });
-        Schema { vocabulary, ..self.clone() }
+        let (mut tables, references) = ddl::tables(ddl, hospitals)?;
+        let table_groups = layout::table_groups(&mut tables)?;
+        Ok(Schema { tables, table_groups, references, capacities: Vec::new() })
     }
 
     /// The number of the table with exactly this name.
@@ -138,13 +102,6 @@ impl Schema {
         self.tables.iter().chain(self.references.iter().map(|reference| &reference.table))
     }
 
-    /// The indexes that timelines have because they declare no order of their own, each with its table's number.
-    pub fn default_indexes(&self) -> Vec<(usize, Index)> {
-        let groups = self.table_groups.iter();
-        let indexes = groups.flat_map(|group| index::default_indexes(&self.tables, &group.layout.tables));
-        indexes.map(|(member, index)| (member.table, index)).collect()
-    }
-
     /// Where a table's rows lie among the planes of its table group.
     pub fn table_layout(&self, table: usize) -> &TableLayout {
         self.table_groups[self.tables[table].table_group].layout.member(table)
@@ -160,17 +117,6 @@ impl Table {
     /// The column with exactly this name.
     pub fn column(&self, name: &str) -> Option<&Column> {
         self.columns.iter().find(|column| column.name == name)
-    }
-
-    /// The names of the columns of its primary key.
-    pub fn primary_key_names(&self) -> Vec<&str> {
-        self.primary_key.iter().map(|&column| self.columns[column].name.as_str()).collect()
-    }
-
-    /// The numbers of the columns that its rows are not sorted by.
-    pub fn payload_columns(&self) -> impl Iterator<Item = usize> {
-        (0..self.columns.len())
-            .filter(|&column| ![self.key_column, self.order_column].contains(&Some(column)))
     }
 
     /// The names of the columns that its rows are sorted by: none, the key, or the key and the order.

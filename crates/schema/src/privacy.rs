@@ -2,7 +2,7 @@
 
 use sqlparser::ast::ObjectName;
 
-use crate::{Column, Domain, Table, Type, alter, ddl};
+use crate::{Column, Domain, Table, Type, ddl};
 
 const PREFIX: &str = "trefoil:";
 /// An integer with more values than a `SMALLINT` could tell patients apart.
@@ -72,14 +72,10 @@ impl Table {
     }
 }
 
-/// What a comment says after the prefix. One without the prefix declares nothing.
-pub(crate) fn declaration(comment: &str) -> Option<String> {
-    Some(comment.trim().to_lowercase().strip_prefix(PREFIX)?.trim().to_owned())
-}
-
-/// The table, the column, and what the comment declares of it.
-fn read(name: &ObjectName, comment: &str) -> Result<Option<(String, String, Privacy)>, String> {
-    let Some(declaration) = declaration(comment) else { return Ok(None) };
+/// Applies a comment on a column. One without the prefix declares nothing.
+pub(crate) fn declare(name: &ObjectName, comment: &str, tables: &mut [Table]) -> Result<(), String> {
+    let comment = comment.trim().to_lowercase();
+    let Some(declaration) = comment.strip_prefix(PREFIX) else { return Ok(()) };
     let word = declaration.split(|c: char| !c.is_alphanumeric()).find(|word| !word.is_empty());
     let choices = [Privacy::Patient, Privacy::Identifier, Privacy::Sensitive, Privacy::Ordinary];
     let privacy = choices.into_iter().find(|privacy| Some(privacy.name()) == word);
@@ -87,31 +83,8 @@ fn read(name: &ObjectName, comment: &str) -> Result<Option<(String, String, Priv
         privacy.ok_or(format!("after `{PREFIX}` write patient, identifier, sensitive or ordinary"))?;
     let names: Vec<String> = name.0.iter().filter_map(|part| part.as_ident()).map(ddl::name).collect();
     let [.., table, column] = &names[..] else { return Err("name the column as table.column".to_owned()) };
-    Ok(Some((table.clone(), column.clone(), privacy)))
-}
-
-/// Applies a comment to the columns that fit a pattern, and are not yet declared. Nor does it apply to a column with
-/// the name of one that is restricted, since restrictions go by names.
-pub(crate) fn declare_all(pattern: &ObjectName, comment: &str, tables: &mut [Table]) -> Result<(), String> {
-    let Some((table_pattern, column_pattern, privacy)) = read(pattern, comment)? else { return Ok(()) };
-    let (restrictions, mut has_matched) = (restrictions(tables), false);
-    for table in tables.iter_mut().filter(|table| alter::matches(&table_pattern, &table.name)) {
-        for column in table.columns.iter_mut().filter(|column| alter::matches(&column_pattern, &column.name))
-        {
-            has_matched = true;
-            if column.privacy == Privacy::Undeclared && restrictions.iter().all(|it| it.0 != column.name) {
-                column.privacy = privacy;
-            }
-        }
-    }
-    if has_matched { Ok(()) } else { Err("there is no such column".to_owned()) }
-}
-
-/// Applies a comment on a column.
-pub(crate) fn declare(name: &ObjectName, comment: &str, tables: &mut [Table]) -> Result<(), String> {
-    let Some((table, column, privacy)) = read(name, comment)? else { return Ok(()) };
-    let table = tables.iter_mut().find(|it| it.name == table).ok_or(format!("there is no table {table}"))?;
-    let number = table.column_number(&column).ok_or(format!("there is no column {column}"))?;
+    let table = tables.iter_mut().find(|it| it.name == *table).ok_or(format!("there is no table {table}"))?;
+    let number = table.column_number(column).ok_or(format!("there is no column {column}"))?;
     if table.columns[number].privacy != Privacy::Undeclared {
         return Err("the column is declared twice".to_owned());
     }
@@ -122,7 +95,9 @@ pub(crate) fn declare(name: &ObjectName, comment: &str, tables: &mut [Table]) ->
 /// Extends each restriction to the undeclared columns of the same name. If no patient is declared, it is the
 /// column that the most tables are indexed by.
 pub(crate) fn complete(tables: &mut [Table]) -> Result<(), String> {
-    let mut restrictions = restrictions(tables);
+    let restricts = |column: &&Column| !matches!(column.privacy, Privacy::Ordinary | Privacy::Undeclared);
+    let declared = tables.iter().flat_map(|table| &table.columns).filter(restricts);
+    let mut restrictions: Vec<_> = declared.map(|column| (column.name.clone(), column.privacy)).collect();
     if tables.iter().all(|table| table.patient_column().is_none()) {
         let keys: Vec<_> = tables.iter().filter_map(|it| Some(&it.columns[it.key_column?].name)).collect();
         let commonest = keys.iter().rev().max_by_key(|&key| keys.iter().filter(|&it| it == key).count());
@@ -139,11 +114,4 @@ pub(crate) fn complete(tables: &mut [Table]) -> Result<(), String> {
         }
     }
     Ok(())
-}
-
-/// The name of each column that is declared as other than ordinary, with the declaration.
-fn restrictions(tables: &[Table]) -> Vec<(String, Privacy)> {
-    let restricts = |column: &&Column| !matches!(column.privacy, Privacy::Ordinary | Privacy::Undeclared);
-    let declared = tables.iter().flat_map(|table| &table.columns).filter(restricts);
-    declared.map(|column| (column.name.clone(), column.privacy)).collect()
 }

@@ -1,49 +1,16 @@
-//! Public tables, such as code lists. A few rows can stand in the schema, and many go in a vocabulary.
+//! Public tables, such as code lists, whose rows are part of the schema.
 
-use std::collections::BTreeSet;
-
-use sqlparser::ast::{CommentObject, Expr, Insert, SetExpr, Statement, Value};
+use sqlparser::ast::{Expr, Insert, SetExpr, Value};
 
 use crate::check::spelling;
-use crate::ddl::last_name;
-use crate::privacy::declaration;
-use crate::{Column, Datum, Table, Vocabulary};
+use crate::{Column, Datum, Table};
 
-/// A table whose rows everyone knows. No hospital uploads to it, and it is in no table group.
+/// A table that the DDL fills with `INSERT`. Everyone knows its rows; no hospital uploads to it, and it is
+/// in no table group.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reference {
     pub table: Table,
-    /// What `INSERT` has put in it; `None` if its rows are in the vocabulary.
-    pub rows: Option<Vec<Vec<Datum>>>,
-    /// The columns of each index that a vocabulary is built with.
-    pub indexes: Vec<Vec<usize>>,
-}
-
-/// The tables with `COMMENT ON TABLE name IS 'trefoil: public'`.
-pub(crate) fn declared_public(statements: &[Statement]) -> BTreeSet<String> {
-    let declared = declarations(statements, CommentObject::Table);
-    declared.filter(|(_, declared)| declared == "public").map(|(name, _)| name).collect()
-}
-
-/// What the last `COMMENT ON SCHEMA public IS 'trefoil: vocabulary NAME'` names.
-pub(crate) fn declared_vocabulary(statements: &[Statement]) -> Result<Option<Vocabulary>, String> {
-    let Some((_, declared)) = declarations(statements, CommentObject::Schema).last() else { return Ok(None) };
-    let name = declared.strip_prefix("vocabulary");
-    let name = name.ok_or("the comment on the schema: after `trefoil:` write vocabulary and its name")?;
-    Ok(Some(Vocabulary { id: name.trim().parse()?, rows: None }))
-}
-
-/// Each object of a kind that a comment declares something of, and what it declares.
-pub(crate) fn declarations(
-    statements: &[Statement],
-    kind: CommentObject,
-) -> impl Iterator<Item = (String, String)> {
-    statements.iter().filter_map(move |statement| match statement {
-        Statement::Comment { object_type, object_name, comment, .. } if *object_type == kind => {
-            Some((last_name(object_name), declaration(comment.as_deref()?)?))
-        }
-        _ => None,
-    })
+    pub rows: Vec<Vec<Datum>>,
 }
 
 impl Reference {
@@ -56,9 +23,8 @@ impl Reference {
         if self.table.key_column.is_some() {
             return Err("a table that the schema fills is public, and takes no index".to_owned());
         }
-        let listed = self.rows.get_or_insert_default();
         for row in rows {
-            let number = listed.len() + 1;
+            let number = self.rows.len() + 1;
             if row.len() != self.table.columns.len() {
                 return Err(format!(
                     "row {number} has {} values, not {}",
@@ -70,7 +36,7 @@ impl Reference {
                 cell(value, column)
                     .ok_or_else(|| format!("row {number}: {value} does not fit {}", column.name))
             });
-            listed.push(cells.collect::<Result<_, _>>()?);
+            self.rows.push(cells.collect::<Result<_, _>>()?);
         }
         Ok(())
     }
@@ -102,7 +68,7 @@ mod tests {
         let schema = parse("VALUES (-1, 'flu'); INSERT INTO codes VALUES (2, NULL)").unwrap();
         assert_eq!((schema.table_number("codes"), schema.table_number("visits")), (None, Some(0)));
         let rows = [[Datum::Integer(-1), Datum::Text("flu".to_owned())], [Datum::Integer(2), Datum::Null]];
-        assert_eq!(schema.reference("codes").unwrap().rows, Some(rows.map(Vec::from).into()));
+        assert_eq!(schema.reference("codes").unwrap().rows, rows);
     }
 
     #[test]

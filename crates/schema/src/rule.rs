@@ -4,14 +4,13 @@
 //! breaks one has only lied about its own records.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
 
 use sqlparser::ast::{BinaryOperator, Expr, UnaryOperator};
 
 use crate::check::{spelling, unsupported};
 use crate::ddl::column_number;
 use crate::layout::same_units;
-use crate::{Column, Datum, Encoding, Table, Type};
+use crate::{Datum, Table, Type};
 
 /// A condition on a whole row.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -54,30 +53,6 @@ impl Rule {
         self.condition.truth(row) != Some(false)
     }
 
-    /// Whether all that it does is to compare one column with constants.
-    pub(crate) fn tests_one_column(&self) -> bool {
-        self.condition.constants(self.column).is_some()
-    }
-
-    /// The ascending codes above zero at which such a test changes, given its column.
-    pub(crate) fn flips(&self, column: &Column) -> Option<Vec<u128>> {
-        Some(self.flips_from_zero(column)?.into_iter().filter(|&code| code > 0).collect())
-    }
-
-    /// The same, after a zero if the test is true there.
-    pub(crate) fn flips_from_zero(&self, column: &Column) -> Option<Vec<u128>> {
-        let mut row = vec![Datum::Null; self.column + 1];
-        let (mut flips, mut was) = (Vec::new(), false);
-        for (code, value) in turning_points(column, &self.condition.constants(self.column)?)? {
-            row[self.column] = value;
-            let holds = self.allows(&row);
-            if std::mem::replace(&mut was, holds) != holds {
-                flips.push(code);
-            }
-        }
-        Some(flips)
-    }
-
     /// Whether every row passes in which the columns that `is_null` picks are NULL, whatever the others hold.
     pub(crate) fn holds_where_null(&self, is_null: &dyn Fn(usize) -> bool) -> bool {
         !self.condition.may_be(false, is_null)
@@ -105,44 +80,8 @@ impl Condition {
                 let matches = list.iter().map(|item| Condition::compare(expr, &Eq, item, table));
                 Condition::any(matches.collect::<Result<_, _>>()?).not_if(*negated)
             }
-            Expr::Like { negated, any: false, expr, pattern, escape_char: None } => {
-                Condition::begins_with(column(expr, table)?, &spelling(pattern)?, table)?.not_if(*negated)
-            }
             _ => return Err(unsupported()),
         })
-    }
-
-    /// `LIKE` with a pattern that is an ASCII prefix and a `%`, as a range.
-    fn begins_with(column: usize, pattern: &str, table: &Table) -> Result<Condition, String> {
-        let ty = table.columns[column].ty;
-        let is_plain = |byte: u8| (b' '..=b'~').contains(&byte) && !b"%_\\".contains(&byte);
-        let prefix = pattern.strip_suffix('%').unwrap_or_default();
-        if prefix.is_empty() || !prefix.bytes().all(is_plain) || !matches!(ty, Type::Text { .. }) {
-            return Err(unsupported());
-        }
-        let (most, last) = prefix.split_at(prefix.len() - 1);
-        let end = format!("{most}{}", char::from(last.as_bytes()[0] + 1));
-        let below = |text: String| Condition::Compare {
-            column,
-            ty,
-            allowed: &[Ordering::Less],
-            other: Operand::Constant(Datum::Text(text)),
-        };
-        Ok(Condition::All(vec![below(prefix.to_owned()).not_if(true), below(end)]))
-    }
-
-    /// The constants that `tested` is compared with, unless it does anything else.
-    fn constants(&self, tested: usize) -> Option<Vec<&Datum>> {
-        match self {
-            Condition::Compare { column, other: Operand::Constant(constant), .. } if *column == tested => {
-                Some(vec![constant])
-            }
-            Condition::Compare { .. } | Condition::IsNull(_) => None,
-            Condition::Not(inner) => inner.constants(tested),
-            Condition::All(parts) => {
-                Some(parts.iter().map(|part| part.constants(tested)).collect::<Option<Vec<_>>>()?.concat())
-            }
-        }
     }
 
     fn compare(left: &Expr, op: &BinaryOperator, right: &Expr, table: &Table) -> Result<Condition, String> {
@@ -227,35 +166,6 @@ impl Condition {
                 }
             }
         }
-    }
-}
-
-/// Code zero, and every code at which a comparison with one of the `constants` can change, each with its value.
-fn turning_points(column: &Column, constants: &[&Datum]) -> Option<BTreeMap<u128, Datum>> {
-    match column.encoding {
-        Encoding::Dictionary(ref strings) => {
-            Some((0..).zip(strings.iter().cloned().map(Datum::Text)).collect())
-        }
-        Encoding::Offset { min, max } => {
-            let ordinals = constants.iter().filter_map(|constant| column.ty.ordinal(constant));
-            let near = ordinals.flat_map(|ordinal| [ordinal, ordinal.saturating_add(1)]).chain([min]);
-            let within = near.filter(|ordinal| (min..=max).contains(ordinal));
-            within.map(|ordinal| Some((ordinal.abs_diff(min), column.ty.datum(ordinal)?))).collect()
-        }
-        Encoding::Bytes(len) if len < size_of::<u128>() => {
-            let texts = constants.iter().map(|constant| constant.to_string());
-            // No text holds a zero byte, so the next one ends in a one.
-            let mut near: Vec<String> = texts.flat_map(|text| [format!("{text}\u{1}"), text]).collect();
-            near.push(String::new());
-            near.sort();
-            let code = |text: &str| {
-                let bytes = text.bytes().chain(std::iter::repeat(0)).take(len);
-                bytes.fold(0, |high, byte| high << 8 | u128::from(byte)) + u128::from(text.len() > len)
-            };
-            // Of texts that are too long for the column and so share a code, the last compares as that code does.
-            Some(near.into_iter().map(|text| (code(&text), Datum::Text(text))).collect())
-        }
-        Encoding::Bytes(_) => None,
     }
 }
 

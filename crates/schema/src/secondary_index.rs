@@ -1,48 +1,94 @@
-//! Further orders of each chunk's rows, which make counts and sums by a column cheap.
+//! The further orders that each merge stores. Which there are follows from the schema alone.
+//!
+//! Each costs a night about 30 gates a row for every plane that it copies, so a table group has at most two,
+//! both for its widest dated table. One is by the low bits of that table's widest code, and makes counts
+//! by the code cheap. The other is by a category, with copies of the amounts, and makes their sums cheap.
 
 use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Table, TableLayout};
+use crate::{Column, Encoding, Field, Table, TableLayout, Type};
 
-/// Rows are ordered by at most so many low bits of a column. Its other bits are copied.
+/// The bits that rows are ordered by.
 const KEY_BITS: usize = 3;
-/// With shorter chunks a timeline is so small that an order's rounds cost more than it saves.
+/// Narrower codes are counted cheaply as they lie. Wider ones have too many values to be counted.
+const CODE_BITS: Range<usize> = 8..14;
+/// A wider whole number is taken for an identifier.
+const MAX_AMOUNT_BITS: usize = 16;
+const MAX_COPIED: usize = 48;
+/// With shorter chunks a timeline is so small that a partition's rounds cost more than it saves.
 const CHUNK_LENS: RangeInclusive<usize> = 1 << 19..=1 << 20;
 
-/// An order of each chunk's rows by some planes. Its own planes hold its switches and its copies.
+/// An order of each chunk's rows by some planes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SecondaryIndexLayout {
     pub key: Range<usize>,
     /// The planes that are also kept in this order.
     pub copied: Vec<usize>,
+    /// Where the switches and the copies are. All zero unless [`Sizes::indexed`](crate::Sizes::indexed) says otherwise.
+    pub planes: Range<usize>,
 }
 
 impl SecondaryIndexLayout {
-    /// The order by a column, with copies of the `included` ones, if groups by that column can be counted side by side.
-    pub(crate) fn new(
-        table: &Table,
-        member: &TableLayout,
-        column: usize,
-        included: &[usize],
-    ) -> Option<Self> {
-        let code = member.columns[column].value.clone();
-        let key = code.start..code.end.min(code.start + KEY_BITS);
-        let others = included.iter().flat_map(|&column| member.columns[column].sort_planes());
-        let copied = (key.end..code.end).chain(others).collect();
-        (table.columns[column].is_code() && key.len() > 1).then_some(SecondaryIndexLayout { key, copied })
-    }
-
     /// Whether a merge that writes such chunks fills in the secondary indexes. Readers go by the manifest.
     pub fn is_kept(chunk_len: usize) -> bool {
         CHUNK_LENS.contains(&chunk_len)
     }
+}
 
-    /// Nine blocks of an eighth of a chunk hold half a plane for each layer of switches, and each copy. Some more is for
-    /// the keys of the runs, and for the copies' counts in them.
-    pub(crate) fn planes(&self) -> usize {
+/// Lays out a table group's partitions from the plane `next` on, and moves `next` past them.
+pub(crate) fn for_table_group(
+    tables: &[Table],
+    members: &[TableLayout],
+    next: &mut usize,
+) -> Vec<SecondaryIndexLayout> {
+    let dated = members.iter().filter(|member| tables[member.table].order_column.is_some());
+    let width = |member: &&TableLayout| member.columns.iter().flat_map(Field::planes).count();
+    let Some(member) = dated.max_by_key(width) else { return Vec::new() };
+    let table = &tables[member.table];
+    let is_payload = |&number: &usize| ![table.key_column, table.order_column].contains(&Some(number));
+    let columns = || {
+        (0..table.columns.len())
+            .filter(is_payload)
+            .map(|number| (&table.columns[number], &member.columns[number]))
+    };
+    let widest_code = |bits: Range<usize>| {
+        let codes = columns().filter(|(column, field)| is_code(column) && bits.contains(&field.value.len()));
+        codes.map(|(_, field)| field.value.clone()).max_by_key(Range::len)
+    };
+    let mut amounts = Vec::new();
+    for (_, field) in columns().filter(|(column, _)| is_amount(column)) {
+        if amounts.len() + field.sort_planes().count() <= MAX_COPIED {
+            amounts.extend(field.sort_planes());
+        }
+    }
+    let by_code =
+        widest_code(CODE_BITS).map(|code| (code.start..code.start + KEY_BITS, code.skip(KEY_BITS).collect()));
+    let by_category = widest_code(KEY_BITS..KEY_BITS + 1).filter(|_| !amounts.is_empty()).zip(Some(amounts));
+    let place = |(key, copied): (Range<usize>, Vec<usize>)| {
+        // Nine blocks of an eighth of a chunk, half a plane for each layer, and a plane for the runs.
         let layers = (CHUNK_LENS.end() / 8).ilog2() as usize;
-        (9 * (layers * self.key.len() + 2 * self.copied.len())).div_ceil(16) + 1 + self.copied.len() / 64
+        let planes = (9 * (layers * key.len() + 2 * copied.len())).div_ceil(16) + 1;
+        *next += planes;
+        SecondaryIndexLayout { key, copied, planes: *next - planes..*next }
+    };
+    by_code.into_iter().chain(by_category).map(place).collect()
+}
+
+/// Whether rows are likely to be grouped by the column.
+fn is_code(column: &Column) -> bool {
+    let is_listed = matches!(column.encoding, Encoding::Dictionary(_));
+    !column.nullable && (is_listed || matches!(column.ty, Type::SmallInt | Type::Integer | Type::BigInt))
+}
+
+/// Whether the column is likely to be summed.
+fn is_amount(column: &Column) -> bool {
+    match column.ty {
+        Type::Decimal { .. } => true,
+        Type::SmallInt | Type::Integer | Type::BigInt => {
+            column.nullable && column.encoding.bits() <= MAX_AMOUNT_BITS
+        }
+        _ => false,
     }
 }

@@ -62,7 +62,7 @@ impl Sizes {
     fn with_extents(schema: &Schema, table_groups: Vec<Extent>, table_rows: Vec<usize>) -> Sizes {
         let is_indexed = |&number: &usize| {
             SecondaryIndexLayout::is_kept(table_groups[number].len)
-                && schema.table_groups[number].layout.orders().next().is_some()
+                && !schema.table_groups[number].layout.partitions.is_empty()
         };
         let indexed = (0..table_groups.len()).filter(is_indexed).collect();
         let projections = projection::worthwhile(schema, &table_groups, &table_rows);

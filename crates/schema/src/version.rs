@@ -52,16 +52,14 @@ pub struct SchemaVersion {
 /// nothing depends on how a later release would lay out the same definition.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SchemaRecord {
-    /// [`SchemaRecord::FORMAT`].
-    pub(crate) format: [u8; 2],
-    pub(crate) number: u32,
-    pub(crate) definition: Definition,
-    pub(crate) tables: Vec<TableRecord>,
-    pub(crate) table_groups: Vec<TableGroup>,
+    number: u32,
+    definition: Definition,
+    tables: Vec<TableRecord>,
+    table_groups: Vec<TableGroup>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct TableRecord {
+struct TableRecord {
     name: String,
     table_group: usize,
     key_column: Option<usize>,
@@ -117,7 +115,6 @@ impl SchemaVersion {
     /// What is stored of this version.
     pub fn record(&self) -> SchemaRecord {
         SchemaRecord {
-            format: SchemaRecord::FORMAT,
             number: self.number,
             definition: self.definition.clone(),
             tables: self.schema.tables.iter().map(TableRecord::of).collect(),
@@ -127,10 +124,6 @@ impl SchemaVersion {
 }
 
 impl SchemaRecord {
-    /// The bytes that an encoded record begins with. A [`FirstSchemaRecord`](crate::FirstSchemaRecord) begins with its
-    /// version's number, which is never zero.
-    pub const FORMAT: [u8; 2] = [0, 2];
-
     /// The version that was recorded. Only what no stored bit depends on, such as the rows of public tables, is
     /// read from the definition again.
     pub fn into_version(self) -> Result<SchemaVersion, SchemaError> {

@@ -48,11 +48,6 @@ fn whatever_keeps_every_possible_row_is_allowed_and_described() {
             "",
             "visits.person goes from patient to undeclared for the disclosure policy; visits loses its index",
         ),
-        (
-            "visits (person);",
-            "visits (person); CREATE INDEX ON visits (kind);",
-            "visits gains an index on (kind)",
-        ),
         (" CHECK (left_on >= day)", "", "visits loses CHECK (left_on >= day)"),
         ("VALUES (1)", "VALUES (2), (3)", "wards is replaced: it had 1 rows, and has 2"),
         ("note VARCHAR(5),\n        cost DECIMAL(6, 2),", "cost DECIMAL(6, 2), note VARCHAR(5),", ""),

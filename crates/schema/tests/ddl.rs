@@ -10,7 +10,7 @@ fn columns_are_as_narrow_as_their_domains() {
     let widths: Vec<usize> = schema.tables[1].columns.iter().map(|column| column.encoding.bits()).collect();
     assert_eq!(widths, [64, 5, 40, 15, 10, 3, 10, 56, 20, 30]);
     let [table_group] = &schema.table_groups[..] else { panic!("one family") };
-    assert_eq!((table_group.layout.batch_planes, table_group.layout.planes), (266, 634));
+    assert_eq!((table_group.layout.batch_planes, table_group.layout.planes), (266, 482));
     assert_eq!(schema.table_layout(1).columns[3], schema.table_layout(2).columns[3]);
 }
 
@@ -40,7 +40,7 @@ fn a_bad_schema_is_refused_with_the_reason() {
     for (ddl, reason) in [
         ("", "no CREATE TABLE"),
         ("CREATE TABLE t (a INT,", "Expected"),
-        ("TRUNCATE t", "only CREATE TABLE"),
+        ("DROP TABLE t", "only CREATE TABLE"),
         ("CREATE TABLE t (a TEXT)", "table t: column a: text needs a public width"),
         ("CREATE TABLE t (a REAL)", "use DECIMAL"),
         ("CREATE TABLE t (a INT, A INT)", "declared twice"),
@@ -50,12 +50,6 @@ fn a_bad_schema_is_refused_with_the_reason() {
         ("CREATE TABLE t (a DATE CHECK (a > 3))", "3 is not of type DATE"),
         ("CREATE TABLE t (hospital_id INT CHECK (hospital_id < 3))", "has a hospital 3"),
         ("CREATE TABLE t (a INT); CREATE INDEX ON t (b)", "no column b"),
-        ("CREATE TABLE t (a INT); CREATE INDEX ON t ((a > 1))", "must be on columns"),
-        ("CREATE TABLE t (a INT); CREATE INDEX ON t (a); CREATE INDEX ON t ((a + 1))", "compare one column"),
-        (
-            "CREATE TABLE t (a DATE); CREATE INDEX ON t (a); CREATE INDEX ON t ((EXTRACT(DOW FROM a)))",
-            "256 years",
-        ),
         (
             "CREATE TABLE t (k INT); CREATE TABLE u (k DATE); CREATE INDEX ON t (k); CREATE INDEX ON u (k)",
             "same type",
@@ -107,25 +101,6 @@ fn only_small_tables_of_long_timelines_have_narrow_copies() {
     assert_eq!(copied([6000, 60_000, 60_000]), [0]);
     assert_eq!(copied([0, 60_000, 9000]), [2]);
     assert!(copied([6, 60, 9]).is_empty());
-}
-
-#[test]
-fn a_declared_projection_has_the_rows_of_each_table_that_it_names() {
-    let declaring = |list: &str| {
-        Schema::parse(
-            &format!("{TIDEWATER} COMMENT ON TABLE medications IS 'trefoil: projection ({list})';"),
-            18,
-        )
-    };
-    let schema = declaring("drug_id, patients.sex").unwrap();
-    let tables = |thousands: [usize; 3]| {
-        let sizes = Sizes::new(&schema, thousands.map(|rows| 1000 * rows).to_vec());
-        let projection = sizes.projections.into_iter().find(|projection| projection.table == 2)?;
-        Some(Vec::from_iter(projection.tables(&schema.table_groups[0].layout).map(|member| member.table)))
-    };
-    assert_eq!(tables([6000, 60_000, 9000]), Some(vec![0, 2]));
-    assert_eq!(tables([60_000, 60_000, 9000]), None);
-    assert!(declaring("patients.drug_id").unwrap_err().to_string().contains("no column patients.drug_id"));
 }
 
 #[test]

@@ -15,20 +15,6 @@ use datafusion_sql::planner::{ParserOptions, SqlToRel};
 use datafusion_sql::sqlparser::ast;
 use trefoil_schema::Schema;
 
-use crate::Fingerprint;
-
-/// A CTE that is planned by itself.
-pub(crate) struct SharedQuery {
-    /// What the bound query calls it.
-    pub name: String,
-    /// It reads no column of an enclosing query, and no CTE but the shared ones before it.
-    pub query: ast::Query,
-    /// The number of its columns.
-    pub width: usize,
-    pub is_materialized: bool,
-    pub fingerprint: Option<Fingerprint>,
-}
-
 /// The scalar functions that a query may call by name.
 pub(crate) const SCALARS: &[&str] = &[
     "abs",
@@ -131,25 +117,21 @@ pub(crate) const WINDOWS: &[&str] = &[
     "row_number",
 ];
 
-/// DataFusion's logical plan for a respelled query, to which the `shared` CTEs are tables.
-pub(crate) fn plan(query: ast::Query, schema: &Schema, shared: &[SharedQuery]) -> Result<LogicalPlan> {
+/// DataFusion's logical plan for a respelled query.
+pub(crate) fn plan(query: ast::Query, schema: &Schema) -> Result<LogicalPlan> {
     let options = ParserOptions::new().with_parse_float_as_decimal(true).with_collect_spans(true);
     let statement = ast::Statement::Query(Box::new(query));
-    SqlToRel::new_with_options(&Catalog(schema, shared), options).sql_statement_to_plan(statement)
+    SqlToRel::new_with_options(&Catalog(schema), options).sql_statement_to_plan(statement)
 }
 
-struct Catalog<'a>(&'a Schema, &'a [SharedQuery]);
+struct Catalog<'a>(&'a Schema);
 
 impl ContextProvider for Catalog<'_> {
     fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
-        let columns: Vec<String> = if let Some(cte) = self.1.iter().find(|cte| cte.name == name.table()) {
-            (0..cte.width).map(|place| format!("c{place}")).collect()
-        } else if let Some(table) = self.0.all_tables().find(|table| table.name == name.table()) {
-            table.columns.iter().map(|column| column.name.clone()).collect()
-        } else {
+        let Some(table) = self.0.all_tables().find(|table| table.name == name.table()) else {
             return plan_err!("no table {name}");
         };
-        let fields = columns.into_iter().map(|column| Field::new(column, DataType::Null, true));
+        let fields = table.columns.iter().map(|column| Field::new(&column.name, DataType::Null, true));
         Ok(Arc::new(LogicalTableSource::new(Arc::new(datatypes::Schema::new(fields.collect::<Vec<_>>())))))
     }
 

@@ -6,7 +6,6 @@ use std::ops::Range;
 use datafusion_common::DataFusionError;
 use datafusion_sql::sqlparser::parser::ParserError;
 use datafusion_sql::sqlparser::tokenizer::{Location, Span};
-use trefoil_schema::VocabularyError;
 
 /// A query that is wrong, or that uses something unsupported.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -20,24 +19,7 @@ pub struct SqlError {
     pub help: Option<String>,
 }
 
-/// Marks the one error that is a machine's, and not the query's.
-const VOCABULARY_HELP: &str = "try again once the vocabulary has been fetched";
-
-impl From<VocabularyError> for SqlError {
-    fn from(error: VocabularyError) -> SqlError {
-        match error {
-            VocabularyError::Mismatch(_) => SqlError::new(error.to_string()),
-            VocabularyError::Unreadable(_) => SqlError::new(error.to_string()).help(VOCABULARY_HELP),
-        }
-    }
-}
-
 impl SqlError {
-    /// Whether the query could not be planned only because the vocabulary is not open, or could not be read.
-    pub fn lacks_vocabulary(&self) -> bool {
-        self.help.as_deref() == Some(VOCABULARY_HELP)
-    }
-
     pub(crate) fn new(message: impl Into<String>) -> SqlError {
         SqlError { message: message.into(), span: None, help: None }
     }
@@ -67,7 +49,7 @@ impl SqlError {
     }
 
     /// The parser gives its place only in words.
-    pub fn from_parser(error: ParserError, text: &str) -> SqlError {
+    pub(crate) fn from_parser(error: ParserError, text: &str) -> SqlError {
         let (ParserError::TokenizerError(message) | ParserError::ParserError(message)) = error else {
             return SqlError::too_complex();
         };
@@ -102,7 +84,7 @@ impl SqlError {
 }
 
 /// The byte at a line and a column, which count characters from 1.
-pub(crate) fn offset(location: Location, text: &str) -> Option<usize> {
+fn offset(location: Location, text: &str) -> Option<usize> {
     let (line, column) = (location.line.checked_sub(1)?, location.column.checked_sub(1)?);
     let start: usize = text.split_inclusive('\n').take(line as usize).map(str::len).sum();
     Some(text[start..].char_indices().nth(column as usize).map_or(text.len(), |(at, _)| start + at))

@@ -21,7 +21,7 @@ impl Scalar {
     }
 
     /// Whether a NULL in any operand makes this node NULL.
-    pub fn is_strict(&self) -> bool {
+    pub(crate) fn is_strict(&self) -> bool {
         !matches!(
             self,
             Scalar::And(_)
@@ -70,7 +70,7 @@ impl Scalar {
             }
             Scalar::Call(Function::Ln, of) => of[0].as_number().is_none_or(|number| number <= 0),
             Scalar::Call(Function::Sqrt | Function::Exp | Function::Power, _) => true,
-            Scalar::Call(Function::MakeDate | Function::ReadInteger | Function::FloatText, _) => true,
+            Scalar::Call(Function::MakeDate | Function::ReadInteger, _) => true,
             _ => false,
         }
     }
@@ -90,7 +90,7 @@ impl Rel {
     pub fn not_null(&self, schema: &Schema) -> ColumnSet {
         let mut known: ColumnSet = match self {
             Rel::Scan { table, columns } => {
-                let declared = &schema.all_tables().nth(*table).expect("a scan is of a table").columns;
+                let declared = &schema.tables[*table].columns;
                 columns.iter().filter(|(_, place)| !declared[*place].nullable).map(|(id, _)| *id).collect()
             }
             Rel::Values { columns, rows } => {
@@ -98,7 +98,7 @@ impl Rel {
                 (0..columns.len()).filter(filled).map(|place| columns[place]).collect()
             }
             Rel::Shared { source, columns } => {
-                let known = source.not_null(schema);
+                let known = source.rel.not_null(schema);
                 chosen(columns, |own| known.contains(own)).into_iter().collect()
             }
             Rel::Join { kind: JoinKind::Full, .. } => ColumnSet::new(),
@@ -149,7 +149,8 @@ impl Rel {
             }
             Rel::Values { rows, .. } => rows.len() <= 1,
             Rel::Shared { source, columns: read } => source
-                .is_unique_on(read.iter().filter(|(id, _)| columns.contains(id)).map(|it| it.1).collect()),
+                .rel
+                .is_unique_on(&read.iter().filter(|(id, _)| columns.contains(id)).map(|it| it.1).collect()),
             Rel::Scan { .. } | Rel::UnionAll { .. } | Rel::Join { kind: JoinKind::Full, .. } => false,
             Rel::Join { kind: JoinKind::Inner | JoinKind::Left, left, right, on } => {
                 let is_inner = matches!(self, Rel::Join { kind: JoinKind::Inner, .. });

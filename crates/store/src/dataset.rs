@@ -78,20 +78,16 @@ pub enum Folder {
         /// Tells apart the merges that were begun for that snapshot.
         nonce: u64,
     },
-    /// The planes of a researcher's table, from one try at storing it.
-    Table(Digest),
 }
 
 impl Folder {
     pub(crate) const UPLOADS: &str = "uploads";
     pub(crate) const TIMELINES: &str = "timelines";
-    pub(crate) const TABLES: &str = "tables";
 
     /// Reads back what `Display` wrote.
     pub(crate) fn parse(path: &str) -> Option<Self> {
         match path.split_once('/')? {
             (Self::UPLOADS, id) => Digest::parse(id).map(Self::Upload),
-            (Self::TABLES, id) => Digest::parse(id).map(Self::Table),
             (Self::TIMELINES, name) => {
                 let (snapshot, nonce) = name.split_once('-')?;
                 Some(Self::Timelines { snapshot: snapshot.parse().ok()?, nonce: nonce.parse().ok()? })
@@ -105,7 +101,6 @@ impl fmt::Display for Folder {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Upload(id) => write!(f, "{}/{id}", Self::UPLOADS),
-            Self::Table(id) => write!(f, "{}/{id}", Self::TABLES),
             Self::Timelines { snapshot, nonce } => write!(f, "{}/{snapshot}-{nonce}", Self::TIMELINES),
         }
     }

@@ -1,9 +1,10 @@
 //! Named files in a party's store: results that wait to be fetched, full pages of the two logs, and schemas.
 
+use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
+use crate::StoreError;
 use crate::bucket::Bucket;
-use crate::{Location, StoreError};
 
 /// Files that are written durably, each with a checksum, so that a bad disk is not taken for a cheat.
 #[derive(Clone)]
@@ -13,46 +14,39 @@ pub struct Files {
 }
 
 impl Files {
-    pub(crate) const CATALOG_DUMP: &str = "catalog";
-
     /// The stored results of the store at `location`, as given to [`crate::Shares::open`].
-    pub fn results(location: impl Into<Location>) -> Result<Self, StoreError> {
-        Ok(Self { bucket: Bucket::open(location.into(), true)?, root: "results" })
+    pub fn results(location: &str) -> Result<Self, StoreError> {
+        Ok(Self { bucket: Bucket::open(location, true)?, root: "results" })
     }
 
     /// Its archive of the audit log.
-    pub fn audit_archive(location: impl Into<Location>) -> Result<Self, StoreError> {
-        Ok(Self { bucket: Bucket::open(location.into(), true)?, root: "audit" })
+    pub fn audit_archive(location: &str) -> Result<Self, StoreError> {
+        Ok(Self { bucket: Bucket::open(location, true)?, root: "audit" })
     }
 
     /// Its archive of the snapshot log.
-    pub fn log_archive(location: impl Into<Location>) -> Result<Self, StoreError> {
-        Ok(Self { bucket: Bucket::open(location.into(), true)?, root: "log-pages" })
+    pub fn log_archive(location: &str) -> Result<Self, StoreError> {
+        Ok(Self { bucket: Bucket::open(location, true)?, root: "log-pages" })
     }
 
     /// Its records of the schema's versions.
-    pub fn schemas(location: impl Into<Location>) -> Result<Self, StoreError> {
-        Ok(Self { bucket: Bucket::open(location.into(), true)?, root: "schemas" })
-    }
-
-    /// In a backup: what the catalog held.
-    pub(crate) fn catalog_dump(location: &Location) -> Result<Self, StoreError> {
-        Ok(Self { bucket: Bucket::open(location.clone(), true)?, root: Self::CATALOG_DUMP })
+    pub fn schemas(location: &str) -> Result<Self, StoreError> {
+        Ok(Self { bucket: Bucket::open(location, true)?, root: "schemas" })
     }
 
     /// Writes a file, or replaces it.
     pub async fn put(&self, name: &str, mut bytes: Vec<u8>) -> Result<(), StoreError> {
         // It may be a digest of shares, and never leaves the file.
         bytes.extend(blake3::hash(&bytes).as_bytes());
-        self.bucket.put(&self.path(name), vec![bytes.into()]).await?;
+        self.bucket.objects.put(&self.path(name), bytes.into()).await?;
         Ok(())
     }
 
     /// What a file holds, or `None` if that is lost or damaged.
     pub async fn get(&self, name: &str) -> Result<Option<Vec<u8>>, StoreError> {
-        let file = match self.bucket.get(&self.path(name)).await {
+        let file = match self.bucket.objects.get(&self.path(name)).await {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
-            found => found?,
+            found => found?.bytes().await?,
         };
         let sound = file.split_last_chunk().filter(|(bytes, sum)| blake3::hash(bytes) == **sum);
         Ok(sound.map(|(bytes, _)| bytes.to_vec()))

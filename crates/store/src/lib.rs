@@ -1,19 +1,14 @@
 //! What a party keeps: share objects in an object store, and the signed snapshot log in a catalog.
 
-pub mod backup;
 mod bucket;
 pub mod catalog;
-mod cipher;
 pub mod commit;
 mod dataset;
 mod error;
 mod files;
 pub mod fork;
-mod forms;
 mod history;
 mod inspection;
-mod key_check;
-mod location;
 mod log;
 mod log_copy;
 mod manifest;
@@ -29,12 +24,10 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 
-pub use cipher::StoreKey;
 pub use dataset::{ChunkSize, Commitment, Dataset, Digest, Folder, ObjectId, holders_of, shares_of};
 pub use error::StoreError;
 pub use files::Files;
 pub use history::{BadSignature, Entry, Fate, History};
-pub use location::Location;
 pub use log::{Excerpt, Log, LogError, LogParts};
 pub use log_copy::LogCopy;
 pub use manifest::{Manifest, RecordError, RecordedSchema, SchemaId};
@@ -42,7 +35,7 @@ pub use object::{Object, Salt, Seed};
 pub use scratch::Scratch;
 pub use servers::Servers;
 pub use shares::Shares;
-pub use snapshot::{Batch, BatchExtension, BatchName, Change, Lists, Position, Rewrites, Snapshot};
+pub use snapshot::{Batch, BatchName, Change, Position, Snapshot};
 pub use stored_log::StoredLog;
 
 /// The canonical encoding of what is hashed, signed or kept in the catalog.

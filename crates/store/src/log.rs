@@ -120,14 +120,6 @@ impl Log {
         self.history.subscribe()
     }
 
-    /// Whether the disks hold later entries than the newest that could be read or fetched.
-    pub async fn has_unreadable_entries(&self) -> Result<bool, StoreError> {
-        // No entry is stored meanwhile.
-        let _state = self.settled().await?;
-        let head = self.history().head();
-        self.parts.stored().is_unreadable_after(head, &self.parts.keys).await
-    }
-
     /// Answers another party.
     pub async fn excerpt(&self, question: Question) -> Result<Excerpt, StoreError> {
         let Answer { is_recovering, length, base, entries, .. } =

@@ -5,10 +5,11 @@
 
 use std::collections::BTreeSet;
 
+use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
 use crate::bucket::Bucket;
-use crate::{Digest, Entry, Files, Location, Position, StoreError, decode, encode};
+use crate::{Digest, Entry, Files, Position, StoreError, decode, encode};
 
 const ROOT: &str = "log";
 /// Has the entries that gave way to a rival. Nothing reads them, but a wrong decision can be undone by hand.
@@ -23,9 +24,8 @@ pub struct LogCopy {
 
 impl LogCopy {
     /// Opens the copy in the store at `location`, as given to [`crate::Shares::open`].
-    pub fn open(location: impl Into<Location>) -> Result<Self, StoreError> {
-        let location = location.into();
-        Ok(Self { bucket: Bucket::open(location.clone(), true)?, pages: Files::log_archive(location)? })
+    pub fn open(location: &str) -> Result<Self, StoreError> {
+        Ok(Self { bucket: Bucket::open(location, true)?, pages: Files::log_archive(location)? })
     }
 
     pub(crate) async fn positions(&self) -> Result<BTreeSet<Position>, StoreError> {
@@ -37,15 +37,15 @@ impl LogCopy {
     }
 
     pub(crate) async fn put(&self, entry: &Entry) -> Result<(), StoreError> {
-        self.bucket.put(&path(ROOT, entry.snapshot.position()), vec![encode(entry).into()]).await?;
+        self.bucket.objects.put(&path(ROOT, entry.snapshot.position()), encode(entry).into()).await?;
         Ok(())
     }
 
     /// The entry at this position, or `None` if its file is lost or damaged. Its signatures are not checked.
     pub(crate) async fn get(&self, position: Position) -> Result<Option<Entry>, StoreError> {
-        let bytes = match self.bucket.get(&path(ROOT, position)).await {
+        let bytes = match self.bucket.objects.get(&path(ROOT, position)).await {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
-            found => found?,
+            found => found?.bytes().await?,
         };
         Ok(decode::<Entry>(&bytes).filter(|entry| entry.snapshot.position() == position))
     }
@@ -54,7 +54,7 @@ impl LogCopy {
     pub(crate) async fn set_aside(&self, entry: &Entry) -> Result<(), StoreError> {
         let position = entry.snapshot.position();
         tracing::error!(number = position.number, digest = %position.digest, "a snapshot has given way to a rival");
-        self.bucket.put(&path(DROPPED, position), vec![encode(entry).into()]).await?;
+        self.bucket.objects.put(&path(DROPPED, position), encode(entry).into()).await?;
         self.bucket.delete(vec![path(ROOT, position)]).await
     }
 

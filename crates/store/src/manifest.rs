@@ -1,11 +1,10 @@
 //! What stored data says about itself. Every snapshot and every batch has a manifest, and is read by nothing else.
 
 use std::fmt;
-use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trefoil_schema::{FirstSchemaRecord, Schema, SchemaError, SchemaRecord, SchemaVersion, Sizes};
+use trefoil_schema::{SchemaError, SchemaRecord, SchemaVersion, Sizes};
 
 use crate::{Dataset, Digest, decode, encode};
 
@@ -81,7 +80,6 @@ pub struct RecordedSchema {
     pub version: SchemaVersion,
     /// The encoding of its [`SchemaRecord`].
     pub record: Bytes,
-    with_lists: OnceLock<Arc<Schema>>,
 }
 
 /// Why a schema's record cannot be used.
@@ -106,13 +104,7 @@ impl RecordedSchema {
             id: SchemaId { version: version.number, digest: SchemaId::digest_of(&record) },
             version,
             record,
-            with_lists: OnceLock::new(),
         }
-    }
-
-    /// Its tables, and those of the lists that a batch can bring.
-    pub(crate) fn with_lists(&self) -> Arc<Schema> {
-        self.with_lists.get_or_init(|| self.version.schema.with_lists().into()).clone()
     }
 
     /// Reads the record that `id` names, wherever the bytes came from.
@@ -120,34 +112,8 @@ impl RecordedSchema {
         if !id.matches(&record) {
             return Err(RecordError::WrongDigest(id));
         }
-        let decoded = if record.starts_with(&SchemaRecord::FORMAT) {
-            decode::<SchemaRecord>(&record)
-        } else {
-            decode::<FirstSchemaRecord>(&record).map(SchemaRecord::from)
-        };
-        let version = decoded.ok_or(RecordError::UnknownFormat(id))?.into_version()?;
-        Ok(Self { id, version, record, with_lists: OnceLock::new() })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use trefoil_schema::{Derived, DerivedColumn};
-
-    use super::*;
-
-    #[test]
-    fn a_record_of_the_first_format_says_where_its_derived_structures_lie() {
-        let record = Bytes::from_static(include_bytes!("../formats/first-schema-record"));
-        let id = SchemaId { version: 1, digest: SchemaId::digest_of(&record) };
-        let version = RecordedSchema::read(id, record).unwrap().version;
-        let layout = &version.schema.table_groups[0].layout;
-        let orders: Vec<_> =
-            layout.orders().map(|(order, planes)| (order.copied.len(), planes.len())).collect();
-        assert_eq!(orders, [(7, 38), (42, 77)]);
-        assert!(layout.derived.windows(2).all(|pair| pair[0].planes.end == pair[1].planes.start));
-        assert!(layout.derived.iter().all(|it| it.kind.planes() == it.planes.len()));
-        assert_eq!(layout.derived[2].kind, Derived::Column(DerivedColumn::LastOfKey));
-        assert_eq!(layout.derived.last().unwrap().planes.end, layout.planes);
+        let version =
+            decode::<SchemaRecord>(&record).ok_or(RecordError::UnknownFormat(id))?.into_version()?;
+        Ok(Self { id, version, record })
     }
 }

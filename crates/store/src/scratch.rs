@@ -6,8 +6,8 @@ use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
+use crate::StoreError;
 use crate::bucket::Bucket;
-use crate::{Location, StoreError};
 
 const ROOT: &str = "scratch";
 
@@ -18,8 +18,8 @@ pub struct Scratch(Bucket);
 
 impl Scratch {
     /// Opens the scratch space of the store at `location`, as given to [`crate::Shares::open`].
-    pub fn open(location: impl Into<Location>) -> Result<Self, StoreError> {
-        Bucket::open(location.into(), false).map(Self)
+    pub fn open(location: &str) -> Result<Self, StoreError> {
+        Bucket::open(location, false).map(Self)
     }
 
     /// Whether it is in S3.
@@ -36,13 +36,13 @@ impl Scratch {
 
     /// Writes a file of a job, from its parts in order.
     pub async fn put(&self, job: &str, name: &str, parts: Vec<Bytes>) -> Result<(), StoreError> {
-        self.0.put(&path(job, name), parts).await?;
+        self.0.objects.put(&path(job, name), parts.into_iter().collect()).await?;
         Ok(())
     }
 
     /// Reads a whole file.
     pub async fn get(&self, job: &str, name: &str) -> Result<Bytes, StoreError> {
-        Ok(self.0.get(&path(job, name)).await?)
+        Ok(self.0.objects.get(&path(job, name)).await?.bytes().await?)
     }
 
     /// Reads parts of a file.
@@ -52,15 +52,14 @@ impl Scratch {
         name: &str,
         ranges: &[Range<u64>],
     ) -> Result<Vec<Bytes>, StoreError> {
-        let (_, cipher) = self.0.get_start(&path(job, name), 0).await?;
-        Ok(self.0.get_ranges(&path(job, name), cipher, ranges.to_vec()).await?)
+        Ok(self.0.objects.get_ranges(&path(job, name), ranges).await?)
     }
 
     /// After a read has failed: whether the file is known to be missing or shorter than `least_bytes`. If not, the
     /// store may only have been slow.
     pub async fn lacks(&self, job: &str, name: &str, least_bytes: u64) -> bool {
         match self.0.objects.head(&path(job, name)).await {
-            Ok(meta) => meta.size < least_bytes.saturating_add(self.0.overhead_bytes() as u64),
+            Ok(meta) => meta.size < least_bytes,
             Err(error) => matches!(error, object_store::Error::NotFound { .. }),
         }
     }

@@ -8,9 +8,8 @@ use object_store::path::Path;
 use trefoil_bits::Plane;
 
 use crate::bucket::Bucket;
-use crate::cipher::FileCipher;
 use crate::object::Header;
-use crate::{Commitment, Digest, Folder, Location, Object, ObjectId, Salt, StoreError};
+use crate::{Commitment, Digest, Folder, Object, ObjectId, Salt, StoreError};
 
 /// More folders than one merge ever takes in.
 const MAX_SINGLE_LISTINGS: usize = 200;
@@ -20,28 +19,29 @@ const MAX_SINGLE_LISTINGS: usize = 200;
 pub struct Shares(pub(crate) Bucket);
 
 impl Shares {
-    /// Opens the store at `location`.
-    pub fn open(location: impl Into<Location>) -> Result<Self, StoreError> {
-        Bucket::open(location.into(), true).map(Self)
+    /// Opens the store at `location`: a folder, or `http(s)://[KEY:SECRET@]HOST/BUCKET` for S3.
+    pub fn open(location: &str) -> Result<Self, StoreError> {
+        Bucket::open(location, true).map(Self)
     }
 
     /// Stores an object durably. Its name fixes its content, so writing it again can only repair it.
     pub async fn put(&self, folder: Folder, object: &Object) -> Result<ObjectId, StoreError> {
         let id = object.id_in(folder);
-        self.0.put(&path(&id), vec![object.bytes().clone()]).await?;
+        self.0.objects.put(&path(&id), object.bytes().clone().into()).await?;
         Ok(id)
     }
 
     /// Reads and checks a whole object.
     pub async fn get(&self, id: &ObjectId) -> Result<Object, StoreError> {
-        let bytes = self.explain(id, 0, self.0.get(&path(id)).await).await?;
+        let read = async { self.0.objects.get(&path(id)).await?.bytes().await };
+        let bytes = self.explain(id, 0, read.await).await?;
         check(*id, move |id| Object::verify(&id, bytes)).await
     }
 
     /// Reads and checks some planes of an object, and leaves the others on the disk.
     pub async fn read(&self, id: &ObjectId, planes: &[usize]) -> Result<Vec<Plane>, StoreError> {
         assert!(planes.iter().all(|&plane| plane < id.size.planes), "no such plane in {id}");
-        let (header, cipher) = self.header(id).await?;
+        let header = self.header(id).await?;
         let wanted = planes.to_vec();
         if let Some(seed) = header.seed() {
             let (streams, rows) = (seed.planes(), id.size.rows);
@@ -50,32 +50,26 @@ impl Shares {
             })
             .await;
         }
-        let bodies = self.bodies(id, cipher, planes).await?;
+        let bodies = self.bodies(id, planes).await?;
         check(*id, move |_| wanted.iter().zip(bodies).map(|(&p, body)| header.plane(p, &body)).collect())
             .await
     }
 
     /// The salt that an object's commitment covers.
     pub async fn salt(&self, id: &ObjectId) -> Result<Salt, StoreError> {
-        Ok(self.header(id).await?.0.salt())
+        Ok(self.header(id).await?.salt())
     }
 
-    async fn header(&self, id: &ObjectId) -> Result<(Header, FileCipher), StoreError> {
-        let start = self.0.get_start(&path(id), id.size.header_bytes()).await;
-        let (prefix, cipher) = self.explain(id, 1, start).await?;
-        Ok((Header::verify(id, &prefix).ok_or_else(|| StoreError::damaged(id))?, cipher))
+    async fn header(&self, id: &ObjectId) -> Result<Header, StoreError> {
+        let prefix = self.0.objects.get_range(&path(id), 0..id.size.header_bytes() as u64).await;
+        let prefix = self.explain(id, 1, prefix).await?;
+        Header::verify(id, &prefix).ok_or_else(|| StoreError::damaged(id))
     }
 
-    async fn bodies(
-        &self,
-        id: &ObjectId,
-        cipher: FileCipher,
-        planes: &[usize],
-    ) -> Result<Vec<Bytes>, StoreError> {
+    async fn bodies(&self, id: &ObjectId, planes: &[usize]) -> Result<Vec<Bytes>, StoreError> {
         let ranges = planes.iter().map(|&plane| id.size.plane_range(plane));
         let ranges: Vec<_> = ranges.map(|range| range.start as u64..range.end as u64).collect();
-        let stored_bytes = cipher.header_bytes() + id.size.object_bytes();
-        self.explain(id, stored_bytes, self.0.get_ranges(&path(id), cipher, ranges).await).await
+        self.explain(id, id.size.object_bytes(), self.0.objects.get_ranges(&path(id), &ranges).await).await
     }
 
     /// Tells a lost or truncated object, which can be repaired, from a store that is out of order.
@@ -95,18 +89,7 @@ impl Shares {
         }
     }
 
-    /// The folders of researchers' tables that exist.
-    pub async fn table_folders(&self) -> Result<Vec<Folder>, StoreError> {
-        Ok(self
-            .0
-            .folders_in(Folder::TABLES)
-            .await?
-            .iter()
-            .filter_map(|path| Folder::parse(path.as_ref()))
-            .collect())
-    }
-
-    /// The folders of uploads and timelines that exist.
+    /// The folders that exist.
     pub async fn folders(&self) -> Result<Vec<Folder>, StoreError> {
         let paths = [self.0.folders_in(Folder::UPLOADS).await?, self.0.folders_in(Folder::TIMELINES).await?];
         Ok(paths.iter().flatten().filter_map(|path| Folder::parse(path.as_ref())).collect())

@@ -52,26 +52,6 @@ impl StoredLog<'_> {
         Ok(history)
     }
 
-    /// Whether either copy goes on after `head` with something that cannot be read as its next entry.
-    pub(crate) async fn is_unreadable_after(
-        self,
-        head: Position,
-        keys: &[SigningKeys; 3],
-    ) -> Result<bool, StoreError> {
-        let follows = |entry: Option<Entry>| {
-            entry.is_some_and(|entry| entry.snapshot.parent == head && entry.check_signatures(keys).is_ok())
-        };
-        let entries = self.catalog.list(PREFIX).await?;
-        if let Some((_, bytes)) = entries.iter().find(|(name, _)| *name > key_of(head.number)) {
-            return Ok(!follows(decode(bytes)));
-        }
-        if let Some(&next) = self.copy.positions().await?.iter().find(|it| it.number > head.number) {
-            return Ok(!follows(self.copy.get(next).await?));
-        }
-        let is_later = |name: &String| name.parse().is_ok_and(|page: u64| page >= head.number / PAGE_ENTRIES);
-        Ok(self.copy.pages.list().await?.iter().any(is_later))
-    }
-
     /// The signatures of a page's last entry cover all entries before it, so they alone are checked.
     async fn paged_history(self, keys: &[SigningKeys; 3]) -> Result<History, StoreError> {
         let mut pages = futures::stream::iter(0..).map(|number| self.page(number)).buffered(PAGES_AT_ONCE);

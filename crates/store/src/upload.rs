@@ -37,8 +37,6 @@ pub enum Request {
     Withdraw(String),
     /// Asks for receipts for the hospital's batches whose names come after this one.
     List(Option<String>),
-    /// Asks for the MACs of the tables in the hospital's latest batches, as far as the newest snapshot has them.
-    TableMacs,
 }
 
 /// A piece of a share object. The pieces of one object come in order, on one connection.
@@ -65,10 +63,6 @@ pub enum Reply {
     Done(Box<SignedReceipt>),
     /// The next few receipts, by name; none at the end.
     Receipts(Vec<SignedReceipt>),
-    /// For each batch, its name and [the MACs of its tables](crate::BatchExtension::table_macs).
-    TableMacs(Vec<(String, Vec<Digest>)>),
-    /// The batch has passed its check, and waits for the network's time for merges: so many seconds since 1970.
-    MergeAt(u64),
 }
 
 /// Why something was not done. The three kinds are the command line's exit codes 2, 3 and 4.

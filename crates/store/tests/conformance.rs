@@ -63,7 +63,6 @@ async fn etcd_that_is_full_of_old_values_recovers_and_stays_small() {
     let (catalog, value) = (open(&servers.catalog()).await, vec![7; 20_000]);
     let write = async || catalog.swap(&[], &[("pulse", Some(&value))]).await;
     until_ok(write).await;
-    assert_eq!(catalog.list("").await.unwrap(), [("pulse".to_owned(), value.clone())]);
     while write().await.is_ok() {}
     until_ok(|| async { catalog.compact().await.and(write().await) }).await;
     for _ in 0..30 {

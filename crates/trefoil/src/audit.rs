@@ -3,9 +3,7 @@
 use std::path::PathBuf;
 
 use trefoil_client::audit::{Account, AuditedQuery, Ending, Seen, audit};
-use trefoil_protocol::audit::Scope;
 use trefoil_schema::calendar::parse_date;
-use trefoil_wire::Role;
 
 use crate::failure::{Exit, Failure};
 use crate::files::{self, ProfileOption};
@@ -47,7 +45,7 @@ struct Filter {
 impl Filter {
     fn shows(&self, query: &AuditedQuery) -> bool {
         self.researcher.as_ref().is_none_or(|name| *name == query.researcher)
-            && self.study.as_ref().is_none_or(|name| query.studies.iter().any(|it| Scope(it).name() == name))
+            && self.study.as_ref().is_none_or(|name| query.studies.contains(name))
             && (self.since.unwrap_or(0)..=self.until.unwrap_or(u64::MAX)).contains(&(query.time_s / DAY_S))
     }
 }
@@ -60,11 +58,7 @@ fn day(text: &str) -> Result<u64, &'static str> {
 pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     let earlier = arguments.heads.as_deref().filter(|path| path.exists());
     let earlier: Seen = earlier.map(files::read_toml).transpose()?.unwrap_or_default();
-    let profile = arguments.profile.load()?;
-    let mut report = audit(&profile, &earlier).await?;
-    if let Role::Hospital(hospital) = profile.role {
-        report.queries.retain(|query| query.may_have_read(hospital));
-    }
+    let mut report = audit(&arguments.profile.load()?, &earlier).await?;
     report.queries.retain(|query| arguments.filter.shows(query));
     let text = if arguments.json {
         serde_json::to_string_pretty(&report).expect("a report has a JSON form") + "\n"
@@ -83,7 +77,7 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
 /// Two lines about a query, and then its whole text, indented so that it cannot pass for such lines.
 fn describe(query: &AuditedQuery) -> String {
     let mut facts = vec![excerpt(&query.researcher), format!("snapshot {}", query.snapshot)];
-    facts.extend(query.studies.iter().map(|study| format!("study {}", printable(study).replace('\n', " "))));
+    facts.extend(query.studies.iter().map(|study| format!("study {}", excerpt(study))));
     facts.extend(query.output_bits.map(|bits| format!("{bits} bits of output")));
     let accounts =
         query.accounts.iter().enumerate().map(|(party, it)| format!("party {party}: {}", in_words(it)));

@@ -1,7 +1,6 @@
 //! `trefoil explain`.
 
 use trefoil_client::explain::{self, Links};
-use trefoil_client::tables::Workspace;
 
 use crate::failure::{Blame, Failure};
 use crate::files::ProfileOption;
@@ -26,11 +25,7 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     let (profile, sql) = (arguments.profile.load()?, arguments.text.read()?);
-    let prepared =
-        Workspace::new(profile.clone(), arguments.profile.notes(), None).prepare_text(&sql, None).await;
-    let prepared = prepared.map_err(|error| explain_failure(error.into(), &sql))?;
-    let forecast = explain::run(&profile, &prepared.sql).await;
-    let forecast = forecast.map_err(|error| explain_failure(prepared.located(error), &sql))?;
+    let forecast = explain::run(&profile, &sql).await.map_err(|error| explain_failure(error, &sql))?;
     if arguments.json {
         println!("{}", serde_json::to_string_pretty(&forecast.explanation).or_bad_input("the plan")?);
     } else {

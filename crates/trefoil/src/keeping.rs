@@ -34,23 +34,11 @@ pub async fn snapshots(command: Snapshots) -> Result<(), Failure> {
     match command {
         Snapshots::List(profile) => {
             let retention = RetentionClient::new(&profile.load()?)?;
-            let changes = retention.changes().await?;
             let row = |Lease { snapshot, made_s, researcher, until_s }| {
-                let changed =
-                    changes.get(&snapshot).map(|number| format!("by snapshot {number}")).unwrap_or_default();
-                vec![
-                    u64::to_string(&snapshot),
-                    moment(made_s),
-                    excerpt(&researcher),
-                    moment(until_s),
-                    changed,
-                ]
+                vec![u64::to_string(&snapshot), moment(made_s), excerpt(&researcher), moment(until_s)]
             };
             let leases = retention.leases().await?.into_iter().map(row);
-            println!(
-                "{}",
-                grid(["snapshot", "made (UTC)", "kept for", "until (UTC)", "changed"], leases).trim_fmt()
-            );
+            println!("{}", grid(["snapshot", "made (UTC)", "kept for", "until (UTC)"], leases).trim_fmt());
             println!("The newest snapshot is {}.", retention.newest().await?);
         }
         Snapshots::Keep { profile, number, days } => {

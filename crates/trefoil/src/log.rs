@@ -37,7 +37,7 @@ pub struct Arguments {
 
 pub async fn run(command: Command) -> Result<(), Failure> {
     let (Command::Compare(arguments) | Command::Resolve { arguments, .. }) = &command;
-    let config = crate::settings_file::read(&arguments.config)?;
+    let config: Config = files::read_toml(&arguments.config)?;
     let Duty::Coordinator(own) = &config.duty else {
         return Err(Failure::bad_input("these are a worker's settings, and a coordinator's are needed"));
     };

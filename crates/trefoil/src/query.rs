@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use trefoil_client::query::{self, Answer, Progress, QueryError};
 use trefoil_client::retention::{RetentionClient, Ticket};
-use trefoil_client::tables::{Output, Workspace};
 use trefoil_wire::Profile;
 
 use crate::failure::{Blame, Exit, Failure};
@@ -20,7 +19,7 @@ const FAREWELL: Duration = Duration::from_millis(50);
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
 pub struct Text {
-    /// The query, or a script of many statements
+    /// The query
     sql: Option<String>,
     /// Read the query from this file
     #[arg(long, value_name = "FILE")]
@@ -35,7 +34,7 @@ impl Text {
 
 /// Where an answer goes.
 #[derive(clap::Args)]
-pub struct Destination {
+struct Destination {
     /// How to write the answer
     #[arg(long, default_value = "table")]
     format: Format,
@@ -47,19 +46,8 @@ pub struct Destination {
 impl Destination {
     async fn write(&self, answer: impl Future<Output = Result<Answer, Failure>>) -> Result<(), Failure> {
         self.format.check_destination()?;
-        self.print(&answer.await?)
-    }
-
-    /// Refuses before a query runs what could not be shown after it.
-    pub fn check(&self) -> Result<(), Failure> {
-        self.format.check_destination()
-    }
-
-    pub fn print(&self, answer: &Answer) -> Result<(), Failure> {
+        let answer = answer.await?;
         output::print(&answer.rows, self.format)?;
-        if let Some(notice) = answer.stats.notice() {
-            eprintln!("{notice}");
-        }
         if let Some(path) = &self.stats {
             let json = serde_json::to_string_pretty(&answer.stats).or_bad_input(path.display())?;
             std::fs::write(path, json + "\n").or_bad_input(path.display())?;
@@ -77,9 +65,6 @@ pub struct Arguments {
     /// Read this retained snapshot, and not the newest
     #[arg(long, value_name = "N")]
     snapshot: Option<u64>,
-    /// Ask under this study, and so read only its hospitals [default: the one that `trefoil study use` has chosen]
-    #[arg(long, value_name = "NAME")]
-    study: Option<String>,
     /// Leave the query to the parties, and print a ticket for `trefoil fetch`
     #[arg(long, conflicts_with_all = ["format", "stats"])]
     detach: bool,
@@ -91,20 +76,15 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<(), Failure> {
-    let (mut profile, sql) = (arguments.profile.load()?, arguments.text.read()?);
-    profile.study = arguments.study.or(profile.study);
-    let workspace = Workspace::new(profile.clone(), arguments.profile.notes(), None);
+    let (profile, sql) = (arguments.profile.load()?, arguments.text.read()?);
     if !arguments.detach && !arguments.for_release {
-        return run_script(&workspace, &sql, arguments.snapshot, &arguments.destination).await;
+        return arguments.destination.write(ask(&profile, &sql, arguments.snapshot)).await;
     }
-    let prepared = workspace.prepare_text(&sql, arguments.snapshot).await;
-    let prepared = prepared.map_err(|error| explain_failure(error.into(), &sql))?;
     let detach = async |_: Show<'_>| match arguments.for_release {
-        true => query::for_release(&profile, &prepared.sql, prepared.snapshot).await,
-        false => query::detach(&profile, &prepared.sql, prepared.snapshot).await,
+        true => query::for_release(&profile, &sql, arguments.snapshot).await,
+        false => query::detach(&profile, &sql, arguments.snapshot).await,
     };
-    let ticket =
-        watch(CANCELLED, detach).await?.map_err(|error| explain_failure(prepared.located(error), &sql))?;
+    let ticket = watch(CANCELLED, detach).await?.map_err(|error| explain_failure(error, &sql))?;
     println!("{ticket}");
     let when = if arguments.for_release {
         "gets its answer once a steward has released it"
@@ -113,32 +93,6 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     };
     eprintln!("The query runs on. `trefoil fetch {ticket}` {when}.");
     Ok(())
-}
-
-/// Writes the answer to each query, also of those that came before a statement that failed.
-async fn run_script(
-    workspace: &Workspace,
-    script: &str,
-    snapshot: Option<u64>,
-    to: &Destination,
-) -> Result<(), Failure> {
-    to.format.check_destination()?;
-    let mut outputs = Vec::new();
-    let run =
-        async |show: Show<'_>| workspace.run_script(script, snapshot, show, |it| outputs.push(it)).await;
-    let ending = watch(CANCELLED, run).await?;
-    outputs.retain(|output| !matches!(output, Output::Done(_)));
-    if to.format == Format::Parquet && outputs.len() > 1 {
-        return Err(Failure::bad_input("a Parquet file holds one answer, but the script has several"));
-    }
-    for output in outputs {
-        match output {
-            Output::Answer(answer) => to.print(&answer)?,
-            Output::Rows(rows) => output::print(&rows, to.format)?,
-            Output::Done(_) => {}
-        }
-    }
-    ending.map_err(|error| explain_failure(error.into(), script))
 }
 
 #[derive(clap::Args)]

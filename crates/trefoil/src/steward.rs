@@ -49,37 +49,18 @@ pub struct Approve {
     /// Allow only the query in this file, in which $1, $2, ... each stand for a constant [default: any aggregate]
     #[arg(long, value_name = "FILE")]
     query: Option<PathBuf>,
-    #[command(flatten)]
-    limits: Limits,
-    /// The approval to write, for the researcher's `trefoil approvals add`
-    #[arg(long, value_name = "FILE")]
-    out: PathBuf,
-}
-
-/// How far an approval or a study reaches.
-#[derive(clap::Args)]
-pub struct Limits {
     /// For how long from now
-    #[arg(long, value_name = "N", default_value_t = 365, value_parser = clap::value_parser!(u32).range(..=3660))]
+    #[arg(long, value_name = "N", default_value_t = 365, value_parser = clap::value_parser!(u32).range(1..=3660))]
     days: u32,
     /// The most output bits of one query
     #[arg(long, value_name = "N", default_value_t = 1 << 22, value_parser = clap::value_parser!(u64).range(1..=MAX_BITS))]
     query_bits: u64,
-    /// The most output bits of one researcher in any 24 hours
+    /// The most output bits in any 24 hours
     #[arg(long, value_name = "N", default_value_t = 1 << 25, value_parser = clap::value_parser!(u64).range(1..=MAX_BITS))]
     day_bits: u64,
-}
-
-impl Limits {
-    /// Its end, in seconds since 1970.
-    pub fn until_s(&self) -> Result<u64, Failure> {
-        Ok(std::time::UNIX_EPOCH.elapsed().or_bad_input("the clock")?.as_secs()
-            + u64::from(self.days) * DAY_S)
-    }
-
-    pub fn budget(&self) -> Budget {
-        Budget { query_bits: self.query_bits, day_bits: self.day_bits }
-    }
+    /// The approval to write, for the researcher's `trefoil approvals add`
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
 }
 
 pub async fn run(command: Command) -> Result<(), Failure> {
@@ -104,7 +85,7 @@ fn client(profile: &ProfileOption) -> Result<RetentionClient, Failure> {
     Ok(RetentionClient::new(&profile)?)
 }
 
-pub fn steward_of(profile: &Profile) -> Result<&str, Failure> {
+fn steward_of(profile: &Profile) -> Result<&str, Failure> {
     match (&profile.role, profile.network.policy.rules()) {
         (Role::Steward(name), Some(rules)) if rules.has_steward(name, profile.key.public()) => Ok(name),
         _ => Err(Failure::bad_input("this is not the profile of a steward whom the network file lists")),
@@ -112,18 +93,19 @@ pub fn steward_of(profile: &Profile) -> Result<&str, Failure> {
 }
 
 fn approve(arguments: Approve) -> Result<(), Failure> {
-    let Approve { study, researcher, limits, .. } = arguments;
+    let Approve { study, researcher, query_bits, day_bits, .. } = arguments;
     let profile = arguments.profile.load()?;
     for name in [&study, &researcher] {
         Role::Researcher(name.clone()).check_name().or_bad_input(name)?;
     }
+    let now_s = std::time::UNIX_EPOCH.elapsed().or_bad_input("the clock")?.as_secs();
     let terms = Terms {
         study,
         steward: steward_of(&profile)?.to_owned(),
         researcher,
         template: arguments.query.as_deref().map(files::read_text).transpose()?,
-        until_s: limits.until_s()?,
-        budget: limits.budget(),
+        until_s: now_s + u64::from(arguments.days) * DAY_S,
+        budget: Budget { query_bits, day_bits },
     };
     files::write_toml(&arguments.out, &terms.sign(&profile.key))
 }

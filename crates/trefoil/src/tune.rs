@@ -1,10 +1,10 @@
-//! `trefoil tune`: proposes capacities for blocks and partial indexes, from one ordinary query for each.
+//! `trefoil tune`: proposes capacities for blocks, from one ordinary query for each timeline.
 
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use trefoil_client::schema::SchemaClient;
-use trefoil_schema::{Capacity, Datum, PartialIndex, Schema, TableGroup};
+use trefoil_schema::{Capacity, Datum, Schema, TableGroup};
 use trefoil_wire::{Endpoint, Profile, random_bytes};
 
 use crate::failure::{Blame, Failure};
@@ -13,10 +13,8 @@ use crate::query;
 
 /// Longer blocks make work on a patient cheaper, but their spare rows make work on each row more expensive.
 const MAX_PERCENT: usize = 115;
-/// Blocks of two save too little to pay for their spare rows and their nights.
-const MIN_BLOCK: usize = 4;
-/// A partial index with more of its table's rows saves too little for the rounds that lead to it.
-const MAX_INDEX_PERCENT: usize = 34;
+/// Shorter blocks make the slowest queries slower by about as much as they make the others faster.
+const MIN_BLOCK: usize = 8;
 
 /// What `tune` writes, and `network draft` reads.
 #[derive(Serialize, Deserialize)]
@@ -38,7 +36,7 @@ pub struct Arguments {
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct Choice {
-    /// Rows in a block: 2, 4, 8, 16 or 32, or 1 for no blocks [default: the most, from 4 on, that lengthen the timeline by 15% or less]
+    /// Rows in a block: 2, 4, 8, 16 or 32, or 1 for no blocks [default: the most, from 8 on, that lengthen the timeline by 15% or less]
     #[arg(long, value_name = "N")]
     block: Option<usize>,
 }
@@ -50,7 +48,7 @@ pub async fn run(Arguments { profile, choice, out }: Arguments) -> Result<(), Fa
     Ok(())
 }
 
-/// A capacity for each timeline that would gain by blocks, and for those of its partial indexes that have few rows.
+/// A capacity for each timeline that would gain by blocks.
 pub async fn propose(profile: &Profile, choice: Choice) -> Result<Vec<Capacity>, Failure> {
     let blocks = match choice.block {
         None => Capacity::BLOCKS.to_vec(),
@@ -62,7 +60,7 @@ pub async fn propose(profile: &Profile, choice: Choice) -> Result<Vec<Capacity>,
     };
     let (newest, recorded) = SchemaClient::new(&Endpoint::client(profile)?).newest().await?;
     let (schema, mut capacities) = (&recorded.version.schema, Vec::new());
-    for (number, group) in schema.table_groups.iter().enumerate().filter(|(_, it)| it.can_have_blocks()) {
+    for group in schema.table_groups.iter().filter(|group| group.can_have_blocks()) {
         let rows = newest.sizes.rows_of(&group.layout);
         if rows == 0 {
             continue;
@@ -83,40 +81,11 @@ pub async fn propose(profile: &Profile, choice: Choice) -> Result<Vec<Capacity>,
             Some(capacity) => {
                 eprintln!("Proposed: {capacity}.");
                 capacities.push(capacity);
-                for index in schema.partial_indexes(number) {
-                    let is_new = capacities.iter().all(|capacity| capacity.key != index.rows());
-                    let table_rows = newest.sizes.table_rows[index.table];
-                    if is_new && table_rows > 0 {
-                        capacities.extend(propose_for_index(profile, index, table_rows).await?);
-                    }
-                }
             }
             None => eprintln!("Blocks would not pay for the rows of each {}.", group.name),
         }
     }
     Ok(schema.as_ref().clone().with_capacities(&capacities).or_bad_input("the proposal")?.capacities)
-}
-
-/// Room for a partial index of a table with so many rows, unless too many of those pass its condition.
-async fn propose_for_index(
-    profile: &Profile,
-    index: PartialIndex<'_>,
-    table_rows: usize,
-) -> Result<Option<Capacity>, Failure> {
-    let sql = format!("SET small_cells = 'suppress'; SELECT COUNT(*) AS n FROM {}", index.rows());
-    let answer = query::ask(profile, &sql, None).await?;
-    // A count that the policy masks is of a few patients. If they have very many rows, the test for room will say so.
-    let rows = match answer.rows.rows.iter().flatten().next() {
-        Some(&Datum::Integer(rows)) => rows.try_into().unwrap_or(0),
-        _ => 0,
-    };
-    let capacity = Capacity::of_index(index, blurred_percent(rows, table_rows), answer.stats.snapshot);
-    if capacity.percent > MAX_INDEX_PERCENT {
-        eprintln!("A copy of the {} would not pay, since they are too many.", index.rows());
-        return Ok(None);
-    }
-    eprintln!("Proposed: {capacity}.");
-    Ok(Some(capacity))
 }
 
 /// `spare` in whole percent of `rows`, rounded up after a random part of a percent has been added. The figure is

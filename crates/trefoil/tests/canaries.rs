@@ -86,12 +86,7 @@ impl Secrets {
         files.retain(|file| !schemas.contains(file));
         let name = |file: &PathBuf| from_hex(file.file_name()?.to_str()?, 0).try_into().ok();
         let public: HashSet<[u8; 32]> = files.iter().filter_map(name).collect();
-        let content = |file: &PathBuf| {
-            let party =
-                (0..3).find(|party| file.starts_with(network.path().join(format!("party-{party}"))))?;
-            Some(network.store_key(party).decrypt(fs::read(file).ok()?.into()))
-        };
-        for object in files.iter().filter_map(content) {
+        for object in files.iter().filter_map(|file| fs::read(file).ok()) {
             let mut rest = object.get(PUBLIC_BYTES..).unwrap_or_default();
             while let Some(at) = rest.windows(32).position(|window| public.contains(window)) {
                 self.add(&rest[..at]);
@@ -103,7 +98,6 @@ impl Secrets {
 
     /// Every private key of the network. An Ed25519 key's own 32 bytes follow 16 that all have.
     fn add_keys(&mut self, network: &Network) {
-        (0..3).for_each(|party| self.add(&from_hex(&String::from(network.store_key(party)), 0)));
         for text in files_under(network.path()).into_iter().filter_map(|file| fs::read_to_string(file).ok()) {
             for rest in text.split("BEGIN PRIVATE KEY-----").skip(1) {
                 self.add(&base64(rest.replace("\\n", "").split_once("-----").unwrap().0.as_bytes())[16..48]);

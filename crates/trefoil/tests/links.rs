@@ -122,23 +122,6 @@ fn work_goes_round_dead_links_between_workers_and_status_names_them() {
 }
 
 #[test]
-fn a_narrow_link_is_named_and_work_goes_round_it() {
-    if !is_inside() {
-        return;
-    }
-    let network = two_workers(&[]);
-    let port = gate_ports(&network, 1)[0];
-    run("ip link set lo mtu 1500");
-    let chain = "add table ip cuts; add chain ip cuts input { type filter hook input priority 0; }";
-    // Connections are made as quickly as ever.
-    let narrow = format!("tcp dport {port} ip length > 1000 limit rate over 8 kbytes/second drop");
-    run(&format!("nft '{chain}; add rule ip cuts input {narrow}'"));
-    let names_it = |line: &str| line.contains(&format!(":{port}")) && line.contains("narrow");
-    eventually(|| status(&network).stdout.lines().any(names_it));
-    assert_works(&network, "round the narrow link");
-}
-
-#[test]
 fn a_cut_between_parties_gives_exit_3_from_queries_and_from_status() {
     if !is_inside() {
         return;

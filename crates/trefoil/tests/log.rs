@@ -22,12 +22,8 @@ fn settings(network: &Network, party: usize) -> trefoil_node::CoordinatorConfig 
     own
 }
 
-async fn catalog_of(network: &Network, party: usize) -> std::sync::Arc<dyn catalog::Catalog> {
-    catalog::open_with_key(&settings(network, party).catalog, Some(&network.store_key(party))).await.unwrap()
-}
-
 async fn back_up(network: &Network, party: usize) -> Cells {
-    let catalog = catalog_of(network, party).await;
+    let catalog = catalog::open(&settings(network, party).catalog).await.unwrap();
     let mut cells = Cells::new();
     // etcd takes no empty prefix.
     for initial in 'a'..='z' {
@@ -41,7 +37,7 @@ async fn restore(network: &Network, party: usize, backup: &Cells) {
     let present = back_up(network, party).await;
     let keys = present.keys().chain(backup.keys().filter(|key| !present.contains_key(*key)));
     let writes: Vec<_> = keys.map(|key| (key.as_str(), backup.get(key).map(Vec::as_slice))).collect();
-    let catalog = catalog_of(network, party).await;
+    let catalog = catalog::open(&settings(network, party).catalog).await.unwrap();
     assert!(catalog.swap(&[], &writes).await.unwrap());
 }
 

@@ -86,8 +86,8 @@ fn metrics_are_well_formed_feed_every_alert_and_name_nobody() {
         Ended::of(Command::new("promtool").args(["check", "metrics"]).stdin(Stdio::from(file))).succeeds();
     }
     let words = ALERTS.split(|letter: char| letter != '_' && !letter.is_alphanumeric());
-    // So little work tells no pace.
-    let is_due = |word: &&str| !word.ends_with("pace_ratio");
+    // So little work tells no pace, and no link is impaired.
+    let is_due = |word: &&str| !word.ends_with("pace_ratio") && *word != "trefoil_impaired_link";
     for name in words.filter(|word| word.starts_with("trefoil_")).filter(is_due) {
         assert!(pages.concat().contains(&format!("# TYPE {name} ")), "no node gives {name}");
     }

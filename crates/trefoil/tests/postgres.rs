@@ -54,24 +54,16 @@ fn psql_python_r_and_jdbc() {
     assert_eq!(proxy.psql("SELECT SUM(cost) FROM visits").succeeds(), "109.75\n");
     assert!(proxy.psql("EXPLAIN SELECT SUM(cost) FROM visits").succeeds().contains("Each party sends"));
     assert!(proxy.psql("SELECT wards FROM visits").stderr.contains("LINE 1: SELECT wards"));
-    assert!(proxy.psql("\\l").succeeds().starts_with("trefoil|"));
-    assert!(proxy.psql("\\d+ visits").succeeds().contains("day|date|"));
-    let copied = proxy.psql("\\copy (SELECT ward FROM visits ORDER BY day) TO STDOUT CSV HEADER");
-    assert_eq!(copied.succeeds(), "ward\na\n\"b,c\"\nicu\n\n");
-    proxy.psql("SET small_cell = 'suppress'").fails(1, &["unrecognized", "small_cells"]);
     let stranger = Ended::of(proxy.client("psql").env("PGPASSWORD", "guess").args(["-Xc", "\\dt"]));
     assert!(stranger.code == Some(2) && stranger.stdout.is_empty(), "{stranger:?}");
 
     Ended::of(proxy.client("python3").arg("analysis.py")).succeeds();
-    Ended::of(proxy.client("python3").arg("frames.py")).succeeds();
     Ended::of(proxy.client("Rscript").arg("analysis.R")).succeeds();
     Ended::of(proxy.client("java").args(["-cp", "/usr/share/java/postgresql.jar", "Analysis.java"]))
         .succeeds();
 
     network.kill(|node| node["role"] == "worker" && node["party"] == 1);
     Ended::of(proxy.client("python3").arg("cancel.py")).succeeds();
-    let impatient = ["-Xqc", "SET statement_timeout = 200; SELECT SUM(cost) FROM visits"];
-    Ended::of(proxy.client("psql").args(impatient)).fails(1, &["statement timeout"]);
 }
 
 #[test]

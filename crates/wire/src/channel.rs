@@ -171,9 +171,7 @@ async fn read_frames(
     out: mpsc::UnboundedSender<Arrival>,
 ) {
     let most = match peer.role {
-        Role::Researcher(_) | Role::Auditor(_) | Role::Steward(_) | Role::Invitee => {
-            MAX_RESEARCHER_FRAME_BYTES
-        }
+        Role::Researcher(_) | Role::Auditor(_) | Role::Steward(_) => MAX_RESEARCHER_FRAME_BYTES,
         Role::Hospital(_) => MAX_HOSPITAL_FRAME_BYTES,
         Role::Coordinator | Role::Worker => MAX_FRAME_BYTES,
     };

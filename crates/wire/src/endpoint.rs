@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// Changes whenever a message or a circuit does. Ends that differ refuse each other.
-pub const VERSION: u32 = 7;
+pub const VERSION: u32 = 6;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A control connection on which the peer's machine acknowledges nothing for this long is closed.
 #[cfg(target_os = "linux")]
@@ -53,7 +53,7 @@ pub enum Service {
     Fetch,
     /// A worker asks its own coordinator to repair a damaged object.
     Repair,
-    /// An auditor, a hospital or another party reads a coordinator's audit log.
+    /// An auditor, or another party, reads a coordinator's audit log.
     Audit,
     /// A researcher's retained snapshots and detached queries, and a steward's decisions, at a coordinator.
     Keep,
@@ -67,34 +67,23 @@ pub enum Service {
     Revocations,
     /// An auditor has the timelines merged anew from the raw batches.
     Remerge,
-    /// An auditor has all shares drawn afresh.
-    Refresh,
-    /// A hospital's query for the totals of its own rows.
-    Totals,
-    /// Anyone asks a coordinator which hospitals have opted into which studies.
-    Studies,
-    /// An invitee or a member asks a coordinator for a certificate.
-    Enrol,
 }
 
 impl Service {
     /// Whether a client sends shares on it, or takes shares or receipts from it.
     pub(crate) fn carries_shares(self) -> bool {
-        matches!(self, Self::Query | Self::Keep | Self::Storage | Self::Totals)
+        matches!(self, Self::Query | Self::Keep | Self::Storage)
     }
 
     fn admits(self, peer: &Peer, own_party: Party) -> bool {
         match self {
-            Self::Enrol => !peer.role.is_node(),
-            _ if peer.role == Role::Invitee => false,
-            Self::Status | Self::SelfTest | Self::Schema | Self::Revocations | Self::Studies => true,
-            Self::Totals => matches!(peer.role, Role::Hospital(_)),
+            Self::Status | Self::SelfTest | Self::Schema | Self::Revocations => true,
             Self::Query => matches!(peer.role, Role::Researcher(_)),
             Self::Keep => matches!(peer.role, Role::Researcher(_) | Role::Steward(_) | Role::Coordinator),
             Self::Storage => matches!(peer.role, Role::Hospital(_) | Role::Coordinator),
             Self::Work | Self::Fetch | Self::Repair => peer.role == Role::Worker && peer.party == own_party,
-            Self::Audit => matches!(peer.role, Role::Auditor(_) | Role::Hospital(_) | Role::Coordinator),
-            Self::Remerge | Self::Refresh => matches!(peer.role, Role::Auditor(_)),
+            Self::Audit => matches!(peer.role, Role::Auditor(_) | Role::Coordinator),
+            Self::Remerge => matches!(peer.role, Role::Auditor(_)),
             Self::Schedule | Self::Ping => peer.role == Role::Coordinator,
         }
     }
@@ -104,7 +93,6 @@ impl Service {
 struct PeerCredentials {
     peer: Peer,
     key: PublicKey,
-    registrar: Option<PublicKey>,
     /// Where its root must still be believed by all three parties.
     certificate: Option<CertificateDer<'static>>,
 }
@@ -207,16 +195,13 @@ impl Endpoint {
         let needs_current_root = self.serving.is_none() && service.carries_shares();
         let certificates = stream.get_ref().1.peer_certificates().unwrap_or_default();
         let certificate = certificates.first().filter(|_| needs_current_root).cloned();
-        let credentials = PeerCredentials { peer: peer.clone(), key: peer_key, registrar: None, certificate };
+        let credentials = PeerCredentials { peer: peer.clone(), key: peer_key, certificate };
         self.check(&credentials)?;
         Ok(Channel::over(stream, peer.clone(), peer_key, self.shaper.clone(), self.watchdog(credentials)))
     }
 
-    fn check(
-        &self,
-        PeerCredentials { peer, key, registrar, certificate }: &PeerCredentials,
-    ) -> Result<(), WireError> {
-        registrar.iter().chain([key]).try_for_each(|key| self.revocations.check(peer, key))?;
+    fn check(&self, PeerCredentials { peer, key, certificate }: &PeerCredentials) -> Result<(), WireError> {
+        self.revocations.check(peer, key)?;
         certificate.iter().try_for_each(|certificate| self.check_root(peer.party, certificate))
     }
 
@@ -325,13 +310,8 @@ impl Endpoint {
         configure_control(socket2::SockRef::from(&stream))?;
         let stream = TlsAcceptor::from(config.clone()).accept(stream).await?;
         let (peer, peer_key) = tls::authenticated(stream.get_ref().1)?;
-        let registrar = tls::registrar_of(stream.get_ref().1);
-        let watchdog = self.watchdog(PeerCredentials {
-            peer: peer.clone(),
-            key: peer_key,
-            registrar,
-            certificate: None,
-        });
+        let watchdog =
+            self.watchdog(PeerCredentials { peer: peer.clone(), key: peer_key, certificate: None });
         let mut channel = Channel::over(stream, peer, peer_key, self.shaper.clone(), watchdog);
         let reason = match channel.receiver.recv().await? {
             VERSION => match channel.receiver.recv::<Service>().await? {
@@ -448,22 +428,6 @@ mod tests {
 
     #[tokio::test]
     async fn a_revocation_ends_open_connections_too() {
-        ends_when_revoked(|_, profile| profile.key.public()).await;
-    }
-
-    #[tokio::test]
-    async fn so_does_that_of_the_registrar_which_has_certified_the_client() {
-        ends_when_revoked(|world, profile| {
-            let signing_key = crate::PrivateKey::generate();
-            let certified =
-                world.registrar(0, &signing_key).certify(Role::Hospital(1), profile.key.public(), 1 << 32);
-            profile.certificates[0] = certified.unwrap();
-            crate::Registrar::key_of(&signing_key)
-        })
-        .await;
-    }
-
-    async fn ends_when_revoked(choose_key: impl FnOnce(&World, &mut Profile) -> PublicKey) {
         let (listener, list) =
             (TcpListener::bind("127.0.0.1:0").await.unwrap(), tempfile::NamedTempFile::new().unwrap());
         let world = World::new(vec![listener.local_addr().unwrap().to_string()]);
@@ -478,8 +442,7 @@ mod tests {
         tokio::spawn(async move {
             server.listen(listener, |_, channel| crate::rpc::serve(channel, async |(): ()| ())).await
         });
-        let mut profile = world.profile(Role::Hospital(1));
-        let key = choose_key(&world, &mut profile);
+        let profile = world.profile(Role::Hospital(1));
         let client = crate::rpc::Client::<(), ()>::coordinator(
             &Endpoint::client(&profile).unwrap(),
             0,
@@ -488,7 +451,8 @@ mod tests {
         let timeout = Duration::from_secs(60);
         client.call(&(), timeout).await.unwrap();
 
-        std::fs::write(&list, format!("# a comment\n{} # why\n", String::from(key))).unwrap();
+        std::fs::write(&list, format!("# a comment\n{} # why\n", String::from(profile.key.public())))
+            .unwrap();
         let refused = async {
             while !matches!(client.call(&(), timeout).await, Err(WireError::Refused(_))) {
                 tokio::time::sleep(Duration::from_millis(50)).await;

@@ -91,7 +91,7 @@ impl Endpoint {
 
     /// What a client must do before it connects for `service`.
     pub(crate) async fn prepare_for(&self, service: Service) -> Result<(), WireError> {
-        if self.serving.is_some() || matches!(service, Service::Revocations | Service::Enrol) {
+        if self.serving.is_some() || service == Service::Revocations {
             return Ok(());
         }
         if service.carries_shares() {

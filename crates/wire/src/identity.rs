@@ -15,7 +15,7 @@ pub enum Role {
     Coordinator,
     /// One of a party's workers.
     Worker,
-    /// The hospital with this number, which sends and governs its own rows.
+    /// The hospital with this number, which may only upload.
     Hospital(u32),
     /// The researcher with this name (a DNS label), who may only query.
     Researcher(String),
@@ -23,8 +23,6 @@ pub enum Role {
     Auditor(String),
     /// The steward with this name (a DNS label), who may only release results and withdraw studies.
     Steward(String),
-    /// Somebody with an invitation, who may only enrol.
-    Invitee,
 }
 
 impl Role {
@@ -63,7 +61,6 @@ impl Peer {
         let role = match &self.role {
             Role::Coordinator => "coordinator".to_owned(),
             Role::Worker => "worker".to_owned(),
-            Role::Invitee => "invitee".to_owned(),
             Role::Hospital(number) => format!("{number}.hospital"),
             Role::Researcher(name) => format!("{name}.researcher"),
             Role::Steward(name) => format!("{name}.steward"),
@@ -78,7 +75,6 @@ impl Peer {
         let role = match role.split_once('.') {
             None if role == "coordinator" => Role::Coordinator,
             None if role == "worker" => Role::Worker,
-            None if role == "invitee" => Role::Invitee,
             Some((number, "hospital")) => Role::Hospital(number.parse().ok()?),
             Some((name, "researcher")) => Role::Researcher(name.to_owned()),
             Some((name, "steward")) => Role::Steward(name.to_owned()),
@@ -105,7 +101,6 @@ impl fmt::Display for Peer {
             Role::Researcher(name) => write!(f, "researcher {name}"),
             Role::Steward(name) => write!(f, "steward {name}"),
             Role::Auditor(name) => write!(f, "auditor {name}"),
-            Role::Invitee => f.write_str("an invitee"),
         }
     }
 }
@@ -116,13 +111,7 @@ mod tests {
 
     #[test]
     fn names_round_trip() {
-        for role in [
-            Role::Coordinator,
-            Role::Worker,
-            Role::Invitee,
-            Role::Hospital(18),
-            Role::Researcher("ada".into()),
-        ] {
+        for role in [Role::Coordinator, Role::Worker, Role::Hospital(18), Role::Researcher("ada".into())] {
             let peer = Peer { party: 2, role };
             assert_eq!(Peer::from_dns_name(&peer.dns_name()), Some(peer));
         }

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::time::SystemTime;
 
+use aws_lc_rs::rand::{SecureRandom, SystemRandom};
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair as _, UnparsedPublicKey};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
@@ -22,7 +23,7 @@ pub const RECORD_VERSION: u8 = 1;
 /// Bytes from the operating system's generator.
 pub fn random_bytes<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];
-    getrandom::fill(&mut bytes).expect("the operating system has no randomness");
+    SystemRandom::new().fill(&mut bytes).expect("the operating system has no randomness");
     bytes
 }
 
@@ -34,18 +35,8 @@ pub struct PrivateKey(Zeroizing<String>);
 impl PrivateKey {
     /// A fresh key.
     pub fn generate() -> Self {
-        Self::from_seed(&Zeroizing::new(random_bytes()))
-    }
-
-    /// A key that follows from this one, and tells nothing of it.
-    pub(crate) fn derive(&self, context: &str) -> Self {
-        Self::from_seed(&Zeroizing::new(self.secret(context)))
-    }
-
-    fn from_seed(seed: &[u8; 32]) -> Self {
-        let document = Ed25519KeyPair::from_seed_unchecked(seed).ok().and_then(|pair| pair.to_pkcs8().ok());
-        let pair = document.and_then(|document| KeyPair::try_from(document.as_ref()).ok());
-        let pair = pair.expect("any 32 bytes are an Ed25519 key");
+        let pair =
+            KeyPair::generate_for(&rcgen::PKCS_ED25519).expect("the operating system has no randomness");
         Self(Zeroizing::new(pair.serialize_pem()))
     }
 
@@ -74,7 +65,7 @@ impl PrivateKey {
             .expect("checked when the key was read")
     }
 
-    pub(crate) fn for_certificates(&self) -> Result<KeyPair, WireError> {
+    fn for_certificates(&self) -> Result<KeyPair, WireError> {
         KeyPair::from_pem(&self.0).map_err(WireError::credentials)
     }
 }
@@ -153,7 +144,7 @@ impl Signature {
     }
 }
 
-/// A party's certificate authority. Its key is needed only to enrol nodes and to revoke, and can stay offline.
+/// A party's certificate authority. Its key is needed only to enrol nodes and clients, and can stay offline.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Authority {
     party: Party,
@@ -201,10 +192,13 @@ impl Authority {
 
     /// A certificate, in PEM, by which this party knows the holder of `key` as `role` until `expiry`.
     pub fn certify_until(&self, role: Role, key: PublicKey, expiry: SystemTime) -> Result<String, WireError> {
-        self.issue(&holder_parameters(Peer { party: self.party, role }, expiry)?, key)
-    }
-
-    pub(crate) fn issue(&self, parameters: &CertificateParams, key: PublicKey) -> Result<String, WireError> {
+        role.check_name()?;
+        let name = Peer { party: self.party, role }.dns_name();
+        let mut parameters = CertificateParams::new([name.clone()]).map_err(WireError::credentials)?;
+        parameters.distinguished_name.push(DnType::CommonName, name);
+        parameters.not_after = expiry.into();
+        parameters.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
         let issuer = Issuer::new(self.root_parameters(), self.key.for_certificates()?);
         Ok(parameters.signed_by(&key, &issuer).map_err(WireError::credentials)?.pem())
     }
@@ -218,21 +212,10 @@ impl Authority {
     fn root_parameters(&self) -> CertificateParams {
         let mut parameters = CertificateParams::default();
         parameters.distinguished_name.push(DnType::CommonName, format!("Trefoil party {}", self.party));
-        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(1));
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         parameters
     }
-}
-
-/// The certificate of a node or a client.
-pub(crate) fn holder_parameters(holder: Peer, expiry: SystemTime) -> Result<CertificateParams, WireError> {
-    holder.role.check_name()?;
-    let mut parameters = CertificateParams::new([holder.dns_name()]).map_err(WireError::credentials)?;
-    parameters.distinguished_name.push(DnType::CommonName, holder.dns_name());
-    parameters.not_after = expiry.into();
-    parameters.extended_key_usages =
-        vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
-    Ok(parameters)
 }
 
 impl rcgen::PublicKeyData for PublicKey {

@@ -20,11 +20,9 @@ mod network;
 mod network_file;
 mod policy;
 pub mod reconnecting;
-mod registrar;
 mod revocation;
 pub mod rpc;
 mod shaping;
-mod study;
 #[cfg(feature = "testing")]
 pub mod tap;
 #[cfg(test)]
@@ -40,10 +38,8 @@ pub use keys::{Authority, Credential, PrivateKey, PublicKey, RECORD_VERSION, Sig
 pub use network::{Links, Network, PartyInfo, Profile, SigningKey, SigningKeys};
 pub use network_file::{NetworkFile, NetworkFileError, PartyEntry};
 pub use policy::{Approval, Budget, Policy, Rules, Steward, Terms, Withdrawal, Zeros};
-pub use registrar::{Application, Enrolled, Grant, Invitation, MembershipTerms, NotEnrolled, Registrar};
 pub use revocation::{Revocation, RevocationFile, Revocations};
 pub use shaping::Shaping;
-pub use study::{OptIn, Study, StudyTerms};
 
 /// A party's number: 0, 1 or 2.
 pub type Party = usize;

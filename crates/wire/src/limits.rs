@@ -90,9 +90,7 @@ impl Guests {
         let most = match peer.role {
             Role::Coordinator | Role::Worker => usize::MAX,
             Role::Researcher(_) => MAX_RESEARCHER_CONNECTIONS,
-            Role::Hospital(_) | Role::Auditor(_) | Role::Steward(_) | Role::Invitee => {
-                MAX_OTHER_CLIENT_CONNECTIONS
-            }
+            Role::Hospital(_) | Role::Auditor(_) | Role::Steward(_) => MAX_OTHER_CLIENT_CONNECTIONS,
         };
         let mut guests = self.0.lock();
         let held = guests.entry(peer.role.clone()).or_default();

@@ -8,9 +8,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use trefoil_schema::Capacity;
 
-use crate::{
-    Approval, Authority, Grant, PARTIES, Policy, PrivateKey, PublicKey, Role, Signature, WireError, tls,
-};
+use crate::{Approval, Authority, PARTIES, Policy, PrivateKey, PublicKey, Role, Signature, WireError, tls};
 
 /// All that is public about a network. Every node and client holds a copy.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -138,7 +136,7 @@ impl PartyInfo {
 
     /// Whether one of its roots has issued this certificate. It may have expired.
     pub fn has_issued(&self, certificate: &str) -> bool {
-        tls::chain(certificate).is_ok_and(|chain| tls::is_chain_issued_by(&self.roots(), &chain))
+        tls::certificate(certificate).is_ok_and(|certificate| tls::is_issued_by(&self.roots(), &certificate))
     }
 
     /// Every key that it has signed snapshots with.
@@ -163,12 +161,6 @@ pub struct Profile {
     /// What stewards have allowed this researcher.
     #[serde(default)]
     pub approvals: Vec<Approval>,
-    /// The study under which this researcher's queries are asked, if any.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub study: Option<String>,
-    /// Each party's leave to renew its certificate, if the client came by invitation.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub grants: Option<[Grant; PARTIES]>,
 }
 
 impl Profile {
@@ -189,15 +181,7 @@ impl Profile {
         network: &Network,
     ) -> Result<Self, WireError> {
         let [a, b, c] = authorities.each_ref().map(|authority| authority.certify(role.clone(), key.public()));
-        Ok(Self {
-            role,
-            certificates: [a?, b?, c?],
-            key,
-            network: network.clone(),
-            approvals: Vec::new(),
-            study: None,
-            grants: None,
-        })
+        Ok(Self { role, certificates: [a?, b?, c?], key, network: network.clone(), approvals: Vec::new() })
     }
 
     /// Reads a profile from a TOML file.

@@ -32,14 +32,6 @@ impl World {
         self.authorities[party].enrol_node(role).unwrap()
     }
 
-    pub fn registrar(&self, party: Party, signing_key: &PrivateKey) -> crate::Registrar {
-        crate::Registrar::new(
-            party,
-            signing_key,
-            self.authorities[party].certify_registrar(signing_key).unwrap(),
-        )
-    }
-
     pub fn revoke(&self, party: Party, key: PublicKey) -> Revocation {
         Revocation::new(&self.authorities[party], key)
     }

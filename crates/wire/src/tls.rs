@@ -28,11 +28,6 @@ pub(crate) fn certificate(pem: &str) -> Result<CertificateDer<'static>, WireErro
     CertificateDer::from_pem_slice(pem.as_bytes()).map_err(WireError::credentials)
 }
 
-/// A certificate, and then that of the registrar, if one has issued it.
-pub(crate) fn chain(pem: &str) -> Result<Vec<CertificateDer<'static>>, WireError> {
-    CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>().map_err(WireError::credentials)
-}
-
 fn store_of(pems: &[String]) -> Result<RootCertStore, WireError> {
     let mut roots = RootCertStore::empty();
     for root in pems {
@@ -42,15 +37,9 @@ fn store_of(pems: &[String]) -> Result<RootCertStore, WireError> {
 }
 
 pub(crate) fn is_issued_by(roots: &[String], certificate: &CertificateDer) -> bool {
-    is_chain_issued_by(roots, std::slice::from_ref(certificate))
-}
-
-pub(crate) fn is_chain_issued_by(roots: &[String], chain: &[CertificateDer]) -> bool {
-    let Some((certificate, issuers)) = chain.split_first() else { return false };
     // Certificates here are valid from 1975, and none ends before it was made.
     let long_ago = UnixTime::since_unix_epoch(std::time::Duration::from_secs(1_000_000_000));
-    verifier_of(roots)
-        .is_ok_and(|verifier| verifier.verify_client_cert(certificate, issuers, long_ago).is_ok())
+    verifier_of(roots).is_ok_and(|verifier| verifier.verify_client_cert(certificate, &[], long_ago).is_ok())
 }
 
 fn verifier_of(roots: &[String]) -> Result<Arc<dyn ClientCertVerifier>, WireError> {
@@ -68,7 +57,7 @@ pub(crate) fn client_config(
         .with_protocol_versions(&[&TLS13])
         .map_err(WireError::credentials)?
         .with_root_certificates(store_of(&party.roots())?)
-        .with_client_auth_cert(chain(pem)?, key.der())
+        .with_client_auth_cert(vec![certificate(pem)?], key.der())
         .map_err(WireError::credentials)?;
     config.resumption = Resumption::disabled();
     Ok(Arc::new(config))
@@ -107,11 +96,6 @@ pub(crate) fn authenticated(connection: &CommonState) -> Result<(Peer, PublicKey
     read().ok_or_else(|| WireError::Refused("the certificate names nobody".into()))
 }
 
-/// The key of the registrar that has certified the other end, if it was not the root.
-pub(crate) fn registrar_of(connection: &CommonState) -> Option<PublicKey> {
-    key_in(connection.peer_certificates()?.get(1)?)
-}
-
 /// Only Ed25519 handshakes are accepted, and such a key is the end of its description.
 pub(crate) fn key_in(certificate: &CertificateDer) -> Option<PublicKey> {
     let key_info = webpki::EndEntityCert::try_from(certificate).ok()?.subject_public_key_info();
@@ -132,9 +116,7 @@ impl Doorkeeper {
         match peer.role {
             Role::Coordinator | Role::Worker => true,
             Role::Hospital(number) => peer.party == self.party && self.hospitals.contains(&number),
-            Role::Researcher(_) | Role::Auditor(_) | Role::Steward(_) | Role::Invitee => {
-                peer.party == self.party
-            }
+            Role::Researcher(_) | Role::Auditor(_) | Role::Steward(_) => peer.party == self.party,
         }
     }
 }
@@ -148,14 +130,9 @@ impl ClientCertVerifier for Doorkeeper {
     ) -> Result<ClientCertVerified, rustls::Error> {
         let peer = Peer::claimed_by(certificate).filter(|peer| self.admits(peer));
         let peer = peer.ok_or(CertificateError::ApplicationVerificationFailure)?;
-        if intermediates.len() > usize::from(!peer.role.is_node()) {
-            return Err(CertificateError::ApplicationVerificationFailure.into());
-        }
         let verified = self.by_party[peer.party].verify_client_cert(certificate, intermediates, now)?;
-        for link in intermediates.iter().chain([certificate]) {
-            let key = key_in(link).ok_or(CertificateError::BadEncoding)?;
-            self.revocations.admit(&peer, &key).map_err(|_| CertificateError::Revoked)?;
-        }
+        let key = key_in(certificate).ok_or(CertificateError::BadEncoding)?;
+        self.revocations.admit(&peer, &key).map_err(|_| CertificateError::Revoked)?;
         Ok(verified)
     }
 

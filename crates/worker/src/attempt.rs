@@ -29,8 +29,6 @@ use crate::{OpenJob, Worker, checkpoint, seeds};
 const CHEAP_TASK_WORK: u64 = 1 << 21;
 /// Gates are always below the threads that move messages and heartbeats.
 const GATES_NICENESS: i32 = 1;
-/// The C library keeps 40 MiB of stacks for reuse. Unmapping each further one interrupts all processors.
-const STACK_BYTES: usize = 512 << 10;
 
 /// An attempt's outputs. Later attempts may compute on them, though they may not be verified yet.
 pub struct Computed {
@@ -107,7 +105,7 @@ impl Attempt {
 
 /// Starts the attempt's thread. However it ends, the coordinator hears of it.
 pub fn spawn(worker: Arc<Worker>, attempt: Arc<Attempt>, plan: Arc<OpenJob>, assignment: Assignment) {
-    let thread = std::thread::Builder::new().name("attempt".into()).stack_size(STACK_BYTES).spawn({
+    let thread = std::thread::Builder::new().name("attempt".into()).spawn({
         let (worker, attempt) = (worker.clone(), attempt.clone());
         move || {
             let run = || {

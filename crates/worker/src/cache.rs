@@ -9,7 +9,7 @@ use trefoil_bits::Plane;
 use trefoil_mpc::Shared;
 use trefoil_protocol::work::Fault;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Location, ObjectId, Salt, Shares, StoreError};
+use trefoil_store::{ObjectId, Salt, Shares, StoreError};
 use trefoil_wire::{Endpoint, Service, rpc};
 
 /// What a kept plane costs beside its bits.
@@ -29,26 +29,17 @@ pub struct StoredPlanes {
     shares: Shares,
     coordinator: rpc::Client<ObjectId, Result<(), Failure>>,
     cache: Mutex<Cache>,
-    max_bytes: u64,
 }
 
 impl StoredPlanes {
-    pub fn open(store: &Location, endpoint: &Endpoint, capacity_bytes: u64) -> Result<Self, StoreError> {
+    pub fn open(store: &str, endpoint: &Endpoint, capacity_bytes: u64) -> Result<Self, StoreError> {
         let (shares, cache) =
             (Shares::open(store)?, Mutex::new(Cache { capacity_bytes, ..Cache::default() }));
         Ok(Self {
             shares,
             coordinator: rpc::Client::coordinator(endpoint, endpoint.party(), Service::Repair),
             cache,
-            max_bytes: capacity_bytes,
         })
-    }
-
-    /// Lets the cache have `spare_bytes` more than it holds now, up to its own share. If they are negative, it shrinks.
-    pub fn resize(&self, spare_bytes: i64) {
-        let mut cache = self.cache.lock();
-        cache.capacity_bytes = cache.bytes.saturating_add_signed(spare_bytes).min(self.max_bytes);
-        cache.evict();
     }
 
     pub fn shares(&self) -> &Shares {
@@ -148,10 +139,6 @@ impl Cache {
         self.bytes += cost(&plane);
         self.planes.insert(key, (self.clock, plane));
         self.by_last_use.insert(self.clock, key);
-        self.evict();
-    }
-
-    fn evict(&mut self) {
         while self.bytes > self.capacity_bytes
             && let Some((_, oldest)) = self.by_last_use.pop_first()
         {

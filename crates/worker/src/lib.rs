@@ -47,9 +47,6 @@ pub const HEARTBEAT: Duration = Duration::from_millis(20);
 const ORPHANED: Duration = Duration::from_secs(120);
 /// After this long without a word from a coordinator, a worker does not count as ready.
 const COORDINATOR_SILENCE: Duration = Duration::from_secs(3);
-/// One part in so many of a worker's memory is left to the allocator's gaps, the plans and the program itself. With less, a
-/// busy worker passes its allowance, and must give back memory that it is about to need.
-const SLACK_PARTS: u64 = 6;
 /// This many twelfths of a worker's memory are for the cache of stored planes.
 const CACHE_TWELFTHS: u64 = 5;
 
@@ -102,12 +99,11 @@ impl OpenJob {
 
 /// Runs a worker until it is drained.
 pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Result<(), NodeError> {
-    let (endpoint, store) = (config.endpoint()?, &config.unlock_store()?);
+    let endpoint = config.endpoint()?;
     let (gates, gate_address) = trefoil_node::listen(SocketAddr::new(own.host, own.gate_port))?;
     let (fetches, fetch_address) = trefoil_node::listen(SocketAddr::new(own.host, own.fetch_port))?;
     let mesh = Mesh::start(&endpoint, gates, gate_address, own.cores)?;
     let memory_bytes = own.memory_mib.saturating_mul(1 << 20);
-    let memory_bytes = memory_bytes - memory_bytes / SLACK_PARTS;
     // A very small worker runs one attempt at a time, and few of its connections ever carry much.
     let memory_bytes = memory_bytes - mesh.memory_bytes().min(memory_bytes / 16);
     let cache_bytes = memory_bytes / 12 * CACHE_TWELFTHS;
@@ -121,8 +117,8 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
             memory_bytes: memory_bytes - cache_bytes,
             link_mbit: own.link_mbit,
         },
-        stored: StoredPlanes::open(store, &endpoint, cache_bytes)?,
-        scratch: Scratch::open(store)?,
+        stored: StoredPlanes::open(&config.store, &endpoint, cache_bytes)?,
+        scratch: Scratch::open(&config.store)?,
         siblings: Siblings::new(&endpoint),
         links: Links::new(endpoint.party(), trefoil_store::server_address(&config.store)),
         monitor: monitor.clone(),
@@ -154,7 +150,6 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
     };
     tokio::select! {
         _ = work => {}
-        error = trefoil_node::refuse_wrong_key(store) => return Err(error),
         () = monitor.drain_by(worker.finish()) => {}
     }
     Ok(())
@@ -217,7 +212,6 @@ impl Worker {
     async fn keep_reporting(&self) {
         loop {
             self.report_condition();
-            self.monitor.take_spare_memory().inspect(|&bytes| self.stored.resize(bytes));
             tokio::time::sleep(monitor::PERIOD).await;
         }
     }

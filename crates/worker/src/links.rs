@@ -1,14 +1,11 @@
-//! Which of a worker's links are dead, slow, narrow or lossy.
+//! Which of a worker's links are dead, slow or lossy.
 //!
 //! A probe opens a TCP connection to the very port that the work would use, and resets it. The other machine's
 //! kernel answers, so a worker that is merely busy is not taken for a dead link. The worker only reports what it
 //! finds: the scheduler decides how to go round it.
-//!
-//! A narrow link passes such probes. So one link at a time is also sent a payload, which the other kernel acknowledges.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -16,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use trefoil_node::meter::{Meter, PROBE_PERIOD};
-use trefoil_node::{probe_port, probe_width};
+use trefoil_node::probe_port;
 use trefoil_protocol::links::{ImpairedLink, Impairment, Neighbour, Target};
 use trefoil_protocol::work::AttemptState::Going;
 use trefoil_protocol::work::WorkerEvent;
@@ -32,24 +29,12 @@ const SLOW_SLACK: Duration = Duration::from_millis(50);
 /// the time doubles with each relapse.
 const FIRST_PROBATION: Duration = Duration::from_secs(4);
 const MAX_PROBATION: Duration = Duration::from_secs(120);
-/// A payload is late if it takes this many of the best round trips into the same party, and so much more.
-const PAYLOAD_ROUND_TRIPS: u32 = 4;
-const PAYLOAD_SLACK: Duration = Duration::from_millis(100);
-/// A link is narrow once so many payloads in a row were late.
-const NARROW_AFTER_PAYLOADS: u32 = 3;
-/// A worker sends a payload this often, unless the last was late.
-const PAYLOAD_PERIOD: Duration = Duration::from_secs(1);
-/// A link that carries no work gets one at most this often, and so does a narrow one, which it would choke.
-const RARE_PAYLOAD_PERIOD: Duration = Duration::from_secs(10);
 
 struct Link {
     /// `host:port`.
     address: String,
     meter: Meter,
     last_probed: Option<Instant>,
-    last_payload: Option<Instant>,
-    /// In a row.
-    late_payloads: u32,
     impairment: Option<Impairment>,
     /// When the probes last showed something wrong, and for how long that counts against the link.
     probation: Option<(Instant, Duration)>,
@@ -57,22 +42,13 @@ struct Link {
 
 impl Link {
     fn new(address: String) -> Self {
-        let (meter, last_probed, last_payload, impairment, probation) = Default::default();
-        Self { address, meter, last_probed, last_payload, late_payloads: 0, impairment, probation }
-    }
-
-    fn is_narrow(&self) -> bool {
-        self.late_payloads >= NARROW_AFTER_PAYLOADS
-    }
-
-    fn may_be_narrow(&self) -> bool {
-        self.late_payloads > 0 && !self.is_narrow()
+        Self { address, meter: Meter::default(), last_probed: None, impairment: None, probation: None }
     }
 
     fn judge(&mut self, limit: Duration, now: Instant) {
         let found = match self.meter.is_dead(now) {
             true => Some(Impairment::Dead),
-            false => (self.is_narrow() || self.meter.is_slower_than(limit)).then_some(Impairment::Slow),
+            false => self.meter.is_slower_than(limit).then_some(Impairment::Slow),
         };
         if found.is_some() {
             let length = match self.probation {
@@ -169,37 +145,6 @@ impl Links {
         due.into_iter().map(send).collect()
     }
 
-    /// The link to another worker that should be sent a payload now, if any: one that may be narrow, or else one in turn.
-    fn next_payload(&self, in_use: &BTreeSet<Target>, now: Instant) -> Option<(Target, SocketAddr)> {
-        let mut links = self.links.lock();
-        let is_older = |sent: Option<Instant>, age| sent.is_none_or(|sent| now - sent >= age);
-        let is_time = links.values().all(|link| is_older(link.last_payload, PAYLOAD_PERIOD));
-        let is_due = |target: &Target, link: &Link| {
-            let is_busy = in_use.contains(target) && !link.is_narrow();
-            link.may_be_narrow() || is_time && (is_busy || is_older(link.last_payload, RARE_PAYLOAD_PERIOD))
-        };
-        let answering = links.iter_mut().filter(|(target, link)| {
-            **target != Target::Store && link.meter.mean_delay().is_some() && !link.meter.is_dead(now)
-        });
-        let (target, link) =
-            answering.filter(|(target, link)| is_due(target, link)).min_by_key(|(target, link)| {
-                (!link.may_be_narrow(), !link.is_narrow(), !in_use.contains(target), link.last_payload)
-            })?;
-        link.last_payload = Some(now);
-        Some((*target, link.address.parse().ok()?))
-    }
-
-    /// Takes the time that a payload took, or `None` if it could not be sent, which the other probes judge.
-    fn record_payload(&self, target: Target, taken: Option<Duration>) {
-        let mut links = self.links.lock();
-        let alike = links.iter().filter(|(other, _)| self.party_of(other) == self.party_of(&target));
-        let round_trip = alike.filter_map(|(_, link)| link.meter.median_delay()).min().unwrap_or_default();
-        let is_late = taken.is_some_and(|taken| taken > round_trip * PAYLOAD_ROUND_TRIPS + PAYLOAD_SLACK);
-        if let Some(link) = links.get_mut(&target) {
-            link.late_payloads = if is_late { link.late_payloads.saturating_add(1) } else { 0 };
-        }
-    }
-
     fn record(&self, target: Target, delay: Option<Duration>) {
         match (self.links.lock().get_mut(&target), delay) {
             (Some(link), Some(delay)) => link.meter.answered(delay),
@@ -223,23 +168,14 @@ impl Worker {
 
     /// Probes the worker's links for ever, and tells the coordinator of each change.
     async fn watch_links(&self) {
-        let (mut probes, mut payload, mut known) = (JoinSet::new(), JoinSet::new(), Vec::new());
+        let (mut probes, mut known) = (JoinSet::new(), Vec::new());
         loop {
             tokio::time::sleep(PROBE_PERIOD).await;
             while let Some(Ok((target, delay))) = probes.try_join_next() {
                 self.links.record(target, delay);
             }
-            if let Some(Ok((target, taken))) = payload.try_join_next() {
-                self.links.record_payload(target, taken);
-            }
-            let in_use = self.links_in_use();
-            for (target, address) in self.links.review(&in_use, Instant::now()) {
+            for (target, address) in self.links.review(&self.links_in_use(), Instant::now()) {
                 probes.spawn(async move { (target, probe_port(&address).await) });
-            }
-            if payload.is_empty()
-                && let Some((target, address)) = self.links.next_payload(&in_use, Instant::now())
-            {
-                payload.spawn_blocking(move || (target, probe_width(address)));
             }
             let impaired = self.links.impaired();
             for link in impaired.iter().filter(|link| !known.contains(*link)) {

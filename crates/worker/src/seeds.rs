@@ -15,8 +15,8 @@ use crate::attempt::Run;
 pub fn of_job(run: &Run) -> Result<[Seed; 2], Fault> {
     let datasets = || run.plan.spec.datasets.iter().filter(|dataset| !dataset.chunks.is_empty());
     // A hospital chose the salts of its upload, and may work with a party.
-    if datasets().any(|dataset| !matches!(dataset.folder, Folder::Timelines { .. } | Folder::Table(_))) {
-        return Err(Fault::broken("only a job that reads only what the parties have stored can shuffle"));
+    if datasets().any(|dataset| !matches!(dataset.folder, Folder::Timelines { .. })) {
+        return Err(Fault::broken("only a job that reads timelines alone can shuffle"));
     }
     let [first, second] = shares_of(run.worker.endpoint.party()).map(|share| {
         let objects: Vec<_> = datasets().map(|dataset| dataset.object(0, share)).collect();

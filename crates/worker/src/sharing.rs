@@ -1,7 +1,7 @@
 //! How a worker shares its processors and links among jobs, by the ranks that the scheduler gives them.
 //!
 //! A thread can lower its priority with the operating system, but cannot raise it again. So a job that does not lead
-//! is held back here instead: at each message, its threads wait until the more urgent jobs leave a turn free, and
+//! is held back here instead: at each message, its threads wait until the more urgent jobs leave a processor free, and
 //! until the link has nearly sent what it was given. A new rank takes effect at the next message.
 //!
 //! Jobs share nothing here but atomic counters. A thread of low priority that lost its processor while it held a lock
@@ -19,11 +19,6 @@ use trefoil_wire::{PARTIES, Party, mesh};
 
 /// Jobs of this rank and beyond are equals.
 const LAST_RANK: usize = 31;
-/// So many threads may compute, or be ready to, for each core. A task goes on only if it has its turn at all three parties,
-/// and turns change hands with some delay, so with fewer the cores are often idle while threads wait.
-const THREADS_PER_CORE: usize = 5;
-/// The same for a job that stands back. Idle cores are the price of not slowing a short job.
-const THREADS_PER_CORE_STANDING_BACK: usize = 1;
 /// A thread goes on after this long whatever else runs, so that its peers never take it for lost.
 const MAX_WAIT: Duration = Duration::from_secs(3);
 /// A waiting job looks again after a quarter of the time that it has waited, within these bounds.
@@ -64,10 +59,14 @@ impl Resources {
         Arc::new(Self { cores: cores.max(1), computing, link_mbit, link_busy_until, started: Instant::now() })
     }
 
-    /// Counts the calling thread as computing, unless so many threads for each core, of its rank and more urgent ones, do already.
-    fn take_processor(&self, rank: usize, threads_per_core: usize) -> bool {
+    /// Counts the calling thread as computing, unless it `must_fit` and does not.
+    ///
+    /// Even the job that leads has few threads computing: more would only push each other out of the caches. It has
+    /// somewhat more than there are cores, so that none is idle while one thread hands over to the next.
+    fn take_processor(&self, rank: usize, must_fit: bool) -> bool {
         let more_urgent: usize = self.computing[..rank].iter().map(|count| count.load(Relaxed)).sum();
-        let add = |own| (more_urgent + own < threads_per_core.saturating_mul(self.cores)).then_some(own + 1);
+        let limit = if rank == 0 { self.cores * 3 / 2 + 1 } else { self.cores };
+        let add = |own| (!must_fit || more_urgent + own < limit).then_some(own + 1);
         let is_taken = self.computing[rank].fetch_update(Relaxed, Relaxed, add).is_ok();
         COUNTED_AT.set(is_taken.then_some(rank));
         is_taken
@@ -118,22 +117,20 @@ pub struct JobShare {
     rank: AtomicUsize,
     yields: AtomicBool,
     is_long: AtomicBool,
-    stands_back: AtomicBool,
     for_processor: Queue,
     for_link: [Queue; PARTIES],
 }
 
 impl JobShare {
     pub fn new(resources: &Arc<Resources>) -> Self {
-        let (rank, yields, is_long, stands_back, for_processor, for_link) = Default::default();
-        Self { resources: resources.clone(), rank, yields, is_long, stands_back, for_processor, for_link }
+        let (rank, yields, is_long, for_processor, for_link) = Default::default();
+        Self { resources: resources.clone(), rank, yields, is_long, for_processor, for_link }
     }
 
     pub fn set_priority(&self, priority: &Priority) {
         self.rank.store((priority.rank as usize).min(LAST_RANK), Relaxed);
         self.yields.store(priority.yields, Relaxed);
         self.is_long.store(priority.is_long, Relaxed);
-        self.stands_back.store(priority.stands_back, Relaxed);
         self.for_processor.freed.notify_one();
     }
 
@@ -152,16 +149,9 @@ impl JobShare {
     pub fn take_processor(&self, is_cancelled: impl Fn() -> bool) {
         self.release_processor();
         self.yield_if_told();
-        let take = || {
-            let limit = if self.stands_back.load(Relaxed) {
-                THREADS_PER_CORE_STANDING_BACK
-            } else {
-                THREADS_PER_CORE
-            };
-            self.resources.take_processor(self.rank.load(Relaxed), limit)
-        };
+        let take = || self.resources.take_processor(self.rank.load(Relaxed), true);
         if !self.for_processor.wait_for(take, is_cancelled) {
-            self.resources.take_processor(self.rank.load(Relaxed), usize::MAX);
+            self.resources.take_processor(self.rank.load(Relaxed), false);
         }
     }
 
@@ -208,39 +198,30 @@ mod tests {
 
     fn set_rank(share: &JobShare, rank: u32) {
         let job = Default::default();
-        share.set_priority(&Priority {
-            job,
-            rank,
-            yields: false,
-            is_long: false,
-            stands_back: false,
-            is_queued: false,
-        });
+        share.set_priority(&Priority { job, rank, yields: false, is_long: false, is_queued: false });
     }
 
     #[test]
     fn a_job_gets_the_processors_that_more_urgent_ones_leave() {
         let resources = Resources::new(2, None);
-        let all_free =
-            |rank, per_core| (0..).take_while(|_| resources.take_processor(rank, per_core)).count();
-        assert_eq!([all_free(2, 1), all_free(2, 3)], [2, 4]);
-        assert!(resources.take_processor(0, 1));
-        assert_eq!([all_free(1, 3), all_free(0, 3), all_free(1, 3)], [5, 5, 0]);
-        assert!(resources.take_processor(1, usize::MAX));
+        let takes = |rank, must_fit| resources.take_processor(rank, must_fit);
+        assert_eq!([takes(2, true), takes(2, true), takes(2, true)], [true, true, false]);
+        assert_eq!([takes(0, true), takes(1, true), takes(1, true)], [true, true, false]);
+        assert_eq!([(); 4].map(|()| takes(0, true)), [true, true, true, false]);
     }
 
     #[test]
     fn a_waiting_thread_goes_on_when_its_job_is_raised() {
         let resources = Resources::new(1, None);
-        let follower = ranked(&resources, 2);
-        (0..THREADS_PER_CORE).for_each(|_| assert!(resources.take_processor(1, THREADS_PER_CORE)));
+        let (leader, follower) = (ranked(&resources, 0), ranked(&resources, 1));
+        leader.take_processor(|| false);
         let (refused, was_refused) = mpsc::channel();
         thread::scope(|scope| {
             scope.spawn(|| follower.take_processor(|| refused.send(()).is_err()));
             was_refused.recv().unwrap();
             set_rank(&follower, 0);
         });
-        assert_eq!(resources.computing[0].load(Relaxed), 1);
+        assert_eq!(resources.computing[0].load(Relaxed), 2);
     }
 
     #[test]

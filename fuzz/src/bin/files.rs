@@ -28,7 +28,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
 fn rows(table: usize, bytes: &[u8]) {
     let path = format!("rows-{}", std::process::id());
     std::fs::write(&path, bytes).expect("a file can be written");
-    files::Export::of_files(&[(TIDEWATER.tables[table].name.clone(), path.into())]).check(&TIDEWATER, 1, drop);
+    files::check_files(&TIDEWATER, 1, &[(TIDEWATER.tables[table].name.clone(), path.into())], drop);
 }
 
 /// A hospital chooses its own commitments, so the header is given the one that fits.

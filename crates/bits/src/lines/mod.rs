@@ -3,7 +3,8 @@
 
 mod blocks;
 
-pub use self::blocks::{is_fast_block, pair_parities, unzip, zip};
+pub(crate) use self::blocks::pair_parities;
+pub use self::blocks::{is_fast_block, unzip, zip};
 use crate::Plane;
 use crate::plane::all;
 use crate::simd::{Isa, Line, Vector, dispatch};

@@ -3,24 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Promise, REFUSED, Verdict};
-use crate::data::{CORRECTIONS, Content, Correction, PATIENTS, Tables};
+use crate::data::{Content, Tables};
 use crate::record::{Call, Entry, Name, Outcome, Phase, Receipt, Reply};
 
 /// A batch that came to be in a snapshot.
 pub struct Batch {
     pub receipt: Receipt,
+    pub tables: Tables,
     pub first_sent_ms: u64,
-    pub kind: Kind,
-    tables: Tables,
     content: Content,
-}
-
-/// In the order in which the batches of one snapshot take effect.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Kind {
-    Rows,
-    Correction,
-    WithdrawnPatients,
 }
 
 pub struct History(BTreeMap<Name, Batch>);
@@ -58,26 +49,8 @@ impl History {
 
     /// The batches in the snapshot with this number.
     pub fn in_snapshot(&self, number: u64) -> impl Iterator<Item = &Batch> {
-        self.0.values().filter(move |batch| batch.receipt.is_in(number))
-    }
-
-    /// The lists of withdrawn patients, oldest first.
-    pub fn patient_lists(&self) -> Vec<&Batch> {
-        let mut lists: Vec<_> =
-            self.0.values().filter(|batch| batch.kind == Kind::WithdrawnPatients).collect();
-        lists.sort_by_key(|list| list.receipt.added);
-        lists
-    }
-
-    /// The rows of the snapshot with this number, without the patients who withdrew up to snapshot `forgetting`.
-    pub fn rows(&self, number: u64, forgetting: u64) -> Tables {
-        let mut batches: Vec<_> =
-            self.in_snapshot(number).filter(|it| it.kind != Kind::WithdrawnPatients).collect();
-        batches.extend(self.patient_lists().into_iter().filter(|list| list.receipt.added <= forgetting));
-        batches.sort_by_key(|batch| (batch.receipt.added, batch.kind));
-        let mut tables = Tables::default();
-        batches.into_iter().for_each(|batch| batch.apply_to(&mut tables));
-        tables
+        let is_in = move |it: &Receipt| it.added <= number && it.withdrawn.is_none_or(|gone| number < gone);
+        self.0.values().filter(move |batch| is_in(&batch.receipt))
     }
 
     pub fn withdrawn_in(&self, name: &Name) -> Option<u64> {
@@ -95,22 +68,9 @@ impl History {
 
     /// Whatever a hospital was once told must still be so at the end.
     fn bear_out(&self, entry: &Entry, record: &[Entry], verdict: &mut Verdict) {
-        if let Call::Replace(new, _, old) = &entry.call {
-            let (came, went) = (self.0.get(new).map(|batch| batch.receipt.added), self.withdrawn_in(old));
-            if came != went {
-                verdict.breach(
-                    Promise::Replaced,
-                    entry,
-                    format!("one came in {came:?}, the other went in {went:?}"),
-                );
-            }
-        }
         let receipts = match (&entry.call, &entry.outcome) {
-            (call, Outcome::Done(Reply::Acknowledged(receipt))) => {
-                if matches!(call, Call::Forget(.., true)) && receipt.withdrawn.is_none() {
-                    verdict.breach(Promise::Forgotten, entry, "it did not wait for the erasure");
-                }
-                if call.batch().is_some_and(|(name, content)| self.is_taken_by_other(name, content)) {
+            (Call::Upload(name, content), Outcome::Done(Reply::Acknowledged(receipt))) => {
+                if self.is_taken_by_other(name, content) {
                     verdict.breach(Promise::OneContent, entry, "other rows were acknowledged under its name");
                 }
                 std::slice::from_ref(receipt)
@@ -123,8 +83,7 @@ impl History {
         };
         for receipt in receipts {
             let last = self.0.get(&receipt.name).map(|batch| &batch.receipt);
-            let removes = |it: &Entry| matches!(&it.call, Call::Withdraw(old) | Call::Replace(.., old) | Call::Forget(old, ..) if *old == receipt.name);
-            let was_withdrawn = || record.iter().any(removes);
+            let was_withdrawn = || record.iter().any(|it| it.call == Call::Withdraw(receipt.name.clone()));
             let stands = |last: &Receipt| {
                 (last.added, &last.table_rows) == (receipt.added, &receipt.table_rows)
                     && receipt.withdrawn.is_none_or(|gone| last.withdrawn == Some(gone))
@@ -142,29 +101,11 @@ impl History {
 }
 
 impl Batch {
-    fn apply_to(&self, tables: &mut Tables) {
-        let hospital = self.receipt.name.hospital;
-        let withdrawn: BTreeSet<i64> = self.tables[PATIENTS].iter().map(|row| row.patient).collect();
-        for ((table, own), correction) in tables.iter_mut().zip(&self.tables).zip(CORRECTIONS) {
-            match (self.kind, correction) {
-                (Kind::Rows, _) | (Kind::Correction, Correction::Insert) => table.extend(own),
-                (Kind::Correction, _) => {
-                    let keys: BTreeSet<u64> = own.iter().map(|row| row.amount).collect();
-                    table.retain(|row| row.hospital != hospital || !keys.contains(&row.amount));
-                    table.extend(own.iter().filter(|_| correction == Correction::Update));
-                }
-                (Kind::WithdrawnPatients, _) => {
-                    table.retain(|row| row.hospital != hospital || !withdrawn.contains(&row.patient))
-                }
-            }
-        }
-    }
-
     /// Its content is the one that was first acknowledged. If none was, it is the first that was never refused
     /// for good. That is a guess only if two rivals both hung, and such a record fails anyway.
     fn find(receipt: &Receipt, record: &[Entry]) -> Option<Batch> {
-        let uploads = record.iter().filter_map(|entry| match entry.call.batch() {
-            Some((name, content)) if *name == receipt.name => Some((entry, *content)),
+        let uploads = record.iter().filter_map(|entry| match &entry.call {
+            Call::Upload(name, content) if *name == receipt.name => Some((entry, *content)),
             _ => None,
         });
         let was_refused = |content: Content| {
@@ -172,19 +113,14 @@ impl Batch {
                 |entry: &Entry| matches!(entry.outcome, Outcome::Failed { code: Some(REFUSED), .. });
             uploads.clone().any(|(entry, it)| it == content && is_refusal(entry))
         };
-        let (first, content) = uploads.clone().min_by_key(|&(entry, content)| match entry.outcome {
+        let (_, content) = uploads.clone().min_by_key(|&(entry, content)| match entry.outcome {
             Outcome::Done(_) => 0,
             _ if !was_refused(content) => 1,
             _ => 2,
         })?;
-        let kind = match first.call {
-            Call::Correct(..) => Kind::Correction,
-            Call::Forget(..) => Kind::WithdrawnPatients,
-            _ => Kind::Rows,
-        };
         let first_sent_ms =
             uploads.filter(|(_, it)| *it == content).map(|(entry, _)| entry.began_ms).min()?;
         let tables = content.tables(receipt.name.hospital);
-        Some(Batch { receipt: receipt.clone(), tables, first_sent_ms, kind, content })
+        Some(Batch { receipt: receipt.clone(), tables, first_sent_ms, content })
     }
 }

@@ -44,10 +44,6 @@ pub enum Promise {
     Detached,
     /// A drain fails no query.
     Drain,
-    /// The snapshot that adds a batch drops the one that it replaces.
-    Replaced,
-    /// A patient who has withdrawn is in no later answer, not even from a retained snapshot, and is erased in the end.
-    Forgotten,
 }
 
 /// One breach.
@@ -76,9 +72,6 @@ impl Verdict {
 /// A query that got an answer, with the call that admitted it.
 type Answered<'a> = (&'a Entry, Question, &'a Answer);
 
-/// A call that ended well, with a snapshot that all three parties then had.
-type Witness<'a> = (&'a Entry, u64);
-
 /// Checks a whole record.
 pub fn check(record: &[Entry]) -> Verdict {
     let mut verdict = Verdict::default();
@@ -91,9 +84,8 @@ pub fn check(record: &[Entry]) -> Verdict {
     };
     let answered: Vec<Answered> = record.iter().filter_map(|entry| answered(entry, record)).collect();
     record.iter().for_each(|entry| retention::check(entry, record, &history, &mut verdict));
-    let witnessed = witnessed(record, &answered, &history);
-    check_answers(&answered, &witnessed, &history, &mut verdict);
-    check_order(&answered, &witnessed, &history, &mut verdict);
+    check_answers(&answered, &history, &mut verdict);
+    check_order(record, &answered, &history, &mut verdict);
     check_padding(record, &mut verdict);
     check_traffic(&answered, &history, &mut verdict);
     verdict
@@ -135,10 +127,7 @@ fn check_ending(entry: &Entry, history: Option<&History>, verdict: &mut Verdict)
             Call::Keep(_) | Call::Pinned(..) | Call::Fetch(_) | Call::Discard(_),
             Outcome::Failed { code: Some(REFUSED), .. },
         ) => {}
-        (
-            Call::Upload(name, content) | Call::Replace(name, content, _),
-            Outcome::Failed { code: Some(REFUSED), stderr, .. },
-        ) => {
+        (Call::Upload(name, content), Outcome::Failed { code: Some(REFUSED), stderr, .. }) => {
             if history.is_some_and(|history| !history.is_taken_by_other(name, content)) {
                 verdict.breach(Promise::OneContent, entry, format!("no other rows had its name: {stderr}"));
             }
@@ -149,29 +138,14 @@ fn check_ending(entry: &Entry, history: Option<&History>, verdict: &mut Verdict)
     }
 }
 
-fn check_answers(answered: &[Answered], witnessed: &[Witness], history: &History, verdict: &mut Verdict) {
-    let (mut known, lists) = (BTreeMap::new(), history.patient_lists());
+fn check_answers(answered: &[Answered], history: &History, verdict: &mut Verdict) {
+    let mut known = BTreeMap::new();
     for &(entry, question, Answer { lines, snapshot, .. }) in answered {
-        let mut right_after = |forgetting: u64| {
-            let answer = || question.answer(&[&history.rows(*snapshot, forgetting)]);
-            known.entry((question, *snapshot, forgetting)).or_insert_with(answer).clone()
-        };
-        // A retained snapshot loses the patients who withdraw later: surely those of any snapshot that some client had
-        // seen, and perhaps those whose list was on its way.
-        let later = lists.iter().filter(|list| list.receipt.added > *snapshot);
-        let later = later
-            .filter(|list| matches!(entry.call, Call::Pinned(..)) && list.first_sent_ms <= entry.ended_ms);
-        let is_done = |list: &&&history::Batch| {
-            witnessed
-                .iter()
-                .any(|(other, seen)| other.ended_ms < entry.began_ms && *seen >= list.receipt.added)
-        };
-        let surely = later.clone().filter(is_done).map(|list| list.receipt.added).max().unwrap_or(*snapshot);
-        let mut perhaps = later.map(|list| list.receipt.added).filter(|&added| added > surely);
-        let right = &right_after(surely);
+        let right: &Vec<String> = known.entry((question, snapshot)).or_insert_with(|| {
+            question.answer(&history.in_snapshot(*snapshot).map(|batch| &batch.tables).collect::<Vec<_>>())
+        });
         let promise = match question {
-            _ if lines == right || perhaps.any(|added| *lines == right_after(added)) => continue,
-            _ if *lines == right_after(*snapshot) => Promise::Forgotten,
+            _ if lines == right => continue,
             _ if right.starts_with(lines) => Promise::NotCutShort,
             Question::Census => Promise::OneSnapshot,
             _ => Promise::RightAnswer,
@@ -186,17 +160,15 @@ fn check_answers(answered: &[Answered], witnessed: &[Witness], history: &History
     }
 }
 
-fn witnessed<'a>(record: &'a [Entry], answered: &[Answered<'a>], history: &History) -> Vec<Witness<'a>> {
-    let changes = record.iter().filter_map(|entry| match (&entry.call, &entry.outcome) {
+/// A query is no older than anything that had ended when it began, and has nothing from its future.
+fn check_order(record: &[Entry], answered: &[Answered], history: &History, verdict: &mut Verdict) {
+    let witnessed = record.iter().filter_map(|entry| match (&entry.call, &entry.outcome) {
         (_, Outcome::Done(Reply::Acknowledged(receipt))) => Some((entry, receipt.added)),
         (Call::Withdraw(name), Outcome::Done(_)) => Some((entry, history.withdrawn_in(name)?)),
         _ => None,
     });
-    changes.chain(answered.iter().map(|&(entry, _, it)| (entry, it.snapshot))).collect()
-}
-
-/// A query is no older than anything that had ended when it began, and has nothing from its future.
-fn check_order(answered: &[Answered], witnessed: &[Witness], history: &History, verdict: &mut Verdict) {
+    let witnessed: Vec<_> =
+        witnessed.chain(answered.iter().map(|&(entry, _, it)| (entry, it.snapshot))).collect();
     for &(entry, _, Answer { snapshot, .. }) in answered {
         let mut earlier = witnessed.iter().filter(|(other, _)| other.ended_ms < entry.began_ms);
         if let Call::Pinned(number, _) = entry.call {

@@ -1,6 +1,6 @@
 //! When a retained snapshot or a detached query's result may be refused, and when it must be.
 
-use super::history::{Batch, History};
+use super::history::History;
 use super::{Promise, REFUSED, Verdict};
 use crate::record::{Call, Entry, Outcome, Reply};
 
@@ -24,7 +24,7 @@ pub fn check(entry: &Entry, record: &[Entry], history: &History, verdict: &mut V
     let (promise, is_right) = match (&entry.call, refusal) {
         (Call::Keep(number) | Call::Pinned(number, _), None) => (Promise::Kept, !past.is_erased(*number)),
         (Call::Keep(number), Some(why)) if why.contains("is not kept") => {
-            (Promise::Kept, past.may_be_replaced(*number) && !past.was_still_newest(*number))
+            (Promise::Kept, past.may_be_replaced(*number))
         }
         (Call::Keep(number) | Call::Pinned(number, _), Some(why)) => {
             (Promise::Kept, why.contains("is erased") && past.may_be_erased(*number))
@@ -38,10 +38,6 @@ pub fn check(entry: &Entry, record: &[Entry], history: &History, verdict: &mut V
     if !is_right {
         verdict.breach(promise, entry, refusal.unwrap_or("it should have been refused"));
     }
-}
-
-fn is_loss(call: &Call) -> bool {
-    matches!(call, Call::Fault(kind, _) if LOSSES.iter().any(|loss| kind.starts_with(loss)))
 }
 
 /// What had happened by the time of one call.
@@ -72,29 +68,9 @@ impl Past<'_> {
     }
 
     fn may_be_replaced(&self, number: u64) -> bool {
-        // While patients are being erased or shares refreshed, snapshots follow that add no batch.
-        let sent_ms = self.history.in_snapshot(number).map(|batch| batch.first_sent_ms).max().unwrap_or(0);
-        let is_refreshing = self.begun().any(|it| it.call == Call::Refresh && it.ended_ms >= sent_ms);
-        let is_being_erased =
-            |list: &Batch| list.receipt.is_in(number) && list.first_sent_ms <= self.entry.ended_ms;
         let is_new = |added, sent_ms| added > number && sent_ms <= self.entry.ended_ms;
         self.history.in_snapshot(number + 1).any(|batch| is_new(batch.receipt.added, batch.first_sent_ms))
             || self.may_be_erased(number)
-            || is_refreshing
-            || self.history.patient_lists().iter().any(|list| is_being_erased(list))
-    }
-
-    /// Whether a query that began afterwards read this snapshot as the newest. That shows nothing if a party lost a disk
-    /// in between, since it may have been alone in having the next snapshot.
-    fn was_still_newest(&self, number: u64) -> bool {
-        let reads_it = |it: &&Entry| match (&it.call, &it.outcome) {
-            (Call::Query(_), Outcome::Done(Reply::Answer(answer))) => answer.snapshot == number,
-            _ => false,
-        };
-        let mut losses =
-            self.record.iter().filter(|it| is_loss(&it.call) && it.ended_ms >= self.entry.began_ms);
-        let later = self.record.iter().filter(|it| it.began_ms > self.entry.ended_ms).filter(reads_it);
-        later.map(|query| query.ended_ms).min().is_some_and(|ms| losses.all(|loss| loss.began_ms > ms))
     }
 
     fn may_be_gone(&self, ticket: &str) -> bool {
@@ -102,7 +78,8 @@ impl Past<'_> {
         self.begun().filter(|it| it.ended_ms >= detached.began_ms).any(|it| match &it.call {
             Call::Discard(discarded) => discarded == ticket,
             Call::Fault(kind, _) => {
-                is_loss(&it.call) || kind != "Drain" && it.ended_ms - it.began_ms > LONG_AWAY_MS
+                LOSSES.iter().any(|loss| kind.starts_with(loss))
+                    || kind != "Drain" && it.ended_ms - it.began_ms > LONG_AWAY_MS
             }
             _ => false,
         })

@@ -1,6 +1,5 @@
 //! Hospitals and researchers, all at work at once.
 
-mod corrections;
 mod retention;
 
 use std::path::Path;
@@ -12,7 +11,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::client::{Client, Launcher};
+use crate::client::Client;
 use crate::data::Content;
 use crate::questions::Question;
 use crate::record::{Call, Name, Outcome, Phase, Recorder, Reply};
@@ -52,20 +51,14 @@ pub struct Options {
 pub struct Load {
     options: Options,
     client: Client,
-    /// Faults are noted here too.
-    pub recorder: Recorder,
+    pub(crate) recorder: Recorder,
 }
 
 impl Load {
     /// For a network that is up and empty, has the suite's schema, and whose policy is open.
-    pub fn new(
-        options: &Options,
-        trefoil: impl Launcher + 'static,
-        profiles: &Path,
-        record: &Path,
-    ) -> Result<Self> {
+    pub fn new(options: &Options, trefoil: &Path, profiles: &Path, record: &Path) -> Result<Self> {
         let client =
-            Client { trefoil: Box::new(trefoil), profiles: profiles.into(), work: tempfile::tempdir()? };
+            Client { trefoil: trefoil.into(), profiles: profiles.into(), work: tempfile::tempdir()? };
         Ok(Self { options: options.clone(), client, recorder: Recorder::create(record)? })
     }
 
@@ -121,12 +114,11 @@ impl Load {
                 None => self.research(random),
                 Some(0) => hospital(1, random).work(&format!("resumed-{prefix}"), Hospital::resume),
                 Some(1) => self.keep_snapshots(random, paper),
-                Some(2) => self.leave_queries(random),
-                Some(_) => self.correct(random, prefix),
+                Some(_) => self.leave_queries(random),
             }
         };
         thread::scope(|scope| {
-            let clients = scope.spawn(|| together(1..=hospitals + researchers + 4, client));
+            let clients = scope.spawn(|| together(1..=hospitals + researchers + 3, client));
             let troubled = trouble();
             self.recorder.enter(Phase::After);
             clients.join().expect("clients do not panic").and(troubled)
@@ -155,7 +147,7 @@ impl Load {
     }
 
     /// Each client has a stream of its own, by its number; the nemesis has number 0.
-    pub fn random(&self, stream: u32) -> Xoshiro256PlusPlus {
+    pub(crate) fn random(&self, stream: u32) -> Xoshiro256PlusPlus {
         Xoshiro256PlusPlus::seed_from_u64(!self.seed(stream))
     }
 
@@ -163,13 +155,12 @@ impl Load {
         self.recorder.phase().0 == Phase::After
     }
 
-    /// After this long a call has hung.
-    pub fn timeout(&self) -> Duration {
+    pub(crate) fn timeout(&self) -> Duration {
         Duration::from_secs(self.options.timeout_s)
     }
 
     /// Makes a call once.
-    pub fn call(&self, call: &Call) -> Result<Outcome> {
+    pub(crate) fn call(&self, call: &Call) -> Result<Outcome> {
         self.recorder.note(call, || Ok(self.client.call(call, self.timeout())?.unwrap_or(Outcome::Hung)))
     }
 
@@ -180,7 +171,7 @@ impl Load {
     }
 
     /// Repeats a call for as long as it is told to try again, and gives its reply if it succeeded.
-    pub fn persist(&self, call: &Call) -> Result<Option<Reply>> {
+    fn persist(&self, call: &Call) -> Result<Option<Reply>> {
         let began = Instant::now();
         loop {
             match self.call(call)? {

@@ -32,7 +32,7 @@ pub fn has_enough_blocks(shape: Shape) -> bool {
     shape.len.is_power_of_two() && shape.len >= BLOCK_ROWS.1 && shape.rows() >= 512 * BLOCK_ROWS.0
 }
 
-/// [`sums_by_class`], followed by the bound for each flag. Chunks are a power of two long.
+/// [`sums_by_class`](super::sums_by_class), followed by the bound for each flag. Chunks are a power of two long.
 pub fn sums_and_keys_by_class(
     c: &mut Circuit,
     from: Shape,

@@ -1,65 +1,59 @@
-//! Delimited text with a header line, quoted as PostgreSQL and DuckDB quote CSV.
+//! CSV with a header line, as PostgreSQL and DuckDB write it.
 //!
 //! An empty field is NULL, and `""` is the empty string. Readers of whole records cannot tell these
 //! apart, so this one goes field by field and looks at the raw bytes too.
 
 use std::io::{self, BufRead};
 
-use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
+use csv_core::{ReadFieldResult, Reader};
 use trefoil_schema::Datum;
 
-use super::postgresql::explain;
-use super::{Dialect, Problem, Sink};
+use super::{Problem, Sink, whole_file};
 
 /// A quote that is never closed must not pull a whole file into memory.
 const LONGEST_RECORD_BYTES: usize = 1 << 24;
 /// Nor must a file with no line breaks.
 const MAX_FIELDS: usize = 1 << 16;
 
-/// `syntax` says how the text is cut into fields. What their values mean is for the sink's dialect to say.
-pub(super) fn read(
-    mut input: impl BufRead,
-    syntax: &Dialect,
-    sink: &mut Sink<'_, '_, '_>,
-) -> Result<(), Problem> {
-    let delimiter = syntax.delimiter_in(input.fill_buf().map_err(|error| sink.unreadable(explain(&error)))?);
-    let is_quoting = !syntax.has_no_quoting;
-    let reader = ReaderBuilder::new().delimiter(delimiter).quoting(is_quoting).build();
+pub(super) fn read(input: impl BufRead, sink: &mut Sink<'_, '_>) -> Result<(), Problem> {
     let mut records =
-        Records { input, reader, is_quoting, line: 1, after_return: false, record: Record::default() };
-    let header = records.next().map_err(|error| sink.unreadable(explain(&error)))?;
+        Records { input, reader: Reader::new(), line: 1, after_return: false, record: Record::default() };
+    let header = records.next().map_err(|error| sink.unreadable(error))?;
     if header.ends.is_empty() {
-        return Err(sink.problem("it is empty; even a file with no rows needs a header line".to_owned()));
+        return Err(whole_file(
+            sink.file,
+            "it is empty; even a file with no rows needs a header line".to_owned(),
+        ));
     }
     let names: Result<Vec<&str>, _> =
-        header.fields(&[]).map(|field| str::from_utf8(field.unwrap_or_default())).collect();
+        header.fields().map(|field| str::from_utf8(field.unwrap_or_default())).collect();
     let columns =
         sink.match_header(&names.map_err(|_| sink.unreadable("it is neither Parquet nor UTF-8 text"))?)?;
 
-    let mut values = sink.default_row();
+    let nulls = vec![Datum::Null; sink.table.columns.len()];
+    let mut values = nulls.clone();
     loop {
-        let record = records.next().map_err(|error| sink.unreadable(explain(&error)))?;
+        let record = records.next().map_err(|error| sink.unreadable(error))?;
         // With one column, a blank line is how a NULL is written. Otherwise it means nothing.
-        if let [Some(column)] = columns[..] {
-            values[column] = Datum::Null;
+        if columns.len() == 1 {
             let mut blank_lines = record.line - record.blank_lines..record.line;
-            blank_lines.try_for_each(|line| sink.row(Some(line), &values))?;
+            blank_lines.try_for_each(|line| sink.row(Some(line), &nulls))?;
         }
         if record.ends.is_empty() {
             return Ok(());
         }
-        match parse(record, &syntax.nulls, &columns, sink, &mut values) {
+        match parse(record, &columns, sink, &mut values) {
             Ok(()) => sink.row(Some(record.line), &values)?,
-            Err((column, message)) => sink.malformed_row(record.line, column, message),
+            Err((column, message)) => sink.malformed_row(record.line, column, message)?,
         }
     }
 }
 
+/// Text that does not spell a value of its column's type is passed on as text, to be refused there.
 fn parse(
     record: &Record,
-    nulls: &[String],
-    columns: &[Option<usize>],
-    sink: &Sink<'_, '_, '_>,
+    columns: &[usize],
+    sink: &Sink<'_, '_>,
     values: &mut [Datum],
 ) -> Result<(), (Option<usize>, String)> {
     if record.has_bad_quotes {
@@ -71,12 +65,13 @@ fn parse(
             format!("it has {} fields, but the header has {}", record.ends.len(), columns.len()),
         ));
     }
-    for (field, &column) in record.fields(nulls).zip(columns) {
-        let Some(column) = column else { continue };
+    for (field, &column) in record.fields().zip(columns) {
         let text =
             field.map(str::from_utf8).transpose().map_err(|_| (Some(column), "must be UTF-8".to_owned()))?;
-        values[column] =
-            text.map_or(Datum::Null, |text| sink.dialect().value(&sink.table.columns[column], text));
+        let datum = |text: &str| {
+            sink.table.columns[column].ty.parse(text).unwrap_or_else(|| Datum::Text(text.into()))
+        };
+        values[column] = text.map_or(Datum::Null, datum);
     }
     Ok(())
 }
@@ -95,12 +90,11 @@ struct Record {
 }
 
 impl Record {
-    /// `None` is NULL: an unquoted field that is empty, or is one of `nulls`.
-    fn fields(&self, nulls: &[String]) -> impl Iterator<Item = Option<&[u8]>> {
-        self.ends.iter().scan(0, move |start, &(end, is_quoted)| {
+    /// `None` is NULL.
+    fn fields(&self) -> impl Iterator<Item = Option<&[u8]>> {
+        self.ends.iter().scan(0, |start, &(end, is_quoted)| {
             let field = &self.bytes[std::mem::replace(start, end)..end];
-            let is_null = field.is_empty() || nulls.iter().any(|null| null.as_bytes() == field);
-            Some((is_quoted || !is_null).then_some(field))
+            Some((is_quoted || !field.is_empty()).then_some(field))
         })
     }
 }
@@ -108,7 +102,6 @@ impl Record {
 struct Records<R> {
     input: R,
     reader: Reader,
-    is_quoting: bool,
     line: u64,
     /// Whether the last byte was a carriage return, so that a line feed now ends no further line.
     after_return: bool,
@@ -158,9 +151,8 @@ impl<R: BufRead> Records<R> {
                 ReadFieldResult::Field { record_end } => {
                     // The last byte read is the separator, unless the file has ended.
                     let is_closed = quotes.is_multiple_of(2) && tail[usize::from(read == 0)] == b'"';
-                    let is_quoted = self.is_quoting && first == Some(b'"');
-                    self.record.has_bad_quotes |= is_quoted && !is_closed;
-                    self.record.ends.push((self.record.bytes.len(), is_quoted));
+                    self.record.has_bad_quotes |= first == Some(b'"') && !is_closed;
+                    self.record.ends.push((self.record.bytes.len(), first == Some(b'"')));
                     return Ok(record_end);
                 }
                 _ if self.record.bytes.len() > LONGEST_RECORD_BYTES => {

@@ -5,11 +5,10 @@ use std::fs::File;
 use arrow_array::cast::AsArray;
 use arrow_array::{Array, ArrowPrimitiveType, types};
 use arrow_schema::{DataType, TimeUnit};
-use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
 use trefoil_schema::{Column, Datum, Type};
 
-use super::{Dialect, Problem, Sink};
+use super::{Problem, Sink, whole_file};
 
 /// The first bytes of every Parquet file.
 pub(super) const MAGIC: &[u8] = b"PAR1";
@@ -17,7 +16,7 @@ pub(super) const MAGIC: &[u8] = b"PAR1";
 /// Gives the value in a row that is not NULL.
 type Values<'a> = Box<dyn Fn(usize) -> Datum + 'a>;
 
-pub(super) fn read(file: File, sink: &mut Sink<'_, '_, '_>) -> Result<(), Problem> {
+pub(super) fn read(file: File, sink: &mut Sink<'_, '_>) -> Result<(), Problem> {
     // Without the writer's Arrow hints, there is one Arrow type for each Parquet type.
     let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
     let builder = ParquetRecordBatchReaderBuilder::try_new_with_options(file, options);
@@ -25,19 +24,14 @@ pub(super) fn read(file: File, sink: &mut Sink<'_, '_, '_>) -> Result<(), Proble
     let names: Vec<&str> = builder.schema().fields().iter().map(|field| field.name().as_str()).collect();
     let columns = sink.match_header(&names)?;
 
-    let wanted = (0..columns.len()).filter(|&place| columns[place].is_some());
-    let projection = ProjectionMask::roots(builder.parquet_schema(), wanted);
-    let (builder, columns) =
-        (builder.with_projection(projection), Vec::from_iter(columns.into_iter().flatten()));
-
-    let mut row = sink.default_row();
+    let mut row = vec![Datum::Null; sink.table.columns.len()];
     for batch in builder.with_batch_size(8192).build().map_err(|error| sink.unreadable(error))? {
         let batch = batch.map_err(|error| sink.unreadable(error))?;
         let mut readers = Vec::new();
         for (array, &number) in batch.columns().iter().zip(&columns) {
             let column = &sink.table.columns[number];
-            let values = values(array, column, sink.dialect())
-                .ok_or_else(|| wrong_type(sink, column, array.data_type()))?;
+            let values =
+                values(array, column.ty).ok_or_else(|| wrong_type(sink, column, array.data_type()))?;
             readers.push((number, array.logical_nulls(), values));
         }
         for place in 0..batch.num_rows() {
@@ -51,27 +45,15 @@ pub(super) fn read(file: File, sink: &mut Sink<'_, '_, '_>) -> Result<(), Proble
     Ok(())
 }
 
-fn wrong_type(sink: &Sink<'_, '_, '_>, column: &Column, found: &DataType) -> Problem {
+fn wrong_type(sink: &Sink<'_, '_>, column: &Column, found: &DataType) -> Problem {
     let message = format!("must be of type {}, but the file has {found}", column.ty);
-    Problem { column: Some(column.name.clone()), ..sink.problem(message) }
-}
-
-/// An identifier that is stored as a whole number has the token of its decimal digits.
-fn values<'a>(array: &'a dyn Array, column: &'a Column, dialect: &'a Dialect) -> Option<Values<'a>> {
-    let stored = stored_values(array, column, dialect)?;
-    match (dialect.token_key_for(column), array.data_type()) {
-        (None, _) | (_, DataType::Utf8 | DataType::Null) => Some(stored),
-        (_, ty) if ty.is_integer() => {
-            Some(Box::new(move |row| dialect.value(column, &stored(row).to_string())))
-        }
-        _ => None,
-    }
+    Problem { column: Some(column.name.clone()), ..whole_file(sink.file, message) }
 }
 
 /// A value with no exact [`Datum`] is passed on as text, to be refused with its row's number.
-fn stored_values<'a>(array: &'a dyn Array, column: &'a Column, dialect: &'a Dialect) -> Option<Values<'a>> {
-    let spelled = move |text: &str| dialect.value(column, text);
-    let is_text = matches!(column.ty, Type::Text { .. });
+fn values(array: &dyn Array, ty: Type) -> Option<Values<'_>> {
+    let spelled = move |text: &str| ty.parse(text).unwrap_or_else(|| Datum::Text(text.to_owned()));
+    let is_text = matches!(ty, Type::Text { .. });
     Some(match *array.data_type() {
         DataType::Null => Box::new(|_| Datum::Null),
         DataType::Utf8 => {

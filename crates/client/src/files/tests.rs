@@ -6,7 +6,7 @@ use tempfile::TempDir;
 use trefoil_ingest::{Batch, BatchBuilder};
 use trefoil_schema::{Datum, Schema};
 
-use super::{Dialect, Export, Problem, Summary};
+use super::{Problem, check_files, read_files};
 use crate::synth::{Format, Population, SCHEMA};
 
 const DDL: &str =
@@ -16,7 +16,7 @@ const DDL: &str =
 struct Upload {
     schema: Schema,
     folder: TempDir,
-    export: Export,
+    files: Vec<(String, PathBuf)>,
 }
 
 impl Upload {
@@ -24,16 +24,7 @@ impl Upload {
         let folder = TempDir::new().unwrap();
         let file = folder.path().join("f");
         std::fs::write(&file, content).unwrap();
-        Upload {
-            schema: Schema::parse(DDL, 1).unwrap(),
-            folder,
-            export: Export::of_files(&[(table.to_owned(), file)]),
-        }
-    }
-
-    fn with(mut self, dialect: Dialect) -> Upload {
-        self.export.dialect = dialect;
-        self
+        Upload { schema: Schema::parse(DDL, 1).unwrap(), folder, files: vec![(table.to_owned(), file)] }
     }
 
     fn parquet(columns: [(&str, ArrayRef); 3]) -> Upload {
@@ -46,28 +37,23 @@ impl Upload {
     fn assert_holds(&self, table: usize, rows: &[&[Datum]]) {
         let mut builder = BatchBuilder::new(&self.schema, 1);
         rows.iter().for_each(|row| builder.push(table, row).unwrap());
-        assert_same(&read_export(&self.schema, 1, &self.export).unwrap(), &builder.finish().unwrap());
+        assert_same(&read_batch(&self.schema, 1, &self.files).unwrap(), &builder.finish().unwrap());
     }
 
     fn problems(&self) -> Vec<String> {
         let mut problems = Vec::new();
-        self.export.check(&self.schema, 1, |problem| problems.push(problem.to_string()));
-        let refusal = read_export(&self.schema, 1, &self.export).err().map(|error| error.to_string());
+        check_files(&self.schema, 1, &self.files, |problem| problems.push(problem.to_string()));
+        let refusal = read_batch(&self.schema, 1, &self.files).err().map(|error| error.to_string());
         assert_eq!(refusal.as_ref(), problems.first());
         let folder = format!("{}/", self.folder.path().display());
         problems.iter().map(|problem| problem.replace(&folder, "")).collect()
     }
 }
 
-fn read_batch(schema: &Schema, hospital: u32, files: &[(String, PathBuf)]) -> Result<Batch, Box<Problem>> {
-    read_export(schema, hospital, &Export::of_files(files))
-}
-
-fn read_export(schema: &Schema, hospital: u32, export: &Export) -> Result<Batch, Box<Problem>> {
-    let (mut builder, mut first) = (BatchBuilder::new(schema, hospital), None);
-    export
-        .read(schema, hospital, &mut builder, &mut |_| Ok(()), &mut |it| _ = first.get_or_insert(it.into()));
-    first.map_or_else(|| Ok(builder.finish().unwrap()), Err)
+fn read_batch(schema: &Schema, hospital: u32, files: &[(String, PathBuf)]) -> Result<Batch, Problem> {
+    let mut builder = BatchBuilder::new(schema, hospital);
+    read_files(schema, files, &mut builder, &mut |_| Ok(()))?;
+    Ok(builder.finish().unwrap())
 }
 
 fn assert_same(a: &Batch, b: &Batch) {
@@ -174,65 +160,4 @@ fn synthetic_hospitals_read_the_same_from_both_formats() {
 fn a_row_of_endless_commas_is_not_kept() {
     let problems = Upload::new("t", &[b"n,s,d\n", &[b','; 1 << 20][..]].concat()).problems();
     assert!(problems[0].ends_with("the row on line 2 never ends"), "{problems:?}");
-}
-
-#[test]
-fn delimiters_are_found_and_gzip_is_unpacked() {
-    let row: &[Datum] = &[Datum::Integer(1), text("a,|"), Datum::Null];
-    for content in ["n\ts\td\n1\ta,|\t\n", "\"n\"|s|d\n1|\"a,|\"|\n", "n;s;d\n1;a,|;\n"] {
-        Upload::new("t", content.as_bytes()).assert_holds(0, &[row]);
-        let mut packed = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
-        std::io::Write::write_all(&mut packed, content.as_bytes()).unwrap();
-        let packed = packed.finish().unwrap();
-        Upload::new("t", &packed).assert_holds(0, &[row]);
-        let cut_short = Upload::new("t", &packed[..packed.len() - 4]).problems();
-        assert!(cut_short[0].contains("cannot be read"), "{cut_short:?}");
-    }
-    Upload::new("t", b"n:s:d\n1:\"a:\n")
-        .with(Dialect { delimiter: Some(b':'), has_no_quoting: true, ..Dialect::default() })
-        .assert_holds(0, &[&[Datum::Integer(1), text("\"a"), Datum::Null]]);
-}
-
-#[test]
-fn other_spellings_are_read_only_when_asked_and_never_guessed() {
-    let dialect = |formats: &[&str]| Dialect {
-        nulls: vec!["NA".into(), "\\N".into()],
-        date_formats: formats.iter().map(|format| format.parse().unwrap()).collect(),
-        ..Dialect::default()
-    };
-    let upload = || Upload::new("t", b"n,s,d\nNA,\"NA\",1/2/1970\n\\N,NA,03JAN1970\n");
-    assert_eq!(upload().problems().len(), 4);
-    upload().with(dialect(&["%m/%d/%Y", "%d%b%Y"])).assert_holds(
-        0,
-        &[&[Datum::Null, text("NA"), Datum::Date(1)], &[Datum::Null, Datum::Null, Datum::Date(2)]],
-    );
-    assert_eq!(upload().with(dialect(&["%m/%d/%Y", "%d/%m/%Y", "%d%b%Y"])).problems().len(), 1);
-    for (format, date) in [("%m/%d/%Y", "1/2/70"), ("%m/%d/%Y %H:%M", "1/2/1970 10:30")] {
-        let upload = Upload::new("t", format!("n,s,d\n,,{date}\n").as_bytes());
-        assert_eq!(upload.with(dialect(&[format])).problems().len(), 1, "{date}");
-    }
-    assert!(["%m/%d/%y", "%Y-%m-%d %z", "%Y%!"].iter().all(|it| it.parse::<super::DateFormat>().is_err()));
-}
-
-#[test]
-fn columns_may_be_extra_or_missing_when_that_is_allowed() {
-    let lenient =
-        || Dialect { ignores_extra_columns: true, allows_missing_columns: true, ..Dialect::default() };
-    let row: &[Datum] = &[Datum::Integer(3), Datum::Null, Datum::Null];
-    Upload::new("t", b"x,n,y\n\xff,3,\n").with(lenient()).assert_holds(0, &[row]);
-    let other = || -> ArrayRef { Arc::new(BinaryArray::from(vec![&b"a"[..]])) };
-    Upload::parquet([("x", other()), ("n", Arc::new(Float64Array::from(vec![3.0]))), ("y", other())])
-        .with(lenient())
-        .assert_holds(0, &[row]);
-    assert!(Upload::new("t", b"x,y\n1,2\n").with(lenient()).problems()[0].contains("none of the table's"));
-}
-
-#[test]
-fn equal_problems_are_summed_up() {
-    let upload = Upload::new("t", format!("n,s,d\n{}10,,\n", "NULL,,\n".repeat(100_000)).as_bytes());
-    let mut summary = Summary::default();
-    upload.export.check(&upload.schema, 1, |problem| summary.add(problem));
-    let text = summary.to_string();
-    assert_eq!((summary.count(), text.lines().count()), (100_001, 6), "{text}");
-    assert!(text.contains("and 99997 more rows") && text.contains("--null") && text.contains("found 10"));
 }

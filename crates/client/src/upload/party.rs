@@ -1,18 +1,16 @@
 //! A hospital's conversation with one party.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::select_all;
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::sleep;
+use trefoil_store::ObjectId;
 use trefoil_store::upload::{Failure, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Reply, Request, SignedReceipt};
-use trefoil_store::{Digest, ObjectId};
-use trefoil_wire::{Endpoint, PARTIES, Party, Service, SigningKeys, rpc};
+use trefoil_wire::{Endpoint, Party, Service, SigningKeys, rpc};
 
-use super::Progress;
 use super::sharing::SharedBatch;
 use crate::persist::persist;
 
@@ -20,32 +18,6 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Enough for one part at 1 Mbit/s.
 const PART_TIMEOUT: Duration = Duration::from_secs(90);
 const ANNOUNCE_PERIOD: Duration = Duration::from_millis(500);
-const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
-
-/// Waits for a receipt from each party.
-///
-/// One that has given its own is asked again until the others have too. If it comes back with an old disk before they
-/// have heard of its snapshot, it knows nothing of the request, and they would wait for it for ever.
-pub(super) async fn collect_receipts<T, F>(ask: impl Fn(Party) -> F) -> Result<Vec<T>, Failure>
-where
-    F: Future<Output = Result<T, Failure>>,
-{
-    let (ask, receipts) = (&ask, &Mutex::new([const { None }; PARTIES]));
-    let keep_asking = |party: Party| async move {
-        loop {
-            let receipt = ask(party).await?;
-            {
-                let mut receipts = receipts.lock().expect("no holder panics");
-                receipts[party] = Some(receipt);
-                if receipts.iter().all(Option::is_some) {
-                    return Ok(receipts.iter_mut().filter_map(Option::take).collect());
-                }
-            }
-            sleep(ASK_AGAIN_AFTER).await;
-        }
-    };
-    select_all((0..PARTIES).map(|party| Box::pin(keep_asking(party)))).await.0
-}
 
 pub(super) struct Conversation {
     pub(super) party: Party,
@@ -68,25 +40,18 @@ impl Conversation {
     }
 
     /// Offers the batch, sends what the party lacks, and waits for its receipt. `on_left` hears how many bytes
-    /// the party still lacks, and `progress` when the batch has to wait for the network's time for merges.
+    /// the party still lacks.
     pub(super) async fn submit(
         &self,
         shared: &Arc<SharedBatch>,
         on_left: &(impl Fn(u64) + Sync),
-        progress: &(impl Fn(Progress) + Sync),
     ) -> Result<SignedReceipt, Failure> {
         let (request, least_lacked) = (Request::Submit(shared.batch.clone()), AtomicU64::new(u64::MAX));
         let step = || async {
-            let missing = match self.call(&request, CALL_TIMEOUT).await? {
-                Reply::Missing(missing) => missing,
-                Reply::MergeAt(time_s) => {
-                    progress(Progress::Waiting { until_s: time_s });
-                    return Ok(None);
-                }
-                reply => {
-                    on_left(0);
-                    return self.receipt_in(reply);
-                }
+            let reply = self.call(&request, CALL_TIMEOUT).await?;
+            let Reply::Missing(missing) = reply else {
+                on_left(0);
+                return self.receipt_in(reply);
             };
             let lacked = missing.iter().map(|id| shared.bytes_of(&id.commitment)).sum();
             let left = AtomicU64::new(lacked);
@@ -121,14 +86,6 @@ impl Conversation {
                 }
                 _ => return Err(self.cheated("sent a list that it had not signed")),
             }
-        }
-    }
-
-    /// The names of the hospital's latest batches, and the MACs of their tables.
-    pub(super) async fn table_macs(&self) -> Result<Vec<(String, Vec<Digest>)>, Failure> {
-        match persist(|| async { self.call(&Request::TableMacs, CALL_TIMEOUT).await.map(Some) }).await? {
-            Reply::TableMacs(macs) => Ok(macs),
-            _ => Err(self.cheated("sent something other than the MACs of tables")),
         }
     }
 
@@ -177,23 +134,5 @@ impl Conversation {
 
     fn cheated(&self, how: &str) -> Failure {
         Failure::Tampered(format!("party {} {how}", self.party))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn a_party_that_has_given_its_receipt_is_asked_again_while_the_others_wait_for_it() {
-        let (asked, watched) = tokio::sync::watch::channel(0);
-        let ask = async |party| {
-            asked.send_modify(|count| *count += usize::from(party == 0));
-            if party != 0 {
-                watched.clone().wait_for(|&count| count > 1).await.unwrap();
-            }
-            Ok(*watched.borrow())
-        };
-        assert_eq!(collect_receipts(ask).await, Ok(vec![2; PARTIES]));
     }
 }

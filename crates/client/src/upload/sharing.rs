@@ -5,30 +5,29 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use trefoil_bits::Plane;
-use trefoil_ingest::{BatchBuilder, PackedRows, RowFormat, TableTally};
+use trefoil_ingest::{BatchBuilder, PackedRows, RowFormat};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_store::{
-    Batch, BatchExtension, BatchName, ChunkSize, Commitment, Dataset, Digest, Manifest, Object, SchemaId,
-    Seed, encode, shares_of,
+    Batch, BatchName, ChunkSize, Commitment, Dataset, Digest, Manifest, Object, SchemaId, Seed, encode,
+    shares_of,
 };
 use trefoil_wire::Profile;
 
 use super::resume_token::ResumeToken;
 use super::sorting::Runs;
 use super::spool::{Slot, Spool};
-use super::stale::table_macs;
 use super::{Failure, Progress, Workspace};
-use crate::files::{Export, STRIDE_ROWS, Summary};
+use crate::files::{STRIDE_ROWS, read_files};
 
 /// One try at an upload: its public description, and all three shares.
 pub(super) struct SharedBatch {
     pub(super) batch: Batch,
     pub(super) resume_token: ResumeToken,
-    pub(super) tallies: Vec<TableTally>,
     spool: Spool,
     /// Each with the number of its share.
     objects: HashMap<Commitment, (usize, Slot)>,
@@ -42,12 +41,12 @@ struct Chunks {
     content: Digest,
 }
 
-/// A batch's export, and the schema to encode them under.
+/// A batch's files, and the schema to encode them under.
 #[derive(Clone)]
 pub(super) struct Input {
     pub(super) profile: Profile,
     pub(super) name: BatchName,
-    pub(super) export: Export,
+    pub(super) files: Vec<(String, PathBuf)>,
     pub(super) workspace: Workspace,
     pub(super) schema_id: SchemaId,
     pub(super) schema: Arc<Schema>,
@@ -56,14 +55,14 @@ pub(super) struct Input {
 impl Input {
     /// The MAC that the batch would have.
     pub(super) fn content(&self) -> Result<Digest, Failure> {
-        let (runs, sizes, _) = read_runs(self, &|_| ())?;
+        let (runs, sizes) = read_runs(self, &|_| ())?;
         Ok(Chunks::merge(self, runs, sizes, &mut || ()).map_err(refused)?.content)
     }
 }
 
 impl SharedBatch {
     pub(super) fn prepare(input: &Input, progress: &dyn Fn(Progress)) -> Result<Self, Failure> {
-        let (runs, sizes, tallies) = read_runs(input, progress)?;
+        let (runs, sizes) = read_runs(input, progress)?;
         let (mut done, total) = (0, sizes.table_groups.iter().map(|extent| 2 * extent.chunks as u64).sum());
         let mut step = || {
             done += 1;
@@ -71,13 +70,12 @@ impl SharedBatch {
         };
         let chunks = Chunks::merge(input, runs, sizes, &mut step).map_err(refused)?;
         let resume_token = ResumeToken::claim(&input.workspace.folder, &input.profile, chunks.content);
-        Self::share(input, chunks, tallies, resume_token, &mut step).map_err(refused)
+        Self::share(input, chunks, resume_token, &mut step).map_err(refused)
     }
 
     fn share(
         input: &Input,
         plain: Chunks,
-        tallies: Vec<TableTally>,
         resume_token: ResumeToken,
         step: &mut dyn FnMut(),
     ) -> io::Result<Self> {
@@ -101,11 +99,8 @@ impl SharedBatch {
             datasets.push(Dataset { folder: name.folder(&nonce), size, chunks });
         }
         let manifest = Manifest::new(input.schema_id, plain.sizes, datasets);
-        let table_macs = table_macs(input, &tallies);
-        let extension =
-            BatchExtension { table_macs, lists: input.export.lists(), ..BatchExtension::default() };
-        let batch = Batch { name, content: plain.content, nonce, manifest, extension };
-        Ok(Self { batch, resume_token, tallies, spool, objects })
+        let batch = Batch { name, content: plain.content, nonce, manifest };
+        Ok(Self { batch, resume_token, spool, objects })
     }
 
     /// An object that `party` asked for, unless it is of the share which that party must not see.
@@ -133,8 +128,8 @@ impl Workspace {
     }
 }
 
-fn read_runs(input: &Input, progress: &dyn Fn(Progress)) -> Result<(Runs, Sizes, Vec<TableTally>), Failure> {
-    let Input { schema, name, export, workspace, .. } = input;
+fn read_runs(input: &Input, progress: &dyn Fn(Progress)) -> Result<(Runs, Sizes), Failure> {
+    let Input { schema, name, files, workspace, .. } = input;
     let mut runs = Runs::new(workspace.spool(), schema.table_groups.len());
     let (mut builder, mut rows) = (BatchBuilder::new(schema, name.hospital), 0);
     let mut relief = |builder: &mut BatchBuilder| {
@@ -143,14 +138,10 @@ fn read_runs(input: &Input, progress: &dyn Fn(Progress)) -> Result<(Runs, Sizes,
         let held_bytes: usize = builder.held().iter().map(PackedRows::sorting_bytes).sum();
         if held_bytes > workspace.memory_bytes / 4 { runs.take(builder.held()) } else { Ok(()) }
     };
-    let mut problems = Summary::default();
-    export.read(schema, name.hospital, &mut builder, &mut relief, &mut |problem| problems.add(problem));
-    if problems.count() > 0 {
-        return Err(refused(problems));
-    }
+    read_files(schema, files, &mut builder, &mut relief).map_err(refused)?;
     let sizes = builder.sizes().map_err(refused)?;
     runs.take(builder.held()).map_err(refused)?;
-    Ok((runs, sizes, builder.tallies().to_vec()))
+    Ok((runs, sizes))
 }
 
 impl Chunks {

@@ -10,7 +10,7 @@ use trefoil_wire::{Policy, Profile, Role};
 
 use super::Workspace;
 use super::sharing::{Input, SharedBatch};
-use crate::files::Export;
+use crate::files::read_files;
 use crate::synth::{Format, Population, SCHEMA};
 
 struct Hospital {
@@ -34,9 +34,9 @@ impl Hospital {
     fn prepare(&self, memory_bytes: usize) -> SharedBatch {
         let workspace = Workspace { folder: self.folder.path().join("work"), memory_bytes };
         let name = BatchName { hospital: 1, name: "night".into() };
-        let (profile, export) = (self.profile.clone(), Export::of_files(&self.files));
+        let (profile, files) = (self.profile.clone(), self.files.clone());
         let schema = crate::schema::of_profile(&profile).unwrap().into();
-        let input = Input { profile, name, export, workspace, schema_id: Default::default(), schema };
+        let input = Input { profile, name, files, workspace, schema_id: Default::default(), schema };
         SharedBatch::prepare(&input, &drop).unwrap()
     }
 }
@@ -55,8 +55,7 @@ async fn shares_made_through_the_disk_add_up_to_the_rows_sorted_in_memory() {
     let hospital = Hospital::new();
     let schema = crate::schema::of_profile(&hospital.profile).unwrap();
     let mut builder = BatchBuilder::new(&schema, 1);
-    Export::of_files(&hospital.files)
-        .read(&schema, 1, &mut builder, &mut |_| Ok(()), &mut |it| panic!("{it}"));
+    read_files(&schema, &hospital.files, &mut builder, &mut |_| Ok(())).unwrap();
     let (plain, shared) = (builder.finish().unwrap(), hospital.prepare(0));
 
     let store = Shares::open(hospital.folder.path().join("store").to_str().unwrap()).unwrap();

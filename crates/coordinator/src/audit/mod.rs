@@ -1,6 +1,5 @@
 //! A party's hash-chained record of every query, and the researchers' quotas, which are counted from it.
 
-mod expiry;
 mod pages;
 mod restore;
 mod usage;
@@ -14,12 +13,10 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use trefoil_node::Quota;
-use trefoil_protocol::audit::{
-    Ending, Entries, Entry, Event, MIN_RETENTION_DAYS, Output, PAGE_RECORDS, Page, Question, Record,
-};
+use trefoil_protocol::audit::{Ending, Entries, Entry, Event, Output, PAGE_RECORDS, Page, Question, Record};
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Location, Position, StoreError, decode, encode};
+use trefoil_store::{Position, StoreError, decode, encode};
 
 use self::pages::Pages;
 pub(crate) use self::restore::keep_restoring;
@@ -57,7 +54,6 @@ impl State {
 pub(crate) struct Audit {
     pages: Pages,
     quota: Quota,
-    retention_s: u64,
     state: Mutex<State>,
     appended: Notify,
     /// The number of the last record that is on the disk.
@@ -66,18 +62,12 @@ pub(crate) struct Audit {
 
 impl Audit {
     /// Finds the end of the chain, and counts the last day's queries.
-    pub async fn open(
-        term: Arc<Term>,
-        store: &Location,
-        quota: Quota,
-        retention_days: u32,
-    ) -> Result<Arc<Self>, StoreError> {
-        let pages = Pages::open(term, store).await?;
+    pub async fn open(term: Arc<Term>, store: &str, quota: Quota) -> Result<Arc<Self>, StoreError> {
+        let pages = Pages::open(term, store)?;
         let head = pages.head().await?;
         let (state, written) =
             (Mutex::new(State { head, ..State::default() }), watch::Sender::new(head.number));
-        let retention_s = u64::from(retention_days.max(MIN_RETENTION_DAYS)) * DAY_S;
-        let audit = Self { pages, quota, retention_s, state, appended: Notify::new(), written };
+        let audit = Self { pages, quota, state, appended: Notify::new(), written };
         let count = |number, entry| audit.state.lock().count(number, &entry);
         read_since(now_s().saturating_sub(DAY_S), |page| audit.stored_page(page), count).await?;
         Ok(Arc::new(audit))
@@ -180,8 +170,7 @@ impl Audit {
     }
 
     async fn stored_page(&self, page: u64) -> Result<Page, StoreError> {
-        let (records, newest) = (self.pages.read(page).await?, self.newest_page());
-        Ok(Page { oldest: self.pages.oldest().min(newest), newest, records })
+        Ok(Page { newest: self.newest_page(), records: self.pages.read(page).await? })
     }
 
     fn newest_page(&self) -> u64 {
@@ -197,8 +186,8 @@ async fn read_since<E, Read: Future<Output = Result<Page, E>>>(
 ) -> Result<(), E> {
     let mut entries = Entries::default();
     // A takeover waits for a day's pages.
-    let Page { oldest, newest, .. } = read(0).await?;
-    let mut pages = futures::stream::iter((oldest..=newest).rev()).map(&read).buffered(PAGES_AT_ONCE);
+    let mut pages =
+        futures::stream::iter((0..=read(0).await?.newest).rev()).map(&read).buffered(PAGES_AT_ONCE);
     while let Some(page) = pages.next().await {
         let records: Vec<Record> = page?.records.iter().filter_map(|bytes| decode(bytes)).collect();
         let is_far_enough = records.first().is_some_and(|oldest| oldest.time_s < since_s);

@@ -1,43 +1,24 @@
 //! Where the audit log lies: its newest pages in the catalog, and the full ones in the store, which has room for years.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use trefoil_protocol::audit::{PAGE_RECORDS, Record};
 use trefoil_store::catalog::Term;
-use trefoil_store::{Files, Location, Position, StoreError, decode, encode};
+use trefoil_store::{Files, Position, StoreError, decode, encode};
 
 const HEAD_KEY: &str = "audit/head";
 const RECORDS_PREFIX: &str = "audit/records/";
 /// The time up to which the log is known to have all that the other parties' logs have.
 const COMPARED_KEY: &str = "audit/compared";
-/// The first page that has not expired. If it is lost, the pages before are taken for lost too, and expire again.
-const OLDEST_KEY: &str = "audit/oldest";
 
 pub(super) struct Pages {
     term: Arc<Term>,
     archive: Files,
-    oldest: AtomicU64,
 }
 
 impl Pages {
-    pub async fn open(term: Arc<Term>, store: &Location) -> Result<Self, StoreError> {
-        let oldest: u64 = term.catalog().get(OLDEST_KEY).await?.as_deref().and_then(decode).unwrap_or(0);
-        Ok(Self { term, archive: Files::audit_archive(store)?, oldest: oldest.into() })
-    }
-
-    pub fn oldest(&self) -> u64 {
-        self.oldest.load(Ordering::Relaxed)
-    }
-
-    /// Deletes the archived pages before `oldest`, with any that an earlier call left.
-    pub async fn delete_before(&self, oldest: u64) -> Result<(), StoreError> {
-        self.term.write(&[(OLDEST_KEY, Some(&encode(&oldest)))]).await?;
-        self.oldest.store(oldest, Ordering::Relaxed);
-        for name in self.archive.list().await?.iter().filter(|name| **name < name_of(oldest)) {
-            self.archive.delete(name).await?;
-        }
-        Ok(())
+    pub fn open(term: Arc<Term>, store: &str) -> Result<Self, StoreError> {
+        Ok(Self { term, archive: Files::audit_archive(store)? })
     }
 
     /// The end of the chain. The archive is further than a catalog that is old or empty.
@@ -88,7 +69,7 @@ impl Pages {
 
     /// Looks for lost pages before `newest`. Their queries are then looked for in all of the other parties' logs.
     pub async fn scrub(&self, newest: u64) -> Result<(), StoreError> {
-        for page in self.oldest()..newest {
+        for page in 0..newest {
             if self.read(page).await?.is_empty() && self.archive.get(&name_of(page)).await?.is_none() {
                 tracing::warn!(
                     page,

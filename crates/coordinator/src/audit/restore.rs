@@ -25,8 +25,6 @@ const RETRY_PAUSE: Duration = Duration::from_secs(2);
 const FIRST_PATIENCE: Duration = Duration::from_secs(60);
 /// How far the parties' clocks, and the times at which they record one query, may be apart.
 const SLACK_S: u64 = 3600;
-/// The same for a coordinator's first pass. What an old catalog lacks may have been recorded while clocks were far behind.
-const FIRST_SLACK_S: u64 = 7 * DAY_S;
 /// A query that is younger than this, and has not ended, may be on its way to this party.
 const ARRIVAL_S: u64 = 60;
 /// The most text that one pass takes from one party. What is left waits for the next pass.
@@ -68,10 +66,8 @@ async fn restore(
     patience: &mut Duration,
 ) -> Result<(), Failure> {
     let (began_s, compared_s) = (now_s(), audit.pages.compared_s().await?);
-    let slack_s = if is_first { FIRST_SLACK_S } else { SLACK_S };
-    // What has expired here, or is about to, is not copied back.
-    let since_s = compared_s.saturating_sub(slack_s).max(audit.horizon_s(began_s) + SLACK_S);
-    let (is_after_loss, mut missing, mut latest_s) = (is_first || compared_s == 0, Missing::default(), 0);
+    let (since_s, is_after_loss) = (compared_s.saturating_sub(SLACK_S), is_first || compared_s == 0);
+    let mut missing = Missing::default();
     audit.flush().await;
     let note_own = |_, entry: Entry| _ = missing.own.insert(entry.question.identity());
     read_since(since_s.saturating_sub(SLACK_S), |page| audit.page(page), note_own).await?;
@@ -80,7 +76,6 @@ async fn restore(
     for peer in (0..PARTIES).filter(|&party| party != endpoint.party()) {
         let (log, mut bytes) = (RemoteLog::new(endpoint, peer), 0);
         let note = |_, entry: Entry| {
-            latest_s = entry.time_s.max(latest_s);
             let has_arrived = entry.ending.is_some() || entry.time_s.saturating_add(ARRIVAL_S) < began_s;
             // After a loss nothing is put off, since the witness may be the next to lose its log.
             if (has_arrived || is_after_loss) && entry.time_s >= since_s && bytes < MAX_PASS_BYTES {
@@ -103,10 +98,10 @@ async fn restore(
         tracing::warn!(queries = entries.len(), "restoring the audit log from the other parties");
     }
     audit.add_restored(entries).await;
-    failure.map_or(Ok(()), Err)?;
-    audit.pages.set_compared_s(began_s).await?;
-    // Another party must agree that it is so late, or a clock that jumped by years would empty the log.
-    Ok(audit.expire(audit.horizon_s(began_s.min(latest_s))).await?)
+    match failure {
+        Some(failure) => Err(failure),
+        None => Ok(audit.pages.set_compared_s(began_s).await?),
+    }
 }
 
 /// The queries that others have and this party lacks.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_protocol::audit::{Entry, Output, Question, Scope};
+use trefoil_protocol::audit::{Entry, Output, Question};
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
 
@@ -24,11 +24,6 @@ struct Asking {
     output_bits: u64,
     /// Whose budget the bits are taken from; without one, that of self-service.
     study: Option<String>,
-}
-
-/// A study keeps its budget when hospitals come and go.
-fn name_of(study: &Option<String>) -> Option<&str> {
-    study.as_deref().map(|study| Scope(study).name())
 }
 
 impl Usage {
@@ -74,39 +69,17 @@ impl Usage {
         )))
     }
 
-    /// The output bits of a study's askings but this one, which is under `study`. A request that is sent again after a
-    /// failover has the same answer, and counts once. If it reads other hospitals than before, it has another.
+    /// The output bits of a study's askings but this one. A request that is sent again after a failover has the same
+    /// answer, and counts once.
     pub fn output_bits_besides(&self, number: u64, study: &Option<String>) -> u64 {
-        let mut bits = BTreeMap::<(Digest, &Option<String>), u64>::new();
-        for asking in self
-            .askings
-            .values()
-            .filter(|asking| asking.output_bits > 0 && name_of(&asking.study) == name_of(study))
+        let mut bits = BTreeMap::<Digest, u64>::new();
+        for asking in self.askings.values().filter(|asking| asking.output_bits > 0 && asking.study == *study)
         {
-            bits.insert((asking.identity, &asking.study), asking.output_bits);
+            bits.insert(asking.identity, asking.output_bits);
         }
         if let Some(asking) = self.askings.get(&number) {
-            bits.remove(&(asking.identity, study));
+            bits.remove(&asking.identity);
         }
         bits.into_values().fold(0, u64::saturating_add)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_request_that_is_sent_again_is_free_only_for_the_same_hospitals() {
-        let scope = |hospitals: &str| Some(format!("statins, of hospitals {hospitals}"));
-        let asking = |output_bits, study| Asking {
-            identity: Digest::default(),
-            time_s: 0,
-            text_bytes: 0,
-            output_bits,
-            study,
-        };
-        let usage = Usage { askings: [(1, asking(100, scope("1 2"))), (2, asking(0, None))].into() };
-        assert_eq!(["1 2", "1"].map(|hospitals| usage.output_bits_besides(2, &scope(hospitals))), [0, 100]);
     }
 }

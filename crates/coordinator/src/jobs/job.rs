@@ -23,8 +23,6 @@ const TIMEOUT: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(60)
 /// How long a background job stays open with nobody watching it.
 pub const LINGER: Duration = Duration::from_secs(60);
 const TASKS_PER_LOG_LINE: usize = 1000;
-/// An honest scheduler chooses again only after a party has lost its work.
-const MAX_CHOSEN_OUTCOMES: usize = 16;
 
 /// How a job stands.
 #[derive(Default)]
@@ -33,14 +31,11 @@ pub struct View {
     pub tasks: (usize, usize),
     /// While the scheduler has no room for it: how many jobs come before it.
     pub queued_behind: Option<usize>,
-    /// Whether any of this party's workers has been given a task of it.
-    pub has_begun: bool,
     /// Whether a task has been checkpointed.
     pub has_checkpoints: bool,
     /// Whether it waits for a party.
     pub is_stalled: bool,
     /// For a job with one final task: its attempts that are settled here. The other parties may yet lose theirs.
-    /// For a query with several, as one that stores a table may have: the outcomes that the scheduler has chosen.
     pub candidates: Vec<Outcome>,
     /// The outcome that all three parties have, or why there is none.
     pub ended: Option<Result<Outcome, JobError>>,
@@ -65,7 +60,6 @@ pub struct Job {
     pub last_progress: Instant,
     pub is_detached: bool,
     pub has_scratch: bool,
-    pub has_footprint: bool,
     pub last_fault: Option<String>,
     /// By all attempts.
     pub sent_bytes: u64,
@@ -84,7 +78,6 @@ impl Job {
         Self {
             plan: prepared.plan.clone(),
             has_scratch: matches!(parcel, Parcel::Stored(_)),
-            has_footprint: false,
             parcel,
             told: HashSet::new(),
             attempts: HashMap::new(),
@@ -193,7 +186,6 @@ impl Job {
         let (name, settled) = (placement.name, matches!(state, AttemptState::Settled(_)));
         let checkpoint = placement.checkpoint;
         self.has_scratch |= checkpoint;
-        self.note(|view| view.has_begun = true);
         if state.progress() > Some(Progress::Placed) {
             self.last_progress = Instant::now();
         }
@@ -211,17 +203,6 @@ impl Job {
                 candidate.map(|candidate| view.candidates.push(candidate)).is_some()
             });
         }
-    }
-
-    /// Ends the job with the outcome that the scheduler has chosen.
-    pub fn finish(&self, outcome: Outcome) {
-        self.view.send_modify(|view| {
-            let is_new = view.candidates.iter().all(|candidate| candidate.lineage != outcome.lineage);
-            if is_new && !self.is_background() && view.candidates.len() < MAX_CHOSEN_OUTCOMES {
-                view.candidates.push(outcome.clone());
-            }
-            view.ended = Some(Ok(outcome));
-        });
     }
 
     /// The outcome that `winners` make, if they are one for each final task and are settled at this party.

@@ -20,10 +20,10 @@ use trefoil_wire::{Party, Sender};
 use trefoil_worker::checkpoint;
 use trefoil_worker::checkpoint::Record;
 
+use super::Prepared;
 use super::accounts::Accounts;
 use super::job::{Job, LINGER, View};
 use super::suspicion::Suspicion;
-use super::{Footprint, Prepared};
 
 /// A worker that has been silent this long is dropped, and so are its attempts, which hold memory at the other parties.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
@@ -159,14 +159,6 @@ impl JobTable {
         }
     }
 
-    pub fn close_unless_begun(&mut self, id: JobId) -> bool {
-        let has_begun = self.jobs.get(&id).is_some_and(|job| job.view.borrow().has_begun);
-        if !has_begun {
-            self.close(id, None);
-        }
-        !has_begun
-    }
-
     fn raise_alarm(&mut self, id: JobId, why: String) {
         self.note_alarm(id, &why);
         self.close(id, Some(JobError::Tampered(why)));
@@ -199,10 +191,6 @@ impl JobTable {
         if std::mem::replace(&mut self.store_room, room) != room {
             self.report(Report::Store(room));
         }
-    }
-
-    pub fn store_room(&self) -> StoreRoom {
-        self.store_room
     }
 
     pub fn detach(&mut self, id: JobId) {
@@ -326,7 +314,7 @@ impl JobTable {
                     let Some(job) = self.jobs.get(&id) else { continue };
                     let Some(outcome) = job.outcome(&winners) else { continue };
                     tracing::info!(job = ?id, traffic = ?outcome.traffic, "finished");
-                    job.finish(outcome);
+                    job.view.send_modify(|view| view.ended = Some(Ok(outcome)));
                 }
             }
         }
@@ -371,9 +359,6 @@ impl JobTable {
         if !self.accounts.charge(job.plan.spec.account) {
             self.note_alarm(id, "so many attempts have failed that a party may be guessing at proofs");
             return self.close(id, Some(JobError::TooLarge("too many of its attempts have failed".into())));
-        }
-        if assignment.placement.checkpoint && !std::mem::replace(&mut job.has_footprint, true) {
-            tokio::spawn(Footprint::of(&job.plan.spec).write(self.scratch.clone(), id));
         }
         job.record(assignment.placement.clone(), AttemptState::Going(Progress::Placed));
         if job.told.insert(session.member.id) {

@@ -7,7 +7,6 @@
 mod accounts;
 mod job;
 pub(crate) mod job_table;
-mod leftovers;
 mod membership;
 mod suspicion;
 #[cfg(test)]
@@ -24,20 +23,22 @@ use trefoil_protocol::job::{Class, JobError, JobId, JobSpec, Outcome, Plan, Sink
 use trefoil_protocol::links::Neighbour;
 use trefoil_protocol::parcel;
 use trefoil_protocol::parcel::Parcel;
+use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_protocol::schedule::{SchedulerCommand, StoreRoom, WorkerId};
 use trefoil_protocol::status::Status;
 use trefoil_protocol::summary::GraphSummary;
 use trefoil_protocol::work::WorkerEvent;
 use trefoil_scheduler::SCHEDULING_PARTY;
-use trefoil_store::{Folder, Location, Scratch, StoreError};
+use trefoil_store::{Folder, Scratch, StoreError};
 use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
 use trefoil_wire::{Channel, Endpoint, Service};
 use trefoil_worker::checkpoint;
 
 pub(crate) use self::job::View;
 use self::job_table::JobTable;
-pub(crate) use self::leftovers::{Footprint, Unmarked};
 
+/// Scratch files are deleted once their job has not been open for one to two such periods.
+const SWEEP_PERIOD: Duration = MAX_OUTAGE;
 /// The share of a folder's free space that checkpoints may take. Uploads and merges need the rest, and on one machine
 /// the other two parties do.
 const FREE_SPACE_SHARE: f64 = 0.3;
@@ -58,7 +59,7 @@ pub(crate) struct Prepared {
 impl Prepared {
     pub fn new(spec: JobSpec) -> Self {
         let id = spec.id();
-        let is_merge = matches!(spec.sink, Sink::Store(_)) && spec.class == Class::Background;
+        let is_merge = matches!(spec.sink, Sink::Store(_));
         let summary = Arc::new(GraphSummary { is_merge, ..GraphSummary::of(&spec.graph, &spec.class) });
         let plan = Arc::new(Plan { summary, spec });
         let encoded = trefoil_store::encode(&plan);
@@ -129,7 +130,7 @@ pub struct Jobs {
 }
 
 impl Jobs {
-    pub(crate) fn new(endpoint: &Endpoint, store: &Location) -> Result<Self, StoreError> {
+    pub(crate) fn new(endpoint: &Endpoint, store: &str) -> Result<Self, StoreError> {
         let scratch = Scratch::open(store)?;
         let job_table = Arc::new(Mutex::new(JobTable::new(endpoint.party(), scratch.clone())));
         Ok(Self {
@@ -162,11 +163,6 @@ impl Jobs {
         let workers = self.job_table.lock().worker_ids().len();
         let parcel = Parcel::of(&job.compressed, workers, &self.scratch, job.id).await;
         self.job_table.lock().open(job, parcel, records)
-    }
-
-    /// Closes a job at once, unless a worker has been given a task of it. Returns whether it is closed.
-    pub(crate) fn close_unless_begun(&self, job: JobId) -> bool {
-        self.job_table.lock().close_unless_begun(job)
     }
 
     fn may_be_left_behind(&self, job: JobId) -> bool {
@@ -242,11 +238,6 @@ impl Jobs {
         tokio::join!(take_commands, watch, self.sweep_scratch());
     }
 
-    /// The bytes that one job's checkpoints may take.
-    pub(crate) fn store_room_bytes(&self) -> u64 {
-        self.job_table.lock().store_room().bytes
-    }
-
     /// Keeps track of the room for checkpoints, for ever. It is `limit_mib`, if the operator has set that.
     pub(crate) async fn watch_store_room(&self, limit_mib: Option<u64>) {
         loop {
@@ -256,6 +247,28 @@ impl Jobs {
                 limit_mib.map(|mib| mib.saturating_mul(1 << 20)).or(of_free_space).unwrap_or(u64::MAX);
             self.job_table.lock().set_store_room(StoreRoom { bytes, is_remote: self.scratch.is_remote() });
             tokio::time::sleep(STORE_ROOM_PERIOD).await;
+        }
+    }
+
+    /// Deletes what the jobs of crashed coordinators left behind.
+    async fn sweep_scratch(&self) {
+        let mut unclaimed = Vec::new();
+        loop {
+            let found = self.scratch.jobs().await.ok();
+            self.left_behind.lock().clone_from(&found);
+            let open = self.job_table.lock().job_names();
+            let (old, new): (Vec<_>, _) = found
+                .into_iter()
+                .flatten()
+                .filter(|job| !open.contains(job))
+                .partition(|job| unclaimed.contains(job));
+            for job in old {
+                if let Err(error) = self.scratch.delete_job(&job).await {
+                    tracing::warn!(job, %error, "cannot delete scratch files");
+                }
+            }
+            unclaimed = new;
+            tokio::time::sleep(SWEEP_PERIOD).await;
         }
     }
 }

@@ -88,7 +88,7 @@ impl Ledger {
     }
 
     async fn check(self: Arc<Self>, order: CheckCommand, batch: Arc<Batch>) -> Result<BitShares, Failure> {
-        let schema = self.schema_of_batch(&batch).await?;
+        let schema = self.schema_of_batch(&batch).await?.version.schema.clone();
         let (hospital, sizes) = (batch.name.hospital, batch.manifest.sizes.clone());
         let graph = blocking(move || trefoil_ingest::check_graph(&schema, hospital, &sizes)).await?;
         let datasets = batch.manifest.datasets.clone();

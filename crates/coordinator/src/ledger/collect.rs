@@ -12,7 +12,6 @@ use trefoil_store::{Commitment, Dataset, Folder, StoreError};
 
 use super::Ledger;
 use super::intake::PendingChange;
-use crate::jobs::{Footprint, Unmarked};
 
 /// How often to look for leftovers when no snapshot has been replaced.
 const SWEEP_PERIOD: Duration = Duration::from_secs(30);
@@ -38,7 +37,6 @@ pub(super) struct Collector {
     last_held: Vec<Folder>,
     /// Uploads that neither the log nor the intake knows, and since when.
     unclaimed: BTreeMap<Folder, Instant>,
-    unmarked_jobs: Unmarked,
 }
 
 impl Collector {
@@ -76,17 +74,9 @@ impl Collector {
         let keep = ledger.objects_to_keep(agreed.oldest_in_use);
         let withdrawn = ledger.withdrawn_folders();
         self.unclaimed.retain(|folder, _| !keep.contains_key(folder) && folders.contains(folder));
-        // A researcher's table is read only beside its timelines.
-        let is_gone = |folder: &Folder| !matches!(folder, Folder::Table(_)) && !keep.contains_key(folder);
-        let is_obsolete =
-            |job: &Footprint| job.writes.is_some_and(is_decided) || job.reads.iter().any(is_gone);
-        if let Err(error) = ledger.parts.jobs.delete_obsolete(&mut self.unmarked_jobs, is_obsolete).await {
-            tracing::warn!(%error, "cannot delete the checkpoints of interrupted jobs");
-        }
         for folder in folders {
             let may_delete = match folder {
                 Folder::Timelines { .. } => is_decided(folder),
-                Folder::Table(_) => false,
                 Folder::Upload(_) if keep.contains_key(&folder) => false,
                 Folder::Upload(_) => withdrawn.contains(&folder) || self.has_long_been_unclaimed(folder),
             };
@@ -137,14 +127,11 @@ impl Ledger {
         raw.any(|dataset| !dataset.chunks.is_empty() && !folders.contains(&dataset.folder))
     }
 
-    /// The uploads whose shares have been withdrawn or rewritten.
     fn withdrawn_folders(&self) -> BTreeSet<Folder> {
         let history = self.log.history();
         history
             .batches()
-            .filter(|(batch, fate)| {
-                fate.withdrawn.is_some() || history.written_in(&batch.name) > Some(fate.added.number)
-            })
+            .filter(|(_, fate)| fate.withdrawn.is_some())
             .map(|(batch, _)| batch.folder())
             .collect()
     }

@@ -6,31 +6,23 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use trefoil_schema::{Schema, WITHDRAWN_PATIENTS};
+use trefoil_schema::Schema;
 use trefoil_store::upload::{
     Failure, OBJECTS_IN_FLIGHT, Part, Receipt, Reply, Request, SignedReceipt, check_name,
 };
 use trefoil_store::{
-    Batch, BatchName, ChunkSize, Digest, Fate, History, Lists, Object, ObjectId, StoreError,
+    Batch, BatchName, ChunkSize, Digest, Fate, History, Object, ObjectId, RecordedSchema, StoreError,
 };
-
-use trefoil_wire::{OptIn, PublicKey};
 
 use super::intake::{PendingChange, Stage};
 use super::{Ledger, POLL, blocking};
 
 const RECEIPTS_PER_PAGE: usize = 1000;
-/// An export is compared with so many of the hospital's latest batches.
-const COMPARED_BATCHES: usize = 1000;
-/// Keeps a log entry under etcd's limit on a value. It is ten years of nightly batches with dates for names.
-const MAX_REPLACED_BYTES: usize = 1 << 16;
 
 /// One connection from a hospital, whose number comes from its certificate.
 pub(super) struct UploadSession {
     ledger: Arc<Ledger>,
     hospital: u32,
-    /// The one in its certificate.
-    key: PublicKey,
     connection: u64,
     transfer: Mutex<Option<Transfer>>,
 }
@@ -49,12 +41,11 @@ impl Drop for UploadSession {
 }
 
 impl UploadSession {
-    pub(super) fn new(ledger: Arc<Ledger>, hospital: u32, key: PublicKey) -> Self {
+    pub(super) fn new(ledger: Arc<Ledger>, hospital: u32) -> Self {
         static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
         Self {
             ledger,
             hospital,
-            key,
             connection: CONNECTIONS.fetch_add(1, Ordering::Relaxed),
             transfer: Mutex::new(None),
         }
@@ -70,7 +61,6 @@ impl UploadSession {
             Request::Put(part) => self.put(part).await.map(|()| Reply::Noted),
             Request::Withdraw(name) => self.withdraw(BatchName { hospital: self.hospital, name }).await,
             Request::List(after) => self.list(after).await,
-            Request::TableMacs => self.table_macs().await,
         }
     }
 
@@ -80,13 +70,8 @@ impl UploadSession {
             return Err(Failure::Refused(format!("hospital {} can upload only as itself", self.hospital)));
         }
         check_name(&batch.name.name)?;
-        check_replaced(&batch)?;
-        if let Some(opt_in) = &batch.extension.opt_in {
-            self.check_opt_in(&batch, opt_in)?;
-        }
         ledger.await_caught_up().await?;
         ledger.schema_of_batch(&batch).await?;
-        batch.replaced().try_for_each(|old| ledger.check_removable(&old))?;
         let pending = PendingChange::Add(batch.clone());
         let is_settled = pending.is_settled_in(&ledger.log.history());
         if !is_settled && ledger.intake.look_up(&pending.digest()).is_none() {
@@ -106,21 +91,6 @@ impl UploadSession {
             ledger.intake.advance(&pending.digest(), |stage| *stage == Stage::Arriving, Stage::Arrived);
         }
         self.await_outcome(&pending).await
-    }
-
-    fn check_opt_in(&self, batch: &Batch, opt_in: &OptIn) -> Result<(), Failure> {
-        let (rules, terms) = (self.ledger.endpoint().network().policy.rules(), &opt_in.study.terms);
-        let is_named = batch.name.name.starts_with(&format!("{}{} ", BatchName::OF_OPT_IN, terms.name));
-        let why = if (opt_in.hospital, opt_in.key) != (self.hospital, self.key) || !opt_in.is_genuine() {
-            "a hospital opts in by its own signature"
-        } else if !rules.is_some_and(|rules| opt_in.study.is_signed_under(rules)) {
-            "no steward of this network has signed that study"
-        } else if !is_named || !terms.are_short_enough() || batch.manifest.rows() > 0 {
-            "that opt-in is malformed"
-        } else {
-            return Ok(());
-        };
-        Err(Failure::Refused(why.into()))
     }
 
     /// The objects of a batch that this party should hold and does not.
@@ -183,7 +153,6 @@ impl UploadSession {
         if ledger.log.history().batch(&name).is_none() {
             return Err(Failure::Refused(format!("there is no {name}")));
         }
-        ledger.check_removable(&name)?;
         let pending = PendingChange::Withdraw(name);
         if !pending.is_settled_in(&ledger.log.history()) {
             let is_new = ledger.intake.look_up(&pending.digest()).is_none();
@@ -202,40 +171,30 @@ impl UploadSession {
         let settled = async { history.wait_for(|history| pending.is_settled_in(history)).await.map(drop) };
         tokio::select! {
             biased;
-            _ = settled => self.receipt(pending).await,
+            _ = settled => self.receipt(pending.name()).await,
             failure = self.ledger.intake.await_failure(&digest) => Err(failure),
             () = tokio::time::sleep(POLL) => match self.ledger.parts.jobs.status().ready {
-                true => self.ledger.check_writable().map(|()| self.waiting(pending)),
+                true => self.ledger.check_writable().map(|()| Reply::Noted),
                 false => Err(Failure::Unavailable("some party is out of reach, or has no worker".into())),
             },
         }
     }
 
-    fn waiting(&self, pending: &PendingChange) -> Reply {
-        let is_admitted =
-            matches!(self.ledger.intake.look_up(&pending.digest()), Some((_, Stage::Admitted(_))));
-        match self.ledger.next_merge_s() {
-            Some(time_s) if is_admitted && !pending.is_urgent() => Reply::MergeAt(time_s),
-            _ => Reply::Noted,
-        }
-    }
-
-    /// This party's word that it has stored the snapshot which settles a change, and holds its shares of it.
-    async fn receipt(&self, settled: &PendingChange) -> Result<Reply, Failure> {
+    /// This party's word that it has stored the snapshot, and holds its shares of it.
+    async fn receipt(&self, name: &BatchName) -> Result<Reply, Failure> {
         let ledger = &self.ledger;
         let newest = ledger.pin_newest().await?;
-        let (receipt, number, mut datasets) = {
-            let (history, name) = (ledger.log.history(), settled.name());
-            let (batch, fate) = history.batch(name).ok_or_else(|| nothing_to_replace(settled, &history))?;
+        let (receipt, mut datasets) = {
+            let history = ledger.log.history();
+            let (batch, fate) = history.batch(name).expect("a settled wish's batch is in the log");
             let raw = if fate.withdrawn.is_none() { batch.manifest.datasets.clone() } else { Vec::new() };
-            let number = history.withdrawn_in(name).unwrap_or(fate.latest().number);
-            (self.signed(&history, batch, fate), number, raw)
+            (self.signed(&history, batch, fate), raw)
         };
         datasets.extend_from_slice(&newest.manifest.datasets);
         if !ledger.restore(&datasets).await? {
             return Err(Failure::Unavailable("some of its shares are lost".into()));
         }
-        ledger.prepare_receipts(number).await?;
+        ledger.prepare_receipts(receipt.receipt.fate.latest().number).await?;
         Ok(Reply::Done(Box::new(receipt)))
     }
 
@@ -253,18 +212,6 @@ impl UploadSession {
         Ok(Reply::Receipts(receipts))
     }
 
-    async fn table_macs(&self) -> Result<Reply, Failure> {
-        self.ledger.await_caught_up().await?;
-        let history = self.ledger.log.history();
-        let mut own: Vec<_> =
-            history.batches().filter(|(batch, _)| batch.name.hospital == self.hospital).collect();
-        own.retain(|(_, fate)| fate.withdrawn.is_none());
-        own.sort_by_key(|(_, fate)| fate.added);
-        let latest = own.into_iter().rev().take(COMPARED_BATCHES);
-        let macs = latest.map(|(batch, _)| (batch.name.name.clone(), batch.extension.table_macs.clone()));
-        Ok(Reply::TableMacs(macs.collect()))
-    }
-
     fn signed(&self, history: &History, batch: &Batch, fate: Fate) -> SignedReceipt {
         let receipt = Receipt {
             name: batch.name.clone(),
@@ -278,73 +225,21 @@ impl UploadSession {
     }
 }
 
-fn check_replaced(batch: &Batch) -> Result<(), Failure> {
-    let (replaces, mut seen) = (&batch.extension.replaces, HashSet::from([&batch.name.name]));
-    if !replaces.iter().all(|name| seen.insert(name)) {
-        return Err(Failure::Refused("a batch cannot replace itself, or another batch twice".into()));
-    }
-    if replaces.iter().map(|name| name.len() + 1).sum::<usize>() > MAX_REPLACED_BYTES {
-        return Err(Failure::Refused("that is too many batches to replace at once".into()));
-    }
-    Ok(())
-}
-
-/// Whether the batch has just the lists that it declares, and a list of patients nothing else.
-fn has_declared_lists(schema: &Schema, batch: &Batch) -> bool {
-    let (list, manifest) = (schema.table_number(WITHDRAWN_PATIENTS), &batch.manifest);
-    let patients = list.and_then(|list| manifest.sizes.table_rows.get(list)).copied().unwrap_or(0);
-    match batch.extension.lists {
-        None => true,
-        Some(Lists::Deletions) => patients == 0,
-        Some(Lists::Patients) => {
-            let is_named = batch.name.name.starts_with(BatchName::OF_PATIENTS);
-            is_named && list.is_some() && patients == manifest.rows() && batch.extension.replaces.is_empty()
-        }
-    }
-}
-
-/// Why a change is settled although its batch is not in the log.
-fn nothing_to_replace(settled: &PendingChange, history: &History) -> Failure {
-    let gone = settled.subjects().into_iter().find(|name| !history.is_live(name)).unwrap_or_default();
-    Failure::Refused(match history.batch(&gone) {
-        Some(_) => format!("{gone} has been withdrawn or replaced already, so nothing was changed"),
-        None => format!("there is no {gone} to replace; `trefoil batches` lists those that there are"),
-    })
-}
-
 impl Ledger {
     /// The schema that a batch is encoded under, if its manifest is what this party would have made of it.
-    pub(super) async fn schema_of_batch(self: &Arc<Self>, batch: &Batch) -> Result<Arc<Schema>, Failure> {
+    pub(super) async fn schema_of_batch(
+        self: &Arc<Self>,
+        batch: &Batch,
+    ) -> Result<Arc<RecordedSchema>, Failure> {
         let Batch { name, manifest, .. } = batch;
         if !self.has_been_in_force(manifest.schema) {
             // This party may yet hear of the snapshot that brought it.
             let why = format!("{name} is encoded under {}, which is not in force here", manifest.schema);
             return Err(Failure::Unavailable(why));
         }
-        if batch.lists_patients() && manifest.schema.version != self.newest_known().manifest.schema.version {
-            let why = format!("the schema has changed since {name} was encoded; run the command again");
-            return Err(Failure::Unavailable(why));
-        }
-        let schema = batch.tables(&*self.schema_of(manifest).await?);
-        check_manifest(&schema, batch)?;
+        let schema = self.schema_of(manifest).await?;
+        check_manifest(&schema.version.schema, batch)?;
         Ok(schema)
-    }
-
-    /// The opt-ins that stand in the snapshot with this number, or else in the newest.
-    pub(crate) async fn opt_ins(&self, number: Option<u64>) -> Result<Vec<OptIn>, Failure> {
-        self.await_caught_up().await?;
-        let history = self.log.history();
-        Ok(history.opt_ins(number.unwrap_or(history.head().number)).cloned().collect())
-    }
-
-    /// Withdrawn patients must not come back, so their list stays until it has been carried out.
-    fn check_removable(&self, name: &BatchName) -> Result<(), Failure> {
-        match self.log.history().batch(name) {
-            Some((batch, _)) if batch.lists_patients() => Err(Failure::Refused(format!(
-                "{name} cannot be taken back; upload those patients' rows again"
-            ))),
-            _ => Ok(()),
-        }
     }
 }
 
@@ -361,12 +256,7 @@ pub(crate) fn check_manifest(schema: &Schema, batch: &Batch) -> Result<(), Failu
     });
     let datasets =
         batch.manifest.datasets.iter().map(|dataset| (dataset.folder, dataset.size, dataset.chunks.len()));
-    let has_other_macs = batch.extension.table_macs.len() > schema.tables.len();
-    if batch.manifest.sizes != sizes
-        || !datasets.eq(expected)
-        || has_other_macs
-        || !has_declared_lists(schema, batch)
-    {
+    if batch.manifest.sizes != sizes || !datasets.eq(expected) {
         return Err(Failure::Refused(format!(
             "the shares of {} do not fit the network's schema",
             batch.name

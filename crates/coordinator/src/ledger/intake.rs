@@ -51,29 +51,12 @@ impl PendingChange {
         if let Self::Add(batch) = self { batch.manifest.rows() } else { 0 }
     }
 
-    /// What changes who may read which rows does not wait for the network's time for merges.
-    pub(super) fn is_urgent(&self) -> bool {
-        match self {
-            Self::Add(batch) => batch.lists_patients() || batch.extension.opt_in.is_some(),
-            Self::Withdraw(_) => true,
-        }
-    }
-
-    /// The batches that it adds or removes. No two changes in one snapshot may have one in common.
-    pub(super) fn subjects(&self) -> Vec<BatchName> {
-        match self {
-            Self::Add(batch) => batch.replaced().chain([batch.name.clone()]).collect(),
-            Self::Withdraw(name) => vec![name.clone()],
-        }
-    }
-
-    /// Whether there is nothing left to do: it has been done, the name has gone to another batch, or a batch that it
-    /// would replace is gone.
+    /// Whether there is nothing left to do: it has been done, or the name has gone to another batch.
     pub(super) fn is_settled_in(&self, history: &History) -> bool {
         let found = history.batch(self.name());
         match self {
-            Self::Add(batch) => found.is_some() || batch.replaced().any(|old| !history.is_live(&old)),
-            Self::Withdraw(name) => found.is_none() || history.withdrawn_in(name).is_some(),
+            Self::Add(_) => found.is_some(),
+            Self::Withdraw(_) => found.is_none_or(|(_, fate)| fate.withdrawn.is_some()),
         }
     }
 }

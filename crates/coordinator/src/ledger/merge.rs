@@ -1,23 +1,21 @@
 //! Making the next snapshot: what each party checks, computes and signs for itself.
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_gates::Graph;
-use trefoil_ingest::Remainder;
+use trefoil_ingest::{Merge, Origin, Source};
 use trefoil_protocol::job::{Class, Delivery, JobSpec, Outcome, Sink};
-use trefoil_schema::Packing;
+use trefoil_schema::{Extent, Packing};
 use trefoil_store::upload::Failure;
 use trefoil_store::{
-    Batch, BatchName, Change, Commitment, Dataset, Digest, Folder, Manifest, Position, RecordedSchema,
+    Batch, Change, ChunkSize, Commitment, Dataset, Digest, Folder, Manifest, Position, RecordedSchema,
     SchemaId, Snapshot, shares_of,
 };
 use trefoil_wire::{Party, Signature};
 
 use super::intake::{PendingChange, Stage};
-use super::rewrite::Rewrite;
-use super::sources::{RawBatch, Sources, timelines_after};
 use super::{Ledger, Pinned, blocking};
 
 /// The proposer's word to make a snapshot. It names the pending changes and the schema, but cannot make any up.
@@ -30,8 +28,6 @@ pub(crate) struct MergeCommand {
     pub(crate) anew: bool,
     /// Whether to pack the parent's timelines into blocks if they fit. Such an order changes nothing else.
     pub(crate) packs: bool,
-    /// What to store anew. Such an order changes nothing else either.
-    pub(crate) rewrite: Option<Rewrite>,
     pub(super) time_s: u64,
     pub(super) nonce: u64,
 }
@@ -54,24 +50,13 @@ pub(crate) type OwnCommitments = Vec<Vec<[Commitment; 2]>>;
 /// Likewise, to all three shares.
 pub(crate) type AllCommitments = Vec<Vec<[Commitment; 3]>>;
 
-/// A job, and the snapshot that it is for. The datasets that the job writes have no chunks yet.
-pub(super) struct Work {
-    pub(super) graph: Graph,
-    /// What the job reads.
-    pub(super) datasets: Vec<Dataset>,
-    pub(super) change: Change,
-    pub(super) manifest: Manifest,
-    /// What the job's outputs are encoded under, which may be in no snapshot yet.
-    pub(super) schema: Arc<RecordedSchema>,
-}
-
 /// A merge that has ended here: a snapshot that lacks only the commitments to the third shares.
 pub(super) struct Draft {
     /// The new timelines have no chunks yet.
     snapshot: Snapshot,
     schema: Arc<RecordedSchema>,
-    /// Where the new datasets lie. They are in the snapshot in the order of the job's outputs.
-    folder: Folder,
+    /// The table groups that have a new timeline.
+    table_groups: Vec<usize>,
     own: OwnCommitments,
 }
 
@@ -86,13 +71,47 @@ impl Draft {
             return None;
         }
         let mut snapshot = self.snapshot.clone();
-        for (dataset, chunks) in
-            snapshot.datasets_mut().filter(|it| it.folder == self.folder).zip(commitments)
-        {
-            dataset.chunks = chunks;
+        for (&table_group, chunks) in self.table_groups.iter().zip(commitments) {
+            snapshot.manifest.datasets[table_group].chunks = chunks;
         }
         Some(snapshot)
     }
+}
+
+/// What a merge reads: the old timelines and then the batches, each with the schema that it is encoded under.
+struct Sources(Vec<(Manifest, Arc<RecordedSchema>)>);
+
+impl Sources {
+    fn merge_into(&self, target: &RecordedSchema) -> Merge {
+        let sources = self.0.iter();
+        let sources: Vec<Source> = sources
+            .map(|(manifest, it)| Source { schema: &it.version.schema, sizes: &manifest.sizes })
+            .collect();
+        trefoil_ingest::merge_graph(&target.version.schema, sources[0], &sources[1..])
+    }
+
+    fn pack(&self) -> Merge {
+        let (manifest, schema) = &self.0[0];
+        trefoil_ingest::pack_graph(&schema.version.schema, &manifest.sizes)
+    }
+
+    /// In the order in which the merge numbers them.
+    fn datasets(&self) -> Vec<Dataset> {
+        self.0.iter().flat_map(|(manifest, _)| manifest.datasets.iter().cloned()).collect()
+    }
+}
+
+/// The datasets of the snapshot that a merge makes of `sources`. Those that it writes to `folder` have no chunks yet.
+fn timelines_after(merge: &Merge, sources: &[Dataset], folder: Folder) -> Vec<Dataset> {
+    let timeline = |(origin, extent): (&Origin, &Extent)| match *origin {
+        Origin::Empty => Dataset::empty(),
+        Origin::Unchanged(earlier) => sources[earlier].clone(),
+        Origin::Output(number) => {
+            let size = ChunkSize { planes: merge.graph.outputs[number].indices.len(), rows: extent.len };
+            Dataset { folder, size, chunks: Vec::new() }
+        }
+    };
+    merge.origins.iter().zip(&merge.sizes.table_groups).map(timeline).collect()
 }
 
 impl Ledger {
@@ -109,46 +128,37 @@ impl Ledger {
         // A party that is being rebuilt would not sign, however well the merge went.
         while self.await_restored().await.is_err() {}
         let parent = self.pin(order.parent.number).await?;
-        let Work { graph, datasets, change, manifest, schema } = match &order.rewrite {
-            Some(rewrite) => self.plan_rewrite(&order, rewrite, &parent).await?,
-            None => self.plan_merge(&order, round, &parent).await?,
-        };
-        let (folder, has_outputs) = (order.folder(), !graph.outputs.is_empty());
-        let job = JobSpec {
-            label: order.label(),
-            account: order.parent.digest,
-            graph,
-            datasets,
-            sink: Sink::Store(folder),
-            class: Class::Background,
-        };
-        let own = if has_outputs { commitments_in(self.parts.jobs.run(job).await?) } else { Vec::new() };
-        let snapshot = Snapshot { parent: order.parent, time_s: order.time_s, change, manifest };
-        Ok(Arc::new(Draft { snapshot, schema, folder, own }))
-    }
-
-    async fn plan_merge(
-        self: &Arc<Self>,
-        order: &MergeCommand,
-        round: u64,
-        parent: &Pinned,
-    ) -> Result<Work, Failure> {
-        let change = self.change_for(order, parent)?;
-        let schema = self.schema_for(order, parent).await?;
+        let change = self.change_for(&order, &parent)?;
+        let schema = self.schema_for(&order, &parent).await?;
         let raw: Vec<_> =
             change.added.iter().flat_map(|batch| batch.manifest.datasets.iter().cloned()).collect();
         if !self.restore(&raw).await? {
             return Err(Failure::Unavailable("some shares of a new batch are lost".into()));
         }
-        let (sources, target) = (self.sources(parent, &change, &schema, order.anew).await?, schema.clone());
+        let (sources, target) = (self.sources(&parent, &change, &schema, order.anew).await?, schema.clone());
         let datasets = sources.datasets();
-        let merge = match self.packing(order, parent, round).await? {
-            Some(packing) => packing,
-            None => blocking(move || sources.merge_into(&target)).await?,
-        };
+        let packs = order.packs && self.has_room_for_blocks(order.parent.number, round).await?;
+        let merge =
+            blocking(move || if packs { sources.pack() } else { sources.merge_into(&target) }).await?;
         let timelines = timelines_after(&merge, &datasets, order.folder());
+        let is_written = |&number: &usize| matches!(merge.origins[number], Origin::Output(_));
+        let table_groups: Vec<usize> = (0..timelines.len()).filter(is_written).collect();
+        let job = JobSpec {
+            label: order.label(),
+            account: order.parent.digest,
+            graph: merge.graph,
+            datasets,
+            sink: Sink::Store(order.folder()),
+            class: Class::Background,
+        };
+        let own = if table_groups.is_empty() {
+            Vec::new()
+        } else {
+            commitments_in(self.parts.jobs.run(job).await?)
+        };
         let manifest = Manifest::new(schema.id, merge.sizes, timelines);
-        Ok(Work { graph: merge.graph, datasets, change, manifest, schema })
+        let snapshot = Snapshot { parent: order.parent, time_s: order.time_s, change, manifest };
+        Ok(Arc::new(Draft { snapshot, schema, table_groups, own }))
     }
 
     /// The schema that an order names, if this party has arrived at the same from its own log and network file.
@@ -180,18 +190,12 @@ impl Ledger {
             let Some((pending, Stage::Passed | Stage::Admitted(_))) = pending else {
                 return stale("with a batch or a withdrawal that has not passed here");
             };
-            if pending.is_settled_in(&history) || !pending.subjects().into_iter().all(|it| names.insert(it)) {
+            if pending.is_settled_in(&history) || !names.insert(pending.name().clone()) {
                 return stale("that would use a batch's name twice");
             }
             match pending {
                 PendingChange::Add(batch) => change.added.push(Batch::clone(&batch)),
                 PendingChange::Withdraw(name) => change.withdrawn.push(name),
-            }
-        }
-        if order.schema.version != parent.manifest.schema.version {
-            let has_list = history.live_patient_lists().next().is_some();
-            if has_list || change.added.iter().any(Batch::lists_patients) {
-                return stale("that would change the schema before withdrawn patients are erased");
             }
         }
         let changes_nothing = names.is_empty() && !order.anew && order.schema == parent.manifest.schema;
@@ -204,8 +208,7 @@ impl Ledger {
         }
     }
 
-    /// The rows of one batch cannot be picked out of a timeline, so if one leaves, its hospital's others are merged anew.
-    /// All batches are if rows must leave that do not say whose they are.
+    /// The rows of one batch cannot be picked out of a timeline, so a withdrawal merges the others anew.
     async fn sources(
         self: &Arc<Self>,
         parent: &Pinned,
@@ -213,72 +216,32 @@ impl Ledger {
         target: &Arc<RecordedSchema>,
         anew: bool,
     ) -> Result<Sources, Failure> {
-        for batch in &change.added {
-            self.schema_of_batch(batch).await?;
-        }
-        let mut sources = Sources {
-            old: parent.manifest.clone(),
-            old_schema: self.schema_of(&parent.manifest).await?,
-            remainder: None,
-            batches: self.batches_after(change, |_| false).await?,
-        };
-        let leaving = self.hospitals_that_remove_rows(change);
-        if !leaving.is_empty() && !anew && target.id.version == parent.manifest.schema.version {
-            sources.remainder = self.remainder(&sources, &leaving, target).await?;
-        }
-        if sources.remainder.is_some() {
-            sources.batches = self.batches_after(change, |hospital| leaving.contains(&hospital)).await?;
-        }
-        if anew || !leaving.is_empty() && sources.remainder.is_none() || !sources.can_apply_lists() {
-            let batches = self.batches_after(change, |_| true).await?;
-            sources = Sources {
-                old: Manifest::empty(target),
-                old_schema: target.clone(),
-                remainder: None,
-                batches,
-            };
+        let mut manifests = vec![parent.manifest.clone()];
+        if anew || !change.withdrawn.is_empty() {
+            let history = self.log.history();
+            let kept = history.live_batches().filter(|batch| !change.withdrawn.contains(&batch.name));
+            manifests =
+                [Manifest::empty(target)].into_iter().chain(kept.map(|it| it.manifest.clone())).collect();
         }
         // Only the three operators' signatures on a new version give a declaration another chance.
         let is_new_version = target.id.version != parent.manifest.schema.version;
-        sources.old.sizes.packing =
+        manifests[0].sizes.packing =
             if is_new_version { Packing::Complete } else { parent.manifest.sizes.packing };
-        Ok(sources)
-    }
-
-    fn hospitals_that_remove_rows(&self, change: &Change) -> BTreeSet<u32> {
-        let history = self.log.history();
-        let has_rows = |name: &BatchName| {
-            history.is_live(name) && history.batch(name).is_some_and(|(batch, _)| batch.manifest.rows() > 0)
-        };
-        change.removed().filter(has_rows).map(|name| name.hospital).collect()
-    }
-
-    /// The batches that a change adds, after those that it leaves of the hospitals that are `merged_anew`.
-    async fn batches_after(
-        self: &Arc<Self>,
-        change: &Change,
-        merged_anew: impl Fn(u32) -> bool,
-    ) -> Result<Vec<RawBatch>, Failure> {
-        let batches = {
-            let (history, removed) = (self.log.history(), BTreeSet::from_iter(change.removed()));
-            let mut live = history.live_batches_in_order();
-            live.retain(|(batch, _)| merged_anew(batch.name.hospital) && !removed.contains(&batch.name));
-            in_merging_order(live.into_iter().chain(change.added.iter().map(|batch| (batch, u64::MAX))))
-        };
-        self.raw_batches(batches).await
-    }
-
-    async fn remainder(
-        self: &Arc<Self>,
-        sources: &Sources,
-        leaving: &BTreeSet<u32>,
-        target: &RecordedSchema,
-    ) -> Result<Option<Remainder>, Failure> {
-        let stays = |batch: &&Batch| !leaving.contains(&batch.name.hospital);
-        let others = self.log.history().live_batches().filter(stays).cloned().collect();
-        let others = self.raw_batches(others).await?;
-        let others = others.iter().map(|batch| batch.sent().source);
-        Ok(Remainder::new(&target.version.schema, sources.timelines(), leaving.clone(), others))
+        for batch in &change.added {
+            self.schema_of_batch(batch).await?;
+            manifests.push(batch.manifest.clone());
+        }
+        // Years of batches take turns among their versions, and each version is parsed once.
+        let mut schemas = BTreeMap::from([((Manifest::FORMAT, target.id), target.clone())]);
+        let mut sources = Vec::new();
+        for manifest in manifests {
+            let schema = match schemas.entry((manifest.format, manifest.schema)) {
+                Entry::Occupied(known) => known.get().clone(),
+                Entry::Vacant(new) => new.insert(self.schema_of(&manifest).await?).clone(),
+            };
+            sources.push((manifest, schema));
+        }
+        Ok(Sources(sources))
     }
 
     /// The snapshot of a merge that has ended here, once this party holds all of it durably.
@@ -291,7 +254,7 @@ impl Ledger {
         let draft =
             self.merges.result(&order.label()).ok_or_else(|| unavailable("that merge has not ended here"))?;
         let snapshot = draft.complete(self.party, commitments);
-        let mut snapshot =
+        let snapshot =
             snapshot.ok_or_else(|| unavailable("the proposal lists other shares than were merged here"))?;
         if !self.intake.not_passed(order.pending_changes.clone()).is_empty() {
             return Err(unavailable("a hospital has abandoned what that merge was for"));
@@ -300,9 +263,8 @@ impl Ledger {
         self.await_restored().await?;
         self.restore_schemas().await?;
         self.parts.schemas.store(&draft.schema).await?;
-        let mut datasets: Vec<_> = snapshot.datasets_mut().map(|dataset| dataset.clone()).collect();
-        datasets.extend(snapshot.change.added.iter().flat_map(|batch| batch.manifest.datasets.clone()));
-        if !self.restore(&datasets).await? {
+        let raw = snapshot.change.added.iter().flat_map(|batch| &batch.manifest.datasets);
+        if !self.restore(&raw.chain(&snapshot.manifest.datasets).cloned().collect::<Vec<_>>()).await? {
             return Err(unavailable("some shares of the proposed snapshot are lost"));
         }
         Ok(snapshot)
@@ -337,14 +299,6 @@ impl Ledger {
     }
 }
 
-/// A list applies to the batches before it. Of those that came in one snapshot, whose number is given with each, plain
-/// ones come first, then corrections, and last the lists of patients.
-fn in_merging_order<'a>(batches: impl Iterator<Item = (&'a Batch, u64)>) -> Vec<Batch> {
-    let mut batches: Vec<_> = batches.collect();
-    batches.sort_by_key(|(batch, snapshot)| (*snapshot, batch.extension.lists));
-    batches.into_iter().map(|(batch, _)| batch.clone()).collect()
-}
-
 fn commitments_in(outcome: Outcome) -> OwnCommitments {
     let stored = |delivery| match delivery {
         Delivery::Stored(commitments) => commitments,
@@ -368,7 +322,7 @@ mod tests {
         for party in 0..3 {
             let snapshot = Snapshot { manifest: Manifest::empty(&schema), ..Snapshot::default() };
             let own = vec![vec![shares_of(party).map(|share| chunk[share])]];
-            let draft = Draft { snapshot, schema: schema.clone(), folder: Dataset::empty().folder, own };
+            let draft = Draft { snapshot, schema: schema.clone(), table_groups: vec![0], own };
             assert_eq!(
                 draft.complete(party, vec![vec![chunk]]).unwrap().manifest.datasets[0].chunks,
                 [chunk]

@@ -9,8 +9,8 @@
 //!
 //! One party, in `proposer`, says when each step is taken. It is trusted with nothing else: every
 //! party works each step out from what the hospital itself sent it. Meanwhile `repair` makes good what
-//! the disks lose, and `collect` deletes what has been replaced, unless it is `retained`. `rewrite` stores raw
-//! batches and retained snapshots anew, when patients have withdrawn or shares are old. `schemas` knows how each batch and snapshot is encoded, and which schema the next snapshot may have.
+//! the disks lose, and `collect` deletes what has been replaced, unless it is `retained`. `schemas` knows how
+//! each batch and snapshot is encoded, and which schema the next snapshot may have.
 
 pub(crate) mod check;
 mod collect;
@@ -20,17 +20,14 @@ pub(crate) mod merge;
 pub(crate) mod parties;
 mod pins;
 pub(crate) mod proposer;
-mod refresh;
 mod remerge;
 mod repair;
 pub mod resolve;
 mod retained;
-mod rewrite;
 mod room;
 mod room_for_blocks;
 mod running;
 mod schemas;
-mod sources;
 pub(crate) mod sync;
 mod test_query;
 #[cfg(test)]
@@ -39,24 +36,21 @@ pub(crate) mod tests;
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use intake::Intake;
 use parties::Parties;
 pub use pins::Pinned;
 use pins::Pins;
-pub(crate) use pins::Revision;
 use retained::Retained;
 use running::Running;
 pub use schemas::Schemas;
 use tokio::sync::{Mutex, Notify, Semaphore, watch};
 use tracing::Instrument;
-use trefoil_node::MergeWindow;
 use trefoil_store::catalog::Term;
 use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Folder, Location, Log, LogCopy, LogParts, Shares, StoreError};
+use trefoil_store::{Folder, Log, LogCopy, LogParts, Shares, StoreError};
 use trefoil_wire::{Channel, Endpoint, PARTIES, Party, PrivateKey, Role, rpc};
 
 use crate::jobs::Jobs;
@@ -81,10 +75,6 @@ pub struct Parts {
     pub signing_key: PrivateKey,
     /// Runs the checks and the merges.
     pub jobs: Jobs,
-    /// When the proposer merges uploads. With none, it does so as they come.
-    pub merge_window: Option<MergeWindow>,
-    /// The age at which the proposer has shares drawn afresh.
-    pub refresh_days: Option<u32>,
 }
 
 /// One party's data, for one run of its coordinator.
@@ -103,8 +93,6 @@ pub struct Ledger {
     signed_folders: Mutex<BTreeSet<Folder>>,
     /// Whether the log has been compared with both peers' since the start.
     caught_up: watch::Sender<bool>,
-    /// Why it could not catch up, if that was for an entry that no party can read.
-    unreadable_log: std::sync::OnceLock<String>,
     /// Why the parties' logs do not agree, for as long as they do not.
     conflict: watch::Sender<Option<String>>,
     /// Whether the objects that the log lists have been looked for, and fetched if missing.
@@ -112,8 +100,6 @@ pub struct Ledger {
     /// Whether the store has just refused a write, while uploads wait.
     refuses_writes: watch::Sender<bool>,
     remerges: remerge::Remerges,
-    /// The shares up to this snapshot are to be drawn afresh. Whoever has asked for that is the memory, and asks again.
-    refresh_asked_up_to: AtomicU64,
     repairing: repair::Repairing,
     /// Bounds the memory of objects on their way to a peer.
     lending: Semaphore,
@@ -124,7 +110,7 @@ pub struct Ledger {
 
 impl Ledger {
     /// Reads what the catalog has. Nothing is signed or answered until [`Ledger::run`] has caught up.
-    pub async fn open(parts: Parts, store: &Location) -> Result<Arc<Self>, StoreError> {
+    pub async fn open(parts: Parts, store: &str) -> Result<Arc<Self>, StoreError> {
         let party = parts.endpoint.party();
         let (term, key, keys) =
             (parts.term.clone(), parts.signing_key.clone(), parts.endpoint.network().signing_keys());
@@ -140,12 +126,10 @@ impl Ledger {
             merges: Running::default(),
             signed_folders: Mutex::default(),
             caught_up: watch::Sender::new(false),
-            unreadable_log: Default::default(),
             conflict: watch::Sender::new(None),
             restored: watch::Sender::new(false),
             refuses_writes: watch::Sender::new(false),
             remerges: remerge::Remerges::default(),
-            refresh_asked_up_to: AtomicU64::new(0),
             repairing: repair::Repairing::default(),
             lending: Semaphore::new(repair::OBJECTS_AT_ONCE),
             lent: Default::default(),
@@ -172,7 +156,7 @@ impl Ledger {
     pub async fn serve(self: Arc<Self>, channel: Channel) {
         match channel.peer.role {
             Role::Hospital(number) if self.parts.endpoint.network().hospitals.contains(&number) => {
-                let session = Arc::new(hospital::UploadSession::new(self, number, channel.peer_key));
+                let session = Arc::new(hospital::UploadSession::new(self, number));
                 rpc::serve(channel, |request| session.clone().answer(request)).await;
             }
             Role::Coordinator => {
@@ -222,22 +206,10 @@ impl Ledger {
     }
 
     async fn await_caught_up(&self) -> Result<(), Failure> {
-        self.check_log_is_usable()?;
-        let waited =
-            await_flag(&self.caught_up, "it has not yet heard from both other parties since it started")
-                .await;
-        // Just after a start, what is wrong with the log is found during the wait.
-        self.check_log_is_usable().and(waited)
-    }
-
-    fn check_log_is_usable(&self) -> Result<(), Failure> {
         if let Some(why) = self.conflict() {
             return Err(Failure::Tampered(why));
         }
-        match self.unreadable_log.get() {
-            Some(why) if !self.is_caught_up() => Err(Failure::Unavailable(why.clone())),
-            _ => Ok(()),
-        }
+        await_flag(&self.caught_up, "it has not yet heard from both other parties since it started").await
     }
 
     async fn await_restored(&self) -> Result<(), Failure> {

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use trefoil_store::upload::Failure;
 use trefoil_store::{History, Manifest, Position};
 
@@ -17,23 +16,7 @@ pub struct Pinned {
     pub position: Position,
     /// Its timelines, and how to read them.
     pub manifest: Manifest,
-    /// The number of the snapshot that wrote those: its own, or that of a rewrite.
-    pub written_in: u64,
     _pin: Arc<()>,
-}
-
-/// A snapshot with one set of its shares. A retained one keeps its position when it is rewritten.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Revision {
-    pub position: Position,
-    /// As in [`Pinned`].
-    pub written_in: u64,
-}
-
-impl Pinned {
-    pub(crate) fn revision(&self) -> Revision {
-        Revision { position: self.position, written_in: self.written_in }
-    }
 }
 
 #[derive(Default)]
@@ -74,42 +57,12 @@ impl Ledger {
         Ok(self.pin_in(&history, position))
     }
 
-    /// Pins the shares on which an earlier coordinator admitted a query, unless this catalog lacks them, or
-    /// they have a batch or a patient that has been withdrawn.
-    pub(crate) fn pin_again(&self, revision: Revision) -> Option<Pinned> {
-        let pinned = self.pin_for_detached(revision)?;
+    /// Pins the snapshot on which an earlier coordinator admitted a query, unless this catalog lacks it or a
+    /// batch of it has been withdrawn.
+    pub(crate) fn pin_again(&self, position: Position) -> Option<Pinned> {
         let history = self.log.history();
-        let is_readable = history.withdrawn_from(revision.position.number).is_none()
-            && !history.has_list_after(revision.written_in);
-        is_readable.then_some(pinned)
-    }
-
-    /// Pins the shares that a detached query reads, unless this catalog lacks them. The query began before any
-    /// withdrawal or rewrite that has come since, and the other parties go on reading those.
-    pub(crate) fn pin_for_detached(&self, Revision { position, written_in }: Revision) -> Option<Pinned> {
-        let history = self.log.history();
-        if position == Position::default() {
-            return Some(self.pin_in(&history, position));
-        }
-        if !history.contains(position) {
-            return None;
-        }
-        let manifest = history.manifest_as_written(position.number, written_in)?.clone();
-        Some(Pinned { position, manifest, written_in, _pin: self.pins.pin(written_in) })
-    }
-
-    /// The shares that the snapshot at this position has now.
-    pub(crate) fn latest_revision(&self, position: Position) -> Revision {
-        let written_in = self.log.history().manifest(position.number).map_or(0, |(written_in, _)| written_in);
-        Revision { position, written_in }
-    }
-
-    /// If those shares were written without some patients: the last snapshot that withdrew any of them.
-    pub(crate) async fn changed_by(&self, revision: Revision) -> Result<Option<u64>, Failure> {
-        if revision.written_in > self.log.history().head().number {
-            self.await_caught_up().await?;
-        }
-        Ok(self.log.history().last_changed_by(revision.position.number, revision.written_in))
+        let is_readable = history.contains(position) && history.withdrawn_from(position.number).is_none();
+        is_readable.then(|| self.pin_in(&history, position))
     }
 
     /// The oldest snapshot that a query at this party reads, or can still come to read.
@@ -122,10 +75,10 @@ impl Ledger {
     }
 
     fn pin_in(&self, history: &History, position: Position) -> Pinned {
-        let (written_in, manifest) = match history.manifest(position.number) {
-            Some((written_in, manifest)) => (written_in, manifest.clone()),
-            None => (0, self.parts.schemas.empty_manifest()),
+        let manifest = match history.snapshot(position.number) {
+            Some(snapshot) => snapshot.manifest.clone(),
+            None => self.parts.schemas.empty_manifest(),
         };
-        Pinned { position, manifest, written_in, _pin: self.pins.pin(written_in) }
+        Pinned { position, manifest, _pin: self.pins.pin(position.number) }
     }
 }

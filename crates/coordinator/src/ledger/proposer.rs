@@ -1,17 +1,16 @@
 //! The party that says when: it has each batch checked, gathers those that come close together into
 //! one merge, and leads the commit.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::future::{join_all, try_join};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use trefoil_node::monitor::metrics::{EVENTS, count};
 use trefoil_schema::Packing;
-use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position, SchemaId, decode, encode};
 use trefoil_wire::{PARTIES, random_bytes};
@@ -20,9 +19,7 @@ use super::check::CheckCommand;
 use super::intake::{PendingChange, PendingChanges, Stage};
 use super::merge::{AllCommitments, MergeCommand, OwnCommitments};
 use super::parties::Request;
-use super::rewrite::Rewrite;
 use super::{Ledger, POLL, Pinned};
-use crate::audit::now_s;
 
 /// The merge under way, kept so that a successor can carry it on.
 const ORDER_KEY: &str = "merge/order";
@@ -41,16 +38,8 @@ const SILENCE: Duration = Duration::from_secs(5);
 const PENDING_CHANGES_PER_MERGE: usize = 128;
 /// How often a check or a merge is tried before its hospitals are told to come back later.
 const TRIES: u32 = 4;
-/// After a change of the schema or a rewrite has been given up, the next try waits this long, and lets uploads go first.
-const LONG_RETRY_PAUSE: Duration = Duration::from_secs(10);
-
-/// What the proposer remembers of its last orders, so that no kind of work keeps another waiting for ever.
-#[derive(Clone, Copy, Default)]
-struct Recent {
-    was_rewrite: bool,
-    schema_failed_at: Option<Instant>,
-    rewrite_failed_at: Option<Instant>,
-}
+/// After a change of the schema has been given up, the next try waits this long, and lets uploads go first.
+const SCHEMA_RETRY_PAUSE: Duration = Duration::from_secs(10);
 
 impl Ledger {
     /// Has each wish that arrives checked at all three parties, many at once.
@@ -93,14 +82,13 @@ impl Ledger {
 
     /// Makes one snapshot after another, for as long as hospitals or the network file ask for any.
     pub(super) async fn propose_snapshots(self: &Arc<Self>) -> Infallible {
-        let (mut interrupted, mut recent) = (self.interrupted_order().await, Recent::default());
+        let (mut interrupted, mut schema_failed_at) = (self.interrupted_order().await, None);
         let mut packing_failed_on = None;
         loop {
             let order = match interrupted.take().or_else(|| self.packing_order(packing_failed_on)) {
                 Some(order) => order,
-                None => self.next_order(recent).await,
+                None => self.next_order(schema_failed_at).await,
             };
-            recent.was_rewrite = order.rewrite.is_some();
             let began = Instant::now();
             let attempt = || async {
                 match self.commit(&order).await {
@@ -129,10 +117,8 @@ impl Ledger {
                     self.remerges.note_ending(&order, Err(failure.clone()));
                     if order.packs {
                         packing_failed_on = Some(order.parent);
-                    } else if order.rewrite.is_some() {
-                        recent.rewrite_failed_at = Some(Instant::now());
                     } else if order.pending_changes.is_empty() && !order.anew {
-                        recent.schema_failed_at = Some(Instant::now());
+                        schema_failed_at = Some(Instant::now());
                         self.parts.schemas.note_failure(Some(failure.clone()));
                     }
                     self.give_up(order, failure).await;
@@ -165,7 +151,6 @@ impl Ledger {
             schema: manifest.schema,
             anew: false,
             packs: failed_on != Some(parent),
-            rewrite: None,
             time_s: now_s(),
             nonce: random_number(),
         })
@@ -173,7 +158,7 @@ impl Ledger {
 
     /// Waits for the next merge to be due. A change of the schema gets a merge of its own, so that no upload fails
     /// with it.
-    async fn next_order(self: &Arc<Self>, recent: Recent) -> MergeCommand {
+    async fn next_order(self: &Arc<Self>, schema_failed_at: Option<Instant>) -> MergeCommand {
         let (parent, targets) = loop {
             let Pinned { position, manifest, .. } = self.newest_known();
             match self.targets_after(&manifest).await {
@@ -182,8 +167,7 @@ impl Ledger {
             }
             sleep(POLL).await;
         };
-        let is_erasing = self.log.history().live_patient_lists().next().is_some();
-        let next_version = targets.next_version().map(|schema| schema.id).filter(|_| !is_erasing);
+        let next_version = targets.next_version().map(|schema| schema.id);
         let gathered = async {
             if next_version.is_some() {
                 // Time for the parties to say that they agree, or a stream of uploads could put the change off for ever.
@@ -191,38 +175,20 @@ impl Ledger {
             }
             self.gather().await
         };
-        let plain = || MergeCommand {
+        let (pending_changes, schema, anew) = tokio::select! {
+            biased;
+            () = self.remerges.await_request() => (Vec::new(), targets.unchanged.id, true),
+            schema = self.await_agreement_on(next_version, schema_failed_at) => (Vec::new(), schema, false),
+            pending_changes = gathered => (pending_changes, targets.unchanged.id, false),
+        };
+        MergeCommand {
             parent,
-            pending_changes: Vec::new(),
-            schema: targets.unchanged.id,
-            anew: false,
+            pending_changes,
+            schema,
+            anew,
             packs: false,
-            rewrite: None,
             time_s: now_s(),
             nonce: random_number(),
-        };
-        tokio::select! {
-            biased;
-            () = self.remerges.await_request() => MergeCommand { anew: true, ..plain() },
-            schema = self.await_agreement_on(next_version, recent.schema_failed_at) => MergeCommand { schema, ..plain() },
-            rewrite = self.await_rewrite(recent) => MergeCommand { rewrite: Some(rewrite), ..plain() },
-            pending_changes = gathered => MergeCommand { pending_changes, ..plain() },
-        }
-    }
-
-    /// Waits until something is to be rewritten. Rewrites and uploads take turns.
-    async fn await_rewrite(self: &Arc<Self>, recent: Recent) -> Rewrite {
-        loop {
-            let admitted = admitted(&self.intake.subscribe().borrow());
-            let yields = recent.was_rewrite && self.is_due(&self.choose(admitted));
-            if !yields && recent.rewrite_failed_at.is_none_or(|at| at.elapsed() > LONG_RETRY_PAUSE) {
-                match self.next_rewrite(recent.rewrite_failed_at.is_some()).await {
-                    Ok(Some(rewrite)) => return rewrite,
-                    Ok(None) => {}
-                    Err(failure) => tracing::warn!(%failure, "cannot tell what is to be rewritten"),
-                }
-            }
-            sleep(POLL).await;
         }
     }
 
@@ -234,7 +200,8 @@ impl Ledger {
     ) -> SchemaId {
         let Some(next) = next else { return std::future::pending().await };
         loop {
-            let is_due = failed_at.is_none_or(|at| at.elapsed() > LONG_RETRY_PAUSE && self.backlog().0 == 0);
+            let is_due =
+                failed_at.is_none_or(|at| at.elapsed() > SCHEMA_RETRY_PAUSE && self.backlog().0 == 0);
             if is_due {
                 let asking = self.peers().map(|peer| self.ask(peer, &Request::WantedSchema));
                 if join_all(asking).await.iter().all(|wanted| *wanted == Ok(Some(next))) {
@@ -259,41 +226,20 @@ impl Ledger {
             };
             let ready_rows: usize = admitted.iter().map(|(.., pending)| pending.rows()).sum();
             let longest_wait = GATHERING_PER_ROW.mul_f64(ready_rows as f64).max(LONGEST_GATHERING);
-            let chosen = self.choose(admitted);
-            let waits = chosen.iter().map(|(since, ..)| since.elapsed());
+            let mut by_name = BTreeMap::new();
+            for (since, digest, pending) in admitted {
+                if by_name.len() < PENDING_CHANGES_PER_MERGE && !pending.is_settled_in(&self.log.history()) {
+                    by_name.entry(pending.name().clone()).or_insert((since, digest));
+                }
+            }
+            let waits = by_name.values().map(|(since, _)| since.elapsed());
             let lull_left = waits.clone().min().and_then(|newest| lull.checked_sub(newest));
             let is_complete = !more_to_come && lull_left.is_none();
-            if self.is_due(&chosen) && waits.max().is_some_and(|waited| is_complete || waited > longest_wait)
-            {
-                break chosen.into_iter().map(|(_, digest, _)| digest).collect();
+            if waits.max().is_some_and(|waited| is_complete || waited > longest_wait) {
+                break by_name.into_values().map(|(_, digest)| digest).collect();
             }
             let _ = timeout(lull_left.unwrap_or(POLL).min(POLL), pending_changes.changed()).await;
         }
-    }
-
-    /// Those of the `admitted` changes that can go into one snapshot, oldest first.
-    fn choose(&self, mut admitted: Vec<Admitted>) -> Vec<Admitted> {
-        let (history, mut subjects) = (self.log.history(), BTreeSet::new());
-        admitted.retain(|(.., pending)| {
-            let own = pending.subjects();
-            let is_chosen = !pending.is_settled_in(&history) && own.iter().all(|it| !subjects.contains(it));
-            if is_chosen {
-                subjects.extend(own);
-            }
-            is_chosen
-        });
-        admitted.truncate(PENDING_CHANGES_PER_MERGE);
-        admitted
-    }
-
-    /// Whether any of these changes may be merged at this time of day.
-    fn is_due(&self, chosen: &[Admitted]) -> bool {
-        chosen.iter().any(|(.., pending)| pending.is_urgent() || self.next_merge_s().is_none())
-    }
-
-    /// When uploads are next merged, in seconds since 1970, unless that can be now.
-    pub(super) fn next_merge_s(&self) -> Option<u64> {
-        self.parts.merge_window.filter(|_| self.party == PROPOSER)?.next_opening_s(now_s())
     }
 
     /// One try at the merge and at both phases of the commit.
@@ -378,11 +324,8 @@ impl Ledger {
     }
 }
 
-/// A pending change that has passed at all three parties, with the time at which it did.
-type Admitted = (Instant, Digest, PendingChange);
-
-/// Oldest first.
-fn admitted(pending_changes: &PendingChanges) -> Vec<Admitted> {
+/// The pending changes that have passed at all three parties, oldest first.
+fn admitted(pending_changes: &PendingChanges) -> Vec<(Instant, Digest, PendingChange)> {
     let admitted = pending_changes.waiting.iter().filter_map(|(digest, waiting)| match waiting.stage {
         Stage::Admitted(since) => Some((since, *digest, waiting.pending.clone())),
         _ => None,
@@ -413,6 +356,10 @@ pub(crate) fn assemble(own: &[OwnCommitments; PARTIES]) -> Option<AllCommitments
         ours.iter().zip(theirs).map(|(ours, theirs)| [ours[0], ours[1], theirs[1]]).collect()
     };
     agree.then(|| own[0].iter().zip(&own[1]).map(timeline).collect())
+}
+
+fn now_s() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs())
 }
 
 fn random_number() -> u64 {

@@ -200,10 +200,10 @@ impl Ledger {
     }
 
     fn is_needed(&self, dataset: &Dataset) -> bool {
-        if self.retained_timelines().iter().any(|retained| retained == dataset) {
+        if self.retained_timelines().iter().any(|retained| retained.folder == dataset.folder) {
             return true;
         }
         let history = self.log.history();
-        history.datasets_in(dataset.folder, history.head().number).any(|needed| needed == dataset)
+        history.datasets_in(dataset.folder, history.head().number).next().is_some()
     }
 }

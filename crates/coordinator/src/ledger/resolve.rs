@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use trefoil_node::{Config, CoordinatorConfig};
-use trefoil_store::catalog::Term;
+use trefoil_store::catalog::{self, Term};
 use trefoil_store::commit::Question;
 use trefoil_store::upload::Failure;
 use trefoil_store::{LogCopy, Position, StoredLog};
@@ -20,8 +20,7 @@ pub async fn read_logs(
     own: &CoordinatorConfig,
 ) -> Result<[Vec<Position>; PARTIES], Failure> {
     let endpoint = config.endpoint()?;
-    let store = config.unlock_store()?;
-    let (catalog, copy) = (own.open_catalog(&store).await?, LogCopy::open(store)?);
+    let (catalog, copy) = (catalog::open(&own.catalog).await?, LogCopy::open(&config.store)?);
     let mut logs: [_; PARTIES] = Default::default();
     for (party, log) in logs.iter_mut().enumerate() {
         *log = if party == endpoint.party() {
@@ -51,9 +50,8 @@ async fn fetch(endpoint: &Endpoint, party: Party) -> Result<Vec<Position>, Failu
 
 /// Drops this party's entries from `number` on. That takes the term from its coordinator, which must be restarted.
 pub async fn give_way(config: &Config, own: &CoordinatorConfig, number: u64) -> Result<(), Failure> {
-    let store = config.unlock_store()?;
-    let term = Term::win(own.open_catalog(&store).await?, &own.name, crate::ELECTION_TIMEOUT).await;
-    let copy = LogCopy::open(store)?;
+    let term = Term::win(catalog::open(&own.catalog).await?, &own.name, crate::ELECTION_TIMEOUT).await;
+    let copy = LogCopy::open(&config.store)?;
     let truncate = StoredLog { catalog: term.catalog(), copy: &copy }.truncate(&term, number - 1);
     tokio::select! {
         truncated = truncate => truncated?,

@@ -5,17 +5,14 @@
 //! of them holds, and a party answers for a snapshot that both others hold. One of those two is honest. A party that
 //! has missed or forgotten a change takes it from the other two, before it answers anybody.
 //!
-//! A withdrawal outranks a hold. A snapshot that has a withdrawn batch is no longer read, and is erased. One that may
-//! have a withdrawn patient is not read until it has been rewritten.
+//! A withdrawal outranks a hold. A snapshot that has a withdrawn batch is no longer read, and is erased.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout_at};
 use trefoil_node::Retention;
-use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_protocol::retention::Lease;
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
@@ -165,19 +162,10 @@ impl Ledger {
         }
         let (head, withdrawn) = {
             let history = self.log.history();
-            let withdrawn = history.withdrawn_from(number).and_then(|name| history.batch(name));
-            (history.head().number, withdrawn.map(|(batch, _)| (batch.name.clone(), batch.lists_patients())))
+            (history.head().number, history.withdrawn_from(number).cloned())
         };
         let refusal = match withdrawn {
-            Some((batch, false)) => {
-                format!("snapshot {number} is erased: it had {batch}, which was withdrawn")
-            }
-            Some((list, true)) => {
-                format!(
-                    "snapshot {number} is not kept: it was not rewritten when hospital {} withdrew patients",
-                    list.hospital
-                )
-            }
+            Some(batch) => format!("snapshot {number} is erased: it had {batch}, which was withdrawn"),
             None if number > head => format!("there is no snapshot {number}; the newest is {head}"),
             None if number >= newest.position.number || self.is_retained(number) => {
                 return self.pin(number).await;
@@ -187,48 +175,6 @@ impl Ledger {
         Err(Failure::Refused(refusal))
     }
 
-    /// As [`Ledger::pin_retained`], for a query. It waits while the snapshot has patients who have withdrawn.
-    pub async fn pin_readable(self: &Arc<Self>, number: u64) -> Result<Pinned, Failure> {
-        let (mut history, deadline) = (self.log.subscribe(), Instant::now() + MAX_OUTAGE);
-        loop {
-            let before = history.borrow_and_update().head();
-            let pinned = self.pin_retained(number).await?;
-            let (head, is_clean) = {
-                let history = self.log.history();
-                (history.head(), history.lists_for_snapshot(number).next().is_none())
-            };
-            if is_clean && head == before {
-                return Ok(pinned);
-            }
-            drop(pinned);
-            if timeout_at(deadline, history.changed()).await.is_err() {
-                let why = format!("snapshot {number} has yet to be rewritten, since patients have withdrawn");
-                return Err(Failure::Unavailable(why));
-            }
-        }
-    }
-
-    /// The retained snapshots from which patients have been taken, each with the last snapshot that withdrew some.
-    pub fn changed_snapshots(&self) -> Vec<(u64, u64)> {
-        let (numbers, history) = (self.holders().into_keys(), self.log.history());
-        let change = |number| Some((number, history.last_changed_by(number, history.manifest(number)?.0)?));
-        numbers.filter_map(change).collect()
-    }
-
-    /// The numbers of the snapshots that this party answers for.
-    pub(super) fn retained_numbers(&self) -> Vec<u64> {
-        self.holders().into_keys().filter(|&number| self.is_retained(number)).collect()
-    }
-
-    /// The numbers of the snapshots that two parties hold, or all three.
-    pub(super) fn held_by_two(&self) -> Vec<u64> {
-        self.holders()
-            .into_iter()
-            .filter(|(_, holders)| holders.len() > 1)
-            .map(|(number, _)| number)
-            .collect()
-    }
-
     /// The timelines of the snapshots that any party holds. None of them may be deleted.
     pub(super) fn timelines_held_anywhere(&self) -> Vec<Dataset> {
         self.timelines_of(self.holders().into_keys())
@@ -236,7 +182,9 @@ impl Ledger {
 
     /// The timelines of the snapshots that this party answers for, and so has to keep sound.
     pub(super) fn retained_timelines(&self) -> Vec<Dataset> {
-        self.timelines_of(self.retained_numbers())
+        self.timelines_of(
+            self.holders().into_keys().filter(|&number| self.is_retained(number)).collect::<Vec<_>>(),
+        )
     }
 
     fn is_retained(&self, number: u64) -> bool {
@@ -257,8 +205,8 @@ impl Ledger {
         let history = self.log.history();
         let whole =
             |&number: &u64| history.snapshot(number).is_some() && history.withdrawn_from(number).is_none();
-        let manifests = numbers.into_iter().filter(whole).filter_map(|number| history.manifest(number));
-        manifests.flat_map(|(_, manifest)| manifest.datasets.clone()).collect()
+        let snapshots = numbers.into_iter().filter(whole).filter_map(|number| history.snapshot(number));
+        snapshots.flat_map(|snapshot| snapshot.manifest.datasets.clone()).collect()
     }
 
     async fn change_leases(

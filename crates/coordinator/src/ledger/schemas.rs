@@ -15,10 +15,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
-use trefoil_protocol::schema::{Description, SchemaChange};
-use trefoil_schema::{Definition, Schema, SchemaError};
+use trefoil_protocol::schema::{self, Description, SchemaChange};
+use trefoil_schema::{Definition, SchemaError};
 use trefoil_store::upload::Failure;
-use trefoil_store::{Files, Location, Manifest, RecordedSchema, SchemaId, StoreError};
+use trefoil_store::{Files, Manifest, RecordedSchema, SchemaId, StoreError};
 
 use super::parties::Request;
 use super::{Ledger, POLL, blocking};
@@ -78,7 +78,7 @@ impl Targets {
 
 impl Schemas {
     /// For a party whose store is at `location`, and whose network file has the schema `first`.
-    pub fn open(location: &Location, first: RecordedSchema) -> Result<Self, StoreError> {
+    pub fn open(location: &str, first: RecordedSchema) -> Result<Self, StoreError> {
         Ok(Self {
             first: first.into(),
             files: Files::schemas(location)?,
@@ -88,11 +88,6 @@ impl Schemas {
             targets: Mutex::default(),
             last_failure: Mutex::default(),
         })
-    }
-
-    /// The schema that this party's network file states.
-    pub fn of_network_file(&self) -> &Schema {
-        &self.first.version.schema
     }
 
     /// The manifest of snapshot 0.
@@ -248,13 +243,8 @@ impl Ledger {
 
     /// Stores the record of every schema in the log, if need be from the other parties.
     pub(super) async fn restore_schemas(self: &Arc<Self>) -> Result<(), Failure> {
-        let ids: BTreeSet<SchemaId> = self
-            .log
-            .history()
-            .after(0)
-            .flat_map(|entry| entry.snapshot.manifests())
-            .map(|it| it.schema)
-            .collect();
+        let ids: BTreeSet<SchemaId> =
+            self.log.history().after(0).map(|entry| entry.snapshot.manifest.schema).collect();
         for id in self.parts.schemas.lacking(ids).await? {
             self.parts.schemas.store_record(id, &self.record_from_anywhere(id).await?).await?;
         }
@@ -281,19 +271,19 @@ impl Ledger {
     }
 
     /// Answers a client.
-    pub(crate) async fn describe_newest(self: &Arc<Self>) -> Result<Description, Failure> {
+    pub(crate) async fn describe(
+        self: Arc<Self>,
+        request: schema::Request,
+    ) -> Result<schema::Reply, Failure> {
         let newest = self.pin_newest().await?;
-        Ok(Description {
-            snapshot: newest.position.number,
-            schema: newest.manifest.schema,
-            sizes: newest.manifest.sizes,
-        })
-    }
-
-    /// The record of a schema, for a client.
-    pub(crate) async fn schema_record(self: &Arc<Self>, id: SchemaId) -> Result<Bytes, Failure> {
-        let _newest = self.pin_newest().await?;
-        self.parts.schemas.record(id).await
+        match request {
+            schema::Request::Newest => Ok(schema::Reply::Newest(Description {
+                snapshot: newest.position.number,
+                schema: newest.manifest.schema,
+                sizes: newest.manifest.sizes,
+            })),
+            schema::Request::Record(id) => self.parts.schemas.record(id).await.map(schema::Reply::Record),
+        }
     }
 
     async fn record_from_anywhere(self: &Arc<Self>, id: SchemaId) -> Result<Bytes, Failure> {

@@ -118,31 +118,12 @@ impl Ledger {
 
     /// Returns once the log is known to have every acknowledged entry, however old the disk was.
     pub(super) async fn catch_up(self: &Arc<Self>) {
-        while let Err(failure) = self.level_with_own_disks().await {
+        while let Err(failure) = self.level_with_peers().await {
             tracing::debug!(%failure, "cannot compare logs with the other parties");
             sleep(if matches!(failure, Failure::Tampered(_)) { POLL } else { RETRY_PAUSE }).await;
         }
         tracing::info!(snapshot = self.log.history().head().number, "level with both other parties");
         self.caught_up.send_replace(true);
-    }
-
-    /// If no party can read an entry, as after a return to an earlier release, all three are level without it. To go on
-    /// would be to answer without its batches, and then to delete them.
-    async fn level_with_own_disks(self: &Arc<Self>) -> Result<(), Failure> {
-        self.level_with_peers().await?;
-        if !self.log.has_unreadable_entries().await? {
-            return Ok(());
-        }
-        let why = format!(
-            "its log goes on after snapshot {} with an entry that no party can read; start the release and the \
-             network file that wrote it, or restore one party's log",
-            self.log.history().head().number
-        );
-        if self.unreadable_log.set(why.clone()).is_ok() {
-            tracing::error!(why, "nothing is answered or deleted");
-        }
-        sleep(POLL).await;
-        Err(Failure::Unavailable(why))
     }
 
     pub(super) async fn keep_level_and_collect(self: &Arc<Self>) -> Infallible {

@@ -1,13 +1,10 @@
 //! A researcher's query at one coordinator: pin a snapshot, compile, run the job, and hand over the shares.
 
-mod charge;
 mod compile;
 mod detached;
 mod resumable;
 mod retention;
-mod shared_tables;
 mod stewards;
-mod stored_tables;
 mod turns;
 
 use std::collections::HashMap;
@@ -19,23 +16,20 @@ use tokio::sync::{OnceCell, watch};
 use tokio_util::task::AbortOnDropHandle;
 use trefoil_node::Retention;
 use trefoil_node::monitor::metrics::{EVENTS, count};
-use trefoil_protocol::approval::{Basis, Permit, totals_query};
-use trefoil_protocol::audit::{Output, Question, Scope};
+use trefoil_protocol::approval::Basis;
+use trefoil_protocol::audit::{Output, Question};
 use trefoil_protocol::query::{Admission, Ask, Progress, Reading, Refusal, Reply, Request};
 use trefoil_protocol::retention::Ticket;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Dataset, Digest, Folder, Position};
+use trefoil_store::{Digest, Position};
 use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{Channel, Links, Network, Policy, PublicKey, Role, Sender, Signature};
 
 pub(crate) use self::detached::Detached;
 pub(crate) use self::stewards::WithdrawnStudies;
-use self::stored_tables::Draft;
-pub(crate) use self::stored_tables::StoredTables;
 use crate::audit::{Audit, Trail};
 use crate::jobs::{Jobs, View};
-use crate::ledger::{Ledger, Pinned, Revision};
-use crate::vocabularies::Vocabularies;
+use crate::ledger::{Ledger, Pinned};
 
 /// The most queries that run or wait, of all researchers and of one. More are refused as unavailable.
 const MAX_QUERIES: usize = 512;
@@ -54,10 +48,7 @@ pub(crate) struct Queries {
     ledger: Arc<Ledger>,
     audit: Arc<Audit>,
     detached: Detached,
-    stored_tables: StoredTables,
-    shared_tables: shared_tables::SharedTables,
     withdrawn: WithdrawnStudies,
-    pub vocabularies: Arc<Vocabularies>,
     policy: Policy,
     links: Links,
     compilers: turns::Turns,
@@ -84,12 +75,8 @@ struct Query {
 
 struct Started {
     admission: Admission,
-    revision: Revision,
     view: watch::Receiver<View>,
-    /// The table that it stores, if it gives no answer.
-    table: Option<Arc<Draft>>,
     _pin: AbortOnDropHandle<()>,
-    _charge: charge::Charge,
 }
 
 /// Keeps a snapshot only while the job may read it. A client can stay connected for ever, and must not put off
@@ -107,9 +94,8 @@ impl Queries {
         jobs: Jobs,
         ledger: Arc<Ledger>,
         audit: Arc<Audit>,
-        (detached, stored_tables): (Detached, StoredTables),
+        detached: Detached,
         withdrawn: WithdrawnStudies,
-        vocabularies: Arc<Vocabularies>,
         network: &Network,
     ) -> Arc<Self> {
         let compilers = turns::Turns::new(std::thread::available_parallelism().map_or(1, usize::from));
@@ -118,10 +104,7 @@ impl Queries {
             ledger,
             audit,
             detached,
-            shared_tables: shared_tables::SharedTables::new(stored_tables.term.clone()),
-            stored_tables,
             withdrawn,
-            vocabularies,
             policy: network.policy.clone(),
             links: network.links,
             compilers,
@@ -136,16 +119,10 @@ impl Queries {
 
     /// Serves one query to one client.
     pub async fn serve(&self, mut channel: Channel) {
+        let Role::Researcher(researcher) = channel.peer.role.clone() else { return };
         let Ok(Ask::Submit(request, signature, basis)) = channel.receiver.recv_within(SUBMIT_TIMEOUT).await
         else {
             return;
-        };
-        let researcher = match (&channel.peer.role, &basis) {
-            (Role::Hospital(own), Basis::OwnTotals(asked)) if own == asked => format!("hospital {own}"),
-            (Role::Researcher(name), basis) if !matches!(basis, Basis::OwnTotals(_)) => name.clone(),
-            _ => {
-                return channel.refuse("only a hospital has totals, and it can ask for no more".into()).await;
-            }
         };
         if !request.is_signed(&channel.peer_key, &signature) {
             return channel.refuse("the query's signature is false".into()).await;
@@ -276,66 +253,28 @@ impl Queries {
             (Some(snapshot), _) => Ok(snapshot),
             (None, Reading::Newest { at_least }) if newest.position.number >= at_least => Ok(newest),
             (None, Reading::Newest { at_least }) => self.ledger.pin(at_least).await,
-            (None, Reading::Retained(number)) => self.ledger.pin_readable(number).await,
+            (None, Reading::Retained(number)) => self.ledger.pin_retained(number).await,
         }
-    }
-
-    async fn permit(&self, query: &Query, snapshot: &Pinned) -> Result<Permit, Failure> {
-        let sql = &query.request.sql;
-        if matches!(query.basis, Basis::OwnTotals(_))
-            && *sql != totals_query(&self.ledger.schema_of(&snapshot.manifest).await?.version.schema)
-        {
-            return Err(Failure::Refused(
-                "a hospital can ask only for its totals, under the newest schema".into(),
-            ));
-        }
-        // A hospital that has left a study is not read in a retained snapshot either.
-        let as_of =
-            matches!(query.request.reading, Reading::Newest { .. }).then_some(snapshot.position.number);
-        let opt_ins = match query.basis {
-            Basis::Study(_) => self.ledger.opt_ins(as_of).await?,
-            _ => Vec::new(),
-        };
-        query.basis.permit(&self.policy_in_force(), &opt_ins, &query.researcher, sql)
     }
 
     async fn start(&self, query: &Query) -> Result<Started, Refusal> {
         let snapshot = self.snapshot_for(query).await?;
         // A start that was cut short with its connection is begun again, perhaps on a newer snapshot.
-        let trail = Arc::new(self.audit.admit(query.question(as_audited(&snapshot)))?);
+        let trail = Arc::new(self.audit.admit(query.question(snapshot.position))?);
         *query.trail.lock() = Some(trail.clone());
-        let permit = self.permit(query, &snapshot).await?;
+        let permit = query.basis.permit(&self.policy_in_force(), &query.researcher, &query.request.sql)?;
         self.withdrawn.check(permit.study.as_ref())?;
-        let changed_by = self.ledger.changed_by(snapshot.revision()).await?;
-        let compile::Compiled { job, layout, table } = self.compile(query, &snapshot, permit.clone()).await?;
-        let output = Output { study: Scope::of(&permit), bits: layout.output_bits() };
-        let budget_bits = permit.budget.map(|budget| budget.day_bits);
-        let mut charge = charge::Charge::make(trail, output, budget_bits, (&self.jobs, job.id))?;
-        let table = match table {
-            Some(draft) => Some(self.stored_tables.reserve(draft).await?),
-            None => None,
-        };
-        let view = charge.open(&job).await.map_err(Failure::from)?;
+        let (job, layout) = self.compile(query, &snapshot, permit.clone()).await?;
+        let output = Output { study: permit.study, bits: layout.output_bits() };
+        trail.note_output(output, permit.budget.map(|budget| budget.day_bits))?;
+        let view = self.jobs.open(&job).await.map_err(Failure::from)?;
         query.resumed_on.lock().take();
         Ok(Started {
-            admission: Admission { snapshot: snapshot.position, job: job.id, layout, changed_by },
-            revision: snapshot.revision(),
-            table,
+            admission: Admission { snapshot: snapshot.position, job: job.id, layout },
             _pin: pin_until_ended(snapshot, view.clone()),
-            _charge: charge,
             view,
         })
     }
-}
-
-/// A snapshot as the audit log names it. One that has been rewritten keeps its number but gets another digest, so that a
-/// request which is sent again, and may now have another answer, is charged again.
-fn as_audited(snapshot: &Pinned) -> Position {
-    let Position { number, digest } = snapshot.position;
-    let is_later =
-        |dataset: &Dataset| matches!(dataset.folder, Folder::Timelines { snapshot, .. } if snapshot > number);
-    let is_rewritten = snapshot.manifest.datasets.iter().any(is_later);
-    Position { number, digest: if is_rewritten { stored_tables::timelines_of(snapshot) } else { digest } }
 }
 
 impl Query {
@@ -354,12 +293,17 @@ impl Query {
         }
     }
 
-    fn admitted(&self) -> Option<&Started> {
-        self.started.get()?.as_ref().ok()
+    fn admission(&self) -> Option<&Admission> {
+        Some(&self.started.get()?.as_ref().ok()?.admission)
+    }
+
+    /// The snapshot that it was admitted on.
+    fn snapshot(&self) -> Option<Position> {
+        Some(self.admission()?.snapshot)
     }
 
     fn view(&self) -> Option<watch::Ref<'_, View>> {
-        Some(self.admitted()?.view.borrow())
+        Some(self.started.get()?.as_ref().ok()?.view.borrow())
     }
 
     fn progress(&self) -> Progress {

@@ -9,16 +9,15 @@ use std::time::{Duration, Instant};
 
 use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_store::catalog::Term;
-use trefoil_store::{Digest, StoreError, decode, encode};
+use trefoil_store::{Digest, Position, StoreError, decode, encode};
 
 use super::Queries;
-use crate::ledger::Revision;
 
 const KEY: &str = "resumable";
 const WRITE_PERIOD: Duration = Duration::from_secs(1);
 
 /// By the queries' labels.
-pub(super) type Snapshots = BTreeMap<Digest, Revision>;
+pub(super) type Snapshots = BTreeMap<Digest, Position>;
 
 impl Queries {
     /// Reads what the last coordinator left. It must be done before any query is served.
@@ -34,7 +33,7 @@ impl Queries {
         loop {
             tokio::time::sleep(WRITE_PERIOD).await;
             let open: Vec<_> = self.by_label.lock().values().filter_map(Weak::upgrade).collect();
-            let begun = open.into_iter().filter_map(|query| Some((query.admitted()?.revision, query)));
+            let begun = open.into_iter().filter_map(|query| Some((query.snapshot()?, query)));
             let mut snapshots = Snapshots::new();
             for (snapshot, query) in begun {
                 self.inherited.lock().remove(&query.label);

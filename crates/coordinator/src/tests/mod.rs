@@ -10,4 +10,3 @@ mod message;
 mod stolen_keys;
 mod tapped;
 mod traffic;
-mod withheld;

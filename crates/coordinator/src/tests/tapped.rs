@@ -24,7 +24,6 @@ type Watcher = Box<dyn FnMut(Message) + Send>;
 pub struct Tapped {
     pub cluster: Cluster,
     pub researcher: Profile,
-    pub auditor: Profile,
     wiring: Arc<Wiring>,
 }
 
@@ -78,15 +77,14 @@ impl Tapped {
                 wiring.endpoints.lock().insert(Peer { party, role }, endpoint);
             }
         }
-        let mut auditor = cluster.keys.profile(Role::Auditor("eve".into())).unwrap();
-        for profile in cluster.hospitals.values_mut().chain([&mut researcher, &mut auditor]) {
+        for profile in cluster.hospitals.values_mut().chain([&mut researcher]) {
             profile.network = cluster.network.clone();
             let endpoint = Endpoint::client(profile).unwrap();
             let seen_by = |party| (Peer { party, role: profile.role.clone() }, endpoint.clone());
             wiring.endpoints.lock().extend((0..PARTIES).map(seen_by));
         }
         (0..PARTIES).for_each(|party| cluster.start_party(party));
-        Self { cluster, researcher, auditor, wiring }
+        Self { cluster, researcher, wiring }
     }
 
     /// Returns when all three parties are ready, and have no query left.

@@ -4,9 +4,9 @@
 //! been re-encoded, and goes into the merge as it is. Only a table with a new index is sorted. What is done depends
 //! on the two schemas and on the padded sizes alone.
 
-pub(crate) mod value;
+mod value;
 
-use trefoil_circuits::compaction_network::compact_in_strips;
+use trefoil_circuits::compact::compact;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Column, Extent, Field, Layout, Schema, Sizes, Table, TableLayout};
 
@@ -29,15 +29,6 @@ pub(crate) struct Run<'a> {
     pub is_sorted: bool,
     /// Set in the spare rows, if it has kept its blocks.
     pub is_spare: Wire,
-    /// Whose each row is and how old, if lists are to be applied to it.
-    pub provenance: Vec<Wire>,
-}
-
-impl<'a> Run<'a> {
-    /// Rows among which none is spare.
-    pub fn new(stored: Stored<'a>, rows: usize, is_sorted: bool) -> Self {
-        Run { stored, rows, is_sorted, is_spare: Wire::ZERO, provenance: Vec::new() }
-    }
 }
 
 /// A table as one schema stores it.
@@ -98,9 +89,14 @@ impl<'a> Source<'a> {
                 let stored = Stored { layout, ..old };
                 runs.push(match extent.block {
                     own if own == 1 || own == block => {
-                        Run { is_spare, ..Run::new(stored, extent.rows, true) }
+                        Run { stored, rows: extent.rows, is_sorted: true, is_spare }
                     }
-                    _ => Run::new(without_gaps(c, &stored, own_rows), own_rows, true),
+                    _ => Run {
+                        stored: compacted(c, &stored, own_rows),
+                        rows: own_rows,
+                        is_sorted: true,
+                        is_spare: Wire::ZERO,
+                    },
                 });
                 continue;
             }
@@ -109,8 +105,8 @@ impl<'a> Source<'a> {
                 let rows: usize = moves.iter().map(|it| it.rows).sum();
                 if rows > 0 {
                     let all = reencoded(c, &old, layout, &moves);
-                    let stored = if rows < extent.rows { without_gaps(c, &all, rows) } else { all };
-                    runs.push(Run::new(stored, rows, is_sorted));
+                    let stored = if rows < extent.rows { compacted(c, &all, rows) } else { all };
+                    runs.push(Run { stored, rows, is_sorted, is_spare: Wire::ZERO });
                 }
             }
         }
@@ -191,14 +187,8 @@ fn reencoded<'a>(c: &mut Circuit, old: &Stored<'_>, layout: &'a Layout, moves: &
 }
 
 /// The real rows, of which there are at most `rows`, at the front of a table that is just large enough.
-fn without_gaps<'a>(c: &mut Circuit, all: &Stored<'a>, rows: usize) -> Stored<'a> {
-    let is_real = c.xor_all(&all.tags());
-    compacted(c, all, is_real, rows)
-}
-
-/// Likewise the rows in which `keep` is set.
-pub(crate) fn compacted<'a>(c: &mut Circuit, all: &Stored<'a>, keep: Wire, rows: usize) -> Stored<'a> {
+fn compacted<'a>(c: &mut Circuit, all: &Stored<'a>, rows: usize) -> Stored<'a> {
     let len = Extent::usual_len(rows).min(all.shape.len);
-    let shape = Shape::new(rows.div_ceil(len), len);
-    Stored { layout: all.layout, shape, planes: compact_in_strips(c, all.shape, keep, &all.planes, shape) }
+    let (shape, is_real) = (Shape::new(rows.div_ceil(len), len), c.xor_all(&all.tags()));
+    Stored { layout: all.layout, shape, planes: compact(c, all.shape, is_real, &all.planes, shape).wires }
 }

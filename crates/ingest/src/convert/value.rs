@@ -44,7 +44,7 @@ pub(super) fn reencode(
 
 /// An indexed column's encoding also covers the other tables of its group. So the new one can be the narrower, and
 /// lack values that the old one had; this column never held them.
-pub(crate) fn recode(c: &mut Circuit, code: &[Wire], old: &Column, new: &Column) -> Vec<Wire> {
+fn recode(c: &mut Circuit, code: &[Wire], old: &Column, new: &Column) -> Vec<Wire> {
     let width = new.encoding.bits();
     match (&old.encoding, &new.encoding) {
         (&Encoding::Offset { min, .. }, &Encoding::Offset { min: new_min, .. }) => {
@@ -82,7 +82,7 @@ fn factor(old: &Column, new: &Column) -> i128 {
 }
 
 /// Modulo `2^width`, so `addend` may be negative.
-pub(crate) fn add_constant(c: &mut Circuit, number: &[Wire], addend: i128, width: usize) -> Vec<Wire> {
+fn add_constant(c: &mut Circuit, number: &[Wire], addend: i128, width: usize) -> Vec<Wire> {
     add(c, number, &constant(addend.cast_unsigned(), width), width)
 }
 

@@ -5,7 +5,6 @@ mod changing;
 mod cheating;
 mod decode;
 mod evolution;
-mod lists;
 mod merging;
 
 use rand::SeedableRng;
@@ -28,9 +27,7 @@ const AWKWARD: &str = "
     CREATE TABLE d (day DATE NOT NULL CHECK (day BETWEEN '2020-01-01' AND '2022-01-01'), s CHAR(1) CHECK (s IN ('x', 'z')));
     CREATE TABLE e (day DATE CHECK (day BETWEEN '2020-06-01' AND '2020-06-03'), s CHAR(1) CHECK (s IN ('y', 'z')));
     CREATE INDEX ON a (k, at); CREATE INDEX ON b (k); CREATE INDEX ON c (k, at);
-    CREATE INDEX ON d (day, s); CREATE INDEX ON e (day, s);
-    CREATE INDEX ON a ((k LIKE 'a%' OR k > 'x')); CREATE INDEX ON a ((EXTRACT(DOW FROM at))); CREATE INDEX ON a (k, flag);
-    CREATE INDEX ON b (hospital_id); CREATE INDEX ON d ((EXTRACT(MONTH FROM day)));";
+    CREATE INDEX ON d (day, s); CREATE INDEX ON e (day, s);";
 
 /// The rows of each table.
 type Tables = Vec<Vec<Vec<Datum>>>;

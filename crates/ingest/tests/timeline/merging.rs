@@ -4,10 +4,10 @@ use trefoil_bits::Plane;
 use trefoil_gates::plain::{Plain, evaluate, evaluate_on};
 use trefoil_gates::{Circuit, Shape};
 use trefoil_ingest::{
-    Batch, BatchBuilder, Merge, Origin, Projection, Remainder, Sent, Source, Timeline, derived_plane,
-    fit_graph, merge_graph, merge_graph_with_remainder, pack_graph, rows_in, values_of_rows, with_derived,
+    Batch, BatchBuilder, Merge, Origin, Projection, Source, Timeline, derived_plane, fit_graph, merge_graph,
+    pack_graph, with_derived,
 };
-use trefoil_schema::{Derived, DerivedStructure, Field, Layout, ProjectionLayout, Schema, Sizes};
+use trefoil_schema::{Field, Layout, ProjectionLayout, Schema, Sizes};
 
 use crate::decode::{self, Row};
 use crate::{HOSPITALS, Tables, random_batch, schemas};
@@ -36,31 +36,6 @@ impl Snapshot {
             batches.iter().map(|&(schema, batch)| Source { schema, sizes: &batch.sizes }).collect();
         let merge = merge_graph(schema, Source { schema: &self.schema, sizes: &self.sizes }, &sources);
         self.run(schema, merge, &batches.iter().flat_map(|(_, batch)| &batch.planes).collect::<Vec<_>>());
-    }
-
-    /// Adds batches that are encoded under `with_lists`, each with its hospital.
-    pub fn merge_lists(&mut self, with_lists: &Schema, batches: &[(u32, Batch)]) {
-        self.merge_with_remainder(with_lists, None, batches);
-    }
-
-    pub fn merge_with_remainder(
-        &mut self,
-        with_lists: &Schema,
-        remainder: Option<&Remainder>,
-        batches: &[(u32, Batch)],
-    ) {
-        let sent = batches.iter().map(|(hospital, batch)| Sent {
-            source: Source { schema: with_lists, sizes: &batch.sizes },
-            hospital: *hospital,
-        });
-        let (schema, sent) = (self.schema.clone(), Vec::from_iter(sent));
-        let merge = merge_graph_with_remainder(
-            &schema,
-            Source { schema: &schema, sizes: &self.sizes },
-            remainder,
-            &sent,
-        );
-        self.run(&schema, merge, &batches.iter().flat_map(|(_, batch)| &batch.planes).collect::<Vec<_>>());
     }
 
     /// The bit of the test for room, under these seeds.
@@ -148,22 +123,6 @@ impl Snapshot {
                     "{derived_columns:?}"
                 );
             }
-            for DerivedStructure { kind, planes: own } in layout.derived.iter().filter(|_| !rows.is_empty()) {
-                // A part of a date means nothing in the rows of other tables.
-                let has_date = |row: usize| match kind {
-                    Derived::DatePart { days, year, .. } => layout.tables.iter().any(|table| {
-                        let is_date =
-                            |field: &Field| field.value == *days && field.year.as_ref() == Some(year);
-                        planes[table.tag].get(row) && table.columns.iter().any(is_date)
-                    }),
-                    _ => true,
-                };
-                for (row, value) in values_of_rows(kind, planes).into_iter().flatten().enumerate() {
-                    let found =
-                        own.clone().rev().fold(0, |high, plane| 2 * high + u64::from(planes[plane].get(row)));
-                    assert!(found == value || !has_date(row), "{kind:?} in row {row}");
-                }
-            }
             rows.into_iter().flatten().for_each(|Row { table, values, .. }| found[table].push(values));
         }
         let mut expected = tables.clone();
@@ -186,11 +145,7 @@ impl Snapshot {
             self.sizes.table_groups[table_group],
         );
         let tag = layout.member(copy.table).tag;
-        let own: Vec<usize> = match copy.subset() {
-            Some(subset) => rows_in(layout.member(copy.table), subset, timeline),
-            None => (0..extent.rows).filter(|&row| timeline[tag].get(row)).collect(),
-        };
-        assert!(own.len() <= copy.subset().map_or(copy.shape.rows(), |subset| subset.room));
+        let own: Vec<usize> = (0..extent.rows).filter(|&row| timeline[tag].get(row)).collect();
         let rows = |plane: &Plane| {
             Plane::from_fn(copy.shape.rows(), |row| own.get(row).is_some_and(|&row| plane.get(row)))
         };

@@ -91,14 +91,3 @@ fn the_policy_never_changes_an_answer() {
         assert!(summary.failures.is_empty() && summary.right > 0, "{summary}");
     }
 }
-
-#[test]
-fn a_divisor_that_no_row_has_raises_no_error() {
-    let joined = "SELECT COUNT(*) FROM patients p JOIN encounters e ON e.patient_id = p.patient_id";
-    let divisor = "NULLIF(e.hospital_id + e.patient_id % 2 - ABS(e.patient_id) % 2 - 2, 0)";
-    Network::new(Disclosure::approved(11)).answers(&[
-        &format!("{joined} WHERE 1 / {divisor} < p.zip3"),
-        &format!("{joined} WHERE 1 / (e.dx_group + e.hospital_id - 2) < p.zip3"),
-        &format!("{joined} WHERE p.zip3 / NULLIF(e.hospital_id, 0) > 5"),
-    ]);
-}

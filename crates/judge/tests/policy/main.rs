@@ -3,8 +3,6 @@
 mod approved;
 mod lower_bounds;
 mod self_service;
-mod shared_relations;
-mod studies;
 
 use std::path::Path;
 
@@ -232,24 +230,5 @@ fn none_looks_like_a_few_unless_zeros_are_shown() {
             "SELECT enc_type, COUNT(*) FROM encounters WHERE dx_group = 98 GROUP BY 1",
             "SELECT sex, COUNT(*), COUNT(*) FILTER (WHERE sex = 'F'), COUNT(death_date) FROM patients GROUP BY 1",
         ]);
-    }
-}
-
-#[test]
-fn in_self_service_a_stored_table_gives_no_count_of_all_but_a_few() {
-    let script = "CREATE TABLE t AS SELECT patient_id, birth_year FROM patients;
-        SELECT COUNT(*) FROM t WHERE birth_year <> 1900;
-        SELECT COUNT(*) FROM patients WHERE patient_id NOT IN (SELECT patient_id FROM t WHERE birth_year = 1900)";
-    let schema = Schema::parse(SCHEMA, 18).unwrap();
-    let steps = trefoil_judge::script::steps(script, &mut Default::default(), &schema).unwrap();
-    let mut plain = Plain::new(&schema, &data(&schema)).unwrap();
-    plain.options.disclosure = Some(Disclosure::self_service(11));
-    for is_stored in [false, true] {
-        if is_stored {
-            plain.store(&steps[0].new_parts[0].0, steps[0].new_parts[0].1).unwrap();
-        }
-        for query in steps.iter().filter_map(|step| step.query.as_ref()) {
-            assert!(plain.run(query).err().unwrap().to_string().contains("withheld"), "{query}");
-        }
     }
 }

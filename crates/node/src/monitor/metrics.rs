@@ -187,8 +187,6 @@ impl Page {
             let labels = [from.address.to_string(), link.to.to_string(), link.impairment.to_string()];
             gauges.with_label_values(&labels).set(1.0);
         }
-        // So that the metric is there with no such link too, and an alert on it can be checked.
-        gauges.with_label_values(&["", "", ""]).set(0.0);
         self.add(&gauges);
     }
 

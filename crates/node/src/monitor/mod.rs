@@ -42,8 +42,6 @@ pub struct Monitor {
     drain: watch::Sender<Option<Duration>>,
     certificate_expiry_s: Option<u64>,
     metrics_read: Arc<Mutex<Option<Instant>>>,
-    /// See [`Monitor::note_spare_memory`].
-    spare_bytes: Arc<Mutex<Option<i64>>>,
 }
 
 impl Monitor {
@@ -54,18 +52,7 @@ impl Monitor {
             drain: watch::Sender::new(None),
             certificate_expiry_s: expiry_s(config),
             metrics_read: Arc::default(),
-            spare_bytes: Arc::default(),
         }
-    }
-
-    /// Tells the node how much more memory its process may hold, or how much less it should if that is negative.
-    pub fn note_spare_memory(&self, bytes: i64) {
-        *self.spare_bytes.lock() = Some(bytes);
-    }
-
-    /// What [`Monitor::note_spare_memory`] has said since this was last asked.
-    pub fn take_spare_memory(&self) -> Option<i64> {
-        self.spare_bytes.lock().take()
     }
 
     /// Tells the node to finish or hand over its work, and to stop, within `timeout`.

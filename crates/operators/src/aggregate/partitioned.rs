@@ -34,11 +34,13 @@ pub fn stored_indexes(c: &mut Circuit, schema: &Schema, sizes: &Sizes, shape: Sh
     let mut partitions = Vec::new();
     for (table_group, extent) in sizes.table_groups.iter().enumerate() {
         let is_kept = Shape::new(extent.chunks, extent.len) == shape && sizes.indexed.contains(&table_group);
-        for (layout, planes) in schema.table_groups[table_group].layout.orders().filter(|_| is_kept) {
+        for layout in schema.table_groups[table_group].layout.partitions.iter().filter(|_| is_kept) {
             let [key, copied, planes] =
-                [layout.key.clone().collect(), layout.copied.clone(), planes.collect()].map(|planes| {
-                    planes.iter().map(|&plane| c.stored(table_group, plane, shape)).collect::<Vec<_>>()
-                });
+                [layout.key.clone().collect(), layout.copied.clone(), layout.planes.clone().collect()].map(
+                    |planes| {
+                        planes.iter().map(|&plane| c.stored(table_group, plane, shape)).collect::<Vec<_>>()
+                    },
+                );
             partitions.push(SecondaryIndex::load(c, shape, &key, &copied, &planes));
         }
     }

@@ -4,11 +4,10 @@
 //! and *target* rows receive the folds. What is known of where each sort sits saves scans.
 
 mod band;
-
+mod by_value;
 mod gaps;
-mod reordered;
+mod regroup;
 mod shifted;
-mod small_table;
 
 use trefoil_circuits::add::subtract;
 use trefoil_circuits::scan::{Direction, latest_elsewhere};
@@ -16,14 +15,13 @@ use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{DerivedColumn, Extent, Layout};
 
-use crate::segments::{Kinds, Op, Segments};
+use crate::segments::{Op, Segments};
 pub use band::{Band, Bounds};
-pub use reordered::{Matching, Reordered};
-pub use small_table::{Interleaved, SmallTable};
+pub use by_value::ByValue;
 
 /// The tables in whose rows something can lie, by their ranks in the timeline, counted from 1.
 /// Rank 0 is the first row of a key, whatever its table.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TagRange {
     first: usize,
     last: usize,
@@ -124,7 +122,8 @@ pub struct Timeline {
 }
 
 impl Timeline {
-    /// The timeline in dataset number `table_group`, if the table group has a key.
+    /// The timeline in dataset number `table_group`, if the table group has a key. Tells the circuit of its stored
+    /// products.
     pub fn stored(c: &mut Circuit, table_group: usize, layout: &Layout, extent: Extent) -> Option<Timeline> {
         let is_empty = extent.chunks == 0;
         let shape = if is_empty { Shape::single(1) } else { Shape::new(extent.chunks, extent.len) };
@@ -134,15 +133,13 @@ impl Timeline {
         Some(Timeline { keys: timeline.keys.in_blocks(c, extent.block), ..timeline })
     }
 
-    /// A timeline of which `plane` gives the planes. It may lack any derived structure, and a date that no row has.
-    /// The circuit is told of the structures that it has.
+    /// A timeline of which `plane` gives the planes. It may lack any help, and a date that no row has.
     pub fn new(
         c: &mut Circuit,
         layout: &Layout,
         shape: Shape,
         mut plane: impl FnMut(&mut Circuit, usize) -> Option<Wire>,
     ) -> Option<Timeline> {
-        crate::derived::make_known(c, layout, &mut plane);
         let derived_columns: Vec<(DerivedColumn, Wire)> = layout
             .derived_planes()
             .filter_map(|(derived_columns, number)| Some((derived_columns, plane(c, number)?)))
@@ -154,11 +151,18 @@ impl Timeline {
             last: find(&derived_columns, DerivedColumn::LastOfKey),
         };
         let last = find(&derived_columns, DerivedColumn::LastOfOrder);
+        let factors = |&(derived_columns, product): &(DerivedColumn, Wire)| match derived_columns {
+            DerivedColumn::Product { plane: first } if product != Wire::ZERO => {
+                Some([plane(first), plane(first + 1), product])
+            }
+            _ => None,
+        };
+        let products: Vec<[Wire; 3]> = derived_columns.iter().filter_map(factors).collect();
         let order = layout.order.as_ref();
         let is_undated = |table: &&trefoil_schema::TableLayout| {
             order.is_none_or(|order| table.columns.iter().all(|field| field != order))
         };
-        Some(Timeline {
+        let timeline = Timeline {
             keys,
             days: layout.first_of_order.map_or(keys, |first| Segments { shape, first: plane(first), last }),
             date: order.map_or(Vec::new(), |order| order.value.clone().map(&mut plane).collect()),
@@ -166,7 +170,9 @@ impl Timeline {
             tables: layout.tables.iter().map(|member| member.table).collect(),
             undated: layout.tables.iter().take_while(is_undated).count(),
             derived_columns,
-        })
+        };
+        products.into_iter().for_each(|[a, b, product]| c.know_product(a, b, product));
+        Some(timeline)
     }
 
     /// A plane of help, if it is stored.
@@ -210,35 +216,6 @@ impl Timeline {
             total = op.combine(c, &total, &part);
         }
         Some(total)
-    }
-
-    /// As [`Timeline::fold`], over the sources of the target's kind. `None` unless the window is the key, or the day.
-    pub fn fold_of_kind(
-        &self,
-        c: &mut Circuit,
-        window: Window,
-        kinds: Kinds<'_>,
-        op: Op,
-        bits: &[Wire],
-    ) -> Option<Vec<Wire>> {
-        let Window { source, target, days } = window;
-        let (segments, is_earlier, is_later) = match days {
-            Interval::ALL => (self.keys, self.precedes(source, target), self.precedes(target, source)),
-            Interval::TODAY => (
-                self.days,
-                leads(Direction::Forward, source, target),
-                leads(Direction::Backward, source, target),
-            ),
-            _ => return None,
-        };
-        if is_earlier || is_later {
-            let direction = if is_earlier { Direction::Forward } else { Direction::Backward };
-            return Some(segments.before_of_kind(c, direction, kinds, op, bits));
-        }
-        let [earlier, later] = [Direction::Forward, Direction::Backward]
-            .map(|direction| segments.before_of_kind(c, direction, kinds, op, bits));
-        let so_far = op.combine(c, &earlier, bits);
-        Some(op.combine(c, &so_far, &later))
     }
 
     /// Whether the rows `a` of a key come before all its rows `b`, or else are its first.

@@ -1,13 +1,13 @@
 //! Arithmetic and casts. Whether the result is NULL is the caller's business.
 
 use num_bigint::BigInt;
-use num_traits::{One, Signed, ToPrimitive, Zero};
+use num_traits::{One, ToPrimitive, Zero};
 use trefoil_gates::{Circuit, Wire};
-use trefoil_sql::{Arithmetic, Constant, Scalar, Type};
+use trefoil_sql::{Arithmetic, Constant, Type};
 
 use super::Evaluator;
 use crate::Value;
-use crate::number::{Number, Ratio, power_of_ten};
+use crate::number::{Number, Ratio};
 use crate::value::Set;
 
 /// Repeated squaring doubles a range's width each time. Past this it is cut, and checked instead.
@@ -20,7 +20,7 @@ impl Evaluator<'_> {
     pub(super) fn arithmetic(&mut self, operator: Arithmetic, left: &Value, right: &Value) -> Value {
         let ty = operator.result(left.ty(), right.ty());
         if ty == Type::Double {
-            let (left, right) = (left.bounded_ratio(self.c), right.bounded_ratio(self.c));
+            let (left, right) = (left.ratio(self.c), right.ratio(self.c));
             let ratio = self.on_ratios(operator, &left, &right);
             return Value::double(
                 Ratio::new(self.limited(ratio.numerator), ratio.denominator).bounded(ratio.low, ratio.high),
@@ -33,8 +33,6 @@ impl Evaluator<'_> {
             return Value::exact(ty, a.offset(step.clone()))
                 .restricted(&Set::between(low + &step, high + step));
         }
-        let (a, b) = (left.shortened().number(self.c), right.shortened().number(self.c));
-        let ((a_low, a_high), (b_low, b_high)) = (left.extremes(&a), right.extremes(&b));
         if let Some(multiples) = few_multiples(ty, &a, &b).filter(|_| operator == Arithmetic::Multiply) {
             return multiples;
         }
@@ -44,19 +42,7 @@ impl Evaluator<'_> {
             Arithmetic::Multiply => a.times(self.c, &b),
             Arithmetic::Divide | Arithmetic::Remainder => self.divide(operator, &a, &b),
         };
-        let value = Value::exact(ty, self.limited(number));
-        // A filter may have raised the operands' least values, which their ranges do not show.
-        match operator {
-            Arithmetic::Add => value.between(a_low + b_low, a_high + b_high),
-            Arithmetic::Subtract => value.between(a_low - b_high, a_high - b_low),
-            Arithmetic::Multiply if !a_low.is_negative() && !b_low.is_negative() => {
-                value.between(a_low * b_low, a_high * b_high)
-            }
-            Arithmetic::Divide if !a_low.is_negative() && b_low.is_positive() => {
-                value.between(a_low / b_high, a_high / b_low)
-            }
-            _ => value,
-        }
+        Value::exact(ty, self.limited(number))
     }
 
     fn on_ratios(&mut self, operator: Arithmetic, left: &Ratio, right: &Ratio) -> Ratio {
@@ -86,19 +72,6 @@ impl Evaluator<'_> {
         quotient.negated_if(self.c, negative)
     }
 
-    /// The integer `quotient` of two operands. From `most` on it may be any number that is no less, so a long
-    /// division needs only its last steps.
-    pub(super) fn quotient_up_to(&mut self, quotient: &Scalar, operands: &[Value; 2], most: i128) -> Value {
-        let [dividend, divisor] = operands.each_ref().map(|operand| operand.number(self.c));
-        let width = BigInt::from(most).bits() as usize;
-        let are_natural = most > 0 && !dividend.low.is_negative() && divisor.low.is_positive();
-        if !are_natural || divisor.as_constant().is_some() || dividend.high.bits() as usize <= width {
-            return self.apply(quotient, operands);
-        }
-        let null = self.c.or(operands[0].null, operands[1].null);
-        Value::exact(Type::Integer, dividend.divided_up_to(self.c, &divisor, width)).with_null(null)
-    }
-
     pub(super) fn check_divisor(&mut self, divisor: &Number) {
         let is_zero = divisor.equals(self.c, &Number::constant(0));
         self.raise("division by zero", is_zero);
@@ -114,7 +87,7 @@ impl Evaluator<'_> {
     fn limited(&mut self, number: Number) -> Number {
         let most = BigInt::one() << MAX_BITS;
         let (number, is_inside) = clamped(self.c, &number, -&most, most);
-        self.raise(crate::Faults::NUMBER_TOO_LARGE, !is_inside);
+        self.raise("a number is out of range", !is_inside);
         number
     }
 }
@@ -150,11 +123,7 @@ pub(super) fn absolute(c: &mut Circuit, value: &Value) -> Value {
 pub(super) fn cast(c: &mut Circuit, value: &Value, ty: Type) -> Value {
     match ty {
         Type::Boolean => Value::boolean(!value.ratio(c).numerator.equals(c, &Number::constant(0))),
-        Type::Double => Value::double(value.bounded_ratio(c)),
-        _ => {
-            let (ratio, scale) = (value.bounded_ratio(c), ty.scale().unwrap_or(0));
-            let unit = power_of_ten(scale);
-            Value::exact(ty, ratio.round(c, scale)).between(&ratio.low * &unit, &ratio.high * &unit)
-        }
+        Type::Double => Value::double(value.ratio(c)),
+        _ => Value::exact(ty, value.ratio(c).round(c, ty.scale().unwrap_or(0))),
     }
 }

@@ -4,7 +4,6 @@ use num_bigint::BigInt;
 use num_traits::ToPrimitive;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
-use trefoil_schema::DatePart as StoredPart;
 use trefoil_schema::calendar::{FIRST_DAY, day_of, months_later};
 use trefoil_sql::{Constant, DatePart, Type};
 
@@ -39,10 +38,8 @@ impl Civil {
         };
         let day_of_year = first_day(c, &year, -1).plus(&days, 1).finish_within(c, 0.into(), 365.into());
         let leap = is_leap(c, &year);
-        let month = stored_part(c, date, StoredPart::Month).unwrap_or_else(|| {
-            by_kind_of_year(c, leap, &day_of_year, 11, |day, leap| {
-                (1..12).filter(|&month| days_before(month, leap) <= day).count()
-            })
+        let month = by_kind_of_year(c, leap, &day_of_year, 11, |day, leap| {
+            (1..12).filter(|&month| days_before(month, leap) <= day).count()
         });
         let start = by_kind_of_year(c, leap, &month, 335, days_before);
         let day = Sum::of(&day_of_year).plus(&start, -1).finish_within(c, 0.into(), 30.into());
@@ -54,34 +51,6 @@ impl Civil {
         let (first, last) = date.extremes(&date.number(c));
         [first, last].map(|day| Civil::of(c, &Value::exact(Type::Date, Number::constant(day))))
     }
-}
-
-/// Counted from Sunday. 1970 began on a Thursday.
-fn day_of_week(c: &mut Circuit, date: &Value) -> Number {
-    stored_part(c, date, StoredPart::DayOfWeek).unwrap_or_else(|| date.number(c).offset(4).modulo(c, 7))
-}
-
-/// The bits that a merge stores of a part of a date.
-pub(crate) fn storable_part(c: &mut Circuit, days: Number, year: Number, part: StoredPart) -> Vec<Wire> {
-    let date = dated(days, year);
-    let number = match part {
-        StoredPart::Month => Civil::of(c, &date).month,
-        StoredPart::DayOfWeek => day_of_week(c, &date),
-    };
-    number.within(c, 0, part.values() - 1).bits
-}
-
-/// What a circuit calls a stored part of the dates from `first` to `last`.
-pub(crate) fn part_name(part: StoredPart, first: &BigInt, last: &BigInt) -> String {
-    format!("{part:?} of the days {first} to {last}")
-}
-
-/// Columns of other tables lie in the same planes, so it must have been worked out from just these bits and bounds.
-fn stored_part(c: &Circuit, date: &Value, part: StoredPart) -> Option<Number> {
-    let Form::Exact { number: days, year: Some(year) } = &date.form else { return None };
-    let inputs = [&days.bits[..], &year.bits].concat();
-    let bits = c.known_function(&inputs, || part_name(part, &days.low, &days.high))?;
-    Some(Number::new(&bits, 0, part.values() - 1))
 }
 
 fn days_before(month: usize, leap: bool) -> usize {
@@ -157,7 +126,8 @@ pub(super) fn extract(c: &mut Circuit, date: &Value, part: DatePart) -> Value {
         DatePart::Month => civil.month.offset(1),
         DatePart::Day => civil.day.offset(1),
         DatePart::DayOfYear => civil.day_of_year.offset(1),
-        DatePart::DayOfWeek => day_of_week(c, date),
+        // 1970 began on a Thursday.
+        DatePart::DayOfWeek => date.number(c).offset(4).modulo(c, 7),
     };
     Value::exact(Type::Integer, number)
 }

@@ -1,8 +1,7 @@
 //! Scalar expressions as circuits, with PostgreSQL's meaning.
 
 mod arithmetic;
-pub(crate) mod calendar;
-mod float_text;
+mod calendar;
 mod like;
 mod powers;
 mod quotient;
@@ -16,7 +15,7 @@ use std::collections::BTreeMap;
 
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
-use trefoil_sql::{Arithmetic, ColumnId, Comparison, Function, Scalar, Type};
+use trefoil_sql::{ColumnId, Comparison, Function, Scalar, Type};
 
 use crate::Value;
 pub(crate) use sets::restrictions;
@@ -55,15 +54,6 @@ impl Evaluator<'_> {
             Scalar::Or(terms) => self.connective(terms, true),
             Scalar::Case { branches, otherwise } => self.case(branches, otherwise),
             Scalar::Call(Function::Coalesce, arguments) => self.coalesce(arguments),
-            Scalar::Call(Function::Least, arguments)
-                if let [Scalar::Arithmetic(Arithmetic::Divide, dividend, divisor), cap] = &arguments[..]
-                    && let Some(most) =
-                        cap.as_number().filter(|_| arguments.iter().all(|it| it.ty() == Type::Integer)) =>
-            {
-                let operands = [dividend, divisor].map(|operand| self.value(operand));
-                let operands = [self.quotient_up_to(&arguments[0], &operands, most), self.value(cap)];
-                self.extreme(&operands, Comparison::Lt)
-            }
             Scalar::IsNull(operand) => Value::boolean(self.value(operand).null),
             _ => {
                 let operands: Vec<Value> =
@@ -99,15 +89,10 @@ impl Evaluator<'_> {
         let (c, first) = (&mut *self.c, &operands[0]);
         match function {
             Function::Abs => arithmetic::absolute(c, first),
-            Function::Floor => {
-                let ratio = first.bounded_ratio(c);
-                Value::exact(Type::Integer, ratio.floor(c, 0)).between(ratio.low, ratio.high)
-            }
+            Function::Floor => Value::exact(Type::Integer, first.ratio(c).floor(c, 0)),
             Function::RoundHalfToEven => Value::exact(Type::Integer, first.ratio(c).round_half_to_even(c)),
-            Function::Quotient => self.quotient(operands).value(self.c),
-            Function::QuotientText => self.quotient(operands).text(self.c),
-            Function::QuotientScale => quotient::scale(c, operands),
-            Function::FloatText => self.float_text(first),
+            Function::Quotient => self.quotient(first, &operands[1]).value(self.c),
+            Function::QuotientText => self.quotient(first, &operands[1]).text(self.c),
             Function::Sqrt => self.square_root(first),
             Function::Bucket => bucket(c, first),
             Function::Ln => self.logarithm(first),
@@ -154,7 +139,7 @@ impl Evaluator<'_> {
             _ => unreachable!("{function:?} takes no text"),
         };
         let (text, is_cut) = text.limited(c);
-        self.raise(crate::Faults::TEXT_TOO_LONG, is_cut);
+        self.raise("a text is too long", is_cut);
         text.into()
     }
 
@@ -230,34 +215,18 @@ impl Evaluator<'_> {
 
     /// A least number is no more than any operand that is never NULL, and a greatest no less.
     fn capped_by(&mut self, chosen: Value, comparison: Comparison, operands: [&Value; 2]) -> Value {
-        let certain = || operands.into_iter().filter(|operand| operand.null == Wire::ZERO);
-        if chosen.ty() == Type::Double {
-            let mut ratio = chosen.ratio(self.c);
-            for bound in certain().map(|operand| operand.ratio(self.c)) {
-                let (low, high) = if comparison == Comparison::Lt {
-                    (ratio.low.clone(), bound.high)
-                } else {
-                    (bound.low, ratio.high.clone())
-                };
-                ratio = ratio.bounded(low, high);
-            }
-            return Value::double(ratio).with_null(chosen.null);
-        }
-        if chosen.ty().scale().is_none() && chosen.ty() != Type::Date || certain().next().is_none() {
+        if chosen.ty() != Type::Integer || operands.iter().all(|operand| operand.null != Wire::ZERO) {
             return chosen;
         }
         let number = chosen.number(self.c);
         let (mut low, mut high) = (number.low.clone(), number.high.clone());
-        for operand in certain() {
+        for operand in operands.into_iter().filter(|operand| operand.null == Wire::ZERO) {
             let bound = operand.number(self.c);
             if comparison == Comparison::Lt { high = high.min(bound.high) } else { low = low.max(bound.low) }
         }
         let before = chosen.domain_size().map_or(number.span() + 1, Into::into);
         if low > high || &high - &low + 1 >= before {
             return chosen;
-        }
-        if chosen.ty() != Type::Integer {
-            return chosen.between(low, high);
         }
         Value::exact(Type::Integer, number.within(self.c, low, high))
     }

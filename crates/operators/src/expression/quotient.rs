@@ -34,8 +34,8 @@ pub(super) struct Quotient {
 }
 
 impl Evaluator<'_> {
-    pub(super) fn quotient(&mut self, operands: &[Value]) -> Quotient {
-        let (over, under) = (operands[0].ratio(self.c), operands[1].ratio(self.c));
+    pub(super) fn quotient(&mut self, dividend: &Value, divisor: &Value) -> Quotient {
+        let (over, under) = (dividend.ratio(self.c), divisor.ratio(self.c));
         self.check_divisor(&under.numerator);
         let c = &mut *self.c;
         let inverse = under.inverse(c);
@@ -43,12 +43,11 @@ impl Evaluator<'_> {
             over.numerator.times(c, &inverse.numerator),
             over.denominator.times(c, &inverse.denominator),
         );
-        let scales = scales(c, operands);
+        let scales = scales(c, dividend, divisor);
         let unit = by_scale(c, &scales, power_of_ten);
         let units = Ratio::new(exact.numerator.times(c, &unit), exact.denominator.clone());
         // The guess of the first digit's place is at most one group too low.
-        let inherited = inherited_scale(c, operands).high.to_u8().unwrap_or(u8::MAX).min(MAX_SCALE as u8);
-        let fewest = inherited.max(*scales.keys().next().expect("every row has a scale"));
+        let fewest = *scales.keys().next().expect("every row has a scale");
         let most = power_of_ten((SIGNIFICANT_DIGITS + 2 * GROUP) as u8)
             .max(exact.numerator.magnitude() * power_of_ten(fewest));
         Quotient { units: units.bounded(-&most, most).round(c, 0), scales, exact }
@@ -77,54 +76,25 @@ impl Quotient {
     }
 }
 
-/// The digits after the point of a quotient of these operands.
-pub(super) fn scale(c: &mut Circuit, operands: &[Value]) -> Value {
-    let scales = scales(c, operands);
-    let most = *scales.keys().next_back().expect("every row has a scale");
-    Value::exact(Type::Integer, by_scale(c, &scales, BigInt::from).within(c, 0, most))
-}
-
-/// The most digits that an operand has after its point.
-fn inherited_scale(c: &mut Circuit, operands: &[Value]) -> Number {
-    let declared = operands[0].ty().scale().max(operands[1].ty().scale()).unwrap_or(0);
-    operands.get(2).map_or(Number::constant(declared), |scale| scale.number(c))
-}
-
-fn scales(c: &mut Circuit, operands: &[Value]) -> BTreeMap<u8, Wire> {
-    let inherited = inherited_scale(c, operands);
-    let [fewest, most] =
-        [&inherited.low, &inherited.high].map(|end| end.to_i32().unwrap_or(i32::MAX).clamp(0, MAX_SCALE));
-    let (our_place, ours) = first_digit(c, &operands[0], most);
-    let (their_place, theirs) = first_digit(c, &operands[1], most);
+fn scales(c: &mut Circuit, dividend: &Value, divisor: &Value) -> BTreeMap<u8, Wire> {
+    let ((our_place, ours), (their_place, theirs)) = (first_digit(c, dividend), first_digit(c, divisor));
     let is_smaller = Number::unsigned(&[!theirs.is_less(c, &ours)]);
     let place = Sum::of(&our_place).plus(&their_place, -1).plus(&is_smaller, -1).finish(c);
+    let fewest = dividend.ty().scale().max(divisor.ty().scale()).unwrap_or(0);
     let [first, last] = [&place.low, &place.high].map(|end| end.to_i32().expect("a number has few digits"));
-    let guessed = |place: i32| (SIGNIFICANT_DIGITS - GROUP * place).clamp(fewest, MAX_SCALE);
-    // Going down from the greatest scale, a row takes the first that its guess or its operands reach.
-    let (mut scales, mut taken) = (BTreeMap::new(), Wire::ZERO);
-    for scale in (guessed(last)..=guessed(first).max(most)).rev() {
-        let by_guess = match (first..=last).rfind(|&place| guessed(place) >= scale) {
-            Some(highest) => place.is_below(c, &(highest + 1).into()),
-            None => Wire::ZERO,
-        };
-        let by_operands = !inherited.is_below(c, &scale.into());
-        let reached = word::any(c, &[by_guess, by_operands]);
-        if reached != taken {
-            scales.insert(scale as u8, c.xor(reached, taken));
-        }
-        taken = reached;
+    let mut scales = BTreeMap::new();
+    for possible in first..=last {
+        let scale = (SIGNIFICANT_DIGITS - GROUP * possible).clamp(fewest.into(), MAX_SCALE) as u8;
+        let (rows, earlier) =
+            (place.equals(c, &Number::constant(possible)), scales.entry(scale).or_insert(Wire::ZERO));
+        *earlier = c.xor(*earlier, rows);
     }
     scales
 }
 
-/// The place of a number's first digit in base 10,000, and that digit. Both are 0 for zero. A double has at most
-/// `digits` after its point.
-fn first_digit(c: &mut Circuit, value: &Value, digits: i32) -> (Number, Number) {
-    let (units, scale) = match value.ty().scale() {
-        Some(scale) => (value.number(c), i32::from(scale)),
-        None => (value.ratio(c).round(c, digits as u8), digits),
-    };
-    let size = units.sign_and_size(c).1;
+/// The place of a number's first digit in base 10,000, and that digit. Both are 0 for zero.
+fn first_digit(c: &mut Circuit, value: &Value) -> (Number, Number) {
+    let (size, scale) = (value.number(c).sign_and_size(c).1, i32::from(value.ty().scale().unwrap_or(0)));
     let integer = |number| Value::exact(Type::Integer, number);
     let (mut places, mut digits) = (Vec::new(), Vec::new());
     let mut reaches = !size.is_below(c, &1.into());

@@ -43,7 +43,7 @@ fn first_day_reaching(function: Function, months: i32, day: &BigInt) -> Option<i
     late_enough.try_into().ok()
 }
 
-/// As [`test()`], for the operand that is written.
+/// As [`test`], for the operand that is written.
 fn written_test(scalar: &Scalar) -> Option<(&Scalar, Set)> {
     match scalar {
         Scalar::Compare(comparison, left, right) => match &**right {

@@ -73,7 +73,7 @@ fn decimal(c: &mut Circuit, units: &Number, scale: usize) -> Text {
 }
 
 /// At least `fewest` decimal digits of a number that is not negative, the highest first.
-pub(super) fn digits(c: &mut Circuit, number: &Number, fewest: usize) -> Vec<Byte> {
+fn digits(c: &mut Circuit, number: &Number, fewest: usize) -> Vec<Byte> {
     let (mut rest, mut digits) = (number.clone(), Vec::new());
     while digits.len() < fewest || rest.high > 0.into() {
         let tens = rest.over(c, 10);
@@ -84,6 +84,6 @@ pub(super) fn digits(c: &mut Circuit, number: &Number, fewest: usize) -> Vec<Byt
     digits
 }
 
-pub(super) fn ascii(character: u8) -> Byte {
+fn ascii(character: u8) -> Byte {
     word::constant(character.into(), 8)
 }

@@ -110,7 +110,7 @@ impl Text {
     }
 
     /// Without the run of `byte` that it ends with.
-    pub fn without_trailing(self, c: &mut Circuit, byte: u8) -> Text {
+    fn without_trailing(self, c: &mut Circuit, byte: u8) -> Text {
         let is_other = |own: &Byte| {
             let [is_end, matches] = [0, byte].map(|byte| compare::equal_constant(c, own, byte.into()));
             !c.xor(is_end, matches)

@@ -20,7 +20,7 @@ pub(crate) use ratio::Ratio;
 pub use sum::Sum;
 
 /// The integer `low + bits`, which is at most `high`. Adding a constant changes no wire.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Number {
     /// Exactly as many as `high - low` needs.
     pub bits: Vec<Wire>,

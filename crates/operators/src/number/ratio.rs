@@ -19,11 +19,8 @@ const SHOWN_DIGITS: u8 = 15;
 /// A longer denominator is divided out, or a chain of operations would double it at each step.
 const MAX_DENOMINATOR_BITS: u64 = 160;
 
-/// But a decimal keeps this many digits after its point, since a product of rounded quotients needs them all.
-const MAX_DECIMAL_DIGITS: u8 = 72;
-
 /// A fraction from `low` to `high`.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Ratio {
     pub numerator: Number,
     /// Positive in every row that counts, whatever its range says.
@@ -205,15 +202,7 @@ impl Ratio {
     }
 
     fn shortened(self, c: &mut Circuit) -> Ratio {
-        let is_decimal = self
-            .denominator
-            .as_constant()
-            .is_some_and(|whole| power_of_ten(MAX_DECIMAL_DIGITS).is_multiple_of(whole));
-        if self.denominator.high.bits() > MAX_DENOMINATOR_BITS && !is_decimal {
-            self.divided_out(c)
-        } else {
-            self
-        }
+        if self.denominator.high.bits() > MAX_DENOMINATOR_BITS { self.divided_out(c) } else { self }
     }
 
     fn divided_out(&self, c: &mut Circuit) -> Ratio {

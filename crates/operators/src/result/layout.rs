@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use trefoil_bits::Plane;
 use trefoil_schema::Datum;
 use trefoil_schema::calendar::MICROS_PER_DAY;
-use trefoil_schema::vocabulary::Lookup;
 use trefoil_sql::{DeclaredType, Field, Type};
 
 use crate::value::{Clear, Encoding, numbers_of};
@@ -18,7 +17,7 @@ use crate::value::{Clear, Encoding, numbers_of};
 ///
 /// They are a flag for each fault, the rows that are real, and then for each column its bits,
 /// the rows in which it is not NULL, and, if the policy can mask it, the rows in which it did.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResultLayout {
     pub(super) rows: usize,
     pub(super) faults: Vec<String>,
@@ -39,39 +38,6 @@ pub(super) struct ColumnLayout {
     pub has_mask: bool,
     /// Whether a timestamp is counted in days, and not in microseconds.
     pub counts_days: bool,
-    /// What the client is to show in place of the values.
-    pub lookup: Option<Lookup>,
-}
-
-/// A layout as it was stored with a detached query's result before columns had lookups. It is still read.
-#[derive(Deserialize)]
-pub struct FirstResultLayout {
-    rows: usize,
-    faults: Vec<String>,
-    columns: Vec<(Heading, usize, Encoding, u8, bool, bool)>,
-    order: Vec<Direction>,
-    suppressed_below: Option<u32>,
-}
-
-impl From<FirstResultLayout> for ResultLayout {
-    fn from(FirstResultLayout { rows, faults, columns, order, suppressed_below }: FirstResultLayout) -> Self {
-        let column = |(heading, width, encoding, digits, has_mask, counts_days)| ColumnLayout {
-            heading,
-            width,
-            encoding,
-            digits,
-            has_mask,
-            counts_days,
-            lookup: None,
-        };
-        ResultLayout {
-            rows,
-            faults,
-            columns: columns.into_iter().map(column).collect(),
-            order,
-            suppressed_below,
-        }
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,21 +113,6 @@ pub enum DataError {
 
 type Row = Vec<Option<Clear>>;
 
-impl Kind {
-    /// That of a column which is stored with this type.
-    pub fn of_stored(ty: trefoil_schema::Type) -> Kind {
-        use trefoil_schema::Type::*;
-        match ty {
-            Boolean => Kind::Boolean,
-            SmallInt | Integer | BigInt => Kind::Integer,
-            Decimal { scale, .. } => Kind::Decimal { scale },
-            Date => Kind::Date,
-            Timestamp => Kind::Timestamp,
-            Text { .. } => Kind::Text,
-        }
-    }
-}
-
 impl Heading {
     /// The heading of a query's column.
     pub fn of(field: &Field) -> Heading {
@@ -198,11 +149,6 @@ impl ResultLayout {
     /// The columns of the answer.
     pub fn headings(&self) -> Vec<Heading> {
         self.columns.iter().map(|column| column.heading.clone()).collect()
-    }
-
-    /// The columns that are decoded as codes, each with what is to be shown for them.
-    pub fn lookups(&self) -> impl Iterator<Item = (usize, &Lookup)> {
-        self.columns.iter().enumerate().filter_map(|(place, column)| Some((place, column.lookup.as_ref()?)))
     }
 
     /// The messages of the errors that the data could cause.

@@ -18,7 +18,7 @@ use crate::value::{Encoding, numbers_of};
 use crate::{Faults, Table, Value};
 pub use checks::{CellChecks, OnSmall};
 use layout::{ColumnLayout, Direction};
-pub use layout::{DataError, FirstResultLayout, Heading, Kind, ResultLayout, Rows, Suppression};
+pub use layout::{DataError, Heading, Kind, ResultLayout, Rows, Suppression};
 pub use order::{Page, first_rows};
 
 /// A query's one group of outputs, which has one chunk, and how to read it.
@@ -90,7 +90,6 @@ pub fn finish(
             encoding: Encoding::of(&value),
             digits: digits.get(&field.column).copied().or(value.ty().scale()).unwrap_or(0),
             has_mask: mask.is_some(),
-            lookup: field.lookup.clone(),
             counts_days: value.ty() == Type::Date,
         });
     }

@@ -3,7 +3,6 @@
 //! A secret bit marks each segment's first row. Rows that do not count may lie anywhere.
 
 mod blocks;
-mod by_kind;
 mod fold;
 mod frames;
 mod kinds;
@@ -21,10 +20,9 @@ use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 
 pub use blocks::Blocks;
-pub use by_kind::Kinds;
 pub use fold::Op;
 pub(crate) use lanes::Lanes;
-pub use regroup::{Boundaries, Regrouped};
+pub use regroup::Regrouped;
 pub use values::{Reach, aggregate, one_row, total_to};
 pub use windows::Partitions;
 

@@ -21,7 +21,7 @@ pub(crate) use encoding::{Clear, Encoding, numbers_of};
 pub(crate) use set::Set;
 
 /// One SQL value in each row of a table. Where it is NULL, its other wires mean nothing.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Value {
     /// Set where the value is NULL.
     pub null: Wire,
@@ -33,7 +33,7 @@ pub struct Value {
     possible: Option<Arc<Set>>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Form {
     /// An integer, a decimal's units, a date's days, or a Boolean. A stored date brings its year.
     Exact { number: Number, year: Option<Number> },

@@ -7,7 +7,7 @@ use trefoil_sql::{Comparison, Constant};
 use crate::lookup::{Flips, push_flip};
 
 /// A place in the order of one type.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Point {
     Start,
     Number(BigInt),
@@ -34,7 +34,7 @@ impl Point {
 }
 
 /// Ranges of values, by the ascending points at which they begin and end. NULL is in no set.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Set(Vec<Point>);
 
 impl Set {

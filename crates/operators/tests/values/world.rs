@@ -113,7 +113,7 @@ impl World {
         let columns: Vec<_> = self.columns.iter().copied().zip(0..).collect();
         let table = Table::stored(&mut c, &self.schema, &self.timeline.sizes, 0, &columns);
         let table = query(&mut c, &mut faults, table)?;
-        let field = |&column: &ColumnId| Field { name: "x".into(), column, declared: None, lookup: None };
+        let field = |&column: &ColumnId| Field { name: "x".into(), column, declared: None };
         let finished =
             finish(&mut c, &faults, &table, &shown.iter().map(field).collect::<Vec<_>>(), page, None);
         let graph = c.finish(&[(finished.shape, finished.wires.clone())]);

@@ -1,12 +1,10 @@
 //! The public sizes of tables between operators.
 
-use std::collections::BTreeMap;
-
 use trefoil_circuits::sort::would_shuffle;
 use trefoil_gates::Shape;
 use trefoil_gates::rows::Shuffles;
-use trefoil_operators::{Table, implies_subset};
-use trefoil_schema::{Extent, Schema, Sizes, Subset};
+use trefoil_operators::Table;
+use trefoil_schema::{Extent, Sizes};
 use trefoil_sql::{JoinKind, Rel};
 
 use super::{General, Side};
@@ -55,14 +53,13 @@ impl General<'_> {
         let mut stored_rows = 0;
         rel.walk(&mut |node| {
             if let Rel::Scan { .. } | Rel::Values { .. } = node {
-                stored_rows += max_rows(node, self.schema, self.sizes);
+                stored_rows += max_rows(node, self.sizes);
             } else if let Rel::Shared { .. } = node {
-                stored_rows +=
-                    max_rows(node, self.schema, self.sizes).min(self.sizes.table_rows.iter().sum());
+                stored_rows += max_rows(node, self.sizes).min(self.sizes.table_rows.iter().sum());
             }
         });
         Side {
-            rows: max_rows(rel, self.schema, self.sizes).clamp(1, table.shape.rows()),
+            rows: max_rows(rel, self.sizes).clamp(1, table.shape.rows()),
             stored_rows,
             table,
             rel: Some(rel),
@@ -110,30 +107,12 @@ impl General<'_> {
 }
 
 /// A bound on the rows of `rel` that holds whatever the data.
-fn max_rows(rel: &Rel, schema: &Schema, sizes: &Sizes) -> usize {
-    let mut shared = BTreeMap::new();
-    for source in rel.shared_relations() {
-        shared.insert(source.number, max_rows_given(&source.rel, schema, sizes, &shared));
-    }
-    max_rows_given(rel, schema, sizes, &shared)
-}
-
-/// The same, given the bounds of the `shared` relations.
-fn max_rows_given(rel: &Rel, schema: &Schema, sizes: &Sizes, shared: &BTreeMap<usize, usize>) -> usize {
-    let inputs: Vec<usize> =
-        rel.inputs().into_iter().map(|input| max_rows_given(input, schema, sizes, shared)).collect();
+fn max_rows(rel: &Rel, sizes: &Sizes) -> usize {
+    let inputs: Vec<usize> = rel.inputs().into_iter().map(|input| max_rows(input, sizes)).collect();
     match rel {
         Rel::Scan { table, .. } => sizes.table_rows[*table],
-        Rel::Filter { input, predicate } if let Rel::Scan { table, columns } = &**input => {
-            let has_rows = |subset: &&Subset| {
-                let column = &schema.tables[*table].columns[subset.column];
-                let mut tested = columns.iter().filter(|(_, number)| *number == subset.column);
-                tested.any(|&(id, _)| implies_subset(predicate, id, column, subset))
-            };
-            sizes.subsets_of(*table).filter(has_rows).map(|subset| subset.room).fold(inputs[0], usize::min)
-        }
         Rel::Values { rows, .. } => rows.len(),
-        Rel::Shared { source, .. } => shared[&source.number],
+        Rel::Shared { source, .. } => max_rows(&source.rel, sizes),
         Rel::Aggregate { keys, .. } if keys.is_empty() => 1,
         Rel::Sort { limit: Some(limit), .. } => inputs[0].min(usize::try_from(*limit).unwrap_or(usize::MAX)),
         Rel::UnionAll { .. } => inputs.into_iter().fold(0, usize::saturating_add),

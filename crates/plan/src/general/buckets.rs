@@ -2,7 +2,7 @@
 //! the rows have left the timeline. None of these ways takes a sort.
 
 use trefoil_circuits::histogram::has_enough_blocks;
-use trefoil_operators::{Grouping, KeyCount, KeyCounts, Table, Value, aggregate_listed_groups};
+use trefoil_operators::{Grouping, KeyCounts, Table, Value, aggregate_with_keys};
 use trefoil_sql::{Aggregate, Arithmetic, ColumnId, Function, Scalar, Type};
 
 use super::General;
@@ -39,9 +39,9 @@ impl General<'_> {
             let (flag, is_counted) =
                 (self.ids.fresh(Type::Boolean), self.c.and(is_taken, !table.columns[&patient].null));
             table.columns.insert(flag, Value::boolean(is_counted));
-            counts.push(KeyCount { id, flag, is_exact: false });
+            counts.push((id, flag));
         }
-        aggregate_listed_groups(
+        aggregate_with_keys(
             self.c,
             self.faults,
             &table,

@@ -9,7 +9,7 @@ use trefoil_sql::{Aggregate, ColumnId, Function, Scalar, Type};
 
 use super::{General, Side};
 
-/// Telling so many groups apart in each run costs as much as a sort of all the table's rows.
+/// With more groups, telling them apart in each run costs more than a sort of all the table's rows.
 const MAX_GROUPS: usize = 2000;
 
 impl General<'_> {
@@ -46,13 +46,16 @@ impl General<'_> {
     ) -> Option<Value> {
         let (table, argument) = (&input.table, aggregate.argument.as_column()?);
         let keys: Vec<Value> = keys.iter().map(|key| table.columns[key].clone()).collect();
-        // A table that is mostly padding is better compacted and sorted.
-        Grouping::size_of(&keys)
-            .filter(|&groups| groups.min(MAX_GROUPS / 2) * table.shape.rows() <= MAX_GROUPS * input.rows)?;
+        Grouping::size_of(&keys).filter(|&groups| groups * table.shape.rows() <= MAX_GROUPS * input.rows)?;
         let (runs, groups) = (self.known_runs(table, argument)?, Grouping::new(self.c, &keys)?);
         let is_taken = table.predicate(self.c, self.faults, &aggregate.filter);
         let rows = word::all(self.c, &[table.valid, is_taken, !table.columns[&argument].null]);
-        runs.first_of_kind(self.c, Direction::Backward, rows, groups.code(), groups.size())
-            .map(Value::boolean)
+        Some(Value::boolean(runs.first_of_kind(
+            self.c,
+            Direction::Backward,
+            rows,
+            groups.code(),
+            groups.size(),
+        )))
     }
 }

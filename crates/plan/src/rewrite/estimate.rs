@@ -9,8 +9,6 @@ use super::block::Block;
 
 pub struct Estimates {
     table_rows: Vec<usize>,
-    /// The rows of each shared relation, by its number.
-    shared_rows: BTreeMap<usize, u128>,
     /// How many values each stored column is taken to have.
     values: BTreeMap<ColumnId, u128>,
 }
@@ -36,12 +34,7 @@ impl Estimates {
                     .insert(id, tables.map(|table| sizes.table_rows[table] as u128).fold(domain, u128::min));
             }
         });
-        let mut estimates =
-            Estimates { table_rows: sizes.table_rows.clone(), values, shared_rows: BTreeMap::new() };
-        for source in rel.shared_relations() {
-            estimates.shared_rows.insert(source.number, estimates.rows(&source.rel));
-        }
-        estimates
+        Estimates { table_rows: sizes.table_rows.clone(), values }
     }
 
     /// How many rows `rel` is padded to, if its joins follow foreign keys.
@@ -50,7 +43,7 @@ impl Estimates {
         match rel {
             Rel::Scan { table, .. } => self.table_rows[*table] as u128,
             Rel::Values { rows, .. } => rows.len() as u128,
-            Rel::Shared { source, .. } => self.shared_rows[&source.number],
+            Rel::Shared { source, .. } => self.rows(&source.rel),
             Rel::Aggregate { input, keys, .. } => {
                 let values = keys.iter().map(|key| self.values.get(key).copied().unwrap_or(u128::MAX));
                 values.fold(1, u128::saturating_mul).min(self.rows(input))

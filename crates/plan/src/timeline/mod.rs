@@ -19,10 +19,9 @@ mod rules;
 mod translate;
 
 use trefoil_operators::Table;
-use trefoil_sql::{ColumnSet, Materialization, Rel, SharedRel};
+use trefoil_sql::{ColumnSet, Rel};
 
 use crate::lower::Lowering;
-use crate::stored::{Outputs, TableLayout};
 pub(crate) use obstacle::Obstacle;
 use translate::{Buckets, Translator};
 
@@ -43,22 +42,13 @@ pub(crate) fn lower(lowering: &mut Lowering<'_>, rel: &Rel, needed: &ColumnSet) 
     table
 }
 
-/// The planes that hold the rows of `source`, if each is a row of a timeline or a key's.
-pub(crate) fn store(lowering: &mut Lowering<'_>, source: &SharedRel) -> Planned<(Outputs, TableLayout)> {
-    let Materialization::Stored { places, .. } = &source.mode else { unreachable!("it is to be stored") };
-    let (plan, parameters, branches) =
-        Translator::new(lowering, &source.rel, Buckets::Keys)?.plan_storage(source, places)?;
-    plan.emit_storage(lowering, parameters, branches)
-}
-
 fn plan_and_emit(
     lowering: &mut Lowering<'_>,
     rel: &Rel,
     needed: &ColumnSet,
     buckets: Buckets,
 ) -> Planned<Table> {
-    let (plan, parameters) =
-        Translator::new(lowering, rel, buckets)?.plan(&buckets.chosen_in(rel), needed)?;
+    let (plan, parameters) = Translator::new(lowering, rel)?.plan(&buckets.chosen_in(rel), needed)?;
     let table = plan.emit(lowering, parameters)?;
     if lowering.options.prints_plans {
         lowering.printed_plans.push(plan.display(lowering.schema));

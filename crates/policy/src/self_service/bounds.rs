@@ -91,9 +91,7 @@ impl Bounds {
             Rel::Filter { predicate, .. } => {
                 return predicate.conjuncts().iter().for_each(|term| self.narrow(term));
             }
-            Rel::Shared { columns, .. } => {
-                columns.iter().map(|&(id, own)| (id, self.of(&own.into()))).collect()
-            }
+            Rel::Shared { .. } => unreachable!("the policy is given copies"),
             Rel::Values { .. } | Rel::Join { .. } | Rel::Sort { .. } => Vec::new(),
         };
         self.0.extend(made);

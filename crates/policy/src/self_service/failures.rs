@@ -12,7 +12,7 @@ use crate::Result;
 
 /// What is known to be safe to compute with.
 #[derive(Default)]
-pub(crate) struct Failures {
+pub(super) struct Failures {
     /// The columns that are never zero.
     never_zero: ColumnSet,
     /// The stored columns whose domain has no negative number.
@@ -24,24 +24,22 @@ pub(crate) struct Failures {
 impl Failures {
     /// Checks a node that reads or makes rows.
     pub fn check(&mut self, node: &Rel, schema: &Schema) -> Result<()> {
-        if let Some((what, instead)) = self.find(node) {
-            return Err(needs_steward(what, instead));
-        }
-        self.note_safe_columns(node, schema);
-        Ok(())
-    }
-
-    /// What in `node` could fail, and what to write instead.
-    pub fn find(&self, node: &Rel) -> Option<(String, &'static str)> {
         if let Rel::Join { kind: JoinKind::Single, .. } = node {
-            let what = "a scalar subquery that could fail on one patient's second row";
-            return Some((what.to_owned(), "make it an aggregate, or give it ORDER BY and LIMIT 1"));
+            let instead = "make it an aggregate, or give it ORDER BY and LIMIT 1";
+            return Err(needs_steward(
+                "a scalar subquery that could fail on one patient's second row",
+                instead,
+            ));
         }
         let mut failure = None;
         for scalar in node.scalars() {
             scalar.walk(&mut |part| failure = failure.or(self.failure(part)));
         }
-        failure.map(|(what, instead)| (format!("{what} that could fail on one patient's row"), instead))
+        if let Some((what, instead)) = failure {
+            return Err(needs_steward(format!("{what} that could fail on one patient's row"), instead));
+        }
+        self.note_safe_columns(node, schema);
+        Ok(())
     }
 
     /// How the operator at the top of `scalar` could fail, and what to write instead.
@@ -136,12 +134,6 @@ impl Failures {
                         .extend(matches!(domain, Domain::Range { min: 0.., .. }).then_some(id));
                     self.years
                         .extend(matches!(domain, Domain::Range { min: 1.., max: ..=9999 }).then_some(id));
-                }
-            }
-            Rel::Shared { columns, .. } => {
-                for safe in [&mut self.never_zero, &mut self.never_negative, &mut self.years] {
-                    let known: Vec<_> = columns.iter().filter(|(_, own)| safe.contains(own)).collect();
-                    safe.extend(known.into_iter().map(|(id, _)| id));
                 }
             }
             Rel::Filter { predicate, .. } => {

@@ -53,7 +53,7 @@ impl<'a> Identifiers<'a> {
             Rel::UnionAll { columns, .. } => {
                 each(columns, |sources| self.one_of(&Vec::from_iter(sources.iter().map(|&id| id.into()))))?
             }
-            Rel::Shared { columns, .. } => each(columns, |own| Ok(self.0.get(own).copied()))?,
+            Rel::Shared { .. } => unreachable!("the policy is given copies"),
             Rel::Values { .. } | Rel::Filter { .. } | Rel::Join { .. } | Rel::Sort { .. } => Vec::new(),
         };
         if let Rel::Filter { predicate: condition, .. } | Rel::Join { on: condition, .. } = node {

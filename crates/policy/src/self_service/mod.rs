@@ -8,7 +8,6 @@ mod bounds;
 mod failures;
 mod identifiers;
 
-use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use trefoil_schema::{Privacy, Schema};
@@ -16,7 +15,7 @@ use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, JoinKind, Rel, SqlErro
 
 use crate::{Result, refusal};
 use bounds::Bounds;
-pub(crate) use failures::Failures;
+use failures::Failures;
 use identifiers::Identifiers;
 
 /// The most values that one key may have: enough for a formulary or for months, and too few for days.
@@ -24,13 +23,8 @@ const MAX_KEY_VALUES: f64 = 4096.0;
 
 /// Refuses `rel` unless it is on the allow-list.
 pub(crate) fn check(rel: &Rel, schema: &Schema) -> Result<()> {
-    let (identifiers, failures, bounds, shared) = Default::default();
-    let mut list = AllowList { schema, identifiers, failures, bounds, shared };
-    for source in rel.shared_relations() {
-        let kind = list.relation(&source.rel)?;
-        list.shared.insert(source.number, kind);
-    }
-    list.relation(rel).map(drop)
+    let (identifiers, failures, bounds) = Default::default();
+    AllowList { schema, identifiers, failures, bounds }.relation(rel).map(drop)
 }
 
 /// A refusal that says how to stay within self-service, and what to ask for otherwise.
@@ -55,16 +49,12 @@ struct AllowList<'a> {
     identifiers: Identifiers<'a>,
     failures: Failures,
     bounds: Bounds,
-    /// What each shared relation is, by its number.
-    shared: BTreeMap<usize, Kind>,
 }
 
 impl AllowList<'_> {
     fn relation(&mut self, node: &Rel) -> Result<Kind> {
-        let inputs = match node {
-            Rel::Shared { source, .. } => vec![self.shared[&source.number]],
-            _ => node.inputs().into_iter().map(|input| self.relation(input)).collect::<Result<Vec<_>>>()?,
-        };
+        let inputs =
+            node.inputs().into_iter().map(|input| self.relation(input)).collect::<Result<Vec<_>>>()?;
         if !inputs.contains(&Kind::Rows) && !matches!(node, Rel::Scan { .. }) {
             return of_cells(node);
         }
@@ -85,7 +75,7 @@ impl AllowList<'_> {
     fn of_rows(&self, node: &Rel) -> Result<Kind> {
         match node {
             Rel::Scan { table, columns } => self.scan(*table, columns)?,
-            Rel::Filter { .. } | Rel::Project { .. } | Rel::UnionAll { .. } | Rel::Shared { .. } => {}
+            Rel::Filter { .. } | Rel::Project { .. } | Rel::UnionAll { .. } => {}
             Rel::Join { right, on, .. } if self.identifiers.link(on, &right.columns()) => {}
             Rel::Join { .. } => {
                 return Err(needs_steward(
@@ -108,6 +98,7 @@ impl AllowList<'_> {
                 return Ok(Kind::Cells);
             }
             Rel::Sort { offset: 0, limit: None, .. } => {}
+            Rel::Shared { .. } => unreachable!("the policy is given copies"),
             Rel::Sort { .. } | Rel::Values { .. } => {
                 return Err(needs_steward(
                     "LIMIT or OFFSET on rows; only aggregates may leave",

@@ -2,40 +2,54 @@
 //!
 //! Clients ask with SQL of every kind, so the catalog is a real database in memory.
 
-mod functions;
 mod translate;
 
+use std::collections::HashMap;
+
 use pgwire::api::Type as PgType;
+use regex_lite::Regex;
+use rusqlite::functions::FunctionFlags;
 use rusqlite::types::Value;
 use rusqlite::{Connection, params};
-use trefoil_client::tables::Table;
 use trefoil_operators::{Heading, Kind, Rows};
 use trefoil_schema::{Datum, Schema, Type};
 
 use crate::error::{Error, NOT_SUPPORTED};
-use crate::settings::Settings;
 use crate::values;
 use crate::views::View;
 use translate::{Translation, translate};
 
+/// The PostgreSQL whose catalog this is a part of.
+pub const SERVER_VERSION: &str = "15.0";
 /// Where PostgreSQL begins to number a user's tables.
 const FIRST_OID: i64 = 16_384;
 
+/// The functions whose value is the same for all arguments. `None` is NULL.
+const CONSTANT_FUNCTIONS: [(&str, Option<&str>); 14] = [
+    ("version", Some(concat!("PostgreSQL 15.0 (Trefoil ", env!("CARGO_PKG_VERSION"), ")"))),
+    ("current_schema", Some("public")),
+    ("current_database", Some("trefoil")),
+    ("pg_get_userbyid", Some("trefoil")),
+    ("pg_table_is_visible", Some("1")),
+    ("pg_type_is_visible", Some("1")),
+    ("pg_collation_is_visible", Some("1")),
+    ("current_setting", None),
+    ("pg_get_expr", None),
+    ("pg_get_constraintdef", None),
+    ("pg_get_serial_sequence", None),
+    ("pg_get_indexdef", None),
+    ("obj_description", None),
+    ("col_description", None),
+];
+
 /// The answer to `sql`, or `None` if it is not a question about the catalog.
-pub fn answer(
-    sql: &str,
-    schema: &Schema,
-    settings: &Settings,
-    own: impl FnOnce() -> Result<(Vec<View>, Vec<Table>), Error>,
-) -> Option<Result<Rows, Error>> {
+pub fn answer(sql: &str, schema: &Schema, views: &[View]) -> Option<Result<Rows, Error>> {
     let unsupported =
         |error| Error::new(NOT_SUPPORTED, format!("this query of the catalog is not supported: {error}"));
     Some(match translate(sql)? {
-        Translation::Sqlite { sql, kinds } => own().and_then(|(views, tables)| {
-            build(schema, &views, &tables, settings)
-                .and_then(|it| select(&it, &sql, &kinds))
-                .map_err(unsupported)
-        }),
+        Translation::Sqlite(sql) => {
+            build(schema, views).and_then(|it| select(&it, &sql)).map_err(unsupported)
+        }
         Translation::NoRows(names) => Ok(Rows {
             suppression: None,
             columns: names.into_iter().map(|name| Heading { name, kind: Kind::Text }).collect(),
@@ -45,12 +59,7 @@ pub fn answer(
 }
 
 /// It is made for each question, since another connection may have changed the views.
-fn build(
-    schema: &Schema,
-    views: &[View],
-    own_tables: &[Table],
-    settings: &Settings,
-) -> rusqlite::Result<Connection> {
+fn build(schema: &Schema, views: &[View]) -> rusqlite::Result<Connection> {
     let tables = schema.all_tables().map(|table| {
         let columns = table.columns.iter().map(|it| (&it.name, type_and_modifier(it.ty), !it.nullable));
         (&table.name, "r", columns.collect::<Vec<_>>())
@@ -59,17 +68,9 @@ fn build(
         let columns = view.columns.iter().map(|it| (&it.name, (values::type_of(it.kind), -1), false));
         (&view.name, "v", columns.collect())
     });
-    let own_tables = own_tables.iter().filter(|table| table.name.schema.is_none()).map(|table| {
-        let headings = table.columns.iter().map(|column| &column.heading);
-        (
-            &table.name.table,
-            "r",
-            headings.map(|it| (&it.name, (values::type_of(it.kind), -1), false)).collect(),
-        )
-    });
     let database = Connection::open_in_memory()?;
     database.execute_batch(include_str!("tables.sql"))?;
-    for ((name, kind, columns), oid) in tables.chain(views).chain(own_tables).zip(FIRST_OID..) {
+    for ((name, kind, columns), oid) in tables.chain(views).zip(FIRST_OID..) {
         database.execute(
             "INSERT INTO pg_class (oid, relname, relkind) VALUES (?, ?, ?)",
             params![oid, name, kind],
@@ -82,10 +83,7 @@ fn build(
             )?;
         }
     }
-    for (name, value) in settings.all() {
-        database.execute("INSERT INTO pg_settings (name, setting) VALUES (?, ?)", params![name, value])?;
-    }
-    functions::add(&database, settings)?;
+    add_functions(&database)?;
     database.execute_batch(include_str!("derived.sql"))?;
     Ok(database)
 }
@@ -106,17 +104,49 @@ fn type_and_modifier(ty: Type) -> (PgType, i64) {
     }
 }
 
-fn select(database: &Connection, sql: &str, kinds: &[Option<Kind>]) -> rusqlite::Result<Rows> {
+fn add_functions(database: &Connection) -> rusqlite::Result<()> {
+    let flags = FunctionFlags::SQLITE_DETERMINISTIC;
+    for (name, value) in CONSTANT_FUNCTIONS {
+        database.create_scalar_function(name, -1, flags, move |_| Ok(value))?;
+    }
+    database.create_scalar_function("regexp", 2, flags, |call| {
+        let pattern = Regex::new(&call.get::<String>(0)?)
+            .map_err(|error| rusqlite::Error::UserFunctionError(error.into()))?;
+        Ok(call.get::<Option<String>>(1)?.map(|text| pattern.is_match(&text)))
+    })?;
+    let mut types = database.prepare("SELECT oid, sql_name FROM pg_type")?;
+    let names = types
+        .query_map([], |row| Ok((row.get(0)?, row.get(1)?)))?
+        .collect::<Result<HashMap<u32, String>, _>>()?;
+    let oids: HashMap<String, u32> = names.iter().map(|(&oid, name)| (name.clone(), oid)).collect();
+    database.create_scalar_function("to_regtype", 1, flags, move |call| {
+        Ok(oids.get(&call.get::<String>(0)?).copied())
+    })?;
+    database.create_scalar_function("format_type", 2, flags, move |call| {
+        let oid = call.get::<Option<u32>>(0)?.unwrap_or(0);
+        Ok(names.get(&oid).map(|name| {
+            match call.get::<i64>(1).ok().filter(|modifier| *modifier >= 4).map(|modifier| modifier - 4) {
+                Some(packed) if oid == PgType::NUMERIC.oid() => {
+                    format!("{name}({},{})", packed >> 16, packed & 0xFFFF)
+                }
+                Some(length) => format!("{name}({length})"),
+                None => name.clone(),
+            }
+        }))
+    })
+}
+
+fn select(database: &Connection, sql: &str) -> rusqlite::Result<Rows> {
     let mut statement = database.prepare(sql)?;
-    let heading = |(index, column): (usize, rusqlite::Column<'_>)| {
+    let heading = |column: rusqlite::Column<'_>| {
         let kind = match column.decl_type() {
             Some("BOOLEAN") => Kind::Boolean,
             Some("INTEGER") => Kind::Integer,
-            _ => kinds.get(index).copied().flatten().unwrap_or(Kind::Text),
+            _ => Kind::Text,
         };
         Heading { name: column.name().to_owned(), kind }
     };
-    let mut columns: Vec<Heading> = statement.columns().enumerate().map(heading).collect();
+    let mut columns: Vec<Heading> = statement.columns().map(heading).collect();
     let values = statement.query_map([], |row| (0..columns.len()).map(|index| row.get(index)).collect());
     let values: Vec<Vec<Value>> = values?.collect::<Result<_, _>>()?;
     // An expression has no declared type, so its values tell.

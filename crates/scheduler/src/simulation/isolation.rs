@@ -55,39 +55,6 @@ fn a_sort_alone_has_all_the_memory_and_gives_way_at_once() {
 }
 
 #[test]
-fn a_brief_long_query_borrows_idle_memory_and_a_sort_does_not() {
-    let peak_share = |long: &Arc<GraphSummary>| {
-        let mut world = World::new([2; PARTIES]);
-        ask(&mut world, &scan(8, 5));
-        let job = world.submit(long, researcher("bo"));
-        // Its first wave of tasks.
-        world.run_for(Duration::from_millis(300));
-        let share = world.peak_bytes as f64 / CAPACITY.memory_bytes as f64;
-        assert!(world.priorities[&job].is_long);
-        world.finish(job);
-        share
-    };
-    let [brief, longer] = [1, 12].map(|pieces| peak_share(&sort(64, pieces, 300)));
-    assert!(0.75 < brief && brief <= 0.9 && longer <= 0.6, "{brief} and {longer}");
-}
-
-#[test]
-fn a_sort_stands_back_just_while_a_short_query_runs() {
-    let mut world = World::new([2; PARTIES]);
-    ask(&mut world, &scan(8, 5));
-    let sort = world.submit(&sort(64, 12, 300), researcher("bo"));
-    let stands_back = |world: &mut World| {
-        world.run_for(Duration::from_millis(200));
-        world.priorities[&sort].stands_back
-    };
-    assert!(!stands_back(&mut world));
-    let query = world.submit(&scan_keeping(72, 40, [8, 0]), researcher("ada"));
-    assert!(stands_back(&mut world));
-    world.finish(query);
-    assert!(!stands_back(&mut world));
-}
-
-#[test]
 fn an_endless_stream_of_cheap_queries_starves_nothing() {
     let (mut world, cheap) = (World::new([1; PARTIES]), scan_keeping(16, 100, [1, 0]));
     let mut stream: Vec<_> = (0..6).map(|_| world.submit(&cheap, researcher("ada"))).collect();

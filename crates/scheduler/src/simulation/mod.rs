@@ -2,7 +2,6 @@
 
 mod isolation;
 mod links;
-mod scale;
 mod world;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +15,7 @@ use trefoil_protocol::schedule::{Report, StoreRoom, WorkerId};
 use trefoil_protocol::summary::{GraphSummary, TaskCost};
 use trefoil_wire::PARTIES;
 
-use self::world::{CAPACITY, STEP, World};
+use self::world::{CAPACITY, World};
 
 const MIB: u64 = 1 << 20;
 
@@ -139,18 +138,6 @@ fn a_slow_worker_is_passed_and_then_given_less() {
 }
 
 #[test]
-fn a_worker_that_was_slow_gets_its_chunks_back() {
-    let (mut world, summary) = (World::new([16; PARTIES]), scan(128, 60));
-    let slow = worker(&world, 1, 2);
-    world.machines[1].get_mut(&slow).unwrap().handicap = 9;
-    (0..4).for_each(|_| _ = ask(&mut world, &summary));
-    world.machines[1].get_mut(&slow).unwrap().handicap = 0;
-    world.run_for(Duration::from_secs(240));
-    let (job, _) = ask(&mut world, &summary);
-    assert!(shares(&world, job)[&slow] >= 14);
-}
-
-#[test]
 fn a_new_worker_gets_its_share() {
     let (mut world, summary) = (World::new([2; PARTIES]), scan(72, 20));
     ask(&mut world, &summary);
@@ -270,7 +257,6 @@ fn for_each_seed(usual_count: u64, run: fn(u64, &[Arc<GraphSummary>])) {
 fn storm(seed: u64, outlines: &[Arc<GraphSummary>], more: fn(&mut World, &mut StdRng)) {
     let mut random = StdRng::seed_from_u64(seed);
     let mut world = World::new(std::array::from_fn(|_| random.random_range(1..5)));
-    world.checks_passes = true;
     let mut jobs = Vec::new();
     for _ in 0..30 {
         let (party, place) = (random.random_range(0..PARTIES), random.random_range(0..1000));
@@ -308,8 +294,6 @@ fn storm(seed: u64, outlines: &[Arc<GraphSummary>], more: fn(&mut World, &mut St
             .for_each(|placed| *tries.entry(placed.name.task).or_default() += 1);
         assert!(tries.values().all(|&tries| tries <= 32), "the parties would have refused so many tries");
     }
-    world.run_for(4 * STEP);
-    assert!(world.scheduler.fleet.is_idle(), "a worker is charged for a job that has ended");
 }
 
 #[test]

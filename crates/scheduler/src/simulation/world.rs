@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use trefoil_protocol::job::{Class, JobId};
 use trefoil_protocol::links::{ImpairedLink, Impairment, Target};
-use trefoil_protocol::schedule::{AttemptName, Capacity, Member, Opened, Placement, Progress, WorkerId};
+use trefoil_protocol::schedule::{Capacity, Member, Opened, Progress, WorkerId};
 use trefoil_protocol::summary::GraphSummary;
 use trefoil_store::Digest;
 use trefoil_wire::{PARTIES, Party};
@@ -60,11 +60,7 @@ pub struct World {
     /// The most that checkpoints took at once.
     pub peak_stored_bytes: u64,
     pub priorities: BTreeMap<JobId, Priority>,
-    /// Whether each pass is checked against one that looks at everything.
-    pub checks_passes: bool,
-    /// The real time that the scheduler has taken, in all and in its longest pass.
-    pub scheduler_time: [Duration; 2],
-    pub scheduler: Scheduler,
+    scheduler: Scheduler,
     attempts: BTreeMap<Key, Real>,
     reports: Vec<(Party, Report)>,
     commands: Vec<SchedulerCommand>,
@@ -85,8 +81,6 @@ impl World {
             peak_bytes,
             peak_stored_bytes: 0,
             priorities: BTreeMap::new(),
-            checks_passes: false,
-            scheduler_time: Default::default(),
             scheduler: Scheduler::new(0),
             attempts,
             reports,
@@ -244,10 +238,9 @@ impl World {
     pub fn step(&mut self) {
         self.now += STEP;
         std::mem::take(&mut self.commands).into_iter().for_each(|order| self.apply(order));
-        let began = Instant::now();
         for (party, report) in std::mem::take(&mut self.reports) {
-            if party == SCHEDULING_PARTY && matches!(report, Report::Hello { .. } | Report::Opened(_)) {
-                for (&id, job) in self.jobs.iter().filter(|(_, job)| job.took.is_none()) {
+            for (&id, job) in self.jobs.iter().filter(|(_, job)| job.took.is_none()) {
+                if party == SCHEDULING_PARTY && matches!(report, Report::Hello { .. } | Report::Opened(_)) {
                     self.scheduler.describe(id, job.summary.clone(), job.class.clone(), self.now);
                 }
             }
@@ -256,12 +249,6 @@ impl World {
         if !self.away.contains(&SCHEDULING_PARTY) {
             self.commands = self.scheduler.commands(self.now);
             self.commands.push(self.scheduler.heartbeat(self.now));
-        }
-        let ([total, longest], pass) = (self.scheduler_time, began.elapsed());
-        self.scheduler_time = [total + pass, longest.max(pass)];
-        if self.checks_passes && self.scheduler.is_ready() && !self.away.contains(&SCHEDULING_PARTY) {
-            let Scheduler { jobs, fleet, .. } = &mut self.scheduler;
-            jobs.iter_mut().for_each(|(&id, job)| job.assert_up_to_date(id, fleet));
         }
         self.miss_heartbeats();
         self.probe_links();

@@ -231,18 +231,10 @@ impl Binder<'_> {
     }
 
     fn any(&mut self, left: Expr, op: &BinaryOperator, right: Expr) -> Result<Expr> {
-        if let Expr::Subquery(query) = right {
-            return self.subquery(&format!("any {op}"), *query, row(left));
-        }
-        match arrays::elements(&right) {
-            None => self.refuse("ANY or ALL of anything but a subquery or an array", right.span()),
-            Some(elements) if elements.is_empty() => self.expr(Expr::value(Value::Boolean(false))),
-            Some(elements) if *op == BinaryOperator::Eq => self.in_list(left, elements),
-            Some(elements) => {
-                let tests =
-                    elements.into_iter().map(|element| self.binary(left.clone(), op.clone(), element));
-                Ok(call("or", tests.collect::<Result<Vec<_>>>()?))
-            }
+        match right {
+            Expr::Subquery(query) => self.subquery(&format!("any {op}"), *query, row(left)),
+            Expr::Array(array) if *op == BinaryOperator::Eq => self.in_list(left, array.elem),
+            other => self.refuse("ANY or ALL of anything but a subquery", other.span()),
         }
     }
 
@@ -292,14 +284,6 @@ impl Binder<'_> {
             Interval { fields: None, .. } => ("interval", None),
             _ => return self.refuse(format!("the type {to}"), value.span()),
         };
-        // Afterwards a `double precision` could not be told from a `real`, or from the outcome of rounded arithmetic.
-        if let (
-            "as text",
-            Expr::Cast { expr, data_type: DoublePrecision | Float8 | Float(ExactNumberInfo::None), .. },
-        ) = (name, bare(&value))
-        {
-            return self.call("as double text", [(**expr).clone()].into_iter().chain(parameter));
-        }
         self.call(name, [value].into_iter().chain(parameter))
     }
 }

@@ -145,8 +145,10 @@ impl Binder<'_> {
         may_be_common: bool,
         span: Span,
     ) -> Result<(String, Vec<String>)> {
-        if may_be_common && let Some(found) = self.use_common_table(name)? {
-            return Ok(found);
+        if let Some(cte) = self.ctes.iter().rfind(|cte| may_be_common && cte.name == name) {
+            let found = (cte.bound.clone(), cte.columns.clone());
+            self.shared_uses += cte.shared_uses;
+            return self.add_weight(cte.weight).map(|()| found);
         }
         let Some(table) = self.schema.all_tables().find(|table| table.name == name) else {
             let known = self

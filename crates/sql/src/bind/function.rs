@@ -52,7 +52,7 @@ impl Binder<'_> {
         if !known().any(|known| known == name) {
             let error = SqlError::unsupported(format!("the function {name}")).at(span, self.text);
             return Err(if name == "now" || name.starts_with("current_") {
-                error.help("write the date out, or CURRENT_DATE, since the three parties must agree on it")
+                error.help("write the date out, since the three parties must agree on it")
             } else {
                 suggest(error, name, known())
             });

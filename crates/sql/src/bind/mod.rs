@@ -7,8 +7,6 @@
 //! - every selected column has a name of its own, which nothing but ORDER BY mentions (this file);
 //! - every operator is a function call, so that different expressions never print alike (`expr`).
 
-mod arrays;
-mod ctes;
 mod expr;
 mod from;
 mod function;
@@ -24,10 +22,7 @@ use datafusion_sql::sqlparser::ast::*;
 use datafusion_sql::sqlparser::tokenizer::Span;
 use trefoil_schema::Schema;
 
-use crate::catalog::SharedQuery;
 use crate::{MAX_DEPTH, SqlError};
-pub use arrays::array_elements;
-use ctes::CommonTable;
 use expr::{call, heading};
 use scope::{Scope, fold, quoted};
 
@@ -36,32 +31,24 @@ type Result<T> = std::result::Result<T, SqlError>;
 /// The most nodes that a query may have once its small CTEs and its aliases are copied to where they are used.
 const MAX_WEIGHT: usize = 200_000;
 /// What a table counts as.
-const TABLE_WEIGHT: usize = MAX_WEIGHT / 1500;
+const TABLE_WEIGHT: usize = MAX_WEIGHT / 500;
+/// A CTE of more nodes is not copied.
+const MAX_COPIED_WEIGHT: usize = 16 * TABLE_WEIGHT;
+/// The most uses of such CTEs, with the uses within each counted again. Some passes do go through them all.
+const MAX_SHARED_USES: usize = 4096;
 
 /// What is known of a query once it is bound.
 pub(crate) struct BoundQuery {
     /// The headings of its columns.
     pub headings: Vec<String>,
-    /// The CTEs that have been taken out of it. Each comes after those that it reads.
-    pub shared: Vec<SharedQuery>,
+    /// The names that it now has for the CTEs that are not to be copied.
+    pub shared: BTreeSet<String>,
 }
 
 /// Respells `query`.
 pub(crate) fn bind(query: &mut Query, schema: &Schema, text: &str) -> Result<BoundQuery> {
-    let (scopes, ctes, ctes_read, shared, shared_weight, depth, weight) = Default::default();
-    let outermost_read = usize::MAX;
-    let mut binder = Binder {
-        schema,
-        text,
-        scopes,
-        ctes,
-        ctes_read,
-        outermost_read,
-        shared,
-        shared_weight,
-        depth,
-        weight,
-    };
+    let (scopes, ctes, shared) = Default::default();
+    let mut binder = Binder { schema, text, scopes, ctes, shared, shared_uses: 0, depth: 0, weight: 0 };
     Ok(BoundQuery { headings: binder.query(query)?, shared: binder.shared })
 }
 
@@ -71,14 +58,19 @@ struct Binder<'a> {
     /// One for each enclosing SELECT, the innermost last.
     scopes: Vec<Scope>,
     ctes: Vec<CommonTable>,
-    /// The places in `ctes` of those that the CTE in hand reads.
-    ctes_read: BTreeSet<usize>,
-    /// The place in `scopes` of the outermost SELECT whose row it reads.
-    outermost_read: usize,
-    shared: Vec<SharedQuery>,
-    shared_weight: usize,
+    shared: BTreeSet<String>,
+    shared_uses: usize,
     depth: usize,
     weight: usize,
+}
+
+struct CommonTable {
+    name: String,
+    bound: String,
+    columns: Vec<String>,
+    /// What each use of it adds to the query.
+    weight: usize,
+    shared_uses: usize,
 }
 
 /// One column of a select list, respelled.
@@ -108,7 +100,11 @@ impl Binder<'_> {
 
     fn add_weight(&mut self, weight: usize) -> Result<()> {
         self.weight += weight;
-        if self.weight > MAX_WEIGHT || self.depth > MAX_DEPTH { Err(SqlError::too_complex()) } else { Ok(()) }
+        if self.weight > MAX_WEIGHT || self.shared_uses > MAX_SHARED_USES || self.depth > MAX_DEPTH {
+            Err(SqlError::too_complex())
+        } else {
+            Ok(())
+        }
     }
 
     /// Does `work` one level deeper.
@@ -132,7 +128,9 @@ impl Binder<'_> {
         fetch_as_limit(query);
 
         let outer_ctes = self.ctes.len();
-        self.common_tables(query)?;
+        for cte in query.with.iter_mut().flat_map(|with| &mut with.cte_tables) {
+            self.common_table(cte)?;
+        }
         let order = match &mut query.order_by {
             Some(OrderBy { kind: OrderByKind::Expressions(order), interpolate: None }) => {
                 order.as_mut_slice()
@@ -142,8 +140,25 @@ impl Binder<'_> {
         };
         let names = self.body(&mut query.body, order)?;
         self.ctes.truncate(outer_ctes);
-        self.ctes_read.retain(|&read| read < outer_ctes);
         Ok(names)
+    }
+
+    fn common_table(&mut self, cte: &mut Cte) -> Result<()> {
+        let (weight_before, uses_before) = (self.weight, self.shared_uses);
+        let columns = self.nested(|this| this.query(&mut cte.query))?;
+        let columns = self.renamed(columns, &std::mem::take(&mut cte.alias.columns))?;
+        // DataFusion does not let one CTE hide another.
+        let (name, mut bound) = (fold(&cte.alias.name), format!("with {}", self.ctes.len()));
+        let (mut weight, mut shared_uses) = (self.weight - weight_before, self.shared_uses - uses_before);
+        // One inside a SELECT may read its row.
+        if weight >= MAX_COPIED_WEIGHT && self.scopes.is_empty() {
+            bound = format!("shared {}", self.shared.len());
+            self.shared.insert(bound.clone());
+            (weight, shared_uses) = (TABLE_WEIGHT, shared_uses + 1);
+        }
+        (cte.alias.name, cte.materialized) = (quoted(&bound, cte.alias.name.span), None);
+        self.ctes.push(CommonTable { name, bound, columns, weight, shared_uses });
+        Ok(())
     }
 
     fn body(&mut self, body: &mut SetExpr, order: &mut [OrderByExpr]) -> Result<Vec<String>> {

@@ -80,13 +80,10 @@ impl Binder<'_> {
             [] => unreachable!("a name has a part"),
         };
         let mut known = Vec::new();
-        for (level, scope) in self.scopes.iter().enumerate().rev() {
+        for scope in self.scopes.iter().rev() {
             let visible = scope.columns.iter().filter(|column| column.is_in(table.as_deref()));
             match visible.clone().filter(|column| column.name == name).collect::<Vec<_>>()[..] {
-                [column] => {
-                    self.outermost_read = self.outermost_read.min(level);
-                    return Ok(column.expr(span));
-                }
+                [column] => return Ok(column.expr(span)),
                 [] => known.extend(visible.map(|column| column.name.as_str())),
                 _ => {
                     let error = SqlError::new(format!("more than one table here has a column {name}"));
@@ -131,8 +128,7 @@ impl Binder<'_> {
         let parts: Vec<String> = name.0.iter().filter_map(|part| part.as_ident().map(fold)).collect();
         match parts.as_slice() {
             [only] => Ok(only.clone()),
-            // A network has one schema, under whatever name a researcher's tools know it.
-            [_, last] | [_, _, last] => Ok(last.clone()),
+            [schema, last] if ["public", "pg_catalog"].contains(&schema.as_str()) => Ok(last.clone()),
             _ => self.reject(format!("there is no {name}"), name.span()),
         }
     }

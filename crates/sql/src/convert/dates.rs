@@ -64,12 +64,7 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
                         (_, "epoch" | "second") => NumberType::VaryingNumeric,
                         _ => NumberType::Numeric,
                     };
-                    let mut scalar = exactly(rest).and_then(|[value]| extract(unit, value))?;
-                    // Seconds are whole microseconds, and a quotient of them is rounded as that of a decimal is.
-                    if ty == NumberType::VaryingNumeric && scalar.ty() == Type::Double {
-                        scalar = scalar.cast(Type::Decimal { scale: 6 });
-                    }
-                    Number { scalar, ty }.into()
+                    Number { scalar: exactly(rest).and_then(|[value]| extract(unit, value))?, ty }.into()
                 }
                 "date_trunc" => timestamp(exactly(rest).and_then(|[value]| truncate(unit, date(value)?))?),
                 _ => {
@@ -142,26 +137,8 @@ pub(super) fn micros(value: Typed) -> Scalar {
     }
 }
 
-/// A literal without the offset from UTC, such as `+01:00`, that drivers add. PostgreSQL ignores it too.
-pub(super) fn without_zone(text: &str) -> &str {
-    const DATE_LEN: usize = "2000-01-01".len();
-    let is_offset = |at: usize| {
-        let digits = &text[at + 1..];
-        at >= DATE_LEN && !digits.is_empty() && digits.chars().all(|it| it.is_ascii_digit() || it == ':')
-    };
-    text.rfind(['+', '-']).filter(|&at| is_offset(at)).map_or(text, |at| text[..at].trim_end())
-}
-
-/// A date may be written as eight digits.
-pub(super) fn with_hyphens(text: &str) -> String {
-    let is_compact = text.len() == 8 && text.bytes().all(|byte| byte.is_ascii_digit());
-    if is_compact { format!("{}-{}-{}", &text[..4], &text[4..6], &text[6..]) } else { text.to_owned() }
-}
-
 pub(super) fn parse_interval(text: &str) -> Result<Typed> {
-    // A sign may stand apart from its number.
-    let joined = text.replace("- ", "-").replace("+ ", "");
-    let interval = parse_interval_month_day_nano(&joined).ok().filter(|_| text.contains(char::is_alphabetic));
+    let interval = parse_interval_month_day_nano(text).ok().filter(|_| text.contains(char::is_alphabetic));
     let interval = interval.ok_or_else(|| SqlError::new(format!("'{text}' is not a valid interval")))?;
     // PostgreSQL rounds a part of a year to whole months.
     let has_years = text.to_lowercase().split_whitespace().any(|word| {
@@ -211,8 +188,6 @@ fn operator(symbol: &str, left: Typed, right: Typed) -> Result<Typed> {
         ("/", Kind::Interval { .. }, _) => {
             scaled(left, fraction(Scalar::integer(1), right.number()?.scalar))?
         }
-        ("+", _, Kind::Months) if left.is_time() => months_later(left, right.scalar)?,
-        ("-", _, Kind::Months) if left.is_time() => months_later(left, negate(right.scalar))?,
         ("-", _, Kind::Interval { .. }) => operator("+", left, negated(right)?)?,
         ("+", Kind::Interval { months, .. }, Kind::Interval { months: more, .. }) => {
             let is_justified = is_whole_days(&left) && is_whole_days(&right);
@@ -250,17 +225,11 @@ fn negated(interval: Typed) -> Result<Typed> {
 
 /// `interval * factor`.
 fn scaled(interval: Typed, factor: Scalar) -> Result<Typed> {
-    let is_varying = factor.ty() == Type::Integer && simplify(factor.clone()).as_number().is_none();
     let months = match interval.kind {
-        Kind::Interval { months, .. }
-            if months != 0 && is_varying && interval.scalar == Scalar::integer(0) =>
-        {
-            return Ok(Typed { scalar: with(factor, Multiply, months.into()), kind: Kind::Months });
-        }
         Kind::Interval { months, .. } if months != 0 => {
             let factor = simplify(factor.clone()).as_number().filter(|_| factor.ty() == Type::Integer);
             let factor =
-                factor.ok_or_else(|| SqlError::unsupported("months times anything but a whole number"))?;
+                factor.ok_or_else(|| SqlError::unsupported("months times anything but a whole constant"))?;
             i32::try_from(factor).ok().and_then(|factor| months.checked_mul(factor)).ok_or_else(too_long)?
         }
         _ => 0,
@@ -285,23 +254,6 @@ fn later(start: Typed, months: i32, days: Scalar) -> Result<Typed> {
         _ if days.ty() == Type::Integer => timestamp(moved.arithmetic(Add, days)),
         _ => instant(micros(moved.into()).arithmetic(Add, in_micros(days))),
     })
-}
-
-/// The same day so many months later, or the last day of that month if it is too short.
-fn months_later(start: Typed, months: Scalar) -> Result<Typed> {
-    let day = date(start.clone())?;
-    let month = with(month_number(&day), Subtract, 1).arithmetic(Add, months);
-    let parts =
-        vec![with(month.clone(), Divide, 12), with(with(month, Remainder, 12), Add, 1), Scalar::integer(1)];
-    let first = Scalar::Call(Function::MakeDate, parts);
-    let same_day = first.clone().arithmetic(Add, part(DatePart::Day, day.clone()));
-    let after_last = Scalar::Call(Function::AddMonths(1), vec![first]);
-    let moved = with(Scalar::Call(Function::Least, vec![same_day, after_last]), Subtract, 1);
-    if start.kind == Kind::Instant {
-        later(start, 0, moved.arithmetic(Subtract, day))
-    } else {
-        Ok(timestamp(moved))
-    }
 }
 
 /// Two dates are an integer apart, and two timestamps an interval.

@@ -6,7 +6,6 @@ mod expr;
 mod grouping;
 mod numbers;
 mod quotients;
-mod scales;
 mod sets;
 mod shared;
 mod statistics;
@@ -30,17 +29,13 @@ use typed::{Kind, Typed};
 
 type Result<T> = std::result::Result<T, SqlError>;
 
-/// The tree for a `query` that is `bound`. It is not yet in normal form.
+/// The tree for `plan`, which was made of the query that is `bound`. It is not yet in normal form.
 pub(crate) fn convert(
-    query: ast::Query,
+    plan: &LogicalPlan,
     bound: BoundQuery,
     schema: &Schema,
     text: &str,
-    stored: &[Fingerprint],
 ) -> Result<Statement> {
-    let plan_of = |query| {
-        catalog::plan(query, schema, &bound.shared).map_err(|error| SqlError::from_planner(&error, text))
-    };
     let mut converter = Converter {
         schema,
         text,
@@ -48,24 +43,24 @@ pub(crate) fn convert(
         outer: Vec::new(),
         guards: Vec::new(),
         texts: BTreeMap::new(),
+        shared_names: bound.shared,
         shared: BTreeMap::new(),
     };
-    for cte in &bound.shared {
-        converter.define(cte, &plan_of(cte.query.clone())?, stored)?;
-    }
-    let Input { mut rel, row, order } = converter.plan(&plan_of(query)?)?;
+    let Input { mut rel, row, order } = converter.plan(plan)?;
     let mut fields = Vec::new();
     for (name, value) in bound.headings.into_iter().zip(row.values) {
         let declared = value.declared_type();
         let declared = declared.map_err(|error| SqlError { message: format!("{name}: {error}"), ..error })?;
-        fields.push(Field { name, column: converter.output(&mut rel, value.scalar), declared, lookup: None });
+        fields.push(Field { name, column: converter.output(&mut rel, value.scalar), declared });
     }
     if !order.is_empty() && !matches!(&rel, Rel::Sort { keys, .. } if *keys == order) {
         rel = Rel::Sort { input: Box::new(rel), keys: order, offset: 0, limit: None };
     }
-    let rel = shared::copied_if_small(rel, &mut converter.ids)?;
-    let rel = quotients::exact_where_alike(rel, &mut converter.ids);
-    Ok(Statement { rel, fields, ids: converter.ids })
+    let rel = shared::copied_if_small(rel, &mut converter.ids);
+    if depth(&rel) > MAX_DEPTH {
+        return Err(SqlError::too_complex());
+    }
+    Ok(Statement { rel: quotients::exact_where_alike(rel), fields, ids: converter.ids })
 }
 
 struct Converter<'a> {
@@ -78,7 +73,8 @@ struct Converter<'a> {
     guards: Vec<Scalar>,
     /// The values of each public column of text.
     texts: BTreeMap<ColumnId, BTreeSet<Constant>>,
-    /// The CTEs that are not copied, by their bound names.
+    /// The CTEs that are too large to copy, and those of them that have been converted.
+    shared_names: BTreeSet<String>,
     shared: BTreeMap<String, shared::Converted>,
 }
 
@@ -109,12 +105,14 @@ impl Converter<'_> {
     fn plan(&mut self, plan: &LogicalPlan) -> Result<Input> {
         self.ids.check_budget()?;
         let Output { rel, values, mut order } = match plan {
-            LogicalPlan::TableScan(scan) if self.shared.contains_key(scan.table_name.table()) => {
-                self.shared(scan.table_name.table())
-            }
-            LogicalPlan::TableScan(scan) => self.permitted_rows(scan.table_name.table())?.into(),
+            LogicalPlan::TableScan(scan) => self.scan(scan.table_name.table()).into(),
             LogicalPlan::EmptyRelation(_) => (Rel::one_row(), Vec::new()).into(),
             LogicalPlan::Values(values) => self.values(&values.values)?.into(),
+            LogicalPlan::SubqueryAlias(df::SubqueryAlias { input, alias, .. })
+                if self.shared_names.contains(alias.table()) =>
+            {
+                self.shared(alias.table(), input)?
+            }
             LogicalPlan::SubqueryAlias(df::SubqueryAlias { input, .. })
             | LogicalPlan::Subquery(df::Subquery { subquery: input, .. }) => self.plan(input)?.into(),
             LogicalPlan::Projection(projection) => {
@@ -157,8 +155,8 @@ impl Converter<'_> {
     }
 
     fn scan(&mut self, name: &str) -> (Rel, Vec<Typed>) {
-        let found = self.schema.all_tables().enumerate().find(|(_, table)| table.name == name);
-        let (number, table) = found.expect("the planner has found it");
+        let table =
+            self.schema.all_tables().find(|table| table.name == name).expect("the planner has found it");
         let (mut columns, mut values) = (Vec::new(), Vec::new());
         for column in &table.columns {
             let id = self.ids.fresh(Type::of(column.ty));
@@ -170,42 +168,16 @@ impl Converter<'_> {
             columns.push(id);
             values.push(Typed { scalar: id.into(), kind });
         }
-        let Some(rows) = self.schema.reference(name).and_then(|reference| reference.rows.as_ref()) else {
-            return (Rel::Scan { table: number, columns: columns.into_iter().zip(0..).collect() }, values);
+        if let Some(table) = self.schema.table_number(name) {
+            return (Rel::Scan { table, columns: columns.into_iter().zip(0..).collect() }, values);
+        }
+        let constant = |(datum, column): (&Datum, &schema::Column)| match datum {
+            Datum::Text(text) => Constant::Text(text.clone()),
+            _ => column.ty.ordinal(datum).map_or(Constant::Null, Constant::Number),
         };
-        let constant = |(datum, column): (&Datum, &schema::Column)| Constant::of(datum.clone(), column.ty);
-        let rows = rows.iter().map(|row| row.iter().zip(&table.columns).map(constant).collect()).collect();
+        let rows = self.schema.reference(name).into_iter().flat_map(|reference| &reference.rows);
+        let rows = rows.map(|row| row.iter().zip(&table.columns).map(constant).collect()).collect();
         (Rel::Values { columns, rows }, values)
-    }
-
-    /// A table, as far as the query may read it. Every scan of the hospitals' rows is made here.
-    fn permitted_rows(&mut self, name: &str) -> Result<(Rel, Vec<Typed>)> {
-        let (rel, values) = self.scan(name);
-        let (Some(hospitals), Some(table)) = (&self.schema.hospitals_read, self.schema.table(name)) else {
-            return Ok((rel, values));
-        };
-        let Some(column) = table.column_number(schema::HOSPITAL_COLUMN) else {
-            let why = format!(
-                "{name} has no column {}, so a study cannot tell whose rows it may read",
-                schema::HOSPITAL_COLUMN
-            );
-            return Err(SqlError::new(why));
-        };
-        // Each row holds a member's number, so it is enough to name the fewer of those that are in and those that are out.
-        let members =
-            (1..).take_while(|&number: &u32| table.columns[column].domain.has_ordinal(number.into()));
-        let (inside, outside): (Vec<u32>, Vec<u32>) = members.partition(|number| hospitals.contains(number));
-        let is_among = |numbers: &[u32]| {
-            let numbers = numbers.iter().map(|&number| Constant::Number(number.into())).collect();
-            Scalar::InList(Box::new(values[column].scalar.clone()), numbers)
-        };
-        let rel = match (inside.len(), outside.len()) {
-            (_, 0) => rel,
-            (0, _) => rel.filter(Scalar::boolean(false)),
-            (few, more) if few <= more => rel.filter(is_among(&inside)),
-            _ => rel.filter(Scalar::Not(Box::new(is_among(&outside)))),
-        };
-        Ok((rel, values))
     }
 
     fn project(&mut self, mut input: Input, exprs: &[Expr]) -> Result<Output> {
@@ -422,5 +394,12 @@ fn keep_listed_rows(rel: &mut Rel, offset: usize, limit: Option<usize>) -> bool 
             true
         }
         _ => false,
+    }
+}
+
+fn depth(rel: &Rel) -> usize {
+    match rel {
+        Rel::Shared { source, .. } => 1 + depth(&source.rel),
+        _ => 1 + rel.inputs().into_iter().map(depth).max().unwrap_or(0),
     }
 }

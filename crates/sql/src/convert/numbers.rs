@@ -137,7 +137,6 @@ impl Number {
         let ty = self.ty.max(other.ty);
         // `x / 10 * 10` is then as cheap to group by as `x`.
         if let (Multiply, Scalar::Call(Function::Quotient, operands)) = (operator, &self.scalar)
-            && operands[0].ty() != Type::Double
             && operands[1] == other.scalar
             && quotients::divides_a_power_of_ten(&other.scalar)
         {
@@ -152,9 +151,10 @@ impl Number {
         if operator != Divide || ty.is_integer() {
             return Ok(Number { scalar: arithmetic(operator, self.scalar, other.scalar)?, ty });
         }
-        let scalar = match ty {
-            NumberType::Float => fraction(self.scalar, other.scalar),
-            _ => Scalar::Call(Function::Quotient, vec![self.scalar, other.scalar]),
+        let are_exact = self.scalar.ty() != Type::Double && other.scalar.ty() != Type::Double;
+        let scalar = match are_exact && ty != NumberType::Float {
+            true => Scalar::Call(Function::Quotient, vec![self.scalar, other.scalar]),
+            false => fraction(self.scalar, other.scalar),
         };
         Ok(Number { scalar, ty: ty.of_quotient() })
     }

@@ -19,26 +19,12 @@ enum Use {
 }
 
 /// The furthest-reaching use of each column, by the nodes that have been seen.
-struct Uses {
-    columns: BTreeMap<ColumnId, Use>,
-    /// The columns that hold another's scale. Those that nothing reads are dropped.
-    companions: ColumnSet,
-}
+#[derive(Default)]
+struct Uses(BTreeMap<ColumnId, Use>);
 
 /// Makes an exact fraction of each quotient whose last digits change nothing.
-pub(super) fn exact_where_alike(rel: Rel, ids: &mut ColumnIds) -> Rel {
-    let mut uses = Uses { columns: BTreeMap::new(), companions: ColumnSet::new() };
-    let mut visit = |rel: Rel, cut_after_arithmetic: &ColumnSet| {
-        let (rel, companions) = scales::with_scales(rel, ids);
-        uses.companions = companions;
-        cut_after_arithmetic.iter().for_each(|&id| uses.note(id, Use::CutAfterArithmetic));
-        uses.rel(rel)
-    };
-    // Nobody knows what later queries will do with a stored table.
-    let none = ColumnSet::new();
-    visit(rel, &none).map_shared_readers_first(&mut |source| {
-        visit(source.rel.clone(), if source.is_stored() { &source.outputs } else { &none })
-    })
+pub(super) fn exact_where_alike(rel: Rel) -> Rel {
+    Uses::default().rel(rel)
 }
 
 impl Uses {
@@ -46,7 +32,6 @@ impl Uses {
     fn rel(&mut self, mut node: Rel) -> Rel {
         match &mut node {
             Rel::Project { columns, .. } => {
-                self.drop_unread(columns);
                 columns.iter_mut().for_each(|(id, value)| self.in_place(value, self.of(id)));
             }
             Rel::Aggregate { aggregates, .. } => self.aggregates(aggregates),
@@ -58,27 +43,19 @@ impl Uses {
                 }
             }
             Rel::Window { functions, .. } => {
-                self.drop_unread(functions);
                 functions.iter_mut().for_each(|(id, function)| self.window(function, self.of(id)));
             }
             Rel::UnionAll { columns, .. } => {
-                self.drop_unread(columns);
                 for (id, sources) in columns {
                     sources.iter().for_each(|&source| self.note(source, self.of(id)));
                 }
             }
-            Rel::Shared { columns, .. } => columns.iter().for_each(|(id, own)| self.note(*own, self.of(id))),
-            Rel::Scan { .. } | Rel::Values { .. } | Rel::Sort { .. } => {}
+            Rel::Scan { .. } | Rel::Values { .. } | Rel::Shared { .. } | Rel::Sort { .. } => {}
         }
         node.map_inputs(&mut |input| self.rel(input))
     }
 
-    fn drop_unread<T>(&self, columns: &mut Vec<(ColumnId, T)>) {
-        columns.retain(|(id, _)| !self.companions.contains(id) || self.columns.contains_key(id));
-    }
-
-    fn aggregates(&mut self, aggregates: &mut Vec<(ColumnId, Aggregate)>) {
-        self.drop_unread(aggregates);
+    fn aggregates(&mut self, aggregates: &mut [(ColumnId, Aggregate)]) {
         aggregates.iter_mut().for_each(|(id, aggregate)| self.aggregate(aggregate, self.of(id)));
     }
 
@@ -100,50 +77,40 @@ impl Uses {
     }
 
     fn scalar(&mut self, scalar: Scalar, used: Use) -> Scalar {
-        let scalar = match scalar {
-            Scalar::Call(Function::Quotient, mut operands) if !rounding_shows(&operands, used) => {
-                numbers::fraction(operands.remove(0), operands.remove(0))
-            }
-            other => other,
-        };
         let operands_use = match &scalar {
-            Scalar::Call(Function::Quotient | Function::QuotientScale, _) => Use::CutAfterArithmetic,
             Scalar::Compare(..) | Scalar::Call(Function::Floor, _) => Use::Cut,
-            Scalar::Call(Function::FloatText, _) => Use::CutAfterArithmetic,
             _ if scalar.ty() != Type::Double => Use::Shown,
             Scalar::Arithmetic(operator, left, right) if can_end(*operator, left, right) => {
                 used.after_arithmetic()
             }
             _ => used,
         };
-        if let Scalar::Column(id) = scalar {
-            self.note(id, used);
+        match scalar.map_children(&mut |operand| self.scalar(operand, operands_use)) {
+            Scalar::Column(id) => {
+                self.note(id, used);
+                id.into()
+            }
+            Scalar::Call(Function::Quotient, mut operands)
+                if used != Use::CutAfterArithmetic || divides_a_power_of_ten(&operands[1]) =>
+            {
+                numbers::fraction(operands.remove(0), operands.remove(0))
+            }
+            other => other,
         }
-        scalar.map_children(&mut |operand| self.scalar(operand, operands_use))
     }
 
     fn of(&self, id: &ColumnId) -> Use {
-        self.columns.get(id).copied().unwrap_or(Use::Shown)
+        self.0.get(id).copied().unwrap_or(Use::Shown)
     }
 
     fn note(&mut self, id: ColumnId, used: Use) {
-        self.columns.insert(id, used.max(self.of(&id)));
+        self.0.insert(id, used.max(self.of(&id)));
     }
 }
 
 impl Use {
     fn after_arithmetic(self) -> Use {
         if self == Use::Shown { self } else { Use::CutAfterArithmetic }
-    }
-}
-
-/// Whether the last digit of a quotient can change what is made of it.
-fn rounding_shows(operands: &[Scalar], used: Use) -> bool {
-    let (dividend, divisor) = (&operands[0], &operands[1]);
-    match used {
-        Use::Shown => false,
-        Use::Cut => can_end(Arithmetic::Divide, dividend, divisor),
-        Use::CutAfterArithmetic => dividend.ty() == Type::Double || !divides_a_power_of_ten(divisor),
     }
 }
 

@@ -5,7 +5,6 @@ use super::*;
 
 /// The calls that this file handles.
 pub(super) const NAMES: &[&str] = &[
-    "as double text",
     "as text",
     "btrim",
     "char_length",
@@ -63,11 +62,7 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
     }
     let rest = arguments.split_off(arguments.len().min(1));
     let [first] = exactly(arguments)?;
-    let (name, text) = match name {
-        "as text" => (name, to_text(first)?),
-        "as double text" => ("as text", double_text(first.number()?)?),
-        _ => (name, first.expect(Type::Text)?),
-    };
+    let text = if name == "as text" { to_text(first)? } else { first.expect(Type::Text)? };
     let function = match (name, rest.as_slice()) {
         ("as text", []) => return Ok(text),
         ("like" | "ilike" | "starts_with" | "ends_with", [pattern, ..])
@@ -128,13 +123,8 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
     Ok(Scalar::Call(function, vec![text]))
 }
 
-/// The formats that are a stretch of a date's usual text, or its digits.
+/// The formats that are a stretch of a date's usual text.
 fn to_char(date: Scalar, format: &str) -> Result<Scalar> {
-    if format.eq_ignore_ascii_case("YYYYMMDD") || format.eq_ignore_ascii_case("YYYYMM") {
-        let digits =
-            Scalar::Call(Function::Replace, vec![date.cast(Type::Text), text_literal("-"), text_literal("")]);
-        return Ok(stretch(digits, 0, Some(format.len() as u32)));
-    }
     let known = ["YYYY-MM-DD", "YYYY-MM", "YYYY", "MM-DD", "MM", "DD"];
     let skip = known[0].find(format).filter(|_| known.contains(&format));
     let skip = skip.ok_or_else(|| SqlError::unsupported(format!("the format '{format}'")))?;
@@ -209,9 +199,7 @@ fn to_text(value: Typed) -> Result<Scalar> {
     let name = value.type_name();
     match (value.kind, value.scalar) {
         (Kind::Plain | Kind::Null | Kind::Literal, scalar) => Ok(scalar.cast(Type::Text)),
-        (Kind::Number(NumberType::VaryingNumeric), Scalar::Call(Function::Quotient, operands))
-            if operands.iter().all(|operand| operand.ty() != Type::Double) =>
-        {
+        (Kind::Number(NumberType::VaryingNumeric), Scalar::Call(Function::Quotient, operands)) => {
             Ok(Scalar::Call(Function::QuotientText, operands))
         }
         (Kind::Number(NumberType::Float), scalar) if scalar.ty().scale() == Some(0) => {
@@ -226,15 +214,6 @@ fn to_text(value: Typed) -> Result<Scalar> {
         }
         _ => Err(SqlError::unsupported(format!("making text of a {name}"))),
     }
-}
-
-/// The text of a number that is cast to `double precision`. PostgreSQL's own digits of the number must be known.
-fn double_text(Number { scalar, ty }: Number) -> Result<Scalar> {
-    let is_known = scalar.ty() != Type::Double || matches!(scalar, Scalar::Call(Function::Quotient, _));
-    if is_known && ty != NumberType::Float && scalar.ty().scale() != Some(0) {
-        return Ok(Scalar::Call(Function::FloatText, vec![scalar]));
-    }
-    to_text(Number { scalar, ty: NumberType::Float }.into())
 }
 
 fn constant(value: &Typed) -> Result<String> {

@@ -33,8 +33,6 @@ pub(super) enum Kind {
         /// Whether the whole days are known to be counted as days. `'36 hours'` has none.
         is_justified: bool,
     },
-    /// An interval of as many months as the scalar says. It can only be added to a date, or taken from one.
-    Months,
     /// What `AGE` gives. The scalar counts its whole months.
     Age,
 }
@@ -50,7 +48,7 @@ impl Typed {
     pub(super) fn type_name(&self) -> String {
         match self.kind {
             Kind::Timestamp | Kind::Instant => "timestamp".to_owned(),
-            Kind::Interval { .. } | Kind::Months | Kind::Age => "interval".to_owned(),
+            Kind::Interval { .. } | Kind::Age => "interval".to_owned(),
             Kind::Number(NumberType::Integer | NumberType::Merged) => "integer".to_owned(),
             Kind::Number(NumberType::BigInt) => "bigint".to_owned(),
             Kind::Number(NumberType::Numeric | NumberType::VaryingNumeric) => "numeric".to_owned(),
@@ -70,11 +68,6 @@ impl Typed {
 
     /// Refuses to compare, sort or group by an AGE, of which the days are not kept.
     pub(super) fn check_comparable(&self) -> Result<()> {
-        if self.kind == Kind::Months {
-            return Err(
-                SqlError::unsupported("comparing a varying number of months").help("add it to a date")
-            );
-        }
         if self.kind == Kind::Age {
             let help = "EXTRACT its YEAR, or add an interval to a date";
             return Err(SqlError::unsupported("comparing an AGE").help(help));
@@ -85,7 +78,7 @@ impl Typed {
     /// What a column of an answer has to say of its type.
     pub(super) fn declared_type(&self) -> Result<Option<DeclaredType>> {
         Ok(match self.kind {
-            Kind::Interval { .. } | Kind::Months | Kind::Age => {
+            Kind::Interval { .. } | Kind::Age => {
                 let help = "subtract dates, or EXTRACT a part of it";
                 return Err(SqlError::unsupported("an interval in the answer").help(help));
             }
@@ -145,9 +138,7 @@ impl Typed {
             Kind::Number(ty) => Number { scalar, ty: ty.max(own) }.into(),
             _ => Typed::from(scalar),
         };
-        let is_time = matches!(reader, schema::Type::Date | schema::Type::Timestamp);
-        let spelled = if is_time { &dates::with_hyphens(dates::without_zone(text)) } else { text };
-        Ok(match reader.parse(spelled) {
+        Ok(match reader.parse(text) {
             Some(Datum::Boolean(value)) => Scalar::boolean(value).into(),
             Some(Datum::Integer(value)) => number(Scalar::integer(value.into()), NumberType::Integer),
             Some(Datum::Decimal { units, scale }) if scale <= MAX_SCALE => {

@@ -2,7 +2,6 @@
 
 mod aggregates;
 mod calendars;
-mod clear;
 mod constants;
 mod exclusive;
 mod group_joins;
@@ -14,12 +13,9 @@ mod prune;
 mod public;
 mod push_down;
 mod rules;
-mod shared;
 mod simplify;
-mod vocabulary;
 
 pub use simplify::simplify;
-pub(crate) use vocabulary::Resolver;
 
 use trefoil_schema::Schema;
 
@@ -30,20 +26,12 @@ const MAX_PASSES: usize = 8;
 
 /// Brings `rel`, of which only the columns `wanted` are read, to normal form:
 ///
-/// - expressions are simplified (see [`simplify()`]), and tests for NULLs that cannot occur are gone;
+/// - expressions are simplified (see [`simplify`]), and tests for NULLs that cannot occur are gone;
 /// - each condition is as low in the tree as it can be, and is part of a join's `on` if it reads both sides;
 /// - each join is of the simplest kind that gives the same rows;
 /// - what depends on public rows alone is done, and joins with them are expressions;
 /// - nothing is computed that nothing reads, and no projection merely passes columns through.
-pub fn normalize(rel: Rel, wanted: &ColumnSet, schema: &Schema, ids: &mut ColumnIds) -> Rel {
-    match rel.has_shared() {
-        true => shared::normalize(rel, wanted, schema, ids),
-        false => normalize_tree(rel, wanted, schema, ids),
-    }
-}
-
-/// The same for one tree, whose shared relations stay as they are.
-fn normalize_tree(mut rel: Rel, wanted: &ColumnSet, schema: &Schema, ids: &mut ColumnIds) -> Rel {
+pub fn normalize(mut rel: Rel, wanted: &ColumnSet, schema: &Schema, ids: &mut ColumnIds) -> Rel {
     rel = settle(rel, wanted, schema, ids);
     // Last, because the other rules see more in a group join than in what it becomes.
     let lowered = rel.clone().rewrite(&mut |node| group_joins::lower(calendars::group_first(node, ids), ids));

@@ -51,11 +51,6 @@ fn step(node: Scalar) -> Scalar {
         Scalar::Compare(how, left, right) => compare(how, *left, *right),
         Scalar::Arithmetic(operator, left, right) => arithmetic(operator, *left, *right),
         Scalar::Case { branches, otherwise } => case(branches, *otherwise),
-        Scalar::Call(Function::Power, ref operands)
-            if let Some(exact) = whole_power(&operands[0], &operands[1]) =>
-        {
-            exact
-        }
         Scalar::Call(function @ (Function::Coalesce | Function::Least | Function::Greatest), mut choices) => {
             let ty = choices[0].ty();
             choices.retain(|choice| !is_null_literal(choice));
@@ -67,23 +62,6 @@ fn step(node: Scalar) -> Scalar {
             }
         }
         other => other,
-    }
-}
-
-/// A constant to a whole power, or to one of a few, if a double holds that exactly.
-fn whole_power(base: &Scalar, exponent: &Scalar) -> Option<Scalar> {
-    match exponent {
-        _ if is_null_literal(exponent) => Some(Scalar::null(Type::Double)),
-        Scalar::Case { branches, otherwise } => {
-            let branch = |(when, then): &(Scalar, Scalar)| Some((when.clone(), whole_power(base, then)?));
-            Some(case(branches.iter().map(branch).collect::<Option<_>>()?, whole_power(base, otherwise)?))
-        }
-        _ if [base.ty(), exponent.ty()] == [Type::Integer; 2] => {
-            let power = base.as_number()?.checked_pow(exponent.as_number()?.try_into().ok()?)?;
-            (power.unsigned_abs() <= 1 << f64::MANTISSA_DIGITS)
-                .then(|| Scalar::integer(power).cast(Type::Double))
-        }
-        _ => None,
     }
 }
 

@@ -12,5 +12,5 @@ mod types;
 pub use aggregate::{Aggregate, AggregateFunction, Bound, Fraction, Frame, FrameUnit, WindowFunction};
 pub use rel::{JoinKind, Rel, SortKey};
 pub use scalar::{Arithmetic, Comparison, DatePart, Function, Pattern, Scalar};
-pub use shared::{Fingerprint, Materialization, SharedRel};
+pub use shared::SharedRel;
 pub use types::{ColumnId, ColumnIds, ColumnSet, Constant, Type};

@@ -12,7 +12,6 @@ const NODE_STEPS: usize = 4;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Rel {
     /// A table, by its place in the schema, and some of its columns, by their places in the table.
-    /// The vocabulary's tables are numbered after the secret ones, and none is left in normal form.
     Scan { table: usize, columns: Vec<(ColumnId, usize)> },
     /// Public rows. `SELECT` without `FROM` reads one row of no columns.
     Values { columns: Vec<ColumnId>, rows: Vec<Vec<Constant>> },

@@ -125,15 +125,11 @@ pub enum Function {
     Floor,
     /// The integer nearest to a decimal or a double. A half goes to the even side.
     RoundHalfToEven,
-    /// Of two numbers, as a double that is rounded where PostgreSQL rounds a `numeric` quotient. If either is a
-    /// double, a third argument gives the most digits that they have after their points. Dividing by zero is an error.
+    /// Of two exact numbers, as a double that is rounded where PostgreSQL rounds a `numeric` quotient.
+    /// Dividing by zero is an error.
     Quotient,
-    /// The number of digits after the point of a [`Function::Quotient`].
-    QuotientScale,
     /// The text of a [`Function::Quotient`], with all its digits.
     QuotientText,
-    /// The text of the `double precision` that is nearest to a number. One of `10^15` or more is an error.
-    FloatText,
     /// Of a double. A negative argument is an error.
     Sqrt,
     /// The natural logarithm of any number, as a double. An argument that is not positive is an error.
@@ -284,11 +280,11 @@ impl Scalar {
             Scalar::Case { otherwise, .. } => otherwise.ty(),
             Scalar::Call(Function::Floor | Function::Extract(_) | Function::Length, _) => Type::Integer,
             Scalar::Call(Function::Position | Function::ReadInteger | Function::Bucket, _) => Type::Integer,
-            Scalar::Call(Function::RoundHalfToEven | Function::QuotientScale, _) => Type::Integer,
+            Scalar::Call(Function::RoundHalfToEven, _) => Type::Integer,
             Scalar::Call(Function::Quotient | Function::Ln | Function::Exp | Function::Power, _) => {
                 Type::Double
             }
-            Scalar::Call(Function::QuotientText | Function::FloatText, _) => Type::Text,
+            Scalar::Call(Function::QuotientText, _) => Type::Text,
             Scalar::Call(Function::MakeDate, _) => Type::Date,
             Scalar::Call(_, arguments) => arguments[0].ty(),
             _ => Type::Boolean,

@@ -2,12 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use trefoil_schema::Datum;
-
 use crate::SqlError;
 
 /// The type of an expression. Widths are no part of it: they follow from public ranges.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Type {
     Boolean,
     /// An exact whole number, which never overflows.
@@ -55,22 +53,12 @@ impl Type {
 /// A public value, read according to a [`Type`] kept beside it.
 ///
 /// The only constant double is NULL: any other is a cast of a decimal.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Constant {
     Null,
     /// An integer, a decimal's units, a date's days, or a Boolean as 0 or 1.
     Number(i128),
     Text(String),
-}
-
-impl Constant {
-    /// A value of a column that is stored with the type `ty`.
-    pub fn of(datum: Datum, ty: trefoil_schema::Type) -> Constant {
-        match datum {
-            Datum::Text(text) => Constant::Text(text),
-            _ => ty.ordinal(&datum).map_or(Constant::Null, Constant::Number),
-        }
-    }
 }
 
 /// A column. It is made by exactly one node of a query, and keeps its id on the way up.
@@ -103,14 +91,8 @@ impl ColumnIds {
         ColumnId { number: self.next, ty }
     }
 
-    /// A number that is greater than any before it.
-    pub(crate) fn fresh_number(&mut self) -> usize {
-        self.next += 1;
-        self.next as usize
-    }
-
     /// Refuses a query that has grown beyond reason, as nested subqueries can by being copied.
     pub(crate) fn check_budget(&self) -> Result<(), SqlError> {
-        if self.next > 100_000 { Err(SqlError::too_complex()) } else { Ok(()) }
+        if self.next > 20_000 { Err(SqlError::too_complex()) } else { Ok(()) }
     }
 }

@@ -214,10 +214,8 @@ impl Catalog for Etcd {
     async fn list(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>, StoreError> {
         let end = STANDARD.encode(format!("{prefix}{}", char::MAX));
         let mut cells: Vec<(String, Vec<u8>)> = Vec::new();
-        // etcd takes no empty key.
-        let first = if prefix.is_empty() { "\0" } else { prefix };
         loop {
-            let from = cells.last().map_or(first.to_owned(), |(key, _)| format!("{key}\0"));
+            let from = cells.last().map_or(prefix.to_owned(), |(key, _)| format!("{key}\0"));
             let request = json!({ "key": STANDARD.encode(from), "range_end": end, "limit": KEYS_PER_PAGE });
             let page: RangeReply = self.call("/v3/kv/range", &request).await?;
             for Pair { key, value } in page.kvs {

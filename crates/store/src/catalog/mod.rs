@@ -4,7 +4,6 @@
 //! that once, in [`Term`], and so behave the same on every kind of catalog.
 
 mod election;
-mod encrypted;
 mod etcd;
 mod fence;
 mod format;
@@ -13,9 +12,8 @@ mod sqlite;
 use std::sync::Arc;
 
 pub use election::Term;
-pub use encrypted::check_key;
 
-use crate::{StoreError, StoreKey};
+use crate::StoreError;
 
 /// A key with its value (never empty), or with `None` for "absent".
 pub type Cell<'a> = (&'a str, Option<&'a [u8]>);
@@ -46,14 +44,5 @@ pub async fn open(location: &str) -> Result<Arc<dyn Catalog>, StoreError> {
     Ok(match location.split(',').map(crate::http_url).collect() {
         Some(members) => Arc::new(etcd::Etcd::open(members)?),
         None => Arc::new(sqlite::Sqlite::open(location.into()).await?),
-    })
-}
-
-/// As [`open`], and encrypts the values under `key`, if there is one. Values from before are read as they are.
-pub async fn open_with_key(location: &str, key: Option<&StoreKey>) -> Result<Arc<dyn Catalog>, StoreError> {
-    let inner = open(location).await?;
-    Ok(match key {
-        Some(key) => Arc::new(encrypted::Encrypted { inner, key: key.clone() }),
-        None => inner,
     })
 }

@@ -31,23 +31,21 @@ pub struct Arguments {
     /// The network's folder
     #[arg(long)]
     dir: PathBuf,
-    /// The whole new schema, as CREATE TABLE and CREATE INDEX statements. Several files are read as one
-    #[arg(long, value_name = "FILE", required_unless_present_any = ["hospitals", "vocabulary"])]
-    schema: Vec<PathBuf>,
-    /// The rows of the schema's public tables, from `trefoil vocabulary build`
-    #[arg(long, value_name = "FILE")]
-    vocabulary: Option<PathBuf>,
+    /// The whole new schema, as CREATE TABLE and CREATE INDEX statements
+    #[arg(long, value_name = "FILE", required_unless_present = "hospitals")]
+    schema: Option<PathBuf>,
     /// The new number of member hospitals
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1000))]
     hospitals: Option<u32>,
 }
 
-pub async fn run(Arguments { dir, schema, vocabulary, hospitals }: Arguments) -> Result<(), Failure> {
+pub async fn run(Arguments { dir, schema, hospitals }: Arguments) -> Result<(), Failure> {
     let folder = existing(&dir)?;
+    let ddl = schema.as_deref().map(files::read_text).transpose()?;
     let _turn = take_turn(&folder)?;
     let before = Settings::read(&folder)?.definition();
     let mut wanted = Definition {
-        ddl: folder.next_schema(&before.ddl, &schema, vocabulary.as_deref())?,
+        ddl: ddl.unwrap_or(before.ddl.clone()),
         hospitals: hospitals.unwrap_or(before.hospitals),
         capacities: Vec::new(),
     };
@@ -89,7 +87,14 @@ pub async fn tune(dir: &Path, choice: Choice) -> Result<(), Failure> {
     let endpoint = Endpoint::client(&profile)?;
     deploy(&folder, &endpoint, &before).await?;
 
-    let wanted = Definition { capacities: propose(&profile, choice).await?, ..before };
+    let capacities = propose(&profile, choice).await?;
+    if !capacities.is_empty() && !has_disk_to_pack(&folder, &endpoint).await? {
+        eprintln!(
+            "Nothing is changed, since this disk has too little room for three parties to pack their timelines."
+        );
+        return Ok(());
+    }
+    let wanted = Definition { capacities, ..before };
     if let SchemaChange::Failed(why) | SchemaChange::Refused(why) =
         deploy(&folder, &endpoint, &wanted).await?
     {
@@ -97,14 +102,23 @@ pub async fn tune(dir: &Path, choice: Choice) -> Result<(), Failure> {
     }
     let (newest, _) = SchemaClient::new(&endpoint).newest().await?;
     if newest.sizes.packing == Packing::Lapsed && !wanted.capacities.is_empty() {
-        eprintln!(
-            "The timelines were not packed: their rows did not fit, or a party's log says what it lacked. Queries are \
-             answered all the same, and tuning may be tried again."
-        );
-    } else {
-        eprintln!("Queries see the new capacities.");
+        let why =
+            "the timelines were not packed; queries are answered all the same, and tuning may be tried again";
+        return Err(Failure::new(Exit::Unavailable, why));
     }
+    eprintln!("Queries see the new capacities.");
     Ok(())
+}
+
+async fn has_disk_to_pack(folder: &Folder, endpoint: &Endpoint) -> Result<bool, Failure> {
+    /// The three parties' checkpoints and new timelines, for each byte that a timeline would have in the clear.
+    const BYTES_TO_PACK: u64 = 16;
+
+    let (newest, recorded) = SchemaClient::new(endpoint).newest().await?;
+    let groups = recorded.version.schema.table_groups.iter().zip(&newest.sizes.table_groups);
+    let bytes: usize = groups.map(|(group, extent)| extent.rows * group.layout.planes / 8).sum();
+    let disk = rustix::fs::statvfs(&folder.0).or_bad_input(folder.0.display())?;
+    Ok(BYTES_TO_PACK * bytes as u64 <= disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
 /// Waits until no other change of the network file is under way.

@@ -4,7 +4,6 @@
 //! dev.toml                  keys and settings
 //! profiles/                 the clients' credentials
 //! party-P/store/, catalog/  what must last
-//! party-P/vocabularies/     public, and fetched from another party if lost
 //! party-P/config/, run/, logs/
 //! party-P/worker-0/ ...     each node's own folder, which may be wiped
 //! ```
@@ -12,12 +11,9 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use trefoil_vocabulary::Library;
 use trefoil_wire::{PARTIES, Party};
 
 use super::process::Process;
-use crate::failure::{Blame, Failure};
-use crate::vocabulary::{inheriting, naming, open, read_ddl};
 
 /// A local network's folder.
 #[derive(Clone, Debug)]
@@ -70,25 +66,6 @@ impl Folder {
 
     pub fn process(&self, member: &Member) -> Process {
         Process { pid_file: self.file(member, "run", "pid"), log_file: self.file(member, "logs", "log") }
-    }
-
-    /// The DDL that follows `before`, given the options `--schema` and `--vocabulary`. Each party gets the vocabulary.
-    pub fn next_schema(
-        &self,
-        before: &str,
-        files: &[PathBuf],
-        vocabulary: Option<&Path>,
-    ) -> Result<String, Failure> {
-        let ddl = read_ddl(files)?.map_or_else(|| before.to_owned(), |ddl| inheriting(ddl, before));
-        let Some(file) = vocabulary.map(open).transpose()? else { return Ok(ddl) };
-        let ddl = naming(&ddl, &file)?;
-        for party in 0..PARTIES {
-            let library = Library::new(self.party(party).join("vocabularies"));
-            if library.open(file.id()).is_err() {
-                library.add(&file).or_bad_input(self.0.display())?;
-            }
-        }
-        Ok(ddl)
     }
 
     /// Every process that was ever started here.

@@ -19,7 +19,7 @@ use trefoil_node::{Config, Duty, Monitor, NodeError};
 use trefoil_store::StoreError;
 
 use crate::failure::{Blame, Failure};
-use crate::settings_file;
+use crate::files;
 
 #[derive(clap::Args)]
 #[command(
@@ -62,10 +62,10 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
         tracing::warn!(%error, "the limit on open files stays as it is");
     }
     let config = settings(&arguments)?;
-    let monitor = Monitor::new(&config);
     if let Duty::Worker(worker) = &config.duty {
-        memory::keep_within(worker.memory_mib, monitor.clone()).or_unavailable("cannot start a thread")?;
+        memory::keep_freed_within(worker.memory_mib).or_unavailable("cannot start a thread")?;
     }
+    let monitor = Monitor::new(&config);
     if let Some(address) = arguments.monitor {
         let listener =
             TcpListener::bind(address).await.or_unavailable(format!("cannot listen on {address}"))?;
@@ -104,7 +104,7 @@ fn start_over() -> std::io::Error {
 }
 
 fn settings(arguments: &Arguments) -> Result<Config, Failure> {
-    let mut config = settings_file::read(&arguments.config)?;
+    let mut config: Config = files::read_toml(&arguments.config)?;
     match (&mut config.duty, arguments.host, &arguments.name) {
         (_, None, None) => {}
         (Duty::Worker(worker), Some(host), None) => worker.host = host,

@@ -5,33 +5,13 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use trefoil_wire::{Endpoint, PrivateKey, Profile, Role};
 
-use super::{Application, Certified, agreed_file, invited, write_new};
+use super::{Application, Certified, agreed_file, write_new};
 use crate::failure::Failure;
-use crate::files::{self, ProfileOption};
+use crate::files;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make a profile from the three parties' invitations
-    Accept {
-        /// The network file, signed by all three parties
-        #[arg(long, value_name = "FILE")]
-        network: PathBuf,
-        /// The profile to write. If it exists, it keeps its key and its approvals
-        #[arg(long, value_name = "FILE")]
-        out: PathBuf,
-        /// From `trefoil party invite`, in any order
-        #[arg(value_name = "INVITATION", num_args = 3, required = true)]
-        invitations: Vec<PathBuf>,
-    },
-    /// Renew a profile's certificates, before they expire
-    Renew {
-        #[command(flatten)]
-        profile: ProfileOption,
-        /// A later network file, to go by from now on
-        #[arg(long, value_name = "FILE")]
-        network: Option<PathBuf>,
-    },
-    /// Without invitations: make a key, and an application to send to each of the three parties
+    /// Make a key, and an application to send to each of the three parties
     Apply {
         #[command(flatten)]
         who: Who,
@@ -82,10 +62,8 @@ struct OwnKey {
     role: Role,
 }
 
-pub async fn run(command: Command) -> Result<(), Failure> {
+pub fn run(command: Command) -> Result<(), Failure> {
     match command {
-        Command::Accept { network, out, invitations } => invited::accept(&network, &invitations, &out).await,
-        Command::Renew { profile, network } => invited::renew(&profile, network.as_deref()).await,
         Command::Apply { who, key, out } => apply(who, &key, &out),
         Command::Finish { key, network, out, certificates } => finish(&key, &network, &certificates, &out),
     }
@@ -128,15 +106,8 @@ fn finish(key: &Path, network: &Path, certificates: &[PathBuf], out: &Path) -> R
         };
         Err(Failure::bad_input(problem))
     };
-    let profile = Profile {
-        role,
-        key,
-        certificates: [from(0)?, from(1)?, from(2)?],
-        network,
-        approvals: Vec::new(),
-        study: None,
-        grants: None,
-    };
+    let profile =
+        Profile { role, key, certificates: [from(0)?, from(1)?, from(2)?], network, approvals: Vec::new() };
     // Finds a certificate that is for another key.
     Endpoint::client(&profile)?;
     files::write_toml(out, &profile)

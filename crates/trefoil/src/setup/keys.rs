@@ -3,7 +3,6 @@
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use trefoil_store::StoreKey;
 use trefoil_wire::{Authority, Network, NetworkFile, Party, PartyEntry, PrivateKey};
 
 use super::agreed_file;
@@ -15,8 +14,6 @@ use crate::files;
 pub struct Keys {
     pub signing_key: PrivateKey,
     pub authority: Authority,
-    /// It outlasts the others, since the store stays. A party that was founded without one can add it.
-    pub store_key: Option<StoreKey>,
     /// The keys that these replace, until they are retired.
     pub earlier: Option<EarlierKeys>,
     /// As it was last published. The party signs no network file that has another.

@@ -1,9 +1,7 @@
 //! Setting up a real network, in which nobody ever sees another's private key. `docs/operators.md` has the steps.
 
 pub mod enrol;
-mod invited;
 mod keys;
-mod members;
 pub mod network;
 pub mod party;
 mod policy;

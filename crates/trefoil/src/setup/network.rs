@@ -12,8 +12,8 @@ use super::keys::{Keys, KeysOption, Signed};
 use super::policy::PolicyOptions;
 use super::{agreed_file, review};
 use crate::failure::{Blame, Failure};
+use crate::files;
 use crate::tune::Proposal;
-use crate::{files, vocabulary};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -30,12 +30,9 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Draft {
-    /// The tables, as CREATE TABLE and CREATE INDEX statements. Several files are read as one
-    #[arg(long, value_name = "FILE", required = true)]
-    schema: Vec<PathBuf>,
-    /// The rows of the schema's public tables, from `trefoil vocabulary build`
+    /// The tables, as CREATE TABLE and CREATE INDEX statements
     #[arg(long, value_name = "FILE")]
-    vocabulary: Option<PathBuf>,
+    schema: PathBuf,
     /// The hospitals are numbered from 1 to this. It can be raised later
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1000))]
     hospitals: u32,
@@ -167,11 +164,8 @@ fn drops_a_signing_key(old: &PartyInfo, new: &PartyInfo) -> bool {
 }
 
 fn draft(arguments: Draft) -> Result<(), Failure> {
-    let mut schema = vocabulary::read_ddl(&arguments.schema)?.unwrap_or_default();
-    if let Some(path) = &arguments.vocabulary {
-        schema = vocabulary::naming(&schema, &vocabulary::open(path)?)?;
-    }
-    let tables = Schema::parse(&schema, arguments.hospitals).or_bad_input(arguments.schema[0].display())?;
+    let schema = files::read_text(&arguments.schema)?;
+    let tables = Schema::parse(&schema, arguments.hospitals).or_bad_input(arguments.schema.display())?;
     let proposal = arguments.capacities.as_deref().map(files::read_toml::<Proposal>).transpose()?;
     let capacities = proposal.map_or(Vec::new(), |proposal| proposal.capacities);
     tables.with_capacities(&capacities).or_bad_input("--capacities")?;

@@ -6,18 +6,17 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use trefoil_node::{Config, CoordinatorConfig, Duty, KeySource, MergeWindow, Quota, WorkerConfig};
-use trefoil_store::StoreKey;
+use trefoil_node::{Config, CoordinatorConfig, Duty, Quota, WorkerConfig};
 use trefoil_wire::{
-    Authority, Credential, IpNet, PartyEntry, PartyInfo, Peer, PrivateKey, PublicKey, Registrar, Revocation,
+    Authority, Credential, IpNet, PartyEntry, PartyInfo, Peer, PrivateKey, PublicKey, Revocation,
     RevocationFile, Role,
 };
 
 use super::enrol::Who;
 use super::keys::{EarlierKeys, Keys, KeysOption};
-use super::{Application, Certified, invited, members, review, write_new};
+use super::{Application, Certified, review, write_new};
 use crate::failure::{Blame, Failure};
-use crate::{files, settings_file};
+use crate::files;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
@@ -44,14 +43,8 @@ pub enum Command {
     Coordinator(Coordinator),
     /// Make a worker's settings, with a fresh key and certificate
     Worker(Worker),
-    /// Print the key that the party's store is encrypted under, for a key service. It is made if there is none
-    StoreKey(KeysOption),
-    /// Invite a hospital, a researcher, a steward or an auditor. It needs no root
-    Invite(invited::Invite),
-    /// Certify an application with the root, or renew its certificate
+    /// Certify a hospital, a researcher or an auditor, or renew their certificate
     Certify(Certify),
-    /// List the clients that this party has certified, and until when
-    Members(members::Arguments),
     /// Revoke a key that this party has certified, for all nodes and clients
     Revoke(Revoke),
 }
@@ -114,15 +107,9 @@ struct Node {
     /// The network file, signed by all three parties
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
-    /// The party's object store: a folder, or `http(s)://[KEY:SECRET@]HOST/BUCKET`
+    /// The party's object store: a folder, or http(s)://[KEY:SECRET@]HOST/BUCKET
     #[arg(long, value_name = "LOCATION")]
     store: String,
-    /// Keep the store's key and the node's other secrets only under the passphrase in TREFOIL_STORE_PASSPHRASE, which the node then needs too
-    #[arg(long)]
-    passphrase: bool,
-    /// Leave the store's key out of the settings, and seal the node's other secrets under it: the node runs this shell command, which prints it
-    #[arg(long, value_name = "COMMAND", conflicts_with = "passphrase")]
-    store_key_command: Option<String>,
     /// Where the node finds the list of revoked keys, on its own machine. The file may be empty
     #[arg(long, value_name = "FILE")]
     revoked: PathBuf,
@@ -144,18 +131,6 @@ pub struct Coordinator {
     /// Each researcher's quota
     #[arg(long, value_name = "N", default_value_t = 500)]
     queries_per_day: usize,
-    /// Merge uploads only at this time of day, such as 02:30-06:00. Party 0 sets it for the network
-    #[arg(long, value_name = "UTC")]
-    merge_window: Option<MergeWindow>,
-    /// Draw shares afresh when they are so many days old. Party 0 sets it for the network
-    #[arg(long, value_name = "N", default_value_t = 90, value_parser = clap::value_parser!(u32).range(1..))]
-    refresh_days: u32,
-    /// A folder on its machine for the network's vocabularies [default: ~/.cache/trefoil/vocabularies]
-    #[arg(long, value_name = "DIR")]
-    vocabularies: Option<PathBuf>,
-    /// Give it no registrar, so that only the root can enrol clients
-    #[arg(long)]
-    no_registrar: bool,
 }
 
 #[derive(clap::Args)]
@@ -246,25 +221,12 @@ impl NewEntry {
     }
 }
 
-pub async fn run(command: Command) -> Result<(), Failure> {
+pub fn run(command: Command) -> Result<(), Failure> {
     match command {
         Command::Init(arguments) => init(arguments),
-        Command::Coordinator(Coordinator {
-            node,
-            name,
-            listen,
-            catalog,
-            queries_per_day,
-            merge_window,
-            refresh_days,
-            vocabularies,
-            no_registrar,
-        }) => {
+        Command::Coordinator(Coordinator { node, name, listen, catalog, queries_per_day }) => {
             let quota = Quota { queries_per_day: Some(queries_per_day), ..Quota::default() };
-            let Keys { signing_key, authority, .. } = node.issue.load_keys()?;
-            let registrar_key = Registrar::key_of(&signing_key);
-            let registrar =
-                if no_registrar { None } else { Some(authority.certify_registrar(&signing_key)?) };
+            let signing_key = node.issue.load_keys()?.signing_key;
             let duty = Duty::Coordinator(CoordinatorConfig {
                 name,
                 listen,
@@ -272,16 +234,8 @@ pub async fn run(command: Command) -> Result<(), Failure> {
                 signing_key,
                 quota,
                 retention: Default::default(),
-                merge_window,
-                refresh_days: Some(refresh_days),
-                vocabularies,
-                registrar,
             });
-            configure(node, Role::Coordinator, duty)?;
-            if !no_registrar {
-                println!("{}  # its registrar", String::from(registrar_key));
-            }
-            Ok(())
+            configure(node, Role::Coordinator, duty)
         }
         Command::Worker(Worker { node, host, gate_port, fetch_port, cores, memory_mib, link_mbit }) => {
             let duty = Duty::Worker(WorkerConfig {
@@ -298,13 +252,6 @@ pub async fn run(command: Command) -> Result<(), Failure> {
             entry.change(|info| (info.coordinators, info.worker_networks) = (coordinators, worker_networks))
         }
         Command::Retire { last_snapshot, entry } => entry.change(|info| retire(info, last_snapshot)),
-        Command::StoreKey(option) => {
-            let mut keys = option.load()?;
-            let key = keys.store_key.get_or_insert_with(StoreKey::generate).clone();
-            option.save(&keys).map(|()| println!("{}", String::from(key)))
-        }
-        Command::Members(arguments) => members::list(arguments).await,
-        Command::Invite(arguments) => invited::invite(arguments),
         Command::Certify(arguments) => certify(arguments),
         Command::Revoke(Revoke { keys, revoked, key }) => revoke(&keys.load()?, &revoked, key),
     }
@@ -328,7 +275,6 @@ fn init(Init { party, addresses, replaces, lost_from, entry: new }: Init) -> Res
             Keys {
                 signing_key,
                 authority,
-                store_key: old.store_key,
                 earlier,
                 entry,
                 in_force: old.in_force,
@@ -338,21 +284,11 @@ fn init(Init { party, addresses, replaces, lost_from, entry: new }: Init) -> Res
         None => {
             // Anybody can make a file that vouches for itself, so it is not taken to be in force. The other parties
             // will refuse the new entry unless it has the right signing keys.
-            let is_founded = lost_from.is_none();
             if let Some(path) = lost_from {
                 info.earlier_signing_keys = super::agreed_file(&path)?.entry(party).info.signing_keys().0;
             }
             let entry = PartyEntry::new(&authority, info);
-            let store_key = is_founded.then(StoreKey::generate);
-            Keys {
-                signing_key,
-                authority,
-                store_key,
-                earlier: None,
-                entry,
-                in_force: None,
-                last_signed: None,
-            }
+            Keys { signing_key, authority, earlier: None, entry, in_force: None, last_signed: None }
         }
     };
     write_new(&new.keys.path, &keys)?;
@@ -369,44 +305,13 @@ fn retire(info: &mut PartyInfo, last_snapshot: u64) {
     }
 }
 
-fn configure(node: Node, role: Role, duty: Duty) -> Result<(), Failure> {
-    let Node { issue, network, store, passphrase, store_key_command, revoked } = node;
+fn configure(Node { issue, network, store, revoked }: Node, role: Role, duty: Duty) -> Result<(), Failure> {
     let (network, keys, key) =
         (issue.keys.put_in_force(&network)?, issue.load_keys()?, PrivateKey::generate());
     let credential = Credential { certificate: keys.certify(role, key.public(), issue.days)?, key };
-    let earlier_source = settings_file::key_source(&issue.out).ok().flatten();
-    let store_key = match (store_key_command, &keys.store_key) {
-        (Some(command), _) => Some(KeySource::Command(command)),
-        (None, Some(key)) if passphrase => {
-            Some(KeySource::under_passphrase(key, &KeySource::passphrase().or_bad_input("--passphrase")?))
-        }
-        (None, Some(key)) => Some(KeySource::Key(key.clone())),
-        // A party that has lost its file of keys has its store's key only in its nodes' settings.
-        (None, None) if earlier_source.is_some() => earlier_source,
-        (None, None) if passphrase => {
-            return Err(Failure::bad_input("the party has no key for its store; see docs/at-rest.md"));
-        }
-        (None, None) => {
-            eprintln!("The party has no key for its store, which so is not encrypted. See docs/at-rest.md.");
-            None
-        }
-    };
-    let config = Config {
-        store,
-        store_key,
-        revoked: Some(revoked),
-        duty,
-        credential,
-        shaping: Default::default(),
-        network,
-    };
-    match (&config.store_key, keys.store_key) {
-        (None | Some(KeySource::Key(_)), _) => files::write_toml(&issue.out, &config),
-        (Some(_), Some(key)) => settings_file::write_sealed(&issue.out, &config, &key),
-        (Some(source), None) => {
-            settings_file::write_sealed(&issue.out, &config, &source.key().or_bad_input("the store's key")?)
-        }
-    }
+    let config =
+        Config { store, revoked: Some(revoked), duty, credential, shaping: Default::default(), network };
+    files::write_toml(&issue.out, &config)
 }
 
 fn certify(Certify { issue, who, application }: Certify) -> Result<(), Failure> {
@@ -419,8 +324,7 @@ fn certify(Certify { issue, who, application }: Certify) -> Result<(), Failure> 
         )));
     }
     let network_version = keys.in_force.as_ref().map_or(0, |file| file.version());
-    let certificate = keys.certify(role.clone(), key, issue.days)?;
-    members::note(&issue.keys.path, role, key, issue.days)?;
+    let certificate = keys.certify(role, key, issue.days)?;
     files::write_toml(&issue.out, &Certified { party: keys.party(), network_version, certificate })
 }
 

@@ -123,9 +123,7 @@ impl Shell {
         });
         let views =
             self.session.views()?.into_iter().map(|view| vec![view.name, "view".into(), String::new()]);
-        let own = self.session.workspace().tables().map_err(trefoil_proxy::Error::from)?;
-        let own = own.iter().map(|table| vec![table.name.to_string(), "your table".into(), String::new()]);
-        Ok(grid(["name", "kind", "kept in the order of"], tables.chain(views).chain(own)))
+        Ok(grid(["name", "kind", "kept in the order of"], tables.chain(views)))
     }
 
     fn columns(&self, name: &str) -> Result<comfy_table::Table, Failure> {
@@ -133,11 +131,6 @@ impl Shell {
         if let Some(table) = schema.all_tables().find(|table| table.name == name) {
             let rows = table.columns.iter().map(describe);
             return Ok(grid(["column", "type", "null", "values"], rows));
-        }
-        let own = self.session.workspace().tables().map_err(trefoil_proxy::Error::from)?;
-        if let Some(table) = own.into_iter().find(|table| table.name.to_string() == name) {
-            let rows = table.columns.into_iter().map(|column| vec![column.heading.name, column.sql_type]);
-            return Ok(grid(["column", "type"], rows));
         }
         let view = self.session.views()?.into_iter().find(|view| view.name == name);
         let view = view.ok_or_else(|| Failure::bad_input(format!("there is no table or view {name}")))?;

@@ -21,22 +21,7 @@ public class Analysis {
             ResultSet columns = connection.getMetaData().getColumns(null, "public", "visits", "cost");
             columns.next();
             expect(columns.getString("TYPE_NAME") + " " + columns.getInt("DECIMAL_DIGITS"), "numeric 2");
-
-            PreparedStatement since = connection.prepareStatement("SELECT COUNT(*) FROM visits WHERE day > ? AND day < ?");
-            since.setDate(1, Date.valueOf("2021-03-02"));
-            since.setTimestamp(2, Timestamp.valueOf("2024-01-01 00:00:00"));
-            expect(column(since.executeQuery(), "count"), "1 ");
-            DatabaseMetaData about = connection.getMetaData();
-            expect(column(about.getSchemas(), "TABLE_SCHEM"), "pg_catalog public ");
-            expect(column(about.getImportedKeys(null, "public", "visits"), "FK_NAME"), "");
-            expect("" + column(about.getTypeInfo(), "TYPE_NAME").contains("numeric"), "true");
         }
-    }
-
-    static String column(ResultSet rows, String name) throws SQLException {
-        StringBuilder values = new StringBuilder();
-        while (rows.next()) values.append(rows.getString(name)).append(' ');
-        return values.toString();
     }
 
     static void expect(String got, String want) {

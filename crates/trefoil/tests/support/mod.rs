@@ -11,7 +11,6 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
-use trefoil_store::StoreKey;
 
 /// Nothing in the engine knows the Tidewater tables, so these tests use others.
 pub const SCHEMA: &str = "
@@ -88,11 +87,6 @@ impl Network {
         network
     }
 
-    /// A folder in which none has been started yet.
-    pub fn empty() -> Network {
-        Network(tempfile::tempdir().unwrap())
-    }
-
     /// It holds nothing yet. `more` goes to `dev up`.
     pub fn with_schema(ddl: &str, more: &[&str]) -> Network {
         let network = Network(tempfile::tempdir().unwrap());
@@ -109,17 +103,6 @@ impl Network {
     pub fn write(&self, name: &str, text: &str) -> PathBuf {
         std::fs::write(self.path().join(name), text).unwrap();
         self.path().join(name)
-    }
-
-    /// The key that a party's store is encrypted under.
-    pub fn store_key(&self, party: usize) -> StoreKey {
-        let settings = std::fs::read_to_string(self.settings_of(party)).unwrap();
-        toml::from_str::<trefoil_node::Config>(&settings).unwrap().unlock_store().unwrap().key.unwrap()
-    }
-
-    /// The settings of a party's coordinator.
-    pub fn settings_of(&self, party: usize) -> PathBuf {
-        self.path().join(format!("party-{party}/config/coordinator-0.toml"))
     }
 
     pub fn dev(&self, verb: &str) -> Command {
@@ -154,18 +137,6 @@ impl Network {
 
     pub fn upload(&self, hospital: u32, batch: &str, rows: &str) -> Ended {
         self.upload_files(hospital, batch, &[("visits", &format!("{HEADER}{rows}"))])
-    }
-
-    /// Runs a command of a hospital in the network's folder, so that files can be named as they were written.
-    pub fn hospital(&self, hospital: u32, command: &str) -> Ended {
-        Ended::of(self.client(command, &format!("hospital-{hospital}")).current_dir(self.path()))
-    }
-
-    /// The lines of an answer below its header, with spaces between them.
-    pub fn answer(&self, options: &[&str], sql: &str) -> String {
-        let csv =
-            Ended::of(self.client("query --format csv", "researcher").args(options).arg(sql)).succeeds();
-        csv.lines().skip(1).collect::<Vec<_>>().join(" ")
     }
 
     /// Uploads a CSV text for each of some tables.

@@ -287,8 +287,6 @@ mod tests {
         let ([honest, thief], addresses, stolen) = honest_and_thief(&world, list.path());
         let (line, thiefs_line) =
             (honest.open([1; 16], addresses, 1000), thief.open([1; 16], addresses, 1000));
-        // The connection that carries this is then used next, and not one that is still being made.
-        thiefs_line.pools[2].as_ref().unwrap().choose(0).await_dials();
         line.send(1, 0, b"before").unwrap();
         thiefs_line.send(2, 0, b"before").unwrap();
         assert!(thiefs_line.recv(2, 0, LONG).is_ok() && line.recv(1, 0, LONG).is_ok());
@@ -312,7 +310,9 @@ mod tests {
     #[test]
     fn no_gate_is_taken_from_a_revoked_worker() {
         revoked_in_use(|_, _, line, thiefs_line| {
-            thiefs_line.send(2, 0, b"on an open connection").unwrap();
+            // One of its connections may have been turned away while it was being made, and then sending fails.
+            let mut sends = (0..20).map(|_| thiefs_line.send(2, 0, b"on an open connection"));
+            _ = sends.find(Result::is_err);
             assert!(matches!(line.recv(1, 0, LONG), Err(WireError::Closed)));
         });
     }

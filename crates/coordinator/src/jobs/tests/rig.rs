@@ -90,10 +90,8 @@ impl Rig {
         let config = self.keys.coordinator(party, 0, &self.party_dir(party)).unwrap();
         let Duty::Coordinator(own) = &config.duty else { unreachable!() };
         let endpoint = Endpoint::node(&config.network, &config.credential, config.shaping).unwrap();
-        let (listener, jobs) = (
-            trefoil_node::listen(own.listen).unwrap().0,
-            Jobs::new(&endpoint, &config.unlock_store().unwrap()).unwrap(),
-        );
+        let (listener, jobs) =
+            (trefoil_node::listen(own.listen).unwrap().0, Jobs::new(&endpoint, &config.store).unwrap());
         let listed = self
             .jobs
             .insert(party, jobs.clone())

@@ -1,7 +1,6 @@
 //! Packing into blocks while nodes fail, and a proposer that wants more bits than the log allows.
 
 use trefoil_client::query::run;
-use trefoil_node::Duty;
 use trefoil_schema::{Capacity, Datum, Packing};
 use trefoil_wire::{Policy, Profile, Role};
 
@@ -48,16 +47,8 @@ async fn assert_opens_nothing(cluster: &Cluster) {
     let refusal = follower.call(&Request::Fit { snapshot: parent.number, round: 0 }, LONG).await.unwrap();
     assert!(matches!(refusal, Err(Failure::Refused(why)) if why.contains("not due")));
     let (pending_changes, schema) = (Vec::new(), newest.manifest.schema);
-    let order = MergeCommand {
-        parent,
-        pending_changes,
-        schema,
-        anew: false,
-        packs: true,
-        rewrite: None,
-        time_s: 0,
-        nonce: 0,
-    };
+    let order =
+        MergeCommand { parent, pending_changes, schema, anew: false, packs: true, time_s: 0, nonce: 0 };
     assert!(follower.call(&Request::Merge { order, round: 0 }, LONG).await.unwrap().is_err());
 }
 
@@ -85,20 +76,4 @@ async fn after_one_refusal_no_other_bit_is_opened() {
     assert_eq!(cluster.newest(0).await.manifest.sizes.packing, Packing::Lapsed);
     assert_opens_nothing(&cluster).await;
     assert_people(&researcher(&cluster), 8000).await;
-}
-
-#[tokio::test]
-async fn a_party_whose_store_has_no_room_does_not_pack_and_goes_on_merging() {
-    let mut cluster = Cluster::stopped(&schema(), Policy::Open);
-    cluster.network.capacities = capacities();
-    let mut cramped = cluster.keys.coordinator(1, 0, &cluster.path(1, "")).unwrap();
-    let Duty::Coordinator(duty) = &mut cramped.duty else { panic!("it is a coordinator") };
-    (cramped.network, duty.retention.checkpoints_mib) = (cluster.network.clone(), Some(0));
-    cluster.start_with(1, "coordinator", cramped);
-    cluster.start_node(1, "worker");
-    [0, 2].into_iter().for_each(|party| cluster.start_party(party));
-    cluster.upload(1, "first", &Vec::from_iter((0..4000).map(|row| row / 40))).await.unwrap();
-    await_packing(&cluster, Packing::Lapsed).await;
-    cluster.upload(2, "second", &[500]).await.unwrap();
-    assert_people(&researcher(&cluster), 101).await;
 }

@@ -6,15 +6,12 @@ use std::path::PathBuf;
 
 use tempfile::TempDir;
 use trefoil_bits::Plane;
-use trefoil_client::files::{Action, Export, Source};
-use trefoil_client::upload::{Acknowledgment, Failure, Upload, Workspace, await_erasure, upload};
+use trefoil_client::upload::{Acknowledgment, Failure, Workspace, upload};
 use trefoil_node::Config;
 use trefoil_node::dev::DevNetwork;
 use trefoil_protocol::schema::definition_of;
 use trefoil_schema::{Schema, SchemaVersion};
-use trefoil_store::{
-    BatchName, Dataset, Entry, Folder, RecordedSchema, SchemaId, Shares, Snapshot, catalog, decode,
-};
+use trefoil_store::{Dataset, Entry, Folder, RecordedSchema, SchemaId, Shares, Snapshot, catalog, decode};
 use trefoil_wire::{Network, PARTIES, Party, Policy, Profile, Role};
 
 use crate::testing::{Node, eventually};
@@ -24,11 +21,6 @@ pub const SCHEMA: &str = "
     CREATE TABLE visits (person INT NOT NULL CHECK (person BETWEEN 0 AND 1000), hospital_id INT NOT NULL);
     CREATE INDEX ON visits (person);
     CREATE TABLE notes (note INT NOT NULL CHECK (note BETWEEN 0 AND 1000));";
-
-/// The same tables, of which the visits can be corrected.
-pub fn keyed_schema() -> String {
-    format!("{SCHEMA} ALTER TABLE visits ADD PRIMARY KEY (person);")
-}
 
 pub struct Cluster {
     nodes: parking_lot::Mutex<BTreeMap<(Party, &'static str), Node>>,
@@ -127,33 +119,6 @@ impl Cluster {
             file("notes", "note", notes, "".into()),
         ];
         upload(&self.hospitals[&hospital], name, &files, &Workspace::new(self.work_folder()), drop).await
-    }
-
-    /// Sends a batch of one list: of visits to delete by their people, or of people who have withdrawn.
-    pub async fn list(
-        &self,
-        hospital: u32,
-        name: &str,
-        action: Action,
-        people: &[u64],
-    ) -> Result<Acknowledgment, Failure> {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        fs::write(
-            &file,
-            people.iter().fold("person\n".to_owned(), |text, person| format!("{text}{person}\n")),
-        )
-        .unwrap();
-        let sources = vec![Source { table: "visits".into(), location: file.path().into(), action }];
-        let prefix = if action == Action::WithdrawPatients { BatchName::OF_PATIENTS } else { "" };
-        let export = Export { sources, ..Export::default() };
-        let upload = Upload { name: format!("{prefix}{name}"), export, ..Upload::default() };
-        upload.send(&self.hospitals[&hospital], &Workspace::new(self.work_folder()), drop).await
-    }
-
-    /// Withdraws these people, and waits until they are erased.
-    pub async fn erase(&self, hospital: u32, name: &str, people: &[u64]) -> Result<Acknowledgment, Failure> {
-        let list = self.list(hospital, name, Action::WithdrawPatients, people).await?.receipt.name;
-        await_erasure(&self.hospitals[&hospital], &list).await
     }
 
     /// The newest snapshot in a party's catalog.

@@ -2,11 +2,9 @@
 
 pub mod blocks;
 pub mod cluster;
-mod lists;
 mod log;
 mod results;
 mod schemas;
-mod studies;
 
 use std::fs;
 use std::path::Path;
@@ -118,22 +116,12 @@ async fn a_late_reader_of_a_replaced_timeline_raises_no_alarm() {
 #[tokio::test]
 async fn a_cheating_hospital_is_refused_alone() {
     let cluster = Cluster::start();
-    // Nodes that have only just started may ask a hospital to try again, which is no verdict.
-    let verdict = async || loop {
-        match send_ones(&cluster, 1, 1, 0).await {
-            Failure::Unavailable(why) if why.contains("out of reach") => {}
-            verdict => return verdict,
-        }
-    };
     let (as_itself, as_another, honest) = tokio::join!(
-        async { tokio::time::timeout(LONG, verdict()).await.unwrap() },
+        send_ones(&cluster, 1, 1, 0),
         send_ones(&cluster, 1, 2, 0),
         cluster.upload(2, "x", &[9])
     );
-    assert!(
-        matches!(&as_itself, Failure::Refused(why) if why.contains("breaks the schema's rules")),
-        "{as_itself}"
-    );
+    assert!(matches!(as_itself, Failure::Refused(why) if why.contains("breaks the schema's rules")));
     assert!(matches!(as_another, Failure::Refused(why) if why.contains("only as itself")));
     honest.unwrap();
     cluster.assert_holds(&[9]).await;
@@ -157,7 +145,7 @@ pub async fn send_ones(cluster: &Cluster, sender: u32, hospital: u32, name: u64)
         objects.extend(shares);
     }
     let manifest = Manifest::new(cluster.first_schema, sizes, datasets);
-    let submit = upload::Request::Submit(Batch { name, content: nonce, nonce, manifest, ..Batch::default() });
+    let submit = upload::Request::Submit(Batch { name, content: nonce, nonce, manifest });
     let endpoint = Endpoint::client(&cluster.hospitals[&sender]).unwrap();
     let converse = async |party| -> Result<(), Failure> {
         let client =
@@ -218,7 +206,6 @@ async fn a_cheating_proposer_gets_no_merge_and_no_signature() {
                 pending_changes: vec![pending.digest()],
                 schema: cluster.first_schema,
                 packs: false,
-                rewrite: None,
                 time_s: 0,
                 nonce: 0,
             };
@@ -260,7 +247,6 @@ async fn a_cheating_proposer_cannot_have_signed_shares_deleted() {
         pending_changes: vec![PendingChange::Withdraw(name).digest()],
         schema: cluster.first_schema,
         packs: false,
-        rewrite: None,
         time_s: 0,
         nonce: 0,
     };

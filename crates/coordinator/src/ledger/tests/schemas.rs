@@ -78,7 +78,6 @@ async fn a_follower_neither_merges_into_nor_signs_a_schema_that_its_own_file_doe
         schema,
         anew: false,
         packs: false,
-        rewrite: None,
         time_s: 0,
         nonce: 0,
     };

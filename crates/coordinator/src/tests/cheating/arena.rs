@@ -2,16 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trefoil_client::files::Action;
 use trefoil_client::query::{self, Answer, QueryError};
 use trefoil_client::retention::RetentionClient;
-use trefoil_client::upload::{Replaces, Upload, Workspace, withdraw};
+use trefoil_client::upload::withdraw;
 use trefoil_schema::Datum;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Batch, ObjectId, Snapshot};
+use trefoil_store::{ObjectId, Snapshot};
 use trefoil_wire::{PARTIES, Party, Policy};
 
-use crate::ledger::tests::cluster::keyed_schema;
+use crate::ledger::tests::cluster::SCHEMA;
 use crate::ledger::tests::send_ones;
 use crate::tests::tapped::Tapped;
 
@@ -20,8 +19,6 @@ pub const MANY_VISITS: u64 = 17_000;
 pub const FEW_VISITS: u64 = 40;
 /// A batch that is never withdrawn, and whose raw shares are lost and repaired.
 const SMALL: &str = "small";
-/// The hospital that deletes or erases each visit that it sends, and the patient of those visits.
-const FICKLE: (u32, u64) = (3, 4);
 
 /// What the clients do in a trial.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,14 +32,6 @@ pub enum Operation {
     Withdrawal,
     /// The cheat borrows one object, and lends another.
     Repair,
-    /// A batch takes the place of another.
-    Replacement,
-    /// Another hospital deletes a visit by a key that the large batch has too.
-    Deletion,
-    /// Another hospital withdraws that patient, and waits until its raw batches are rewritten.
-    Erasure,
-    /// All shares are drawn afresh. The arena is not used again.
-    Refresh,
 }
 
 pub struct Arena {
@@ -53,17 +42,15 @@ pub struct Arena {
     /// Those that were acknowledged, and that nobody has asked to withdraw.
     kept: BTreeSet<String>,
     withdrawn: BTreeSet<String>,
-    /// The lists that were acknowledged.
-    lists: BTreeSet<String>,
     /// The three shares of the small batch.
     pub raw: Vec<ObjectId>,
 }
 
 impl Arena {
     pub async fn open(visits: u64) -> Self {
-        let network = Tapped::start(&keyed_schema(), Policy::Open).await;
-        let (newest, sent, kept, withdrawn, lists, raw) = Default::default();
-        let mut arena = Self { network, newest, sent, kept, withdrawn, lists, raw };
+        let network = Tapped::start(SCHEMA, Policy::Open).await;
+        let (newest, sent, kept, withdrawn, raw) = Default::default();
+        let mut arena = Self { network, newest, sent, kept, withdrawn, raw };
         arena.upload("large", [(0..visits).map(|row| row * row % 997).collect(), vec![]]).await.unwrap();
         arena.upload(SMALL, [vec![], vec![7]]).await.unwrap();
         arena.newest = arena.network.cluster.newest(0).await;
@@ -86,13 +73,7 @@ impl Arena {
 
     /// What has to be done, with no cheating, before `operation`.
     pub async fn prepare(&mut self, operation: Operation, cheat: Party, number: u64) {
-        if matches!(operation, Operation::Deletion | Operation::Erasure) {
-            let name = format!("fickle-{number}");
-            self.sent.insert(name.clone(), [vec![FICKLE.1], vec![]]);
-            self.network.cluster.upload_tables(FICKLE.0, &name, [&[FICKLE.1], &[]]).await.unwrap();
-            self.newest = self.network.cluster.newest(0).await;
-        }
-        if matches!(operation, Operation::Withdrawal | Operation::Replacement) {
+        if operation == Operation::Withdrawal {
             self.upload(&format!("taken-{number}"), [vec![], vec![number % 1000]]).await.unwrap();
             self.newest = self.network.cluster.newest(0).await;
         }
@@ -154,31 +135,6 @@ impl Arena {
                 self.withdrawn.insert(name);
                 Ok(())
             }
-            Operation::Replacement => {
-                let (old, name) = (format!("taken-{number}"), format!("replacing-{number}"));
-                self.kept.remove(&old);
-                self.sent.insert(name.clone(), Default::default());
-                let upload = Upload {
-                    name: name.clone(),
-                    replaces: Replaces::Batches(vec![old.clone()]),
-                    ..Upload::default()
-                };
-                let cluster = &self.network.cluster;
-                upload.send(&cluster.hospitals[&1], &Workspace::new(cluster.work_folder()), drop).await?;
-                self.kept.insert(name);
-                self.withdrawn.insert(old);
-                Ok(())
-            }
-            Operation::Deletion | Operation::Erasure => {
-                let (cluster, name) = (&self.network.cluster, format!("list-{number}"));
-                let acknowledgment = match operation {
-                    Operation::Deletion => cluster.list(FICKLE.0, &name, Action::Delete, &[FICKLE.1]).await?,
-                    _ => cluster.erase(FICKLE.0, &name, &[FICKLE.1]).await?,
-                };
-                self.lists.insert(acknowledgment.receipt.name.name);
-                Ok(())
-            }
-            Operation::Refresh => trefoil_client::remerge::refresh(&self.network.auditor).await.map(drop),
             // A party gives its receipt again only when it has all its shares.
             Operation::Repair => self.upload(SMALL, self.sent[SMALL].clone()).await,
         }
@@ -190,29 +146,10 @@ impl Arena {
         let mut logs = [cluster.log((cheat + 1) % PARTIES).await, cluster.log((cheat + 2) % PARTIES).await];
         logs.sort_by_key(Vec::len);
         assert!(logs[1].starts_with(&logs[0]), "the honest parties' logs have forked");
-        let (mut live, mut lists) = (BTreeSet::<String>::new(), BTreeSet::new());
+        let mut live = BTreeSet::new();
         for change in logs[0].iter().map(|snapshot| &snapshot.change) {
-            for Batch { name, extension, .. } in &change.added {
-                if name.hospital == FICKLE.0 && extension.lists.is_some() {
-                    live.retain(|name| !name.starts_with("fickle"));
-                    lists.insert(name.name.clone());
-                } else {
-                    live.insert(name.name.clone());
-                }
-            }
-            live.retain(|name| change.removed().all(|gone| gone.name != *name));
-        }
-        assert!(self.lists.is_subset(&lists), "an acknowledged list is missing");
-        let rewritten = logs[0].iter().rev().map(|it| &it.change.rewrites.batches).find(|it| !it.is_empty());
-        for (batch, datasets) in rewritten.into_iter().flatten() {
-            let mut right =
-                if batch.hospital == FICKLE.0 { Vec::new() } else { self.sent[&batch.name][0].clone() };
-            right.sort();
-            assert_eq!(
-                cluster.first_column(0, &datasets[0]).await,
-                right,
-                "a rewritten batch has other rows"
-            );
+            live.extend(change.added.iter().map(|batch| batch.name.name.clone()));
+            live.retain(|name| change.withdrawn.iter().all(|gone| gone.name != *name));
         }
         assert!(self.kept.is_subset(&live), "an acknowledged batch is missing");
         assert!(self.withdrawn.is_disjoint(&live), "a withdrawn batch is still there");

@@ -12,7 +12,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use futures::StreamExt;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -24,7 +23,7 @@ use self::arena::{Arena, FEW_VISITS, MANY_VISITS, Operation};
 use self::forger::{Earlier, Way};
 use self::trial::{Ending, Mishap, Report, Setting, Target};
 
-const SCENES: [(Operation, Option<Mishap>); 13] = [
+const SCENES: [(Operation, Option<Mishap>); 10] = [
     (Operation::DetachedQuery, None),
     (Operation::Query, None),
     (Operation::Query, Some(Mishap::Break)),
@@ -35,9 +34,6 @@ const SCENES: [(Operation, Option<Mishap>); 13] = [
     (Operation::BadUpload, None),
     (Operation::Withdrawal, None),
     (Operation::Repair, None),
-    (Operation::Replacement, None),
-    (Operation::Deletion, None),
-    (Operation::Erasure, None),
 ];
 /// Every batch makes the later merges more expensive.
 const BATCHES_PER_ARENA: usize = 12;
@@ -75,10 +71,10 @@ impl Lane {
 }
 
 /// Runs each scene with no cheating, and makes a case of each way to forge each kind of message that was sent.
-async fn cases(scenes: &[(Operation, Option<Mishap>)]) -> Vec<Case> {
+async fn cases() -> Vec<Case> {
     let of_party = async |cheat| {
         let (mut lane, mut cases) = (Lane { visits: FEW_VISITS, last: None }, Vec::new());
-        for (number, (operation, mishap)) in (0..).zip(scenes.iter().copied()) {
+        for (number, (operation, mishap)) in (0..).zip(SCENES) {
             let setting = Setting { operation, mishap, cheat };
             let report = lane.run(setting, None, number).await;
             assert_eq!(report.ending, Ending::Right, "{setting:?}, with no cheat");
@@ -190,7 +186,7 @@ impl Tally {
 async fn a_few_cheats_give_no_wrong_answer() {
     // One for each way, and one for each kind of message that carries a share or a signature.
     let mut chosen = BTreeMap::new();
-    for case in cases(&SCENES).await.into_iter().filter(|(setting, _)| setting.mishap.is_none()) {
+    for case in cases().await.into_iter().filter(|(setting, _)| setting.mishap.is_none()) {
         let Target { kind, way, .. } = &case.1;
         let weighty = kind.starts_with("mesh")
             || ["Shares", "Check", "Sign", "Fetch", "Done"].iter().any(|it| kind.ends_with(it));
@@ -204,25 +200,10 @@ async fn a_few_cheats_give_no_wrong_answer() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn no_party_can_alter_a_row_by_cheating_in_a_refresh() {
-    let mut chosen = cases(&[(Operation::Refresh, None)]).await;
-    chosen.retain(|(_, Target { kind, way, .. })| {
-        *way == Way::Altered
-            && (kind.starts_with("mesh") || kind.ends_with("Sign") || kind.ends_with("Merge"))
-    });
-    let trial = async |(number, (setting, target)): (u64, Case)| {
-        Lane { visits: FEW_VISITS, last: None }.run(setting, Some(&target), number).await.has_fired
-    };
-    let fired: Vec<_> =
-        futures::stream::iter((0..).zip(chosen)).map(trial).buffer_unordered(4).collect().await;
-    assert!(fired.iter().filter(|&&has_fired| has_fired).count() >= 2 * PARTIES);
-}
-
-#[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes a quarter of an hour"]
 async fn ten_thousand_cheats_give_no_wrong_answer() {
     let setting = |name, usual| std::env::var(name).map_or(usual, |value| value.parse().unwrap());
-    let (cases, panics) = (cases(&SCENES).await, Arc::new(AtomicU64::new(0)));
+    let (cases, panics) = (cases().await, Arc::new(AtomicU64::new(0)));
     let (hook, counter) = (std::panic::take_hook(), panics.clone());
     std::panic::set_hook(Box::new(move |panic| {
         // A node that a test kills loses its runtime, and keeps its attempts' threads.

@@ -174,7 +174,7 @@ pub async fn run(
     let is_quiet = tokio::time::timeout(Duration::from_secs(10), arena.network.ready()).await.is_ok();
     arena.network.watch(Message::pass);
     let is_a_query = matches!(operation, Operation::Query | Operation::DetachedQuery);
-    let may_go_on = is_quiet && (outcome.is_ok() || is_a_query) && operation != Operation::Refresh;
+    let may_go_on = is_quiet && (outcome.is_ok() || is_a_query);
     if !may_go_on {
         (0..PARTIES).for_each(|party| arena.network.cluster.kill_party(party));
     }

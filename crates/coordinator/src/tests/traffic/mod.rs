@@ -7,12 +7,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use trefoil_client::files::Action;
 use trefoil_client::query::{self, QueryError};
-use trefoil_client::remerge::refresh;
-use trefoil_client::retention::RetentionClient;
 use trefoil_client::synth::{Population, SCHEMA};
-use trefoil_client::upload::{Failure, Workspace, upload, withdraw};
+use trefoil_client::upload::{Workspace, upload};
 use trefoil_schema::{Capacity, Datum, Packing};
 use trefoil_wire::Policy;
 
@@ -20,8 +17,6 @@ use self::transcript::{Recorder, Transcript};
 use super::message::Message;
 use super::tapped::Tapped;
 use crate::ledger::tests::blocks::await_packing;
-use crate::ledger::tests::cluster::keyed_schema;
-use crate::testing::eventually;
 
 /// What a hospital's rows are like.
 #[derive(Clone, Copy)]
@@ -202,52 +197,6 @@ async fn blocks_make_the_same_traffic_on_other_data() {
         capacities: vec![Capacity { key: "patient_id".into(), block: 4, percent: 110, measured_at: 0 }],
     };
     assert_eq!(compare(run(Data::Lifelike), run(Data::OnePatient)).await, None);
-}
-
-/// In one network the lists name every row, and in the other none.
-#[tokio::test(flavor = "multi_thread")]
-async fn deletions_and_erasures_make_the_same_traffic_whatever_they_match() {
-    let record = async |visits: Vec<u64>, listed: &[u64]| {
-        let network = Tapped::start(&keyed_schema(), Policy::Open).await;
-        let cluster = &network.cluster;
-        cluster.upload(1, "first", &visits).await.unwrap();
-        RetentionClient::new(&network.researcher).unwrap().keep(1, 1, "ada").await.unwrap();
-        let deleting = watched(&network, Fault::Break, cluster.list(1, "keys", Action::Delete, listed)).await;
-        let erasing = async {
-            cluster.list(1, "people", Action::WithdrawPatients, listed).await?;
-            eventually(async || !cluster.newest(2).await.change.rewrites.completed.is_empty()).await;
-            Ok::<_, Failure>(())
-        };
-        let erasing = watched(&network, Fault::Break, erasing).await;
-        deleting.0.and(erasing.0).unwrap();
-        let answer = query::run(&network.researcher, "SELECT COUNT(*) FROM visits", Some(1), drop).await;
-        ([deleting.1, erasing.1], answer.unwrap().rows.rows)
-    };
-    let all = Vec::from_iter(0..16);
-    let (one, other) = tokio::join!(record(all.repeat(6), &all), record((100..181).collect(), &[7]));
-    assert_eq!([one.1, other.1], [0, 81].map(|count| vec![vec![Datum::Integer(count)]]));
-    one.0.iter().zip(&other.0).for_each(|(a, b)| assert_eq!(a.difference(b), None));
-}
-
-/// The hospital's rows lie first in one network's timeline, and in the other's among the rest, and are fewer.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_withdrawal_and_a_refresh_make_the_same_traffic_wherever_the_rows_lie() {
-    let record = async |own: Vec<u64>| {
-        let network = Tapped::start(&keyed_schema(), Policy::Open).await;
-        let cluster = &network.cluster;
-        cluster.upload(2, "others", &Vec::from_iter(100..500)).await.unwrap();
-        for name in ["stays", "leaves"] {
-            cluster.upload_tables(1, name, [&own, &[]]).await.unwrap();
-        }
-        let withdrawing = watched(&network, Fault::Break, withdraw(&cluster.hospitals[&1], "leaves")).await;
-        let refreshing = watched(&network, Fault::None, refresh(&network.auditor)).await;
-        withdrawing.0.and(refreshing.0).unwrap();
-        let answer = query::run(&network.researcher, "SELECT COUNT(*) FROM visits", None, drop).await;
-        ([withdrawing.1, refreshing.1], answer.unwrap().rows.rows)
-    };
-    let (one, other) = tokio::join!(record(vec![0; 96]), record((0..81).map(|row| 100 + 5 * row).collect()));
-    assert_eq!([one.1, other.1], [496, 481].map(|count| vec![vec![Datum::Integer(count)]]));
-    one.0.iter().zip(&other.0).for_each(|(a, b)| assert_eq!(a.difference(b), None));
 }
 
 /// The leak is a hospital that pads less, and so gives away how many rows it has.

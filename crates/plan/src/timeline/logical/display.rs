@@ -22,9 +22,6 @@ impl Names<'_> {
         Some(match definition {
             Definition::Fold(fold) => self.fold_step(fold),
             Definition::Window(window) => self.window_step(window),
-            Definition::AcrossKeys(window) => {
-                format!("{} over all values of {}", function_name(window), self.key())
-            }
             Definition::Gap { window, bits, .. } => {
                 format!("days to the neighbour in {}, up to {}", self.tables(window.row), 1_u128 << bits)
             }
@@ -102,11 +99,8 @@ impl Names<'_> {
                 format!("{}.{}", self.row(row), self.schema.tables[table].columns[column].name)
             }
             Definition::Tag { row, .. } | Definition::Flag(row, _) => format!("{}.flag", self.row(*row)),
-            Definition::Saved(saved) => format!("stored {}.{}", saved.table, saved.value),
-            Definition::Unlisted { row, .. } => format!("{}.number", self.row(*row)),
             Definition::Global(number) => format!("${number}"),
             _ if depth == 0 => "...".to_owned(),
-            Definition::OfKey(value) => inner(value),
             Definition::Moved { row, value, .. } => format!("{}[{}]", self.row(*row), inner(value)),
             Definition::Fold(Fold { select, kind, argument }) => {
                 let rows: Vec<String> = select.rows.iter().map(|&row| self.row(row)).collect();
@@ -114,7 +108,7 @@ impl Names<'_> {
                 let colon = if select.filter.is_empty() { "" } else { ": " };
                 format!("{kind:?}({argument}{}{colon}{})", rows.join(", "), list(&select.filter))
             }
-            Definition::Window(window) | Definition::AcrossKeys(window) | Definition::Gap { window, .. } => {
+            Definition::Window(window) | Definition::Gap { window, .. } => {
                 let arguments =
                     window.function.scalars().into_iter().take(1).map(|value| inner(value) + " of ");
                 format!(

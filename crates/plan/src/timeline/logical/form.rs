@@ -48,8 +48,6 @@ pub struct Range {
     pub tags: TagRange,
     /// A public bound on their number, over all keys.
     pub max_rows: usize,
-    /// In the timeline, no two of them are closer than this.
-    pub min_distance: usize,
     /// If no key can have two such rows, what is true of the keys that have one.
     pub presence: Option<Vec<Scalar>>,
     /// If they are picked by their dates, from what.
@@ -159,8 +157,6 @@ pub struct Band {
     pub is_ordered: bool,
     /// A value of the source and one of the row, neither NULL, that must differ too.
     pub differs: Option<[Scalar; 2]>,
-    /// Values of the source, each with one of the row that it must not be distinct from. They take a sort.
-    pub equal: Vec<[Scalar; 2]>,
 }
 
 /// Where a column's values come from.
@@ -192,8 +188,6 @@ pub enum Definition {
     },
     Fold(Fold),
     Window(Window),
-    /// A window function whose partitions are not within the key: they are by its `partition` alone.
-    AcrossKeys(Window),
     /// The days to the row that a LAG or LEAD sees, exact below `2^bits` and no less beyond.
     /// With no such row they are NULL, or else just as many.
     Gap {
@@ -204,29 +198,6 @@ pub enum Definition {
     AnyInBand(Box<Band>),
     /// A column of a relation of one row, by its place among the plan's parameters.
     Global(usize),
-    Saved(Saved),
-    /// A name for a large expression that reads no row.
-    OfKey(Scalar),
-    /// A row's number among rows that no scan can list in one order. It can only be compared with itself.
-    Unlisted {
-        row: Row,
-        number: usize,
-    },
-}
-
-/// A value of a researcher's stored table.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Saved {
-    /// The row that has it, unless it is the key's.
-    pub row: Option<Row>,
-    /// The table's place among the query's stored tables, and the value's among the table's.
-    pub table: usize,
-    pub value: usize,
-    /// The table in whose projection it is stored too.
-    pub projection: Option<usize>,
-    /// It is true only of keys that have a row in this table.
-    pub within: Option<usize>,
-    pub is_nullable: bool,
 }
 
 /// What a form has to know of the timeline.
@@ -251,8 +222,6 @@ pub struct Form {
     /// The picks and the folds, by their signatures.
     picks: BTreeMap<(Fold, Vec<Row>), Row>,
     folds: BTreeMap<(Fold, Vec<Row>), ColumnId>,
-    /// The signature of each [`Kind::Exists`] that reads no row but its own.
-    existences: BTreeMap<ColumnId, Select>,
     columns: BTreeMap<Definition, ColumnId>,
     definitions: BTreeMap<ColumnId, (Definition, Rows)>,
     /// Whether the key can be NULL.
@@ -276,7 +245,6 @@ impl Form {
             signatures,
             picks,
             folds,
-            existences: BTreeMap::new(),
             columns,
             definitions,
             is_key_nullable,
@@ -302,32 +270,6 @@ impl Form {
         self.range(row).tags == self.tables[&table].0
     }
 
-    /// A new variable for all rows of some tables.
-    pub fn new_row_among(&mut self, tables: &[usize]) -> Row {
-        let tags = tables.iter().map(|table| self.tables[table].0).reduce(TagRange::or);
-        let max_rows = tables.iter().map(|table| self.tables[table].1).sum();
-        self.new_row(tags.expect("there is a table"), max_rows, |form, row| {
-            Scalar::any(
-                tables.iter().map(|&table| form.define(Definition::Tag { row, table }, Type::Boolean)),
-            )
-        })
-    }
-
-    /// Whether all the rows `row` lie in the projection of `owner`, which has the rows of these `tables`.
-    pub fn lies_in(&self, row: Row, owner: usize, tables: &[usize]) -> bool {
-        let is_inside = |member: &Scalar| match self.definition_of(member) {
-            Some(Definition::Tag { table, .. }) => tables.contains(table),
-            Some(&Definition::Moved { from, .. }) => self.lies_in(from, owner, tables),
-            Some(Definition::Saved(saved)) => saved.projection == Some(owner),
-            _ => false,
-        };
-        tables.iter().any(|&table| self.is_of(row, table))
-            || match &self.range(row).member {
-                Scalar::Or(members) => members.iter().all(is_inside),
-                member => is_inside(member),
-            }
-    }
-
     /// A new row variable. `range` is told which, since what it says is about the row.
     pub fn new_row(
         &mut self,
@@ -336,14 +278,7 @@ impl Form {
         member: impl FnOnce(&mut Form, Row) -> Scalar,
     ) -> Row {
         let row = Row(self.ranges.len());
-        self.ranges.push(Range {
-            member: Scalar::FALSE,
-            tags,
-            max_rows,
-            min_distance: 1,
-            presence: None,
-            candidates: None,
-        });
+        self.ranges.push(Range { member: Scalar::FALSE, tags, max_rows, presence: None, candidates: None });
         self.ranges[row.0].member = member(self, row);
         row
     }
@@ -374,9 +309,9 @@ impl Form {
         pick
     }
 
-    /// Says that `row` ranges over no more than so many rows, and that those lie so far apart.
-    pub fn bound(&mut self, row: Row, max_rows: usize, min_distance: usize) {
-        (self.ranges[row.0].max_rows, self.ranges[row.0].min_distance) = (max_rows, min_distance);
+    /// Says that `row` ranges over no more than so many rows.
+    pub fn bound(&mut self, row: Row, max_rows: usize) {
+        self.ranges[row.0].max_rows = max_rows;
     }
 
     /// Says what a pick was picked from.
@@ -410,10 +345,7 @@ impl Form {
         let mut id = self.ids.fresh(ty);
         if let Definition::Fold(fold) = &definition {
             let signature = self.signature(fold);
-            let existence =
-                (fold.kind == Kind::Exists && signature.1.is_empty()).then(|| signature.0.select.clone());
             id = *self.folds.entry(signature).or_insert(id);
-            self.existences.extend(existence.map(|select| (id, select)));
         }
         let free = self.free_in_definition(&definition);
         self.columns.insert(definition.clone(), id);
@@ -421,25 +353,9 @@ impl Form {
         id.into()
     }
 
-    /// Whether both columns ask if a key has some rows, and `narrow` asks all of them that `wide` does.
-    pub fn asks_for_more(&self, narrow: &Scalar, wide: &Scalar) -> bool {
-        let select = |scalar: &Scalar| self.existences.get(&scalar.as_column()?);
-        select(narrow).zip(select(wide)).is_some_and(|(narrow, wide)| {
-            wide.rows.is_subset(&narrow.rows) && wide.filter.iter().all(|term| narrow.filter.contains(term))
-        })
-    }
-
     fn signature(&mut self, fold: &Fold) -> (Fold, Vec<Row>) {
         let mut signatures = std::mem::take(&mut self.signatures);
         let signature = signatures.of_fold(self, fold);
-        self.signatures = signatures;
-        signature
-    }
-
-    /// What an expression about `row` has in common with its copies about other variables.
-    pub fn signature_at(&mut self, row: Row, scalar: &Scalar) -> Scalar {
-        let mut signatures = std::mem::take(&mut self.signatures);
-        let signature = signatures.of_scalar(self, row, scalar);
         self.signatures = signatures;
         signature
     }
@@ -499,17 +415,14 @@ impl Form {
 
     fn free_in_definition(&self, definition: &Definition) -> Rows {
         match definition {
-            Definition::Key | Definition::Global(_) | Definition::OfKey(_) => Rows::new(),
+            Definition::Key | Definition::Global(_) => Rows::new(),
             Definition::Date(row)
             | Definition::Flag(row, _)
             | Definition::Stored { row, .. }
             | Definition::Tag { row, .. }
-            | Definition::Unlisted { row, .. }
             | Definition::Moved { row, .. }
             | Definition::Window(Window { row, .. })
-            | Definition::AcrossKeys(Window { row, .. })
             | Definition::Gap { window: Window { row, .. }, .. } => Rows::from([*row]),
-            Definition::Saved(saved) => saved.row.into_iter().collect(),
             Definition::AnyInBand(band) => Rows::from([band.row]),
             Definition::Fold(Fold { select, argument, .. }) => {
                 &self.free_in(select.filter.iter().chain([argument])) - &select.rows

@@ -4,11 +4,9 @@
 
 pub mod algebra;
 pub mod cases;
-pub mod chronology;
 pub mod display;
 pub mod duplicates;
 pub mod form;
-pub mod intervals;
 pub mod layers;
 pub mod linear;
 pub mod lookup;

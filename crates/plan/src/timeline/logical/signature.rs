@@ -28,11 +28,6 @@ impl Signatures {
         (self.fold(form, fold, &scope), Vec::from_iter(free))
     }
 
-    /// The signature of an expression about `row`.
-    pub fn of_scalar(&mut self, form: &Form, row: Row, scalar: &Scalar) -> Scalar {
-        self.scalar(form, scalar, &[(row, Row::numbered(0))].into())
-    }
-
     fn fold(&mut self, form: &Form, fold: &Fold, outer: &Scope) -> Fold {
         let next = outer.values().max().map_or(0, |last| last.number() + 1);
         let bound = fold.select.rows.iter().zip(next..).map(|(&row, number)| (row, Row::numbered(number)));
@@ -108,18 +103,15 @@ impl Signatures {
             Definition::Date(row)
             | Definition::Flag(row, _)
             | Definition::Stored { row, .. }
-            | Definition::Unlisted { row, .. }
             | Definition::Tag { row, .. } => *row = scope[row],
-            Definition::Saved(saved) => saved.row = saved.row.map(|row| scope[&row]),
-            Definition::OfKey(value) => *value = self.scalar(form, value, scope),
             Definition::Fold(fold) => *fold = self.fold(form, fold, scope),
-            Definition::Window(window) | Definition::AcrossKeys(window) | Definition::Gap { window, .. } => {
+            Definition::Window(window) | Definition::Gap { window, .. } => {
                 *window = self.window(form, window, scope)
             }
             // Its source keeps its name, so that only copies of the very same band are one.
             Definition::AnyInBand(band) => {
                 (band.row, band.low) = (scope[&band.row], self.scalar(form, &band.low, scope));
-                for [_, own] in band.differs.iter_mut().chain(&mut band.equal) {
+                if let Some([_, own]) = &mut band.differs {
                     *own = self.scalar(form, own, scope);
                 }
             }

@@ -1,10 +1,11 @@
 //! The rows that leave the timeline: where to gather them, and whether many cases of them beat a sort.
 
-use trefoil_gates::{Circuit, Mark, Wire};
+use trefoil_circuits::histogram::gates_per_row;
+use trefoil_gates::{Mark, Wire};
 use trefoil_operators::{Grouping, Table, Value};
 use trefoil_sql::{ColumnId, Scalar};
 
-use super::Optimizer;
+use super::{Optimizer, projections};
 use crate::timeline::logical::form::{Definition, Row};
 use crate::timeline::logical::layers::{AccessPath, Layer};
 use crate::timeline::logical::parts::Parts;
@@ -36,10 +37,10 @@ impl Optimizer<'_, '_> {
         let columns = ids
             .zip(layer.keys.iter().chain(&layer.terms))
             .map(|(id, scalar)| Ok((id, o.value(&rows, scalar)?)));
-        let (columns, valid) = (columns.collect::<Planned<_>>()?, rows.valid.expect("a filter has a node"));
-        let min_distance =
-            if layer.path == AccessPath::Timeline { self.form.range(layer.row).min_distance } else { 1 };
-        Ok(Relation::Rows { columns, valid, min_distance })
+        Ok(Relation::Rows {
+            columns: columns.collect::<Planned<_>>()?,
+            valid: rows.valid.expect("a filter has a node"),
+        })
     }
 
     /// The projections that hold all the rows of a layer. At the first row of a key, those whose table the key must
@@ -50,19 +51,12 @@ impl Optimizer<'_, '_> {
         if layer.keys.iter().flat_map(Scalar::columns).any(is_key) {
             return Vec::new();
         }
-        let holds_all = |&path: &AccessPath| match layer.row {
-            Row::HEAD => layer.filter.iter().any(|term| self.requires_a_row(path, term)),
-            row => self.has_rows(path, row, &layer.filter),
+        let holds_all = |&table: &usize| match layer.row {
+            Row::HEAD => layer.filter.iter().any(|term| projections::requires(self.form, term, table)),
+            row => self.form.is_of(row, table),
         };
-        self.projection_paths().into_iter().filter(holds_all).collect()
-    }
-
-    /// The projections that have an undated table's rows beside another's.
-    pub fn projections_that_describe_keys(&self) -> Vec<AccessPath> {
-        let is_undated = |&table: &usize| self.memo.scratch.schema.tables[table].order_column.is_none();
-        let projections = self.memo.emitted.projections.iter();
-        let describing = projections.filter(|it| it.tables.len() > 1 && it.tables.iter().any(is_undated));
-        describing.map(|projection| AccessPath::Projection(projection.table)).collect()
+        let tables = self.memo.emitted.projections.iter().map(|projection| projection.table);
+        tables.filter(holds_all).map(AccessPath::Projection).collect()
     }
 
     /// Of several layers with the same totals, the one that costs least to compute and to add up.
@@ -114,8 +108,7 @@ impl Optimizer<'_, '_> {
             .costs
             .weigh_counted(self.memo.tally.charge(&self.memo.scratch.circuit, &Vec::from_iter(wires)));
         let is_shunned = layer.path == AccessPath::Timeline && self.memo.scratch.options.prefers_projections;
-        Ok(cost
-            + if is_shunned { SHUNNED } else { gates_to_total(&self.memo.scratch.circuit, &table, columns) })
+        Ok(cost + if is_shunned { SHUNNED } else { gates_to_total(&table, columns) })
     }
 
     /// Counts a relation's gates, so that a sample that follows is not charged for what it has in common with it.
@@ -148,14 +141,14 @@ impl Optimizer<'_, '_> {
 }
 
 /// About what it takes to sum a table's other columns by its `keys`. Counting that would take too long.
-fn gates_to_total(c: &Circuit, table: &Table, keys: &[ColumnId]) -> u64 {
+fn gates_to_total(table: &Table, keys: &[ColumnId]) -> u64 {
     let planes =
         |value: &Value| value.wires().into_iter().filter(|wire| wire.as_constant().is_none()).count();
     let (keys, terms): (Vec<_>, Vec<_>) = table.columns.iter().partition(|(id, _)| keys.contains(id));
     let keys: Vec<Value> = keys.into_iter().map(|(_, value)| value.clone()).collect();
     let summed = terms.into_iter().map(|(_, value)| planes(value)).sum();
     let per_row = match Grouping::size_of(&keys) {
-        Some(groups) => Grouping::gates_to_total(c, table.shape, groups, summed),
+        Some(groups) => gates_per_row(groups, summed),
         // The sort is as long on any access path, since the rows are first brought together.
         None => GATES_TO_COMPACT * (summed + keys.iter().map(planes).sum::<usize>()),
     };

@@ -30,7 +30,7 @@ pub struct Memo<'a> {
     /// The columns that are being planned, each for the one before.
     pub(super) depth: usize,
     /// For some tables, a variable for all their rows.
-    pub(super) table_rows: BTreeMap<Vec<usize>, Row>,
+    pub(super) table_rows: BTreeMap<usize, Row>,
     pub(super) scratch: Lowering<'a>,
     /// The gates that the choices so far need.
     pub(super) tally: Tally,
@@ -52,7 +52,7 @@ impl<'a> Memo<'a> {
     /// The plan whose result is `root`. The scratch circuit goes back to the query.
     pub fn into_plan(self, root: Relation, query: &mut Lowering<'a>) -> Plan {
         query.scratch = Some(Box::new(Scratch { lowering: self.scratch, tally: self.tally }));
-        Plan { table_group: self.emitted.table_group, nodes: self.nodes, root, violations: Vec::new() }
+        Plan { table_group: self.emitted.table_group, nodes: self.nodes, root }
     }
 
     /// The present state of what has been paid for.

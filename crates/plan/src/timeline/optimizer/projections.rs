@@ -1,13 +1,13 @@
 //! Which work is done in a table's projection, where its rows are not spread among all the others.
 //!
-//! A projection is a timeline of one table, or of a few, so every rule holds there as it is. What reads another table, or a
+//! A projection is a timeline of one table, so every rule holds there as it is. What reads another table, or a
 //! column that the projection lacks, is *imported*: computed on the whole timeline, and moved. An expensive condition
 //! on one table is *exported*: computed in its projection, and moved back. A move costs about 12 gates a row for each
 //! bit, so as much as possible is reduced to one bit first.
 
 use std::collections::BTreeMap;
 
-use trefoil_sql::{ColumnId, Scalar, Type, WindowFunction};
+use trefoil_sql::{ColumnId, Scalar, Type};
 
 use super::{Optimizer, RowSet};
 use crate::timeline::Planned;
@@ -37,36 +37,35 @@ pub fn place_filter(
     Ok((Some(holds), native))
 }
 
-/// Whether the optimizer's access path cannot make a column from its own rows.
-pub fn is_foreign(o: &Optimizer<'_, '_>, column: ColumnId) -> bool {
-    o.path != AccessPath::Timeline && !is_native(o, column, o.path)
+/// Whether `term` is true only of keys that have a row in the table.
+pub fn requires(form: &Form, term: &Scalar, table: usize) -> bool {
+    matches!(form.definition_of(term), Some(Definition::Fold(fold))
+        if fold.kind == Kind::Exists && fold.select.rows.iter().any(|&row| form.is_of(row, table)))
 }
 
-/// Whether a projection has the rows that a column is made from. Its conditions may still be imported.
-fn is_native(o: &Optimizer<'_, '_>, column: ColumnId, path: AccessPath) -> bool {
-    let (form, schema, projection) = (&*o.form, o.memo.scratch.schema, o.memo.emitted.projection_at(path));
-    let is_held = |row: Row| form.lies_in(row, projection.table, &projection.tables);
-    let is_here = |row: Row| is_held(row) || row == Row::HEAD;
-    let is_dated = projection.tables.iter().any(|&member| schema.tables[member].order_column.is_some());
+/// Whether the optimizer's access path cannot make a column from its own rows.
+pub fn is_foreign(o: &Optimizer<'_, '_>, column: ColumnId) -> bool {
+    matches!(o.path, AccessPath::Projection(table) if !is_native(o, column, table))
+}
+
+/// Whether a table's projection has the rows that a column is made from. Its conditions may still be imported.
+fn is_native(o: &Optimizer<'_, '_>, column: ColumnId, table: usize) -> bool {
+    let (form, schema, projection) = (&*o.form, o.memo.scratch.schema, o.memo.emitted.projection(table));
+    let is_here = |row: Row| form.is_of(row, table) || row == Row::HEAD;
     match *form.definition(column) {
-        Definition::Key | Definition::Unlisted { .. } | Definition::OfKey(_) => false,
+        Definition::Key => false,
         Definition::Global(_) => true,
-        Definition::Saved(ref saved) => saved.projection.map(AccessPath::Projection) == Some(path),
-        Definition::Date(row) => is_held(row) && is_dated,
+        Definition::Date(row) => form.is_of(row, table) && schema.tables[table].order_column.is_some(),
         Definition::Stored { table: of, column, .. } => {
-            projection.tables.contains(&of)
+            of == table
                 && schema.table_layout(of).columns[column].planes().all(|plane| projection.has_plane(plane))
         }
-        Definition::Tag { table: of, .. } => projection.tables.contains(&of),
+        Definition::Tag { table: of, .. } => of == table,
         Definition::Flag(row, plane) => is_here(row) && projection.has_plane(plane),
         Definition::Moved { from, .. } => is_here(from),
-        Definition::Fold(ref fold) => {
-            fold.select.rows.iter().all(|&row| o.has_rows(path, row, &fold.select.filter))
-        }
-        Definition::Window(ref window)
-        | Definition::AcrossKeys(ref window)
-        | Definition::Gap { ref window, .. } => o.has_window(path, window),
-        Definition::AnyInBand(ref band) => o.has_rows(path, band.source, &band.filter) && is_held(band.row),
+        Definition::Fold(ref fold) => fold.select.rows.iter().all(|&row| form.is_of(row, table)),
+        Definition::Window(ref window) | Definition::Gap { ref window, .. } => form.is_of(window.row, table),
+        Definition::AnyInBand(ref band) => form.is_of(band.source, table) && form.is_of(band.row, table),
     }
 }
 
@@ -79,10 +78,7 @@ fn is_expensive(form: &Form, column: ColumnId) -> bool {
                 || form.free_in(filter).len() > 1
                 || filter.iter().any(|term| reads_expensive(form, term))
         }
-        Definition::Window(_)
-        | Definition::AcrossKeys(_)
-        | Definition::Gap { .. }
-        | Definition::AnyInBand(_) => true,
+        Definition::Window(_) | Definition::Gap { .. } | Definition::AnyInBand(_) => true,
         Definition::Moved { value, .. } => reads_expensive(form, value),
         _ => false,
     }
@@ -150,65 +146,35 @@ pub fn import<'a>(
     row: Row,
     plan: impl FnOnce(&mut Optimizer<'_, 'a>, Row) -> Planned<NodeId>,
 ) -> Planned<NodeId> {
-    let tables = &o.memo.emitted.projection_at(o.path).tables;
+    let AccessPath::Projection(table) = o.path else { unreachable!("the timeline has every column") };
     // The first row of a key in the projection need not be its first in the timeline.
     let row = match row {
-        Row::HEAD => *o.memo.table_rows.entry(tables.clone()).or_insert_with(|| o.form.new_row_among(tables)),
+        Row::HEAD => *o.memo.table_rows.entry(table).or_insert_with(|| o.form.new_row_of(table)),
         _ => row,
     };
     let value = plan(&mut o.on(AccessPath::Timeline), row)?;
     let input = o.add(Operator::ToProjection(value))?;
-    o.add(Operator::Step { description: format!("move to {}", o.name_of(o.path)), input })
+    let description = format!("move to the projection of {}", o.memo.scratch.schema.tables[table].name);
+    o.add(Operator::Step { description, input })
 }
 
-/// A column that the optimizer's access path can make. A window function that takes a scan for each of many classes, or
-/// any in a partial index, may cost less in a projection, although its whole value has to be moved back.
-pub fn here_or_exported(o: &mut Optimizer<'_, '_>, column: ColumnId, row: Row) -> Planned<NodeId> {
-    let may_gain = |&path: &AccessPath| match o.form.definition(column) {
-        Definition::Window(window) => {
-            let has_classes = !window.partition.is_empty() && window.function != WindowFunction::RowNumber;
-            (has_classes || matches!(path, AccessPath::Partial(_))) && is_native(o, column, path)
-        }
-        _ => false,
-    };
-    let mut paths = vec![o.path];
-    if o.path == AccessPath::Timeline {
-        paths.extend(o.projection_paths().into_iter().filter(may_gain));
-    }
-    o.cheapest(paths, |o, path| {
-        if path == o.path {
-            return o.native_column(column, row);
-        }
-        let value = o.on(path).column(column, row)?;
-        let input = o.add(Operator::ValueFromProjection(value))?;
-        o.add(Operator::Step { description: format!("move from {}", o.name_of(path)), input })
-    })
-}
-
-/// The same conditions, with one column in place of those on the rows of each projection.
+/// The same conditions, with one column in place of those on each table that has a projection.
 fn with_exports(o: &mut Optimizer<'_, '_>, row: Row, mut terms: Vec<Scalar>) -> Planned<Vec<Scalar>> {
     if !terms.iter().any(|term| reads_expensive(o.form, term)) {
         return Ok(terms);
     }
-    for path in o.projection_paths() {
-        let is_at_own_rows = o.has_rows(path, row, &terms);
+    for table in Vec::from_iter(o.memo.emitted.projections.iter().map(|projection| projection.table)) {
+        let is_at_own_rows = o.form.is_of(row, table);
         let is_own = |term: &Scalar| {
             let is_wanted =
                 if is_at_own_rows { reads_expensive(o.form, term) } else { o.form.free(term).is_empty() };
-            is_wanted && term.columns().into_iter().all(|column| is_native(o, column, path))
+            is_wanted && term.columns().into_iter().all(|column| is_native(o, column, table))
         };
-        let (mut own, others): (Vec<_>, Vec<_>) = terms.iter().cloned().partition(is_own);
-        // A row or a key that the projection lacks gets no word from it, so the conditions must be false there.
-        if is_at_own_rows && !o.has_rows(path, row, &own) {
-            let selects = |term: &&Scalar| o.has_rows(path, row, std::slice::from_ref(term));
-            own.extend(others.iter().find(selects).cloned());
-        }
-        let is_covered = match is_at_own_rows {
-            true => o.has_rows(path, row, &own),
-            false => own.iter().any(|term| o.requires_a_row(path, term)),
-        };
+        let (own, others): (Vec<_>, Vec<_>) = terms.iter().cloned().partition(is_own);
+        // A key with no row in the projection gets no word from it, so the conditions must be false there.
+        let is_covered = is_at_own_rows || own.iter().any(|term| requires(o.form, term, table));
         if is_covered && own.iter().any(|term| reads_expensive(o.form, term)) {
-            terms = [others, vec![on_cheapest_path(o, row, own, path)?]].concat();
+            terms = [others, vec![on_cheapest_path(o, row, own, table)?]].concat();
         }
     }
     Ok(terms)
@@ -219,7 +185,7 @@ fn on_cheapest_path(
     o: &mut Optimizer<'_, '_>,
     row: Row,
     terms: Vec<Scalar>,
-    path: AccessPath,
+    table: usize,
 ) -> Planned<Scalar> {
     let all = is_true(Scalar::all(terms.clone()));
     let named = o.form.name(row, all.clone());
@@ -229,7 +195,7 @@ fn on_cheapest_path(
     let (here, mut best) = o.costed(|o| o.value_at(row, &all))?;
     let is_forced = o.memo.scratch.options.prefers_projections;
     if (is_forced || here.gates > GATES_TO_MOVE * o.form.range(Row::HEAD).max_rows as u64)
-        && let Ok((there, exported)) = o.costed(|o| export(o, row, terms, path))
+        && let Ok((there, exported)) = o.costed(|o| export(o, row, terms, table))
         && (is_forced || o.weigh(there) < o.weigh(here))
     {
         best = exported;
@@ -238,15 +204,16 @@ fn on_cheapest_path(
     Ok(named.into())
 }
 
-/// At the rows `row` of the timeline, whether all `terms` are true in the projection. If those are its own rows,
+/// At the rows `row` of the timeline, whether all `terms` are true in the projection. If those are its table's rows,
 /// it is false in all others, since a term may be what says that a row is one of them.
-fn export(o: &mut Optimizer<'_, '_>, row: Row, terms: Vec<Scalar>, path: AccessPath) -> Planned<NodeId> {
-    let (is_at_own_rows, tags) = (o.has_rows(path, row, &terms), o.form.range(row).tags);
-    let mut projection = o.on(path);
+fn export(o: &mut Optimizer<'_, '_>, row: Row, terms: Vec<Scalar>, table: usize) -> Planned<NodeId> {
+    let (is_at_own_rows, tags) = (o.form.is_of(row, table), o.form.range(row).tags);
+    let mut projection = o.on(AccessPath::Projection(table));
     let (flag, targets) = match is_at_own_rows {
         true => (projection.value_at(row, &Scalar::all(terms))?, None),
         false => (projection.filter(Row::HEAD, &terms)?, Some(tags)),
     };
-    let input = o.add(Operator::FromProjection { flag, targets })?;
-    o.add(Operator::Step { description: format!("move from {}", o.name_of(path)), input })
+    let input = o.add(Operator::FromProjection { table, flag, targets })?;
+    let description = format!("move from the projection of {}", o.memo.scratch.schema.tables[table].name);
+    o.add(Operator::Step { description, input })
 }

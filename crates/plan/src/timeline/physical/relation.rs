@@ -1,12 +1,12 @@
 //! The gates of the tables that leave the timeline.
 
+use trefoil_circuits::histogram::has_enough_blocks;
 use trefoil_gates::{Shape, Wire};
-use trefoil_operators::{KeyCounts, Number, Table, Value, aggregate_listed_groups, stored_indexes};
+use trefoil_operators::{KeyCounts, Number, Table, Value, aggregate_with_keys, stored_indexes};
 use trefoil_sql::{ColumnId, Constant, Type};
 
 use super::{Emitter, NodeId, Relation, Totals};
 use crate::explain::{Purpose, Step};
-use crate::general::is_holistic;
 use crate::lower::Lowering;
 use crate::timeline::{Obstacle, Planned};
 
@@ -14,22 +14,20 @@ impl Emitter<'_, '_> {
     /// A relation's rows.
     pub fn relation(&mut self, relation: &Relation) -> Planned<Table> {
         Ok(match relation {
-            Relation::Rows { valid, columns, min_distance } => {
+            Relation::Rows { valid, columns } => {
                 let shape = self.timeline(self.nodes[*valid].path).keys.shape;
                 let valid = self.flag(*valid)?;
                 let columns = columns.iter().map(|&(id, node)| Ok((id, self.value(node)?)));
                 let table = Table { shape, valid, columns: columns.collect::<Planned<_>>()? };
-                let table = self.thinned(table);
-                let block = (min_distance * table.shape.len / shape.len).max(1);
-                table.with_one_row_of_each_block(&mut self.lowering.circuit, block)
+                self.thinned(table)
             }
             Relation::Empty(columns) => Table::literal(&mut self.lowering.circuit, columns, &[]),
             Relation::Append(inputs) => {
                 let tables = inputs.iter().map(|input| self.relation(input)).collect::<Planned<Vec<_>>>()?;
                 self.lowering.general().append(&tables)
             }
-            Relation::Aggregate { input, max_rows, totals } if !totals.key_counts.is_empty() => {
-                self.aggregate_with_key_counts(input, *max_rows, totals)?
+            Relation::Aggregate { input, totals, .. } if !totals.key_counts.is_empty() => {
+                self.aggregate_in_blocks(input, totals)?
             }
             Relation::Aggregate { input, max_rows, totals } => {
                 let table = self.relation(input)?;
@@ -67,45 +65,31 @@ impl Emitter<'_, '_> {
     }
 
     fn aggregate(&mut self, table: Table, max_rows: usize, totals: &Totals) -> Table {
-        let step = self.begin_totals(&table, totals);
+        let step = self.lowering.begin("total over all keys".to_owned(), Purpose::Group);
         let table = self.lowering.general().aggregate_table(table, max_rows, &totals.keys, &totals.calls);
         self.end_totals(step, table, totals)
     }
 
-    /// Totals and counts of keys, which need the rows in the timeline's order.
-    fn aggregate_with_key_counts(
-        &mut self,
-        input: &Relation,
-        max_rows: usize,
-        totals: &Totals,
-    ) -> Planned<Table> {
+    /// Totals and counts of keys, which need the rows in the timeline's order and the groups side by side.
+    fn aggregate_in_blocks(&mut self, input: &Relation, totals: &Totals) -> Planned<Table> {
         let Relation::Rows { valid, .. } = input else { return Err(Obstacle::ManyGroups) };
         let (runs, table) = (self.timeline(self.nodes[*valid].path).keys, self.relation(input)?);
-        let step = self.begin_totals(&table, totals);
+        if !has_enough_blocks(table.shape) {
+            return Err(Obstacle::ManyGroups);
+        }
+        let step = self.lowering.begin("total over all keys".to_owned(), Purpose::Group);
         let Lowering { circuit: c, faults, schema, sizes, .. } = &mut *self.lowering;
         let indexes = stored_indexes(c, schema, sizes, table.shape);
         let halvings = (runs.shape.len / table.shape.len).ilog2();
         let starts = (0..halvings).fold(runs.first, |starts, _| c.unzip(starts, 1).0);
-        let (key_counts, Totals { keys, calls, .. }) =
-            (KeyCounts { starts, counts: &totals.key_counts }, totals);
-        let groups = match aggregate_listed_groups(c, faults, &table, keys, calls, &indexes, Some(key_counts))
-        {
-            Some(groups) => groups,
-            None if calls.iter().any(|(_, call)| is_holistic(call)) => {
-                self.lowering.end(step, []);
-                return Err(Obstacle::ManyGroups);
-            }
+        let key_counts = Some(KeyCounts { starts, counts: &totals.key_counts });
+        match aggregate_with_keys(c, faults, &table, &totals.keys, &totals.calls, &indexes, key_counts) {
+            Some(table) => Ok(self.end_totals(step, table, totals)),
             None => {
-                self.lowering.general().aggregate_with_key_counts(table, max_rows, keys, calls, key_counts)
+                self.lowering.end(step, []);
+                Err(Obstacle::ManyGroups)
             }
-        };
-        Ok(self.end_totals(step, groups, totals))
-    }
-
-    fn begin_totals(&mut self, table: &Table, totals: &Totals) -> Step {
-        let step = self.lowering.begin("total over all keys".to_owned(), Purpose::Group);
-        self.lowering.steps.blame(&step, Obstacle::of_groups(table, &totals.keys, &totals.calls));
-        step
+        }
     }
 
     fn end_totals(&mut self, step: Step, mut table: Table, totals: &Totals) -> Table {

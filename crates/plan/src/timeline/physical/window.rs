@@ -1,14 +1,11 @@
 //! The gates of window functions.
 
-use trefoil_circuits::scan::Direction;
-use trefoil_gates::Wire;
-use trefoil_operators::segments::{Partitions, Segments};
+use trefoil_operators::segments::Partitions;
 use trefoil_operators::{Grouping, Value};
 use trefoil_sql::WindowFunction;
 
 use super::tie_breakers::{TieBreakers, first_or_second, is_first_or_not};
 use super::{Emitter, WindowScan};
-use crate::explain::Purpose;
 use crate::timeline::logical::layers::AccessPath;
 use crate::timeline::{Obstacle, Planned};
 
@@ -27,23 +24,17 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
 
     let c = &mut emitter.lowering.circuit;
     let tie_breakers = TieBreakers::new(c, keys, window.is_argument_shared);
-    let classes = Grouping::new(c, &classes).ok_or(Obstacle::WidePartition)?;
+    let classes = match Grouping::new(c, &classes) {
+        Some(classes) if classes.size() <= MAX_CLASSES => classes,
+        _ => return Err(Obstacle::WidePartition),
+    };
     let is_first_of_kind = window.function == WindowFunction::RowNumber && is_first_or_not(window);
-    if is_first_of_kind && tie_breakers.is_none() && window.class_cuts.is_empty() && classes.size() > 2 {
-        return first_of_class(emitter, whole, direction, rows, &classes);
-    }
-    if classes.size() > MAX_CLASSES {
-        return Err(Obstacle::WidePartition);
+    if is_first_of_kind && tie_breakers.is_none() && classes.size() > 2 {
+        return Ok(first_or_second(whole.first_of_kind(c, direction, rows, classes.code(), classes.size())));
     }
     let mut results = Vec::new();
     for valid in classes.one_hot(c, rows) {
-        let size = emitter.lowering.circuit.size();
-        let cuts = window.class_cuts.iter().map(|&cut| emitter.flagged_cut(path, cut, valid));
-        let cuts = cuts.collect::<Planned<Vec<_>>>()?;
-        let c = &mut emitter.lowering.circuit;
-        let [whole, peers] = [whole, peers].map(|runs| {
-            cuts.iter().fold(runs, |runs, &begins| Segments::new(runs.shape, c.or(runs.first, begins)))
-        });
+        let size = c.size();
         let partitions = Partitions { whole, peers, direction, valid, is_dense: false, max_rows };
         let result = match &tie_breakers {
             None => {
@@ -58,26 +49,5 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
         }
     }
     let (_, last) = results.pop().expect("there is a class");
-    Ok(if results.is_empty() { last } else { Value::select(&mut emitter.lowering.circuit, &results, &last) })
-}
-
-/// 1 in the first of the `rows` of each class in each segment, and 2 in the others. Many classes take a sort.
-fn first_of_class(
-    emitter: &mut Emitter<'_, '_>,
-    segments: Segments,
-    direction: Direction,
-    rows: Wire,
-    classes: &Grouping,
-) -> Planned<Value> {
-    let step = emitter.lowering.begin(format!("tell {} values apart", classes.size()), Purpose::Group);
-    emitter.lowering.steps.blame(&step, Obstacle::WidePartition);
-    let firsts = segments.first_of_kind(
-        &mut emitter.lowering.circuit,
-        direction,
-        rows,
-        classes.code(),
-        classes.size(),
-    );
-    emitter.lowering.end(step, firsts);
-    firsts.map(first_or_second).ok_or(Obstacle::WidePartition)
+    Ok(if results.is_empty() { last } else { Value::select(c, &results, &last) })
 }

@@ -1,20 +1,11 @@
 //! A relational tree to the logical form: a union of [`Branch`]es.
 
-mod across_keys;
 mod buckets;
-mod eras;
-mod first_pair;
 mod groups;
-mod identity;
 mod joins;
-mod numbering;
-mod one_match;
 mod output;
 mod partitions;
-mod period_bounds;
-mod single_matches;
 mod split;
-mod stored;
 
 pub use buckets::Buckets;
 use std::collections::BTreeMap;
@@ -24,7 +15,7 @@ use trefoil_operators::Value;
 use trefoil_sql::{ColumnId, ColumnSet, Comparison, Rel, Scalar, SharedRel, WindowFunction};
 
 use super::logical::form::{Definition, Form, Row, Select, Window};
-use super::logical::scalars::{guarded, size, unguarded};
+use super::logical::scalars::{size, unguarded};
 use super::logical::thresholds::as_existence;
 use super::optimizer::{Memo, Optimizer};
 use super::physical::{Plan, Relation};
@@ -35,8 +26,6 @@ use crate::lower::Lowering;
 pub const MAX_BRANCHES: usize = 600;
 /// Writing columns out in terms of each other can double an expression at each level of a query.
 const LARGEST_EXPRESSION: usize = 20_000;
-/// Rules cannot see into a column, so only an expression of more nodes than this is made one.
-const LARGEST_UNNAMED: usize = 500;
 
 /// Some of a relation's rows: one for each combination of `select`.
 #[derive(Clone, Debug, Default)]
@@ -70,55 +59,30 @@ pub struct Translator<'l, 'a> {
     lowering: &'l mut Lowering<'a>,
     pub form: Form,
     memo: Memo<'a>,
-    buckets: Buckets,
     /// The columns of those subqueries.
     parameters: Vec<Value>,
     /// The rows of each shared relation that has been translated.
     shared: BTreeMap<usize, Planned<Vec<Branch>>>,
-    /// The columns that number all the rows of a key.
-    numbers: BTreeMap<ColumnId, identity::Identity>,
-    /// The eras that are being translated, by the column of their first window.
-    eras: BTreeMap<ColumnId, eras::Eras>,
-    /// For a pick whose ties are broken, the cheaper one that has its date.
-    dated_picks: BTreeMap<Row, Row>,
-    assumptions: single_matches::Assumptions,
 }
 
 impl<'l, 'a> Translator<'l, 'a> {
     /// A translator for the timeline of the first table that `rel` reads.
-    pub fn new(lowering: &'l mut Lowering<'a>, rel: &Rel, buckets: Buckets) -> Planned<Self> {
+    pub fn new(lowering: &'l mut Lowering<'a>, rel: &Rel) -> Planned<Self> {
         let table = &lowering.schema.tables[first_table(rel).ok_or(Obstacle::NoIndex(None))?];
         let memo = Memo::new(lowering, table.table_group)
             .ok_or_else(|| Obstacle::NoIndex(Some(table.name.clone())))?;
         let form = Form::new(lowering.ids.clone(), memo.storage());
-        let (parameters, shared, numbers, eras, dated_picks, assumptions) = Default::default();
-        Ok(Translator {
-            lowering,
-            form,
-            memo,
-            buckets,
-            parameters,
-            shared,
-            numbers,
-            eras,
-            dated_picks,
-            assumptions,
-        })
+        Ok(Translator { lowering, form, memo, parameters: Vec::new(), shared: BTreeMap::new() })
     }
 
     /// The physical plan for `rel`, and the values of its parameters.
     pub fn plan(mut self, rel: &Rel, needed: &ColumnSet) -> Planned<(Plan, Vec<Value>)> {
         let start = self.memo.checkpoint();
         let mut root = self.relation(rel, needed)?;
-        if self.memo.may_share_a_sort(&root) {
+        if self.memo.may_share_a_sort() {
             root = self.with_sorts_if_cheaper(start, root, rel, needed);
         }
-        self.finish(root)
-    }
-
-    fn finish(mut self, root: Relation) -> Planned<(Plan, Vec<Value>)> {
-        let violations = self.plan_violations()?;
-        Ok((Plan { violations, ..self.memo.into_plan(root, self.lowering) }, self.parameters))
+        Ok((self.memo.into_plan(root, self.lowering), self.parameters))
     }
 
     /// Plans the relation again, sorting wherever scans are expensive. No one of them may pay for the sort that
@@ -170,42 +134,20 @@ impl<'l, 'a> Translator<'l, 'a> {
                     .collect()
             }
             Rel::Aggregate { input, keys, aggregates } => {
-                let eras = eras::Eras::of(rel);
-                self.eras.extend(eras);
                 let input = self.translate(input, &rel.columns_read())?;
-                let groups = self.group(input, keys, aggregates)?;
-                let rows = groups.iter().filter_map(|group| group.select.only_row());
-                self.assumptions.eras.extend(rows.filter(|_| eras.is_some()));
-                groups
+                self.group(input, keys, aggregates)?
             }
             Rel::Window { .. } => self.windows(rel, needed, &Scalar::TRUE)?,
             Rel::UnionAll { inputs, columns } => self.union(inputs, columns)?,
             Rel::Sort { input, offset: 0, limit: None, .. } => self.translate(input, needed)?,
-            Rel::Values { rows, .. } if rows.is_empty() => Vec::new(),
             Rel::Sort { .. } | Rel::Values { .. } => return Err(Obstacle::Subrelation),
         };
-        let branches: Vec<Branch> =
-            branches.into_iter().map(|branch| self.with_large_parts_named(branch)).collect();
         let is_small =
             |branch: &Branch| branch.columns.values().all(|value| size(value) <= LARGEST_EXPRESSION);
         if branches.len() > MAX_BRANCHES || !branches.iter().all(is_small) {
             return Err(Obstacle::TooExpensive);
         }
         Ok(branches)
-    }
-
-    /// The branch with a column in place of each large expression, so that later steps do not copy it.
-    fn with_large_parts_named(&mut self, mut branch: Branch) -> Branch {
-        for value in branch.select.filter.iter_mut().chain(branch.columns.values_mut()) {
-            if size(value) > LARGEST_UNNAMED && !value.can_fail() {
-                *value = match Vec::from_iter(self.form.free(value))[..] {
-                    [] => self.form.define(Definition::OfKey(value.clone()), value.ty()),
-                    [row] => self.form.name(row, value.clone()).into(),
-                    _ => continue,
-                };
-            }
-        }
-        branch
     }
 
     fn scan(&mut self, table: usize, columns: &[(ColumnId, usize)]) -> Planned<Branch> {
@@ -234,9 +176,6 @@ impl<'l, 'a> Translator<'l, 'a> {
 
     /// One more use of a shared relation, which is translated once. Each use has a row variable of its own.
     fn shared(&mut self, source: &SharedRel, columns: &[(ColumnId, ColumnId)]) -> Planned<Vec<Branch>> {
-        if let Some(branches) = self.stored(source, columns) {
-            return Ok(branches);
-        }
         if !self.shared.contains_key(&source.number) {
             let branches = self.translate(&source.rel, &source.outputs);
             self.shared.insert(source.number, branches);
@@ -261,47 +200,16 @@ impl<'l, 'a> Translator<'l, 'a> {
 
     /// The rows for which `predicate` is true.
     pub fn filter(&mut self, branches: Vec<Branch>, predicate: &Scalar) -> Vec<Branch> {
-        self.filter_given(branches, predicate, &[])
-    }
-
-    /// The same, where all of `known` is true of the rows that the branches leave free.
-    pub fn filter_given(
-        &mut self,
-        branches: Vec<Branch>,
-        predicate: &Scalar,
-        known: &[Scalar],
-    ) -> Vec<Branch> {
         let filter = |branch: Branch| {
-            let condition = self.with_safe_parts_named(branch.read(predicate));
-            let condition =
-                behind_own_conditions(&self.form, condition, &[known, &branch.select.filter].concat());
-            let condition = as_existence(&mut self.form, condition);
+            let condition = as_existence(&mut self.form, branch.read(predicate));
             self.restrict(branch, [condition])
         };
-        let branches: Vec<Branch> = branches.into_iter().filter_map(filter).collect();
-        branches.into_iter().flat_map(|branch| self.with_one_sided_periods(branch)).collect()
-    }
-
-    /// The same condition, with a column for each part that only looks as if it could fail, as `MAKE_DATE(year, 1, 1)`
-    /// does. Rules may move such a part, which they must not do with one that raises errors.
-    fn with_safe_parts_named(&mut self, scalar: Scalar) -> Scalar {
-        if !scalar.can_fail() {
-            return scalar;
-        }
-        let scalar = scalar.map_children(&mut |child| self.with_safe_parts_named(child));
-        match Vec::from_iter(self.form.free(&scalar))[..] {
-            [row] if scalar.can_fail_itself() && self.optimizer().never_fails(row, &scalar) => {
-                self.form.name(row, scalar).into()
-            }
-            _ => scalar,
-        }
+        branches.into_iter().filter_map(filter).collect()
     }
 
     /// The branch with more conditions, in the normal form, unless they leave no row.
     pub fn restrict(&mut self, mut branch: Branch, more: impl IntoIterator<Item = Scalar>) -> Option<Branch> {
         branch.select.filter = self.form.conjuncts(branch.select.and(more).filter);
-        branch = self.without_self_joins(branch);
-        branch = self.without_triangles(branch);
         while let Some((term, window)) = self.one_per_key(&branch.select) {
             branch = self.single_out(branch, term, window);
         }
@@ -342,7 +250,6 @@ impl<'l, 'a> Translator<'l, 'a> {
             let pick = self.form.new_pick(row, own, None);
             (pick, pick)
         };
-        self.dated_picks.insert(pick, dated);
         let mut filter = self.form.range(pick).presence.clone().expect("a pick has a presence");
         filter.extend(others.into_iter().map(|term| self.of_key(term, row, pick, dated)));
         let columns = branch
@@ -359,10 +266,8 @@ impl<'l, 'a> Translator<'l, 'a> {
             return scalar.map_children(&mut |child| self.of_key(child, row, pick, dated));
         }
         let pick = if self.form.date_of(&scalar).is_some() { dated } else { pick };
-        let is_number = self.is_number(&scalar) && self.form.reads(&scalar, row);
         let moved = self.form.moved(scalar, row, pick);
-        let picked = self.form.picked(moved, pick);
-        if is_number { identity::never_null(picked) } else { picked }
+        self.form.picked(moved, pick)
     }
 
     fn union(&mut self, inputs: &[Rel], columns: &[(ColumnId, Vec<ColumnId>)]) -> Planned<Vec<Branch>> {
@@ -386,29 +291,6 @@ impl<'l, 'a> Translator<'l, 'a> {
     /// Whether one of `columns` is the key in all rows.
     pub fn has_key(&self, branches: &[Branch], columns: &[ColumnId]) -> bool {
         columns.iter().any(|&column| branches.iter().all(|branch| self.is_key(branch, &column.into())))
-    }
-}
-
-/// The same condition, in which no part of a term between rows fails at a row that its own conditions drop. A rule may
-/// work such a part out for all the rows of its table.
-fn behind_own_conditions(form: &Form, condition: Scalar, known: &[Scalar]) -> Scalar {
-    if !condition.can_fail() {
-        return condition;
-    }
-    let mut safe = form.conjuncts(known.iter().chain(condition.conjuncts()).cloned());
-    safe.retain(|term| !term.can_fail() && form.free(term).len() == 1);
-    let guard =
-        |term: Scalar| if form.free(&term).len() > 1 { with_guarded_parts(form, term, &safe) } else { term };
-    Scalar::all(condition.into_conjuncts().into_iter().map(guard))
-}
-
-/// The expression, with each part that reads one row and can fail made NULL unless that row passes its terms of `safe`.
-fn with_guarded_parts(form: &Form, scalar: Scalar, safe: &[Scalar]) -> Scalar {
-    let rows = form.free(&scalar);
-    match rows.len() {
-        _ if !scalar.can_fail() => scalar,
-        1 => guarded(safe.iter().filter(|term| form.free(term) == rows).cloned().collect(), scalar),
-        _ => scalar.map_children(&mut |child| with_guarded_parts(form, child, safe)),
     }
 }
 

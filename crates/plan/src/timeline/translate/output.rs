@@ -27,7 +27,6 @@ impl Translator<'_, '_> {
     pub fn relation(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Relation> {
         let branches = match rel {
             Rel::Aggregate { input, keys, aggregates } => {
-                self.eras.extend(super::eras::Eras::of(rel));
                 let branches = self.translate(input, &rel.columns_read())?;
                 if !self.has_key(&branches, keys) {
                     return self.aggregate(&branches, keys, aggregates);
@@ -54,8 +53,7 @@ impl Translator<'_, '_> {
         aggregates: &[(ColumnId, Aggregate)],
     ) -> Planned<Relation> {
         let (mut parts, mut holistic) = (Parts::default(), Vec::new());
-        let Bucketed { aggregates, key_counts } =
-            &self.take_key_counts(branches, keys, aggregates, &mut parts);
+        let Bucketed { aggregates, key_counts } = &self.take_buckets(branches, aggregates, &mut parts);
         for (id, aggregate) in aggregates {
             let has_parts = !aggregate.distinct
                 || branches.iter().all(|branch| self.is_key_or_null(branch, &aggregate.argument));
@@ -143,15 +141,9 @@ impl Translator<'_, '_> {
         let contributions =
             contributions.into_iter().flat_map(|contribution| self.by_size(contribution)).collect();
         let layers = self.cheapest_layers(contributions, keys, parts)?;
-        let merge = |layers: Vec<Layer>| {
-            // What was chosen in a projection would have to be found again on the timeline.
-            let stays = |merged: &Layer| {
-                layers.iter().any(|layer| [merged.path, AccessPath::Timeline].contains(&layer.path))
-            };
-            match layers::merge(&mut self.form, layers.clone(), parts).filter(stays) {
-                Some(layer) => vec![layer],
-                None => self.merged_by_row(layers, parts),
-            }
+        let merge = |layers: Vec<Layer>| match layers::merge(&mut self.form, layers.clone(), parts) {
+            Some(layer) => vec![layer],
+            None => self.merged_by_row(layers, parts),
         };
         Ok(apart(layers, |layer| &layer.keys).into_iter().flat_map(merge).collect())
     }
@@ -202,7 +194,7 @@ impl Translator<'_, '_> {
         let of_rows =
             self.totals_of_rows(branches, &no_parts, totals_of(&totals.keys, &no_parts), holistic)?;
         let others =
-            totals.calls.iter().map(|(id, _)| *id).chain(totals.key_counts.iter().map(|count| count.id));
+            totals.calls.iter().map(|(id, _)| *id).chain(totals.key_counts.iter().map(|(id, _)| *id));
         let both = vec![
             Relation::WithNulls { input: Box::new(of_parts), columns: ids.clone() },
             Relation::WithNulls { input: Box::new(of_rows), columns: others.collect() },
@@ -258,10 +250,7 @@ impl Translator<'_, '_> {
                     if let Some(last) = last.filter(|last| paths.contains(&last.path)) {
                         paths = vec![last.path];
                     }
-                    for layer in layers::asking_the_counts(&mut self.form, &layer).into_iter().chain([layer])
-                    {
-                        options.extend(paths.iter().map(|&path| Layer { path, ..layer.clone() }));
-                    }
+                    options.extend(paths.into_iter().map(|path| Layer { path, ..layer.clone() }));
                 }
                 layers.push(self.optimizer().cheapest_layer(options, columns, parts)?);
             }
@@ -278,7 +267,7 @@ impl Translator<'_, '_> {
         totals: &Totals,
     ) -> Planned<Relation> {
         let input = Box::new(self.appended(layers, columns, parts)?);
-        let max_rows = layers.iter().map(|layer| self.optimizer().max_rows(layer.row, &layer.filter)).sum();
+        let max_rows = layers.iter().map(|layer| self.form.range(layer.row).max_rows).sum();
         Ok(Relation::Aggregate { input, max_rows, totals: totals.clone() })
     }
 
@@ -335,7 +324,7 @@ fn totals_of(keys: &[ColumnId], parts: &Parts) -> Totals {
 /// The groups of several tables of `totals`, in which only one table has a value in each of the columns `whole`.
 fn put_together(tables: Vec<Relation>, totals: &Totals, whole: &[ColumnId]) -> Relation {
     // The same key may be in several tables, so its counts are not added.
-    let greatest = totals.key_counts.iter().map(|count| &count.id).chain(whole);
+    let greatest = totals.key_counts.iter().map(|(id, _)| id).chain(whole);
     let greatest = greatest.map(|&id| (id, Aggregate::new(AggregateFunction::Max, id.into())));
     let calls = totals.calls.iter().cloned().chain(greatest).collect();
     let totals = Totals { calls, key_counts: Vec::new(), ..totals.clone() };
@@ -349,7 +338,7 @@ fn bring_argument(
     aggregate: &Aggregate,
 ) -> Planned<()> {
     if !aggregate.distinct && branches.iter().any(|branch| branch.select.rows.len() > 1) {
-        return Err(Obstacle::PercentileOfPairs);
+        return Err(Obstacle::ListsPairs);
     }
     let argument = guarded(aggregate.filter.conjuncts().to_vec(), aggregate.argument.clone());
     for (contribution, branch) in contributions.iter_mut().zip(branches) {

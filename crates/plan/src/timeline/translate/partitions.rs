@@ -25,42 +25,13 @@ impl Translator<'_, '_> {
             return Ok(branches);
         }
         if !self.has_key(&branches, partition) {
-            return self.across_keys(branches, rel, needed);
+            return Err(Obstacle::WindowOffKey);
         }
-        let number =
-            if let [(number, WindowFunction::RowNumber)] = functions[..] { Some(number) } else { None };
-        let is_one = |number: ColumnId| Scalar::from(number).compare(Comparison::Eq, Scalar::integer(1));
-        let first = number.filter(|&number| wanted.conjuncts().contains(&is_one(number)));
-        let numbered_one = |rows: Vec<Branch>| {
-            rows.into_iter().map(|it| it.with(first.map(|id| (id, Scalar::integer(1))))).collect()
-        };
-        if first.is_some() {
-            if let Some(least) = self.least_by_identity(&branches, partition, order, &read) {
-                return least.map(numbered_one);
-            }
-            branches = self.candidates_for_first(branches, partition, order, &read);
-        }
-        branches = self.as_rows(branches, order, &read, first.is_some());
-        if let [only] = &branches[..]
-            && only.select.rows.is_empty()
+        if let [(number, WindowFunction::RowNumber)] = functions[..]
+            && wanted.conjuncts().contains(&Scalar::from(number).compare(Comparison::Eq, Scalar::integer(1)))
         {
-            return self.over_one_row(only, functions).map(|branch| vec![branch]);
+            branches = branches.into_iter().map(|branch| self.without_repeats(branch, &read)).collect();
         }
-        let is_by_key =
-            branches.iter().all(|branch| partition.iter().all(|id| self.is_key(branch, &(*id).into())));
-        let sets = self.disjoint_sets(branches.clone());
-        match (number.filter(|_| is_by_key), self.eras.get(&functions[0].0).copied()) {
-            _ if sets.len() == 1 => {}
-            (Some(_), _) if first.is_some() => {
-                return self.first_of_sets(sets, partition, order, &read).map(numbered_one);
-            }
-            (Some(number), _) => return self.numbered_together(sets, order, number),
-            (None, Some(eras)) => {
-                branches = self.merged_for_eras(&branches, eras).map_or(branches, |one| vec![one])
-            }
-            (None, None) => {}
-        }
-        let order = if self.numbers_eras(&branches, functions) { &order[..1] } else { &order[..] };
         let mut seen = needed & &read;
         seen.extend(functions.iter().flat_map(|(_, function)| function.scalars()).flat_map(Scalar::columns));
         // A duplicate is a peer of its twin. If only rows that see no peer are wanted, DISTINCT makes no difference.
@@ -75,102 +46,6 @@ impl Translator<'_, '_> {
             }
         }
         self.functions_over(branches, partition, order, functions, &seen)
-    }
-
-    /// Fewer rows, or rows of fewer variables, among which each partition has the same first.
-    fn candidates_for_first(
-        &mut self,
-        branches: Vec<Branch>,
-        partition: &[ColumnId],
-        order: &[SortKey],
-        read: &ColumnSet,
-    ) -> Vec<Branch> {
-        let branches: Vec<Branch> =
-            branches.into_iter().map(|branch| self.without_repeats(branch, read)).collect();
-        if let [pairs] = &branches[..]
-            && pairs.select.rows.len() > 1
-            && let Some(rows) = self.first_pair(pairs, partition, order, read)
-        {
-            return vec![rows];
-        }
-        self.nearest_matches(&branches, partition, order, read).map_or(branches, |rows| vec![rows])
-    }
-
-    /// Each branch with one variable at most, as far as assumptions can make it so.
-    fn as_rows(
-        &mut self,
-        branches: Vec<Branch>,
-        order: &[SortKey],
-        read: &ColumnSet,
-        is_first: bool,
-    ) -> Vec<Branch> {
-        if !self.may_assume() {
-            return branches;
-        }
-        let is_alone = branches.len() == 1;
-        let as_rows = |branch| {
-            let rows = self.as_single_rows(branch, order, read, is_first);
-            if is_alone { self.of_its_key(rows) } else { rows }
-        };
-        branches.into_iter().map(as_rows).collect()
-    }
-
-    /// A join as rows of the variable that `order` begins with, as far as matches may be assumed to be single. If only
-    /// the first row is wanted, a match that nothing reads can be repeated.
-    fn as_single_rows(
-        &mut self,
-        branch: Branch,
-        order: &[SortKey],
-        read: &ColumnSet,
-        is_first: bool,
-    ) -> Branch {
-        let picked = order.first().and_then(|key| self.at_pick(&branch, &branch.columns[&key.column]));
-        let main = order.iter().find_map(|key| self.form.free(&branch.columns[&key.column]).first().copied());
-        let (branch, main) = match (picked, main) {
-            (Some(at_pick), _) => at_pick,
-            (None, Some(main)) if branch.select.rows.len() > 1 && branch.select.rows.contains(&main) => {
-                (branch, main)
-            }
-            _ => return branch,
-        };
-        let branch = self.with_periods(branch, main);
-        let branch = if is_first { self.without_repeats(branch, read) } else { branch };
-        self.with_single_matches(branch, main, read)
-    }
-
-    /// Window functions over a branch that has one row for each key at most.
-    fn over_one_row(&mut self, branch: &Branch, functions: &[(ColumnId, WindowFunction)]) -> Planned<Branch> {
-        let mut columns = Vec::new();
-        for (id, function) in functions {
-            let has_own_row = |frame: &Frame| match (frame.start, frame.end, frame.unit) {
-                (Bound::Unbounded | Bound::Offset(..=0), Bound::Unbounded | Bound::Offset(0..), _) => {
-                    Ok(true)
-                }
-                (.., FrameUnit::Rows) => Ok(false),
-                _ => Err(Obstacle::WindowFrame),
-            };
-            let value = match function {
-                WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank => {
-                    Scalar::integer(1)
-                }
-                WindowFunction::Shift { argument, offset, default } => {
-                    branch.read(if *offset == 0 { argument } else { default })
-                }
-                WindowFunction::FirstValue(value, frame) | WindowFunction::LastValue(value, frame) => {
-                    if has_own_row(frame)? {
-                        branch.read(value)
-                    } else {
-                        Scalar::null(id.ty())
-                    }
-                }
-                WindowFunction::Aggregate(aggregate, frame) => {
-                    let rows = Vec::from_iter(has_own_row(frame)?.then(|| branch.clone()));
-                    self.aggregates(rows, &[(*id, aggregate.clone())])?.remove(0).1
-                }
-            };
-            columns.push((*id, value));
-        }
-        Ok(branch.clone().with(columns))
     }
 
     /// If the branch is the distinct rows of each date, and has nothing but their values: all those rows.
@@ -211,7 +86,7 @@ impl Translator<'_, '_> {
             descending: key.descending,
             nulls_first: key.nulls_first,
         };
-        let (written_order, mut order) = (order, Vec::from_iter(order.iter().map(ordering)));
+        let mut order: Vec<_> = order.iter().map(ordering).collect();
         if functions.iter().all(|(_, function)| ignores_peers(function)) {
             let seen: Vec<_> = seen.iter().map(|column| &branch.columns[column]).collect();
             order.truncate(self.keys_that_matter(row, &partition, &order, &seen));
@@ -232,14 +107,10 @@ impl Translator<'_, '_> {
             }
             let mut function = function.clone();
             function.scalars_mut().into_iter().for_each(|scalar| *scalar = branch.read(scalar));
-            let is_number = function == WindowFunction::RowNumber
-                && partition.iter().all(|value| !self.form.reads(value, row));
-            let value =
-                self.form.window(row, &branch.select.filter, partition.clone(), order.clone(), function);
-            if is_number {
-                self.note_number(&value, row, &branch, written_order);
-            }
-            columns.push((*id, value));
+            columns.push((
+                *id,
+                self.form.window(row, &branch.select.filter, partition.clone(), order.clone(), function),
+            ));
         }
         Ok(vec![branch.with(columns)])
     }
@@ -273,7 +144,7 @@ impl Translator<'_, '_> {
     }
 
     /// The branches as one, each of whose rows is a row of the timeline.
-    pub(super) fn side_by_side(&mut self, mut branches: Vec<Branch>) -> Planned<(Row, Branch)> {
+    fn side_by_side(&mut self, mut branches: Vec<Branch>) -> Planned<(Row, Branch)> {
         let rows = branches
             .iter()
             .map(|branch| branch.select.only_row())

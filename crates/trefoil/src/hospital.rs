@@ -1,0 +1,158 @@
+//! A hospital's commands: `upload`, `batches` and `withdraw`.
+
+use std::path::PathBuf;
+
+use trefoil_client::files::check_files;
+use trefoil_client::notes::Notes;
+use trefoil_client::upload::{self, Acknowledgment, Progress, Workspace};
+use trefoil_schema::Datum;
+use trefoil_wire::{Profile, Role};
+
+use crate::failure::{Blame, Failure};
+use crate::files::{ProfileOption, schema_of};
+use crate::output::grid;
+use crate::progress::Line;
+
+/// How the names of receipts begin, in the folder of notes beside the profile.
+const RECEIPT: &str = "receipt-";
+
+#[derive(clap::Args)]
+pub struct Upload {
+    #[command(flatten)]
+    profile: ProfileOption,
+    /// The batch's name. Repeating it with the same rows adds nothing
+    #[arg(long, value_name = "NAME", required_unless_present = "check")]
+    batch: Option<String>,
+    /// Report every problem in the files, and send nothing
+    #[arg(long)]
+    check: bool,
+    /// Write the acknowledgment, signed by the three parties, to this file
+    #[arg(long, value_name = "FILE", conflicts_with = "check")]
+    receipt: Option<PathBuf>,
+    /// The memory for rows and shares; what does not fit goes to the work folder, encrypted
+    #[arg(long, value_name = "MIB", default_value_t = 1024, value_parser = clap::value_parser!(u32).range(16..))]
+    memory_mib: u32,
+    /// The work folder, which also lets an interrupted upload resume [default: ~/.cache/trefoil]
+    #[arg(long, value_name = "DIR", env = "TREFOIL_WORK_DIR")]
+    work_dir: Option<PathBuf>,
+    /// Parquet files, or CSV files with a header line
+    #[arg(value_name = "TABLE=FILE", required = true, value_parser = table_and_file)]
+    files: Vec<(String, PathBuf)>,
+}
+
+#[derive(clap::Args)]
+pub struct Batches {
+    #[command(flatten)]
+    profile: ProfileOption,
+    /// As JSON, with the parties' signatures
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Withdraw {
+    #[command(flatten)]
+    profile: ProfileOption,
+    /// The batch's name
+    #[arg(long, value_name = "NAME")]
+    batch: String,
+}
+
+fn table_and_file(text: &str) -> Result<(String, PathBuf), &'static str> {
+    let (table, file) =
+        text.split_once('=').ok_or("expected TABLE=FILE, such as encounters=encounters.csv")?;
+    Ok((table.to_owned(), file.into()))
+}
+
+pub async fn upload(arguments: Upload) -> Result<(), Failure> {
+    let profile = arguments.profile.load()?;
+    let Some(name) = arguments.batch.filter(|_| !arguments.check) else {
+        return check(&profile, &arguments.files).await;
+    };
+    let line = Line::new("Starting");
+    let show = |progress| match progress {
+        Progress::Reading { rows } => line.waiting(&format!("Reading and checking: {rows} rows")),
+        Progress::Sharing { done, total } => line.advancing("Sorting and sharing", done, total),
+        Progress::Sending { sent_bytes, total_bytes } => {
+            line.advancing("Sending shares", sent_bytes, total_bytes)
+        }
+        Progress::Merging => line.waiting("The parties are checking and merging the batch"),
+    };
+    let cache = || std::env::home_dir().unwrap_or_else(std::env::temp_dir).join(".cache/trefoil");
+    let workspace = Workspace {
+        folder: arguments.work_dir.unwrap_or_else(cache),
+        memory_bytes: (arguments.memory_mib as usize) << 20,
+    };
+    let acknowledgment = upload::upload(&profile, &name, &arguments.files, &workspace, show).await?;
+    drop(line);
+    save_receipt(&arguments.profile.notes(), &acknowledgment);
+    println!("All three parties hold {name}, since snapshot {}.", acknowledgment.receipt.fate.added.number);
+    if let Some(path) = arguments.receipt {
+        std::fs::write(&path, json(&acknowledgment) + "\n").or_bad_input(path.display())?;
+    }
+    Ok(())
+}
+
+async fn check(profile: &Profile, files: &[(String, PathBuf)]) -> Result<(), Failure> {
+    let Role::Hospital(hospital) = profile.role else {
+        return Err(Failure::bad_input("this is not a hospital's profile"));
+    };
+    let schema = schema_of(profile).await?;
+    let mut problems = 0u64;
+    let good_rows = check_files(&schema, hospital, files, |problem| {
+        problems += 1;
+        println!("{problem}");
+    });
+    if problems > 0 {
+        return Err(Failure::bad_input(format!("problems found: {problems}; good rows: {good_rows}")));
+    }
+    println!("All {good_rows} rows are good.");
+    Ok(())
+}
+
+pub async fn batches(arguments: Batches) -> Result<(), Failure> {
+    let saved = saved_receipts(&arguments.profile.notes()).or_bad_input("the saved receipts")?;
+    let batches = upload::list_batches_against(&arguments.profile.load()?, &saved).await?;
+    let row = |Acknowledgment { receipt, .. }: &Acknowledgment| {
+        vec![
+            receipt.name.name.clone(),
+            Datum::Timestamp(receipt.time_s as i64 * 1_000_000).to_string(),
+            receipt.table_rows.iter().sum::<usize>().to_string(),
+            receipt.fate.added.number.to_string(),
+            receipt.fate.withdrawn.map(|snapshot| snapshot.number.to_string()).unwrap_or_default(),
+        ]
+    };
+    let headings = ["batch", "time (UTC)", "padded rows", "added in", "withdrawn in"];
+    println!(
+        "{}",
+        if arguments.json { json(&batches) } else { grid(headings, batches.iter().map(row)).to_string() }
+    );
+    Ok(())
+}
+
+pub async fn withdraw(arguments: Withdraw) -> Result<(), Failure> {
+    let profile = arguments.profile.load()?;
+    let line = Line::new("The parties are rebuilding the timeline");
+    let acknowledgment = upload::withdraw(&profile, &arguments.batch).await?;
+    drop(line);
+    save_receipt(&arguments.profile.notes(), &acknowledgment);
+    println!("{} is withdrawn.", arguments.batch);
+    Ok(())
+}
+
+/// Receipts settle which side of a forked log is right. The batch is acknowledged even if this fails.
+fn save_receipt(notes: &Notes, acknowledgment: &Acknowledgment) {
+    let receipt = &acknowledgment.receipt;
+    let name = format!("{RECEIPT}{:08}-{:?}.json", receipt.fate.latest().number, receipt.content);
+    if let Err(error) = notes.change(&name, |saved| *saved = Some(acknowledgment.clone())) {
+        eprintln!("The receipt could not be saved: {error}");
+    }
+}
+
+fn saved_receipts(notes: &Notes) -> std::io::Result<Vec<Acknowledgment>> {
+    notes.names(RECEIPT)?.iter().filter_map(|name| notes.read::<Option<_>>(name).transpose()).collect()
+}
+
+fn json(value: &impl serde::Serialize) -> String {
+    serde_json::to_string_pretty(value).expect("an acknowledgment has a JSON form")
+}

@@ -1,0 +1,168 @@
+//! The `trefoil` command. Results go to standard output; progress and errors go to standard error.
+
+mod audit;
+mod console;
+mod demo;
+mod dev;
+mod explain;
+mod failure;
+mod files;
+mod hospital;
+mod keeping;
+mod log;
+mod output;
+mod progress;
+mod proxy;
+mod query;
+mod remerge;
+mod serve;
+mod setup;
+mod shell;
+mod status;
+mod steward;
+mod synth;
+mod tune;
+
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser};
+use failure::{Blame, Failure};
+use files::ProfileOption;
+
+/// Planes are made and dropped by the million, and the system's allocator returns each to the kernel.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// SQL over many hospitals' records, computed on secret shares by three parties.
+#[derive(Parser)]
+#[command(
+    name = "trefoil",
+    version = format!("{} (protocol {})", env!("CARGO_PKG_VERSION"), trefoil_wire::PROTOCOL_VERSION).leak() as &str,
+    after_help = "Exit codes: 0 done; 2 bad input or refused; 3 unavailable, try again; 4 tampering detected."
+)]
+enum Command {
+    /// Ask a query
+    Query(query::Arguments),
+    /// Wait for the answer of a detached query
+    Fetch(query::Fetch),
+    /// List your detached queries
+    Tickets(ProfileOption),
+    /// Cancel a detached query, or delete its answer
+    Discard(keeping::Discard),
+    /// Keep a snapshot, so that figures can be made again after later uploads
+    #[command(subcommand)]
+    Snapshots(keeping::Snapshots),
+    /// List, add or remove what stewards have approved for you
+    #[command(subcommand)]
+    Approvals(steward::Approvals),
+    /// Approve studies and queries, and release results, as a steward
+    #[command(subcommand)]
+    Steward(steward::Command),
+    /// Show a query's plan and what it will cost, without running it
+    Explain(explain::Arguments),
+    /// Ask queries at a prompt
+    Shell(ProfileOption),
+    /// Serve a web page on this machine, with a cohort builder and an SQL editor
+    Console(console::Arguments),
+    /// Serve PostgreSQL clients on this machine
+    Proxy(proxy::Arguments),
+    /// Upload a hospital's batch, all or nothing
+    Upload(hospital::Upload),
+    /// List a hospital's batches
+    Batches(hospital::Batches),
+    /// Take a batch out of all later snapshots, and erase its shares
+    Withdraw(hospital::Withdraw),
+    /// Verify the three parties' logs of who asked what, and compare them
+    Audit(audit::Arguments),
+    /// Get a profile, as a hospital, a researcher, a steward or an auditor
+    #[command(subcommand)]
+    Enrol(setup::enrol::Command),
+    /// Make a party's keys, its nodes' settings and its clients' certificates
+    #[command(subcommand)]
+    Party(setup::party::Command),
+    /// Draft, sign or verify the network file
+    #[command(subcommand)]
+    Network(setup::network::Command),
+    /// Propose capacities for blocks, which make queries about patients cheaper
+    Tune(tune::Arguments),
+    /// Compare the parties' snapshot logs, and resolve a fork
+    #[command(subcommand)]
+    Log(log::Command),
+    /// Show each party's nodes, queue, snapshot and alarms, and what is slow
+    Status(status::Arguments),
+    /// Make the timelines anew from the raw batches, with an auditor's profile
+    Remerge(ProfileOption),
+    /// Run one coordinator or worker
+    Node(serve::Arguments),
+    /// Stop a node on this machine without failing a query
+    Drain(serve::drain::Arguments),
+    /// Run a whole network on this machine
+    #[command(subcommand)]
+    Dev(dev::Command),
+    /// Write the files of synthetic hospitals
+    Synth(synth::Arguments),
+    /// Start a network, load 18 hospitals, answer a query, check the answer, and clean up
+    Demo(demo::Arguments),
+    /// Print a script that completes these commands in your shell
+    Completions { shell: clap_complete::Shell },
+}
+
+impl Command {
+    async fn run(self) -> Result<(), Failure> {
+        match self {
+            Command::Query(arguments) => query::run(arguments).await,
+            Command::Fetch(arguments) => query::fetch(arguments).await,
+            Command::Tickets(profile) => keeping::tickets(profile).await,
+            Command::Discard(arguments) => keeping::discard(arguments).await,
+            Command::Snapshots(command) => keeping::snapshots(command).await,
+            Command::Approvals(command) => steward::approvals(command),
+            Command::Steward(command) => steward::run(command).await,
+            Command::Explain(arguments) => explain::run(arguments).await,
+            Command::Shell(profile) => shell::run(profile).await,
+            Command::Console(arguments) => console::run(arguments).await,
+            Command::Proxy(arguments) => proxy::run(arguments).await,
+            Command::Upload(arguments) => hospital::upload(arguments).await,
+            Command::Batches(arguments) => hospital::batches(arguments).await,
+            Command::Withdraw(arguments) => hospital::withdraw(arguments).await,
+            Command::Audit(arguments) => audit::run(arguments).await,
+            Command::Enrol(command) => setup::enrol::run(command),
+            Command::Party(command) => setup::party::run(command),
+            Command::Network(command) => setup::network::run(command),
+            Command::Tune(arguments) => tune::run(arguments).await,
+            Command::Log(command) => log::run(command).await,
+            Command::Status(arguments) => status::run(arguments).await,
+            Command::Remerge(profile) => remerge::run(profile).await,
+            Command::Node(arguments) => serve::run(arguments).await,
+            Command::Drain(arguments) => serve::drain::run(arguments).await,
+            Command::Dev(command) => dev::run(command).await,
+            Command::Synth(arguments) => synth::run(arguments),
+            Command::Demo(arguments) => demo::run(arguments).await,
+            Command::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Command::command(), "trefoil", &mut script);
+                output::print_bytes(&script)
+            }
+        }
+    }
+
+    /// A node needs every core. A client mostly waits, and should start fast.
+    fn runtime(&self) -> Result<tokio::runtime::Runtime, Failure> {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        if !matches!(self, Command::Node(_) | Command::Demo(_)) {
+            builder.worker_threads(2);
+        }
+        builder.enable_all().build().or_unavailable("starting threads")
+    }
+}
+
+fn main() -> ExitCode {
+    // Scripts search messages, so they are never broken into lines.
+    _ = miette::set_hook(Box::new(|_| Box::new(miette::MietteHandlerOpts::new().wrap_lines(false).build())));
+    let command = Command::parse();
+    let outcome = command.runtime().and_then(|runtime| {
+        let outcome = runtime.block_on(command.run());
+        runtime.shutdown_background();
+        outcome
+    });
+    outcome.map_or_else(Failure::report, |()| ExitCode::SUCCESS)
+}
