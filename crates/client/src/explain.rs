@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use trefoil_protocol::approval::Basis;
+use trefoil_protocol::sandbox;
 use trefoil_protocol::status::Status;
 use trefoil_store::upload::Failure;
 use trefoil_wire::{Endpoint, PARTIES, Profile, Role};
 
-pub use crate::explanation::Explanation;
+pub use crate::explanation::{Explain, Explanation};
 use crate::query::QueryError;
 use crate::schema::{Description, SchemaClient};
 
@@ -82,8 +83,7 @@ pub async fn run(profile: &Profile, sql: &str) -> Result<Forecast, QueryError> {
     let researcher = if let Role::Researcher(name) = &profile.role { name.as_str() } else { "" };
     let permit = Basis::of(profile, sql).permit(&profile.network.policy, researcher, sql)?;
     let (sql, links) = (sql.to_owned(), profile.network.links);
-    let explain = move || Explanation::of(&schema.version.schema, &sizes, &sql, &permit, links);
-    let explained = tokio::task::spawn_blocking(explain).await;
-    let explanation = explained.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))?;
+    let schema = schema.version.schema.clone();
+    let explanation = sandbox::run(&Explain { schema, sizes, sql, permit, links }).await?;
     Ok(Forecast { explanation, snapshot, cores })
 }

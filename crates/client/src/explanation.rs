@@ -1,21 +1,23 @@
 //! What a query will cost. It follows from public facts alone, so a client can work it out.
 
-use serde::Serialize;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
 use trefoil_gates::rows::RowOp;
 use trefoil_gates::{Graph, Stage};
 use trefoil_plan::{Operator, Query as Plan};
 use trefoil_protocol::approval::Permit;
 use trefoil_protocol::job::Class;
-use trefoil_protocol::planning::{STACK_BYTES, plan};
+use trefoil_protocol::planning::plan;
 use trefoil_protocol::query::Refusal;
+use trefoil_protocol::sandbox::Work;
 use trefoil_protocol::summary::GraphSummary;
 use trefoil_protocol::work::PLACING_FLIGHTS;
 use trefoil_schema::{Schema, Sizes};
-use trefoil_store::upload::Failure;
 use trefoil_wire::Links;
 
 /// A query's plan, and its cost if no attempt fails.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Explanation {
     /// The operators, each before those that it reads from.
     pub operators: Vec<Operator>,
@@ -33,38 +35,40 @@ pub struct Explanation {
     pub core_seconds: f64,
 }
 
-impl Explanation {
-    /// Compiles `sql` as the parties would. It blocks for as long as that takes.
-    pub fn of(
-        schema: &Schema,
-        sizes: &Sizes,
-        sql: &str,
-        permit: &Permit,
-        links: Links,
-    ) -> Result<Explanation, Refusal> {
-        let explain = || {
-            let Plan { graph, operators, .. } = plan(schema, sizes, sql, permit, links)?;
-            let summary = GraphSummary::of(&graph, &Class::Query(String::new()));
-            let bytes: Vec<u64> =
-                graph.stages.iter().map(|stage| trefoil_mpc::cost(&stage.program).bytes).collect();
-            let needed = || (0..summary.tasks.len()).filter(|&task| summary.is_needed(task));
-            Ok(Explanation {
-                operators,
-                stored_rows: sizes.table_rows.iter().sum(),
-                stages: summary.stages.len(),
-                tasks: needed().count(),
-                bytes_sent: needed().map(|task| bytes[summary.tasks[task].stage]).sum(),
-                rounds: flights(&summary, &graph),
-                core_seconds: summary.work() as f64 / 1e9,
-            })
-        };
-        std::thread::scope(|scope| {
-            let thread = std::thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, explain);
-            let thread = thread.map_err(|error| Failure::Unavailable(error.to_string()))?;
-            thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+/// Compiles a query as the parties would.
+#[derive(Serialize, Deserialize)]
+pub struct Explain {
+    pub(crate) schema: Arc<Schema>,
+    pub(crate) sizes: Sizes,
+    pub(crate) sql: String,
+    pub(crate) permit: Permit,
+    pub(crate) links: Links,
+}
+
+impl Work for Explain {
+    const NAME: &str = "explain";
+    type Output = Explanation;
+
+    fn run(self) -> Result<Explanation, Refusal> {
+        let Explain { schema, sizes, sql, permit, links } = self;
+        let Plan { graph, operators, .. } = plan(&schema, &sizes, &sql, &permit, links)?;
+        let summary = GraphSummary::of(&graph, &Class::Query(String::new()));
+        let bytes: Vec<u64> =
+            graph.stages.iter().map(|stage| trefoil_mpc::cost(&stage.program).bytes).collect();
+        let needed = || (0..summary.tasks.len()).filter(|&task| summary.is_needed(task));
+        Ok(Explanation {
+            operators,
+            stored_rows: sizes.table_rows.iter().sum(),
+            stages: summary.stages.len(),
+            tasks: needed().count(),
+            bytes_sent: needed().map(|task| bytes[summary.tasks[task].stage]).sum(),
+            rounds: flights(&summary, &graph),
+            core_seconds: summary.work() as f64 / 1e9,
         })
     }
+}
 
+impl Explanation {
     /// The wait on an idle network: the flights, and the processors' or the links' time, whichever is more.
     pub fn expected_seconds(&self, cores: usize, delay_ms: f64, bandwidth_mbit: Option<f64>) -> f64 {
         let sending = bandwidth_mbit.map_or(0.0, |mbit| self.bytes_sent as f64 * 8e-6 / mbit);

@@ -35,6 +35,7 @@ use crate::audit::Audit;
 use crate::jobs::Jobs;
 use crate::ledger::{Ledger, Parts, Pinned, Schemas};
 use crate::probes::{Challenger, Prober};
+pub use crate::query::Compile;
 use crate::query::{Detached, Queries};
 use crate::revocations::StoredRevocations;
 use crate::scheduling::SchedulerInbox;

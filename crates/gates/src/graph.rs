@@ -117,6 +117,15 @@ impl Graph {
         digest(self)
     }
 
+    /// Roughly, the memory that it takes when it has been decoded.
+    pub fn memory_bytes(&self) -> u64 {
+        let of_stage = |Stage { inputs, program, routes, .. }: &Stage| {
+            let inputs = inputs.iter().map(|input| size_of::<Input>() + size_of_val(&input.origins[..]));
+            inputs.chain(routes.iter().map(Route::memory_bytes)).sum::<usize>() + program.memory_bytes()
+        };
+        self.stages.iter().map(of_stage).sum::<usize>() as u64
+    }
+
     /// Every task, each after all that it reads from.
     pub fn tasks(&self) -> impl Iterator<Item = Task> {
         let stages = self.stages.iter().enumerate();

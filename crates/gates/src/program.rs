@@ -130,6 +130,21 @@ pub struct Program {
 }
 
 impl Program {
+    pub(crate) fn memory_bytes(&self) -> usize {
+        let on_heap = |step: &Step| match step {
+            Step::Public {
+                pattern: Pattern::EachChunk(bits) | Pattern::PerChunk(bits) | Pattern::Rows(bits),
+                ..
+            } => bits.len() / 8,
+            Step::Linear { from, .. } if from.spilled() => size_of_val(&from[..]),
+            Step::Multiply { factors, .. } if factors.spilled() => size_of_val(&factors[..]),
+            Step::FinishRound { to } => size_of_val(&to[..]),
+            Step::Rows(step) => size_of::<RowStep>() + 2 * size_of_val(&step.planes[..]),
+            _ => 0,
+        };
+        self.steps.iter().map(|step| size_of::<Step>() + on_heap(step)).sum()
+    }
+
     /// Adds to `steps` the release of each value after its last use. Slot `i` has `lens[i]` bits.
     pub(crate) fn new(steps: Vec<Step>, lens: &[usize], outputs: Vec<Slot>) -> Program {
         let steps = with_short_results_first(steps, lens);

@@ -110,6 +110,7 @@ impl Route {
     /// Every chunk sends `len` places to every chunk: to the first from its start, and to each next one from
     /// `stride` places further on. The last piece is followed by none.
     pub fn exchange(chunks: usize, stride: usize, len: usize) -> Route {
+        trefoil_budget::spend(chunks.saturating_mul(chunks).saturating_mul(size_of::<Piece>() / 8));
         let piece = |to: usize, chunk| Piece::Range { source: 0, chunk, start: to * stride, len };
         let pieces = (0..chunks).map(|to| (0..chunks).map(|from| piece(to, from)).collect());
         Route::new(vec![Shape::new(chunks, (chunks - 1) * stride + len)], pieces.collect())
@@ -128,6 +129,10 @@ impl Route {
     /// What one new chunk is made of.
     pub fn pieces(&self, chunk: usize) -> &[Piece] {
         &self.0.chunks[chunk]
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        self.0.chunks.iter().map(|pieces| size_of_val(pieces) + size_of_val(&pieces[..])).sum()
     }
 
     /// Whether every chunk is made in the same way, and only from chunks of its own number.

@@ -114,6 +114,12 @@ pub fn without_settings(text: &str) -> Option<String> {
     settings::take(text, &Options::default()).ok().map(|(query, _)| query)
 }
 
+/// The columns of a query's answer.
+pub fn fields(schema: &Schema, text: &str) -> Result<Vec<Field>, PlanError> {
+    let parse = || trefoil_sql::parse(schema, text).map(|statement| statement.fields);
+    budget::within(MAX_STEPS, parse).unwrap_or_else(|budget::Exhausted| Err(too_large()))
+}
+
 /// Refuses a query that the policy would refuse on `schema`, or in whose answer it would mask an identifier.
 pub fn check_policy(schema: &Schema, text: &str, disclosure: Disclosure) -> Result<(), PlanError> {
     let check = || {

@@ -8,8 +8,9 @@ const MAX_JOIN_ROWS: usize = 1 << 32;
 /// The options that `text` asks for, and the text with its settings blanked, so that places stay.
 pub fn take(text: &str, options: &Options) -> Result<(String, Options), PlanError> {
     let (mut options, mut query) = (options.clone(), text.to_owned());
+    let mut read = 0;
     loop {
-        let start = text.len() - skip_comments(&query).len();
+        let start = text.len() - skip_comments(&text[read..]).len();
         let Some((statement, _)) = query[start..].split_once(';') else { break };
         let Some((verb, setting)) = statement.split_once(char::is_whitespace) else { break };
         if !verb.eq_ignore_ascii_case("set") {
@@ -25,6 +26,7 @@ pub fn take(text: &str, options: &Options) -> Result<(String, Options), PlanErro
                  `SET small_cells = 'suppress';` or `'withhold'`"
             )),
         })?;
+        read = span.end;
         let blank = |byte: u8| if byte == b'\n' { '\n' } else { ' ' };
         query.replace_range(span.clone(), &text[span].bytes().map(blank).collect::<String>());
     }

@@ -20,6 +20,7 @@ mod rows;
 mod self_service;
 pub mod template;
 
+use serde::{Deserialize, Serialize};
 use trefoil_schema::Schema;
 use trefoil_sql::{ColumnId, ColumnIds, Comparison, Field, Function, JoinKind, Rel, Scalar, SqlError, Type};
 
@@ -29,7 +30,7 @@ use lineage::Lineage;
 use rows::Rows;
 
 /// What the policy demands of one query.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Disclosure {
     /// The fewest patients behind any value in an answer.
     pub min_cell: u32,
@@ -43,7 +44,7 @@ pub struct Disclosure {
 }
 
 /// Which queries a researcher may ask.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Clearance {
     /// Those on the allow-list.
     SelfService,

@@ -21,7 +21,7 @@ pub enum Basis {
 }
 
 /// What one query is allowed.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Permit {
     /// The checks that it is compiled with. An open network has none.
     pub disclosure: Option<Disclosure>,

@@ -8,6 +8,7 @@ pub mod parcel;
 pub mod planning;
 pub mod query;
 pub mod retention;
+pub mod sandbox;
 pub mod schedule;
 pub mod schema;
 pub mod status;

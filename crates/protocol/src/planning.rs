@@ -1,11 +1,16 @@
 //! From a query's text to its plan, in the one way that all parties and clients share.
 
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trefoil_operators::Heading;
 use trefoil_plan::{CostModel, Options, PlanError, Query as Plan};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_wire::Links;
 
 use crate::approval::Permit;
 use crate::query::Refusal;
+use crate::sandbox::Work;
 
 /// Planners recurse over the query. Only the pages that are touched take memory.
 pub const STACK_BYTES: usize = 256 << 20;
@@ -46,4 +51,22 @@ pub fn check_newest(newest: &Schema, sql: &str, permit: &Permit) -> Result<(), R
     let Some(disclosure) = permit.disclosure else { return Ok(()) };
     trefoil_plan::check_policy(newest, sql, disclosure)
         .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })
+}
+
+/// Finds the columns that a query, with no settings before it, would return.
+#[derive(Serialize, Deserialize)]
+pub struct Describe {
+    pub schema: Arc<Schema>,
+    pub sql: String,
+}
+
+impl Work for Describe {
+    const NAME: &str = "describe";
+    type Output = Vec<Heading>;
+
+    fn run(self) -> Result<Vec<Heading>, Refusal> {
+        let fields = trefoil_plan::fields(&self.schema, &self.sql)
+            .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })?;
+        Ok(fields.iter().map(Heading::of).collect())
+    }
 }

@@ -8,6 +8,8 @@ use trefoil_gates::{Graph, Stage, Task};
 
 use crate::job::Class;
 
+const SMALL_PLAN_BYTES: u64 = 1 << 20;
+
 /// A task's place in [`GraphSummary::tasks`], after all the tasks that it reads from.
 pub type TaskIndex = usize;
 
@@ -20,6 +22,8 @@ pub struct GraphSummary {
     pub finals: Vec<TaskIndex>,
     /// Whether those outputs are new timelines, for which uploads wait.
     pub is_merge: bool,
+    /// The memory that its programs take at each worker that runs any of its tasks.
+    pub plan_bytes: u64,
 }
 
 /// The tasks of one stage, and what each of them costs.
@@ -113,6 +117,11 @@ impl GraphSummary {
                 }
             }
         }
+    }
+
+    /// Whether its plan is too small to wait for room. The bound on the number of queries is enough for such plans.
+    pub fn has_small_plan(&self) -> bool {
+        self.plan_bytes <= SMALL_PLAN_BYTES
     }
 
     /// Whether the job's outputs depend on `task`.

@@ -4,10 +4,10 @@
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use trefoil_client::notes::Notes;
-use trefoil_client::query::QueryError;
 use trefoil_operators::Heading;
+use trefoil_protocol::planning::Describe;
+use trefoil_protocol::sandbox;
 use trefoil_schema::Schema;
-use trefoil_sql::SqlError;
 
 use crate::error::{BAD_QUERY, DEPENDENT_OBJECTS, DUPLICATE_TABLE, Error, NOT_SUPPORTED, UNDEFINED_OBJECT};
 use crate::text::Text;
@@ -143,8 +143,6 @@ pub fn spelled_out(views: &[View], query: &Text<'_>, settings: &str) -> (String,
 /// The columns that a query would return.
 pub fn columns(views: &[View], query: &Text<'_>, schema: &Schema) -> Result<Vec<Heading>, Error> {
     let (sql, prefix_len) = spelled_out(views, query, "");
-    let parsed = trefoil_sql::parse(schema, &sql).map_err(|SqlError { message, span, help }| {
-        Error::of_query(QueryError::Sql { message, span, help }, prefix_len, query.text)
-    });
-    Ok(parsed?.fields.iter().map(Heading::of).collect())
+    sandbox::run_blocking(&Describe { schema: schema.clone().into(), sql })
+        .map_err(|refusal| Error::of_query(refusal.into(), prefix_len, query.text))
 }

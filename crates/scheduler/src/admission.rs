@@ -14,6 +14,9 @@ const SMALL_MERGE_BYTES: u64 = 32 << 20;
 const SHORT_OUTPUTS_SHARE: f64 = 0.5;
 const LONG_OUTPUTS_SHARE: f64 = 0.2;
 
+/// The share of the smallest worker's memory for the plans of short queries, and again for those of long ones.
+const PLANS_SHARE: f64 = 0.125;
+
 /// Where a job's outputs wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Storage {
@@ -47,6 +50,23 @@ pub fn admit<'a>(job: &Job, others: impl Iterator<Item = &'a Job> + Clone, fleet
     } else {
         Some(Storage::Checkpoints)
     }
+}
+
+/// Whether the workers have room for the plan of `job`, beside those of the `others` that run. Any worker may have to
+/// unpack them all. The largest is not counted, so that a plan of any size can run, and keeps no small one waiting.
+pub fn has_room_for_plan<'a>(
+    job: &Job,
+    others: impl Iterator<Item = &'a Job> + Clone,
+    fleet: &Fleet,
+) -> bool {
+    if job.has_begun() || job.is_background() || job.summary().has_small_plan() {
+        return true;
+    }
+    let is_alike = |other: &Job| !other.is_background() && other.is_long() == job.is_long();
+    let running = others.filter(|other| other.has_begun() && !other.finished && is_alike(other));
+    let sizes = running.map(|other| other.summary().plan_bytes).chain([job.summary().plan_bytes]);
+    let counted = sizes.clone().sum::<u64>() - sizes.max().unwrap_or(0);
+    counted as f64 <= PLANS_SHARE * fleet.smallest_worker_bytes() as f64
 }
 
 /// Whether a job that keeps its outputs in memory has run so much longer than was expected that it should checkpoint

@@ -303,6 +303,11 @@ impl Fleet {
         self.memory_bytes
     }
 
+    pub fn smallest_worker_bytes(&self) -> u64 {
+        let workers = self.crews.iter().flat_map(|crew| crew.workers.values());
+        workers.map(|worker| worker.member.capacity.memory_bytes).min().unwrap_or(0)
+    }
+
     pub fn set_store(&mut self, party: Party, store: StoreRoom) {
         self.crews[party].store = store;
     }

@@ -183,12 +183,16 @@ impl Scheduler {
         // Once a job has to wait for room, no later one of its kind, short or long, is admitted.
         let mut waiting = [false; 2];
         for &id in order {
-            if self.jobs[&id].is_protected && !self.admit(id, now) {
+            if self.jobs[&id].is_protected && self.has_room_for_plan(id) && !self.admit(id, now) {
                 waiting[usize::from(self.jobs[&id].is_long())] = true;
             }
         }
         let mut reserved_bytes = 0;
         for &id in order {
+            // It keeps no later job waiting, since it waits for nothing that a small plan could take from it.
+            if !self.has_room_for_plan(id) {
+                continue;
+            }
             let is_long = self.jobs[&id].is_long();
             let waiting = &mut waiting[usize::from(is_long)];
             // A job that has begun may hold the very memory that is waited for, so it may always go on.
@@ -203,6 +207,10 @@ impl Scheduler {
             *waiting |= self.jobs[&id].lacks_room;
             reserved_bytes += if is_long { self.jobs[&id].upcoming_bytes } else { 0 };
         }
+    }
+
+    fn has_room_for_plan(&self, id: JobId) -> bool {
+        admission::has_room_for_plan(&self.jobs[&id], self.jobs.values(), &self.fleet)
     }
 
     fn prioritise(&mut self, order: &[JobId], now: Time) {

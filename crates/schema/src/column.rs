@@ -6,7 +6,7 @@ use trefoil_bits::bits_for;
 use crate::{Datum, Privacy, Type};
 
 /// One column of a table.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Column {
     /// Folded to lower case unless the DDL quotes it.
     pub name: String,

@@ -25,6 +25,8 @@ mod secondary_index;
 mod sizes;
 mod version;
 
+use serde::{Deserialize, Serialize};
+
 pub use capacity::{Capacity, Packing};
 pub use change::Change;
 pub use column::{Column, Domain, Encoding};
@@ -44,7 +46,7 @@ pub use version::{Definition, SchemaRecord, SchemaVersion};
 pub const HOSPITAL_COLUMN: &str = "hospital_id";
 
 /// The tables of a network, and how they are stored.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schema {
     /// In the order of the DDL. A table's number is its place here.
     pub tables: Vec<Table>,
@@ -57,13 +59,14 @@ pub struct Schema {
 }
 
 /// One table of the schema.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Table {
     /// Folded to lower case unless the DDL quotes it.
     pub name: String,
     /// In the order of the DDL.
     pub columns: Vec<Column>,
-    /// The `CHECK`s that are not in the columns' domains.
+    /// The `CHECK`s that are not in the columns' domains. Only an uploader needs them, so a planner is not sent them.
+    #[serde(skip)]
     pub rules: Vec<Rule>,
     /// The number of the table group that stores the table.
     pub table_group: usize,

@@ -1,5 +1,6 @@
 //! What the schema declares for the disclosure policy, as in `COMMENT ON COLUMN person.mrn IS 'trefoil: identifier'`.
 
+use serde::{Deserialize, Serialize};
 use sqlparser::ast::ObjectName;
 
 use crate::{Column, Domain, Table, Type, ddl};
@@ -13,7 +14,7 @@ const MAX_AMOUNT_VALUES: u128 = 1 << 32;
 const MAX_CODE_BYTES: usize = 8;
 
 /// What a column could tell about a person.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Privacy {
     /// It says whom the row is about.
     Patient,

@@ -1,5 +1,6 @@
 //! Public tables, such as code lists, whose rows are part of the schema.
 
+use serde::{Deserialize, Serialize};
 use sqlparser::ast::{Expr, Insert, SetExpr, Value};
 
 use crate::check::spelling;
@@ -7,7 +8,7 @@ use crate::{Column, Datum, Table};
 
 /// A table that the DDL fills with `INSERT`. Everyone knows its rows; no hospital uploads to it, and it is
 /// in no table group.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reference {
     pub table: Table,
     pub rows: Vec<Vec<Datum>>,

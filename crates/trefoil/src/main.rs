@@ -11,6 +11,7 @@ mod hospital;
 mod keeping;
 mod log;
 mod output;
+mod planner;
 mod progress;
 mod proxy;
 mod query;
@@ -158,8 +159,12 @@ impl Command {
 fn main() -> ExitCode {
     // Scripts search messages, so they are never broken into lines.
     _ = miette::set_hook(Box::new(|_| Box::new(miette::MietteHandlerOpts::new().wrap_lines(false).build())));
+    if let Some(code) = planner::serve_if_child() {
+        return code;
+    }
     let command = Command::parse();
     let outcome = command.runtime().and_then(|runtime| {
+        trefoil_protocol::sandbox::enable().or_unavailable("finding this program")?;
         let outcome = runtime.block_on(command.run());
         runtime.shutdown_background();
         outcome

@@ -175,6 +175,16 @@ impl Drop for StopAttempts {
 }
 
 impl Holdings {
+    /// Lets go of the unpacked plans of jobs that have stopped running. A job stays open for as long as its client does.
+    fn pack_stopped_jobs(&mut self, before: &[Priority]) {
+        for stopped in before.iter().filter(|old| self.priorities.iter().all(|new| new.job != old.job)) {
+            if let Some(open) = self.jobs.get_mut(&stopped.job) {
+                let (parcel, share) = (open.parcel.clone(), open.share.clone());
+                *open = Arc::new(OpenJob { job: stopped.job, parcel, decoded: OnceCell::new(), share });
+            }
+        }
+    }
+
     fn end(&mut self, which: impl Fn(&JobId) -> bool) {
         self.jobs.retain(|job, _| !which(job));
         self.attempts.extract_if(|(job, _), _| which(job)).for_each(|(_, attempt)| attempt.cancel());
@@ -293,7 +303,8 @@ impl Worker {
                 }
             }
             Command::Prioritise(priorities) => {
-                holdings.priorities = priorities;
+                let before = std::mem::replace(&mut holdings.priorities, priorities);
+                holdings.pack_stopped_jobs(&before);
                 holdings.apply_priorities();
             }
             Command::Forget(sibling) => self.siblings.forget(sibling),

@@ -63,6 +63,8 @@ pub struct Job {
     pub last_fault: Option<String>,
     /// By all attempts.
     pub sent_bytes: u64,
+    /// How much longer it waits for parties that are there, and may still be planning it. None once it has begun.
+    planning_skew: Duration,
     last_watched: Instant,
     tries: Vec<u8>,
     /// Of all attempts that were started. None is used twice, or one's late messages could reach another.
@@ -83,6 +85,7 @@ impl Job {
             attempts: HashMap::new(),
             view: watch::Sender::new(View { tasks: (0, needed), ..View::default() }),
             stalled_since: Some(Instant::now()),
+            planning_skew: prepared.planning_skew,
             last_progress: Instant::now(),
             is_detached: false,
             last_fault: None,
@@ -114,7 +117,8 @@ impl Job {
 
     /// A detached query's time begins only when the `last_outage` has ended.
     pub fn has_waited_too_long(&self, now: Instant, last_outage: Instant) -> bool {
-        let timeout = TIMEOUT[usize::from(self.is_background())];
+        let skew = if last_outage < now { self.planning_skew } else { Duration::ZERO };
+        let timeout = TIMEOUT[usize::from(self.is_background())] + skew;
         let start = |since: Instant| {
             if self.is_detached { last_outage.clamp(since, since + MAX_OUTAGE) } else { since }
         };
@@ -133,6 +137,9 @@ impl Job {
 
     pub fn set_active(&mut self, is_active: bool, now: Instant) {
         self.stalled_since = (!is_active).then(|| self.stalled_since.unwrap_or(now));
+        if is_active {
+            self.planning_skew = Duration::ZERO;
+        }
         self.note(|view| view.is_stalled = !is_active);
     }
 

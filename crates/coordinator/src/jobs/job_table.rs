@@ -136,8 +136,9 @@ impl JobTable {
         brought.chain(recovered).for_each(|(placement, state)| job.record(placement, state));
         tracing::info!(job = ?id, class = ?job.plan.spec.class, tasks = job.plan.summary.tasks.len(), plan_bytes = prepared.compressed.len(), resumed = job.attempts.len(), "opened");
         self.report(Report::Opened(job.opened(id)));
-        // A query's plan is unpacked while the parties agree to start. Others go only to the workers that get a task.
-        if !job.is_background() {
+        // A small query's plan is unpacked while the parties agree to start. Others go only to the workers that get
+        // a task, which the scheduler puts off until there is room for the plan.
+        if !job.is_background() && job.plan.summary.has_small_plan() {
             job.told = self.workers.keys().copied().collect();
             self.command_all(&Command::Job(id, job.parcel.clone()));
         }

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use trefoil_gates::Outputs;
 use trefoil_protocol::job::{Class, JobError, JobId, JobSpec, Outcome, Plan, Sink};
@@ -49,10 +50,14 @@ const MAX_MESSAGE_BYTES: u64 = 128 << 20;
 const ANY_WORKER_BYTES: u64 = 2 << 30;
 
 /// A job that is ready to be opened. Making one takes time in proportion to its circuit.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Prepared {
     pub id: JobId,
+    /// How much later the other parties may have planned it.
+    pub planning_skew: Duration,
     plan: Arc<Plan>,
     encoded_bytes: usize,
+    result_bytes: u64,
     compressed: bytes::Bytes,
 }
 
@@ -60,15 +65,8 @@ impl Prepared {
     pub fn new(spec: JobSpec) -> Self {
         let id = spec.id();
         let is_merge = matches!(spec.sink, Sink::Store(_));
-        let summary = Arc::new(GraphSummary { is_merge, ..GraphSummary::of(&spec.graph, &spec.class) });
-        let plan = Arc::new(Plan { summary, spec });
-        let encoded = trefoil_store::encode(&plan);
-        Self { id, encoded_bytes: encoded.len(), compressed: parcel::compress(&encoded), plan }
-    }
-
-    /// Refuses a job that would break a connection or kill a worker, and so harm other jobs.
-    fn check_size(&self, worker_bytes: u64) -> Result<(), JobError> {
-        let Plan { spec, summary } = &*self.plan;
+        let plan_bytes = spec.graph.memory_bytes();
+        let summary = GraphSummary { is_merge, plan_bytes, ..GraphSummary::of(&spec.graph, &spec.class) };
         let returned = |group: &Outputs| {
             let stage = &spec.graph.stages[group.stage];
             group
@@ -79,12 +77,42 @@ impl Prepared {
         };
         let result_bytes =
             spec.graph.outputs.iter().filter(|_| matches!(spec.sink, Sink::Return)).map(returned).sum();
+        let plan = Arc::new(Plan { summary: summary.into(), spec });
+        let encoded = trefoil_store::encode(&plan);
+        let (encoded_bytes, compressed) = (encoded.len(), parcel::compress(&encoded));
+        Self { id, planning_skew: Duration::ZERO, plan, encoded_bytes, result_bytes, compressed }
+    }
+
+    /// Drops the stages, which are nearly all of a plan's memory. Only workers run them, and unpack their own.
+    pub fn without_programs(mut self) -> Self {
+        if let Some(plan) = Arc::get_mut(&mut self.plan) {
+            plan.spec.graph.stages = Vec::new();
+        }
+        self
+    }
+
+    /// Roughly, the memory that the coordinator needs for it, without its programs, and for its result.
+    pub fn held_bytes(&self) -> u64 {
+        let tasks = self.plan.summary.tasks.iter();
+        let summary_bytes: usize = tasks.map(|task| size_of_val(task) + size_of_val(&task.inputs[..])).sum();
+        // The result is copied to be sent.
+        (self.compressed.len() + summary_bytes) as u64 + 2 * self.result_bytes
+    }
+
+    /// Refuses a job that would break a connection or kill a worker, and so harm other jobs.
+    pub fn check_size(&self, worker_bytes: u64) -> Result<(), JobError> {
+        let Plan { spec, summary } = &*self.plan;
         let task_bytes = summary.stages.iter().map(|stage| stage.cost.working_bytes).max().unwrap_or(0);
         // Every worker unpacks the plan. A merge's may be larger than a researcher's, since no one chooses it.
         let plan_bytes =
             if spec.class == Class::Background { self.compressed.len() } else { self.encoded_bytes };
         let limits = [
-            ("the padded result", result_bytes, MAX_MESSAGE_BYTES, "aggregate it further, or add a LIMIT"),
+            (
+                "the padded result",
+                self.result_bytes,
+                MAX_MESSAGE_BYTES,
+                "aggregate it further, or add a LIMIT",
+            ),
             ("the plan", plan_bytes as u64, MAX_MESSAGE_BYTES, "split the query"),
             (
                 "one task",

@@ -1,26 +1,77 @@
 //! From a query's text to this party's own plan for it.
 
-use tokio::sync::oneshot;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
 use trefoil_plan::{Query as Plan, ResultLayout};
 use trefoil_protocol::approval::Permit;
 use trefoil_protocol::job::{Class, JobSpec, Sink};
-use trefoil_protocol::planning::{STACK_BYTES, check_newest, plan};
+use trefoil_protocol::planning::{check_newest, plan};
 use trefoil_protocol::query::Refusal;
+use trefoil_protocol::sandbox::Work;
+use trefoil_schema::{Schema, Sizes};
 use trefoil_store::upload::Failure;
-use trefoil_store::{Digest, Manifest};
+use trefoil_store::{Dataset, Digest, Manifest};
+use trefoil_wire::Links;
 
+use super::room::Reservation;
+use super::turns::MAX_WAIT;
 use super::{Queries, Query};
 use crate::jobs::Prepared;
 use crate::ledger::Pinned;
 
+/// Another party may take this many times as long to plan a query, on a slower machine or behind other queries.
+const PLANNING_SKEW: u32 = 20;
+const MAX_PLANNING_SKEW: Duration = Duration::from_secs(90);
+
+/// Makes a query's job, in a child process.
+#[derive(Serialize, Deserialize)]
+pub struct Compile {
+    sql: String,
+    permit: Permit,
+    schema: Arc<Schema>,
+    later_schemas: Vec<Arc<Schema>>,
+    sizes: Sizes,
+    links: Links,
+    label: Digest,
+    account: Digest,
+    datasets: Vec<Dataset>,
+    class: Class,
+}
+
+/// What comes of a [`Compile`].
+#[derive(Serialize, Deserialize)]
+pub struct Compiled {
+    job: Prepared,
+    layout: ResultLayout,
+}
+
+impl Work for Compile {
+    const NAME: &str = "compile";
+    type Output = Compiled;
+
+    fn run(self) -> Result<Compiled, Refusal> {
+        let Compile { sql, permit, schema, later_schemas, sizes, links, label, account, datasets, class } =
+            self;
+        for later in later_schemas {
+            check_newest(&later, &sql, &permit)?;
+        }
+        let Plan { graph, result: layout, .. } = plan(&schema, &sizes, &sql, &permit, links)?;
+        let job = Prepared::new(JobSpec { label, account, graph, datasets, sink: Sink::Return, class });
+        job.check_size(u64::MAX).map_err(Failure::from)?;
+        Ok(Compiled { job: job.without_programs(), layout })
+    }
+}
+
 impl Queries {
-    /// Compiles on a thread of its own, where a panic harms no other query.
+    /// Compiles when it is the query's turn, and reserves the memory that its plan and its result take here.
     pub(super) async fn compile(
         &self,
         query: &Query,
         snapshot: &Pinned,
         permit: Permit,
-    ) -> Result<(Prepared, ResultLayout), Refusal> {
+    ) -> Result<(Prepared, ResultLayout, Reservation), Refusal> {
         let schema = self.ledger.schema_of(&snapshot.manifest).await?.version.schema.clone();
         let newest = self.ledger.pin_newest().await?.manifest.clone();
         let newest_schema = self.ledger.schema_of(&newest).await?;
@@ -28,29 +79,23 @@ impl Queries {
         let pending = self.ledger.pending_schema(&newest).await?;
         let later_schemas =
             pending.into_iter().chain((newest.schema != snapshot.manifest.schema).then_some(newest_schema));
-        let turn = self.compilers.take(&query.researcher).await;
+        let later_schemas = later_schemas.map(|later| later.version.schema.clone()).collect();
         let (sql, links) = (query.request.sql.clone(), self.links);
         let Manifest { schema: schema_id, sizes, datasets, .. } = snapshot.manifest.clone();
         // The position covers the schema, except for snapshot 0, whose schema is the network file's.
         let label = Digest::of("trefoil query on a snapshot", &(query.label, snapshot.position, schema_id));
         let account = Digest::of("trefoil query's tries", &(&query.researcher, query.request.series()));
         let class = Class::Query(query.researcher.clone());
-        let compile = move || {
-            let _turn = turn;
-            for later in later_schemas {
-                check_newest(&later.version.schema, &sql, &permit)?;
-            }
-            let Plan { graph, result: layout, .. } = plan(&schema, &sizes, &sql, &permit, links)?;
-            Ok((
-                Prepared::new(JobSpec { label, account, graph, datasets, sink: Sink::Return, class }),
-                layout,
-            ))
-        };
+        let work =
+            Compile { sql, permit, schema, later_schemas, sizes, links, label, account, datasets, class };
 
-        let (done, compiled) = oneshot::channel();
-        let thread = std::thread::Builder::new().name("compile".into()).stack_size(STACK_BYTES);
-        thread.spawn(|| _ = done.send(compile())).map_err(|error| Failure::Unavailable(error.to_string()))?;
-        let bug = "the planner failed on this query; please report it, and try another spelling";
-        compiled.await.map_err(|_| Failure::Refused(bug.into()))?
+        // Nobody is there to ask a detached query again, so one that is resumed waits for as long as it takes.
+        let max_wait = if query.resumed_on.lock().is_some() { Duration::MAX } else { MAX_WAIT };
+        let began = Instant::now();
+        let (Compiled { mut job, layout }, _turn) =
+            self.planners.run(&query.researcher, &work, max_wait).await?;
+        let reservation = self.room.reserve(&query.researcher, job.held_bytes(), max_wait).await?;
+        job.planning_skew = MAX_PLANNING_SKEW.min(PLANNING_SKEW * began.elapsed());
+        Ok((job, layout, reservation))
     }
 }

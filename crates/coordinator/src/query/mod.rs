@@ -4,6 +4,7 @@ mod compile;
 mod detached;
 mod resumable;
 mod retention;
+mod room;
 mod stewards;
 mod turns;
 
@@ -25,6 +26,7 @@ use trefoil_store::{Digest, Position};
 use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{Channel, Links, Network, Policy, PublicKey, Role, Sender, Signature};
 
+pub use self::compile::Compile;
 pub(crate) use self::detached::Detached;
 pub(crate) use self::stewards::WithdrawnStudies;
 use crate::audit::{Audit, Trail};
@@ -40,6 +42,8 @@ const LINGER: Duration = Duration::from_secs(2);
 const LONG_LINGER: Duration = Duration::from_secs(10);
 /// Time to store a detached result. A coordinator that falls before that runs the job again, on the same snapshot.
 const PIN_AFTER_END: Duration = Duration::from_secs(5);
+/// Time for the largest result to reach a client from all three parties at 1 Mbit/s.
+const MAX_STAY_AFTER_END: Duration = Duration::from_secs(3600);
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The queries at one coordinator.
@@ -51,7 +55,8 @@ pub(crate) struct Queries {
     withdrawn: WithdrawnStudies,
     policy: Policy,
     links: Links,
-    compilers: turns::Turns,
+    planners: turns::Planners,
+    room: room::Room,
     by_label: Mutex<HashMap<Digest, Weak<Query>>>,
     /// Of the last coordinator's long queries whose clients have not come back yet.
     inherited: Mutex<resumable::Snapshots>,
@@ -77,6 +82,7 @@ struct Started {
     admission: Admission,
     view: watch::Receiver<View>,
     _pin: AbortOnDropHandle<()>,
+    _room: room::Reservation,
 }
 
 /// Keeps a snapshot only while the job may read it. A client can stay connected for ever, and must not put off
@@ -98,7 +104,7 @@ impl Queries {
         withdrawn: WithdrawnStudies,
         network: &Network,
     ) -> Arc<Self> {
-        let compilers = turns::Turns::new(std::thread::available_parallelism().map_or(1, usize::from));
+        let planners = turns::Planners::new(std::thread::available_parallelism().map_or(1, usize::from));
         Arc::new(Self {
             jobs,
             ledger,
@@ -107,7 +113,8 @@ impl Queries {
             withdrawn,
             policy: network.policy.clone(),
             links: network.links,
-            compilers,
+            planners,
+            room: room::Room::default(),
             by_label: Mutex::default(),
             inherited: Mutex::default(),
         })
@@ -143,6 +150,7 @@ impl Queries {
         let refusal = tokio::select! {
             refusal = self.answer(&query, &channel.sender) => refusal,
             never = heartbeat => never,
+            () = query.outstayed() => Failure::Unavailable("the result was not collected in time".into()).into(),
             asked = channel.receiver.recv::<Ask>() => {
                 if asked.is_err() {
                     query.await_client().await;
@@ -264,7 +272,7 @@ impl Queries {
         *query.trail.lock() = Some(trail.clone());
         let permit = query.basis.permit(&self.policy_in_force(), &query.researcher, &query.request.sql)?;
         self.withdrawn.check(permit.study.as_ref())?;
-        let (job, layout) = self.compile(query, &snapshot, permit.clone()).await?;
+        let (job, layout, room) = self.compile(query, &snapshot, permit.clone()).await?;
         let output = Output { study: permit.study, bits: layout.output_bits() };
         trail.note_output(output, permit.budget.map(|budget| budget.day_bits))?;
         let view = self.jobs.open(&job).await.map_err(Failure::from)?;
@@ -272,6 +280,7 @@ impl Queries {
         Ok(Started {
             admission: Admission { snapshot: snapshot.position, job: job.id, layout },
             _pin: pin_until_ended(snapshot, view.clone()),
+            _room: room,
             view,
         })
     }
@@ -325,6 +334,14 @@ impl Query {
             }
         }
         tokio::time::sleep(LINGER).await;
+    }
+
+    /// Returns when the query has been over for so long that its client must give up the memory of its result.
+    async fn outstayed(&self) {
+        while !self.has_ended() {
+            tokio::time::sleep(LONG_LINGER).await;
+        }
+        tokio::time::sleep(MAX_STAY_AFTER_END).await;
     }
 
     fn has_ended(&self) -> bool {

@@ -1,46 +1,101 @@
-//! Who may compile now. It bounds the threads and the memory of planning.
+//! Who may plan now. It bounds the processes, and the memory, that planning takes all together.
+//!
+//! One query at a time is planned within the full limits. Others are tried meanwhile within small ones, which nearly
+//! all queries fit, and wait for the full limits only if they do not. So expensive texts hold up no cheap one.
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use trefoil_protocol::query::Refusal;
+use trefoil_protocol::sandbox::{self, Limits, Stopped, Work};
+use trefoil_store::upload::Failure;
 
-const MAX_AT_ONCE: usize = 16;
+const SMALL_LIMITS: Limits = Limits { memory_bytes: 128 << 20, processor_s: 3 };
+const MAX_SMALL_AT_ONCE: usize = 8;
+/// The longest wait for a turn, or for room for a plan.
+pub const MAX_WAIT: Duration = Duration::from_secs(45);
 
-/// One researcher gets at most half of the turns, so that their most expensive texts keep nobody else waiting.
-pub struct Turns {
+/// It lasts until it is dropped.
+pub type Turn = [OwnedSemaphorePermit; 2];
+
+pub struct Planners {
+    small: Turns,
+    full: Turns,
+}
+
+impl Planners {
+    pub fn new(cores: usize) -> Self {
+        // A researcher gets at most half of the small turns, and one place in the queue for the full one.
+        let each = cores.clamp(1, MAX_SMALL_AT_ONCE / 2);
+        Self { small: Turns::new(2 * each, each), full: Turns::new(1, 1) }
+    }
+
+    /// Does `work` in a child process, after waits of at most `max_wait` each. The turn covers its output too.
+    pub async fn run<W: Work>(
+        &self,
+        researcher: &str,
+        work: &W,
+        max_wait: Duration,
+    ) -> Result<(W::Output, Turn), Refusal> {
+        let turn = match self.full.take(researcher, Duration::ZERO).now_or_never() {
+            Some(Ok(turn)) => turn,
+            _ => {
+                let turn = self.small.take(researcher, max_wait).await?;
+                match sandbox::run_within(work, SMALL_LIMITS).await {
+                    Err(Stopped::OverLimit) => drop(turn),
+                    ended => return Ok((ended??, turn)),
+                }
+                self.full.take(researcher, max_wait).await?
+            }
+        };
+        Ok((sandbox::run(work).await?, turn))
+    }
+}
+
+struct Turns {
     all: Arc<Semaphore>,
     each: usize,
     by_researcher: Mutex<HashMap<String, Arc<Semaphore>>>,
 }
 
 impl Turns {
-    pub fn new(cores: usize) -> Self {
-        let each = cores.clamp(1, MAX_AT_ONCE / 2);
-        Self { all: Arc::new(Semaphore::new(2 * each)), each, by_researcher: Mutex::default() }
+    fn new(all: usize, each: usize) -> Self {
+        Self { all: Arc::new(Semaphore::new(all)), each, by_researcher: Mutex::default() }
     }
 
-    /// Waits for a turn, which lasts until the result is dropped.
-    pub async fn take(&self, researcher: &str) -> [OwnedSemaphorePermit; 2] {
+    async fn take(&self, researcher: &str, max_wait: Duration) -> Result<Turn, Failure> {
         let new = || Arc::new(Semaphore::new(self.each));
         let own = self.by_researcher.lock().entry(researcher.into()).or_insert_with(new).clone();
-        [own.acquire_owned().await, self.all.clone().acquire_owned().await]
-            .map(|turn| turn.expect("it is never closed"))
+        let turn = async { [own.acquire_owned().await, self.all.clone().acquire_owned().await] };
+        match tokio::time::timeout(max_wait, turn).await {
+            Ok(turn) => Ok(turn.map(|permit| permit.expect("it is never closed"))),
+            Err(_) => Err(Failure::Unavailable("too many other queries are being planned".into())),
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
-
     use super::*;
 
-    #[test]
-    fn one_researcher_cannot_take_every_turn() {
-        let turns = Turns::new(2);
-        let taken: Vec<_> = std::iter::from_fn(|| turns.take("eve").now_or_never()).collect();
+    #[tokio::test]
+    async fn one_researcher_cannot_take_every_turn() {
+        let turns = Planners::new(2).small;
+        let take = |researcher| turns.take(researcher, MAX_WAIT).now_or_never();
+        let taken: Vec<_> = std::iter::from_fn(|| take("eve")).collect();
         assert_eq!(taken.len(), 2);
-        assert!(turns.take("ada").now_or_never().is_some());
+        assert!(take("ada").is_some());
+    }
+
+    #[tokio::test]
+    async fn a_wait_for_a_turn_has_an_end() {
+        let turns = Planners::new(2).full;
+        let _held = turns.take("eve", MAX_WAIT).await.unwrap();
+        let waited = turns.take("ada", Duration::from_millis(1)).await;
+        assert!(matches!(waited, Err(Failure::Unavailable(_))));
     }
 }

@@ -1,0 +1,21 @@
+//! `trefoil plan KIND`: the child process in which a node or a client plans one query. It is not for people.
+
+use std::process::ExitCode;
+
+use trefoil_client::explain::Explain;
+use trefoil_coordinator::Compile;
+use trefoil_protocol::planning::Describe;
+use trefoil_protocol::sandbox::{COMMAND, Work, serve};
+
+/// Does the parent's work, if that is what this process was started for.
+pub fn serve_if_child() -> Option<ExitCode> {
+    let mut arguments = std::env::args_os().skip(1);
+    arguments.next().filter(|first| first == COMMAND)?;
+    let served = match arguments.next()?.to_str()? {
+        Compile::NAME => serve::<Compile>(),
+        Explain::NAME => serve::<Explain>(),
+        Describe::NAME => serve::<Describe>(),
+        _ => return None,
+    };
+    Some(if served.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
