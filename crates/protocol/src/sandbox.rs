@@ -90,14 +90,10 @@ impl From<Stopped> for Refusal {
     }
 }
 
-/// Declares that this program answers [`COMMAND`] with [`serve`]. In one that does not, such as a library's tests,
-/// work is done on a thread, with no limits.
-pub fn enable() -> io::Result<()> {
-    // This link still leads to the running release after an upgrade has replaced the file.
-    let own = Path::new("/proc/self/exe");
-    let program = if own.exists() { own.to_owned() } else { std::env::current_exe()? };
+/// Names a `program` that answers [`COMMAND`] with [`serve`]. Until then, as in a library's tests, work is done on a
+/// thread, with no limits.
+pub fn enable(program: PathBuf) {
     PROGRAM.get_or_init(|| program);
-    Ok(())
 }
 
 /// Does `work` within the full limits. Dropping the future ends it.

@@ -46,19 +46,22 @@ pub fn parse_timestamp(text: &str) -> Option<i64> {
 }
 
 pub(crate) fn format_date(day: i32) -> String {
-    match civil(day) {
-        Some((year, month, day)) if year > 0 => format!("{year:04}-{month:02}-{day:02}"),
-        Some((year, month, day)) => format!("{:04}-{month:02}-{day:02} BC", 1 - year),
-        None => infinity(day < 0),
-    }
+    let (date, era) = date_and_era(day);
+    format!("{date}{era}")
 }
 
 pub(crate) fn format_timestamp(micros: i64) -> String {
-    let Some(time) = DateTime::from_timestamp_micros(micros) else { return infinity(micros < 0) };
-    let text = time.format("%Y-%m-%d %H:%M:%S%.6f").to_string();
-    text.trim_end_matches('0').trim_end_matches('.').to_owned()
+    let day = micros.div_euclid(MICROS_PER_DAY).try_into().expect("64 bits of microseconds are few days");
+    let (date, era) = date_and_era(day);
+    let time = DateTime::from_timestamp_micros(micros.rem_euclid(MICROS_PER_DAY)).expect("it is in 1970");
+    let time = time.format("%H:%M:%S%.6f").to_string();
+    format!("{date} {}{era}", time.trim_end_matches('0').trim_end_matches('.'))
 }
 
-fn infinity(negative: bool) -> String {
-    if negative { "-infinity" } else { "infinity" }.to_owned()
+fn date_and_era(day: i32) -> (String, &'static str) {
+    const DAYS_IN_400_YEARS: i32 = 146_097;
+    let (year, month, day_of_month) = civil(day.rem_euclid(DAYS_IN_400_YEARS)).expect("it is before 2370");
+    let year = year + 400 * day.div_euclid(DAYS_IN_400_YEARS);
+    let (year, era) = if year > 0 { (year, "") } else { (1 - year, " BC") };
+    (format!("{year:04}-{month:02}-{day_of_month:02}"), era)
 }

@@ -1,7 +1,8 @@
 //! Narrows the domains of a table's columns by its `CHECK` constraints.
 
-use sqlparser::ast::{BinaryOperator, Expr, UnaryOperator, Value};
+use sqlparser::ast::{BinaryOperator, Expr};
 
+use crate::constant::spelling;
 use crate::ddl::column_number;
 use crate::{Column, Domain, Rule, Table};
 
@@ -138,20 +139,4 @@ fn ordinal(constant: &Expr, column: &Column) -> Result<i128, String> {
     datum
         .and_then(|datum| column.ty.ordinal(&datum))
         .ok_or(format!("{constant} is not of type {}", column.ty))
-}
-
-/// The text of a literal, to be read as the column's type.
-pub(crate) fn spelling(constant: &Expr) -> Result<String, String> {
-    match constant {
-        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => spelling(inner),
-        Expr::UnaryOp { op: op @ (UnaryOperator::Minus | UnaryOperator::Plus), expr } => {
-            Ok(format!("{op}{}", spelling(expr)?))
-        }
-        Expr::TypedString(typed) => typed.value.clone().into_string().ok_or_else(unsupported),
-        Expr::Value(value) => match &value.value {
-            Value::Number(..) | Value::Boolean(_) => Ok(value.to_string()),
-            other => other.clone().into_string().ok_or_else(unsupported),
-        },
-        _ => Err(unsupported()),
-    }
 }

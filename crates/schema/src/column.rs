@@ -11,6 +11,8 @@ pub struct Column {
     /// Folded to lower case unless the DDL quotes it.
     pub name: String,
     pub ty: Type,
+    /// Whether it is a `CHAR(n)`, in which spaces at the end do not count.
+    pub is_padded: bool,
     pub nullable: bool,
     /// Whether it came with a later version of the schema than its table. A hospital's file may then lack it.
     pub is_added: bool,

@@ -23,7 +23,7 @@ pub enum Type {
     Date,
     /// Without a time zone. The ordinal counts microseconds since 1970-01-01.
     Timestamp,
-    /// `VARCHAR(n)` or `CHAR(n)`: at most `bytes` bytes of UTF-8, never padded with spaces.
+    /// `VARCHAR(n)` or `CHAR(n)`: at most `bytes` bytes of UTF-8, stored as they were uploaded.
     Text { bytes: usize },
 }
 
@@ -124,7 +124,9 @@ impl Type {
             },
             Type::Date | Type::Timestamp => calendar::parse_timestamp(text.trim()).map(|micros| {
                 let day = Type::Date.ordinal(&Datum::Timestamp(micros)).filter(|_| self == Type::Date);
-                day.and_then(|day| self.datum(day)).unwrap_or(Datum::Timestamp(micros))
+                // The day as it is written, since a leap second ends at the next midnight.
+                let written = || calendar::parse_date(text.trim().split([' ', 'T']).next()?);
+                day.and_then(|_| written()).map_or(Datum::Timestamp(micros), Datum::Date)
             }),
             _ => parse_number(text.trim()),
         }

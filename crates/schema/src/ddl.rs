@@ -4,14 +4,15 @@ use std::mem::take;
 
 use sqlparser::ast::{
     CharacterLength, ColumnDef, ColumnOption, CommentObject, CreateIndex, CreateTable, DataType,
-    ExactNumberInfo, Expr, Ident, IndexColumn, Insert, ObjectName, Statement, TableConstraint, TableObject,
-    TimezoneInfo,
+    ExactNumberInfo, Expr, Ident, IndexColumn, Insert, NullsDistinctOption, ObjectName, Statement,
+    TableConstraint, TableObject, TimezoneInfo,
 };
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, Tokenizer};
 
+use crate::reference::UniqueKey;
 use crate::{Column, Domain, HOSPITAL_COLUMN, Privacy, Reference, Table, Type, check, privacy};
 
 /// Every byte of declared width is eight planes for every row, used or not.
@@ -38,6 +39,7 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<(Vec<Table>, Vec<Refer
     let statements =
         Parser::parse_sql(&PostgreSqlDialect {}, ddl).map_err(|error| SchemaError(error.to_string()))?;
     let (mut tables, mut inserts) = (Vec::<Table>::new(), Vec::new());
+    let mut creations = Vec::new();
     for statement in &statements {
         match statement {
             Statement::CreateTable(create) => {
@@ -48,6 +50,7 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<(Vec<Table>, Vec<Refer
                 let table =
                     table(create, hospitals).map_err(|why| SchemaError(format!("table {name}: {why}")))?;
                 tables.push(table);
+                creations.push(create);
             }
             Statement::CreateIndex(create) => {
                 index(create, &mut tables).map_err(|why| SchemaError(format!("`{create}`: {why}")))?;
@@ -65,7 +68,7 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<(Vec<Table>, Vec<Refer
             }
         }
     }
-    let references = references(&inserts, &mut tables)?;
+    let references = references(&inserts, &creations, &mut tables)?;
     if tables.is_empty() {
         return Err(SchemaError("there is no CREATE TABLE in it for hospitals to fill".to_owned()));
     }
@@ -101,7 +104,11 @@ fn check_depth(ddl: &str) -> Result<(), SchemaError> {
 }
 
 /// Takes out of `tables` those that `inserts` fill.
-fn references(inserts: &[&Insert], tables: &mut Vec<Table>) -> Result<Vec<Reference>, SchemaError> {
+fn references(
+    inserts: &[&Insert],
+    creations: &[&CreateTable],
+    tables: &mut Vec<Table>,
+) -> Result<Vec<Reference>, SchemaError> {
     let mut references: Vec<Reference> = Vec::new();
     for insert in inserts {
         let name =
@@ -109,11 +116,37 @@ fn references(inserts: &[&Insert], tables: &mut Vec<Table>) -> Result<Vec<Refere
         let filled = tables.extract_if(.., |table| table.name == name);
         references.extend(filled.map(|table| Reference { table, rows: Vec::new() }));
         let reference = references.iter_mut().find(|reference| reference.table.name == name);
-        let inserted =
-            reference.map_or(Err("there is no such table".to_owned()), |public| public.insert(insert));
+        let inserted = match reference.zip(creations.iter().find(|create| last_name(&create.name) == name)) {
+            Some((public, create)) => public.insert(insert, &unique_keys(create, &public.table)),
+            None => Err("there is no such table".to_owned()),
+        };
         inserted.map_err(|why| SchemaError(format!("INSERT INTO {name}: {why}")))?;
     }
     Ok(references)
+}
+
+fn unique_keys(create: &CreateTable, table: &Table) -> Vec<UniqueKey> {
+    let key =
+        |columns, nulls| UniqueKey { columns, nulls_are_equal: nulls == NullsDistinctOption::NotDistinct };
+    let mut keys = Vec::new();
+    for (number, definition) in create.columns.iter().enumerate() {
+        keys.extend(definition.options.iter().filter_map(|option| match &option.option {
+            ColumnOption::PrimaryKey(_) => Some(key([number].into(), NullsDistinctOption::None)),
+            ColumnOption::Unique(unique) => Some(key([number].into(), unique.nulls_distinct)),
+            _ => None,
+        }));
+    }
+    let numbers = |parts: &[IndexColumn]| {
+        parts.iter().map(|part| indexed_column(part, table).ok()).collect::<Option<_>>()
+    };
+    keys.extend(create.constraints.iter().filter_map(|constraint| match constraint {
+        TableConstraint::PrimaryKey(primary) => {
+            Some(key(numbers(&primary.columns)?, NullsDistinctOption::None))
+        }
+        TableConstraint::Unique(unique) => Some(key(numbers(&unique.columns)?, unique.nulls_distinct)),
+        _ => None,
+    }));
+    keys
 }
 
 fn table(create: &CreateTable, hospitals: u32) -> Result<Table, String> {
@@ -193,6 +226,7 @@ fn column(definition: &ColumnDef) -> Result<Column, String> {
     Ok(Column {
         name: name(&definition.name),
         ty,
+        is_padded: matches!(definition.data_type, DataType::Char(_) | DataType::Character(_)),
         nullable,
         is_added: false,
         encoding: domain.encoding(),

@@ -13,6 +13,7 @@ mod capacity;
 mod change;
 mod check;
 mod column;
+mod constant;
 mod datum;
 mod ddl;
 mod derived_columns;

@@ -1,9 +1,15 @@
 //! Public tables, such as code lists, whose rows are part of the schema.
 
-use serde::{Deserialize, Serialize};
-use sqlparser::ast::{Expr, Insert, SetExpr, Value};
+use std::collections::{BTreeSet, HashSet};
 
-use crate::check::spelling;
+use serde::{Deserialize, Serialize};
+use sqlparser::ast::{
+    ConflictTarget, Expr, Insert, OnConflict, OnConflictAction, OnInsert, Parens, Query, SetExpr, Value,
+    Values,
+};
+
+use crate::constant::spelling;
+use crate::ddl::column_number;
 use crate::{Column, Datum, Table};
 
 /// A table that the DDL fills with `INSERT`. Everyone knows its rows; no hospital uploads to it, and it is
@@ -14,13 +20,20 @@ pub struct Reference {
     pub rows: Vec<Vec<Datum>>,
 }
 
+/// A `PRIMARY KEY` or a `UNIQUE` constraint.
+pub(crate) struct UniqueKey {
+    pub columns: BTreeSet<usize>,
+    pub nulls_are_equal: bool,
+}
+
 impl Reference {
-    /// Adds the rows of `INSERT INTO table VALUES ...`.
-    pub(crate) fn insert(&mut self, insert: &Insert) -> Result<(), String> {
-        let rows = match insert.source.as_ref().map(|query| &*query.body) {
-            Some(SetExpr::Values(values)) if insert.columns.is_empty() => &values.rows,
-            _ => return Err("write INSERT INTO table VALUES (...), with a value for every column".to_owned()),
-        };
+    /// Adds the rows of `INSERT INTO table VALUES ...`. The table has the `unique_keys`.
+    pub(crate) fn insert(&mut self, insert: &Insert, unique_keys: &[UniqueKey]) -> Result<(), String> {
+        let (rows, on) = parts(insert).ok_or(
+            "write INSERT INTO table VALUES (...), with a value for every column, and no clause but ON CONFLICT DO NOTHING",
+        )?;
+        let arbiters = self.arbiters(on, unique_keys)?;
+        let mut taken: HashSet<_> = self.rows.iter().flat_map(|row| self.keys_of(row, &arbiters)).collect();
         if self.table.key_column.is_some() {
             return Err("a table that the schema fills is public, and takes no index".to_owned());
         }
@@ -37,10 +50,82 @@ impl Reference {
                 cell(value, column)
                     .ok_or_else(|| format!("row {number}: {value} does not fit {}", column.name))
             });
-            self.rows.push(cells.collect::<Result<_, _>>()?);
+            let row: Vec<Datum> = cells.collect::<Result<_, _>>()?;
+            let keys = self.keys_of(&row, &arbiters);
+            if !keys.iter().any(|key| taken.contains(key)) {
+                taken.extend(keys);
+                self.rows.push(row);
+            }
         }
         Ok(())
     }
+
+    /// The keys on which a row that conflicts with an earlier one is left out.
+    fn arbiters<'k>(
+        &self,
+        on: Option<&OnInsert>,
+        keys: &'k [UniqueKey],
+    ) -> Result<Vec<&'k UniqueKey>, String> {
+        let target = match on {
+            None => return Ok(Vec::new()),
+            Some(OnInsert::OnConflict(OnConflict {
+                conflict_target,
+                action: OnConflictAction::DoNothing,
+            })) => conflict_target,
+            Some(other) => return Err(format!("`{}` is not supported", other.to_string().trim())),
+        };
+        let chosen: Vec<_> = match target {
+            None => return Ok(keys.iter().collect()),
+            Some(ConflictTarget::Columns(names)) => {
+                let columns =
+                    names.iter().map(|name| column_number(name, &self.table)).collect::<Result<_, _>>()?;
+                keys.iter().filter(|key| key.columns == columns).collect()
+            }
+            Some(ConflictTarget::OnConstraint(_)) => {
+                return Err("name the columns after ON CONFLICT".to_owned());
+            }
+        };
+        if chosen.is_empty() {
+            return Err("ON CONFLICT names no PRIMARY KEY or UNIQUE constraint".to_owned());
+        }
+        Ok(chosen)
+    }
+
+    /// The values of those `keys` in which `row` can conflict, each with its key's number.
+    fn keys_of(&self, row: &[Datum], keys: &[&UniqueKey]) -> Vec<(usize, Vec<Datum>)> {
+        let value = |&column: &usize| match &row[column] {
+            Datum::Text(text) if self.table.columns[column].is_padded => {
+                Datum::Text(text.trim_end_matches(' ').into())
+            }
+            other => other.clone(),
+        };
+        let values = keys.iter().map(|key| key.columns.iter().map(value).collect::<Vec<_>>()).enumerate();
+        values
+            .filter(|(number, values)| keys[*number].nulls_are_equal || !values.contains(&Datum::Null))
+            .collect()
+    }
+}
+
+/// The rows, and what is to be done on a conflict, unless the statement has anything else that changes its rows.
+fn parts(insert: &Insert) -> Option<(&[Parens<Vec<Expr>>], Option<&OnInsert>)> {
+    #[rustfmt::skip]
+    let Insert {
+        // These change no row.
+        insert_token: _, optimizer_hints: _, into: _, table: _, table_alias: _, has_table_keyword: _, returning: _,
+        or: None, ignore: false, overwrite: false, partitioned: None, output: None, replace_into: false,
+        priority: None, insert_alias: None, settings: None, format_clause: None, multi_table_insert_type: None,
+        multi_table_into_clauses: _, multi_table_when_clauses: _, multi_table_else_clause: None,
+        columns, assignments, after_columns, source: Some(source), on,
+    } = insert else { return None };
+    #[rustfmt::skip]
+    let Query {
+        with: None, body, order_by: _, limit_clause: None, fetch: None, locks: _, for_clause: None, settings: None,
+        format_clause: None, pipe_operators,
+    } = &**source else { return None };
+    let SetExpr::Values(Values { rows, explicit_row: _, value_keyword: _ }) = &**body else { return None };
+    let is_plain =
+        columns.is_empty() && assignments.is_empty() && after_columns.is_empty() && pipe_operators.is_empty();
+    is_plain.then_some((rows, on.as_ref()))
 }
 
 fn cell(value: &Expr, column: &Column) -> Option<Datum> {
@@ -70,6 +155,31 @@ mod tests {
         assert_eq!((schema.table_number("codes"), schema.table_number("visits")), (None, Some(0)));
         let rows = [[Datum::Integer(-1), Datum::Text("flu".to_owned())], [Datum::Integer(2), Datum::Null]];
         assert_eq!(schema.reference("codes").unwrap().rows, rows);
+    }
+
+    fn rows(ddl: &str) -> Result<Vec<String>, String> {
+        let schema = Schema::parse(&format!("CREATE TABLE visits (code SMALLINT); {ddl}"), 1);
+        let show = |row: &Vec<Datum>| row.iter().map(Datum::to_string).collect::<Vec<_>>().join(" ");
+        Ok(schema.map_err(|error| error.to_string())?.references[0].rows.iter().map(show).collect())
+    }
+
+    #[test]
+    fn casts_are_applied_and_numbers_written_as_postgresql_writes_them() {
+        let ddl = "CREATE TABLE t (n DECIMAL(5, 2), s VARCHAR(10));
+            INSERT INTO t VALUES (1.26::numeric(3, 1), 007), (-2.5::int, 'abcd'::varchar(2)), (- -1, .50),
+                (CAST('1.5' AS numeric(4)), DATE '2020-01-02 10:00')";
+        assert_eq!(rows(ddl).unwrap(), ["1.30 7", "-3.00 ab", "1.00 0.50", "2.00 2020-01-02"]);
+    }
+
+    #[test]
+    fn no_clause_of_an_insert_is_ignored() {
+        let with = |clause: &str| {
+            let table = "CREATE TABLE t (k INT PRIMARY KEY, v INT, UNIQUE (v)); INSERT INTO t VALUES (1, 1)";
+            rows(&format!("{table}; INSERT INTO t VALUES (1, 2), (2, NULL), (2, 3), (3, NULL) {clause}"))
+        };
+        assert_eq!(with("ON CONFLICT (k) DO NOTHING").unwrap(), ["1 1", "2 ", "3 "]);
+        assert_eq!(with(", (4, 1) ON CONFLICT DO NOTHING").unwrap(), ["1 1", "2 ", "3 "]);
+        assert!(with("LIMIT 1").is_err() && with("ON CONFLICT (k) DO UPDATE SET v = 5").is_err());
     }
 
     #[test]

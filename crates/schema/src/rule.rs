@@ -7,7 +7,8 @@ use std::cmp::Ordering;
 
 use sqlparser::ast::{BinaryOperator, Expr, UnaryOperator};
 
-use crate::check::{spelling, unsupported};
+use crate::check::unsupported;
+use crate::constant::spelling;
 use crate::ddl::column_number;
 use crate::layout::same_units;
 use crate::{Datum, Table, Type};

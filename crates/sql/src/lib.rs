@@ -15,9 +15,13 @@ mod catalog;
 mod convert;
 mod decorrelate;
 mod error;
+mod interval;
 mod normalize;
 mod properties;
+mod tokens;
 mod tree;
+
+use std::collections::BTreeSet;
 
 use datafusion_sql::sqlparser::{ast, dialect::PostgreSqlDialect, parser::Parser, tokenizer};
 use trefoil_schema::Schema;
@@ -26,8 +30,6 @@ pub use error::SqlError;
 pub use normalize::{normalize, simplify};
 pub use tree::*;
 
-/// Room for a code list of tens of thousands of entries.
-const MAX_TOKENS: usize = 100_000;
 /// How deep queries, and expressions, may nest. The planners recurse on both.
 const MAX_DEPTH: usize = 200;
 /// A chain such as `a OR b OR ...` is a tree as deep as it is long, until it is flattened. Stack pages that
@@ -85,24 +87,32 @@ pub fn parse(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
 }
 
 fn parse_here(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
-    let mut query = syntax_tree(text)?;
-    let bound = bind::bind(&mut query, schema, text)?;
-    let plan = catalog::plan(query, schema).map_err(|error| SqlError::from_planner(&error, text))?;
-    let Statement { rel, fields, mut ids } = convert::convert(&plan, bound, schema, text)?;
+    let Statement { rel, fields, mut ids } = typed_tree(schema, text)?;
     let rel = rel.map_shared(&mut |shared, outputs| normalize(shared, outputs, schema, &mut ids));
     let rel = normalize(rel, &fields.iter().map(|field| field.column).collect(), schema, &mut ids);
     Ok(Statement { rel, fields, ids })
+}
+
+/// The binder knows no types. So where USING turns out to merge a column with one of a wider type, the query is bound
+/// again, and the merged column is then given that type.
+fn typed_tree(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
+    let mut widened = BTreeSet::new();
+    loop {
+        let (mut query, known) = (syntax_tree(text)?, widened.len());
+        let bound = bind::bind(&mut query, schema, text, &widened)?;
+        let plan = catalog::plan(query, schema).map_err(|error| SqlError::from_planner(&error, text))?;
+        let converted = convert::convert(&plan, bound, schema, text, &mut widened);
+        if widened.len() == known {
+            return converted;
+        }
+    }
 }
 
 fn syntax_tree(text: &str) -> Result<ast::Query, SqlError> {
     let dialect = PostgreSqlDialect {};
     let tokens = tokenizer::Tokenizer::new(&dialect, text).tokenize_with_location();
     let tokens = tokens.map_err(|error| SqlError::from_parser(error.into(), text))?;
-    if tokens.iter().filter(|token| !matches!(token.token, tokenizer::Token::Whitespace(_))).count()
-        > MAX_TOKENS
-    {
-        return Err(SqlError::too_complex());
-    }
+    let tokens = tokens::prepared(tokens, text)?;
     let mut parser = Parser::new(&dialect).with_recursion_limit(MAX_DEPTH).with_tokens_with_locations(tokens);
     let first = parser.peek_token().span;
     let statements = parser.parse_statements().map_err(|error| SqlError::from_parser(error, text))?;

@@ -146,6 +146,15 @@ fn headings_are_postgresqls() {
 }
 
 #[test]
+fn a_cast_a_case_and_a_subquery_are_named_as_in_postgresql() {
+    let sql = "SELECT 1::int, '1'::text::bigint, DATE '2020-01-01', CASE WHEN true THEN 1 ELSE zip3 END,
+        CASE WHEN true THEN 1 END::text, CASE WHEN true THEN 1 ELSE 2::int END, (SELECT 1 AS one), (SELECT 1)::int,
+        (SELECT * FROM (SELECT 1 AS star) s), NOT EXISTS (SELECT 1), TRIM(sex), SUBSTR(sex, 1) FROM patients";
+    let names: Vec<_> = parse(sql).unwrap().fields.into_iter().map(|field| field.name).collect();
+    assert_eq!(names.join(" "), "int4 int8 date zip3 text case one ?column? star ?column? btrim substr");
+}
+
+#[test]
 fn a_refusal_says_what_and_where() {
     for (sql, message, place) in [
         ("SELECT sex FROM patients WHERE sex = = 1", "syntax error", "="),
@@ -206,5 +215,35 @@ fn hostile_queries_are_refused_before_they_exhaust_anything() {
         format!("WITH t0 AS (SELECT 1 AS x){} SELECT * FROM t60", doubling.collect::<String>()),
     ] {
         assert!(parse(&sql).is_err(), "{sql:.80}");
+    }
+}
+
+#[test]
+fn texts_that_libraries_would_take_long_over_are_refused_by_counting() {
+    let nested =
+        |before: &str, core: &str, after: &str, depth| before.repeat(depth) + core + &after.repeat(depth);
+    let list = |item: &str, count| vec![item; count].join(",");
+    let long = "a".repeat(500_000);
+    let aliases: String = (0..14).map(|n| format!(", a{n} || a{n} AS a{}", n + 1)).collect();
+    let doubling: String = (0..40)
+        .map(|n| format!(", t{} AS (SELECT x FROM t{n} UNION ALL SELECT x FROM t{n})", n + 1))
+        .collect();
+    for sql in [
+        nested("SELECT x || x || x || x AS x FROM (", "SELECT 'aaaaaaaa' AS x", ") t", 18),
+        format!("SELECT '{long}' AS a0{aliases}"),
+        format!("SELECT 1 FROM patients WHERE '{long}' LIKE ANY (ARRAY[{}])", list("'b'", 40_000)),
+        format!("SELECT '{long}' LIKE '{}'", "%a".repeat(200_000)),
+        format!("SELECT 1 FROM patients GROUP BY ROLLUP({})", list("zip3", 40_000)),
+        format!("SELECT 1 FROM patients GROUP BY {}", list("CUBE(zip3, sex, race)", 20)),
+        format!(
+            "SELECT {} FROM patients WINDOW w AS (ORDER BY zip3 IN ({}))",
+            list("RANK() OVER w", 1000),
+            list("1", 30_000)
+        ),
+        format!("SELECT {}", nested("POSITION(", "1", ")", 40)),
+        format!("SELECT 1 LIMIT (WITH t0 AS (SELECT 1 x){doubling} SELECT 1 FROM t40)"),
+        nested("SELECT *, *, * FROM (", "SELECT * FROM encounters", ") t", 8),
+    ] {
+        assert!(trefoil_budget::within(1 << 28, || parse(&sql)).unwrap().is_err(), "{sql:.80}");
     }
 }

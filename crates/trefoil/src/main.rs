@@ -164,7 +164,7 @@ fn main() -> ExitCode {
     }
     let command = Command::parse();
     let outcome = command.runtime().and_then(|runtime| {
-        trefoil_protocol::sandbox::enable().or_unavailable("finding this program")?;
+        planner::enable().or_unavailable("finding this program")?;
         let outcome = runtime.block_on(command.run());
         runtime.shutdown_background();
         outcome

@@ -1,11 +1,20 @@
 //! `trefoil plan KIND`: the child process in which a node or a client plans one query. It is not for people.
 
+use std::path::Path;
 use std::process::ExitCode;
 
 use trefoil_client::explain::Explain;
 use trefoil_coordinator::Compile;
 use trefoil_protocol::planning::Describe;
-use trefoil_protocol::sandbox::{COMMAND, Work, serve};
+use trefoil_protocol::sandbox::{self, COMMAND, Work, serve};
+
+/// Has all planning done in copies of this program.
+pub fn enable() -> std::io::Result<()> {
+    // This link still leads to the running release after an upgrade has replaced the file.
+    let own = Path::new("/proc/self/exe");
+    sandbox::enable(if own.exists() { own.to_owned() } else { std::env::current_exe()? });
+    Ok(())
+}
 
 /// Does the parent's work, if that is what this process was started for.
 pub fn serve_if_child() -> Option<ExitCode> {

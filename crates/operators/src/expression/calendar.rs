@@ -46,6 +46,14 @@ impl Civil {
         Civil { year, month, day, day_of_year }
     }
 
+    /// The year as SQL counts it, with none between 1 BC, which is -1, and 1.
+    pub fn signed_year(&self, c: &mut Circuit) -> Number {
+        match self.year.is_below(c, &1.into()) {
+            Wire::ZERO => self.year.clone(),
+            is_bc => self.year.minus(c, &Number::unsigned(&[is_bc])),
+        }
+    }
+
     /// The fields of the earliest and of the latest date that can occur, as constants.
     fn of_extremes(c: &mut Circuit, date: &Value) -> [Civil; 2] {
         let (first, last) = date.extremes(&date.number(c));
@@ -117,10 +125,12 @@ fn dated(days: Number, year: Number) -> Value {
 pub(super) fn extract(c: &mut Circuit, date: &Value, part: DatePart) -> Value {
     let civil = Civil::of(c, date);
     let number = match part {
-        DatePart::Year => {
+        DatePart::Year | DatePart::AstronomicalYear => {
             let [first, last] = Civil::of_extremes(c, date);
-            return Value::exact(Type::Integer, civil.year)
-                .restricted(&Set::between(first.year.low, last.year.high));
+            let [year, first, last] = [civil, first, last]
+                .map(|it| if part == DatePart::Year { it.signed_year(c) } else { it.year });
+            return Value::exact(Type::Integer, year)
+                .restricted(&Set::between(first.narrowed().low, last.narrowed().high));
         }
         DatePart::Quarter => civil.month.over(c, 3).offset(1),
         DatePart::Month => civil.month.offset(1),
@@ -134,7 +144,7 @@ pub(super) fn extract(c: &mut Circuit, date: &Value, part: DatePart) -> Value {
 
 pub(super) fn truncate(c: &mut Circuit, date: &Value, part: DatePart) -> Value {
     let months: u32 = match part {
-        DatePart::Year => 12,
+        DatePart::Year | DatePart::AstronomicalYear => 12,
         DatePart::Quarter => 3,
         DatePart::Month => 1,
         DatePart::Day | DatePart::DayOfWeek | DatePart::DayOfYear => return date.clone(),

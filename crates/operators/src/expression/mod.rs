@@ -101,6 +101,7 @@ impl Evaluator<'_> {
             Function::Extract(part) => calendar::extract(c, first, part),
             Function::DateTrunc(part) => calendar::truncate(c, first, part),
             Function::AddMonths(months) => calendar::add_months(c, first, months),
+            Function::DateText { first: from, last } => spell::date(c, first, from..=last).into(),
             Function::MakeDate => {
                 let (date, exists) = calendar::make_date(c, operands);
                 self.raise("date field value out of range", !exists);

@@ -92,7 +92,8 @@ pub(crate) fn restrictions(condition: &Scalar) -> Vec<(ColumnId, Set)> {
         }
         _ => match test(term)? {
             (Scalar::Call(Function::Extract(DatePart::Year), date), years) => {
-                Some((date[0].as_column()?, years.renumbered(|year| day_of(year.try_into().ok()?, 1, 1))?))
+                let first_day = |year: i32| day_of(year + i32::from(year < 1), 1, 1);
+                Some((date[0].as_column()?, years.renumbered(|year| first_day(year.try_into().ok()?))?))
             }
             (operand, set) => Some((operand.as_column()?, set)),
         },

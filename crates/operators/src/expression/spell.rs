@@ -1,5 +1,7 @@
 //! Casts to text, and from it.
 
+use std::ops::RangeInclusive;
+
 use num_bigint::BigInt;
 use trefoil_circuits::{compare, word};
 use trefoil_gates::{Circuit, Wire};
@@ -19,7 +21,15 @@ pub(super) fn as_text(c: &mut Circuit, value: &Value) -> Value {
             let truth = value.truth(c);
             Value::choose(c, truth, &yes, &no)
         }
-        Type::Date => date(c, value).into(),
+        Type::Date => {
+            let is_bc = Civil::of(c, value).year.is_below(c, &1.into());
+            let mut text = date(c, value, 0..=2);
+            if is_bc != Wire::ZERO {
+                let era = Text(b" BC".map(|byte| word::mask(c, is_bc, &ascii(byte))).into());
+                text = text.concat(c, &era);
+            }
+            text.into()
+        }
         Type::Double => unreachable!("a double is not made a text"),
         Type::Integer | Type::Decimal { .. } => {
             let units = value.number(c);
@@ -28,8 +38,12 @@ pub(super) fn as_text(c: &mut Circuit, value: &Value) -> Value {
     }
 }
 
-/// The integer that a text spells, and whether it spells one: digits, perhaps after a sign, between spaces.
-pub(super) fn read_integer(c: &mut Circuit, text: Text) -> (Number, Wire) {
+/// The integer that a text spells, and whether it spells one: digits, perhaps after a sign, between white space.
+pub(super) fn read_integer(c: &mut Circuit, mut text: Text) -> (Number, Wire) {
+    for byte in &mut text.0 {
+        let is_white = compare::in_range(c, byte, b'\t'.into(), b'\r'.into());
+        *byte = word::mux(c, is_white, &ascii(b' '), byte);
+    }
     let mut text = text.trim(c, true, true);
     let [minus, plus] = [b'-', b'+'].map(|sign| compare::equal_constant(c, &text.byte(0), sign.into()));
     let has_sign = c.xor(minus, plus);
@@ -47,13 +61,19 @@ pub(super) fn read_integer(c: &mut Circuit, text: Text) -> (Number, Wire) {
     (sum.finish(c).negated_if(c, minus), word::all(c, &conditions))
 }
 
-fn date(c: &mut Circuit, value: &Value) -> Text {
-    let Civil { year, month, day, .. } = Civil::of(c, value);
-    let mut bytes = digits(c, &year, 4);
-    let spare = bytes.len() - 4;
-    for field in [month, day] {
-        bytes.push(ascii(b'-'));
-        bytes.extend(digits(c, &field.offset(1), 2));
+/// The digits of some of a date's year, month and day, with hyphens between.
+pub(super) fn date(c: &mut Circuit, value: &Value, parts: RangeInclusive<u8>) -> Text {
+    let civil = Civil::of(c, value);
+    let (mut bytes, mut spare) = (Vec::new(), 0);
+    for part in parts {
+        bytes.extend((!bytes.is_empty()).then(|| ascii(b'-')));
+        if part == 0 {
+            let (_, year) = civil.signed_year(c).sign_and_size(c);
+            bytes = digits(c, &year, 4);
+            spare = bytes.len() - 4;
+        } else {
+            bytes.extend(digits(c, &if part == 1 { &civil.month } else { &civil.day }.offset(1), 2));
+        }
     }
     Text(bytes).without_leading(c, b'0', spare)
 }

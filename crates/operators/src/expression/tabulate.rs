@@ -30,7 +30,7 @@ impl Evaluator<'_> {
     pub(super) fn tabulated(&mut self, scalar: &Scalar) -> Option<Value> {
         let is_free = match scalar {
             Scalar::Column(_) | Scalar::IsNull(_) | Scalar::Not(_) => true,
-            Scalar::Call(Function::Extract(DatePart::Year), _) => true,
+            Scalar::Call(Function::Extract(DatePart::Year | DatePart::AstronomicalYear), _) => true,
             Scalar::Arithmetic(Arithmetic::Add | Arithmetic::Subtract, _, right) => {
                 right.as_number().is_some()
             }

@@ -217,7 +217,7 @@ fn on_date(function: Function, date: i32) -> Option<i32> {
     match function {
         Function::Extract(part) => {
             let fields = [
-                year,
+                year - i32::from(year < 1),
                 month.div_ceil(3) as i32,
                 month as i32,
                 day as i32,

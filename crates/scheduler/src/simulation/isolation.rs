@@ -85,6 +85,21 @@ fn sorts_wait_for_room_in_the_store_and_are_told_so() {
 }
 
 #[test]
+fn large_plans_wait_for_room_at_the_workers_and_keep_no_small_one_waiting() {
+    let mut world = World::new([1; PARTIES]);
+    let large = Arc::new(GraphSummary { plan_bytes: 1 << 40, ..Arc::into_inner(scan(8, 400)).unwrap() });
+    let jobs = ["ada", "bo", "cy"].map(|name| world.submit(&large, researcher(name)));
+    ask(&mut world, &scan(8, 5));
+    while jobs.iter().any(|job| world.jobs[job].took.is_none()) {
+        assert!(world.now < Duration::from_secs(400), "a large plan is starved");
+        world.step();
+        let is_running =
+            |job: &&JobId| !world.jobs[*job].placements.is_empty() && world.jobs[*job].took.is_none();
+        assert!(jobs.iter().filter(is_running).count() <= 1);
+    }
+}
+
+#[test]
 fn a_worker_lost_at_any_point_of_a_job_of_many_rounds_costs_little() {
     let sort = sort(4, 14, 20);
     let (_, usual) = ask(&mut World::new([2; PARTIES]), &sort);

@@ -35,24 +35,29 @@ fn not_if(negated: bool, expr: Expr) -> Expr {
     if negated { call("not", [expr]) } else { expr }
 }
 
-/// The heading that PostgreSQL gives a column with no alias.
-pub(super) fn heading(expr: &Expr) -> String {
-    match expr {
-        Expr::Identifier(name) => fold(name),
-        Expr::CompoundIdentifier(parts) => parts.last().map(fold).unwrap_or_default(),
-        Expr::Function(function) => {
-            function.name.0.iter().rev().find_map(|x| x.as_ident()).map(fold).unwrap_or_default()
-        }
-        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => heading(inner),
-        Expr::Case { .. } => "case".to_owned(),
-        Expr::Exists { .. } => "exists".to_owned(),
-        Expr::Extract { .. } => "extract".to_owned(),
-        Expr::Substring { .. } => "substring".to_owned(),
-        Expr::Position { .. } => "position".to_owned(),
-        Expr::Floor { .. } => "floor".to_owned(),
-        Expr::Ceil { .. } => "ceil".to_owned(),
-        _ => "?column?".to_owned(),
+pub(super) fn trim_function(ends: Option<TrimWhereField>) -> &'static str {
+    match ends {
+        Some(TrimWhereField::Leading) => "ltrim",
+        Some(TrimWhereField::Trailing) => "rtrim",
+        Some(TrimWhereField::Both) | None => "btrim",
     }
+}
+
+/// PostgreSQL makes a minus part of the whole number after it, and so the least `bigint` is a `bigint`.
+pub(super) fn signed_literal(expr: &Expr) -> Option<Expr> {
+    fn value(expr: &Expr) -> Option<(i128, Span)> {
+        match bare(expr) {
+            Expr::Value(ValueWithSpan { value: Value::Number(digits, false), span }) => {
+                Some((digits.parse().ok()?, *span))
+            }
+            Expr::UnaryOp { op: UnaryOperator::Minus, expr } => {
+                value(expr).map(|(value, span)| (-value, span))
+            }
+            _ => None,
+        }
+    }
+    let (value, span) = value(expr)?;
+    Some(Expr::Value(Value::Number(i64::try_from(value).ok()?.to_string(), false).with_span(span)))
 }
 
 impl Binder<'_> {
@@ -79,10 +84,8 @@ impl Binder<'_> {
         match expr {
             Expr::Identifier(name) => self.column(&[name]),
             Expr::CompoundIdentifier(parts) => self.column(&parts),
-            Expr::Value(ValueWithSpan { value: Value::Placeholder(_), span }) => {
-                self.refuse("a parameter", span)
-            }
-            Expr::Value(_) => Ok(expr),
+            Expr::Value(literal) => self.literal(literal),
+            _ if let Some(literal) = signed_literal(&expr) => Ok(literal),
             Expr::Nested(inner) => self.expr(*inner),
             Expr::Function(function) => {
                 match synonyms::standard(&self.simple_name(&function.name)?, function) {
@@ -93,16 +96,17 @@ impl Binder<'_> {
             Expr::UnaryOp { op: UnaryOperator::Not, expr } => self.call("not", [*expr]),
             // The parser takes `-a ^ b` for `-(a ^ b)`, and PostgreSQL for `(-a) ^ b`.
             Expr::UnaryOp { op: UnaryOperator::Minus, expr }
-                if matches!(*expr, Expr::BinaryOp { op: BinaryOperator::PGExp, .. }) =>
+                if matches!(*expr, Expr::BinaryOp { op: BinaryOperator::PGExp, left: _, right: _ }) =>
             {
                 self.refuse("a minus before ^ with no parentheses", expr.span())
             }
             Expr::UnaryOp { op: UnaryOperator::Minus, expr } => self.call("negate", [*expr]),
-            Expr::UnaryOp { op: UnaryOperator::Plus, expr } => self.expr(*expr),
+            Expr::UnaryOp { op: UnaryOperator::Plus, expr } => self.call("plus", [*expr]),
             Expr::BinaryOp { left, op, right } => self.binary(*left, op, *right),
-            Expr::Case { operand, conditions, else_result, .. } => {
+            Expr::Case { operand, conditions, else_result, case_token: _, end_token: _ } => {
                 let name = if operand.is_some() { "case of" } else { "case" };
-                let branches = conditions.into_iter().flat_map(|branch| [branch.condition, branch.result]);
+                let branches =
+                    conditions.into_iter().flat_map(|CaseWhen { condition, result }| [condition, result]);
                 let otherwise = else_result.map_or(Expr::value(Value::Null), |otherwise| *otherwise);
                 self.call(
                     name,
@@ -112,11 +116,17 @@ impl Binder<'_> {
             Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None } => {
                 self.cast(*expr, data_type)
             }
-            Expr::TypedString(literal) => self.cast(Expr::Value(literal.value), literal.data_type),
-            Expr::Interval(Interval { value, leading_field, last_field: None, .. }) => {
-                self.call("interval", [*value].into_iter().chain(leading_field.map(text)))
+            Expr::TypedString(TypedString { data_type, value, uses_odbc_syntax: false }) => {
+                self.cast(Expr::Value(value), data_type)
             }
-            Expr::Extract { field, expr, .. } => {
+            Expr::Interval(Interval {
+                value,
+                leading_field,
+                leading_precision: None,
+                last_field: None,
+                fractional_seconds_precision: None,
+            }) => self.call("interval", [*value].into_iter().chain(leading_field.map(text))),
+            Expr::Extract { field, expr, syntax: _ } => {
                 self.call("extract", [text(field.to_string().trim_matches('\'')), *expr])
             }
             Expr::Floor { expr, field: CeilFloorKind::DateTimeField(DateTimeField::NoDateTime) } => {
@@ -125,19 +135,31 @@ impl Binder<'_> {
             Expr::Ceil { expr, field: CeilFloorKind::DateTimeField(DateTimeField::NoDateTime) } => {
                 self.call("ceil", [*expr])
             }
-            Expr::Substring { expr, substring_from, substring_for, .. } => {
+            Expr::Substring { expr, substring_from, substring_for, special: _, shorthand } => {
                 let from = substring_from.map_or(number(1), |from| *from);
-                self.call("substring", [*expr, from].into_iter().chain(substring_for.map(|length| *length)))
+                let arguments = [*expr, from].into_iter().chain(substring_for.map(|length| *length));
+                self.call(if shorthand { "substr" } else { "substring" }, arguments)
             }
-            Expr::Trim { expr, trim_where, trim_what: None, trim_characters: None } => match trim_where {
-                Some(TrimWhereField::Leading) => self.call("ltrim", [*expr]),
-                Some(TrimWhereField::Trailing) => self.call("rtrim", [*expr]),
-                _ => self.call("btrim", [*expr]),
-            },
+            Expr::Trim { expr, trim_where, trim_what: None, trim_characters: None } => {
+                self.call(trim_function(trim_where), [*expr])
+            }
             Expr::Position { expr, r#in } => self.call("strpos", [*r#in, *expr]),
             Expr::Subquery(query) => self.subquery("scalar", *query, Vec::new()),
             other => self.predicate(other),
         }
+    }
+
+    fn literal(&mut self, ValueWithSpan { value, span }: ValueWithSpan) -> Result<Expr> {
+        let (bytes, value) = match value {
+            Value::Null | Value::Boolean(_) => (0, value),
+            Value::Number(ref digits, false) => (digits.len(), value),
+            _ if let Some(text) = constants::quoted_text(&value) => {
+                (text.len(), Value::SingleQuotedString(text.into()))
+            }
+            Value::Placeholder(_) => return self.refuse("a parameter", span),
+            other => return self.refuse(format!("the literal {:.60}", other.to_string()), span),
+        };
+        self.add_weight(bytes / BYTES_PER_WEIGHT).map(|()| Expr::Value(value.with_span(span)))
     }
 
     fn predicate(&mut self, expr: Expr) -> Result<Expr> {
@@ -155,7 +177,7 @@ impl Binder<'_> {
                 (negated, self.call("between", [*expr, *low, *high]))
             }
             Expr::InList { expr, list, negated } => (negated, self.in_list(*expr, list)),
-            Expr::Like { negated: false, any: true, expr, pattern, .. } => {
+            Expr::Like { negated: false, any: true, expr, pattern, escape_char: None } => {
                 (false, self.like_any(*expr, *pattern))
             }
             Expr::Like { negated, any: false, expr, pattern, escape_char } => {
@@ -168,7 +190,9 @@ impl Binder<'_> {
             Expr::InSubquery { expr, subquery, negated } => {
                 (negated, self.subquery("any =", *subquery, row(*expr)))
             }
-            Expr::AnyOp { left, compare_op, right, .. } => (false, self.any(*left, &compare_op, *right)),
+            Expr::AnyOp { left, compare_op, right, is_some: _ } => {
+                (false, self.any(*left, &compare_op, *right))
+            }
             Expr::AllOp { left, compare_op, right } => (true, self.any(*left, &opposite(compare_op), *right)),
             other => return self.refuse(describe(&other), other.span()),
         };
@@ -181,8 +205,10 @@ impl Binder<'_> {
             // A chain is flattened in a loop, because it may be thousands long.
             And | Or => {
                 let mut terms = vec![right];
-                while matches!(&left, Expr::BinaryOp { op: inner, .. } if *inner == op) {
-                    let Expr::BinaryOp { left: rest, right, .. } = left else { unreachable!("just matched") };
+                while matches!(&left, Expr::BinaryOp { op: inner, left: _, right: _ } if *inner == op) {
+                    let Expr::BinaryOp { left: rest, right, op: _ } = left else {
+                        unreachable!("just matched")
+                    };
                     terms.push(*right);
                     left = *rest;
                 }
@@ -219,9 +245,8 @@ impl Binder<'_> {
     fn like_any(&mut self, tested: Expr, patterns: Expr) -> Result<Expr> {
         match patterns {
             Expr::Nested(inner) => self.like_any(tested, *inner),
-            Expr::Array(array) if !array.elem.is_empty() => {
-                let tests = array
-                    .elem
+            Expr::Array(Array { elem: patterns, named: true }) if !patterns.is_empty() => {
+                let tests = patterns
                     .into_iter()
                     .map(|pattern| self.call("like", [tested.clone(), pattern, text('\\')]));
                 Ok(call("or", tests.collect::<Result<Vec<_>>>()?))
@@ -233,7 +258,7 @@ impl Binder<'_> {
     fn any(&mut self, left: Expr, op: &BinaryOperator, right: Expr) -> Result<Expr> {
         match right {
             Expr::Subquery(query) => self.subquery(&format!("any {op}"), *query, row(left)),
-            Expr::Array(array) if *op == BinaryOperator::Eq => self.in_list(left, array.elem),
+            Expr::Array(Array { elem, named: true }) if *op == BinaryOperator::Eq => self.in_list(left, elem),
             other => self.refuse("ANY or ALL of anything but a subquery", other.span()),
         }
     }
@@ -259,36 +284,40 @@ impl Binder<'_> {
     fn cast(&mut self, value: Expr, to: DataType) -> Result<Expr> {
         use DataType::*;
         // `(n || ' days')::interval` is the usual way to write an interval of `n` days.
-        if let (Interval { .. }, Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right }) =
-            (&to, bare(&value))
+        if let (
+            Interval { fields: None, precision: None },
+            Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right },
+        ) = (&to, bare(&value))
         {
-            return self.call("interval", [(**left).clone(), (**right).clone()]);
+            return self.call("joined interval", [(**left).clone(), (**right).clone()]);
         }
         let (name, parameter) = match &to {
-            SmallInt(_) | Int(_) | Integer(_) | Int2(_) | Int4(_) => ("as integer", None),
-            BigInt(_) | Int8(_) => ("as bigint", None),
+            SmallInt(None) | Int(None) | Integer(None) | Int2(None) | Int4(None) => ("as integer", None),
+            BigInt(None) | Int8(None) => ("as bigint", None),
             Numeric(digits) | Decimal(digits) | Dec(digits) => match digits {
                 ExactNumberInfo::None => ("as numeric", None),
                 ExactNumberInfo::Precision(_) => ("as numeric", Some(number(0))),
                 ExactNumberInfo::PrecisionAndScale(_, scale) => ("as numeric", Some(number(scale))),
             },
             Double(_) | DoublePrecision | Float(_) | Float4 | Float8 | Real => ("as double", None),
-            Varchar(Some(CharacterLength::IntegerLength { length, .. }))
-            | CharacterVarying(Some(CharacterLength::IntegerLength { length, .. })) => {
+            Varchar(Some(CharacterLength::IntegerLength { length, unit: None }))
+            | CharacterVarying(Some(CharacterLength::IntegerLength { length, unit: None })) => {
                 ("as text", Some(number(length)))
             }
             Text | Varchar(None) | CharacterVarying(None) => ("as text", None),
             Bool | Boolean => ("as boolean", None),
             Date => ("date", None),
-            Timestamp(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => ("as timestamp", None),
-            Interval { fields: None, .. } => ("interval", None),
+            Timestamp(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {
+                ("as timestamp", None)
+            }
+            Interval { fields: None, precision: None } => ("interval", None),
             _ => return self.refuse(format!("the type {to}"), value.span()),
         };
         self.call(name, [value].into_iter().chain(parameter))
     }
 }
 
-fn bare(expr: &Expr) -> &Expr {
+pub(super) fn bare(expr: &Expr) -> &Expr {
     if let Expr::Nested(inner) = expr { bare(inner) } else { expr }
 }
 

@@ -1,26 +1,30 @@
 //! Tables and joins.
 
-use super::scope::{Visible, suggest};
+use super::scope::{Visible, shortened, suggest};
+use datafusion_sql::sqlparser::ast;
+
+use super::expr::number;
 use super::series::{elements, series};
 use super::*;
 
 impl Binder<'_> {
     /// Respells one member of a FROM list, and adds its columns to the scope.
     pub(super) fn joined_tables(&mut self, tables: &mut TableWithJoins) -> Result<()> {
-        let start = self.scope().columns.len();
-        self.table(&mut tables.relation)?;
-        for join in &mut tables.joins {
+        let (TableWithJoins { relation, joins }, start) = (tables, self.scope().columns.len());
+        self.table(relation)?;
+        for ast::Join { relation, global, join_operator } in joins {
             let middle = self.scope().columns.len();
-            self.table(&mut join.relation)?;
+            self.table(relation)?;
+            let span = relation.span();
             use JoinOperator::*;
-            let is_cross = matches!(join.join_operator, CrossJoin(_));
-            let (constraint, sides) = match &mut join.join_operator {
-                Join(on) | Inner(on) | CrossJoin(on) | Left(on) | LeftOuter(on) => (on, [true, false]),
+            let (constraint, sides) = match join_operator {
+                _ if *global => return self.refuse("this kind of join", span),
+                CrossJoin(JoinConstraint::None) => continue,
+                Join(on) | Inner(on) | Left(on) | LeftOuter(on) => (on, [true, false]),
                 Right(on) | RightOuter(on) => (on, [false, true]),
                 FullOuter(on) => (on, [true, true]),
-                _ => return self.refuse("this kind of join", join.relation.span()),
+                _ => return self.refuse("this kind of join", span),
             };
-            let span = join.relation.span();
             let shared = match constraint {
                 JoinConstraint::On(on) => {
                     // ON sees only the tables that it joins.
@@ -29,7 +33,6 @@ impl Binder<'_> {
                     self.scope().columns.splice(..0, earlier);
                     continue;
                 }
-                JoinConstraint::None if is_cross => continue,
                 JoinConstraint::None => return self.reject("this join needs ON or USING", span),
                 JoinConstraint::Using(names) => {
                     names.iter().map(|name| self.simple_name(name)).collect::<Result<_>>()?
@@ -57,6 +60,8 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         let (mut merged, mut equalities) = (Vec::new(), vec![Expr::value(Value::Boolean(true))]);
         for name in names {
+            self.merges += 1;
+            let (id, is_widened) = (number(self.merges), self.widened.contains(&self.merges));
             let (left, right) = self.scope().columns[starts[0]..].split_at_mut(starts[1] - starts[0]);
             let [Some(left), Some(right)] = [left, right].map(|side| {
                 let mut named = side.iter_mut().filter(|column| !column.merged && column.name == name);
@@ -66,13 +71,18 @@ impl Binder<'_> {
             };
             (left.merged, right.merged) = (true, true);
             equalities.push(match sides {
-                [true, false] => call("using", [left.expr(span), right.expr(span)]),
-                [false, true] => call("using", [right.expr(span), left.expr(span)]),
+                [true, false] => call("using", [left.expr(span), right.expr(span), id]),
+                [false, true] => call("using", [right.expr(span), left.expr(span), id]),
                 _ => call("=", [left.expr(span), right.expr(span)]),
             });
-            let kept = [left, right].into_iter().zip(sides).filter(|(_, kept)| *kept);
-            let sources = kept.flat_map(|(column, _)| column.sources.clone()).collect();
-            merged.push(Visible { table: None, name, sources, merged: false });
+            let (mut sources, mut widened_by) = (Vec::new(), Vec::new());
+            for (column, is_kept) in [left, right].into_iter().zip(sides) {
+                if is_kept || is_widened {
+                    if is_kept { &mut sources } else { &mut widened_by }.extend(column.sources.clone());
+                    widened_by.extend(column.widened_by.clone());
+                }
+            }
+            merged.push(Visible { table: None, name, sources, widened_by, merged: false });
         }
         self.scope().columns.splice(starts[0]..starts[0], merged);
         Ok(call("and", equalities))
@@ -82,7 +92,29 @@ impl Binder<'_> {
         // A join costs the planners far more than a node of an expression does.
         self.add_weight(TABLE_WEIGHT)?;
         match table {
-            TableFactor::Table { name, alias, args: None, sample: None, version: None, .. } => {
+            TableFactor::Table {
+                name,
+                alias,
+                args,
+                with_hints,
+                version,
+                with_ordinality,
+                partitions,
+                json_path,
+                sample,
+                index_hints,
+            } => {
+                let foreign = !with_hints.is_empty() || !partitions.is_empty() || !index_hints.is_empty();
+                let clauses = [
+                    (sample.is_some(), "TABLESAMPLE"),
+                    (*with_ordinality, "WITH ORDINALITY"),
+                    (foreign || version.is_some() || json_path.is_some(), "a clause of this table"),
+                ];
+                self.refuse_any(&clauses, name)?;
+                if let Some(arguments) = args {
+                    let rows = self.table_function(name, arguments)?;
+                    return self.listed("generate_series", rows, alias.take()).map(|listed| *table = listed);
+                }
                 let (own, span) = (self.simple_name(name)?, name.span());
                 let (bound, columns) = self.stored_or_common(&own, name.0.len() == 1, span)?;
                 *name = ObjectName::from(vec![quoted(&bound, span)]);
@@ -95,19 +127,12 @@ impl Binder<'_> {
                 let own = format!("subquery {}", self.scope().columns.len());
                 self.bring_in(alias, own, columns)
             }
-            TableFactor::Table { name, alias, args: Some(arguments), with_ordinality: false, .. }
-                if self.simple_name(name)? == "generate_series" =>
-            {
-                let Some(rows) = series(&arguments.args) else {
-                    return self.refuse(
-                        "a series other than of up to 10,000 constant integers or dates",
-                        name.span(),
-                    );
-                };
-                self.listed("generate_series", rows, alias.take()).map(|listed| *table = listed)
-            }
             TableFactor::UNNEST {
-                alias, array_exprs, with_offset: false, with_ordinality: false, ..
+                alias,
+                array_exprs,
+                with_offset: false,
+                with_offset_alias: None,
+                with_ordinality: false,
             } => {
                 let Some(rows) = elements(array_exprs) else {
                     return self.refuse("UNNEST of anything but one ARRAY[...]", table.span());
@@ -117,10 +142,19 @@ impl Binder<'_> {
             TableFactor::NestedJoin { table_with_joins, alias: None } => {
                 self.nested(|this| this.joined_tables(table_with_joins))
             }
-            TableFactor::Table { sample: Some(_), .. } => self.refuse("TABLESAMPLE", table.span()),
             TableFactor::NestedJoin { .. } => self.refuse("an alias for a join", table.span()),
             _ => self.refuse("a table function", table.span()),
         }
+    }
+
+    fn table_function(&self, name: &ObjectName, arguments: &TableFunctionArgs) -> Result<Box<Query>> {
+        let TableFunctionArgs { args, settings } = arguments;
+        if self.simple_name(name)? != "generate_series" || settings.is_some() {
+            return self.refuse("a table function", name.span());
+        }
+        let refusal =
+            || self.refuse("a series other than of up to 10,000 constant integers or dates", name.span());
+        series(args).map_or_else(refusal, Ok)
     }
 
     /// A table function's one column of `rows`, which its alias names too.
@@ -150,7 +184,7 @@ impl Binder<'_> {
             self.shared_uses += cte.shared_uses;
             return self.add_weight(cte.weight).map(|()| found);
         }
-        let Some(table) = self.schema.all_tables().find(|table| table.name == name) else {
+        let Some(table) = self.schema.all_tables().find(|table| shortened(&table.name) == name) else {
             let known = self
                 .schema
                 .all_tables()
@@ -159,11 +193,15 @@ impl Binder<'_> {
             let error = SqlError::new(format!("there is no table {name}")).at(span, self.text);
             return Err(suggest(error, name, known.map(String::as_str)));
         };
-        Ok((name.to_owned(), table.columns.iter().map(|column| column.name.clone()).collect()))
+        Ok((
+            table.name.clone(),
+            table.columns.iter().map(|column| shortened(&column.name).to_owned()).collect(),
+        ))
     }
 
     /// Adds a table's columns to the scope, under its alias or else its `own` name.
     fn bring_in(&mut self, alias: &mut Option<TableAlias>, own: String, columns: Vec<String>) -> Result<()> {
+        alias.iter().try_for_each(|alias| self.check_alias(alias))?;
         let (table, columns, span) = match alias.take() {
             Some(alias) => (fold(&alias.name), self.renamed(columns, &alias.columns)?, alias.name.span),
             None => (own, columns, Span::empty()),
@@ -177,7 +215,8 @@ impl Binder<'_> {
         for (place, name) in columns.into_iter().enumerate() {
             let sources = vec![[qualifier.clone(), format!("c{place}")]];
             definitions.push(TableAliasColumnDef::from_name(&sources[0][1]));
-            self.scope().columns.push(Visible { table: Some(table.clone()), name, sources, merged: false });
+            let (table, widened_by) = (Some(table.clone()), Vec::new());
+            self.scope().columns.push(Visible { table, name, sources, widened_by, merged: false });
         }
         *alias = Some(TableAlias {
             explicit: true,

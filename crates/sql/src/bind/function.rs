@@ -30,18 +30,24 @@ impl Binder<'_> {
             let descending = Expr::value(Value::Boolean(key.options.sort == Some(OrderBySort::Desc)));
             list.args.extend([key.expr, descending].map(|argument| FunctionArg::Unnamed(argument.into())));
         }
-        for argument in &mut list.args {
-            match argument {
-                FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)) => {
-                    *argument = self.take_expr(argument)?
+        let ((), levels) = self.noting_levels(|this| {
+            for argument in &mut list.args {
+                match argument {
+                    FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)) => {
+                        *argument = this.take_expr(argument)?
+                    }
+                    other => return this.refuse(format!("the argument `{other}`"), span),
                 }
-                other => return self.refuse(format!("the argument `{other}`"), span),
             }
+            this.exprs(function.filter.as_deref_mut())
+        })?;
+        // It would belong to that query, and make one row of it.
+        let reads_only_outer = levels.last().is_some_and(|innermost| innermost + 1 < self.scopes.len());
+        if reads_only_outer && AGGREGATES.contains(&name.as_str()) && function.over.is_none() {
+            return self.refuse("an aggregate, inside a subquery, of the enclosing query's columns", span);
         }
-        self.exprs(function.filter.as_deref_mut())?;
-        if let Some(WindowType::WindowSpec(window)) = &mut function.over {
-            self.window(window)?;
-        }
+        function.over =
+            function.over.take().map(|window| self.over(window)).transpose()?.map(WindowType::WindowSpec);
         function.name = ObjectName::from(vec![quoted(&name, span)]);
         Ok(Expr::Function(function))
     }
@@ -57,31 +63,41 @@ impl Binder<'_> {
                 suggest(error, name, known())
             });
         }
-        let (distinct, ordered) = match &function.args {
-            FunctionArguments::List(list) => {
-                (list.duplicate_treatment == Some(DuplicateTreatment::Distinct), !list.clauses.is_empty())
+        let Function {
+            name: place,
+            uses_odbc_syntax,
+            parameters,
+            args,
+            within_group,
+            filter,
+            null_treatment,
+            over,
+        } = function;
+        let (distinct, ordered) = match args {
+            FunctionArguments::List(FunctionArgumentList { duplicate_treatment, args: _, clauses }) => {
+                (*duplicate_treatment == Some(DuplicateTreatment::Distinct), !clauses.is_empty())
             }
-            _ => (false, false),
+            FunctionArguments::None | FunctionArguments::Subquery(_) => (false, false),
         };
         let is_aggregate = AGGREGATES.contains(&name);
         let clauses = [
-            (
-                ordered || function.parameters != FunctionArguments::None,
-                "a clause among a function's arguments",
-            ),
-            (function.null_treatment == Some(NullTreatment::IgnoreNulls), "IGNORE NULLS"),
-            (!is_aggregate && (distinct || function.filter.is_some()), "DISTINCT or FILTER on this function"),
-            (SCALARS.contains(&name) && function.over.is_some(), "OVER on this function"),
-            (WINDOWS.contains(&name) && function.over.is_none(), "a window function without OVER"),
-            (
-                function.within_group.len() != usize::from(name.starts_with("percentile_")),
-                "this use of WITHIN GROUP",
-            ),
+            (*uses_odbc_syntax, "ODBC's spelling of a call"),
+            (ordered || *parameters != FunctionArguments::None, "a clause among a function's arguments"),
+            (*null_treatment == Some(NullTreatment::IgnoreNulls), "IGNORE NULLS"),
+            (!is_aggregate && (distinct || filter.is_some()), "DISTINCT or FILTER on this function"),
+            (SCALARS.contains(&name) && over.is_some(), "OVER on this function"),
+            (WINDOWS.contains(&name) && over.is_none(), "a window function without OVER"),
+            (within_group.len() != usize::from(name.starts_with("percentile_")), "this use of WITHIN GROUP"),
         ];
-        self.refuse_any(&clauses, &function.name)
+        self.refuse_any(&clauses, place)?;
+        self.check_order(within_group)
     }
+}
 
-    pub(super) fn window(&mut self, window: &mut WindowSpec) -> Result<()> {
-        self.exprs(window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|key| &mut key.expr)))
+/// The expression, if the argument is nothing else.
+pub(super) fn plain_argument(argument: &FunctionArg) -> Option<&Expr> {
+    match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)) => Some(argument),
+        _ => None,
     }
 }

@@ -6,24 +6,28 @@
 //! - every column is qualified, and `*`, USING and NATURAL are written out (`from`, `scope`);
 //! - every selected column has a name of its own, which nothing but ORDER BY mentions (this file);
 //! - every operator is a function call, so that different expressions never print alike (`expr`).
+//!
+//! Each of the parser's structures that is accepted is taken apart in full, with no `..`. So a field that nothing here
+//! handles is refused, and one that a new parser adds does not compile.
 
+mod constants;
 mod expr;
 mod from;
 mod function;
+mod heading;
 mod scope;
 mod series;
 mod synonyms;
+mod window;
 
-use std::collections::HashSet;
-
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use datafusion_sql::sqlparser::ast::*;
 use datafusion_sql::sqlparser::tokenizer::Span;
 use trefoil_schema::Schema;
 
 use crate::{MAX_DEPTH, SqlError};
-use expr::{call, heading};
+use expr::{bare, call, number};
 use scope::{Scope, fold, quoted};
 
 type Result<T> = std::result::Result<T, SqlError>;
@@ -37,6 +41,13 @@ const MAX_COPIED_WEIGHT: usize = 16 * TABLE_WEIGHT;
 /// The most uses of such CTEs, with the uses within each counted again. Some passes do go through them all.
 const MAX_SHARED_USES: usize = 4096;
 
+/// PostgreSQL's own bound on a select list.
+const MAX_COLUMNS: usize = 1664;
+/// A literal counts as one node more for so many of its bytes.
+const BYTES_PER_WEIGHT: usize = 64;
+/// Each grouping set reads the input once more.
+const MAX_GROUPING_SETS: usize = 64;
+
 /// What is known of a query once it is bound.
 pub(crate) struct BoundQuery {
     /// The headings of its columns.
@@ -45,16 +56,38 @@ pub(crate) struct BoundQuery {
     pub shared: BTreeSet<String>,
 }
 
-/// Respells `query`.
-pub(crate) fn bind(query: &mut Query, schema: &Schema, text: &str) -> Result<BoundQuery> {
-    let (scopes, ctes, shared) = Default::default();
-    let mut binder = Binder { schema, text, scopes, ctes, shared, shared_uses: 0, depth: 0, weight: 0 };
+/// Respells `query`. The columns that USING merges are numbered, and those that are `widened` take the common type.
+pub(crate) fn bind(
+    query: &mut Query,
+    schema: &Schema,
+    text: &str,
+    widened: &BTreeSet<usize>,
+) -> Result<BoundQuery> {
+    let (scopes, ctes, shared, levels_read) = Default::default();
+    let mut binder = Binder {
+        schema,
+        text,
+        widened,
+        merges: 0,
+        levels_read,
+        scopes,
+        ctes,
+        shared,
+        shared_uses: 0,
+        depth: 0,
+        weight: 0,
+    };
     Ok(BoundQuery { headings: binder.query(query)?, shared: binder.shared })
 }
 
 struct Binder<'a> {
     schema: &'a Schema,
     text: &'a str,
+    widened: &'a BTreeSet<usize>,
+    /// How many columns USING has merged so far.
+    merges: usize,
+    /// The places in `scopes` of the columns that the expression in hand has read so far.
+    levels_read: BTreeSet<usize>,
     /// One for each enclosing SELECT, the innermost last.
     scopes: Vec<Scope>,
     ctes: Vec<CommonTable>,
@@ -79,6 +112,7 @@ struct Item {
     name: String,
     expr: Expr,
     weight: usize,
+    levels_read: BTreeSet<usize>,
 }
 
 impl Binder<'_> {
@@ -115,35 +149,121 @@ impl Binder<'_> {
         result
     }
 
+    /// Does `work`, and says which of the present scopes it has read columns of.
+    fn noting_levels<T>(
+        &mut self,
+        work: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<(T, BTreeSet<usize>)> {
+        let earlier = std::mem::take(&mut self.levels_read);
+        let result = work(self)?;
+        self.levels_read.split_off(&self.scopes.len());
+        let read = self.levels_read.clone();
+        self.levels_read.extend(earlier);
+        Ok((result, read))
+    }
+
     fn query(&mut self, query: &mut Query) -> Result<Vec<String>> {
-        let foreign = query.for_clause.is_some() || query.settings.is_some() || query.format_clause.is_some();
-        let clauses = [
-            (!query.locks.is_empty(), "locking rows"),
-            (foreign || !query.pipe_operators.is_empty(), "this clause"),
-            (query.with.as_ref().is_some_and(|with| with.recursive), "WITH RECURSIVE"),
-            (query.fetch.as_ref().is_some_and(|fetch| fetch.with_ties), "FETCH ... WITH TIES"),
-            (query.fetch.as_ref().is_some_and(|fetch| fetch.percent), "FETCH ... PERCENT"),
-        ];
-        self.refuse_any(&clauses, query)?;
-        fetch_as_limit(query);
+        let Query {
+            with,
+            body,
+            order_by,
+            limit_clause,
+            fetch,
+            locks,
+            for_clause,
+            settings,
+            format_clause,
+            pipe_operators,
+        } = query;
+        let foreign = for_clause.is_some() || settings.is_some() || format_clause.is_some();
+        let clauses =
+            [(!locks.is_empty(), "locking rows"), (foreign || !pipe_operators.is_empty(), "this clause")];
+        self.refuse_any(&clauses, &**body)?;
+        let mut page = self.page(limit_clause.take(), fetch.take(), body)?;
+        if let SetExpr::Query(inner) = &mut **body {
+            self.move_inside(order_by.take(), std::mem::take(&mut page), inner)?;
+        }
+        let [limit, offset] = page;
+        *limit_clause = limit_clause_of([self.row_count(limit)?, self.row_count(offset)?]);
 
         let outer_ctes = self.ctes.len();
-        for cte in query.with.iter_mut().flat_map(|with| &mut with.cte_tables) {
-            self.common_table(cte)?;
+        if let Some(With { with_token, recursive, cte_tables }) = with {
+            self.refuse_any(&[(*recursive, "WITH RECURSIVE")], &with_token.0)?;
+            cte_tables.iter_mut().try_for_each(|cte| self.common_table(cte))?;
         }
-        let order = match &mut query.order_by {
+        let order = match order_by {
             Some(OrderBy { kind: OrderByKind::Expressions(order), interpolate: None }) => {
                 order.as_mut_slice()
             }
             Some(other) => return self.refuse("this ORDER BY", other.span()),
             None => &mut [],
         };
-        let names = self.body(&mut query.body, order)?;
+        self.check_order(order)?;
+        let names = self.body(body, order)?;
         self.ctes.truncate(outer_ctes);
         Ok(names)
     }
 
+    /// The limit and the offset of a query's `body`, as they are written.
+    fn page(
+        &self,
+        clause: Option<LimitClause>,
+        fetch: Option<Fetch>,
+        body: &SetExpr,
+    ) -> Result<[Option<Expr>; 2]> {
+        let (limit, offset) = match clause {
+            Some(LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+                (limit, offset.map(|Offset { value, rows: _ }| value))
+            }
+            Some(other) => return self.refuse("this LIMIT", other.span()),
+            None => (None, None),
+        };
+        let Some(Fetch { with_ties, percent, quantity }) = fetch else { return Ok([limit, offset]) };
+        let clauses = [
+            (with_ties, "FETCH ... WITH TIES"),
+            (percent, "FETCH ... PERCENT"),
+            (limit.is_some(), "LIMIT with FETCH"),
+        ];
+        self.refuse_any(&clauses, body)?;
+        Ok([Some(quantity.unwrap_or_else(|| number(1))), offset])
+    }
+
+    /// PostgreSQL adds the clauses that follow a query in parentheses to that query's own.
+    fn move_inside(&self, order: Option<OrderBy>, page: [Option<Expr>; 2], inner: &mut Query) -> Result<()> {
+        let [limit, offset] = page;
+        let [own_limit, own_offset] =
+            self.page(inner.limit_clause.take(), inner.fetch.take(), &inner.body)?;
+        let clauses = [
+            (order.is_some() && inner.order_by.is_some(), "a second ORDER BY"),
+            (limit.is_some() && own_limit.is_some(), "a second LIMIT"),
+            (offset.is_some() && own_offset.is_some(), "a second OFFSET"),
+        ];
+        self.refuse_any(&clauses, &*inner.body)?;
+        inner.order_by = inner.order_by.take().or(order);
+        inner.limit_clause = limit_clause_of([limit.or(own_limit), offset.or(own_offset)]);
+        Ok(())
+    }
+
+    fn check_order(&self, order: &[OrderByExpr]) -> Result<()> {
+        order.iter().try_for_each(
+            |OrderByExpr { expr, options: OrderByOptions { sort, nulls_first: _ }, with_fill }| {
+                let has_operator = match sort {
+                    None | Some(OrderBySort::Asc | OrderBySort::Desc) => false,
+                    Some(OrderBySort::Using(_)) => true,
+                };
+                self.refuse_any(
+                    &[(has_operator, "ORDER BY ... USING"), (with_fill.is_some(), "WITH FILL")],
+                    expr,
+                )
+            },
+        )
+    }
+
     fn common_table(&mut self, cte: &mut Cte) -> Result<()> {
+        // Whether it is materialized changes no answer.
+        let Cte { alias: _, query: _, from, materialized: _, closing_paren_token: _ } = cte;
+        self.refuse_any(&[(from.is_some(), "FROM after a CTE")], &cte.alias)?;
+        self.check_alias(&cte.alias)?;
         let (weight_before, uses_before) = (self.weight, self.shared_uses);
         let columns = self.nested(|this| this.query(&mut cte.query))?;
         let columns = self.renamed(columns, &std::mem::take(&mut cte.alias.columns))?;
@@ -165,16 +285,23 @@ impl Binder<'_> {
         let names = self.nested(|this| match &mut *body {
             SetExpr::Select(select) => this.select(select, order),
             SetExpr::Query(query) => this.query(query),
-            SetExpr::SetOperation { left, right, set_quantifier, .. } => {
+            SetExpr::SetOperation { left, op, set_quantifier, right } => {
                 use SetQuantifier::*;
-                this.refuse_any(&[(!matches!(set_quantifier, None | All | Distinct), "BY NAME")], &**right)?;
+                let clauses = [
+                    (!matches!(set_quantifier, None | All | Distinct), "BY NAME"),
+                    (
+                        !matches!(op, SetOperator::Union | SetOperator::Intersect | SetOperator::Except),
+                        "MINUS",
+                    ),
+                ];
+                this.refuse_any(&clauses, &**right)?;
                 this.body(right, &mut []).and(this.body(left, &mut []))
             }
-            SetExpr::Values(values) => {
-                for value in values.rows.iter_mut().flat_map(|row| row.iter_mut()) {
+            SetExpr::Values(Values { explicit_row: false, value_keyword: false, rows }) => {
+                for value in rows.iter_mut().flat_map(|row| row.iter_mut()) {
                     *value = call("same", [this.take_expr(value)?]);
                 }
-                let width = values.rows.first().map_or(0, |row| row.len());
+                let width = rows.first().map_or(0, |row| row.len());
                 Ok((1..=width).map(|number| format!("column{number}")).collect())
             }
             other => this.refuse("this kind of query", other.span()),
@@ -184,43 +311,61 @@ impl Binder<'_> {
             let Some(place) = place else {
                 return self.reject("this ORDER BY may only name or number an output column", key.span());
             };
-            key.expr = Expr::value(Value::Number((place + 1).to_string(), false));
+            key.expr = number(place + 1);
         }
         Ok(names)
     }
 
-    fn select(&mut self, select: &mut Select, order: &mut [OrderByExpr]) -> Result<Vec<String>> {
-        let foreign = select.prewhere.is_some()
-            || select.exclude.is_some()
-            || !select.connect_by.is_empty()
-            || !select.distribute_by.is_empty();
+    /// Refuses all of a SELECT that [`Binder::select`] does not read.
+    fn check_select(&self, select: &Select) -> Result<()> {
+        #[rustfmt::skip]
+        let Select {
+            distinct: _, from: _, selection: _, group_by: _, having: _, named_window: _, qualify: _,
+            // These say only how it was written. A hint is a comment.
+            select_token: _, optimizer_hints: _, top_before_distinct: _, window_before_qualify: _,
+            projection, into, top, select_modifiers, exclude, lateral_views, prewhere, connect_by, cluster_by,
+            distribute_by, sort_by, value_table_mode, flavor,
+        } = select;
         let clauses = [
-            (select.into.is_some(), "SELECT INTO"),
-            (select.top.is_some(), "TOP"),
-            (select.projection.is_empty(), "an empty select list"),
-            (foreign, "a clause of this SELECT"),
+            (into.is_some(), "SELECT INTO"),
+            (top.is_some(), "TOP"),
+            (projection.is_empty(), "an empty select list"),
+            (select_modifiers.is_some() || value_table_mode.is_some(), "this kind of SELECT"),
+            (*flavor != SelectFlavor::Standard, "FROM before SELECT"),
+            (exclude.is_some(), "EXCLUDE"),
+            (!lateral_views.is_empty(), "LATERAL VIEW"),
+            (prewhere.is_some(), "PREWHERE"),
+            (!connect_by.is_empty(), "CONNECT BY"),
+            (!cluster_by.is_empty(), "CLUSTER BY"),
+            (!distribute_by.is_empty(), "DISTRIBUTE BY"),
+            (!sort_by.is_empty(), "SORT BY"),
         ];
-        self.refuse_any(&clauses, select)?;
+        self.refuse_any(&clauses, select)
+    }
 
-        series::move_to_from(select);
+    fn select(&mut self, select: &mut Select, order: &mut [OrderByExpr]) -> Result<Vec<String>> {
+        self.check_select(select)?;
+        self.move_series_to_from(select)?;
         self.scopes.push(Scope::default());
         select.from.iter_mut().try_for_each(|table| self.joined_tables(table))?;
         self.exprs(&mut select.selection)?;
-        for NamedWindowDefinition(_, window) in &mut select.named_window {
-            if let NamedWindowExpr::WindowSpec(window) = window {
-                self.window(window)?;
-            }
-        }
+        std::mem::take(&mut select.named_window).into_iter().try_for_each(|it| self.define_window(it))?;
         let mut items = Vec::new();
         for item in std::mem::take(&mut select.projection) {
             let columns = self.item(item)?;
             self.scope().items.extend(columns.iter().cloned());
             items.extend(columns);
+            if items.len() > MAX_COLUMNS {
+                let what = format!("a select list of more than {MAX_COLUMNS} columns");
+                return self.refuse(what, select.select_token.0.span);
+            }
         }
         self.group_by(&mut select.group_by)?;
         self.exprs(select.having.iter_mut().chain(&mut select.qualify))?;
-        let distinct_on =
-            if let Some(Distinct::On(keys)) = &mut select.distinct { &mut keys[..] } else { &mut [] };
+        let distinct_on = match &mut select.distinct {
+            Some(Distinct::On(keys)) => &mut keys[..],
+            Some(Distinct::All | Distinct::Distinct) | None => &mut [],
+        };
         for key in distinct_on.iter_mut().chain(order.iter_mut().map(|key| &mut key.expr)) {
             *key = self.sort_key(key, &items)?;
         }
@@ -239,8 +384,8 @@ impl Binder<'_> {
 
     fn item(&mut self, item: SelectItem) -> Result<Vec<Item>> {
         let (name, expr) = match item {
-            SelectItem::UnnamedExpr(expr) => (heading(&expr), expr),
-            SelectItem::ExprWithAlias { expr, alias } => (fold(&alias), expr),
+            SelectItem::UnnamedExpr(expr) => (self.heading(&expr)?, expr),
+            SelectItem::ExprWithAlias { expr, alias } => (self.alias(&alias)?, expr),
             SelectItem::Wildcard(options) => return self.star(None, &options),
             SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), options) => {
                 return self.star(Some(&table), &options);
@@ -248,8 +393,8 @@ impl Binder<'_> {
             other => return self.refuse("this kind of column", other.span()),
         };
         let before = self.weight;
-        let expr = self.expr(expr)?;
-        Ok(vec![Item { name, expr, weight: self.weight - before }])
+        let (expr, levels_read) = self.noting_levels(|this| this.expr(expr))?;
+        Ok(vec![Item { name, expr, weight: self.weight - before, levels_read }])
     }
 
     fn group_by(&mut self, group_by: &mut GroupByExpr) -> Result<()> {
@@ -265,14 +410,21 @@ impl Binder<'_> {
                 other => keys.push(other),
             }
         }
+        let has_sets =
+            keys.iter().any(|key| matches!(key, Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_)));
         for key in keys.iter_mut() {
             match key {
                 Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => {
-                    sets.iter_mut().flatten().try_for_each(|key| self.group_key(key))?;
-                    self.as_grouping_sets(key)?;
+                    let before = self.weight;
+                    sets.iter_mut().flatten().try_for_each(|key| self.group_key(key, has_sets))?;
+                    self.list_grouping_sets(key, self.weight - before)?;
                 }
-                _ => self.group_key(key)?,
+                _ => self.group_key(key, has_sets)?,
             }
+        }
+        let count = |key: &Expr| if let Expr::GroupingSets(sets) = key { sets.len() } else { 1 };
+        if keys.iter().map(count).fold(1, usize::saturating_mul) > MAX_GROUPING_SETS {
+            return Err(too_many_grouping_sets());
         }
         // DataFusion would keep a repeated key but make one column of it. Repeated sets do repeat rows.
         let mut seen = HashSet::new();
@@ -281,9 +433,18 @@ impl Binder<'_> {
     }
 
     /// Lists the sets of a ROLLUP or a CUBE, which DataFusion cannot do if a member has several columns.
-    fn as_grouping_sets(&self, key: &mut Expr) -> Result<()> {
+    /// All its members together have `weight`.
+    fn list_grouping_sets(&mut self, key: &mut Expr, weight: usize) -> Result<()> {
+        let count = match &*key {
+            Expr::Rollup(members) => members.len() + 1,
+            Expr::Cube(members) => members.iter().fold(1, |count: usize, _| count.saturating_mul(2)),
+            _ => return Ok(()),
+        };
+        if count > MAX_GROUPING_SETS {
+            return Err(too_many_grouping_sets());
+        }
+        self.add_weight(weight * count / 2)?;
         let sets = match &*key {
-            Expr::Cube(members) if members.len() > 6 => return self.refuse("a CUBE this large", key.span()),
             Expr::Rollup(members) => {
                 (0..=members.len()).rev().map(|count| members[..count].concat()).collect()
             }
@@ -297,12 +458,22 @@ impl Binder<'_> {
     }
 
     /// In GROUP BY, a number is a place in the select list, and a name is first an input's.
-    fn group_key(&mut self, key: &mut Expr) -> Result<()> {
-        let items = self.scope().items.clone();
-        let is_input = matches!(&*key, Expr::Identifier(name) if self.scope().has_column(&fold(name)));
-        let place = if is_input { None } else { self.output_named(key, items.iter().map(Item::entry))? };
-        *key = match place {
-            Some(place) => self.copy(&items[place])?,
+    fn group_key(&mut self, key: &mut Expr, has_sets: bool) -> Result<()> {
+        let scope = self.scopes.last().expect("a SELECT is being read");
+        let is_input = matches!(bare(key), Expr::Identifier(name) if scope.has_column(&fold(name)));
+        let place =
+            if is_input { None } else { self.output_named(key, scope.items.iter().map(Item::entry))? };
+        let item = place.map(|place| scope.items[place].clone());
+        // PostgreSQL would take the two for different keys, each of which a set can leave out.
+        if has_sets
+            && item
+                .as_ref()
+                .is_some_and(|item| scope.items[..place.unwrap_or(0)].iter().any(|it| it.expr == item.expr))
+        {
+            return self.refuse("grouping sets by the second of two equal output columns", key.span());
+        }
+        *key = match item {
+            Some(item) => self.copy(&item)?,
             None => self.take_expr(key)?,
         };
         if matches!(key, Expr::Value(_)) {
@@ -329,8 +500,8 @@ impl Binder<'_> {
         key: &Expr,
         outputs: impl ExactSizeIterator<Item = (&'o String, Option<&'o Expr>)>,
     ) -> Result<Option<usize>> {
-        match key {
-            Expr::Value(ValueWithSpan { value: Value::Number(number, _), span }) => {
+        match expr::signed_literal(key).as_ref().unwrap_or(bare(key)) {
+            Expr::Value(ValueWithSpan { value: Value::Number(number, false), span }) => {
                 match number.parse::<usize>() {
                     Ok(number) if (1..=outputs.len()).contains(&number) => Ok(Some(number - 1)),
                     _ => self.reject(format!("there is no column number {number} in the select list"), *span),
@@ -350,6 +521,7 @@ impl Binder<'_> {
     }
 
     fn copy(&mut self, item: &Item) -> Result<Expr> {
+        self.levels_read.extend(&item.levels_read);
         self.add_weight(item.weight).map(|()| item.expr.clone())
     }
 }
@@ -364,12 +536,15 @@ fn output_name(place: usize) -> Ident {
     quoted(&format!("#{}", place + 1), Span::empty())
 }
 
-fn fetch_as_limit(query: &mut Query) {
-    let Some(fetch) = query.fetch.take() else { return };
-    let limit = Some(fetch.quantity.unwrap_or_else(|| Expr::value(Value::Number("1".to_owned(), false))));
-    let offset = match query.limit_clause.take() {
-        Some(LimitClause::LimitOffset { offset, .. }) => offset,
-        _ => None,
-    };
-    query.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: Vec::new() });
+fn too_many_grouping_sets() -> SqlError {
+    SqlError::unsupported(format!("more than {MAX_GROUPING_SETS} grouping sets"))
+}
+
+fn limit_clause_of([limit, offset]: [Option<Expr>; 2]) -> Option<LimitClause> {
+    let offset = offset.map(|value| Offset { value, rows: OffsetRows::None });
+    (limit.is_some() || offset.is_some()).then_some(LimitClause::LimitOffset {
+        limit,
+        offset,
+        limit_by: Vec::new(),
+    })
 }

@@ -8,6 +8,7 @@ pub(super) struct Scope {
     pub(super) columns: Vec<Visible>,
     /// The select list, as far as it is read. What follows may use its aliases.
     pub(super) items: Vec<Item>,
+    pub(super) windows: Vec<window::NamedWindow>,
 }
 
 /// A column of a FROM clause.
@@ -18,6 +19,8 @@ pub(super) struct Visible {
     pub(super) name: String,
     /// The qualified columns that DataFusion knows; the value is the first of them that is not NULL.
     pub(super) sources: Vec<[String; 2]>,
+    /// Columns whose values it does not take, though it has the type that they have in common with it.
+    pub(super) widened_by: Vec<[String; 2]>,
     /// Whether USING has merged it, so that it can only be named with its table.
     pub(super) merged: bool,
 }
@@ -32,9 +35,13 @@ impl Visible {
     pub(super) fn expr(&self, span: Span) -> Expr {
         let source =
             |parts: &[String; 2]| Expr::CompoundIdentifier(parts.iter().map(|x| quoted(x, span)).collect());
-        match self.sources.as_slice() {
+        let value = match self.sources.as_slice() {
             [only] => source(only),
             several => call("coalesce", several.iter().map(source)),
+        };
+        match self.widened_by.as_slice() {
+            [] => value,
+            others => call("widened", [value].into_iter().chain(others.iter().map(source))),
         }
     }
 
@@ -45,7 +52,14 @@ impl Visible {
 
 /// A name as PostgreSQL reads it: in lower case, unless it is quoted.
 pub(super) fn fold(ident: &Ident) -> String {
-    if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_lowercase() }
+    let name = if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_lowercase() };
+    shortened(&name).to_owned()
+}
+
+/// PostgreSQL keeps only the start of a long name.
+pub(super) fn shortened(name: &str) -> &str {
+    const MAX_NAME_BYTES: usize = 63;
+    &name[..name.floor_char_boundary(MAX_NAME_BYTES)]
 }
 
 pub(super) fn quoted(name: &str, span: Span) -> Ident {
@@ -76,14 +90,18 @@ impl Binder<'_> {
         let span = Span::union_iter(parts.iter().map(|part| part.span));
         let (table, name) = match parts {
             [name] => (None, fold(name)),
-            [.., table, name] => (Some(fold(table)), fold(name)),
-            [] => unreachable!("a name has a part"),
+            [table, name] => (Some(fold(table)), fold(name)),
+            [schema, table, name] if fold(schema) == "public" => (Some(fold(table)), fold(name)),
+            _ => return self.refuse("a name with this database or schema", span),
         };
         let mut known = Vec::new();
-        for scope in self.scopes.iter().rev() {
+        for (level, scope) in self.scopes.iter().enumerate().rev() {
             let visible = scope.columns.iter().filter(|column| column.is_in(table.as_deref()));
             match visible.clone().filter(|column| column.name == name).collect::<Vec<_>>()[..] {
-                [column] => return Ok(column.expr(span)),
+                [column] => {
+                    self.levels_read.insert(level);
+                    return Ok(column.expr(span));
+                }
                 [] => known.extend(visible.map(|column| column.name.as_str())),
                 _ => {
                     let error = SqlError::new(format!("more than one table here has a column {name}"));
@@ -111,26 +129,63 @@ impl Binder<'_> {
         table: Option<&ObjectName>,
         options: &WildcardAdditionalOptions,
     ) -> Result<Vec<Item>> {
-        let span = options.wildcard_token.0.span;
-        if !options.to_string().is_empty() {
+        let WildcardAdditionalOptions {
+            wildcard_token,
+            opt_ilike,
+            opt_exclude,
+            opt_except,
+            opt_replace,
+            opt_rename,
+            opt_alias,
+        } = options;
+        let span = wildcard_token.0.span;
+        let changes = opt_replace.is_some() || opt_rename.is_some() || opt_alias.is_some();
+        if opt_ilike.is_some() || opt_exclude.is_some() || opt_except.is_some() || changes {
             return self.refuse(format!("*{options}"), span);
         }
         let table = table.map(|table| self.simple_name(table)).transpose()?;
+        let level = self.scopes.len() - 1;
         let columns = self.scope().columns.iter().filter(|column| column.is_in(table.as_deref()));
-        let items: Vec<_> =
-            columns.map(|c| Item { name: c.name.clone(), expr: c.expr(span), weight: 1 }).collect();
+        let items: Vec<_> = columns
+            .map(|c| Item {
+                name: c.name.clone(),
+                expr: c.expr(span),
+                weight: 1,
+                levels_read: [level].into(),
+            })
+            .collect();
         self.add_weight(items.len())?;
         if items.is_empty() { self.reject("no table here goes with this *", span) } else { Ok(items) }
     }
 
     /// The name of a table or a function, which may be in one of PostgreSQL's default schemas.
     pub(super) fn simple_name(&self, name: &ObjectName) -> Result<String> {
-        let parts: Vec<String> = name.0.iter().filter_map(|part| part.as_ident().map(fold)).collect();
-        match parts.as_slice() {
+        let parts: Option<Vec<String>> = name.0.iter().map(|part| part.as_ident().map(fold)).collect();
+        match parts.unwrap_or_default().as_slice() {
             [only] => Ok(only.clone()),
             [schema, last] if ["public", "pg_catalog"].contains(&schema.as_str()) => Ok(last.clone()),
             _ => self.reject(format!("there is no {name}"), name.span()),
         }
+    }
+
+    /// The name that an alias gives. The parser takes a text for one, though it may be the next line of another text.
+    pub(super) fn alias(&self, alias: &Ident) -> Result<String> {
+        match alias.quote_style {
+            None | Some('"') => Ok(fold(alias)),
+            Some(_) => Err(SqlError::unsupported("a text in the place of an alias")
+                .help("join texts with ||, and put an alias in double quotes")
+                .at(alias.span, self.text)),
+        }
+    }
+
+    pub(super) fn check_alias(&self, alias: &TableAlias) -> Result<()> {
+        let TableAlias { explicit: _, name, columns, at } = alias;
+        self.alias(name)?;
+        for TableAliasColumnDef { name, data_type } in columns {
+            self.alias(name)?;
+            self.refuse_any(&[(data_type.is_some(), "a type in an alias")], alias)?;
+        }
+        self.refuse_any(&[(at.is_some(), "AT in an alias")], alias)
     }
 
     /// `columns`, the first of them under the names that an alias such as `t(a, b)` gives.

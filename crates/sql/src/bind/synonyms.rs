@@ -34,7 +34,7 @@ pub(super) fn standard(name: &str, function: Function) -> Expr {
     let Some(given) = is_synonym.then(|| plain_arguments(&function)).flatten() else {
         return Expr::Function(function);
     };
-    let is_bare = function.over.is_none() && function.filter.is_none();
+    let is_bare = is_bare(&function);
     match (name, &given[..]) {
         _ if let Some(name) = find(&RENAMED) => recalled(function, name, given),
         (_, [date]) if let Some(part) = find(&DATE_PARTS) => {
@@ -74,17 +74,33 @@ pub(super) fn standard(name: &str, function: Function) -> Expr {
     }
 }
 
+/// Whether nothing but its arguments goes with the call.
+pub(super) fn is_bare(function: &Function) -> bool {
+    let Function {
+        name: _,
+        args: _,
+        uses_odbc_syntax,
+        parameters,
+        within_group,
+        filter,
+        null_treatment,
+        over,
+    } = function;
+    let has_clause =
+        filter.is_some() || null_treatment.is_some() || over.is_some() || !within_group.is_empty();
+    !has_clause && !uses_odbc_syntax && *parameters == FunctionArguments::None
+}
+
 /// The arguments, if they are only a list of expressions.
 fn plain_arguments(function: &Function) -> Option<Vec<Expr>> {
-    let FunctionArguments::List(list) = &function.args else { return None };
-    if list.duplicate_treatment.is_some() || !list.clauses.is_empty() || !function.within_group.is_empty() {
-        return None;
-    }
-    let expression = |argument: &FunctionArg| match argument {
-        FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)) => Some(argument.clone()),
+    match &function.args {
+        FunctionArguments::List(FunctionArgumentList { duplicate_treatment: None, args, clauses })
+            if clauses.is_empty() && function.within_group.is_empty() =>
+        {
+            args.iter().map(|argument| function::plain_argument(argument).cloned()).collect()
+        }
         _ => None,
-    };
-    list.args.iter().map(expression).collect()
+    }
 }
 
 /// A call with another name and arguments, and the same place and clauses.
@@ -98,7 +114,7 @@ fn recalled(mut function: Function, name: &str, arguments: Vec<Expr>) -> Expr {
 
 /// A pattern of `strftime` as one of `TO_CHAR`, if it is only years, months, days and separators.
 fn date_pattern(pattern: &Expr) -> Option<String> {
-    let Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(pattern), .. }) = pattern else {
+    let Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(pattern), span: _ }) = pattern else {
         return None;
     };
     let spelled =

@@ -17,7 +17,13 @@ pub(super) fn call(name: &str, arguments: Vec<Typed>) -> Result<Typed> {
             let [value, low, high] = exactly(arguments)?;
             Scalar::all([compare(Comparison::Ge, value.clone(), low)?, compare(Comparison::Le, value, high)?])
         }
-        "using" => return call("=", arguments),
+        "widened" => {
+            return unify(arguments).map(|(mut values, kind)| Typed { scalar: values.remove(0), kind });
+        }
+        "plus" => {
+            return exactly(floats_if_untyped(name, arguments)?)
+                .and_then(|[value]| Ok(value.number()?.into()));
+        }
         "in" => in_list(arguments)?,
         "as boolean" => match exactly(arguments)? {
             [value] if matches!(value.kind, Kind::Number(ty) if ty.is_integer()) => {
@@ -32,9 +38,23 @@ pub(super) fn call(name: &str, arguments: Vec<Typed>) -> Result<Typed> {
         _ if let Some(how) = comparison(name) => exactly(arguments).and_then(|[a, b]| compare(how, a, b))?,
         _ if dates::handles(name, &arguments) => return dates::call(name, arguments),
         _ if text::NAMES.contains(&name) => text::call(name, arguments)?,
-        _ => return numbers::call(name, arguments).map(Typed::from),
+        _ => return numbers::call(name, floats_if_untyped(name, arguments)?).map(Typed::from),
     };
     Ok(scalar.into())
+}
+
+/// Of the functions that could take a quoted literal, PostgreSQL prefers the one for `double precision`.
+fn floats_if_untyped(name: &str, arguments: Vec<Typed>) -> Result<Vec<Typed>> {
+    let is_exact = |value: &Typed| matches!(value.kind, Kind::Number(ty) if !ty.is_integer());
+    let prefers_floats = match name {
+        "pow" | "power" => !arguments.iter().any(is_exact),
+        _ => arguments.len() == 1 && !name.starts_with("as "),
+    };
+    let typed = |value: Typed| match value.kind {
+        Kind::Literal if prefers_floats => numbers::call("as double", vec![value]).map(Typed::from),
+        _ => Ok(value),
+    };
+    arguments.into_iter().map(typed).collect()
 }
 
 /// The result has the type that the first argument is compared as.
@@ -61,7 +81,8 @@ fn choice(function: Function, arguments: Vec<Typed>) -> Result<Typed> {
 }
 
 /// The first argument is the one tested. Simplifying gathers the equalities with constants into a list.
-fn in_list(arguments: Vec<Typed>) -> Result<Scalar> {
+fn in_list(mut arguments: Vec<Typed>) -> Result<Scalar> {
+    padded::admit_constants(&mut arguments);
     arguments.iter().try_for_each(Typed::check_comparable)?;
     let (mut choices, _) = unify(arguments)?;
     let tested = choices.remove(0);

@@ -1,11 +1,11 @@
 //! Dates, timestamps and intervals.
 
-use datafusion_common::arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use trefoil_schema::calendar::MICROS_PER_DAY;
 
 use super::numbers::{self, fraction, negate};
 use super::typed::exactly;
 use super::*;
+use crate::interval::Interval;
 use Arithmetic::{Add, Divide, Multiply, Remainder, Subtract};
 
 const NAMES: &[&str] = &[
@@ -19,6 +19,7 @@ const NAMES: &[&str] = &[
     "day",
     "extract",
     "interval",
+    "joined interval",
     "make_date",
     "month",
     "quarter",
@@ -36,6 +37,7 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
         "+" | "-" | "*" | "/" => exactly(arguments).and_then(|[left, right]| operator(name, left, right))?,
         "negate" => exactly(arguments).and_then(|[value]| negated(value))?,
         "interval" => interval(arguments)?,
+        "joined interval" => exactly(arguments).and_then(|[count, rest]| joined_interval(count, &rest))?,
         "date" => exactly(arguments).and_then(|[value]| date(value))?.into(),
         "as timestamp" => {
             let [value] = exactly(arguments)?;
@@ -107,8 +109,8 @@ const EPOCH: Scalar = Scalar::Literal(Constant::Number(0), Type::Date);
 
 /// The day of a date or a timestamp.
 pub(super) fn date(value: Typed) -> Result<Scalar> {
-    // Enough days to make any timestamp positive, so that dividing rounds down.
-    const SHIFT: i64 = 1_000_000;
+    // Enough days to make any timestamp positive, so that dividing rounds down. PostgreSQL's begin in 4713 BC.
+    const SHIFT: i64 = 2_500_000;
     match value.kind {
         Kind::Timestamp => Ok(value.scalar),
         Kind::Instant => {
@@ -121,6 +123,7 @@ pub(super) fn date(value: Typed) -> Result<Scalar> {
 
 /// The day of a value that has no time of day.
 fn midnight(value: Typed) -> Result<Scalar> {
+    let value = value.like(&timestamp(Scalar::null(Type::Date)))?;
     match value.kind {
         Kind::Instant => {
             Err(SqlError::unsupported("this arithmetic on a time of day").help("cast it to DATE first"))
@@ -138,21 +141,8 @@ pub(super) fn micros(value: Typed) -> Scalar {
 }
 
 pub(super) fn parse_interval(text: &str) -> Result<Typed> {
-    let interval = parse_interval_month_day_nano(text).ok().filter(|_| text.contains(char::is_alphabetic));
-    let interval = interval.ok_or_else(|| SqlError::new(format!("'{text}' is not a valid interval")))?;
-    // PostgreSQL rounds a part of a year to whole months.
-    let has_years = text.to_lowercase().split_whitespace().any(|word| {
-        let unit = word.trim_start_matches(|symbol: char| !symbol.is_alphabetic());
-        ["y", "dec", "c"].iter().any(|start| unit.starts_with(start))
-    });
-    let is_in_quarters = |digits: &str| {
-        let mut runs = digits.split(|symbol: char| !symbol.is_ascii_digit());
-        ["", "25", "5", "75"].contains(&runs.next().unwrap_or_default().trim_end_matches('0'))
-    };
-    if has_years && !text.split('.').skip(1).all(is_in_quarters) {
-        return Err(SqlError::unsupported(format!("the interval '{text}'")).help("write it in months"));
-    }
-    let (day, time) = (i128::from(MICROS_PER_DAY), i128::from(interval.nanoseconds / 1000));
+    let interval = Interval::parse(text)?;
+    let (day, time) = (i128::from(MICROS_PER_DAY), i128::from(interval.micros));
     let micros = i128::from(interval.days) * day + time;
     let scalar =
         if micros % day == 0 { Scalar::integer(micros / day) } else { in_days(Scalar::integer(micros)) };
@@ -165,17 +155,30 @@ fn interval(arguments: Vec<Typed>) -> Result<Typed> {
     let texts: Vec<_> = arguments.iter().map(Typed::as_text).collect();
     match texts[..] {
         [Some(text)] => parse_interval(text),
-        // PostgreSQL would drop the fraction.
-        [Some(count), Some(unit)] if count.contains('.') && !unit.starts_with(' ') => {
-            Err(SqlError::unsupported(format!("INTERVAL '{count}' {unit}"))
-                .help("put the unit inside the quotes"))
-        }
-        [Some(count), Some(unit)] => parse_interval(&format!("{count} {}", unit.trim())),
-        [None, Some(unit)] => {
-            operator("*", parse_interval(&format!("1 {}", unit.trim()))?, arguments[0].clone())
-        }
-        _ => Err(SqlError::unsupported("an interval made from text").help("write n * INTERVAL '1 day'")),
+        [Some(count), Some(unit)] => parse_interval(&Interval::spelled(count, unit)?),
+        [None, Some(unit)] => so_many(arguments[0].clone(), unit),
+        _ => Err(made_from_text()),
     }
+}
+
+/// `(count || rest)::interval`.
+fn joined_interval(count: Typed, rest: &Typed) -> Result<Typed> {
+    let rest = rest.as_text().ok_or_else(made_from_text)?;
+    match count.as_text() {
+        Some(count) => parse_interval(&format!("{count}{rest}")),
+        None => so_many(count, rest),
+    }
+}
+
+fn so_many(count: Typed, unit: &str) -> Result<Typed> {
+    if !Interval::is_unit(unit) {
+        return Err(made_from_text());
+    }
+    operator("*", parse_interval(&format!("1 {unit}"))?, count)
+}
+
+fn made_from_text() -> SqlError {
+    SqlError::unsupported("an interval made from text").help("write n * INTERVAL '1 day'")
 }
 
 fn operator(symbol: &str, left: Typed, right: Typed) -> Result<Typed> {
@@ -308,7 +311,10 @@ fn of_date(unit: &str, date: Scalar) -> Option<Scalar> {
         "day" => part(DatePart::Day, date),
         "dow" => part(DatePart::DayOfWeek, date),
         "doy" => part(DatePart::DayOfYear, date),
-        "decade" => with(part(DatePart::Year, date), Divide, 10),
+        // Counted from before the earliest date, so that dividing rounds down.
+        "decade" => {
+            with(with(with(part(DatePart::AstronomicalYear, date), Add, 5120), Divide, 10), Subtract, 512)
+        }
         "isodow" => with(days_since_monday(date), Add, 1),
         "isoyear" => part(DatePart::Year, thursday(date)),
         "week" => with(with(part(DatePart::DayOfYear, thursday(date)), Add, 6), Divide, 7),
@@ -338,7 +344,7 @@ fn truncate(unit: &str, date: Scalar) -> Result<Scalar> {
 }
 
 fn month_number(date: &Scalar) -> Scalar {
-    with(part(DatePart::Year, date.clone()), Multiply, 12)
+    with(part(DatePart::AstronomicalYear, date.clone()), Multiply, 12)
         .arithmetic(Add, part(DatePart::Month, date.clone()))
 }
 
@@ -347,7 +353,8 @@ fn boundaries(unit: &str, start: Scalar, end: Scalar) -> Result<Scalar> {
     match unit {
         "day" => Ok(end.arithmetic(Subtract, start)),
         "month" => Ok(month_number(&end).arithmetic(Subtract, month_number(&start))),
-        "year" => Ok(part(DatePart::Year, end).arithmetic(Subtract, part(DatePart::Year, start))),
+        "year" => Ok(part(DatePart::AstronomicalYear, end)
+            .arithmetic(Subtract, part(DatePart::AstronomicalYear, start))),
         _ => Err(SqlError::unsupported(format!("a difference in '{unit}'"))),
     }
 }

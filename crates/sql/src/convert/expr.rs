@@ -3,7 +3,7 @@
 use datafusion_common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion_common::{Column, ScalarValue, Span};
 
-use super::typed::{MAX_SCALE, compare, unify};
+use super::typed::{MAX_SCALE, compare, exactly, unify};
 use super::*;
 
 /// The most nodes in one expression, some of whose operands have been copied.
@@ -26,6 +26,12 @@ impl Converter<'_> {
                 }
                 (name @ ("like" | "ilike" | "starts_with" | "ends_with"), arguments @ [_, _, ..]) => {
                     self.exprs(arguments, input).and_then(|arguments| self.pattern_match(name, arguments))
+                }
+                ("using", arguments) => {
+                    self.exprs(arguments, input).and_then(|arguments| self.using(arguments))
+                }
+                ("coalesce", arguments) if arguments.iter().any(has_subquery) => {
+                    self.coalesce(arguments, input)
                 }
                 ("case", arguments) => self.case(None, arguments, input),
                 ("case of", [operand, arguments @ ..]) => {
@@ -91,6 +97,28 @@ impl Converter<'_> {
             scalar: Scalar::Case { branches: conditions.into_iter().zip(values).collect(), otherwise },
             kind,
         })
+    }
+
+    /// An argument is evaluated only if those before it are NULL.
+    fn coalesce(&mut self, arguments: &[Expr], input: &mut Input) -> Result<Typed> {
+        let (outer_guards, mut values) = (self.guards.len(), Vec::new());
+        for argument in arguments {
+            let value = self.expr(argument, input)?;
+            self.guards.push(value.scalar.clone().is_null());
+            values.push(value);
+        }
+        self.guards.truncate(outer_guards);
+        calls::call("coalesce", values)
+    }
+
+    /// The condition on a pair of columns that USING merges. Notes whether the one that is kept lacks their common type.
+    fn using(&mut self, arguments: Vec<Typed>) -> Result<Typed> {
+        let [kept, other, number] = exactly(arguments)?;
+        let (_, kind) = unify(vec![kept.clone(), other.clone()])?;
+        if (Typed { kind, ..other.clone() }).type_name() != kept.type_name() && !kept.is_untyped() {
+            self.widened.insert(number.constant()?);
+        }
+        Ok(compare(Comparison::Eq, kept, other)?.into())
     }
 
     /// A pattern must be constant. One that is made from a public column becomes a choice among constants.

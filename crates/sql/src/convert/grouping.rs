@@ -5,9 +5,6 @@ use datafusion_expr::GroupingSet;
 use super::typed::exactly;
 use super::*;
 
-/// Each grouping set reads the input once more.
-const MAX_GROUPING_SETS: usize = 64;
-
 /// A call of an aggregate function, as an expression of the tree's aggregates.
 pub(super) struct Formula {
     pub(super) aggregates: Vec<(ColumnId, Aggregate)>,
@@ -41,9 +38,6 @@ impl Converter<'_> {
         let Some(sets) = sets else {
             return Ok(self.group(input.rel, values, &vec![true; keys.len()], &calls));
         };
-        if sets.len() > MAX_GROUPING_SETS {
-            return Err(SqlError::unsupported(format!("more than {MAX_GROUPING_SETS} grouping sets")));
-        }
 
         let mut branches = Vec::new();
         for set in sets {
@@ -129,13 +123,6 @@ impl Converter<'_> {
             ));
         }
         let formula = self.aggregate_call(name, &call.args, call.distinct, call.filter.as_deref(), input)?;
-        let scalars = formula.aggregates.iter().flat_map(|(_, aggregate)| aggregate.scalars());
-        let read: ColumnSet = scalars.flat_map(Scalar::columns).collect();
-        if !read.is_empty() && read.is_disjoint(&input.rel.columns()) {
-            return Err(SqlError::unsupported(
-                "an aggregate, inside a subquery, of the enclosing query's columns",
-            ));
-        }
         Ok(Call::Formula(formula))
     }
 
@@ -211,15 +198,23 @@ fn function(name: &str, arguments: Vec<Typed>) -> Result<(AggregateFunction, Typ
 }
 
 /// PostgreSQL multiplies the number of rows by the nearest float. That of 0.55 is so far above it that, of 100
-/// values, it takes the 56th. This cannot happen if the float's relative excess is at most 2^-54.
+/// values, it takes the 56th. And a fraction of many digits can be so near a boundary that its float is across it.
 fn refuse_if_rounded_up(Fraction { numerator, denominator }: Fraction) -> Result<()> {
-    let (numerator, denominator) = (numerator as f64, denominator as f64);
-    let nearest = numerator / denominator;
-    if nearest.mul_add(denominator, -numerator) > numerator * f64::EPSILON / 4.0 && denominator <= 1e6 {
-        let help = format!("PostgreSQL's answer turns on a rounding error; write {:.9}", nearest - 1e-9);
-        return Err(SqlError::unsupported(format!("PERCENTILE_DISC({nearest})")).help(help));
+    const MILLION: u64 = 1_000_000;
+    // It cannot happen if the float's relative excess is at most 2^-54.
+    let is_rounded_up = |millionths: u64| {
+        let (numerator, denominator) = (millionths as f64, MILLION as f64);
+        (numerator / denominator).mul_add(denominator, -numerator) > numerator * f64::EPSILON / 4.0
+    };
+    let scaled = u128::from(numerator) * u128::from(MILLION);
+    let millionths = (scaled / u128::from(denominator)) as u64;
+    if scaled % u128::from(denominator) == 0 && !is_rounded_up(millionths) {
+        return Ok(());
     }
-    Ok(())
+    let below = (0..=millionths).rfind(|&it| !is_rounded_up(it)).unwrap_or(0);
+    let help = format!("PostgreSQL's answer turns on a rounding error; write 0.{below:06}");
+    Err(SqlError::unsupported(format!("PERCENTILE_DISC({})", numerator as f64 / denominator as f64))
+        .help(help))
 }
 
 fn fraction(value: Typed) -> Result<Fraction> {

@@ -5,6 +5,7 @@ mod dates;
 mod expr;
 mod grouping;
 mod numbers;
+mod padded;
 mod quotients;
 mod sets;
 mod shared;
@@ -25,20 +26,25 @@ use crate::decorrelate::{apply, limit_each};
 use crate::*;
 use grouping::Formula;
 use numbers::{Number, NumberType};
+use padded::Padding;
 use typed::{Kind, Typed};
 
 type Result<T> = std::result::Result<T, SqlError>;
 
 /// The tree for `plan`, which was made of the query that is `bound`. It is not yet in normal form.
+///
+/// The numbers of the merged columns that need a wider type are added to `widened`.
 pub(crate) fn convert(
     plan: &LogicalPlan,
     bound: BoundQuery,
     schema: &Schema,
     text: &str,
+    widened: &mut BTreeSet<usize>,
 ) -> Result<Statement> {
     let mut converter = Converter {
         schema,
         text,
+        widened,
         ids: ColumnIds::default(),
         outer: Vec::new(),
         guards: Vec::new(),
@@ -49,8 +55,9 @@ pub(crate) fn convert(
     let Input { mut rel, row, order } = converter.plan(plan)?;
     let mut fields = Vec::new();
     for (name, value) in bound.headings.into_iter().zip(row.values) {
-        let declared = value.declared_type();
-        let declared = declared.map_err(|error| SqlError { message: format!("{name}: {error}"), ..error })?;
+        let named = |error| SqlError { message: format!("{name}: {error}"), ..error };
+        let value = value.with_padding().map_err(named)?;
+        let declared = value.declared_type().map_err(named)?;
         fields.push(Field { name, column: converter.output(&mut rel, value.scalar), declared });
     }
     if !order.is_empty() && !matches!(&rel, Rel::Sort { keys, .. } if *keys == order) {
@@ -66,6 +73,7 @@ pub(crate) fn convert(
 struct Converter<'a> {
     schema: &'a Schema,
     text: &'a str,
+    widened: &'a mut BTreeSet<usize>,
     ids: ColumnIds,
     /// The rows of the enclosing queries, the innermost last.
     outer: Vec<Row>,
@@ -166,12 +174,19 @@ impl Converter<'_> {
                 _ => Typed::from(Scalar::from(id)).kind,
             };
             columns.push(id);
-            values.push(Typed { scalar: id.into(), kind });
+            values.push(match column.ty {
+                schema::Type::Text { bytes } if column.is_padded => padded::column(id.into(), column, bytes),
+                _ => Typed { scalar: id.into(), kind },
+            });
         }
         if let Some(table) = self.schema.table_number(name) {
-            return (Rel::Scan { table, columns: columns.into_iter().zip(0..).collect() }, values);
+            let mut rel = Rel::Scan { table, columns: columns.into_iter().zip(0..).collect() };
+            self.materialize(&mut rel, &mut values);
+            return (rel, values);
         }
+        values.iter_mut().zip(&columns).for_each(|(value, &id)| value.scalar = id.into());
         let constant = |(datum, column): (&Datum, &schema::Column)| match datum {
+            Datum::Text(text) if column.is_padded => Constant::Text(text.trim_end_matches(' ').to_owned()),
             Datum::Text(text) => Constant::Text(text.clone()),
             _ => column.ty.ordinal(datum).map_or(Constant::Null, Constant::Number),
         };
@@ -269,9 +284,7 @@ impl Converter<'_> {
         let left = self.plan(&join.left)?;
         // The right side may be LATERAL.
         let right = self.within(&left.row, |this| this.plan(&join.right))?;
-        let mut row =
-            Row { names: join.schema.clone(), values: [left.row.values, right.row.values].concat() };
-        join.filter.iter().flat_map(expr::conjuncts).for_each(|term| row.note_merged_types(term));
+        let row = Row { names: join.schema.clone(), values: [left.row.values, right.row.values].concat() };
         // SQL promises no order after a join. PostgreSQL mostly keeps one, as in a join with a row of totals.
         let (kind, left, right, order) = match join.join_type {
             JoinType::Left => (JoinKind::Left, left.rel, right.rel, left.order),
@@ -335,26 +348,6 @@ impl Converter<'_> {
             input.rel = Rel::Sort { input: Box::new(input.rel), keys: input.order.clone(), offset, limit };
         }
         Ok(input)
-    }
-}
-
-impl Row {
-    /// If `term` comes from USING, and merges an integer with another kind of number, marks the integer so.
-    fn note_merged_types(&mut self, term: &Expr) {
-        let Expr::ScalarFunction(call) = term else { return };
-        let ("using", [Expr::Column(kept), Expr::Column(other)]) = (call.name(), &call.args[..]) else {
-            return;
-        };
-        let [Some(kept), Some(other)] = [kept, other].map(|column| self.names.maybe_index_of_column(column))
-        else {
-            return;
-        };
-        if let (Kind::Number(ours), Kind::Number(theirs)) = (self.values[kept].kind, self.values[other].kind)
-            && ours.is_integer()
-            && !theirs.is_integer()
-        {
-            self.values[kept].kind = Kind::Number(NumberType::Merged);
-        }
     }
 }
 

@@ -44,6 +44,7 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
         // CONCAT writes a Boolean as it is shown, in one letter.
         let text = |value: Typed| match value.scalar.ty() {
             Type::Boolean if name == "concat" => Ok(stretch(to_text(value)?, 0, Some(1))),
+            _ if name == "concat" => to_text(value.with_padding()?),
             _ => to_text(value),
         };
         let texts: Vec<_> =
@@ -62,6 +63,7 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
     }
     let rest = arguments.split_off(arguments.len().min(1));
     let [first] = exactly(arguments)?;
+    let first = if matches!(name, "like" | "ilike") { first.with_padding()? } else { first };
     let text = if name == "as text" { to_text(first)? } else { first.expect(Type::Text)? };
     let function = match (name, rest.as_slice()) {
         ("as text", []) => return Ok(text),
@@ -70,11 +72,17 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
         {
             return Ok(Scalar::null(Type::Boolean));
         }
-        ("like", [pattern, escape]) => return like(text, &constant(pattern)?, &constant(escape)?),
-        ("ilike", [pattern, escape]) => {
-            let (pattern, escape) =
-                (constant(pattern)?.to_ascii_lowercase(), constant(escape)?.to_ascii_lowercase());
-            return like(Scalar::Call(Function::Lower, vec![text]), &pattern, &escape);
+        ("like" | "ilike", [pattern, escape]) => {
+            let pattern = like_pattern(&constant(pattern)?, &constant(escape)?)?;
+            if name == "like" {
+                return Ok(Scalar::Like(Box::new(text), pattern));
+            }
+            let lower = |element| match element {
+                Pattern::Byte(byte) => Pattern::Byte(byte.to_ascii_lowercase()),
+                wildcard => wildcard,
+            };
+            let text = Scalar::Call(Function::Lower, vec![text]);
+            return Ok(Scalar::Like(Box::new(text), pattern.into_iter().map(lower).collect()));
         }
         ("starts_with" | "ends_with", [part]) => {
             let mut pattern: Vec<_> = constant(part)?.bytes().map(Pattern::Byte).collect();
@@ -125,10 +133,16 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
 
 /// The formats that are a stretch of a date's usual text.
 fn to_char(date: Scalar, format: &str) -> Result<Scalar> {
-    let known = ["YYYY-MM-DD", "YYYY-MM", "YYYY", "MM-DD", "MM", "DD"];
-    let skip = known[0].find(format).filter(|_| known.contains(&format));
-    let skip = skip.ok_or_else(|| SqlError::unsupported(format!("the format '{format}'")))?;
-    Ok(stretch(date.cast(Type::Text), skip as u32, Some(format.len() as u32)))
+    let (first, last) = match format {
+        "YYYY" => (0, 0),
+        "YYYY-MM" => (0, 1),
+        "YYYY-MM-DD" => (0, 2),
+        "MM" => (1, 1),
+        "MM-DD" => (1, 2),
+        "DD" => (2, 2),
+        _ => return Err(SqlError::unsupported(format!("the format '{format}'"))),
+    };
+    Ok(Scalar::Call(Function::DateText { first, last }, vec![date]))
 }
 
 fn stretch(text: Scalar, skip: u32, take: Option<u32>) -> Scalar {
@@ -162,28 +176,40 @@ fn zero_padded(number: Number, format: &str) -> Result<Scalar> {
 /// The formats of `YYYY`, `MM` and `DD` in any order, with one kind of separator or with none.
 fn to_date(text: Scalar, format: &str) -> Result<Scalar> {
     const NAMES: [&str; 3] = ["YYYY", "MM", "DD"];
+    const SEPARATORS: [&str; 3] = ["-", "/", "."];
     let unsupported = || SqlError::unsupported(format!("the format '{format}'"));
     let pattern = format.to_ascii_uppercase();
-    let separator = ["-", "/", "."].into_iter().find(|separator| pattern.contains(separator));
+    let separator = SEPARATORS.into_iter().find(|separator| pattern.contains(separator));
     let mut names: Vec<&str> = NAMES.into_iter().filter(|name| pattern.contains(name)).collect();
     names.sort_by_key(|name| pattern.find(name));
     if !names.contains(&"YYYY") || names.join(separator.unwrap_or_default()) != pattern {
         return Err(unsupported());
     }
     let mut text = Scalar::Call(Function::Trim { leading: true, trailing: true }, vec![text]);
-    if separator.is_none() {
+    let replaced =
+        |text, old, new| Scalar::Call(Function::Replace, vec![text, text_literal(old), text_literal(new)]);
+    let field =
+        |text, skip, separator| Scalar::Call(Function::Field { skip }, vec![text, text_literal(separator)]);
+    text = match separator {
+        // One separator stands for any.
+        Some(own) => {
+            SEPARATORS.into_iter().filter(|it| *it != own).fold(text, |text, it| replaced(text, it, own))
+        }
         // PostgreSQL would skip a space, and read each later part from another place. Here it is an error.
-        text = Scalar::Call(Function::Replace, vec![text, text_literal(" "), text_literal("?")]);
-    }
+        None => replaced(text, " ", "?"),
+    };
     let part = |name: &str| {
         let Some(place) = names.iter().position(|present| *present == name) else {
             return Scalar::integer(1);
         };
         let digits = match separator {
-            Some(separator) => Scalar::Call(
-                Function::Field { skip: place as u32 },
-                vec![text.clone(), text_literal(separator)],
-            ),
+            // A time of day after the last part is ignored.
+            Some(separator) if place + 1 == names.len() => {
+                let last = field(text.clone(), place as u32, separator);
+                let last = Scalar::Call(Function::Trim { leading: true, trailing: false }, vec![last]);
+                field(field(last, 0, " "), 0, "T")
+            }
+            Some(separator) => field(text.clone(), place as u32, separator),
             None => {
                 let take = if place + 1 == names.len() { None } else { Some(name.len() as u32) };
                 stretch(text.clone(), names[..place].concat().len() as u32, take)
@@ -198,7 +224,7 @@ fn to_date(text: Scalar, format: &str) -> Result<Scalar> {
 fn to_text(value: Typed) -> Result<Scalar> {
     let name = value.type_name();
     match (value.kind, value.scalar) {
-        (Kind::Plain | Kind::Null | Kind::Literal, scalar) => Ok(scalar.cast(Type::Text)),
+        (Kind::Plain | Kind::Padded(_) | Kind::Null | Kind::Literal, scalar) => Ok(scalar.cast(Type::Text)),
         (Kind::Number(NumberType::VaryingNumeric), Scalar::Call(Function::Quotient, operands)) => {
             Ok(Scalar::Call(Function::QuotientText, operands))
         }
@@ -227,7 +253,7 @@ fn literal(value: &Typed) -> Result<Scalar> {
     constant(value).map(text_literal)
 }
 
-fn like(text: Scalar, pattern: &str, escape: &str) -> Result<Scalar> {
+fn like_pattern(pattern: &str, escape: &str) -> Result<Vec<Pattern>> {
     if escape.len() > 1 {
         return Err(SqlError::new(format!("the escape '{escape}' is more than one character")));
     }
@@ -243,5 +269,5 @@ fn like(text: Scalar, pattern: &str, escape: &str) -> Result<Scalar> {
             _ => Pattern::Byte(byte),
         });
     }
-    Ok(Scalar::Like(Box::new(text), elements))
+    Ok(elements)
 }

@@ -19,6 +19,8 @@ pub(super) enum Kind {
     /// A Boolean, a date or a text.
     Plain,
     Number(NumberType),
+    /// A `CHAR(n)`. The scalar has no spaces at its end.
+    Padded(Padding),
     /// A bare NULL, which takes any type.
     Null,
     /// A quoted literal, which takes the type that its context asks for.
@@ -94,7 +96,7 @@ impl Typed {
     /// The value, where only a `ty` will do.
     pub(super) fn expect(self, ty: Type) -> Result<Scalar> {
         let value = self.like(&Scalar::null(ty).into())?;
-        if !matches!(value.kind, Kind::Plain | Kind::Number(_)) || value.scalar.ty() != ty {
+        if !matches!(value.kind, Kind::Plain | Kind::Number(_) | Kind::Padded(_)) || value.scalar.ty() != ty {
             return Err(SqlError::new(format!("expected {ty}, but found {}", value.type_name())));
         }
         Ok(value.scalar)
@@ -128,6 +130,7 @@ impl Typed {
         let reader = match (model.kind, ty) {
             (Kind::Interval { .. }, _) => return dates::parse_interval(text),
             (Kind::Instant | Kind::Timestamp, _) => schema::Type::Timestamp,
+            (Kind::Padded(_), _) => return Ok(padded::literal(text)),
             (_, Type::Text) => return Ok(self.scalar.into()),
             (_, Type::Date) => schema::Type::Date,
             (_, Type::Boolean) => schema::Type::Boolean,
@@ -166,7 +169,9 @@ impl Typed {
 /// The values, all as the one type that can hold them, and that type's kind.
 pub(super) fn unify(values: Vec<Typed>) -> Result<(Vec<Scalar>, Kind)> {
     let text = Typed::from(Scalar::null(Type::Text));
-    let model = values.iter().find(|value| !value.is_untyped());
+    // A literal is read as the common type, so it keeps its time of day beside a timestamp.
+    let is_timestamp = |value: &&Typed| matches!(value.kind, Kind::Timestamp | Kind::Instant);
+    let model = values.iter().find(is_timestamp).or_else(|| values.iter().find(|value| !value.is_untyped()));
     if model.is_none() && values.iter().all(|value| value.kind == Kind::Null) {
         return Ok((values.into_iter().map(|value| value.scalar).collect(), Kind::Null));
     }
@@ -181,6 +186,8 @@ pub(super) fn unify(values: Vec<Typed>) -> Result<(Vec<Scalar>, Kind)> {
                 (Type::Integer, Kind::Instant)
             }
             _ if model.is_time() && value.is_time() => (Type::Date, Kind::Timestamp),
+            (Kind::Padded(_), Kind::Padded(_)) => (ty, Kind::Padded(Padding::Unknown)),
+            (Kind::Padded(_), _) | (_, Kind::Padded(_)) if ty == other => return Err(padded::beside_text()),
             (Kind::Number(ours), Kind::Number(theirs)) => (wider(ty, other), Kind::Number(ours.max(theirs))),
             (
                 Kind::Interval { months, is_justified },
@@ -228,6 +235,9 @@ pub(super) fn compare(how: Comparison, left: Typed, right: Typed) -> Result<Scal
         }
         _ => value,
     };
+    let mut sides = [left, right];
+    padded::admit_constants(&mut sides);
+    let [left, right] = sides;
     let left = left.like(&right)?;
     let right = right.like(&left)?;
     left.check_comparable()?;

@@ -3,9 +3,11 @@
 use datafusion_common::ScalarValue;
 use datafusion_expr::expr::WindowFunctionParams;
 use datafusion_expr::{WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition};
+use trefoil_schema::calendar::MICROS_PER_DAY;
 
 use super::typed::{exactly, unify};
 use super::*;
+use crate::interval::Interval;
 use Arithmetic::{Add, Divide, Multiply, Remainder, Subtract};
 
 /// The functions of one partition and order.
@@ -42,7 +44,7 @@ impl Converter<'_> {
             if over.partition.is_empty() && !over.order.is_empty() {
                 order = refined(over.order.clone(), &[], &input.order);
             }
-            rel = over.apply(rel, &input.order);
+            rel = over.apply(rel, &input.order, &mut self.ids);
         }
         self.materialize(&mut rel, &mut values);
         Ok(Output { rel, values, order })
@@ -55,7 +57,16 @@ impl Converter<'_> {
         over: &mut Over,
         input: &mut Input,
     ) -> Result<Typed> {
-        let (name, frame) = (function.name(), frame(&call.window_frame, &over.order)?);
+        let (name, mut key) = (function.name(), None);
+        let has_distance =
+            |bound: &WindowFrameBound| !bound.is_unbounded() && *bound != WindowFrameBound::CurrentRow;
+        if let [only] = &call.order_by[..]
+            && call.window_frame.units == WindowFrameUnits::Range
+            && [&call.window_frame.start_bound, &call.window_frame.end_bound].into_iter().any(has_distance)
+        {
+            key = Some(self.expr(&only.expr, input)?).filter(|_| over.order.len() == 1);
+        }
+        let frame = frame(&call.window_frame, &over.order, key.as_ref())?;
         if let WindowFunctionDefinition::AggregateUDF(_) = function {
             let formula =
                 self.aggregate_call(name, &call.args, call.distinct, call.filter.as_deref(), input)?;
@@ -98,9 +109,26 @@ impl Over {
     }
 
     /// `rel` with the functions' columns. Peers stay in the order `given`, in which the rows come.
-    fn apply(self, mut rel: Rel, given: &[SortKey]) -> Rel {
-        let Over { partition, order, functions } = self;
+    fn apply(self, mut rel: Rel, given: &[SortKey], ids: &mut ColumnIds) -> Rel {
+        let Over { partition, order, mut functions } = self;
         let finer = refined(order.clone(), &partition, given);
+        // A RANGE frame has all of a row's peers or none, so each can stand for the first or the last of them.
+        let mut of_peers = Vec::new();
+        for (_, function) in functions.iter_mut().filter(|it| finer != order && !tells_peers_apart(&it.1)) {
+            let (value, end_of_peers): (_, fn(_, _) -> _) = match function {
+                WindowFunction::FirstValue(value, _) => (value, WindowFunction::FirstValue),
+                WindowFunction::LastValue(value, _) => (value, WindowFunction::LastValue),
+                _ => continue,
+            };
+            let id = ids.fresh(value.ty());
+            of_peers.push((id, end_of_peers(std::mem::replace(value, id.into()), Frame::WHOLE)));
+        }
+        if !of_peers.is_empty() {
+            let keys = order.iter().map(|key| key.column).filter(|key| !partition.contains(key));
+            let (partition, order) =
+                (partition.iter().copied().chain(keys).collect(), finer[order.len()..].to_vec());
+            rel = Rel::Window { input: Box::new(rel), partition, order, functions: of_peers };
+        }
         let (by_row, by_peers): (Vec<_>, Vec<_>) =
             functions.into_iter().partition(|(_, function)| finer != order && tells_peers_apart(function));
         for (order, functions) in [(order, by_peers), (finer, by_row)] {
@@ -175,7 +203,8 @@ fn ranking(
     })
 }
 
-fn frame(frame: &df::WindowFrame, order: &[SortKey]) -> Result<Frame> {
+/// `key` is what the rows are ordered by, if the frame is measured in that.
+fn frame(frame: &df::WindowFrame, order: &[SortKey], key: Option<&Typed>) -> Result<Frame> {
     let unit = match frame.units {
         WindowFrameUnits::Rows => FrameUnit::Rows,
         WindowFrameUnits::Range => FrameUnit::Range,
@@ -186,25 +215,32 @@ fn frame(frame: &df::WindowFrame, order: &[SortKey]) -> Result<Frame> {
         // Without an order, all rows are peers.
         WindowFrameBound::CurrentRow if unit == FrameUnit::Range && order.is_empty() => Ok(Bound::Unbounded),
         WindowFrameBound::CurrentRow => Ok(Bound::Offset(0)),
-        WindowFrameBound::Preceding(distance) => offset(distance, order).map(|offset| Bound::Offset(-offset)),
-        WindowFrameBound::Following(distance) => offset(distance, order).map(Bound::Offset),
+        WindowFrameBound::Preceding(distance) => offset(distance, key).map(|offset| Bound::Offset(-offset)),
+        WindowFrameBound::Following(distance) => offset(distance, key).map(Bound::Offset),
     };
     let frame = Frame { unit, start: end(&frame.start_bound)?, end: end(&frame.end_bound)? };
     Ok(if (frame.start, frame.end) == (Bound::Unbounded, Bound::Unbounded) { Frame::WHOLE } else { frame })
 }
 
 /// A frame's offset, in rows or in units of the order key.
-fn offset(distance: &ScalarValue, order: &[SortKey]) -> Result<i64> {
-    let units = match (distance, order) {
+fn offset(distance: &ScalarValue, key: Option<&Typed>) -> Result<i64> {
+    let units = match (distance, key) {
         (ScalarValue::UInt64(rows), _) => rows.map(i128::from),
-        (ScalarValue::Utf8(Some(text)), [key]) if key.column.ty() == Type::Date => {
-            let interval = dates::parse_interval(text)?;
-            interval.scalar.as_number().filter(|_| matches!(interval.kind, Kind::Interval { months: 0, .. }))
+        (ScalarValue::Utf8(Some(text)), Some(key)) if key.is_time() => {
+            let Interval { months, days, micros } = Interval::parse(text)?;
+            let day = i128::from(MICROS_PER_DAY);
+            let (micros, unit) = (
+                i128::from(days) * day + i128::from(micros),
+                if key.kind == Kind::Instant { 1 } else { day },
+            );
+            (months == 0 && micros % unit == 0).then_some(micros / unit)
         }
-        (ScalarValue::Utf8(Some(text)), [key]) => key.column.ty().scale().and_then(|scale| {
-            let ty = schema::Type::Decimal { precision: 38, scale };
-            ty.ordinal(&ty.parse(text)?)
-        }),
+        (ScalarValue::Utf8(Some(text)), Some(Typed { scalar, kind: Kind::Number(_) })) => {
+            scalar.ty().scale().and_then(|scale| {
+                let ty = schema::Type::Decimal { precision: 38, scale };
+                ty.ordinal(&ty.parse(text)?)
+            })
+        }
         _ => None,
     };
     let units = units.and_then(|units| i64::try_from(units).ok()).filter(|&units| units >= 0);

@@ -4,6 +4,9 @@ use trefoil_schema::calendar::{civil, day_of, months_later};
 
 use crate::{Arithmetic, Comparison, Constant, DatePart, Function, Pattern, Scalar, Type};
 
+/// A text that is made here is copied to wherever it is used.
+const STEPS_PER_BYTE: usize = 4;
+
 /// The value of a node whose operands are all literals other than NULL.
 pub(super) fn evaluate(node: &Scalar) -> Option<Constant> {
     let operands = node.children().into_iter().map(|child| match child {
@@ -11,6 +14,11 @@ pub(super) fn evaluate(node: &Scalar) -> Option<Constant> {
         _ => None,
     });
     let operands: Vec<&Constant> = operands.collect::<Option<_>>()?;
+    for operand in &operands {
+        if let Constant::Text(text) = operand {
+            trefoil_budget::spend(STEPS_PER_BYTE * text.len());
+        }
+    }
     let truth = |value: bool| Some(Constant::Number(value.into()));
     match (node, operands.as_slice()) {
         (Scalar::Compare(how, ..), [left, right]) => truth(holds(*how, left.cmp(right))),
@@ -29,6 +37,11 @@ pub(super) fn evaluate(node: &Scalar) -> Option<Constant> {
             if !separator.is_empty() =>
         {
             Some(Constant::Text(text.split(separator).nth(*skip as usize).unwrap_or_default().to_owned()))
+        }
+        (Scalar::Call(Function::DateText { first, last }, _), [day]) => {
+            let text = day.to_text(Type::Date);
+            let parts: Vec<&str> = text.split(['-', ' ']).collect();
+            Some(Constant::Text(parts.get(usize::from(*first)..=usize::from(*last))?.join("-")))
         }
         (Scalar::Call(function, _), [Constant::Text(text)]) => of_text(*function, text),
         (Scalar::Like(_, pattern), [Constant::Text(text)]) => truth(is_like(text, pattern)),
@@ -85,7 +98,8 @@ fn rescale(units: i128, from: u8, to: u8) -> Option<i128> {
 fn of_date(function: Function, date: i32) -> Option<i32> {
     let (year, month, day) = civil(date)?;
     match function {
-        Function::Extract(DatePart::Year) => Some(year),
+        Function::Extract(DatePart::Year) => Some(year - i32::from(year < 1)),
+        Function::Extract(DatePart::AstronomicalYear) => Some(year),
         Function::Extract(DatePart::Quarter) => Some(month.div_ceil(3) as i32),
         Function::Extract(DatePart::Month) => Some(month as i32),
         Function::Extract(DatePart::Day) => Some(day as i32),
@@ -104,7 +118,7 @@ fn of_text(function: Function, text: &str) -> Option<Constant> {
     let length = text.chars().count();
     Some(Constant::Text(match function {
         Function::Length => return Some(Constant::Number(length as i128)),
-        Function::ReadInteger => return text.trim_matches(' ').parse().ok().map(Constant::Number),
+        Function::ReadInteger => return text.trim_matches(is_space).parse().ok().map(Constant::Number),
         Function::Upper => text.to_ascii_uppercase(),
         Function::Lower => text.to_ascii_lowercase(),
         Function::Substring { skip, take } => {
@@ -119,10 +133,15 @@ fn of_text(function: Function, text: &str) -> Option<Constant> {
     }))
 }
 
+fn is_space(symbol: char) -> bool {
+    matches!(symbol, ' ' | '\t'..='\r')
+}
+
 fn is_like(text: &str, pattern: &[Pattern]) -> bool {
     // The places in the text that the pattern so far can reach.
     let mut ends = vec![0];
     for element in pattern {
+        trefoil_budget::spend(1 + ends.len());
         let step = |&end: &usize| match element {
             Pattern::Byte(byte) => (text.as_bytes().get(end) == Some(byte)).then_some(end + 1),
             _ => Some(end + text.get(end..)?.chars().next()?.len_utf8()),

@@ -100,6 +100,7 @@ pub enum Pattern {
 /// A part of a date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum DatePart {
+    /// There is no year 0: 1 BC is -1.
     Year,
     Quarter,
     Month,
@@ -109,6 +110,8 @@ pub enum DatePart {
     DayOfWeek,
     /// The first of January is 1.
     DayOfYear,
+    /// The year for arithmetic, in which 1 BC is 0.
+    AstronomicalYear,
 }
 
 /// A built-in function. Arguments that must be constant are part of the variant.
@@ -146,6 +149,11 @@ pub enum Function {
     AddMonths(i32),
     /// The date with a year, a month and a day. One that does not exist is an error.
     MakeDate,
+    /// The digits of a date's year (0), month (1) and day (2), from the `first` to the `last`, with hyphens between.
+    DateText {
+        first: u8,
+        last: u8,
+    },
     Length,
     Upper,
     Lower,
@@ -284,7 +292,7 @@ impl Scalar {
             Scalar::Call(Function::Quotient | Function::Ln | Function::Exp | Function::Power, _) => {
                 Type::Double
             }
-            Scalar::Call(Function::QuotientText, _) => Type::Text,
+            Scalar::Call(Function::QuotientText | Function::DateText { .. }, _) => Type::Text,
             Scalar::Call(Function::MakeDate, _) => Type::Date,
             Scalar::Call(_, arguments) => arguments[0].ty(),
             _ => Type::Boolean,

@@ -114,11 +114,12 @@ pub fn replaced(scalar: Scalar, piece: &Scalar, value: &Scalar) -> Scalar {
 
 /// The date that an expression never falls with, and is NULL with: `d` in `DATE_TRUNC('month', d + 1)`.
 pub fn rises_with(scalar: &Scalar) -> &Scalar {
-    use trefoil_sql::DatePart::Year;
+    use trefoil_sql::DatePart::{AstronomicalYear, Year};
     match scalar {
-        Scalar::Call(Function::AddMonths(_) | Function::DateTrunc(_) | Function::Extract(Year), of) => {
-            rises_with(&of[0])
-        }
+        Scalar::Call(
+            Function::AddMonths(_) | Function::DateTrunc(_) | Function::Extract(Year | AstronomicalYear),
+            of,
+        ) => rises_with(&of[0]),
         Scalar::Arithmetic(Arithmetic::Add | Arithmetic::Subtract, of, by) if by.as_number().is_some() => {
             rises_with(of)
         }

@@ -1,0 +1,78 @@
+//! `CHAR(n)`. PostgreSQL pads it with spaces, which count only where it is shown, in `LIKE` and in `CONCAT`.
+//!
+//! A stored value may have any number of them. In the tree it has none, so it is compared like any other text.
+
+use trefoil_schema::Domain;
+
+use super::*;
+
+/// The spaces that a `CHAR` has in PostgreSQL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Padding {
+    /// No value has any.
+    None,
+    /// They fill it up to so many characters.
+    To(u32),
+    /// They differ from row to row, and are not kept.
+    Unknown,
+}
+
+/// The value of a `CHAR(n)` column, of which `stored` is what was uploaded.
+pub(super) fn column(stored: Scalar, column: &schema::Column, width: usize) -> Typed {
+    let all_are = |holds: &dyn Fn(&str) -> bool| match &column.domain {
+        Domain::Strings(strings) => strings.iter().all(|text| !text.ends_with(' ') && holds(text)),
+        _ => false,
+    };
+    let padding = if all_are(&|text| text.chars().count() == width) {
+        Padding::None
+    } else {
+        Padding::To(width as u32)
+    };
+    let scalar = if all_are(&|_| true) { stored } else { trimmed(stored) };
+    Typed { scalar, kind: Kind::Padded(padding) }
+}
+
+/// A quoted literal, read as a `CHAR`.
+pub(super) fn literal(text: &str) -> Typed {
+    let padding = if text.ends_with(' ') { Padding::Unknown } else { Padding::None };
+    let scalar = Scalar::Literal(Constant::Text(text.trim_end_matches(' ').to_owned()), Type::Text);
+    Typed { scalar, kind: Kind::Padded(padding) }
+}
+
+fn trimmed(text: Scalar) -> Scalar {
+    Scalar::Call(Function::Trim { leading: false, trailing: true }, vec![text])
+}
+
+/// A `CHAR` beside another text. PostgreSQL ignores the spaces at the end of a `varchar`, and not those of a `text`.
+pub(super) fn beside_text() -> SqlError {
+    SqlError::unsupported("a CHAR(n) beside another kind of text").help("cast the CHAR(n) to TEXT")
+}
+
+/// Lets constant texts be compared with a `CHAR` among `values`, if they have no spaces that might count.
+pub(super) fn admit_constants(values: &mut [Typed]) {
+    if values.iter().any(|value| matches!(value.kind, Kind::Padded(_))) {
+        for value in values.iter_mut().filter(|value| value.kind == Kind::Plain) {
+            if value.as_text().is_some_and(|text| !text.ends_with(' ')) {
+                value.kind = Kind::Literal;
+            }
+        }
+    }
+}
+
+impl Typed {
+    /// The value with its spaces, if it is a `CHAR`.
+    pub(super) fn with_padding(self) -> Result<Typed> {
+        match self.kind {
+            Kind::Padded(Padding::To(width)) => {
+                let spaces = Scalar::Literal(Constant::Text(" ".repeat(width as usize)), Type::Text);
+                let long = Scalar::Call(Function::Concat, vec![self.scalar, spaces]);
+                Ok(Scalar::Call(Function::Substring { skip: 0, take: Some(width) }, vec![long]).into())
+            }
+            Kind::Padded(Padding::Unknown) => {
+                Err(SqlError::unsupported("a CHAR(n) whose width varies from row to row")
+                    .help("cast it to TEXT"))
+            }
+            _ => Ok(self),
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Planning cannot harm a node, or a client: it is done in a child process, which has limits and ends with its query.
+
+#![cfg(target_os = "linux")]
+
+mod support;
+
+use std::process::{Child, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use support::{Ended, Network, SCHEMA, eventually};
+use trefoil_protocol::planning::Describe;
+use trefoil_protocol::sandbox::{self, Limits, Stopped};
+use trefoil_schema::Schema;
+
+const COUNT: &str = "SELECT COUNT(*) FROM visits";
+
+/// The parser tries each level twice before it gives up, and nothing counts that.
+fn endless() -> String {
+    format!("SELECT {}1 1{}", "CEIL(".repeat(60), ")".repeat(60))
+}
+
+fn status_field(pid: u32, name: &str) -> Option<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    status.lines().find_map(|line| line.strip_prefix(name))?.split_whitespace().next()?.parse().ok()
+}
+
+/// An ended process that nobody has reaped has no memory.
+fn is_running(pid: u32) -> bool {
+    status_field(pid, "VmRSS:").is_some_and(|kib| kib > 0)
+}
+
+fn children(parent: u32) -> Vec<u32> {
+    let pids = std::fs::read_dir("/proc")
+        .unwrap()
+        .filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+    pids.filter(|&pid| status_field(pid, "PPid:") == Some(parent.into()) && is_running(pid)).collect()
+}
+
+fn mib_with_children(pid: u32) -> u64 {
+    children(pid).into_iter().chain([pid]).filter_map(|pid| status_field(pid, "VmRSS:")).sum::<u64>() >> 10
+}
+
+fn nodes(network: &Network, role: &str) -> Vec<u32> {
+    let nodes: Vec<Value> =
+        serde_json::from_str(&Ended::of(network.dev("ps").arg("--json")).succeeds()).unwrap();
+    nodes
+        .iter()
+        .filter(|node| node["role"] == role)
+        .map(|node| node["pid"].as_u64().unwrap() as u32)
+        .collect()
+}
+
+fn kill(pid: u32) {
+    kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
+}
+
+fn ask(network: &Network, sql: &str) -> Ended {
+    Ended::of(network.client("query", "researcher").arg(sql))
+}
+
+/// A client in the background, which is killed when this is dropped.
+struct Client(Child);
+
+impl Client {
+    fn start(network: &Network, verb: &str, sql: &str) -> Client {
+        Client(
+            network
+                .client(verb, "researcher")
+                .arg(sql)
+                .stdout(Stdio::null())
+                .stderr(Stdio::null())
+                .spawn()
+                .unwrap(),
+        )
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+#[tokio::test]
+async fn a_child_is_stopped_at_its_limits() {
+    sandbox::enable(env!("CARGO_BIN_EXE_trefoil").into());
+    let describe = |sql: String| Describe { schema: Schema::parse(SCHEMA, 2).unwrap().into(), sql };
+    let (brief, small) =
+        (Limits { processor_s: 1, ..Limits::FULL }, Limits { memory_bytes: 32 << 20, ..Limits::FULL });
+    let doubling = "SELECT x || x AS x FROM (".repeat(40) + "SELECT 'a' AS x" + &") t".repeat(40);
+    for (sql, limits) in [(endless(), brief), (doubling, small)] {
+        let ended = sandbox::run_within(&describe(sql), limits).await;
+        assert!(matches!(ended, Err(Stopped::OverLimit)), "{ended:?}");
+    }
+    assert_eq!(sandbox::run(&describe(COUNT.into())).await.unwrap()[0].name, "count");
+}
+
+#[test]
+fn planning_ends_with_its_query_or_its_parent_and_holds_up_no_other() {
+    let network = Network::loaded(&[]);
+    let coordinators = nodes(&network, "coordinator");
+    let planners = || coordinators.iter().flat_map(|&pid| children(pid)).collect::<Vec<_>>();
+    let all_plan = || coordinators.iter().all(|&pid| !children(pid).is_empty());
+
+    let clients = [(); 3].map(|()| Client::start(&network, "query", &endless()));
+    eventually(all_plan);
+    ask(&network, COUNT).succeeds();
+    drop(clients);
+    eventually(|| planners().is_empty());
+
+    // What befalls one party's planner is no sign of cheating.
+    let mut client = Client::start(&network, "query", &endless());
+    eventually(all_plan);
+    kill(children(coordinators[1])[0]);
+    assert_eq!(client.0.wait().unwrap().code(), Some(3));
+    eventually(|| planners().is_empty());
+
+    let clients = ["query", "explain"].map(|verb| Client::start(&network, verb, &endless()));
+    for parent in [clients[1].0.id(), coordinators[2]] {
+        eventually(|| !children(parent).is_empty());
+        let orphan = children(parent)[0];
+        kill(parent);
+        eventually(|| !is_running(orphan));
+    }
+}
+
+/// The most memory that any of `pids` has, with its children, while `work` goes on.
+fn peak_mib(pids: &[u32], work: impl FnOnce() + Send) -> u64 {
+    let mut peak = 0;
+    std::thread::scope(|scope| {
+        let working = scope.spawn(work);
+        while !working.is_finished() {
+            peak = pids.iter().map(|&pid| mib_with_children(pid)).fold(peak, u64::max);
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+    });
+    peak
+}
+
+#[test]
+fn a_short_text_takes_little_memory_and_is_refused_by_counting() {
+    let network = Network::loaded(&[]);
+    let coordinators = nodes(&network, "coordinator");
+    let concatenation =
+        "SELECT x || x || x || x AS x FROM (".repeat(18) + "SELECT 'aaaaaaaa' AS x" + &") t".repeat(18);
+    let join =
+        "SET join_rows = 4294967296; SELECT COUNT(*) FROM visits a JOIN visits b ON a.cost * b.cost > 5
+        AND a.person = b.person JOIN visits c ON c.person = a.person AND c.cost * a.cost > b.cost";
+    let rows: String = (0..2048).map(|row| format!("{},1,2021-03-01,a,1.00\n", row / 2)).collect();
+    network.upload(1, "more", &rows).succeeds();
+    let peak = peak_mib(&coordinators, || {
+        ask(&network, &concatenation).fails(2, &["too long"]);
+        ask(&network, join).fails(2, &["too large to plan"]);
+        ask(&network, COUNT).succeeds();
+    });
+    assert!(peak < 1024, "{peak} MiB");
+    assert_eq!(nodes(&network, "coordinator"), coordinators);
+}
