@@ -1,5 +1,6 @@
 //! An answer as CSV, JSON or Parquet.
 
+use std::collections::HashSet;
 use std::error::Error;
 use std::sync::Arc;
 
@@ -8,7 +9,7 @@ use arrow_array::{
     TimestampMicrosecondArray,
 };
 use parquet::arrow::ArrowWriter;
-use trefoil_operators::{Kind, Rows};
+use trefoil_operators::{Heading, Kind, Rows};
 use trefoil_schema::{Datum, Type};
 
 /// NULL is an empty field and the empty string a quoted one, a difference that CSV libraries do not make.
@@ -32,11 +33,9 @@ pub fn json(Rows { columns, rows, .. }: &Rows) -> String {
         Datum::Integer(_) | Datum::Decimal { .. } => datum.to_string(),
         Datum::Date(_) | Datum::Timestamp(_) | Datum::Text(_) => string(&datum.to_string()),
     };
+    let names = distinct_names(columns);
     let object = |row: &Vec<Datum>| {
-        let members = columns
-            .iter()
-            .zip(row)
-            .map(|(column, datum)| format!("{}: {}", string(&column.name), value(datum)));
+        let members = names.iter().zip(row).map(|(name, datum)| format!("{}: {}", string(name), value(datum)));
         format!("\n  {{{}}}", members.collect::<Vec<_>>().join(", "))
     };
     format!("[{}\n]\n", rows.iter().map(object).collect::<Vec<_>>().join(","))
@@ -45,14 +44,27 @@ pub fn json(Rows { columns, rows, .. }: &Rows) -> String {
 /// One row group, in which every column may be NULL.
 pub fn parquet(Rows { columns, rows, .. }: &Rows) -> Result<Vec<u8>, Box<dyn Error>> {
     let mut arrays = Vec::new();
-    for (index, column) in columns.iter().enumerate() {
+    for (index, (column, name)) in columns.iter().zip(distinct_names(columns)).enumerate() {
         let values: Vec<&Datum> = rows.iter().map(|row| &row[index]).collect();
-        arrays.push((&column.name, array(column.kind, &values)?, true));
+        arrays.push((name, array(column.kind, &values)?, true));
     }
     let batch = RecordBatch::try_from_iter_with_nullable(arrays)?;
     let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), None)?;
     writer.write(&batch)?;
     Ok(writer.into_inner()?)
+}
+
+/// Readers of JSON and Parquet keep one column of each name. So a second `sum` becomes `sum_2`, or the next that is free.
+fn distinct_names(columns: &[Heading]) -> Vec<String> {
+    let (mut taken, mut seen): (HashSet<_>, HashSet<_>) =
+        (columns.iter().map(|column| column.name.clone()).collect(), HashSet::new());
+    let mut distinct = Vec::new();
+    for Heading { name, .. } in columns {
+        let mut numbered = (2..).map(|number| format!("{name}_{number}"));
+        let other = if seen.insert(name) { None } else { numbered.find(|it| taken.insert(it.clone())) };
+        distinct.push(other.unwrap_or_else(|| name.clone()));
+    }
+    distinct
 }
 
 fn array(kind: Kind, values: &[&Datum]) -> Result<ArrayRef, Box<dyn Error>> {
@@ -85,7 +97,6 @@ mod tests {
     use std::io::Write;
 
     use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
-    use trefoil_operators::Heading;
 
     use super::*;
 
@@ -114,6 +125,17 @@ mod tests {
             {"a, b": "say \"no\"", "total": null, "day": null},
         ]);
         assert_eq!(serde_json::from_str::<serde_json::Value>(&json(&sample())).unwrap(), want);
+    }
+
+    #[test]
+    fn no_format_loses_a_column_of_a_repeated_name() {
+        let columns = ["sum", "sum", "sum_2"].map(|name| Heading { name: name.into(), kind: Kind::Integer });
+        let rows = Rows { columns: columns.into(), rows: vec![[1, 2, 3].map(Datum::Integer).into()], ..sample() };
+        let want = serde_json::json!([{"sum": 1, "sum_3": 2, "sum_2": 3}]);
+        assert_eq!(serde_json::from_str::<serde_json::Value>(&json(&rows)).unwrap(), want);
+        let batch = ParquetRecordBatchReader::try_new(bytes::Bytes::from(parquet(&rows).unwrap()), 10);
+        let schema = batch.unwrap().next().unwrap().unwrap().schema();
+        assert!(schema.fields().iter().map(|field| field.name()).eq(["sum", "sum_3", "sum_2"]));
     }
 
     #[test]

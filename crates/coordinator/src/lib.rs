@@ -273,6 +273,7 @@ impl Coordinator {
             schema_change: self.ledger.schema_change(manifest.schema),
             uploads,
             revoked_keys: self.ledger.endpoint().revocations().counts(),
+            revocation_faults: self.ledger.endpoint().revocations().faults(),
             lent_objects: self.ledger.lent_objects(),
             upload_wait_s: upload_wait.as_secs(),
             probes,

@@ -25,7 +25,7 @@ mod secondary_indexes;
 mod shortcut;
 mod stored;
 
-pub use batch::{Batch, BatchBuilder, Violation};
+pub use batch::{Batch, BatchBuilder, Violation, rows_in};
 pub use blocks::{fit_graph, pack_graph};
 pub use check::check_graph;
 pub use convert::Source;

@@ -51,6 +51,8 @@ pub struct Status {
     pub probes: Probes,
     /// How many of each party's revocations it knows.
     pub revoked_keys: [usize; PARTIES],
+    /// The lines of its list of revoked keys that count for nothing.
+    pub revocation_faults: Vec<String>,
     /// How many share objects, or parts of large ones, this coordinator has lent to each party.
     pub lent_objects: [u64; PARTIES],
     /// The other parties' standbys. Only a coordinator in charge can be asked, so they speak through this one.

@@ -106,6 +106,8 @@ impl Comparison {
     fn new_column(&mut self, subject: &str, column: &Column) {
         if column.name == HOSPITAL_COLUMN {
             self.refuse(subject, "is new, but the stored rows do not say which hospital sent them");
+        } else if column.has_default {
+            self.refuse(subject, "is new and has a DEFAULT, but it would be NULL in stored rows");
         } else if column.nullable {
             self.allow(subject, format!("is a new column of type {}, and NULL in stored rows", column.ty));
         } else {

@@ -14,6 +14,8 @@ pub struct Column {
     pub nullable: bool,
     /// Whether it came with a later version of the schema than its table. A hospital's file may then lack it.
     pub is_added: bool,
+    /// Whether it declares a `DEFAULT` other than NULL. None is ever filled in, so such a column is never left out.
+    pub has_default: bool,
     /// The values other than NULL that an accepted batch can hold here.
     pub domain: Domain,
     /// How they are stored. The key columns of a table group share one encoding, and so do its order

@@ -195,10 +195,15 @@ fn column(definition: &ColumnDef) -> Result<Column, String> {
         ty,
         nullable,
         is_added: false,
+        has_default: definition.options.iter().any(|it| is_default_value(&it.option)),
         encoding: domain.encoding(),
         domain,
         privacy: Privacy::Undeclared,
     })
+}
+
+fn is_default_value(option: &ColumnOption) -> bool {
+    matches!(option, ColumnOption::Default(value) if !value.to_string().eq_ignore_ascii_case("null"))
 }
 
 fn column_type(declared: &DataType) -> Result<Type, String> {

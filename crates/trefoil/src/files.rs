@@ -1,6 +1,6 @@
 //! The small files that commands read and write.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
@@ -22,8 +22,24 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, Failure> {
     toml::from_str(&read_text(path)?).map_err(|error| error.message().to_owned()).or_bad_input(path.display())
 }
 
-/// Replaces the file all at once, with one that only its owner can read.
-pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), Failure> {
+/// The file that writing a `T` to `path` would replace. It fails if a file of another kind is there.
+pub fn replaced_toml<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Failure> {
+    replaced(path, |text| toml::from_str(text).ok())
+}
+
+/// A slip in a path must not destroy a key, or anything else. An empty file, a pipe or a device holds nothing.
+fn replaced<T>(path: &Path, parse: impl FnOnce(&str) -> Option<T>) -> Result<Option<T>, Failure> {
+    if !fs::metadata(path).is_ok_and(|file| file.is_file() && file.len() > 0) {
+        return Ok(None);
+    }
+    let bytes = fs::read(path).or_bad_input(path.display())?;
+    let other = || format!("{} is a file of another kind, and is left as it is; name another", path.display());
+    str::from_utf8(&bytes).ok().and_then(parse).map(Some).ok_or_else(|| Failure::bad_input(other()))
+}
+
+/// Replaces a file of the same kind, all at once and durably, with one that only its owner can read.
+pub fn write_toml<T: Serialize + DeserializeOwned>(path: &Path, value: &T) -> Result<(), Failure> {
+    replaced_toml::<T>(path)?;
     let text = toml::to_string(value).or_bad_input(path.display())?;
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let write = || {
@@ -31,9 +47,32 @@ pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), Failure> {
         let mut file = tempfile::NamedTempFile::new_in(folder)?;
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
-        file.persist(path).map(drop).map_err(std::io::Error::from)
+        file.persist(path)?;
+        File::open(folder)?.sync_all()
     };
     write().or_bad_input(path.display())
+}
+
+/// A file that is checked before the work, and written after it.
+pub struct Output(PathBuf);
+
+impl Output {
+    /// It fails unless a `T` can be written there, in JSON.
+    pub fn json<T: DeserializeOwned>(path: &Path) -> Result<Output, Failure> {
+        replaced(path, |text| serde_json::from_str::<T>(text).ok())?;
+        match fs::metadata(path) {
+            // Opening a pipe would end it for its reader.
+            Ok(file) if !file.is_file() && !file.is_dir() => Ok(()),
+            Ok(_) => File::options().append(true).open(path).map(drop),
+            Err(_) => File::create_new(path).and_then(|_| fs::remove_file(path)),
+        }
+        .or_bad_input(path.display())?;
+        Ok(Output(path.to_owned()))
+    }
+
+    pub fn write(self, text: &str) -> Result<(), String> {
+        fs::write(&self.0, text).map_err(|error| format!("{}: {error}", self.0.display()))
+    }
 }
 
 /// A researcher's profile, with the network's tables and the researcher's notes.

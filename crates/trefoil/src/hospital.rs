@@ -1,5 +1,6 @@
 //! A hospital's commands: `upload`, `batches` and `withdraw`.
 
+use std::io::Write;
 use std::path::PathBuf;
 
 use trefoil_client::files::check_files;
@@ -9,7 +10,7 @@ use trefoil_schema::Datum;
 use trefoil_wire::{Profile, Role};
 
 use crate::failure::{Blame, Failure};
-use crate::files::{ProfileOption, schema_of};
+use crate::files::{Output, ProfileOption, schema_of};
 use crate::output::grid;
 use crate::progress::Line;
 
@@ -69,6 +70,7 @@ pub async fn upload(arguments: Upload) -> Result<(), Failure> {
     let Some(name) = arguments.batch.filter(|_| !arguments.check) else {
         return check(&profile, &arguments.files).await;
     };
+    let receipt_file = arguments.receipt.as_deref().map(Output::json::<Acknowledgment>).transpose()?;
     let line = Line::new("Starting");
     let show = |progress| match progress {
         Progress::Reading { rows } => line.waiting(&format!("Reading and checking: {rows} rows")),
@@ -86,11 +88,21 @@ pub async fn upload(arguments: Upload) -> Result<(), Failure> {
     let acknowledgment = upload::upload(&profile, &name, &arguments.files, &workspace, show).await?;
     drop(line);
     save_receipt(&arguments.profile.notes(), &acknowledgment);
-    println!("All three parties hold {name}, since snapshot {}.", acknowledgment.receipt.fate.added.number);
-    if let Some(path) = arguments.receipt {
-        std::fs::write(&path, json(&acknowledgment) + "\n").or_bad_input(path.display())?;
+    if let Some(Err(failure)) = receipt_file.map(|file| file.write(&(json(&acknowledgment) + "\n"))) {
+        warn(&format!("The receipt could not be written, and `trefoil batches --json` has it: {failure}"));
     }
+    confirm(&format!("All three parties hold {name}, since snapshot {}.", acknowledgment.receipt.fate.added.number));
     Ok(())
+}
+
+/// The change is made, so an output that cannot be written must not turn it into a failure.
+fn confirm(text: &str) {
+    _ = writeln!(std::io::stdout(), "{text}");
+}
+
+/// As [`confirm`].
+fn warn(text: &str) {
+    _ = writeln!(std::io::stderr(), "{text}");
 }
 
 async fn check(profile: &Profile, files: &[(String, PathBuf)]) -> Result<(), Failure> {
@@ -136,7 +148,7 @@ pub async fn withdraw(arguments: Withdraw) -> Result<(), Failure> {
     let acknowledgment = upload::withdraw(&profile, &arguments.batch).await?;
     drop(line);
     save_receipt(&arguments.profile.notes(), &acknowledgment);
-    println!("{} is withdrawn.", arguments.batch);
+    confirm(&format!("{} is withdrawn.", arguments.batch));
     Ok(())
 }
 
@@ -145,7 +157,7 @@ fn save_receipt(notes: &Notes, acknowledgment: &Acknowledgment) {
     let receipt = &acknowledgment.receipt;
     let name = format!("{RECEIPT}{:08}-{:?}.json", receipt.fate.latest().number, receipt.content);
     if let Err(error) = notes.change(&name, |saved| *saved = Some(acknowledgment.clone())) {
-        eprintln!("The receipt could not be saved: {error}");
+        warn(&format!("The receipt could not be saved: {error}"));
     }
 }
 

@@ -8,7 +8,7 @@ use trefoil_client::retention::{RetentionClient, Ticket};
 use trefoil_wire::Profile;
 
 use crate::failure::{Blame, Exit, Failure};
-use crate::files::{self, ProfileOption};
+use crate::files::{self, Output, ProfileOption};
 use crate::output::{self, Format};
 use crate::progress::Line;
 
@@ -43,15 +43,23 @@ struct Destination {
     stats: Option<PathBuf>,
 }
 
+/// What tells a file of `--stats`, of any release, from others.
+#[derive(serde::Deserialize)]
+struct EarlierStats {
+    #[serde(rename = "bytes_sent")]
+    _bytes_sent: Vec<u64>,
+}
+
 impl Destination {
     async fn write(&self, answer: impl Future<Output = Result<Answer, Failure>>) -> Result<(), Failure> {
         self.format.check_destination()?;
+        let stats_file = self.stats.as_deref().map(Output::json::<EarlierStats>).transpose()?;
         let answer = answer.await?;
-        output::print(&answer.rows, self.format)?;
-        if let Some(path) = &self.stats {
-            let json = serde_json::to_string_pretty(&answer.stats).or_bad_input(path.display())?;
-            std::fs::write(path, json + "\n").or_bad_input(path.display())?;
+        if let Some(file) = stats_file {
+            let json = serde_json::to_string_pretty(&answer.stats).or_bad_input("--stats")?;
+            file.write(&(json + "\n")).map_err(Failure::bad_input)?;
         }
+        output::print(&answer.rows, self.format)?;
         Ok(())
     }
 }

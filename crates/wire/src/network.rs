@@ -161,6 +161,9 @@ pub struct Profile {
     /// What stewards have allowed this researcher.
     #[serde(default)]
     pub approvals: Vec<Approval>,
+    /// A hospital's replaced keys. They sign nothing, and only recognise the repeat of a batch that was sent with one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_keys: Vec<PrivateKey>,
 }
 
 impl Profile {
@@ -181,7 +184,8 @@ impl Profile {
         network: &Network,
     ) -> Result<Self, WireError> {
         let [a, b, c] = authorities.each_ref().map(|authority| authority.certify(role.clone(), key.public()));
-        Ok(Self { role, certificates: [a?, b?, c?], key, network: network.clone(), approvals: Vec::new() })
+        let (approvals, earlier_keys) = Default::default();
+        Ok(Self { role, certificates: [a?, b?, c?], key, network: network.clone(), approvals, earlier_keys })
     }
 
     /// Reads a profile from a TOML file.

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Authority, Network, PARTIES, Party, PartyInfo, PublicKey, Signature, WireError};
 
+const ENDORSEMENT_CONTEXT: &str = "trefoil current network file";
 const FILE_CONTEXT: &str = "trefoil network file";
 const ENTRY_CONTEXT: &str = "trefoil party entry";
 const SUCCESSOR_CONTEXT: &str = "trefoil successor of a root";
@@ -183,6 +184,22 @@ impl NetworkFile {
             Some(party) => Err(NetworkFileError::Unsigned(party)),
             None => Ok(&self.network),
         }
+    }
+}
+
+impl Authority {
+    /// The party's word to the holder of `certificate` that the network file with this fingerprint is current.
+    pub fn endorse(&self, fingerprint: &str, certificate: &str) -> Signature {
+        self.sign(ENDORSEMENT_CONTEXT, hash(ENDORSEMENT_CONTEXT, &(fingerprint, certificate)).as_bytes())
+    }
+}
+
+impl NetworkFile {
+    /// Whether `signature` is [`Authority::endorse`] of this file, by a root that it lists for `party`.
+    pub fn is_endorsed(&self, party: Party, certificate: &str, signature: &Signature) -> bool {
+        let message = hash(ENDORSEMENT_CONTEXT, &(self.fingerprint().to_string(), certificate));
+        let mut roots = self.network.parties[party].root_keys().into_iter().flatten();
+        roots.any(|root| root.verifies(ENDORSEMENT_CONTEXT, message.as_bytes(), signature))
     }
 }
 

@@ -19,6 +19,8 @@ const SIGNING_CONTEXT: &str = "trefoil revocation";
 pub(crate) const RECHECK_PERIOD: Duration = Duration::from_secs(1);
 /// The most that are learnt of one party's. It keeps a corrupt party from filling the others' memory.
 const MAX_PER_PARTY: usize = 10_000;
+/// The most bad lines of a file that are named.
+const MAX_FAULTS: usize = 10;
 
 /// A party's word that a key which it has certified no longer counts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,37 +61,54 @@ impl FromStr for Revocation {
     }
 }
 
-/// What a file of revocations says. It has one on each line, and comments after `#`. A line may also be a bare key,
-/// which then holds only at the nodes that read it.
+/// What a file of revocations says. It has one on each line, and comments after `#`. A line may also be a bare key.
 #[derive(Default)]
 pub struct RevocationFile {
-    /// All its keys. The file is the operator's own, so they are refused whoever has certified them.
-    pub keys: BTreeSet<PublicKey>,
-    signed: Vec<Revocation>,
+    /// The operator's own word: these are refused whoever has certified them, but only at the nodes that read the file.
+    bare_keys: BTreeSet<PublicKey>,
+    /// With the numbers of their lines. Operators add what the others send, so each counts only as its signer's word.
+    signed: Vec<(usize, Revocation)>,
+    /// The lines that count for nothing, and why. They affect no other line.
+    pub faults: Vec<String>,
 }
 
 impl RevocationFile {
     /// Reads the file at `path`.
     pub fn read(path: &Path) -> Result<Self, WireError> {
-        let bad = |why: &dyn fmt::Display| WireError::Credentials(format!("{}: {why}", path.display()));
-        let text = std::fs::read_to_string(path).map_err(|error| bad(&error))?;
-        Self::parse(&text).map_err(|_| bad(&"a line is neither a key nor from `trefoil party revoke`"))
+        Self::parse(path, &read_text(path)?)
     }
 
-    fn parse(text: &str) -> Result<Self, WireError> {
-        let mut file = Self::default();
-        let lines = text.lines().filter_map(|line| line.split('#').next()).map(str::trim);
-        for line in lines.filter(|line| !line.is_empty()) {
-            if let Ok(key) = PublicKey::try_from(line.to_owned()) {
-                file.keys.insert(key);
-                continue;
-            }
-            let revocation: Revocation = line.parse()?;
-            file.keys.insert(revocation.key);
-            file.signed.push(revocation);
-        }
-        Ok(file)
+    /// How many keys it names.
+    pub fn key_count(&self) -> usize {
+        self.signed.iter().map(|(_, it)| &it.key).chain(&self.bare_keys).collect::<BTreeSet<_>>().len()
     }
+
+    /// A file in which no line has the right form is taken for some other file, and is an error.
+    fn parse(path: &Path, text: &str) -> Result<Self, WireError> {
+        let (mut file, mut is_list) = (Self::default(), false);
+        let lines = text.lines().filter_map(|line| line.split('#').next()).map(str::trim).zip(1..);
+        for (line, number) in lines.filter(|(line, _)| !line.is_empty()) {
+            match (PublicKey::try_from(line.to_owned()), line.parse::<Revocation>()) {
+                (Ok(key), _) => _ = file.bare_keys.insert(key),
+                (_, Ok(revocation)) if revocation.is_genuine() => file.signed.push((number, revocation)),
+                (_, Ok(_)) => file.faults.push(format!("line {number} has a false signature")),
+                (Err(_), Err(_)) => {
+                    file.faults.push(format!("line {number} is neither a key nor from `trefoil party revoke`"));
+                    continue;
+                }
+            }
+            is_list = true;
+        }
+        match file.faults.first() {
+            Some(fault) if !is_list => Err(WireError::Credentials(format!("{}: {fault}", path.display()))),
+            _ => Ok(file),
+        }
+    }
+}
+
+fn read_text(path: &Path) -> Result<String, WireError> {
+    let bytes = std::fs::read(path).map_err(|error| WireError::Credentials(format!("{}: {error}", path.display())))?;
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
 }
 
 /// All the revocations that one node or client knows.
@@ -103,7 +122,10 @@ pub struct Revocations {
 
 #[derive(Debug)]
 struct Known {
-    in_file: BTreeSet<PublicKey>,
+    /// The file as it was last read, so that its signatures are checked once.
+    text: String,
+    bare_keys: BTreeSet<PublicKey>,
+    faults: Vec<String>,
     file_read_at: Instant,
     /// By the party that has signed them. Each counts only for that party's certificates. A key has one for each root
     /// that has revoked it, since whoever is told next may know only one of them.
@@ -116,8 +138,8 @@ impl Revocations {
         for (party, info) in network.parties.iter().enumerate() {
             roots.extend(info.root_keys()?.into_iter().map(|root| (root, party)));
         }
-        let known =
-            Known { in_file: BTreeSet::new(), file_read_at: Instant::now(), signed: Default::default() };
+        let (text, bare_keys, faults, signed) = Default::default();
+        let known = Known { text, bare_keys, faults, file_read_at: Instant::now(), signed };
         let revocations = Self { file, roots, known: RwLock::new(known) };
         revocations.read_file()?;
         Ok(revocations)
@@ -126,10 +148,28 @@ impl Revocations {
     fn read_file(&self) -> Result<(), WireError> {
         let Some(path) = &self.file else { return Ok(()) };
         self.known.write().file_read_at = Instant::now();
-        let RevocationFile { keys, signed } = RevocationFile::read(path)?;
-        self.known.write().in_file = keys;
-        self.learn(signed);
+        let text = read_text(path)?;
+        if self.known.read().text == text {
+            return Ok(());
+        }
+        let RevocationFile { bare_keys, signed, mut faults } = RevocationFile::parse(path, &text)?;
+        // One that is under a retired root is no fault, if its key is there by itself too.
+        let is_void = |it: &Revocation| !self.roots.contains_key(&it.root) && !bare_keys.contains(&it.key);
+        faults.extend(signed.iter().filter(|(_, it)| is_void(it)).map(|(number, _)| {
+            format!("line {number} is signed by no root of the network file; if it is this party's, add its bare key")
+        }));
+        faults.truncate(MAX_FAULTS);
+        faults.iter().for_each(|fault| tracing::error!("in the list of revoked keys, {fault}"));
+        self.learn(signed.into_iter().map(|(_, revocation)| revocation).collect());
+        let mut known = self.known.write();
+        (known.text, known.bare_keys, known.faults) = (text, bare_keys, faults);
         Ok(())
+    }
+
+    /// The lines of the file that count for nothing.
+    pub fn faults(&self) -> Vec<String> {
+        self.read_file_if_due();
+        self.known.read().faults.clone()
     }
 
     /// Takes in those that a party's root has signed.
@@ -167,7 +207,7 @@ impl Revocations {
     pub fn is_revoked(&self, party: Party, key: &PublicKey) -> bool {
         self.read_file_if_due();
         let known = self.known.read();
-        known.in_file.contains(key) || known.signed[party].contains_key(key)
+        known.bare_keys.contains(key) || known.signed[party].contains_key(key)
     }
 
     fn read_file_if_due(&self) {
@@ -206,5 +246,27 @@ mod tests {
         }
         assert_eq!([0, 1, 2].map(|party| known.is_revoked(party, &key)), [true, false, false]);
         assert_eq!(known.signed(), [by_party_0]);
+    }
+
+    #[test]
+    fn a_line_of_the_file_is_its_signers_word_alone_and_affects_no_other() {
+        let world = World::new(vec![]);
+        let [forged, stranger, foreign, stolen] = [(); 4].map(|()| PrivateKey::generate().public());
+        let lines = [
+            Revocation { key: forged, ..world.revoke(0, stolen) }.to_string(),
+            "cut short".to_owned(),
+            Revocation::new(&Authority::generate(0), stranger).to_string(),
+            world.revoke(0, foreign).to_string(),
+            world.revoke(1, stolen).to_string(),
+        ];
+        let list = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&list, lines.join("\n")).unwrap();
+        let known = Revocations::new(&world.network, Some(list.path().into())).unwrap();
+        assert_eq!([forged, stranger, foreign, stolen].map(|key| known.is_revoked(1, &key)), [false, false, false, true]);
+        assert_eq!(known.signed(), [world.revoke(0, foreign), world.revoke(1, stolen)]);
+        assert!(known.faults().iter().map(|fault| &fault[..6]).eq(["line 1", "line 2", "line 3"]));
+
+        std::fs::write(&list, "key = \"some other file\"").unwrap();
+        assert!(Revocations::new(&world.network, Some(list.path().into())).is_err());
     }
 }

@@ -16,8 +16,8 @@ const LONGEST_RECORD_BYTES: usize = 1 << 24;
 const MAX_FIELDS: usize = 1 << 16;
 
 pub(super) fn read(input: impl BufRead, sink: &mut Sink<'_, '_>) -> Result<(), Problem> {
-    let mut records =
-        Records { input, reader: Reader::new(), line: 1, after_return: false, record: Record::default() };
+    let (reader, record) = (Reader::new(), Record::default());
+    let mut records = Records { input, reader, line: 1, after_return: false, has_bare_returns: None, record };
     let header = records.next().map_err(|error| sink.unreadable(error))?;
     if header.ends.is_empty() {
         return Err(whole_file(
@@ -56,8 +56,8 @@ fn parse(
     sink: &Sink<'_, '_>,
     values: &mut [Datum],
 ) -> Result<(), (Option<usize>, String)> {
-    if record.has_bad_quotes {
-        return Err((None, "a field starts with a quote but does not end with one".to_owned()));
+    if let Some(why) = record.bad_quotes {
+        return Err((None, why.to_owned()));
     }
     if record.ends.len() != columns.len() {
         return Err((
@@ -83,7 +83,7 @@ struct Record {
     bytes: Vec<u8>,
     /// Where each field ends, and whether it was quoted.
     ends: Vec<(usize, bool)>,
-    has_bad_quotes: bool,
+    bad_quotes: Option<&'static str>,
     line: u64,
     /// How many blank lines came just before it.
     blank_lines: u64,
@@ -105,6 +105,8 @@ struct Records<R> {
     line: u64,
     /// Whether the last byte was a carriage return, so that a line feed now ends no further line.
     after_return: bool,
+    /// Whether lines end in a carriage return with no line feed, once the first has ended.
+    has_bare_returns: Option<bool>,
     record: Record,
 }
 
@@ -112,9 +114,12 @@ impl<R: BufRead> Records<R> {
     fn next(&mut self) -> io::Result<&Record> {
         self.record.bytes.clear();
         self.record.ends.clear();
-        self.record.has_bad_quotes = false;
+        self.record.bad_quotes = None;
         let line_before = self.line;
-        while let Some(&byte @ (b'\r' | b'\n')) = self.input.fill_buf()?.first() {
+        loop {
+            let next = self.input.fill_buf()?.first().copied();
+            self.check_line_end(next)?;
+            let Some(byte @ (b'\r' | b'\n')) = next else { break };
             self.line += u64::from(byte == b'\r' || !self.after_return);
             self.after_return = byte == b'\r';
             self.input.consume(1);
@@ -128,19 +133,27 @@ impl<R: BufRead> Records<R> {
         Ok(&self.record)
     }
 
+    /// A stray carriage return would cut a row in two. `next` follows the end of a line, or a part of that end.
+    fn check_line_end(&mut self, next: Option<u8>) -> io::Result<()> {
+        let is_bare = self.after_return && next != Some(b'\n');
+        if self.line > 1 && !*self.has_bare_returns.get_or_insert(is_bare) && is_bare {
+            return Err(io::Error::other(format!("line {} has a carriage return outside quotes", self.line - 1)));
+        }
+        Ok(())
+    }
+
     fn endless(&self) -> io::Error {
         io::Error::other(format!("the row on line {} never ends", self.record.line))
     }
 
     /// Returns whether the record has ended.
     fn read_field(&mut self) -> io::Result<bool> {
-        let (mut output, mut first, mut quotes, mut tail) = ([0; 128], None, 0_usize, [0; 2]);
+        let (mut output, mut quoting) = ([0; 128], Quoting::Unknown);
         loop {
             let input = self.input.fill_buf()?;
             let (result, read, written) = self.reader.read_field(input, &mut output);
             for &byte in &input[..read] {
-                (first, tail) = (first.or(Some(byte)), [tail[1], byte]);
-                quotes += usize::from(byte == b'"');
+                quoting = quoting.after(byte);
                 self.line += u64::from(byte == b'\r' || byte == b'\n' && !self.after_return);
                 self.after_return = byte == b'\r';
             }
@@ -149,10 +162,8 @@ impl<R: BufRead> Records<R> {
             match result {
                 ReadFieldResult::End => return Ok(true),
                 ReadFieldResult::Field { record_end } => {
-                    // The last byte read is the separator, unless the file has ended.
-                    let is_closed = quotes.is_multiple_of(2) && tail[usize::from(read == 0)] == b'"';
-                    self.record.has_bad_quotes |= first == Some(b'"') && !is_closed;
-                    self.record.ends.push((self.record.bytes.len(), first == Some(b'"')));
+                    self.record.bad_quotes = self.record.bad_quotes.or(quoting.fault());
+                    self.record.ends.push((self.record.bytes.len(), quoting == Quoting::Closed));
                     return Ok(record_end);
                 }
                 _ if self.record.bytes.len() > LONGEST_RECORD_BYTES => {
@@ -160,6 +171,40 @@ impl<R: BufRead> Records<R> {
                 }
                 ReadFieldResult::InputEmpty | ReadFieldResult::OutputFull => {}
             }
+        }
+    }
+}
+
+/// How the bytes of a field so far are quoted. The library reads on past a stray quote, and so changes the text.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Quoting {
+    Unknown,
+    Unquoted,
+    Open,
+    /// The last quote closes the field, unless another follows.
+    Closed,
+    TextAfterClosing,
+    QuoteInUnquoted,
+}
+
+impl Quoting {
+    fn after(self, byte: u8) -> Quoting {
+        match (self, byte) {
+            (Quoting::Unknown | Quoting::Closed, b'"') => Quoting::Open,
+            (Quoting::Unknown, _) => Quoting::Unquoted,
+            (Quoting::Unquoted, b'"') => Quoting::QuoteInUnquoted,
+            (Quoting::Open, b'"') | (Quoting::Closed, b',' | b'\r' | b'\n') => Quoting::Closed,
+            (Quoting::Closed, _) => Quoting::TextAfterClosing,
+            (same, _) => same,
+        }
+    }
+
+    /// What is wrong with a field that ends so.
+    fn fault(self) -> Option<&'static str> {
+        match self {
+            Quoting::Open | Quoting::TextAfterClosing => Some("a field starts with a quote but does not end with one"),
+            Quoting::QuoteInUnquoted => Some("a field has a quote but does not start with one"),
+            Quoting::Unknown | Quoting::Unquoted | Quoting::Closed => None,
         }
     }
 }

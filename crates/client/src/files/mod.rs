@@ -1,7 +1,8 @@
 //! Reads a hospital's CSV and Parquet files into a batch.
 //!
 //! A file must have exactly the columns of its table, in any order. Only those that a later version of the schema
-//! has added may be left out, and are then NULL. Nothing is rounded, trimmed or skipped: one bad row refuses the whole batch.
+//! has added, with no `DEFAULT`, may be left out, and are then NULL.
+//! Nothing is rounded, trimmed or skipped: one bad row refuses the whole batch.
 
 mod csv;
 mod parquet;
@@ -14,7 +15,7 @@ use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 
 use trefoil_ingest::{BatchBuilder, PackedRows, Violation};
-use trefoil_schema::{Datum, Schema, Table};
+use trefoil_schema::{Column, Datum, Schema, Table};
 
 /// Something wrong with a file. It may quote the file, so it must stay on the hospital's machine.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -145,7 +146,8 @@ impl Sink<'_, '_> {
             }
             numbers.push(number);
         }
-        let is_missing = |number: &usize| !numbers.contains(number) && !self.table.columns[*number].is_added;
+        let is_optional = |column: &Column| column.is_added && !column.has_default;
+        let is_missing = |number: &usize| !numbers.contains(number) && !is_optional(&self.table.columns[*number]);
         match (0..names.len()).find(is_missing) {
             Some(missing) => Err(refuse(format!("it lacks the column {}", names[missing]))),
             None => Ok(numbers),

@@ -6,6 +6,12 @@ use arrow_array::cast::AsArray;
 use arrow_array::{Array, ArrowPrimitiveType, types};
 use arrow_schema::{DataType, TimeUnit};
 use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
+use parquet::basic::Type as PhysicalType;
+use parquet::column::reader::get_typed_column_reader;
+use parquet::data_type::{Int96, Int96Type};
+use parquet::errors::ParquetError;
+use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
+use parquet::file::reader::{FileReader, SerializedFileReader};
 use trefoil_schema::{Column, Datum, Type};
 
 use super::{Problem, Sink, whole_file};
@@ -17,12 +23,17 @@ pub(super) const MAGIC: &[u8] = b"PAR1";
 type Values<'a> = Box<dyn Fn(usize) -> Datum + 'a>;
 
 pub(super) fn read(file: File, sink: &mut Sink<'_, '_>) -> Result<(), Problem> {
+    let second_handle = file.try_clone().map_err(|error| sink.unreadable(error))?;
     // Without the writer's Arrow hints, there is one Arrow type for each Parquet type.
     let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
     let builder = ParquetRecordBatchReaderBuilder::try_new_with_options(file, options);
     let builder = builder.map_err(|error| sink.unreadable(error))?;
     let names: Vec<&str> = builder.schema().fields().iter().map(|field| field.name().as_str()).collect();
     let columns = sink.match_header(&names)?;
+
+    let stated_rows =
+        stated_rows(builder.metadata()).ok_or_else(|| sink.unreadable("its totals of rows differ"))?;
+    check_int96(second_handle).map_err(|error| sink.unreadable(error))?;
 
     let mut row = vec![Datum::Null; sink.table.columns.len()];
     for batch in builder.with_batch_size(8192).build().map_err(|error| sink.unreadable(error))? {
@@ -42,10 +53,53 @@ pub(super) fn read(file: File, sink: &mut Sink<'_, '_>) -> Result<(), Problem> {
             sink.row(None, &row)?;
         }
     }
+    if sink.rows != stated_rows {
+        return Err(sink.unreadable(format!("it says that it has {stated_rows} rows, and has {}", sink.rows)));
+    }
+    Ok(())
+}
+
+/// The number of rows, if the footer, the row groups and their columns all agree on it.
+fn stated_rows(metadata: &ParquetMetaData) -> Option<u64> {
+    let rows_of = |group: &RowGroupMetaData| {
+        // A list has more values than rows, and is refused for its type.
+        let mut flat = group.columns().iter().filter(|column| column.column_descr().max_rep_level() == 0);
+        let is_even = flat.all(|column| column.num_values() == group.num_rows());
+        u64::try_from(group.num_rows()).ok().filter(|_| is_even)
+    };
+    let total = metadata.row_groups().iter().try_fold(0_u64, |sum, group| sum.checked_add(rows_of(group)?))?;
+    (u64::try_from(metadata.file_metadata().num_rows()) == Ok(total)).then_some(total)
+}
+
+/// The library turns these old timestamps into nanoseconds, which wrap round in silence beyond 292 years from 1970.
+fn check_int96(file: File) -> Result<(), ParquetError> {
+    let reader = SerializedFileReader::new(file)?;
+    let has_wrapped = |time: &Int96| time.to_seconds().abs_diff(time.to_nanos() / 1_000_000_000) > 1;
+    for group in 0..reader.num_row_groups() {
+        let group = reader.get_row_group(group)?;
+        let columns = group.metadata().columns().iter().enumerate();
+        for (number, chunk) in columns.filter(|(_, chunk)| chunk.column_type() == PhysicalType::INT96) {
+            let mut column = get_typed_column_reader::<Int96Type>(group.get_column_reader(number)?);
+            let (mut times, mut levels, mut repeats) = (Vec::new(), Vec::new(), Vec::new());
+            while column.read_records(8192, Some(&mut levels), Some(&mut repeats), &mut times)?.0 > 0 {
+                if times.iter().any(has_wrapped) {
+                    return Err(ParquetError::General(format!(
+                        "{} has an INT96 time outside the years 1678 to 2261; write it in microseconds",
+                        chunk.column_path()
+                    )));
+                }
+                (times, levels, repeats) = Default::default();
+            }
+        }
+    }
     Ok(())
 }
 
 fn wrong_type(sink: &Sink<'_, '_>, column: &Column, found: &DataType) -> Problem {
+    let found = match found {
+        DataType::Timestamp(_, Some(_)) => "times with a zone; write local times without one".to_owned(),
+        other => other.to_string(),
+    };
     let message = format!("must be of type {}, but the file has {found}", column.ty);
     Problem { column: Some(column.name.clone()), ..whole_file(sink.file, message) }
 }
@@ -77,19 +131,22 @@ fn values(array: &dyn Array, ty: Type) -> Option<Values<'_>> {
         }
         DataType::Date32 => each::<types::Date32Type>(array, Datum::Date),
         _ if is_text => return None,
-        // Data frames turn an integer column with gaps into floats. A float counts as the shortest
-        // decimal that reads back as it.
-        DataType::Float32 => each::<types::Float32Type>(array, move |value| spelled(&value.to_string())),
-        DataType::Float64 => each::<types::Float64Type>(array, move |value| spelled(&value.to_string())),
-        DataType::Timestamp(TimeUnit::Millisecond, _) => {
+        // Data frames turn an integer column with gaps into floats.
+        DataType::Float32 => each::<types::Float32Type>(array, move |value| {
+            float(ty, value.to_string(), (value.abs().next_up() - value.abs()).into(), f32::DIGITS)
+        }),
+        DataType::Float64 => each::<types::Float64Type>(array, move |value| {
+            float(ty, value.to_string(), value.abs().next_up() - value.abs(), f64::DIGITS)
+        }),
+        DataType::Timestamp(TimeUnit::Millisecond, None) => {
             each::<types::TimestampMillisecondType>(array, |millis| {
                 Datum::Timestamp(millis.saturating_mul(1000))
             })
         }
-        DataType::Timestamp(TimeUnit::Microsecond, _) => {
+        DataType::Timestamp(TimeUnit::Microsecond, None) => {
             each::<types::TimestampMicrosecondType>(array, Datum::Timestamp)
         }
-        DataType::Timestamp(TimeUnit::Nanosecond, _) => {
+        DataType::Timestamp(TimeUnit::Nanosecond, None) => {
             each::<types::TimestampNanosecondType>(array, |nanos| {
                 if nanos % 1000 == 0 {
                     Datum::Timestamp(nanos / 1000)
@@ -100,6 +157,17 @@ fn values(array: &dyn Array, ty: Type) -> Option<Values<'_>> {
         }
         _ => return None,
     })
+}
+
+/// A float counts as the `shortest` decimal that reads back as it, if it cannot have been another of the column's values:
+/// the next float is at most a unit of the column away, or it has no more digits than every such float keeps.
+fn float(ty: Type, shortest: String, spacing: f64, kept_digits: u32) -> Datum {
+    let unit = 10_f64.powi(-i32::from(ty.scale().unwrap_or(0)));
+    let digits = shortest.trim_start_matches(['-', '0', '.']).bytes().filter(u8::is_ascii_digit).count();
+    if spacing > unit && digits > kept_digits as usize {
+        return Datum::Text(format!("a float too coarse for it: {shortest}"));
+    }
+    ty.parse(&shortest).unwrap_or(Datum::Text(shortest))
 }
 
 fn each<'a, T: ArrowPrimitiveType>(

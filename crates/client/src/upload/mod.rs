@@ -7,23 +7,30 @@ mod sorting;
 mod spool;
 #[cfg(test)]
 mod tests;
+mod verdict;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::{try_join_all, try_join3};
+use futures::future::try_join_all;
 use party::Conversation;
 use serde::{Deserialize, Serialize};
 use sharing::{Input, SharedBatch};
 
 use crate::schema::SchemaClient;
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
 use trefoil_store::commit::PROPOSER;
 pub use trefoil_store::upload::{Failure, Receipt};
 use trefoil_store::upload::{SignedReceipt, check_name};
-use trefoil_store::{Batch, BatchName};
+use trefoil_store::BatchName;
 use trefoil_wire::{Endpoint, Network, PARTIES, Profile, Role, Signature};
+
+/// How long the parties' lists may differ on a batch. They store a snapshot in turn.
+const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(15);
+const AGREEMENT_PAUSE: Duration = Duration::from_millis(100);
 
 /// How far an upload has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,6 +145,7 @@ pub async fn upload(
         never = hospital.parties[PROPOSER].keep_announcing() => match never {},
     };
 
+    hospital.knock().await?;
     let receipts = hospital.submit(&shared, &progress).await;
     if !matches!(receipts, Err(Failure::Unavailable(_))) {
         shared.resume_token.spend();
@@ -148,9 +156,10 @@ pub async fn upload(
             "{name} was withdrawn, and a name is used once; choose another"
         )));
     }
-    if !hospital.is_repeat(&acknowledgment.receipt, &shared.batch, input).await? {
+    if !hospital.is_repeat(&acknowledgment.receipt, shared, input).await? {
         return Err(Failure::Refused(format!(
-            "{name} was uploaded before with other rows; choose another name"
+            "{name} was uploaded before with other rows, or with a key that this profile lacks, and that batch is in. \
+             Only if these rows are new, choose another name"
         )));
     }
     Ok(acknowledgment)
@@ -160,7 +169,8 @@ pub async fn upload(
 pub async fn withdraw(profile: &Profile, name: &str) -> Result<Acknowledgment, Failure> {
     let hospital = Hospital::new(profile)?;
     let name = hospital.batch_name(name)?;
-    let receipts = try_join_all(hospital.parties.iter().map(|party| party.withdraw(&name.name))).await?;
+    hospital.knock().await?;
+    let receipts = verdict::of(hospital.parties.each_ref().map(|party| party.withdraw(&name.name))).await?;
     let acknowledgment = agree_on(&name, receipts)?;
     match acknowledgment.receipt.fate.withdrawn {
         Some(_) => Ok(acknowledgment),
@@ -168,8 +178,7 @@ pub async fn withdraw(profile: &Profile, name: &str) -> Result<Acknowledgment, F
     }
 }
 
-/// The hospital's acknowledged batches, oldest first. One that is just being added or withdrawn, so
-/// that the parties do not yet agree on it, is left out.
+/// The hospital's acknowledged batches, oldest first. It fails, and names them, if the parties go on differing on some.
 pub async fn list_batches(profile: &Profile) -> Result<Vec<Acknowledgment>, Failure> {
     list_batches_against(profile, &[]).await
 }
@@ -180,32 +189,31 @@ pub async fn list_batches_against(
     earlier: &[Acknowledgment],
 ) -> Result<Vec<Acknowledgment>, Failure> {
     let hospital = Hospital::new(profile)?;
-    let lists = try_join_all(hospital.parties.iter().map(Conversation::list)).await?;
-    let own = earlier.iter().filter(|it| it.receipt.name.hospital == hospital.number);
-    for Acknowledgment { receipt, .. } in own.filter(|it| it.is_signed_in(&profile.network)) {
-        if let Some(party) =
-            lists.iter().position(|list| !list.iter().any(|now| upholds(&now.receipt, receipt)))
-        {
-            let (name, number) = (&receipt.name, receipt.fate.latest().number);
-            return Err(Failure::Tampered(format!(
-                "party {party} no longer has snapshot {number}, in which it acknowledged {name}"
-            )));
+    let (deadline, mut agreed) = (Instant::now() + AGREEMENT_TIMEOUT, BTreeMap::new());
+    let is_own = |it: &&Acknowledgment| it.receipt.name.hospital == hospital.number;
+    let earlier: Vec<_> = earlier.iter().filter(is_own).filter(|it| it.is_signed_in(&profile.network)).collect();
+    let mut listed = hospital.list(&earlier).await?;
+    // Batches that come later need not be shown, so a stream of uploads holds nothing up.
+    let mut open: Vec<BatchName> = listed.keys().cloned().collect();
+    loop {
+        let unanimous = listed.values().filter_map(|it| Acknowledgment::unanimous(it.values().cloned().collect()));
+        agreed.extend(unanimous.map(|batch| (batch.receipt.name.clone(), batch)));
+        open.retain(|name| !agreed.contains_key(name));
+        if open.is_empty() {
+            let mut batches: Vec<_> = agreed.into_values().collect();
+            batches.sort_by_key(|batch| batch.receipt.fate.added);
+            return Ok(batches);
         }
-    }
-    let mut by_name = BTreeMap::<_, Vec<_>>::new();
-    for (party, receipts) in lists.into_iter().enumerate() {
-        for signed in receipts {
-            let so_far = by_name.entry(signed.receipt.name.clone()).or_default();
-            // One from each party, however often a party repeats itself.
-            if so_far.len() == party {
-                so_far.push(signed);
-            }
+        if Instant::now() > deadline {
+            return Err(verdict::disagreement(&open, &listed));
         }
+        sleep(AGREEMENT_PAUSE).await;
+        listed = hospital.list(&earlier).await?;
     }
-    let mut batches: Vec<_> = by_name.into_values().filter_map(Acknowledgment::unanimous).collect();
-    batches.sort_by_key(|batch| batch.receipt.fate.added);
-    Ok(batches)
 }
+
+/// For each batch, what each party that lists it says.
+type Listed = BTreeMap<BatchName, BTreeMap<usize, SignedReceipt>>;
 
 /// Whether `now` says all that `earlier` did. The batch may have been withdrawn since.
 fn upholds(now: &Receipt, earlier: &Receipt) -> bool {
@@ -230,17 +238,45 @@ impl Hospital {
         Ok(Self { number, parties, schemas: SchemaClient::new(&endpoint) })
     }
 
-    /// Whether the receipt is for the rows that were just sent. If the schema has changed since the batch was first
-    /// uploaded, the files are read once more, under the schema of that time.
-    async fn is_repeat(&self, receipt: &Receipt, sent: &Batch, input: Input) -> Result<bool, Failure> {
-        if receipt.schema == sent.manifest.schema {
-            return Ok(receipt.content == sent.content);
+    /// Hears from all three parties before any is asked for a change. A refusal here has changed nothing, whoever gives it.
+    async fn knock(&self) -> Result<(), Failure> {
+        let knocked = try_join_all(self.parties.iter().map(Conversation::knock)).await;
+        knocked.map(drop).map_err(verdict::turned_away)
+    }
+
+    /// Fails if a party has gone back on an `earlier` acknowledgment.
+    async fn list(&self, earlier: &[&Acknowledgment]) -> Result<Listed, Failure> {
+        let lists = try_join_all(self.parties.iter().map(Conversation::list)).await?;
+        for Acknowledgment { receipt, .. } in earlier {
+            if let Some(party) =
+                lists.iter().position(|list| !list.iter().any(|now| upholds(&now.receipt, receipt)))
+            {
+                let (name, number) = (&receipt.name, receipt.fate.latest().number);
+                return Err(Failure::Tampered(format!(
+                    "party {party} no longer has snapshot {number}, in which it acknowledged {name}"
+                )));
+            }
         }
-        let earlier = self.schemas.record(receipt.schema).await?;
-        let input = Input { schema_id: earlier.id, schema: earlier.version.schema, ..input };
-        let content = tokio::task::spawn_blocking(move || input.content()).await;
-        let content = content.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
-        Ok(content.is_ok_and(|content| content == receipt.content))
+        let mut listed = Listed::new();
+        for (party, receipts) in lists.into_iter().enumerate() {
+            for signed in receipts {
+                listed.entry(signed.receipt.name.clone()).or_default().insert(party, signed);
+            }
+        }
+        Ok(listed)
+    }
+
+    /// Whether the receipt is for the rows that were just sent. If the schema has changed since the batch was first
+    /// uploaded, they are encoded once more, under the schema of that time.
+    async fn is_repeat(&self, receipt: &Receipt, sent: Arc<SharedBatch>, input: Input) -> Result<bool, Failure> {
+        let (content, mut earlier) = (receipt.content, input.clone());
+        if receipt.schema != input.schema_id {
+            let recorded = self.schemas.record(receipt.schema).await?;
+            (earlier.schema_id, earlier.schema) = (recorded.id, recorded.version.schema);
+        }
+        let compared = tokio::task::spawn_blocking(move || sent.has_content(content, &input, &earlier)).await;
+        let compared = compared.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+        compared.map_err(|error| Failure::Unavailable(format!("cannot compare the rows with those that are in: {error}")))
     }
 
     async fn submit(
@@ -263,8 +299,7 @@ impl Hospital {
             };
             conversation.submit(shared, &on_left).await
         };
-        let [a, b, c] = &self.parties;
-        try_join3(submit(a), submit(b), submit(c)).await.map(|(a, b, c)| vec![a, b, c])
+        verdict::of(self.parties.each_ref().map(submit)).await
     }
 
     fn batch_name(&self, name: &str) -> Result<BatchName, Failure> {

@@ -39,6 +39,12 @@ impl Conversation {
         }
     }
 
+    /// Waits until the party lets this hospital in, by asking for the empty end of its list.
+    pub(super) async fn knock(&self) -> Result<(), Failure> {
+        let request = Request::List(Some(char::MAX.to_string()));
+        persist(|| async { self.call(&request, CALL_TIMEOUT).await.map(|_| Some(())) }).await
+    }
+
     /// Offers the batch, sends what the party lacks, and waits for its receipt. `on_left` hears how many bytes
     /// the party still lacks.
     pub(super) async fn submit(

@@ -10,13 +10,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use trefoil_bits::Plane;
-use trefoil_ingest::{BatchBuilder, PackedRows, RowFormat};
-use trefoil_schema::{Schema, Sizes};
+use trefoil_ingest::{BatchBuilder, PackedRows, RowFormat, rows_in};
+use trefoil_schema::{Datum, Schema, Sizes, Table};
 use trefoil_store::{
     Batch, BatchName, ChunkSize, Commitment, Dataset, Digest, Manifest, Object, SchemaId, Seed, encode,
     shares_of,
 };
-use trefoil_wire::Profile;
+use trefoil_wire::{PrivateKey, Profile};
 
 use super::resume_token::ResumeToken;
 use super::sorting::Runs;
@@ -29,6 +29,8 @@ pub(super) struct SharedBatch {
     pub(super) batch: Batch,
     pub(super) resume_token: ResumeToken,
     spool: Spool,
+    /// For telling a repeat. The files may be pipes, or have changed.
+    plain: Chunks,
     /// Each with the number of its share.
     objects: HashMap<Commitment, (usize, Slot)>,
 }
@@ -38,7 +40,8 @@ struct Chunks {
     spool: Spool,
     table_groups: Vec<(ChunkSize, Vec<Slot>)>,
     sizes: Sizes,
-    content: Digest,
+    /// The MAC under the hospital's key, and then under each of its earlier keys.
+    contents: Vec<Digest>,
 }
 
 /// A batch's files, and the schema to encode them under.
@@ -52,14 +55,6 @@ pub(super) struct Input {
     pub(super) schema: Arc<Schema>,
 }
 
-impl Input {
-    /// The MAC that the batch would have.
-    pub(super) fn content(&self) -> Result<Digest, Failure> {
-        let (runs, sizes) = read_runs(self, &|_| ())?;
-        Ok(Chunks::merge(self, runs, sizes, &mut || ()).map_err(refused)?.content)
-    }
-}
-
 impl SharedBatch {
     pub(super) fn prepare(input: &Input, progress: &dyn Fn(Progress)) -> Result<Self, Failure> {
         let (runs, sizes) = read_runs(input, progress)?;
@@ -69,7 +64,7 @@ impl SharedBatch {
             progress(Progress::Sharing { done, total });
         };
         let chunks = Chunks::merge(input, runs, sizes, &mut step).map_err(refused)?;
-        let resume_token = ResumeToken::claim(&input.workspace.folder, &input.profile, chunks.content);
+        let resume_token = ResumeToken::claim(&input.workspace.folder, &input.profile, chunks.contents[0]);
         Self::share(input, chunks, resume_token, &mut step).map_err(refused)
     }
 
@@ -82,14 +77,14 @@ impl SharedBatch {
         let (name, mut spool) = (input.name.clone(), input.workspace.spool());
         let nonce = Digest(resume_token.derive(&"nonce"));
         let (mut objects, mut datasets) = (HashMap::new(), Vec::new());
-        for (table_group, (size, slots)) in plain.table_groups.into_iter().enumerate() {
-            let mut chunks = Vec::new();
-            for (chunk, slot) in slots.into_iter().enumerate() {
+        for (table_group, (size, slots)) in plain.table_groups.iter().enumerate() {
+            let (size, mut chunks) = (*size, Vec::new());
+            for (chunk, slot) in slots.iter().enumerate() {
                 let random =
                     |purpose: &str, share: usize| resume_token.derive(&(purpose, table_group, chunk, share));
                 // The one share that is not a seed takes turns, so that the parties' disks fill evenly.
                 let written_out = (name.hospital as usize + chunk) % 3;
-                let shares = share_chunk(&plain.spool.get(&slot)?, size, written_out, random);
+                let shares = share_chunk(&plain.spool.get(slot)?, size, written_out, random);
                 chunks.push(shares.each_ref().map(Object::commitment));
                 for (share, object) in shares.into_iter().enumerate() {
                     objects.insert(object.commitment(), (share, spool.put(object.bytes().clone())?));
@@ -98,9 +93,18 @@ impl SharedBatch {
             }
             datasets.push(Dataset { folder: name.folder(&nonce), size, chunks });
         }
-        let manifest = Manifest::new(input.schema_id, plain.sizes, datasets);
-        let batch = Batch { name, content: plain.content, nonce, manifest };
-        Ok(Self { batch, resume_token, spool, objects })
+        let manifest = Manifest::new(input.schema_id, plain.sizes.clone(), datasets);
+        let batch = Batch { name, content: plain.contents[0], nonce, manifest };
+        Ok(Self { batch, resume_token, spool, plain, objects })
+    }
+
+    /// Whether `content` is the MAC of these rows, which were read as `input`, under the schema of `earlier`.
+    pub(super) fn has_content(&self, content: Digest, input: &Input, earlier: &Input) -> io::Result<bool> {
+        if earlier.schema_id == input.schema_id {
+            return Ok(self.plain.contents.contains(&content));
+        }
+        let Some((runs, sizes)) = self.plain.runs_under(&input.schema, earlier)? else { return Ok(false) };
+        Ok(Chunks::merge(earlier, runs, sizes, &mut || ())?.contents.contains(&content))
     }
 
     /// An object that `party` asked for, unless it is of the share which that party must not see.
@@ -126,6 +130,12 @@ impl Workspace {
     fn spool(&self) -> Spool {
         Spool::new(&self.folder, self.memory_bytes / 4)
     }
+
+    /// Takes the builder's rows as a run, once they fill their part of the memory.
+    fn relieve(&self, builder: &mut BatchBuilder, runs: &mut Runs) -> io::Result<()> {
+        let held_bytes: usize = builder.held().iter().map(PackedRows::sorting_bytes).sum();
+        if held_bytes > self.memory_bytes / 4 { runs.take(builder.held()) } else { Ok(()) }
+    }
 }
 
 fn read_runs(input: &Input, progress: &dyn Fn(Progress)) -> Result<(Runs, Sizes), Failure> {
@@ -135,8 +145,7 @@ fn read_runs(input: &Input, progress: &dyn Fn(Progress)) -> Result<(Runs, Sizes)
     let mut relief = |builder: &mut BatchBuilder| {
         rows += STRIDE_ROWS;
         progress(Progress::Reading { rows });
-        let held_bytes: usize = builder.held().iter().map(PackedRows::sorting_bytes).sum();
-        if held_bytes > workspace.memory_bytes / 4 { runs.take(builder.held()) } else { Ok(()) }
+        workspace.relieve(builder, &mut runs)
     };
     read_files(schema, files, &mut builder, &mut relief).map_err(refused)?;
     let sizes = builder.sizes().map_err(refused)?;
@@ -146,9 +155,9 @@ fn read_runs(input: &Input, progress: &dyn Fn(Progress)) -> Result<(Runs, Sizes)
 
 impl Chunks {
     fn merge(input: &Input, runs: Runs, sizes: Sizes, step: &mut dyn FnMut()) -> io::Result<Self> {
-        let (schema, mut mac, mut spool) =
-            (&input.schema, content_mac(input, &sizes), input.workspace.spool());
-        let mut table_groups = Vec::new();
+        let (schema, mut spool, mut table_groups) = (&input.schema, input.workspace.spool(), Vec::new());
+        let keys = [&input.profile.key].into_iter().chain(&input.profile.earlier_keys);
+        let mut macs: Vec<_> = keys.map(|key| content_mac(key, input, &sizes)).collect();
         for (number, (table_group, extent)) in schema.table_groups.iter().zip(&sizes.table_groups).enumerate()
         {
             let format = RowFormat::new(&table_group.layout);
@@ -156,15 +165,55 @@ impl Chunks {
             for _ in 0..extent.chunks {
                 let bytes =
                     rows.next_chunk(extent.len)?.iter().map(Plane::as_bytes).collect::<Vec<_>>().concat();
-                mac.update(&bytes);
+                macs.iter_mut().for_each(|mac| _ = mac.update(&bytes));
                 slots.push(spool.put(bytes.into())?);
                 step();
             }
             table_groups
                 .push((ChunkSize { planes: table_group.layout.batch_planes, rows: extent.len }, slots));
         }
-        Ok(Self { spool, table_groups, sizes, content: Digest(mac.finalize().into()) })
+        let contents = macs.iter().map(|mac| Digest(mac.finalize().into())).collect();
+        Ok(Self { spool, table_groups, sizes, contents })
     }
+
+    /// These rows of `schema` as the schema of `earlier` encodes them, or `None` if it has no place for one.
+    fn runs_under(&self, schema: &Schema, earlier: &Input) -> io::Result<Option<(Runs, Sizes)>> {
+        let mut runs = Runs::new(earlier.workspace.spool(), earlier.schema.table_groups.len());
+        let mut builder = BatchBuilder::new(&earlier.schema, earlier.name.hospital);
+        for (number, table) in schema.tables.iter().enumerate() {
+            let (size, slots) = &self.table_groups[table.table_group];
+            let place = earlier.schema.tables.iter().position(|old| old.name == table.name);
+            for slot in slots {
+                let planes: Vec<_> = planes_in(&self.spool.get(slot)?, *size).collect();
+                for row in rows_in(schema, number, &planes) {
+                    let Some(place) = place else { return Ok(None) };
+                    let row = as_row_of(&earlier.schema.tables[place], table, row);
+                    if row.is_none_or(|row| builder.push(place, &row).is_err()) {
+                        return Ok(None);
+                    }
+                }
+                earlier.workspace.relieve(&mut builder, &mut runs)?;
+            }
+        }
+        let Ok(sizes) = builder.sizes() else { return Ok(None) };
+        runs.take(builder.held())?;
+        Ok(Some((runs, sizes)))
+    }
+}
+
+/// A row of `table` with the columns of its `earlier` form, unless it has a value in another.
+fn as_row_of(earlier: &Table, table: &Table, row: Vec<Datum>) -> Option<Vec<Datum>> {
+    let mut values = vec![Datum::Null; earlier.columns.len()];
+    for (column, value) in table.columns.iter().zip(row).filter(|(_, value)| *value != Datum::Null) {
+        values[earlier.column_number(&column.name)?] = value;
+    }
+    Some(values)
+}
+
+/// The planes of a chunk, which lie end to end.
+fn planes_in(bytes: &[u8], size: ChunkSize) -> impl Iterator<Item = Plane> {
+    let plane = move |bytes| Plane::from_bytes(size.rows, bytes).expect("these were a plane's bytes");
+    bytes.chunks(size.rows.div_ceil(8)).map(plane)
 }
 
 /// Two shares are seeds. Share number `written_out` makes the XOR of the three equal `planes`, which lie end to
@@ -177,8 +226,7 @@ fn share_chunk(
 ) -> [Object; 3] {
     let seed = |share| Seed::derive(&random("seed", share));
     let [a, b] = [1, 2].map(|step| seed((written_out + step) % 3).planes());
-    let masked = planes.chunks(size.rows.div_ceil(8)).zip(0..).map(|(bytes, stream)| {
-        let plane = Plane::from_bytes(size.rows, bytes).expect("these were a plane's bytes");
+    let masked = planes_in(planes, size).zip(0..).map(|(plane, stream)| {
         Plane::xor_all(&[&plane, &a.plane(stream, size.rows), &b.plane(stream, size.rows)])
     });
     let masked: Vec<_> = masked.collect();
@@ -191,8 +239,8 @@ fn share_chunk(
 /// The start of the MAC that the planes then go into. They do not depend on the order of the rows or the format
 /// of the files, so neither does it. The name is included, so that equal rows under two names cannot be recognised.
 /// So is the schema, since under another the same planes are other rows.
-fn content_mac(input: &Input, sizes: &Sizes) -> blake3::Hasher {
-    let mut mac = blake3::Hasher::new_keyed(&input.profile.key.secret("trefoil batch content"));
+fn content_mac(key: &PrivateKey, input: &Input, sizes: &Sizes) -> blake3::Hasher {
+    let mut mac = blake3::Hasher::new_keyed(&key.secret("trefoil batch content"));
     mac.update(&encode(&(&input.name, input.schema_id, &sizes.table_rows)));
     mac
 }

@@ -80,6 +80,7 @@ impl Who {
 fn apply(who: Who, key_file: &Path, out: &Path) -> Result<(), Failure> {
     let role = who.role();
     role.check_name()?;
+    files::replaced_toml::<Application>(out)?;
     let key = PrivateKey::generate();
     let application = Application { key: key.public(), role: role.clone() };
     write_new(key_file, &OwnKey { key, role })?;
@@ -99,16 +100,33 @@ fn finish(key: &Path, network: &Path, certificates: &[PathBuf], out: &Path) -> R
             Some(it) if !network.parties[party].has_issued(&it.certificate) => {
                 format!("party {party}'s certificate is not from a root that this network file lists")
             }
-            Some(it) if it.network_version > file.version() => {
-                format!("this network file is out of date: party {party} has version {}", it.network_version)
+            Some(it) if !it.endorsements.iter().any(|word| file.is_endorsed(party, &it.certificate, word)) => {
+                format!("this network file is out of date, or in force nowhere: party {party}'s certificate is for another")
             }
             Some(it) => return Ok(it.certificate.clone()),
         };
         Err(Failure::bad_input(problem))
     };
-    let profile =
-        Profile { role, key, certificates: [from(0)?, from(1)?, from(2)?], network, approvals: Vec::new() };
+    let certificates = [from(0)?, from(1)?, from(2)?];
+    let (approvals, earlier_keys) = Default::default();
+    let mut profile = Profile { role, key, certificates, network, approvals, earlier_keys };
+    if let Some(replaced) = files::replaced_toml(out)? {
+        inherit(&mut profile, replaced).map_err(|why| Failure::bad_input(format!("{} {why}", out.display())))?;
+    }
     // Finds a certificate that is for another key.
     Endpoint::client(&profile)?;
     files::write_toml(out, &profile)
+}
+
+/// A renewal keeps what the client has gathered in the profile that it replaces.
+fn inherit(profile: &mut Profile, replaced: Profile) -> Result<(), &'static str> {
+    if replaced.role != profile.role {
+        return Err("is somebody else's profile, and is left as it is; name another file");
+    }
+    profile.approvals = replaced.approvals;
+    if let Role::Hospital(_) = profile.role {
+        let keys = [replaced.key].into_iter().chain(replaced.earlier_keys);
+        profile.earlier_keys = keys.filter(|key| key.public() != profile.key.public()).collect();
+    }
+    Ok(())
 }

@@ -3,6 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use trefoil_protocol::schema::definition_of;
+use trefoil_schema::Definition;
 use trefoil_wire::{Authority, Network, NetworkFile, Party, PartyEntry, PrivateKey};
 
 use super::agreed_file;
@@ -22,6 +24,8 @@ pub struct Keys {
     pub in_force: Option<NetworkFile>,
     /// No other file is put in force: the drafter may have kept an earlier draft, and have completed it since.
     pub last_signed: Option<Signed>,
+    /// The schema before the last change that was put in force here. The data may still be stored under it.
+    pub schema_before: Option<Definition>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -34,7 +38,7 @@ pub struct EarlierKeys {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Signed {
     version: u32,
-    fingerprint: String,
+    pub fingerprint: String,
 }
 
 impl Signed {
@@ -68,11 +72,13 @@ impl KeysOption {
         }
         if keys.last_signed != named {
             return Err(Failure::bad_input(format!(
-                "{} is neither the network file in force, nor the one that was last signed with these keys",
+                "{} is neither the network file in force, nor the one that was last signed with these keys. \
+                 If they are from a backup, read and accept the file in force with `trefoil network sign` first",
                 path.display()
             )));
         }
-        keys.in_force = Some(file);
+        let before = keys.in_force.replace(file).map(|old| definition_of(old.proposed()));
+        keys.schema_before = before.filter(|it| *it != definition_of(&network)).or(keys.schema_before);
         self.save(&keys)?;
         Ok(network)
     }
@@ -83,11 +89,31 @@ impl Keys {
         self.authority.party()
     }
 
+    /// The highest version that these keys remember. The file last signed may be complete, although no node has it yet.
+    fn newest_version(&self) -> u32 {
+        let in_force = self.in_force.as_ref().map_or(0, NetworkFile::version);
+        self.last_signed.as_ref().map_or(0, |signed| signed.version).max(in_force)
+    }
+
+    /// Whether these keys have signed `file` since they were copied: it is complete, and newer than all that they remember.
+    pub fn have_forgotten(&self, file: &NetworkFile) -> bool {
+        let own = file.entry(self.party()).info;
+        file.agreed().is_ok()
+            && file.version() > self.newest_version()
+            && (&own.root, own.signing_key) == (&self.entry.info.root, self.entry.info.signing_key)
+    }
+
+    /// Goes on from a file that they [`Keys::have_forgotten`].
+    pub fn recall(&mut self, file: &NetworkFile) {
+        self.entry = file.entry(self.party());
+        self.earlier.take_if(|_| self.entry.info.earlier_roots.is_empty());
+        (self.in_force, self.schema_before) = (None, None);
+    }
+
     /// Checks that the file is next in turn, so that the drafter can neither go back nor use all numbers up.
     pub fn check_version(&self, file: &NetworkFile) -> Result<(), Failure> {
         let in_force = self.in_force.as_ref().map_or(0, NetworkFile::version);
-        // The file last signed may be complete, although no node has been given it yet.
-        let newest = self.last_signed.as_ref().map_or(0, |signed| signed.version).max(in_force);
+        let newest = self.newest_version();
         // A party that has lost its keys knows no number, and the other two see to it.
         let has_lost_keys = in_force == 0 && !self.entry.info.earlier_signing_keys.is_empty();
         if has_lost_keys || (in_force < file.version() && file.version() <= newest.saturating_add(1)) {

@@ -9,14 +9,16 @@ mod review;
 
 use std::path::Path;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use trefoil_wire::{NetworkFile, Party, PublicKey, Role};
+use trefoil_wire::{NetworkFile, Party, PublicKey, Role, Signature};
 
 use crate::failure::{Blame, Failure};
 use crate::files;
 
 /// What a client sends to each party. It is public.
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Application {
     key: PublicKey,
     role: Role,
@@ -26,9 +28,10 @@ struct Application {
 #[derive(Serialize, Deserialize)]
 struct Certified {
     party: Party,
-    /// The version of the network file that is in force there. The client takes no older one.
-    network_version: u32,
     certificate: String,
+    /// The network files that the client may take: the one in force at that party, and the last that it has signed.
+    #[serde(default)]
+    endorsements: Vec<Signature>,
 }
 
 /// A network file that all three parties have signed.
@@ -40,7 +43,7 @@ fn agreed_file(path: &Path) -> Result<NetworkFile, Failure> {
 }
 
 /// Writes a file that holds a key, and never over another.
-fn write_new(path: &Path, value: &impl Serialize) -> Result<(), Failure> {
+fn write_new<T: Serialize + DeserializeOwned>(path: &Path, value: &T) -> Result<(), Failure> {
     if path.exists() {
         return Err(Failure::bad_input(format!("{} exists, and its key would be lost", path.display())));
     }

@@ -4,7 +4,7 @@ use std::num::{NonZeroU16, NonZeroU32};
 use std::path::PathBuf;
 
 use similar::ChangeTag;
-use trefoil_protocol::schema::schema_changes;
+use trefoil_protocol::schema::{definition_of, schema_changes};
 use trefoil_schema::Schema;
 use trefoil_wire::{Links, Network, NetworkFile, PARTIES, PartyEntry, PartyInfo};
 
@@ -14,6 +14,9 @@ use super::{agreed_file, review};
 use crate::failure::{Blame, Failure};
 use crate::files;
 use crate::tune::Proposal;
+
+/// Only the coordinators know which schema the data is stored under, and they never drop what it holds.
+const CALLED_OFF: &str = "the last change of the schema is called off. If the data has followed it already, it stays in force";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -91,17 +94,25 @@ pub fn run(command: Command) -> Result<(), Failure> {
 fn sign(Sign { keys: keys_file, confirm, accept, holds_no_data, file: path }: Sign) -> Result<(), Failure> {
     let (mut keys, mut file) = (keys_file.load()?, files::read_toml::<NetworkFile>(&path)?);
     file.check_entries().or_bad_input(path.display())?;
-    if file.entry(keys.party()).fingerprint() != keys.entry.fingerprint() {
+    if keys.have_forgotten(&file) {
+        eprintln!("These keys have signed this file, and do not remember it. Ask the other two if it is the one in force.");
+        keys.recall(&file);
+    } else if file.entry(keys.party()).fingerprint() != keys.entry.fingerprint() {
         let party = keys.party();
         return Err(Failure::bad_input(format!(
             "party {party}'s entry in that file is not the newest of these keys"
         )));
+    } else {
+        keys.check_version(&file)?;
     }
-    keys.check_version(&file)?;
     let old = keys.in_force.as_ref();
     review::print(old, &file);
     let stored_under = old.filter(|_| !holds_no_data).map(NetworkFile::proposed);
-    for change in schema_changes(stored_under, file.proposed()).or_bad_input(path.display())? {
+    let changes = match schema_changes(stored_under, file.proposed()) {
+        Err(_) if keys.schema_before == Some(definition_of(file.proposed())) => vec![CALLED_OFF.to_owned()],
+        changes => changes.or_bad_input(path.display())?.iter().map(ToString::to_string).collect(),
+    };
+    for change in changes {
         review::print_line(ChangeTag::Insert, &format!("change       {change}"));
     }
     check_other_entries(&keys, &file, &confirm)?;

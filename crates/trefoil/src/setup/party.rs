@@ -6,18 +6,19 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use trefoil_node::{Config, CoordinatorConfig, Duty, Quota, WorkerConfig};
+use trefoil_node::{Config, CoordinatorConfig, Duty, Quota, Retention, WorkerConfig};
 use trefoil_wire::{
     Authority, Credential, IpNet, PartyEntry, PartyInfo, Peer, PrivateKey, PublicKey, Revocation,
     RevocationFile, Role,
 };
 
 use super::enrol::Who;
-use super::keys::{EarlierKeys, Keys, KeysOption};
+use super::keys::{EarlierKeys, Keys, KeysOption, Signed};
 use super::{Application, Certified, review, write_new};
 use crate::failure::{Blame, Failure};
 use crate::files;
 
+const QUERIES_PER_DAY: usize = 500;
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(clap::Subcommand)]
@@ -128,9 +129,9 @@ pub struct Coordinator {
     /// The party's catalog: a folder, or the URLs of etcd's members with commas between them
     #[arg(long, value_name = "LOCATION")]
     catalog: String,
-    /// Each researcher's quota
-    #[arg(long, value_name = "N", default_value_t = 500)]
-    queries_per_day: usize,
+    /// Each researcher's quota [default: as in the file that is replaced, or 500]
+    #[arg(long, value_name = "N")]
+    queries_per_day: Option<usize>,
 }
 
 #[derive(clap::Args)]
@@ -203,6 +204,7 @@ impl Keys {
 
 impl NewEntry {
     fn change(&self, change: impl FnOnce(&mut PartyInfo)) -> Result<(), Failure> {
+        files::replaced_toml::<PartyEntry>(&self.out)?;
         let mut keys = self.keys.load()?;
         keys.entry = keys.entry.changed(&keys.authority, change);
         keys.earlier.take_if(|_| keys.entry.info.earlier_roots.is_empty());
@@ -225,7 +227,8 @@ pub fn run(command: Command) -> Result<(), Failure> {
     match command {
         Command::Init(arguments) => init(arguments),
         Command::Coordinator(Coordinator { node, name, listen, catalog, queries_per_day }) => {
-            let quota = Quota { queries_per_day: Some(queries_per_day), ..Quota::default() };
+            let (mut quota, retention) = limits_in(&node.issue.out)?;
+            quota.queries_per_day = queries_per_day.or(quota.queries_per_day);
             let signing_key = node.issue.load_keys()?.signing_key;
             let duty = Duty::Coordinator(CoordinatorConfig {
                 name,
@@ -233,7 +236,7 @@ pub fn run(command: Command) -> Result<(), Failure> {
                 catalog,
                 signing_key,
                 quota,
-                retention: Default::default(),
+                retention,
             });
             configure(node, Role::Coordinator, duty)
         }
@@ -257,7 +260,16 @@ pub fn run(command: Command) -> Result<(), Failure> {
     }
 }
 
+/// A renewal keeps the limits that were set in the file which it replaces.
+fn limits_in(path: &Path) -> Result<(Quota, Retention), Failure> {
+    Ok(match files::replaced_toml(path)? {
+        Some(Config { duty: Duty::Coordinator(old), .. }) => (old.quota, old.retention),
+        _ => (Quota { queries_per_day: Some(QUERIES_PER_DAY), ..Quota::default() }, Retention::default()),
+    })
+}
+
 fn init(Init { party, addresses, replaces, lost_from, entry: new }: Init) -> Result<(), Failure> {
+    files::replaced_toml::<PartyEntry>(&new.out)?;
     let (party, signing_key) = (usize::from(party), PrivateKey::generate());
     let authority = Authority::generate(party);
     let mut info = PartyInfo::new(authority.root()?, signing_key.public(), addresses.coordinators);
@@ -272,14 +284,7 @@ fn init(Init { party, addresses, replaces, lost_from, entry: new }: Init) -> Res
             let entry =
                 PartyEntry::new(&authority, info).succeeding(&authority, &old.authority, old.entry.info.root);
             let earlier = Some(EarlierKeys { signing_key: old.signing_key, authority: old.authority });
-            Keys {
-                signing_key,
-                authority,
-                earlier,
-                entry,
-                in_force: old.in_force,
-                last_signed: old.last_signed,
-            }
+            Keys { signing_key, authority, earlier, entry, ..old }
         }
         None => {
             // Anybody can make a file that vouches for itself, so it is not taken to be in force. The other parties
@@ -288,7 +293,8 @@ fn init(Init { party, addresses, replaces, lost_from, entry: new }: Init) -> Res
                 info.earlier_signing_keys = super::agreed_file(&path)?.entry(party).info.signing_keys().0;
             }
             let entry = PartyEntry::new(&authority, info);
-            Keys { signing_key, authority, earlier: None, entry, in_force: None, last_signed: None }
+            let (earlier, in_force, last_signed, schema_before) = Default::default();
+            Keys { signing_key, authority, earlier, entry, in_force, last_signed, schema_before }
         }
     };
     write_new(&new.keys.path, &keys)?;
@@ -306,6 +312,10 @@ fn retire(info: &mut PartyInfo, last_snapshot: u64) {
 }
 
 fn configure(Node { issue, network, store, revoked }: Node, role: Role, duty: Duty) -> Result<(), Failure> {
+    let is_coordinator = |duty: &Duty| matches!(duty, Duty::Coordinator(_));
+    if files::replaced_toml::<Config>(&issue.out)?.is_some_and(|old| is_coordinator(&old.duty) != is_coordinator(&duty)) {
+        return Err(Failure::bad_input(format!("{} has the settings of another kind of node", issue.out.display())));
+    }
     let (network, keys, key) =
         (issue.keys.put_in_force(&network)?, issue.load_keys()?, PrivateKey::generate());
     let credential = Credential { certificate: keys.certify(role, key.public(), issue.days)?, key };
@@ -323,22 +333,29 @@ fn certify(Certify { issue, who, application }: Certify) -> Result<(), Failure> 
             application.display()
         )));
     }
-    let network_version = keys.in_force.as_ref().map_or(0, |file| file.version());
     let certificate = keys.certify(role, key, issue.days)?;
-    files::write_toml(&issue.out, &Certified { party: keys.party(), network_version, certificate })
+    let current = keys.in_force.iter().map(Signed::of).chain(keys.last_signed.clone());
+    let endorsements = current.map(|file| keys.authority.endorse(&file.fingerprint, &certificate)).collect();
+    files::write_toml(&issue.out, &Certified { party: keys.party(), certificate, endorsements })
 }
 
 /// While a root is being replaced, some clients know only the old one and some only the new, so both sign.
+/// The party's own list gets the bare key too, which outlasts both roots.
 fn revoke(keys: &Keys, list: &Path, key: PublicKey) -> Result<(), Failure> {
     let roots = [&keys.authority].into_iter().chain(keys.earlier.iter().map(|earlier| &earlier.authority));
     let lines = roots.map(|root| Revocation::new(root, key).to_string()).collect::<Vec<_>>().join("\n");
+    if list.exists() {
+        RevocationFile::read(list)?;
+    }
     let append = || {
         let mut file = OpenOptions::new().create(true).append(true).open(list)?;
         // In one write, so that no node reads half a line.
-        file.write_all(format!("\n{lines}\n").as_bytes()).and_then(|()| file.sync_all())
+        file.write_all(format!("\n{}\n{lines}\n", String::from(key)).as_bytes()).and_then(|()| file.sync_all())
     };
     append().or_bad_input(list.display())?;
-    let count = RevocationFile::read(list)?.keys.len();
+    let file = RevocationFile::read(list)?;
+    file.faults.iter().for_each(|fault| eprintln!("In {}, {fault}.", list.display()));
+    let count = file.key_count();
     eprintln!("{} lists {count} keys. Copy it to each of the party's nodes.", list.display());
     eprintln!("If the key was a node's, also send the other two operators this, for their own lists:");
     println!("{lines}");

@@ -45,6 +45,9 @@ fn within(party: usize, status: &Status) -> Vec<String> {
     if status.workers.is_empty() {
         found.push(format!("Party {party} has no worker."));
     }
+    for fault in &status.revocation_faults {
+        found.push(format!("In party {party}'s list of revoked keys, {fault}."));
+    }
     for address in &status.lost_workers {
         found.push(format!("Party {party}'s worker {address} has died, or has no link to its coordinator."));
     }

@@ -1,0 +1,77 @@
+//! What a hospital is told when the three parties do not say the same.
+//!
+//! A refusal says that nothing has changed, and a hospital may then send its rows under another name. A corrupt party
+//! can refuse a batch and merge it all the same, so once a change has been asked for, a refusal takes two parties.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, timeout_at};
+use trefoil_store::BatchName;
+use trefoil_store::upload::Failure;
+use trefoil_wire::PARTIES;
+
+use super::Listed;
+
+/// How long after one party's refusal a second is waited for. Honest parties refuse for the same reason.
+const SECOND_REFUSAL_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_BATCHES_NAMED: usize = 100;
+
+/// The three parties' answers, in their order.
+pub(super) async fn of<T>(calls: [impl Future<Output = Result<T, Failure>>; PARTIES]) -> Result<Vec<T>, Failure> {
+    let numbered = calls.into_iter().enumerate().map(|(party, call)| async move { (party, call.await) });
+    let (mut calls, mut answers) = (numbered.collect::<FuturesUnordered<_>>(), Vec::new());
+    while let Some((party, ending)) = calls.next().await {
+        match ending {
+            Ok(answer) => answers.push((party, answer)),
+            Err(Failure::Refused(why)) => return Err(seconded(why, calls.map(|(_, ending)| ending.err())).await),
+            Err(failure) => return Err(failure),
+        }
+    }
+    answers.sort_by_key(|(party, _)| *party);
+    Ok(answers.into_iter().map(|(_, answer)| answer).collect())
+}
+
+/// What one party's refusal comes to, given how the `others` end.
+async fn seconded(why: String, mut others: impl futures::Stream<Item = Option<Failure>> + Unpin) -> Failure {
+    let deadline = Instant::now() + SECOND_REFUSAL_TIMEOUT;
+    while let Ok(Some(ending)) = timeout_at(deadline, others.next()).await {
+        match ending {
+            // One of the two is honest, and it is not known which.
+            Some(Failure::Refused(second)) => return Failure::Refused(format!("{why}; {second}")),
+            Some(tampered @ Failure::Tampered(_)) => return tampered,
+            _ => {}
+        }
+    }
+    Failure::Unavailable(format!(
+        "one party alone refuses, so the change may be made all the same. Run the same command again, and keep the \
+         batch's name, whatever that party says. It says: {why:?}"
+    ))
+}
+
+/// A failure before anything was asked for. An earlier try may have gone through, whatever the party says.
+pub(super) fn turned_away(failure: Failure) -> Failure {
+    match failure {
+        Failure::Refused(why) => Failure::Refused(format!("{why}. Nothing was sent; keep the batch's name")),
+        other => other,
+    }
+}
+
+/// Says who lists each of the batches on which the parties differ.
+pub(super) fn disagreement(names: &[BatchName], listed: &Listed) -> Failure {
+    let said = |name: &BatchName, party| match listed.get(name).and_then(|receipts| receipts.get(&party)) {
+        Some(signed) if signed.receipt.fate.withdrawn.is_some() => format!("party {party} lists it as withdrawn"),
+        Some(signed) => format!("party {party} lists it since snapshot {}", signed.receipt.fate.added.number),
+        None => format!("party {party} does not list it"),
+    };
+    // An honest party's batches come first, so that invented ones cannot crowd them out.
+    let mut names: Vec<_> = names.iter().collect();
+    names.sort_by_key(|name| listed.get(name).is_none_or(|receipts| receipts.len() < 2));
+    let line = |name: &&BatchName| format!("\n{:?}: {}", name.name, [0, 1, 2].map(|it| said(name, it)).join(", "));
+    Failure::Unavailable(format!(
+        "the parties differ on {} of the batches. If that lasts, tell the three operators.{}",
+        names.len(),
+        names.iter().take(MAX_BATCHES_NAMED).map(line).collect::<String>()
+    ))
+}
