@@ -69,6 +69,11 @@ impl Forecast {
 
 /// Asks the parties for the newest manifest, and plans `sql` for them.
 pub async fn run(profile: &Profile, sql: &str) -> Result<Forecast, QueryError> {
+    run_on(profile, sql, None).await
+}
+
+/// As [`run`], for the snapshot with this number if there is one.
+pub async fn run_on(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result<Forecast, QueryError> {
     let endpoint = &Endpoint::client(profile).map_err(Failure::from)?;
     let ask = |party| async move {
         let status = Status::ask(endpoint, party, STATUS_TIMEOUT).await;
@@ -78,7 +83,7 @@ pub async fn run(profile: &Profile, sql: &str) -> Result<Forecast, QueryError> {
     let cores_of =
         |status: &Status| status.workers.iter().map(|worker| worker.cores).fold(0, usize::saturating_add);
     let cores = statuses.iter().map(cores_of).min().unwrap_or(0);
-    let (Description { snapshot, sizes, .. }, schema) = SchemaClient::new(endpoint).newest().await?;
+    let (Description { snapshot, sizes, .. }, schema) = SchemaClient::new(endpoint).snapshot(pinned).await?;
     let researcher = if let Role::Researcher(name) = &profile.role { name.as_str() } else { "" };
     let permit = Basis::of(profile, sql).permit(&profile.network.policy, researcher, sql)?;
     let (sql, links) = (sql.to_owned(), profile.network.links);

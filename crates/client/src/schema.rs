@@ -37,7 +37,12 @@ impl SchemaClient {
 
     /// The newest snapshot's description, and its schema.
     pub async fn newest(&self) -> Result<(Description, RecordedSchema), Failure> {
-        persist(|| self.try_newest()).await
+        self.snapshot(None).await
+    }
+
+    /// The description and the schema of the snapshot with this number, or of the newest.
+    pub async fn snapshot(&self, number: Option<u64>) -> Result<(Description, RecordedSchema), Failure> {
+        persist(|| self.try_snapshot(number.map_or(Request::Newest, Request::Snapshot))).await
     }
 
     /// The schema with this name, which some snapshot has had.
@@ -45,13 +50,13 @@ impl SchemaClient {
         persist(|| self.try_record(id, &[0, 1, 2])).await
     }
 
-    async fn try_newest(&self) -> Result<(Description, RecordedSchema), Failure> {
-        let ask = async |party| (party, self.call(party, Request::Newest, CALL_TIMEOUT).await);
+    async fn try_snapshot(&self, request: Request) -> Result<(Description, RecordedSchema), Failure> {
+        let ask = async |party| (party, self.call(party, request, CALL_TIMEOUT).await);
         let mut replies: FuturesUnordered<_> = (0..PARTIES).map(ask).collect();
         let (mut heard, mut failures) = (Vec::<(Party, Description)>::new(), Vec::new());
         while let Some((party, reply)) = replies.next().await {
             match reply {
-                Ok(Reply::Newest(said)) => match heard.iter().find(|(_, earlier)| *earlier == said) {
+                Ok(Reply::Snapshot(said)) => match heard.iter().find(|(_, earlier)| *earlier == said) {
                     Some(&(other, _)) => {
                         drop(replies);
                         let schema = self.try_record(said.schema, &[other, party]).await?;
@@ -121,7 +126,8 @@ pub fn of_profile(profile: &Profile) -> Result<Schema, Failure> {
 pub async fn in_force_or_of_profile(profile: &Profile) -> Result<(Schema, Option<Failure>), Failure> {
     let client = SchemaClient::new(&Endpoint::client(profile)?);
     let late = Failure::Unavailable("no two parties answered in time".into());
-    match tokio::time::timeout(SHORT_TIMEOUT, client.try_newest()).await.unwrap_or(Err(late)) {
+    match tokio::time::timeout(SHORT_TIMEOUT, client.try_snapshot(Request::Newest)).await.unwrap_or(Err(late))
+    {
         Ok((_, recorded)) => Ok((Arc::unwrap_or_clone(recorded.version.schema), None)),
         Err(failure) => Ok((of_profile(profile)?, Some(failure))),
     }

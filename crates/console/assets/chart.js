@@ -102,6 +102,8 @@ export function drawChart(columns, rows, axes) {
     return svg("text", { x: xOf(place), y: HEIGHT - 8, "text-anchor": "middle" }, words);
   };
   const title = `${columns[axes.y].name} by ${columns[axes.x].name}`;
+  const undrawn = rows.length - points.length;
+  const note = undrawn > 0 && svg("text", { x: PLOT.right, y: 26, "text-anchor": "end", opacity: 0.6 }, `${undrawn} masked or NULL, and not drawn`);
   const marks = isLine ? lines(points, names, xOf, yOf) : bars(points, names, slot, xOf, yOf);
-  return canvas(title, HEIGHT, levels.map(level), places.map(label), legend(names, title), marks);
+  return canvas(title, HEIGHT, levels.map(level), places.map(label), legend(names, title), marks, note);
 }

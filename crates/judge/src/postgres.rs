@@ -26,6 +26,7 @@ const MEDIAN: &str = "CREATE SCHEMA extra; SET search_path = public, extra;
 /// A connection to this process's server, with a database of its own.
 pub struct Postgres {
     client: Client,
+    address: String,
 }
 
 impl Postgres {
@@ -38,7 +39,15 @@ impl Postgres {
         server.connect("postgres")?.batch_execute(&format!("CREATE DATABASE {database}"))?;
         let mut client = server.connect(&database)?;
         client.batch_execute(MEDIAN)?;
-        Ok(Postgres { client })
+        Ok(Postgres {
+            client,
+            address: format!("host={} user=judge dbname={database}", server.folder.display()),
+        })
+    }
+
+    /// How libpq reaches this connection's database.
+    pub fn address(&self) -> &str {
+        &self.address
     }
 
     /// Replaces all tables with those that `sql` makes.

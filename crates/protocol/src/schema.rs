@@ -26,17 +26,19 @@ pub fn schema_changes(old: Option<&Network>, new: &Network) -> Result<Vec<Change
 /// From anyone who is enrolled. All that it asks for is public.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// Asks for [`Reply::Newest`].
+    /// Asks for the description of the newest snapshot.
     Newest,
     /// Asks for the record of a schema that some snapshot has had.
     Record(SchemaId),
+    /// Asks for the description of the snapshot with this number.
+    Snapshot(u64),
 }
 
 /// From a coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
-    /// The party's newest snapshot.
-    Newest(Description),
+    /// The snapshot that was asked for.
+    Snapshot(Description),
     /// The record that was asked for. The client checks it against its digest.
     Record(Bytes),
 }

@@ -22,6 +22,9 @@ pub const IO_ERROR: &str = "58030";
 /// Tampering was detected.
 pub const DATA_CORRUPTED: &str = "XX001";
 
+/// PostgreSQL's words, on which drivers prepare the statement anew.
+pub const CHANGED_RESULT_TYPE: &str = "cached plan must not change result type";
+
 /// A statement's failure.
 #[derive(Debug)]
 pub struct Error {
@@ -66,6 +69,7 @@ impl Error {
     pub(crate) fn into_info(self) -> Box<ErrorInfo> {
         let mut info = ErrorInfo::new("ERROR".into(), self.code.into(), self.message);
         (info.position, info.hint) = (self.position.map(|position| position.to_string()), self.hint);
+        info.routine = (info.message == CHANGED_RESULT_TYPE).then(|| "RevalidateCachedQuery".to_owned());
         Box::new(info)
     }
 }

@@ -1,7 +1,7 @@
 //! The session, as `pgwire` wants to see it.
 
 use std::fmt::Debug;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -12,22 +12,30 @@ use pgwire::api::auth::{AuthSource, DefaultServerParameterProvider, LoginInfo, P
 use pgwire::api::cancel::{CancelHandler, DefaultCancelHandler};
 use pgwire::api::portal::{Format, Portal};
 use pgwire::api::query::{ExtendedQueryHandler, SimpleQueryHandler};
-use pgwire::api::results::{DescribePortalResponse, FieldFormat, FieldInfo, Response, Tag};
-use pgwire::api::stmt::QueryParser;
+use pgwire::api::results::{
+    DescribePortalResponse, DescribeStatementResponse, FieldFormat, FieldInfo, Response, Tag,
+};
+use pgwire::api::stmt::{QueryParser, StoredStatement};
+use pgwire::api::store::PortalStore;
 use pgwire::api::{
-    ClientInfo, ConnectionManager, ErrorHandler, PgWireConnectionState, PgWireServerHandlers, Type,
+    ClientInfo, ClientPortalStore, ConnectionManager, ErrorHandler, PgWireConnectionState,
+    PgWireServerHandlers, Type,
 };
 use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
-use pgwire::messages::PgWireBackendMessage as Message;
+use pgwire::messages::extendedquery::Execute;
+use pgwire::messages::{PgWireBackendMessage as Message, PgWireFrontendMessage};
 use trefoil_client::query::Progress;
+use trefoil_operators::{Heading, Rows};
 
 use crate::catalog::SERVER_VERSION;
-use crate::error::{BAD_QUERY, Error, LOGIN_REFUSED};
+use crate::error::{BAD_QUERY, DATA_EXCEPTION, Error, LOGIN_REFUSED};
 use crate::session::{Outcome, Session};
 use crate::text::Text;
 use crate::values;
 
 const NOTICE_EVERY: Duration = Duration::from_secs(5);
+/// `pgwire` reserves room for all the rows that a client allows. A larger limit is beyond any answer's size.
+const MAX_ROW_LIMIT: i32 = 1 << 25;
 
 /// The password, salted as SCRAM needs it.
 pub struct Secret {
@@ -76,7 +84,8 @@ impl PgWireServerHandlers for Handlers {
         (parameters.server_version, parameters.is_superuser) = (SERVER_VERSION.to_owned(), false);
         let handler =
             SASLAuthStartupHandler::new(Arc::new(parameters)).with_scram(ScramAuth::new(self.secret.clone()));
-        Arc::new(handler.with_connection_manager(self.connections.clone()))
+        let login = handler.with_connection_manager(self.connections.clone());
+        Arc::new(Startup { session: self.session.clone(), login })
     }
 
     fn error_handler(&self) -> Arc<impl ErrorHandler> {
@@ -86,6 +95,27 @@ impl PgWireServerHandlers for Handlers {
     /// A cancel drops the query's future, and that cancels it on the cluster.
     fn cancel_handler(&self) -> Arc<impl CancelHandler> {
         Arc::new(DefaultCancelHandler::new(self.connections.clone()))
+    }
+}
+
+/// Takes the settings with which a client connects, or refuses it, and then leaves it to the login.
+struct Startup<L> {
+    session: Arc<Session>,
+    login: L,
+}
+
+#[async_trait]
+impl<L: StartupHandler> StartupHandler for Startup<L> {
+    async fn on_startup<C>(&self, client: &mut C, message: PgWireFrontendMessage) -> PgWireResult<()>
+    where
+        C: ClientInfo + Sink<Message> + Unpin + Send + Sync,
+        C::Error: Debug,
+        PgWireError: From<C::Error>,
+    {
+        if let PgWireFrontendMessage::Startup(startup) = &message {
+            self.session.start(&startup.parameters)?;
+        }
+        self.login.on_startup(client, message).await
     }
 }
 
@@ -108,12 +138,23 @@ fn notice(text: String) -> Message {
     Message::NoticeResponse(ErrorInfo::new("NOTICE".into(), "00000".into(), text).into())
 }
 
-/// Runs one statement, and tells the client now and then how far it is.
+/// `pgwire` puts U+FFFD in the place of bytes that are not UTF-8, and the query would then ask for another text.
+fn text_of(sql: &str) -> Result<Text<'_>, Error> {
+    if sql.contains(char::REPLACEMENT_CHARACTER) {
+        let why =
+            "the statement is not UTF-8, or has the character U+FFFD, which can be sent only as a parameter";
+        return Err(Error::new(DATA_EXCEPTION, why));
+    }
+    Text::new(sql)
+}
+
+/// Runs one statement, and tells the client now and then how far it is. It may have been `described` before.
 async fn respond(
     session: &Session,
     client: &mut (impl Sink<Message> + Unpin),
     sql: &str,
     format: &Format,
+    described: Option<&Vec<Heading>>,
 ) -> Result<Response, Error> {
     let (report, progress) = tokio::sync::watch::channel(Progress::default());
     let mut running = std::pin::pin!(session.execute(sql, move |now| _ = report.send(now)));
@@ -136,7 +177,10 @@ async fn respond(
         return Ok(Response::EmptyQuery);
     }
     Ok(match outcome {
-        Outcome::Rows(rows) => Response::Query(values::response(rows, format)),
+        Outcome::Rows(rows) => match described {
+            Some(columns) => Response::Query(values::response(values::as_described(rows, columns)?, format)),
+            None => Response::Query(values::response(rows, format)),
+        },
         Outcome::Done(tag) => Response::Execution(Tag::new(tag)),
         Outcome::Began => Response::TransactionStart(Tag::new("BEGIN")),
         Outcome::Ended(tag) => Response::TransactionEnd(Tag::new(tag)),
@@ -150,8 +194,8 @@ impl SimpleQueryHandler for Session {
         C: Sink<Message> + Unpin + Send,
     {
         let mut responses = Vec::new();
-        for statement in Text::new(query)?.statements().collect::<Vec<_>>() {
-            match respond(self, client, statement, &Format::UnifiedText).await {
+        for statement in text_of(query)?.statements().collect::<Vec<_>>() {
+            match respond(self, client, statement, &Format::UnifiedText, None).await {
                 Ok(response) => responses.push(response),
                 Err(error) => {
                     responses.push(Response::Error(error.into_info()));
@@ -172,9 +216,18 @@ struct Prepared {
     sql: String,
     /// One for each parameter, if the client gave it.
     types: Vec<Option<Type>>,
+    /// What the client was first told of its columns. It need not ask again, so every execution keeps to that.
+    described: Arc<OnceLock<Vec<Heading>>>,
 }
 
 impl Prepared {
+    /// Its columns, if `sql`, which is it with some parameters, can still be sent as those.
+    async fn describe(&self, session: &Session, sql: &str) -> Result<Vec<Heading>, Error> {
+        let columns = session.describe(sql).await?;
+        let described = self.described.get_or_init(|| columns.clone());
+        Ok(values::as_described(Rows { columns, rows: Vec::new(), suppression: None }, described)?.columns)
+    }
+
     fn bound<'a>(&self, value: impl Fn(usize) -> (FieldFormat, Option<&'a [u8]>)) -> Result<String, Error> {
         let literal = |(index, ty): (usize, &Option<Type>)| {
             let (format, bytes) = value(index);
@@ -206,11 +259,11 @@ impl QueryParser for Extended {
     where
         C: ClientInfo + Unpin + Send + Sync,
     {
-        let text = Text::new(sql)?;
+        let text = text_of(sql)?;
         let types = (0..text.parameters()).map(|index| types.get(index).cloned().flatten()).collect();
         match text.statements().collect::<Vec<_>>()[..] {
             [] => Ok(None),
-            [sql] => Ok(Some(Prepared { sql: sql.to_owned(), types })),
+            [sql] => Ok(Some(Prepared { sql: sql.to_owned(), types, described: Arc::default() })),
             _ => Err(Error::new(BAD_QUERY, "a prepared statement holds one command").into()),
         }
     }
@@ -219,13 +272,9 @@ impl QueryParser for Extended {
         Ok(prepared.types.iter().map(|ty| ty.clone().unwrap_or(Type::UNKNOWN)).collect())
     }
 
-    fn get_result_schema(
-        &self,
-        prepared: &Prepared,
-        format: Option<&Format>,
-    ) -> PgWireResult<Vec<FieldInfo>> {
-        let with_nulls = prepared.bound(|_| (FieldFormat::Text, None))?;
-        Ok(values::fields(&self.0.describe(&with_nulls)?, format.unwrap_or(&Format::UnifiedText)))
+    /// It is never called: a description has to ask the parties, and `do_describe_statement` can wait for them.
+    fn get_result_schema(&self, _: &Prepared, _: Option<&Format>) -> PgWireResult<Vec<FieldInfo>> {
+        Err(Error::new(BAD_QUERY, "this statement cannot be described").into())
     }
 }
 
@@ -238,6 +287,36 @@ impl ExtendedQueryHandler for Extended {
         Arc::new(self.clone())
     }
 
+    async fn on_execute<C>(&self, client: &mut C, mut message: Execute) -> PgWireResult<()>
+    where
+        C: ClientInfo + ClientPortalStore + Sink<Message> + Unpin + Send + Sync,
+        C::PortalStore: PortalStore<Statement = Prepared>,
+        C::Error: Debug,
+        PgWireError: From<C::Error>,
+    {
+        if !(1..=MAX_ROW_LIMIT).contains(&message.max_rows) {
+            message.max_rows = 0;
+        }
+        self._on_execute(client, message).await
+    }
+
+    async fn do_describe_statement<C>(
+        &self,
+        _: &mut C,
+        stored: &StoredStatement<Prepared>,
+    ) -> PgWireResult<DescribeStatementResponse>
+    where
+        C: Send,
+    {
+        let prepared = &stored.statement;
+        let columns = prepared.describe(&self.0, &prepared.bound(|_| (FieldFormat::Text, None))?).await?;
+        let mut types = self.get_parameter_types(prepared)?;
+        types.extend(
+            stored.parameter_types.iter().skip(types.len()).map(|ty| ty.clone().unwrap_or(Type::UNKNOWN)),
+        );
+        Ok(DescribeStatementResponse::new(types, values::fields(&columns, &Format::UnifiedText)))
+    }
+
     async fn do_describe_portal<C>(
         &self,
         _: &mut C,
@@ -246,7 +325,7 @@ impl ExtendedQueryHandler for Extended {
     where
         C: Send,
     {
-        let columns = self.0.describe(&bound(portal)?)?;
+        let columns = portal.statement.statement.describe(&self.0, &bound(portal)?).await?;
         Ok(DescribePortalResponse::new(values::fields(&columns, &portal.result_column_format)))
     }
 
@@ -254,7 +333,8 @@ impl ExtendedQueryHandler for Extended {
     where
         C: Sink<Message> + Unpin + Send,
     {
-        respond(&self.0, client, &bound(portal)?, &portal.result_column_format)
+        let described = portal.statement.statement.described.get();
+        respond(&self.0, client, &bound(portal)?, &portal.result_column_format, described)
             .await
             .map_err(PgWireError::from)
     }

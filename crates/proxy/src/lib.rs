@@ -2,13 +2,14 @@
 //!
 //! Results exist in the clear only where the client puts them together, so this runs beside the
 //! researcher's tools, listens on loopback alone, and asks for a password. Queries on the network's
-//! tables go to the three parties. Questions about the schema are answered here, from the profile.
+//! tables go to the three parties. Questions about the schema are answered here.
 //! A [`Session`] knows nothing of the wire, and serves `trefoil shell` too.
 
 mod catalog;
 mod error;
 mod handlers;
 mod session;
+mod settings;
 mod text;
 mod values;
 mod views;

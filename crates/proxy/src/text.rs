@@ -70,6 +70,29 @@ impl<'a> Text<'a> {
         self.tokens.get(index).map_or("", |(_, place)| &self.text[place.start..])
     }
 
+    /// The words, numbers and strings from token number `index` on, with their commas and without their quotes.
+    /// `None` if there is none, or anything else.
+    pub(crate) fn list_from(&self, index: usize) -> Option<String> {
+        let item = |tokens: &[(Token, Range<usize>)]| match tokens {
+            [(Token::Word(word), _)] if word.quote_style.is_none() => Some(word.value.to_lowercase()),
+            [(Token::Word(word), _)] => Some(word.value.clone()),
+            [(Token::Number(text, _) | Token::SingleQuotedString(text), _)] => Some(text.clone()),
+            [(Token::Minus, _), (Token::Number(text, _), _)] => Some(format!("-{text}")),
+            _ => None,
+        };
+        let items = self.tokens.get(index..)?.split(|(token, _)| *token == Token::Comma);
+        Some(items.map(item).collect::<Option<Vec<_>>>()?.join(", "))
+    }
+
+    /// Whether its meaning depends on which columns a table has, and in what order: by `*` or `NATURAL`.
+    pub(crate) fn takes_all_columns(&self) -> bool {
+        let is_wildcard = |at: usize| {
+            self.tokens[at].0 == Token::Mul
+                && (self.word(at + 1) == "from" || matches!(self.tokens.get(at + 1), Some((Token::Comma, _))))
+        };
+        (0..self.tokens.len()).any(|at| is_wildcard(at) || self.word(at) == "natural")
+    }
+
     /// The highest `n` of any `$n`.
     pub fn parameters(&self) -> usize {
         self.placeholders().map(|(number, _)| number).max().unwrap_or(0)

@@ -11,7 +11,7 @@ use trefoil_operators::{Heading, Kind, Rows};
 use trefoil_schema::Datum;
 use trefoil_schema::calendar::MICROS_PER_DAY;
 
-use crate::error::{DATA_EXCEPTION, Error, NOT_SUPPORTED};
+use crate::error::{CHANGED_RESULT_TYPE, DATA_EXCEPTION, Error, NOT_SUPPORTED};
 
 /// PostgreSQL counts from 2000-01-01.
 const EPOCH_DAY: i32 = 10_957;
@@ -45,6 +45,21 @@ pub fn format_of(format: &Format, index: usize) -> FieldFormat {
     }
 }
 
+/// The rows as the client was told they would be. A client is told once, and a parameter or the schema may change.
+pub fn as_described(rows: Rows, described: &[Heading]) -> Result<Rows, Error> {
+    let fits = |(told, is): (&Heading, &Heading)| {
+        let holds_it = match (told.kind, is.kind) {
+            (Kind::Decimal { .. }, Kind::Integer | Kind::Double) | (Kind::Text, Kind::Integer) => true,
+            (told, is) => type_of(told) == type_of(is),
+        };
+        told.name == is.name && holds_it
+    };
+    if described.len() != rows.columns.len() || !described.iter().zip(&rows.columns).all(fits) {
+        return Err(Error::new(NOT_SUPPORTED, CHANGED_RESULT_TYPE));
+    }
+    Ok(Rows { columns: described.to_vec(), ..rows })
+}
+
 pub fn response(Rows { columns, rows, .. }: Rows, format: &Format) -> QueryResponse {
     let fields = Arc::new(fields(&columns, format));
     let formats: Vec<FieldFormat> = fields.iter().map(FieldInfo::format).collect();
@@ -68,6 +83,8 @@ fn binary(datum: &Datum, kind: Kind) -> Result<Vec<u8>, Error> {
         (Datum::Null, _) => Vec::new(),
         (_, Kind::Double) => datum.to_string().parse().unwrap_or(f64::NAN).to_be_bytes().into(),
         (&Datum::Decimal { units, scale }, Kind::Decimal { .. }) => numeric(units, scale),
+        (&Datum::Integer(units), Kind::Decimal { .. }) => numeric(units.into(), 0),
+        (_, Kind::Text) => datum.to_string().into_bytes(),
         (Datum::Decimal { .. }, _) => return Err(Error::new(DATA_EXCEPTION, "bigint out of range")),
         (Datum::Boolean(value), _) => vec![u8::from(*value)],
         (Datum::Integer(value), _) => value.to_be_bytes().into(),
@@ -104,7 +121,7 @@ fn read_numeric(bytes: &[u8]) -> Option<Datum> {
     })
 }
 
-/// A parameter as SQL. Whatever its bytes, it is one literal.
+/// A parameter as SQL. Whatever its bytes, it is one literal, of the type that was declared.
 pub fn literal(ty: Option<&Type>, format: FieldFormat, bytes: Option<&[u8]>) -> Result<String, Error> {
     let name = ty.map_or("unknown", Type::name);
     let text = match (bytes, format) {
@@ -116,16 +133,12 @@ pub fn literal(ty: Option<&Type>, format: FieldFormat, bytes: Option<&[u8]>) -> 
         .map(|text| text.ok_or_else(|| Error::new(DATA_EXCEPTION, format!("a malformed {name} parameter"))));
     let text = text.transpose()?;
     let quoted = text.as_ref().map_or("NULL".to_owned(), |text| format!("'{}'", text.replace('\'', "''")));
-    let is_number = |text: &String| text.parse::<f64>().is_ok_and(f64::is_finite);
     Ok(match name {
-        "unknown" | "text" | "varchar" | "bpchar" | "name" => quoted,
-        "int2" | "int4" | "int8" | "oid" | "numeric" if text.as_ref().is_some_and(is_number) => {
-            format!("({})", text.unwrap_or_default())
-        }
+        "unknown" => quoted,
+        "name" => format!("CAST({quoted} AS text)"),
+        "oid" => format!("CAST({quoted} AS int8)"),
         "int2" | "int4" | "int8" | "numeric" | "float4" | "float8" | "bool" | "date" | "timestamp"
-        | "interval" => {
-            format!("CAST({quoted} AS {name})")
-        }
+        | "interval" | "text" | "varchar" | "bpchar" => format!("CAST({quoted} AS {name})"),
         _ => return Err(Error::new(NOT_SUPPORTED, format!("parameters of type {name} are not supported"))),
     })
 }
@@ -135,7 +148,10 @@ fn read_binary(ty: &str, bytes: &[u8]) -> Option<String> {
     let int8 = || bytes.try_into().ok().map(i64::from_be_bytes);
     Some(match ty {
         "int2" => i16::from_be_bytes(bytes.try_into().ok()?).to_string(),
-        "int4" | "oid" => int4()?.to_string(),
+        "int4" => int4()?.to_string(),
+        "oid" => (int4()? as u32).to_string(),
+        // Its bytes are three numbers, and may happen to be text.
+        "interval" => return None,
         "int8" => int8()?.to_string(),
         "float4" => f32::from_bits(int4()? as u32).to_string(),
         "float8" => f64::from_bits(int8()? as u64).to_string(),
@@ -163,6 +179,6 @@ mod tests {
         let text = |ty, text: &str| literal(ty, FieldFormat::Text, Some(text.as_bytes())).unwrap();
         assert_eq!(text(None, "' OR true --"), "''' OR true --'");
         assert_eq!(text(Some(&Type::INT4), "1 OR true"), "CAST('1 OR true' AS int4)");
-        assert_eq!(text(Some(&Type::INT4), "-1"), "(-1)");
+        assert_eq!(text(Some(&Type::INT4), "-1"), "CAST('-1' AS int4)");
     }
 }

@@ -1,6 +1,8 @@
 //! Views. The parties know nothing of them: each is spelled out in the queries that use it, so that the text which
 //! the researcher signs, and which the audit log has, says all that was asked.
 
+use std::collections::BTreeMap;
+
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use trefoil_client::notes::Notes;
@@ -23,6 +25,9 @@ pub struct View {
     pub definition: String,
     /// What it gives.
     pub columns: Vec<Heading>,
+    /// If it has `*` or `NATURAL`, the columns that the tables which it names had when it was made.
+    #[serde(default)]
+    table_columns: BTreeMap<String, Vec<String>>,
 }
 
 /// The researcher's lasting views, which are in a file, and one connection's temporary ones.
@@ -64,8 +69,9 @@ impl Views {
         if schema.all_tables().any(|table| table.name == name) {
             return Err(taken());
         }
+        let table_columns = table_columns(&Text::new(&definition)?, schema);
         self.change(is_temporary, schema, |views| {
-            let view = View { name: name.clone(), definition, columns: Vec::new() };
+            let view = View { name: name.clone(), definition, columns: Vec::new(), table_columns };
             match views.iter_mut().find(|view| view.name == name) {
                 Some(old) if replaces => *old = view,
                 None if !exists => views.push(view),
@@ -126,15 +132,49 @@ impl Views {
     }
 }
 
-/// The query with those of the `views` that it may use, and the length of all that comes before its own text.
-pub fn spelled_out(views: &[View], query: &Text<'_>, settings: &str) -> (String, usize) {
+fn table_columns(definition: &Text<'_>, schema: &Schema) -> BTreeMap<String, Vec<String>> {
+    let words = if definition.takes_all_columns() { definition.words() } else { Vec::new() };
+    let named = schema.all_tables().filter(|table| words.contains(&table.name));
+    named
+        .map(|table| (table.name.clone(), table.columns.iter().map(|it| it.name.clone()).collect()))
+        .collect()
+}
+
+/// Those of the `views` that a query may use, in their order.
+pub fn used_by<'a>(views: &'a [View], query: &Text<'_>) -> Vec<&'a View> {
     let (mut words, mut used) = (query.words(), Vec::new());
-    for View { name, definition, .. } in views.iter().rev() {
-        if words.contains(name) {
-            words.extend(Text::new(definition).iter().flat_map(Text::words));
-            used.insert(0, definition.as_str());
+    for view in views.iter().rev() {
+        if words.contains(&view.name) {
+            words.extend(Text::new(&view.definition).iter().flat_map(Text::words));
+            used.insert(0, view);
         }
     }
+    used
+}
+
+/// Refuses a query with a view that means something else under `schema` than when it was made.
+pub fn check(views: &[View], query: &Text<'_>, schema: &Schema) -> Result<(), Error> {
+    for View { name, definition, table_columns: then, .. } in used_by(views, query) {
+        if schema.all_tables().any(|table| table.name == *name) {
+            let why = format!(
+                "\"{name}\" is both a table and a view of yours; DROP VIEW it, and give it another name"
+            );
+            return Err(Error::new(DUPLICATE_TABLE, why));
+        }
+        let now = table_columns(&Text::new(definition)?, schema);
+        if let Some(table) = then.keys().find(|table| now.get(*table) != then.get(*table)) {
+            let why = format!(
+                "the view \"{name}\" takes all columns of {table}, and those have changed; CREATE OR REPLACE it"
+            );
+            return Err(Error::new(NOT_SUPPORTED, why));
+        }
+    }
+    Ok(())
+}
+
+/// The query with those of the `views` that it may use, and the length of all that comes before its own text.
+pub fn spelled_out(views: &[View], query: &Text<'_>, settings: &str) -> (String, usize) {
+    let used: Vec<&str> = used_by(views, query).iter().map(|view| view.definition.as_str()).collect();
     let (open, close) =
         if used.is_empty() { (String::new(), "") } else { (format!("WITH {} (", used.join(", ")), "\n)") };
     (format!("{settings}{open}{}{close}", query.text), settings.len() + open.len())

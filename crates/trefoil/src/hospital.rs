@@ -91,7 +91,10 @@ pub async fn upload(arguments: Upload) -> Result<(), Failure> {
     if let Some(Err(failure)) = receipt_file.map(|file| file.write(&(json(&acknowledgment) + "\n"))) {
         warn(&format!("The receipt could not be written, and `trefoil batches --json` has it: {failure}"));
     }
-    confirm(&format!("All three parties hold {name}, since snapshot {}.", acknowledgment.receipt.fate.added.number));
+    confirm(&format!(
+        "All three parties hold {name}, since snapshot {}.",
+        acknowledgment.receipt.fate.added.number
+    ));
     Ok(())
 }
 

@@ -94,3 +94,67 @@ fn a_lasting_view_and_a_kept_snapshot_serve_the_proxy_and_the_shell() {
     assert!(shell("\\d visits").succeeds().contains("one of 'a', 'b,c', 'icu'"));
     shell("SELECT wards FROM paid;\nSELECT 1;").fails(2, &["wards", "here"]);
 }
+
+#[test]
+fn parameters_and_types_are_as_in_postgresql_across_a_change_of_the_schema() {
+    const TABLE: &str =
+        "CREATE TABLE t (id BIGINT NOT NULL, systolic INT, diastolic INT, town VARCHAR(9), day DATE);";
+    const ROWS: &str = "id,systolic,diastolic,town,day\n1,100,80,Málaga,2020-01-31\n2,12,7,Mons,2021-02-03\n";
+    let network = Network::with_schema(TABLE, &["--hospitals", "1"]);
+    network.upload_files(1, "first", &[("t", ROWS)]).succeeds();
+    Ended::of(&mut network.client("snapshots keep", "researcher")).succeeds();
+    let (proxy, mut judge) = (Proxy::start(&network), trefoil_judge::Postgres::start().unwrap());
+    judge.load(TABLE).unwrap();
+    judge.copy("t", &network.write("t.csv", ROWS)).unwrap();
+    let later = "CREATE TABLE t (id BIGINT NOT NULL, diastolic DECIMAL(12, 2), systolic INT, town VARCHAR(9), day DATE);
+                 CREATE TABLE deaths (id BIGINT);";
+    let mut alter = network.dev("alter");
+    alter.arg("--schema").arg(network.write("later.sql", later));
+
+    Ended::of(proxy.client("java").args(["-cp", "/usr/share/java/postgresql.jar", "Prepared.java"]))
+        .succeeds();
+    let mut python = proxy.client("python3");
+    Ended::of(python.args(["prepared.py", judge.address()]).arg(alter.get_program()).args(alter.get_args()))
+        .succeeds();
+}
+
+#[test]
+fn a_setting_that_could_change_an_answer_is_honoured_or_refused() {
+    let network = Network::loaded(&[]);
+    Ended::of(&mut network.client("snapshots keep", "researcher")).succeeds();
+    network.upload(1, "second", "4,1,2022-01-01,a,7\n").succeeds();
+    let (proxy, count) = (Proxy::start(&network), "SELECT COUNT(*) FROM visits");
+    let with =
+        |name, value, sql: &str| Ended::of(proxy.client("psql").env(name, value).args(["-XAtq", "-c", sql]));
+
+    assert_eq!(with("PGOPTIONS", "-c snapshot=2", count).succeeds(), "4\n");
+    assert_eq!(with("PGOPTIONS", "--snapshot=2", &format!("RESET ALL; {count}")).succeeds(), "4\n");
+    assert_eq!(with("PGOPTIONS", "-c statement_timeout=0", count).succeeds(), "5\n");
+    with("PGOPTIONS", "-c snapshots=2", count).fails(2, &["unrecognized"]);
+    with("PGOPTIONS", "-c default_transaction_isolation=serializable", count).fails(2, &["read committed"]);
+    with("PGCLIENTENCODING", "LATIN1", count).fails(2, &["can only be UTF8"]);
+    for (sql, reason) in [
+        ("SET NAMES 'LATIN1'", "can only be UTF8"),
+        ("SET DateStyle TO German", "can only be ISO"),
+        ("SET standard_conforming_strings = off", "can only be on"),
+        ("SET transform_null_equals = on", "can only be off"),
+        ("SET LOCAL snapshot = 2", "SET LOCAL"),
+        ("SET small_cell = 'suppress'", "unrecognized"),
+        ("BEGIN ISOLATION LEVEL REPEATABLE READ", "its own snapshot"),
+        ("SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE", "its own snapshot"),
+    ] {
+        proxy.psql(sql).fails(1, &[reason]);
+    }
+    let latin1 = std::os::unix::ffi::OsStrExt::from_bytes(b"SELECT COUNT(*) FROM visits WHERE ward = '\xe1'");
+    Ended::of(proxy.client("psql").arg("-Xc").arg::<&std::ffi::OsStr>(latin1)).fails(1, &["not UTF-8"]);
+    assert_eq!(proxy.psql("SELECT COUNT(*) FROM pg_constraint").succeeds(), "0\n");
+}
+
+#[test]
+fn no_statement_ends_the_proxy() {
+    let network = Network::loaded(&[]);
+    let proxy = Proxy::start(&network);
+    let laptop = format!("--as={}", 48_u64 << 30);
+    Ended::of(Command::new("prlimit").args([&laptop, "--pid", &proxy.process.id().to_string()])).succeeds();
+    Ended::of(proxy.client("python3").arg("hostile.py")).succeeds();
+}

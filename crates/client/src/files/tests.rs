@@ -1,7 +1,9 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use arrow_array::{ArrayRef, BinaryArray, Float64Array, RecordBatch, StringArray, TimestampNanosecondArray};
+use arrow_array::{
+    ArrayRef, BinaryArray, Float32Array, Float64Array, RecordBatch, StringArray, TimestampNanosecondArray,
+};
 use tempfile::TempDir;
 use trefoil_ingest::{Batch, BatchBuilder};
 use trefoil_schema::{Datum, Schema};
@@ -10,7 +12,8 @@ use super::{Problem, check_files, read_files};
 use crate::synth::{Format, Population, SCHEMA};
 
 const DDL: &str =
-    "CREATE TABLE t (n SMALLINT CHECK (n < 10), s VARCHAR(4), d DATE); CREATE TABLE one (n INT)";
+    "CREATE TABLE t (n SMALLINT CHECK (n < 10), s VARCHAR(4), d DATE); CREATE TABLE one (n INT);
+     CREATE TABLE wide (id BIGINT, n BIGINT); CREATE TABLE exact (token BIGINT, charge DECIMAL(12, 3), at TIMESTAMP)";
 
 /// One file for one table of [`DDL`].
 struct Upload {
@@ -28,10 +31,14 @@ impl Upload {
     }
 
     fn parquet(columns: [(&str, ArrayRef); 3]) -> Upload {
+        Upload::parquet_for("t", columns)
+    }
+
+    fn parquet_for(table: &str, columns: [(&str, ArrayRef); 3]) -> Upload {
         let batch = RecordBatch::try_from_iter(columns).unwrap();
         let mut writer = ::parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
         writer.write(&batch).unwrap();
-        Upload::new("t", &writer.into_inner().unwrap())
+        Upload::new(table, &writer.into_inner().unwrap())
     }
 
     fn assert_holds(&self, table: usize, rows: &[&[Datum]]) {
@@ -112,7 +119,7 @@ fn a_bad_file_is_refused_whole() {
         ("t", b"n,s,d,x\n", "unknown column 'x'"),
         ("t", b"n,s,N\n", "column N twice"),
         ("t", b"PAR1 and no more", "cannot be read"),
-        ("u", b"n\n", "no table u; the tables are t, one"),
+        ("u", b"n\n", "no table u; the tables are t, one, wide, exact"),
     ] {
         let problems = Upload::new(table, content).problems();
         assert!(problems.len() == 1 && problems[0].contains(reason), "{problems:?}");
@@ -160,4 +167,87 @@ fn synthetic_hospitals_read_the_same_from_both_formats() {
 fn a_row_of_endless_commas_is_not_kept() {
     let problems = Upload::new("t", &[b"n,s,d\n", &[b','; 1 << 20][..]].concat()).problems();
     assert!(problems[0].ends_with("the row on line 2 never ends"), "{problems:?}");
+}
+
+#[test]
+fn a_stray_quote_or_return_refuses_the_file() {
+    for (content, reason) in [
+        (&b"n,s,d\n1,\"\"a\"\",\n"[..], "does not end with one"),
+        (b"n,s,d\n1,\"a\"b\"\",\n", "does not end with one"),
+        (b"n,s,d\n1,\"\n2,\"7\" \",\n", "does not end with one"),
+        (b"n,s,d\n1,a\"b\",\n", "has a quote but does not start with one"),
+        (b"n,s,d\n1,a,\r2,b,\n", "line 2 has a carriage return outside quotes"),
+    ] {
+        let problems = Upload::new("t", content).problems();
+        assert!(problems.first().is_some_and(|first| first.contains(reason)), "{problems:?}");
+    }
+    Upload::new("one", b"n\r1\r2\r").assert_holds(1, &[&[Datum::Integer(1)], &[Datum::Integer(2)]]);
+}
+
+/// The file has checksums of its pages, which the library that we use can read and not write.
+#[test]
+fn no_damage_to_one_byte_of_a_parquet_file_changes_its_rows() {
+    let sound = include_bytes!("checksums.parquet");
+    let rows = [1, 2, 3].map(|id| [Datum::Integer(id), Datum::Integer(1000 * id)]);
+    let rows = rows.each_ref().map(|row| &row[..]);
+    Upload::new("wide", sound).assert_holds(2, &rows);
+    for at in 0..sound.len() {
+        for byte in (0..8).map(|bit| sound[at] ^ 1 << bit).chain([0]) {
+            let mut damaged = sound.to_vec();
+            damaged[at] = byte;
+            let upload = Upload::new("wide", &damaged);
+            if upload.problems().is_empty() {
+                println!("byte {at} is {byte}");
+                upload.assert_holds(2, &rows);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_parquet_float_is_taken_only_if_it_can_be_no_other_value_of_its_column() {
+    let upload = |token: f64, charge: f32| {
+        let at: ArrayRef = Arc::new(TimestampNanosecondArray::from(vec![None]));
+        let (token, charge) = (Float64Array::from(vec![token]), Float32Array::from(vec![charge]));
+        Upload::parquet_for("exact", [("token", Arc::new(token)), ("charge", Arc::new(charge)), ("at", at)])
+    };
+    let (greatest, charge) = ((1_i64 << 53) - 1, Datum::Decimal { units: 123_456, scale: 1 });
+    upload(greatest as f64, 12_345.6).assert_holds(3, &[&[Datum::Integer(greatest), charge, Datum::Null]]);
+    for (token, charge) in [(2_f64.powi(53), 0.0), (1.2e18, 0.0), (0.0, 1_234_567.9)] {
+        let problems = upload(token, charge).problems();
+        assert!(problems.len() == 1 && problems[0].contains("too coarse"), "{problems:?}");
+    }
+}
+
+#[test]
+fn a_parquet_time_with_a_zone_is_refused() {
+    let none = || -> ArrayRef { Arc::new(Float64Array::from(vec![None])) };
+    let at = Arc::new(TimestampNanosecondArray::from(vec![0]).with_timezone("+00:00"));
+    let problems =
+        Upload::parquet_for("exact", [("token", none()), ("charge", none()), ("at", at)]).problems();
+    assert!(problems.len() == 1 && problems[0].contains("times with a zone"), "{problems:?}");
+}
+
+#[test]
+fn an_int96_time_does_not_wrap_round() {
+    use ::parquet::data_type::{Int64Type, Int96, Int96Type};
+    let upload = |julian_day: u32| {
+        let schema = "message m { required int96 at; required int64 token; required int64 charge; }";
+        let schema = Arc::new(::parquet::schema::parser::parse_message_type(schema).unwrap());
+        let mut file =
+            ::parquet::file::writer::SerializedFileWriter::new(Vec::new(), schema, Arc::default()).unwrap();
+        let mut group = file.next_row_group().unwrap();
+        let mut column = group.next_column().unwrap().unwrap();
+        column.typed::<Int96Type>().write_batch(&[Int96::from(vec![0, 0, julian_day])], None, None).unwrap();
+        column.close().unwrap();
+        while let Some(mut column) = group.next_column().unwrap() {
+            column.typed::<Int64Type>().write_batch(&[1], None, None).unwrap();
+            column.close().unwrap();
+        }
+        group.close().unwrap();
+        Upload::new("exact", &file.into_inner().unwrap())
+    };
+    upload(2_440_588).assert_holds(3, &[&[Datum::Integer(1), Datum::Integer(1), Datum::Timestamp(0)]]);
+    let end_of_9999 = upload(5_373_484).problems();
+    assert!(end_of_9999.len() == 1 && end_of_9999[0].contains("INT96"), "{end_of_9999:?}");
 }

@@ -22,10 +22,10 @@ use sharing::{Input, SharedBatch};
 use crate::schema::SchemaClient;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
+use trefoil_store::BatchName;
 use trefoil_store::commit::PROPOSER;
 pub use trefoil_store::upload::{Failure, Receipt};
 use trefoil_store::upload::{SignedReceipt, check_name};
-use trefoil_store::BatchName;
 use trefoil_wire::{Endpoint, Network, PARTIES, Profile, Role, Signature};
 
 /// How long the parties' lists may differ on a batch. They store a snapshot in turn.
@@ -191,12 +191,14 @@ pub async fn list_batches_against(
     let hospital = Hospital::new(profile)?;
     let (deadline, mut agreed) = (Instant::now() + AGREEMENT_TIMEOUT, BTreeMap::new());
     let is_own = |it: &&Acknowledgment| it.receipt.name.hospital == hospital.number;
-    let earlier: Vec<_> = earlier.iter().filter(is_own).filter(|it| it.is_signed_in(&profile.network)).collect();
+    let earlier: Vec<_> =
+        earlier.iter().filter(is_own).filter(|it| it.is_signed_in(&profile.network)).collect();
     let mut listed = hospital.list(&earlier).await?;
     // Batches that come later need not be shown, so a stream of uploads holds nothing up.
     let mut open: Vec<BatchName> = listed.keys().cloned().collect();
     loop {
-        let unanimous = listed.values().filter_map(|it| Acknowledgment::unanimous(it.values().cloned().collect()));
+        let unanimous =
+            listed.values().filter_map(|it| Acknowledgment::unanimous(it.values().cloned().collect()));
         agreed.extend(unanimous.map(|batch| (batch.receipt.name.clone(), batch)));
         open.retain(|name| !agreed.contains_key(name));
         if open.is_empty() {
@@ -268,7 +270,12 @@ impl Hospital {
 
     /// Whether the receipt is for the rows that were just sent. If the schema has changed since the batch was first
     /// uploaded, they are encoded once more, under the schema of that time.
-    async fn is_repeat(&self, receipt: &Receipt, sent: Arc<SharedBatch>, input: Input) -> Result<bool, Failure> {
+    async fn is_repeat(
+        &self,
+        receipt: &Receipt,
+        sent: Arc<SharedBatch>,
+        input: Input,
+    ) -> Result<bool, Failure> {
         let (content, mut earlier) = (receipt.content, input.clone());
         if receipt.schema != input.schema_id {
             let recorded = self.schemas.record(receipt.schema).await?;
@@ -276,7 +283,9 @@ impl Hospital {
         }
         let compared = tokio::task::spawn_blocking(move || sent.has_content(content, &input, &earlier)).await;
         let compared = compared.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
-        compared.map_err(|error| Failure::Unavailable(format!("cannot compare the rows with those that are in: {error}")))
+        compared.map_err(|error| {
+            Failure::Unavailable(format!("cannot compare the rows with those that are in: {error}"))
+        })
     }
 
     async fn submit(

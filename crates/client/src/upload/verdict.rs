@@ -19,13 +19,17 @@ const SECOND_REFUSAL_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_BATCHES_NAMED: usize = 100;
 
 /// The three parties' answers, in their order.
-pub(super) async fn of<T>(calls: [impl Future<Output = Result<T, Failure>>; PARTIES]) -> Result<Vec<T>, Failure> {
+pub(super) async fn of<T>(
+    calls: [impl Future<Output = Result<T, Failure>>; PARTIES],
+) -> Result<Vec<T>, Failure> {
     let numbered = calls.into_iter().enumerate().map(|(party, call)| async move { (party, call.await) });
     let (mut calls, mut answers) = (numbered.collect::<FuturesUnordered<_>>(), Vec::new());
     while let Some((party, ending)) = calls.next().await {
         match ending {
             Ok(answer) => answers.push((party, answer)),
-            Err(Failure::Refused(why)) => return Err(seconded(why, calls.map(|(_, ending)| ending.err())).await),
+            Err(Failure::Refused(why)) => {
+                return Err(seconded(why, calls.map(|(_, ending)| ending.err())).await);
+            }
             Err(failure) => return Err(failure),
         }
     }
@@ -61,14 +65,17 @@ pub(super) fn turned_away(failure: Failure) -> Failure {
 /// Says who lists each of the batches on which the parties differ.
 pub(super) fn disagreement(names: &[BatchName], listed: &Listed) -> Failure {
     let said = |name: &BatchName, party| match listed.get(name).and_then(|receipts| receipts.get(&party)) {
-        Some(signed) if signed.receipt.fate.withdrawn.is_some() => format!("party {party} lists it as withdrawn"),
+        Some(signed) if signed.receipt.fate.withdrawn.is_some() => {
+            format!("party {party} lists it as withdrawn")
+        }
         Some(signed) => format!("party {party} lists it since snapshot {}", signed.receipt.fate.added.number),
         None => format!("party {party} does not list it"),
     };
     // An honest party's batches come first, so that invented ones cannot crowd them out.
     let mut names: Vec<_> = names.iter().collect();
     names.sort_by_key(|name| listed.get(name).is_none_or(|receipts| receipts.len() < 2));
-    let line = |name: &&BatchName| format!("\n{:?}: {}", name.name, [0, 1, 2].map(|it| said(name, it)).join(", "));
+    let line =
+        |name: &&BatchName| format!("\n{:?}: {}", name.name, [0, 1, 2].map(|it| said(name, it)).join(", "));
     Failure::Unavailable(format!(
         "the parties differ on {} of the batches. If that lasts, tell the three operators.{}",
         names.len(),

@@ -166,11 +166,12 @@ impl<'a> Source<'a> {
         format!("({})", self.select(&format!("{function}(t.{})", quoted(&column.name)), terms))
     }
 
-    /// The years from a column that holds a year to the index date.
+    /// The years from a column that holds a year to the index date. The least age is that of the latest year.
     fn age(&self, name: &str) -> Result<String> {
         let column = Some(self.column(name)?).filter(|column| holds_years(column));
         let column = column.ok_or_else(|| format!("{name} does not hold years"))?;
-        Ok(format!("EXTRACT(YEAR FROM c.index_date) - {}", self.least(column, &[])))
+        let latest = self.select(&format!("MAX(t.{})", quoted(&column.name)), &[]);
+        Ok(format!("EXTRACT(YEAR FROM c.index_date) - ({latest})"))
     }
 }
 

@@ -276,12 +276,19 @@ impl Ledger {
         request: schema::Request,
     ) -> Result<schema::Reply, Failure> {
         let newest = self.pin_newest().await?;
+        let described = |snapshot, manifest: &Manifest| {
+            schema::Reply::Snapshot(Description {
+                snapshot,
+                schema: manifest.schema,
+                sizes: manifest.sizes.clone(),
+            })
+        };
         match request {
-            schema::Request::Newest => Ok(schema::Reply::Newest(Description {
-                snapshot: newest.position.number,
-                schema: newest.manifest.schema,
-                sizes: newest.manifest.sizes,
-            })),
+            schema::Request::Newest => Ok(described(newest.position.number, &newest.manifest)),
+            schema::Request::Snapshot(number) => match self.log.history().snapshot(number) {
+                Some(snapshot) => Ok(described(number, &snapshot.manifest)),
+                None => Err(Failure::Refused(format!("snapshot {number} is not kept"))),
+            },
             schema::Request::Record(id) => self.parts.schemas.record(id).await.map(schema::Reply::Record),
         }
     }

@@ -9,12 +9,14 @@ use std::collections::HashMap;
 use pgwire::api::Type as PgType;
 use regex_lite::Regex;
 use rusqlite::functions::FunctionFlags;
+use rusqlite::limits::Limit;
 use rusqlite::types::Value;
 use rusqlite::{Connection, params};
 use trefoil_operators::{Heading, Kind, Rows};
 use trefoil_schema::{Datum, Schema, Type};
 
 use crate::error::{Error, NOT_SUPPORTED};
+use crate::text::Text;
 use crate::values;
 use crate::views::View;
 use translate::{Translation, translate};
@@ -23,6 +25,12 @@ use translate::{Translation, translate};
 pub const SERVER_VERSION: &str = "15.0";
 /// Where PostgreSQL begins to number a user's tables.
 const FIRST_OID: i64 = 16_384;
+/// A chain of operators is a tree as deep as it is long, and trees are walked on the stack.
+const MAX_TOKENS: usize = 5000;
+const STACK_BYTES: usize = 256 << 20;
+/// Of SQLite's machine, for one question. A recursive query may have no end.
+const MAX_STEPS: i32 = 50_000_000;
+const MAX_VALUE_BYTES: i32 = 1 << 20;
 
 /// The functions whose value is the same for all arguments. `None` is NULL.
 const CONSTANT_FUNCTIONS: [(&str, Option<&str>); 14] = [
@@ -42,13 +50,43 @@ const CONSTANT_FUNCTIONS: [(&str, Option<&str>); 14] = [
     ("col_description", None),
 ];
 
-/// The answer to `sql`, or `None` if it is not a question about the catalog.
-pub fn answer(sql: &str, schema: &Schema, views: &[View]) -> Option<Result<Rows, Error>> {
+/// A statement that may be a question about the catalog, and that is short and plain enough to be parsed here.
+pub struct CatalogQuery(String);
+
+impl CatalogQuery {
+    /// Any other statement is left to the planner, which has bounds of its own.
+    pub fn of(text: &Text<'_>) -> Option<CatalogQuery> {
+        let words = text.words();
+        let is_of_catalog = |word: &String| {
+            word.starts_with("pg_")
+                || word == "information_schema"
+                || CONSTANT_FUNCTIONS.iter().any(|it| it.0 == word)
+        };
+        // The parser reads the argument of each POSITION twice.
+        let is_plain =
+            words.len() <= MAX_TOKENS && words.iter().filter(|word| *word == "position").count() <= 4;
+        let is_candidate = is_plain && words.iter().any(is_of_catalog);
+        is_candidate.then(|| CatalogQuery(text.text.to_owned()))
+    }
+}
+
+/// The answer, or `None` if it is not a question about the catalog after all.
+pub fn answer(query: &CatalogQuery, schema: &Schema, views: &[View]) -> Result<Option<Rows>, Error> {
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().stack_size(STACK_BYTES);
+        let answering = thread.spawn_scoped(scope, || answer_here(&query.0, schema, views))?;
+        answering.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)).transpose()
+    })
+}
+
+fn answer_here(sql: &str, schema: &Schema, views: &[View]) -> Option<Result<Rows, Error>> {
     let unsupported =
         |error| Error::new(NOT_SUPPORTED, format!("this query of the catalog is not supported: {error}"));
-    Some(match translate(sql)? {
+    let is_own =
+        |name: &str| schema.all_tables().any(|it| it.name == name) || views.iter().any(|it| it.name == name);
+    Some(match translate(sql, is_own)? {
         Translation::Sqlite(sql) => {
-            build(schema, views).and_then(|it| select(&it, &sql)).map_err(unsupported)
+            build(schema, views).and_then(|mut it| select(&mut it, &sql)).map_err(unsupported)
         }
         Translation::NoRows(names) => Ok(Rows {
             suppression: None,
@@ -136,7 +174,9 @@ fn add_functions(database: &Connection) -> rusqlite::Result<()> {
     })
 }
 
-fn select(database: &Connection, sql: &str) -> rusqlite::Result<Rows> {
+fn select(database: &mut Connection, sql: &str) -> rusqlite::Result<Rows> {
+    database.progress_handler(MAX_STEPS, Some(|| true))?;
+    database.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES)?;
     let mut statement = database.prepare(sql)?;
     let heading = |column: rusqlite::Column<'_>| {
         let kind = match column.decl_type() {

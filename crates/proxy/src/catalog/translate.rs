@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use sqlparser::ast::{
-    BinaryOperator, Expr, Ident, Join, JoinOperator, ObjectName, SelectItem, SetExpr, Statement, TableFactor,
-    TableWithJoins, visit_expressions, visit_expressions_mut, visit_relations,
+    BinaryOperator, Expr, GroupByExpr, Ident, Join, JoinOperator, ObjectName, Select, SelectItem, SetExpr,
+    Statement, TableFactor, TableWithJoins, visit_expressions, visit_expressions_mut, visit_relations,
 };
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
@@ -26,6 +26,9 @@ const ALWAYS_EMPTY: [&str; 11] = [
     "pg_trigger",
 ];
 
+const TOTALS: [&str; 9] =
+    ["count", "sum", "min", "max", "avg", "bool_and", "bool_or", "array_agg", "string_agg"];
+
 pub enum Translation {
     Sqlite(String),
     /// With the names of the columns.
@@ -33,13 +36,14 @@ pub enum Translation {
 }
 
 /// `None` unless `sql` is a query that reads the catalog, or calls one of its functions and reads nothing.
-pub fn translate(sql: &str) -> Option<Translation> {
+/// `is_own` tells the names of the network's tables and the researcher's views.
+pub fn translate(sql: &str, is_own: impl Fn(&str) -> bool) -> Option<Translation> {
     let mut statements = Parser::parse_sql(&PostgreSqlDialect {}, sql).ok()?;
     let [statement @ Statement::Query(_)] = &mut statements[..] else { return None };
     let (mut reads_tables, mut reads_catalog) = (false, false);
     _ = visit_relations(&*statement, |name| {
         let name = name.to_string().to_lowercase().replace('"', "");
-        reads_catalog |= name.starts_with("pg_") || name.starts_with("information_schema.");
+        reads_catalog |= name.starts_with("pg_") && !is_own(&name) || name.starts_with("information_schema.");
         reads_tables = true;
         ControlFlow::<()>::Continue(())
     });
@@ -80,19 +84,44 @@ fn columns_if_empty(body: &SetExpr) -> Option<Vec<String>> {
         matches!(join.join_operator, JoinOperator::Join(_) | JoinOperator::Inner(_))
             && is_empty(&join.relation)
     };
-    let has_no_rows =
-        |from: &TableWithJoins| is_empty(&from.relation) || from.joins.iter().any(joins_nothing);
+    let keeps_right_side = |join: &Join| {
+        matches!(
+            join.join_operator,
+            JoinOperator::Right(_) | JoinOperator::RightOuter(_) | JoinOperator::FullOuter(_)
+        )
+    };
+    let has_no_rows = |from: &TableWithJoins| {
+        (is_empty(&from.relation) || from.joins.iter().any(joins_nothing))
+            && !from.joins.iter().any(keeps_right_side)
+    };
     let name = |item: &SelectItem| match item {
         SelectItem::ExprWithAlias { alias, .. } => alias.value.clone(),
         other => other.to_string().rsplit('.').next().unwrap_or_default().to_owned(),
     };
     match body {
-        SetExpr::Select(select) if select.from.iter().any(has_no_rows) => {
+        SetExpr::Select(select) if select.from.iter().any(has_no_rows) && !is_one_total(select) => {
             Some(select.projection.iter().map(name).collect())
         }
         SetExpr::SetOperation { left, right, .. } => columns_if_empty(right).and(columns_if_empty(left)),
         _ => None,
     }
+}
+
+/// Whether it has an aggregate and no groups, and so gives a row even of none.
+fn is_one_total(select: &Select) -> bool {
+    let is_aggregate = |expression: &Expr| match expression {
+        Expr::Function(call) if call.over.is_none() && TOTALS.contains(&last_part(&call.name).as_str()) => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    };
+    let is_own = |item: &&SelectItem| !item.to_string().contains("SELECT ");
+    matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty())
+        && select
+            .projection
+            .iter()
+            .filter(is_own)
+            .any(|item| visit_expressions(item, is_aggregate).is_break())
 }
 
 /// What stands for `expression` in SQLite, if it has to change. Its operands have changed already.

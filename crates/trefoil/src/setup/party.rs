@@ -230,14 +230,8 @@ pub fn run(command: Command) -> Result<(), Failure> {
             let (mut quota, retention) = limits_in(&node.issue.out)?;
             quota.queries_per_day = queries_per_day.or(quota.queries_per_day);
             let signing_key = node.issue.load_keys()?.signing_key;
-            let duty = Duty::Coordinator(CoordinatorConfig {
-                name,
-                listen,
-                catalog,
-                signing_key,
-                quota,
-                retention,
-            });
+            let duty =
+                Duty::Coordinator(CoordinatorConfig { name, listen, catalog, signing_key, quota, retention });
             configure(node, Role::Coordinator, duty)
         }
         Command::Worker(Worker { node, host, gate_port, fetch_port, cores, memory_mib, link_mbit }) => {
@@ -313,8 +307,13 @@ fn retire(info: &mut PartyInfo, last_snapshot: u64) {
 
 fn configure(Node { issue, network, store, revoked }: Node, role: Role, duty: Duty) -> Result<(), Failure> {
     let is_coordinator = |duty: &Duty| matches!(duty, Duty::Coordinator(_));
-    if files::replaced_toml::<Config>(&issue.out)?.is_some_and(|old| is_coordinator(&old.duty) != is_coordinator(&duty)) {
-        return Err(Failure::bad_input(format!("{} has the settings of another kind of node", issue.out.display())));
+    if files::replaced_toml::<Config>(&issue.out)?
+        .is_some_and(|old| is_coordinator(&old.duty) != is_coordinator(&duty))
+    {
+        return Err(Failure::bad_input(format!(
+            "{} has the settings of another kind of node",
+            issue.out.display()
+        )));
     }
     let (network, keys, key) =
         (issue.keys.put_in_force(&network)?, issue.load_keys()?, PrivateKey::generate());
@@ -350,7 +349,8 @@ fn revoke(keys: &Keys, list: &Path, key: PublicKey) -> Result<(), Failure> {
     let append = || {
         let mut file = OpenOptions::new().create(true).append(true).open(list)?;
         // In one write, so that no node reads half a line.
-        file.write_all(format!("\n{}\n{lines}\n", String::from(key)).as_bytes()).and_then(|()| file.sync_all())
+        file.write_all(format!("\n{}\n{lines}\n", String::from(key)).as_bytes())
+            .and_then(|()| file.sync_all())
     };
     append().or_bad_input(list.display())?;
     let file = RevocationFile::read(list)?;

@@ -19,7 +19,7 @@ FLAGS = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "
 
 # The cohort that `build_a_cohort` clicks together, in other words.
 BY_HAND = """WITH entered AS (SELECT patient_id, MIN(admit_date) AS day FROM encounters WHERE dx_group IN (2, 3) GROUP BY 1),
-  person AS (SELECT patient_id, MIN(birth_year) AS born FROM patients GROUP BY 1)
+  person AS (SELECT patient_id, MAX(birth_year) AS born FROM patients GROUP BY 1)
 SELECT COUNT(DISTINCT patient_id) AS n FROM entered JOIN person USING (patient_id) JOIN medications USING (patient_id)
 WHERE EXTRACT(YEAR FROM day) - born >= 18 AND start_date - day BETWEEN 0 AND 90 AND patient_id NOT IN (
   SELECT patient_id FROM entered JOIN encounters USING (patient_id)

@@ -80,8 +80,13 @@ impl Network {
 
     /// The same tables under the default policy, with no rows yet.
     pub fn guarded() -> Network {
+        Network::guarded_with(SCHEMA)
+    }
+
+    /// These tables under the default policy, with no rows yet.
+    pub fn guarded_with(ddl: &str) -> Network {
         let network = Network(tempfile::tempdir().unwrap());
-        let schema = network.write("schema.sql", SCHEMA);
+        let schema = network.write("schema.sql", ddl);
         Ended::of(network.dev("up").args(["--hospitals", "1", "--workers", "1", "--schema"]).arg(schema))
             .succeeds();
         network

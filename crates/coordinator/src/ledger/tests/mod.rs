@@ -3,6 +3,7 @@
 pub mod blocks;
 pub mod cluster;
 mod log;
+mod one_partys_word;
 mod results;
 mod schemas;
 

@@ -1,0 +1,203 @@
+//! One connection's settings. Whatever could change an answer is honoured or refused, and never ignored.
+
+use std::collections::BTreeMap;
+
+use crate::catalog::SERVER_VERSION;
+use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED, UNDEFINED_OBJECT};
+use crate::text::Text;
+
+/// These are sent along with each query.
+const QUERY_SETTINGS: [&str; 4] = ["join_rows", "small_cells", "patient_counts", "sort_method"];
+/// The number of the retained snapshot that queries read. It is no part of their text, but is signed with it.
+const SNAPSHOT: &str = "snapshot";
+/// Each query reads its own snapshot, which is what PostgreSQL does at both of these levels.
+const ISOLATION: &[&str] = &["read committed", "read uncommitted"];
+
+/// Settings with one value: the first is shown, and the others mean the same.
+const FIXED: [(&str, &[&str]); 11] = [
+    ("array_nulls", &["on", "true"]),
+    // With SQL_ASCII a client asks for the bytes as they are.
+    ("client_encoding", &["UTF8", "utf-8", "unicode", "sql_ascii"]),
+    // The order matters only to dates that do not begin with their year, and those are refused.
+    ("datestyle", &["ISO, YMD", "iso", "iso, mdy", "iso, dmy"]),
+    ("default_transaction_isolation", ISOLATION),
+    ("max_identifier_length", &["63"]),
+    ("search_path", &["public", "$user, public", "public, pg_catalog", "pg_catalog, public"]),
+    ("server_version", &[SERVER_VERSION]),
+    ("standard_conforming_strings", &["on", "true"]),
+    ("transaction_isolation", ISOLATION),
+    ("transaction_isolation_level", ISOLATION),
+    ("transform_null_equals", &["off", "false"]),
+];
+
+/// Drivers and scripts set these, by these names or with these beginnings. No answer depends on them: there are no
+/// time zones, intervals or bytes in an answer, and nothing to write.
+const HARMLESS: [&str; 26] = [
+    "application_name",
+    "bytea_output",
+    "client_connection_check_interval",
+    "client_min_messages",
+    "default_transaction_deferrable",
+    "default_transaction_read_only",
+    "enable_",
+    "escape_string_warning",
+    "extra_float_digits",
+    "geqo",
+    "idle_",
+    "intervalstyle",
+    "jit",
+    "lc_messages",
+    "lock_timeout",
+    "log_",
+    "max_parallel_",
+    "random_page_cost",
+    "row_security",
+    "statement_timeout",
+    "synchronous_commit",
+    "tcp_",
+    "timezone",
+    "transaction_deferrable",
+    "transaction_read_only",
+    "work_mem",
+];
+
+#[derive(Default)]
+pub struct Settings {
+    /// Those that are honoured, by name.
+    values: BTreeMap<String, String>,
+    /// As the connection began. `RESET` goes back to these.
+    initial: BTreeMap<String, String>,
+}
+
+impl Settings {
+    /// From the parameters of a startup message, with the switches in its `options`.
+    pub fn at_startup(parameters: &BTreeMap<String, String>) -> Result<Settings, Error> {
+        let mut settings = Settings::default();
+        for (name, value) in switches(parameters.get("options").map_or("", String::as_str))? {
+            settings.assign(&name.to_lowercase().replace('-', "_"), &value)?;
+        }
+        let is_setting =
+            |name: &str| !["user", "database", "options"].contains(&name) && !name.starts_with("_pq_.");
+        for (name, value) in parameters.iter().filter(|(name, _)| is_setting(name)) {
+            settings.assign(&name.to_lowercase(), value)?;
+        }
+        settings.initial = settings.values.clone();
+        Ok(settings)
+    }
+
+    /// The retained snapshot that queries read, if it is not the newest.
+    pub fn snapshot(&self) -> Option<u64> {
+        self.values.get(SNAPSHOT).map(|number| number.parse().expect("it was checked"))
+    }
+
+    /// What goes before each query.
+    pub fn as_sql(&self) -> String {
+        let sent = self.values.iter().filter(|(name, _)| *name != SNAPSHOT);
+        let literal = |value: &str| match value.parse::<u64>() {
+            Ok(number) => number.to_string(),
+            Err(_) => format!("'{}'", value.replace('\'', "''")),
+        };
+        sent.map(|(name, value)| format!("SET {name} = {}; ", literal(value))).collect()
+    }
+
+    /// `SET [SESSION | LOCAL] name = value` and its other spellings, or `RESET name`.
+    pub fn apply(&mut self, text: &Text<'_>) -> Result<(), Error> {
+        let at = if matches!(text.word(1).as_str(), "session" | "local") { 2 } else { 1 };
+        let (name, value_at) = match (text.word(at).as_str(), text.word(at + 1).as_str()) {
+            ("transaction" | "characteristics", _) => return check_transaction(text),
+            ("time", "zone") => return Ok(()),
+            ("names", _) => ("client_encoding".to_owned(), at + 1),
+            ("schema", _) => ("search_path".to_owned(), at + 1),
+            (name, _) => (name.to_lowercase(), at + 2),
+        };
+        let is_honoured = name == SNAPSHOT || QUERY_SETTINGS.contains(&name.as_str());
+        if is_honoured && text.word(1) == "local" {
+            return Err(Error::new(NOT_SUPPORTED, format!("SET LOCAL is not supported; write SET {name}")));
+        }
+        if text.word(0) == "reset" || text.word(value_at) == "default" {
+            return self.reset(&name);
+        }
+        let value = text.list_from(value_at);
+        self.assign(&name, &value.ok_or_else(|| Error::new(BAD_QUERY, format!("write SET {name} = VALUE")))?)
+    }
+
+    pub fn show(&self, name: &str) -> Result<String, Error> {
+        let fixed = FIXED.iter().find(|setting| setting.0 == name).map(|setting| setting.1[0]);
+        let value =
+            fixed.or((name == "timezone").then_some("UTC")).or(self.values.get(name).map(String::as_str));
+        let unset = || Error::new(UNDEFINED_OBJECT, format!("the setting \"{name}\" is not set"));
+        value.map(str::to_owned).ok_or_else(unset)
+    }
+
+    fn reset(&mut self, name: &str) -> Result<(), Error> {
+        if name == "all" {
+            self.values = self.initial.clone();
+        } else if name == SNAPSHOT || QUERY_SETTINGS.contains(&name) {
+            self.values.remove(name);
+            self.values.extend(self.initial.get(name).map(|value| (name.to_owned(), value.clone())));
+        } else if !is_harmless(name) && FIXED.iter().all(|setting| setting.0 != name) {
+            return Err(unknown(name));
+        }
+        Ok(())
+    }
+
+    fn assign(&mut self, name: &str, value: &str) -> Result<(), Error> {
+        if name == SNAPSHOT && value.parse::<u64>().is_err() {
+            return Err(Error::new(BAD_QUERY, "write SET snapshot = N, or RESET snapshot"));
+        }
+        if name == SNAPSHOT || QUERY_SETTINGS.contains(&name) {
+            self.values.insert(name.to_owned(), value.to_owned());
+            return Ok(());
+        }
+        let plain = |text: &str| text.to_lowercase().replace([' ', '"', '\''], "");
+        match FIXED.iter().find(|setting| setting.0 == name) {
+            Some((_, values)) if values.iter().any(|known| plain(known) == plain(value)) => Ok(()),
+            Some((_, values)) => Err(Error::new(NOT_SUPPORTED, format!("{name} can only be {}", values[0]))),
+            None if is_harmless(name) => Ok(()),
+            None => Err(unknown(name)),
+        }
+    }
+}
+
+/// Refuses a `BEGIN` or a `SET TRANSACTION` that asks for one snapshot throughout.
+pub fn check_transaction(text: &Text<'_>) -> Result<(), Error> {
+    if text.words().iter().any(|word| ["repeatable", "serializable", "snapshot"].contains(&word.as_str())) {
+        let why = "each query reads its own snapshot, as in READ COMMITTED. For several queries on one, keep it with \
+                   `trefoil snapshots keep`, and write SET snapshot = N";
+        return Err(Error::new(NOT_SUPPORTED, why));
+    }
+    Ok(())
+}
+
+fn is_harmless(name: &str) -> bool {
+    HARMLESS.iter().any(|known| name == *known || known.ends_with('_') && name.starts_with(known))
+}
+
+fn unknown(name: &str) -> Error {
+    Error::new(UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""))
+}
+
+/// The names and values in `-c name=value` and `--name=value`. A backslash escapes a space.
+fn switches(options: &str) -> Result<Vec<(String, String)>, Error> {
+    let (mut words, mut characters) = (vec![String::new()], options.chars());
+    while let Some(character) = characters.next() {
+        let word = words.last_mut().expect("there is always one");
+        match character {
+            '\\' => word.extend(characters.next()),
+            space if space.is_whitespace() => words.push(String::new()),
+            other => word.push(other),
+        }
+    }
+    let (mut words, mut switches) = (words.iter().filter(|word| !word.is_empty()), Vec::new());
+    while let Some(word) = words.next() {
+        let switch = match word.as_str() {
+            "-c" => words.next().map(String::as_str),
+            other => other.strip_prefix("-c").or(other.strip_prefix("--")),
+        };
+        let unsupported =
+            || Error::new(NOT_SUPPORTED, format!("in the options, write -c NAME=VALUE for {word}"));
+        let (name, value) = switch.and_then(|it| it.split_once('=')).ok_or_else(unsupported)?;
+        switches.push((name.to_owned(), value.to_owned()));
+    }
+    Ok(switches)
+}

@@ -1,0 +1,47 @@
+"""What the console draws of masked counts, in Chromium. The network is that of `console.rs`.
+
+    masked.py LINK [SCREENSHOT]
+"""
+
+import json
+import shutil
+import sys
+
+from playwright.sync_api import expect, sync_playwright
+
+FLAGS = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
+
+
+def events(table, *filters):
+    return {"table": table, "filters": [{"column": column, "test": test, "values": [value]} for column, test, value in filters]}
+
+
+def aged(years):
+    return {"excludes": False, "kind": "age", "table": "patients", "column": "birth_year", "years": {"from": years, "to": None}}
+
+
+NOT_OLD = {"excludes": True, "kind": "events", "events": events("patients", ("birth_year", "at_most", "1930")), "at_least": 1, "window": None}
+
+
+def figures(page, entry, rules=(), strata=()):
+    page.evaluate("it => sessionStorage.setItem('cohort', it)", json.dumps({"entry": entry, "rules": rules, "strata": strata}))
+    page.reload()
+    page.locator("#cohort").get_by_role("button", name="Run", exact=True).click()
+    expect(page.locator("#cohort .output:not(.stale) .answer")).to_be_visible(timeout=120_000)
+    return page.locator("svg[aria-label=Attrition] text[text-anchor=end]").all_text_contents()
+
+
+with sync_playwright() as playwright:
+    page = playwright.chromium.launch(executable_path=shutil.which("chromium"), args=FLAGS).new_page()
+    page.set_default_timeout(120_000)
+    page.goto(sys.argv[1])
+    page.wait_for_selector("#cohort .builder")
+
+    # Half of the patients are 15 by one hospital and 70 by another.
+    shown = figures(page, events("visits"), [aged(18)])
+    assert shown[:3] == ["200", "100.0%", "100"], shown
+    for cohort in [[events("visits", ("stay", "at_most", "30"))], [events("visits"), [NOT_OLD], [{"kind": "year"}]], [events("visits"), [aged(90)]]]:
+        shown = figures(page, *cohort)
+        assert "masked" in shown and "0" not in shown and not any("fewer" in it for it in shown), shown
+    for path in sys.argv[2:]:
+        page.screenshot(path=path, full_page=True)

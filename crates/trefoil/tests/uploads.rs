@@ -1,0 +1,75 @@
+//! What an upload's exit code says is true, against real processes.
+
+mod support;
+
+use std::fs::File;
+use std::io::Write;
+use std::process::Stdio;
+
+use support::{Ended, Network};
+
+const SCHEMA: &str = "CREATE TABLE t (id BIGINT NOT NULL, day DATE, code VARCHAR(3) CHECK (code IN ('b', 'c')), note VARCHAR(9));";
+const ROWS: &str = "id,day,code,note\n-1,2020-01-01,c,é x\n2,,,\n3,2021-02-03,b,\"\"\n";
+
+fn count(network: &Network) -> String {
+    Ended::of(network.client("query --format csv", "researcher").arg("SELECT COUNT(*) AS n FROM t"))
+        .succeeds()
+}
+
+fn alter(network: &Network, ddl: &str) -> Ended {
+    Ended::of(network.dev("alter").arg("--schema").arg(network.write("new.sql", ddl)))
+}
+
+#[test]
+fn a_repeat_is_known_by_its_rows_under_any_later_schema() {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "1"]);
+    network.upload_files(1, "all", &[("t", ROWS)]).succeeds();
+    let later = "CREATE TABLE e (id BIGINT); CREATE TABLE t (z INT, id DECIMAL(25, 2) NOT NULL, day TIMESTAMP,
+                 code VARCHAR(3) CHECK (code IN ('a', 'b', 'c')), note VARCHAR(12)); CREATE INDEX ON t (id, day);";
+    alter(&network, later).succeeds();
+
+    let wider = |z: &str| ROWS.replace('\n', &format!(",{z}\n")).replacen(&format!(",{z}\n"), ",z\n", 1);
+    network.upload_files(1, "all", &[("t", &wider("")), ("e", "id\n")]).succeeds();
+    let mut piped = network.client("upload --batch all t=/dev/stdin", "hospital-1");
+    let mut piped = piped.stdin(Stdio::piped()).spawn().unwrap();
+    piped.stdin.take().unwrap().write_all(ROWS.as_bytes()).unwrap();
+    assert!(piped.wait().unwrap().success());
+
+    for other in
+        [&wider("1"), &ROWS.replace("-1,", "-1.5,"), &ROWS.replace(",c,", ",a,"), &ROWS.replace('x', "y")]
+    {
+        network.upload_files(1, "all", &[("t", other)]).fails(2, &["other rows"]);
+    }
+    network.upload_files(1, "all", &[("t", ROWS), ("e", "id\n1\n")]).fails(2, &["other rows"]);
+    assert_eq!(count(&network), "n\n3\n");
+}
+
+#[test]
+fn an_output_that_fails_does_not_belie_what_happened() {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "1"]);
+    let upload = || {
+        let mut upload = network.client("upload --batch all", "hospital-1");
+        upload.arg(format!("t={}", network.write("t.csv", ROWS).display()));
+        upload
+    };
+    Ended::of(upload().arg("--receipt").arg(network.path().join("no/folder.json")))
+        .fails(2, &["folder.json"]);
+    assert_eq!(count(&network), "n\n0\n");
+    let full = || File::create("/dev/full").unwrap();
+    assert!(
+        upload().args(["--receipt", "/dev/full"]).stdout(full()).stderr(full()).status().unwrap().success()
+    );
+    assert_eq!(count(&network), "n\n3\n");
+}
+
+#[test]
+fn null_never_takes_the_place_of_a_default() {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "1"]);
+    network.upload_files(1, "first", &[("t", ROWS)]).succeeds();
+    let with = |column: &str| SCHEMA.replace("(9))", &format!("(9), {column})"));
+    alter(&network, &with("z INT DEFAULT 5")).fails(2, &["t.z is new and has a DEFAULT"]);
+    alter(&network, &with("z INT DEFAULT NULL")).succeeds();
+    network.upload_files(1, "second", &[("t", ROWS)]).succeeds();
+    alter(&network, &with("z INT DEFAULT 5")).succeeds();
+    network.upload_files(1, "third", &[("t", ROWS)]).fails(2, &["lacks the column z"]);
+}
