@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{BackoffConfig, ObjectStore, RetryConfig};
+use object_store::{BackoffConfig, ObjectStore, ObjectStoreExt, RetryConfig};
 use reqwest::Url;
 
 use crate::StoreError;
@@ -48,6 +48,16 @@ impl Bucket {
 
     pub(crate) async fn files_in(&self, folder: &str) -> Result<Vec<Path>, StoreError> {
         Ok(self.objects.list(Some(&folder.into())).map_ok(|meta| meta.location).try_collect().await?)
+    }
+
+    /// What a file holds before its checksum, or `None` if it is lost or damaged.
+    pub(crate) async fn get_checked(&self, path: &Path) -> Result<Option<Vec<u8>>, StoreError> {
+        let file = match self.objects.get(path).await {
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            found => found?.bytes().await?,
+        };
+        let sound = file.split_last_chunk().filter(|(bytes, sum)| blake3::hash(bytes) == **sum);
+        Ok(sound.map(|(bytes, _)| bytes.to_vec()))
     }
 
     pub(crate) async fn delete(&self, files: Vec<Path>) -> Result<(), StoreError> {

@@ -44,12 +44,7 @@ impl Files {
 
     /// What a file holds, or `None` if that is lost or damaged.
     pub async fn get(&self, name: &str) -> Result<Option<Vec<u8>>, StoreError> {
-        let file = match self.bucket.objects.get(&self.path(name)).await {
-            Err(object_store::Error::NotFound { .. }) => return Ok(None),
-            found => found?.bytes().await?,
-        };
-        let sound = file.split_last_chunk().filter(|(bytes, sum)| blake3::hash(bytes) == **sum);
-        Ok(sound.map(|(bytes, _)| bytes.to_vec()))
+        self.bucket.get_checked(&self.path(name)).await
     }
 
     /// The names of the files.

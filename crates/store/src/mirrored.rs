@@ -1,0 +1,282 @@
+//! Records that are durable in both a party's catalog and its store before anybody is told of them.
+//!
+//! Either may come back old or empty, so a reader merges all the copies that it finds, and mends the one that lacks
+//! something. The catalog is written first, since that write is fenced: the store gets nothing from a coordinator that
+//! had been replaced. A file in the store is never overwritten, and is deleted only once a later one has all that it
+//! says. So a write or a deletion that arrives late takes nothing away.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use futures::{StreamExt, TryStreamExt};
+use object_store::path::Path;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::bucket::Bucket;
+use crate::catalog::Term;
+use crate::reserve::Reserve;
+use crate::{StoreError, decode, encode};
+
+const ROOT: &str = "records";
+const READS_AT_ONCE: usize = 16;
+
+/// A value of which two copies make one, that says all that either does.
+pub trait Merge: Clone + PartialEq + Serialize + DeserializeOwned {
+    /// The result must not depend on the order of the copies, nor on how often each is taken.
+    fn merge(&mut self, other: Self);
+}
+
+/// A value that is replaced as a whole. Of two copies, the later one holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Versioned<T> {
+    version: u64,
+    /// What it says.
+    pub value: T,
+}
+
+impl<T> Versioned<T> {
+    /// The successor of `earlier`. The clock orders it after any that only a lost backup knows.
+    pub fn after(earlier: Option<&Self>, value: T) -> Self {
+        let now_us = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as u64);
+        Self { version: earlier.map_or(0, |it| it.version.saturating_add(1)).max(now_us), value }
+    }
+}
+
+impl<T: Clone + PartialEq + Serialize + DeserializeOwned> Merge for Versioned<T> {
+    fn merge(&mut self, other: Self) {
+        if other.version > self.version {
+            *self = other;
+        }
+    }
+}
+
+/// Which of the two places had all of a record, before it was mended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Found {
+    /// Whether the catalog had.
+    pub in_catalog: bool,
+    /// Whether the store had.
+    pub in_store: bool,
+}
+
+/// The records of one kind, by name. A kind with only one record gives it the empty name.
+pub struct Mirrored<T> {
+    term: Arc<Term>,
+    bucket: Bucket,
+    reserve: Reserve,
+    /// A record's key in the catalog is this and its name.
+    prefix: &'static str,
+    values: Mutex<BTreeMap<String, T>>,
+    found: BTreeMap<String, Found>,
+    /// Held throughout a write.
+    places: tokio::sync::Mutex<BTreeMap<String, Places>>,
+}
+
+#[derive(Default)]
+struct Places {
+    /// The files that may be in the store.
+    files: Vec<Path>,
+    is_in_both: bool,
+}
+
+/// What the catalog and the store have of one record.
+struct Copies<T> {
+    in_catalog: Option<T>,
+    in_store: Option<T>,
+    files: Vec<Path>,
+}
+
+impl<T: Merge> Mirrored<T> {
+    /// Reads the records whose keys begin with `prefix`, from the catalog and from the store at `location`. It fails if
+    /// either cannot be read, but not if one cannot be mended yet.
+    pub async fn open(term: Arc<Term>, location: &str, prefix: &'static str) -> Result<Self, StoreError> {
+        let bucket = Bucket::open(location, true)?;
+        let reserve = Reserve::of(&bucket);
+        let (values, found, places) = Default::default();
+        let mut this = Self { term, bucket, reserve, prefix, values, found, places };
+        this.found = this.read().await?;
+        if let Err(error) = this.write_where_lacking().await {
+            tracing::warn!(%error, prefix, "cannot mend a record's second copy yet");
+        }
+        Ok(this)
+    }
+
+    /// One record.
+    pub fn get(&self, name: &str) -> Option<T> {
+        self.values.lock().get(name).cloned()
+    }
+
+    /// All the records.
+    pub fn all(&self) -> BTreeMap<String, T> {
+        self.values.lock().clone()
+    }
+
+    /// Where [`Mirrored::open`] found a record.
+    pub fn found(&self, name: &str) -> Found {
+        self.found.get(name).copied().unwrap_or_default()
+    }
+
+    /// Merges `value` into a record. After `Ok` it is durable in both places; after an error it may be in either.
+    pub async fn put(&self, name: &str, value: T) -> Result<(), StoreError> {
+        let mut places = self.places.lock().await;
+        let (places, before) = (places.entry(name.to_owned()).or_default(), self.get(name));
+        let after = merged(before.clone(), value);
+        if !places.is_in_both || before.as_ref() != Some(&after) {
+            self.write(name, &after, places).await?;
+            self.values.lock().insert(name.to_owned(), after);
+        }
+        Ok(())
+    }
+
+    /// Forgets a record that has no more use. An old copy may bring it back, so this must never be what a client is told.
+    pub async fn remove(&self, name: &str) -> Result<(), StoreError> {
+        let mut places = self.places.lock().await;
+        let Some(own) = places.get_mut(name) else { return Ok(()) };
+        own.is_in_both = false;
+        self.term.write(&[(&self.key(name), None)]).await?;
+        self.bucket.delete(own.files.clone()).await?;
+        places.remove(name);
+        self.values.lock().remove(name);
+        Ok(())
+    }
+
+    /// Reads both places again, and writes what either has lost meanwhile. To be called now and then.
+    pub async fn mend(&self) -> Result<(), StoreError> {
+        self.read().await?;
+        self.write_where_lacking().await
+    }
+
+    /// Merges all copies into what is known.
+    async fn read(&self) -> Result<BTreeMap<String, Found>, StoreError> {
+        let mut places = self.places.lock().await;
+        let (copies, mut found) = (self.copies().await?, BTreeMap::new());
+        places.values_mut().for_each(|places| places.is_in_both = false);
+        let mut values = self.values.lock();
+        for (name, Copies { in_catalog, in_store, files }) in copies {
+            let all = [values.remove(&name), in_catalog.clone(), in_store.clone()];
+            let value = all.into_iter().flatten().reduce(|one, other| merged(Some(one), other));
+            let Some(value) = value else { continue };
+            let has_all = |copy: Option<T>| copy.as_ref() == Some(&value);
+            let (in_catalog, in_store) = (has_all(in_catalog), has_all(in_store));
+            found.insert(name.clone(), Found { in_catalog, in_store });
+            places.insert(name.clone(), Places { files, is_in_both: in_catalog && in_store });
+            values.insert(name, value);
+        }
+        Ok(found)
+    }
+
+    async fn copies(&self) -> Result<BTreeMap<String, Copies<T>>, StoreError> {
+        let (mut copies, none) =
+            (BTreeMap::new(), || Copies { in_catalog: None, in_store: None, files: vec![] });
+        for (key, bytes) in self.term.catalog().list(self.prefix).await? {
+            copies.entry(key[self.prefix.len()..].to_owned()).or_insert_with(none).in_catalog =
+                decode(&bytes);
+        }
+        let read =
+            |file: Path| async move { Ok::<_, StoreError>((self.bucket.get_checked(&file).await?, file)) };
+        let files = futures::stream::iter(self.bucket.files_in(&self.folder()).await?);
+        let files: Vec<_> = files.map(read).buffered(READS_AT_ONCE).try_collect().await?;
+        for (bytes, file) in files {
+            let Some((name, value)) = bytes.as_deref().and_then(decode::<(String, T)>) else { continue };
+            let copies = copies.entry(name).or_insert_with(none);
+            copies.in_store = Some(merged(copies.in_store.take(), value));
+            copies.files.push(file);
+        }
+        Ok(copies)
+    }
+
+    async fn write_where_lacking(&self) -> Result<(), StoreError> {
+        for (name, places) in self.places.lock().await.iter_mut().filter(|(_, places)| !places.is_in_both) {
+            if let Some(value) = self.get(name) {
+                self.write(name, &value, places).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn write(&self, name: &str, value: &T, places: &mut Places) -> Result<(), StoreError> {
+        places.is_in_both = false;
+        self.term.write(&[(&self.key(name), Some(&encode(value)))]).await?;
+        let file = Path::from(format!("{}/{:032x}", self.folder(), rand::random::<u128>()));
+        places.files.push(file.clone());
+        self.reserve.put_checked(&file, encode(&(name, value))).await?;
+        places.is_in_both = true;
+        // Files that cannot be deleted now say nothing new, and go with a later write.
+        if self.bucket.delete(places.files[..places.files.len() - 1].to_vec()).await.is_ok() {
+            places.files = vec![file];
+        }
+        Ok(())
+    }
+
+    fn key(&self, name: &str) -> String {
+        format!("{}{name}", self.prefix)
+    }
+
+    fn folder(&self) -> String {
+        format!("{ROOT}/{}", self.prefix.trim_end_matches('/').replace('/', "-"))
+    }
+}
+
+fn merged<T: Merge>(known: Option<T>, value: T) -> T {
+    let Some(mut known) = known else { return value };
+    known.merge(value);
+    known
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::time::Duration;
+
+    use tempfile::TempDir;
+
+    use super::*;
+
+    type Set = BTreeSet<u8>;
+
+    impl Merge for Set {
+        fn merge(&mut self, other: Self) {
+            self.extend(other);
+        }
+    }
+
+    async fn open(catalog: &TempDir, store: &TempDir) -> Mirrored<Set> {
+        let catalog = crate::catalog::open(catalog.path().to_str().unwrap()).await.unwrap();
+        let term = Arc::new(Term::win(catalog, "a", Duration::from_secs(1)).await);
+        Mirrored::open(term, store.path().to_str().unwrap(), "sets/").await.unwrap()
+    }
+
+    fn folders<const N: usize>() -> [TempDir; N] {
+        std::array::from_fn(|_| tempfile::tempdir().unwrap())
+    }
+
+    #[tokio::test]
+    async fn each_copy_mends_the_other() {
+        let [catalog, store, new_catalog, new_store] = folders();
+        open(&catalog, &store).await.put("a/b", [1].into()).await.unwrap();
+        assert_eq!(open(&catalog, &store).await.found("a/b"), Found { in_catalog: true, in_store: true });
+        assert_eq!(
+            open(&new_catalog, &store).await.found("a/b"),
+            Found { in_catalog: false, in_store: true }
+        );
+        let sets = open(&new_catalog, &new_store).await;
+        assert_eq!(sets.found("a/b"), Found { in_catalog: true, in_store: false });
+
+        sets.put("a/b", [2].into()).await.unwrap();
+        std::fs::remove_dir_all(new_store.path().join(ROOT)).unwrap();
+        sets.mend().await.unwrap();
+        assert_eq!(open(&catalog, &new_store).await.get("a/b"), Some([1, 2].into()));
+    }
+
+    #[tokio::test]
+    async fn a_replaced_coordinator_writes_to_neither() {
+        let [catalog, store, new_catalog] = folders();
+        let (old, new) = (open(&catalog, &store).await, open(&catalog, &store).await);
+        new.put("", [1].into()).await.unwrap();
+        assert!(matches!(old.put("", [2].into()).await, Err(StoreError::Fenced)));
+        assert_eq!(open(&new_catalog, &store).await.get(""), Some([1].into()));
+    }
+}

@@ -1,0 +1,77 @@
+//! Room that a folder store sets aside, so that small records can still be written when its disk is full.
+
+use std::error::Error;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
+
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use rustix::fs::FallocateFlags;
+
+use crate::StoreError;
+use crate::bucket::Bucket;
+
+const FILE: &str = "reserve";
+const RESERVE_BYTES: u64 = 4 << 20;
+/// What a file and its folders may take beyond its bytes.
+const OVERHEAD_BYTES: u64 = 16 << 10;
+
+/// Writes that may use the reserve. It is a file, which they cut short by as much as they need.
+#[derive(Clone)]
+pub(crate) struct Reserve {
+    bucket: Bucket,
+    file: Option<PathBuf>,
+}
+
+impl Reserve {
+    pub(crate) fn of(bucket: &Bucket) -> Self {
+        let reserve =
+            Self { bucket: bucket.clone(), file: bucket.local_root.as_ref().map(|root| root.join(FILE)) };
+        // On a full disk it stays as it is, until a write finds room.
+        _ = reserve.fill();
+        reserve
+    }
+
+    /// Writes a file for [`Bucket::get_checked`].
+    pub(crate) async fn put_checked(&self, path: &Path, mut bytes: Vec<u8>) -> Result<(), StoreError> {
+        bytes.extend(blake3::hash(&bytes).as_bytes());
+        let bytes = bytes::Bytes::from(bytes);
+        loop {
+            match self.bucket.objects.put(path, bytes.clone().into()).await {
+                Ok(_) => break,
+                Err(error) if is_full(&error) && self.release(bytes.len() as u64).unwrap_or(false) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        _ = self.fill();
+        Ok(())
+    }
+
+    /// Frees room for so many bytes. `false` if nothing was left.
+    fn release(&self, bytes: u64) -> io::Result<bool> {
+        let Some(path) = &self.file else { return Ok(false) };
+        let file = File::options().write(true).open(path)?;
+        let left = file.metadata()?.len();
+        file.set_len(left.saturating_sub(bytes + OVERHEAD_BYTES))?;
+        Ok(left > 0)
+    }
+
+    /// Takes the room back, unless that would be most of what the disk has.
+    fn fill(&self) -> io::Result<()> {
+        let Some(path) = &self.file else { return Ok(()) };
+        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        let lacking = RESERVE_BYTES.saturating_sub(file.metadata()?.len());
+        let disk = rustix::fs::fstatvfs(&file)?;
+        if lacking > 0 && disk.f_bavail.saturating_mul(disk.f_frsize) >= lacking + RESERVE_BYTES {
+            rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, RESERVE_BYTES)?;
+        }
+        Ok(())
+    }
+}
+
+fn is_full(error: &object_store::Error) -> bool {
+    std::iter::successors(Some(error as &dyn Error), |&error| error.source())
+        .filter_map(|cause| cause.downcast_ref::<io::Error>())
+        .any(|cause| matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+}
