@@ -15,9 +15,16 @@ use trefoil_schema::Schema;
 
 const COUNT: &str = "SELECT COUNT(*) FROM visits";
 
-/// The parser tries each level twice before it gives up, and nothing counts that.
-fn endless() -> String {
-    format!("SELECT {}1 1{}", "CEIL(".repeat(60), ")".repeat(60))
+/// DataFusion compares each aggregate with every other, for a quarter of a minute, and nothing counts that.
+fn slow() -> String {
+    let sums: Vec<String> = (0..19_000).map(|number| format!("SUM({number})")).collect();
+    format!("SELECT 1 FROM visits HAVING 1 IN ({})", sums.join(","))
+}
+
+/// The processor time that a process has had, in hundredths of a second.
+fn ticks(pid: u32) -> Option<u64> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    stat.rsplit_once(')')?.1.split_whitespace().nth(11)?.parse().ok()
 }
 
 fn status_field(pid: u32, name: &str) -> Option<u64> {
@@ -51,8 +58,15 @@ fn nodes(network: &Network, role: &str) -> Vec<u32> {
         .collect()
 }
 
-fn kill(pid: u32) {
-    kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
+fn signal(pid: u32, signal: Signal) {
+    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}
+
+/// The child of `parent`, once it is at work.
+fn planner_of(parent: u32) -> u32 {
+    let working = || children(parent).into_iter().find(|&child| ticks(child) > Some(10));
+    eventually(|| working().is_some());
+    working().unwrap()
 }
 
 fn ask(network: &Network, sql: &str) -> Ended {
@@ -63,16 +77,10 @@ fn ask(network: &Network, sql: &str) -> Ended {
 struct Client(Child);
 
 impl Client {
-    fn start(network: &Network, verb: &str, sql: &str) -> Client {
-        Client(
-            network
-                .client(verb, "researcher")
-                .arg(sql)
-                .stdout(Stdio::null())
-                .stderr(Stdio::null())
-                .spawn()
-                .unwrap(),
-        )
+    fn asking_slowly(network: &Network, verb: &str) -> Client {
+        let mut command = network.client(verb, "researcher");
+        command.arg("--file").arg(network.write(&format!("{verb}.sql"), &slow()));
+        Client(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
     }
 }
 
@@ -90,7 +98,7 @@ async fn a_child_is_stopped_at_its_limits() {
     let (brief, small) =
         (Limits { processor_s: 1, ..Limits::FULL }, Limits { memory_bytes: 32 << 20, ..Limits::FULL });
     let doubling = "SELECT x || x AS x FROM (".repeat(40) + "SELECT 'a' AS x" + &") t".repeat(40);
-    for (sql, limits) in [(endless(), brief), (doubling, small)] {
+    for (sql, limits) in [(slow(), brief), (doubling, small)] {
         let ended = sandbox::run_within(&describe(sql), limits).await;
         assert!(matches!(ended, Err(Stopped::OverLimit)), "{ended:?}");
     }
@@ -101,28 +109,31 @@ async fn a_child_is_stopped_at_its_limits() {
 fn planning_ends_with_its_query_or_its_parent_and_holds_up_no_other() {
     let network = Network::loaded(&[]);
     let coordinators = nodes(&network, "coordinator");
-    let planners = || coordinators.iter().flat_map(|&pid| children(pid)).collect::<Vec<_>>();
-    let all_plan = || coordinators.iter().all(|&pid| !children(pid).is_empty());
+    let is_idle = || coordinators.iter().all(|&pid| children(pid).is_empty());
 
-    let clients = [(); 3].map(|()| Client::start(&network, "query", &endless()));
-    eventually(all_plan);
+    // A planner that is paused never ends by itself.
+    let client = Client::asking_slowly(&network, "query");
+    coordinators.iter().for_each(|&pid| signal(planner_of(pid), Signal::STOP));
     ask(&network, COUNT).succeeds();
-    drop(clients);
-    eventually(|| planners().is_empty());
+    drop(client);
+    eventually(is_idle);
 
     // What befalls one party's planner is no sign of cheating.
-    let mut client = Client::start(&network, "query", &endless());
-    eventually(all_plan);
-    kill(children(coordinators[1])[0]);
+    let mut client = Client::asking_slowly(&network, "query");
+    signal(planner_of(coordinators[1]), Signal::KILL);
     assert_eq!(client.0.wait().unwrap().code(), Some(3));
-    eventually(|| planners().is_empty());
+    eventually(is_idle);
 
-    let clients = ["query", "explain"].map(|verb| Client::start(&network, verb, &endless()));
-    for parent in [clients[1].0.id(), coordinators[2]] {
-        eventually(|| !children(parent).is_empty());
-        let orphan = children(parent)[0];
-        kill(parent);
-        eventually(|| !is_running(orphan));
+    for verb in ["explain", "query"] {
+        let client = Client::asking_slowly(&network, verb);
+        let parent = if verb == "explain" { client.0.id() } else { coordinators[2] };
+        let orphan = planner_of(parent);
+        let most = ticks(orphan).unwrap() + 300;
+        signal(parent, Signal::KILL);
+        eventually(|| {
+            assert!(ticks(orphan) < Some(most), "it plans on without its parent");
+            !is_running(orphan)
+        });
     }
 }
 

@@ -305,6 +305,9 @@ impl Binder<'_> {
                 ("as text", Some(number(length)))
             }
             Text | Varchar(None) | CharacterVarying(None) => ("as text", None),
+            Custom(name, modifiers) if modifiers.is_empty() && self.simple_name(name)? == "bpchar" => {
+                ("as bpchar", None)
+            }
             Bool | Boolean => ("as boolean", None),
             Date => ("date", None),
             Timestamp(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {

@@ -80,6 +80,7 @@ fn type_name(ty: &DataType) -> &'static str {
         Date => "date",
         Timestamp(..) => "timestamp",
         Interval { .. } => "interval",
+        Custom(..) => "bpchar",
         // The cast is refused.
         _ => "?column?",
     }

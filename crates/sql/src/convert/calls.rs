@@ -24,6 +24,7 @@ pub(super) fn call(name: &str, arguments: Vec<Typed>) -> Result<Typed> {
             return exactly(floats_if_untyped(name, arguments)?)
                 .and_then(|[value]| Ok(value.number()?.into()));
         }
+        "as bpchar" => return exactly(arguments).and_then(|[value]| padded::cast(value)),
         "in" => in_list(arguments)?,
         "as boolean" => match exactly(arguments)? {
             [value] if matches!(value.kind, Kind::Number(ty) if ty.is_integer()) => {

@@ -39,6 +39,16 @@ pub(super) fn literal(text: &str) -> Typed {
     Typed { scalar, kind: Kind::Padded(padding) }
 }
 
+/// `CAST(value AS bpchar)`, which is how a client's parameter of that type is written.
+pub(super) fn cast(value: Typed) -> Result<Typed> {
+    match (value.kind, value.as_text()) {
+        (Kind::Padded(_), _) => Ok(value),
+        (Kind::Null, _) => Ok(Typed { kind: Kind::Padded(Padding::None), ..value }),
+        (_, Some(text)) => Ok(literal(text)),
+        _ => Err(SqlError::unsupported("a cast to bpchar of anything but a constant text")),
+    }
+}
+
 fn trimmed(text: Scalar) -> Scalar {
     Scalar::Call(Function::Trim { leading: false, trailing: true }, vec![text])
 }
