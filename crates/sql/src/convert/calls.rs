@@ -3,7 +3,10 @@
 use super::typed::{compare, comparison, exactly, unify};
 use super::*;
 
-pub(super) fn call(name: &str, arguments: Vec<Typed>) -> Result<Typed> {
+pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
+    if null_constants::replace(name, &mut arguments) {
+        return call(name, arguments).map(|value| Typed { scalar: Scalar::null(value.scalar.ty()), ..value });
+    }
     let conditions = |terms: Vec<Typed>| {
         terms.into_iter().map(|term| term.expect(Type::Boolean)).collect::<Result<Vec<_>>>()
     };

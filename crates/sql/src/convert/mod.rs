@@ -4,6 +4,7 @@ mod calls;
 mod dates;
 mod expr;
 mod grouping;
+mod null_constants;
 mod numbers;
 mod padded;
 mod quotients;

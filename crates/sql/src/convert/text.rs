@@ -67,11 +67,6 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
     let text = if name == "as text" { to_text(first)? } else { first.expect(Type::Text)? };
     let function = match (name, rest.as_slice()) {
         ("as text", []) => return Ok(text),
-        ("like" | "ilike" | "starts_with" | "ends_with", [pattern, ..])
-            if simplify(pattern.scalar.clone()) == Scalar::null(Type::Text) =>
-        {
-            return Ok(Scalar::null(Type::Boolean));
-        }
         ("like" | "ilike", [pattern, escape]) => {
             let pattern = like_pattern(&constant(pattern)?, &constant(escape)?)?;
             if name == "like" {
