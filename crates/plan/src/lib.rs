@@ -96,7 +96,12 @@ pub fn compile(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) ->
         budget::within(MAX_STEPS / 2, || plan(schema, sizes, text, &options))
     };
     let planned = budget::within(MAX_STEPS, || plan(schema, sizes, text, options)).or_else(by_sorting);
-    planned.unwrap_or_else(|budget::Exhausted| Err(too_large()))
+    let query = planned.unwrap_or_else(|budget::Exhausted| Err(too_large()))?;
+    if let Some(name) = query.result.column_out_of_range() {
+        let message = format!("{name}: a number of more than 38 digits in the answer is not supported");
+        return Err(PlanError { message, span: None, help: None });
+    }
+    Ok(query)
 }
 
 fn too_large() -> PlanError {

@@ -151,6 +151,16 @@ impl ResultLayout {
         self.columns.iter().map(|column| column.heading.clone()).collect()
     }
 
+    /// The name of a column whose every value has too many digits to be shown, whatever the rows are.
+    pub fn column_out_of_range(&self) -> Option<&str> {
+        let is_out = |column: &&ColumnLayout| {
+            let Encoding::Offset(least) = &column.encoding else { return false };
+            let nearest_to_zero = BigInt::ZERO.clamp(least.clone(), least + (BigInt::from(1) << column.width) - 1);
+            column.number(nearest_to_zero).is_none()
+        };
+        self.columns.iter().find(is_out).map(|column| column.heading.name.as_str())
+    }
+
     /// The messages of the errors that the data could cause.
     pub fn faults(&self) -> &[String] {
         &self.faults
