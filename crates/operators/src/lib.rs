@@ -17,9 +17,7 @@ pub mod segments;
 mod table;
 mod value;
 
-pub use aggregate::{
-    Fold, Grouping, KeyCounts, Part, Partial, aggregate_small, aggregate_with_keys, stored_indexes,
-};
+pub use aggregate::{Fold, Grouping, Part, Partial, aggregate_small, stored_indexes};
 pub use faults::Faults;
 pub use moves::Copies;
 pub use number::{Number, Sum};

@@ -58,13 +58,6 @@ impl Default for Options {
     }
 }
 
-impl Options {
-    /// The fewest buckets that patients may be counted in. Eleven of 32 are hit by 13 patients, on average.
-    fn min_buckets(&self) -> u32 {
-        self.disclosure.map_or(1, |disclosure| (disclosure.min_cell.min(1 << 10) * 5 / 2).next_power_of_two())
-    }
-}
-
 /// A compiled query.
 #[derive(Clone, Debug)]
 pub struct Query {
@@ -134,7 +127,7 @@ fn plan(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) -> Result
     let query = Guarded { rel: narrow::keys(query.rel), ..query };
     let as_written = build(Lowering::new(schema, sizes, &options, ids.clone(), false), &query, &fields);
     Ok(as_written.unwrap_or_else(|NeedsRewriting(obstacle)| {
-        let rel = rewrite::rewrite(query.rel, &mut ids, schema, sizes, options.min_buckets());
+        let rel = rewrite::rewrite(query.rel, &mut ids, schema, sizes);
         let mut lowering = Lowering::new(schema, sizes, &options, ids, true);
         lowering.first_obstacle = obstacle;
         let rewritten = build(lowering, &Guarded { rel, ..query }, &fields);

@@ -154,7 +154,6 @@ impl<'a> Lowering<'a> {
             schema,
             sizes,
             options: &options.sort,
-            min_buckets: options.min_buckets() as usize,
         }
     }
 

@@ -21,8 +21,7 @@ pub fn take(text: &str, options: &Options) -> Result<(String, Options), PlanErro
             span: Some(span.clone()),
             help: Some(format!(
                 "the settings are `SET join_rows = N;`, with N from 1 to {MAX_JOIN_ROWS}, `SET sort_method = 'shuffle';`, \
-                 `'network'` or `'cheapest'`, `SET patient_counts = 'exact';` or `'cheapest'`, and \
-                 `SET small_cells = 'suppress';` or `'withhold'`"
+                 `'network'` or `'cheapest'`, and `SET small_cells = 'suppress';` or `'withhold'`"
             )),
         })?;
         let blank = |byte: u8| if byte == b'\n' { '\n' } else { ' ' };
@@ -48,9 +47,8 @@ fn apply(setting: &str, options: &mut Options) -> Option<()> {
         ("small_cells", how @ ("suppress" | "withhold")) => {
             options.disclosure.iter_mut().for_each(|disclosure| disclosure.suppresses = how == "suppress");
         }
-        ("patient_counts", how @ ("exact" | "cheapest")) => {
-            options.disclosure.iter_mut().for_each(|disclosure| disclosure.counts_exactly = how == "exact");
-        }
+        // Texts that a steward has approved may still have this. Patients are always counted exactly.
+        ("patient_counts", "exact" | "cheapest") => {}
         _ => return None,
     }
     Some(())

@@ -22,7 +22,7 @@ impl Guard<'_> {
             if of.filter == Scalar::TRUE && counts.is_never_null(&of.argument) {
                 return None;
             }
-            let all = self.count_with(counts, who, Scalar::TRUE, true);
+            let all = self.count(counts, who, Scalar::TRUE);
             let others = Scalar::from(all).arithmetic(Arithmetic::Subtract, id.into());
             // An outer join may well match everybody.
             if of.filter == Scalar::TRUE { unless_zero(others) } else { others }

@@ -1,7 +1,7 @@
 //! Where rows become cells: counts the patients behind each aggregate.
 //!
 //! These counts are most of what the policy costs, so each is the cheapest that will do: one that the query has
-//! already; a count of rows, if each patient has one; or, with suppression, a count of [`Function::Bucket`]s.
+//! already; a count of rows, if each patient has one; or else a count of distinct patients.
 
 use std::collections::BTreeSet;
 
@@ -110,19 +110,8 @@ impl Guard<'_> {
         id
     }
 
-    /// A lower bound on the patients who have a row with this condition. It is zero only if none has.
+    /// The number of patients who have a row with this condition.
     pub(crate) fn count(&mut self, counts: &mut Counts, who: Counted<'_>, condition: Scalar) -> ColumnId {
-        let is_exact = self.disclosure.counts_exactly || !self.disclosure.suppresses;
-        self.count_with(counts, who, condition, is_exact)
-    }
-
-    pub(crate) fn count_with(
-        &mut self,
-        counts: &mut Counts,
-        who: Counted<'_>,
-        condition: Scalar,
-        is_exact: bool,
-    ) -> ColumnId {
         let patient = who.patient.map_or(Scalar::TRUE, |patient| patient.column.into());
         let terms = counts.terms(condition.clone());
         let is_the_same = |own: &Aggregate| {
@@ -142,10 +131,9 @@ impl Guard<'_> {
             let own = counts.aggregates.iter().map(|(_, own)| own).find(|own| is_the_same(own));
             own.cloned().unwrap_or(Aggregate { filter: Scalar::all(terms), ..Aggregate::count_rows() })
         } else {
-            let argument = if is_exact { patient } else { Scalar::Call(Function::Bucket, vec![patient]) };
             Aggregate {
                 function: AggregateFunction::Count,
-                argument,
+                argument: patient,
                 distinct: true,
                 filter: Scalar::all(terms),
             }

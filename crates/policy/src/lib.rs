@@ -38,8 +38,6 @@ pub struct Disclosure {
     pub shows_zeros: bool,
     /// Whether the researcher has asked to mask small cells. If not, one of them withholds the answer.
     pub suppresses: bool,
-    /// Whether suppression counts patients exactly, where a lower bound would be cheaper.
-    pub counts_exactly: bool,
 }
 
 /// Which queries a researcher may ask.
@@ -55,7 +53,7 @@ impl Disclosure {
     /// The defaults for a researcher without an approval.
     pub fn self_service(min_cell: u32) -> Disclosure {
         let clearance = Clearance::SelfService;
-        Disclosure { min_cell, clearance, shows_zeros: false, suppresses: false, counts_exactly: false }
+        Disclosure { min_cell, clearance, shows_zeros: false, suppresses: false }
     }
 
     /// The defaults for a researcher with one.

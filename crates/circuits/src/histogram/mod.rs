@@ -10,7 +10,6 @@
 //!    So the first steps, which are the long ones, take gates at those masks only, and the other
 //!    masks follow by XOR.
 
-mod keys;
 mod runs;
 
 use trefoil_gates::{Circuit, Shape, Wire};
@@ -18,9 +17,8 @@ use trefoil_gates::{Circuit, Shape, Wire};
 use crate::add::{add, add_rippled, compress};
 use crate::reduce::{adder_chain, sum_across_chunks, sum_in_chunks, sum_rows_unresolved, sum_width};
 use crate::word::{self, bits_for};
-pub use keys::{KeyFlags, has_enough_blocks, sums_and_keys_by_class};
 pub(crate) use runs::ones_in_runs;
-pub use runs::sums_and_keys_by_part_and_class;
+pub use runs::sums_by_part_and_class;
 
 /// The most counters times rows in one task, which bounds its memory. Tests reach a lower bound.
 const MAX_COUNTED_BITS: usize = if cfg!(test) { 1 << 17 } else { 1 << 31 };

@@ -5,7 +5,6 @@
 
 use trefoil_gates::{Circuit, Shape, Wire};
 
-use super::keys::{Blocks, KeyFlags, Parities, any_in_each};
 use super::{
     Counts, MAX_COUNTED_BITS, Spectrum, Total, counted_planes, polynomial_steps, with_invalid_class,
 };
@@ -16,20 +15,15 @@ use crate::word::{self, bits_for};
 
 /// Like [`sums_by_class`](super::sums_by_class), for wires in the order of `partition`. In the valid
 /// rows its key is below `parts`. The sums for a `code` and a key are in row `code * 2^key bits + key`.
-///
-/// With `keys`, the bounds of [`sums_and_keys_by_class`](super::sums_and_keys_by_class) follow. Their starts are in the
-/// first order.
-pub fn sums_and_keys_by_part_and_class(
+pub fn sums_by_part_and_class(
     c: &mut Circuit,
     (partition, parts): (&SecondaryIndex, usize),
     valid: Wire,
     (code, classes): (&[Wire], usize),
     numbers: &[Vec<Wire>],
-    keys: Option<KeyFlags<'_>>,
 ) -> Vec<Total> {
-    let flags = keys.map_or(&[][..], |keys| keys.flags);
     let code = with_invalid_class(c, valid, code, classes);
-    let planes = counted_planes(&[&numbers.concat(), flags].concat());
+    let planes = counted_planes(&numbers.concat());
     let (from, run, masks) = (partition.shape(), partition.run(), classes + 1);
     let mut shape = from;
     while masks * planes.len() * shape.len > MAX_COUNTED_BITS && shape.len.is_multiple_of(3) {
@@ -46,33 +40,9 @@ pub fn sums_and_keys_by_part_and_class(
     let ones = runs.count_parities(c, &code, masks, &cut_planes, &stored);
     let in_blocks = runs.total_by_part(c, &ones, &key, parts, (planes.len(), masks));
     let (counters, stride) = (shape.with_len(planes.len() * masks), 1 << key.len());
-    let by_key = |c: &mut Circuit, ones: &[Wire]| -> Vec<Wire> {
-        ones.iter().map(|&bit| interleaved(c, counters, bit, parts, key.len())).collect()
-    };
     let ones = add_all(c, &in_blocks, bits_for(shape.len as u128));
-    let ones = by_key(c, &ones);
-    let mut totals =
-        Counts::from_parities(c, shape, planes.clone(), masks, stride, &ones).totals(c, numbers, classes);
-    let Some(keys) = keys else { return totals };
-
-    // Each block of the index holds the rows of one stretch of the first order.
-    let (block, lanes) = (run * RUNS_IN_BLOCK, classes * stride);
-    let parities = Parities { shape: shape.with_len(block), planes: &planes, masks, stride };
-    let nonzero = |ones: &Vec<Wire>| {
-        let ones = by_key(c, ones);
-        parities.nonzero(c, &ones, flags, classes)
-    };
-    let nonzero: Vec<Vec<Wire>> = in_blocks.iter().map(nonzero).collect();
-    let starts = partition.spaced(c, keys.starts, Wire::ZERO);
-    let begins = any_in_each(c, starts, block);
-    let blocks = Blocks { chunks: shape.chunks, in_chunk: in_blocks.len(), classes: lanes };
-    let begins = c.rechunk(from.with_len(from.len / block), begins, shape.with_len(blocks.in_chunk));
-    for flag in 0..flags.len() {
-        let has_row =
-            c.concat(shape.chunks, &Vec::from_iter(nonzero.iter().map(|block| (block[flag], lanes))));
-        totals.push(blocks.count_apart(c, has_row, begins));
-    }
-    totals
+    let ones: Vec<Wire> = ones.iter().map(|&bit| interleaved(c, counters, bit, parts, key.len())).collect();
+    Counts::from_parities(c, shape, planes, masks, stride, &ones).totals(c, numbers, classes)
 }
 
 /// How many bits of `plane` are set in each `run` rows.
@@ -87,21 +57,21 @@ pub(crate) fn ones_in_runs(c: &mut Circuit, shape: Shape, run: usize, plane: Wir
 /// A chain of adders goes on through all the runs, so its state counts all the rows so far. What a run
 /// adds is the state at its end less that at its start, and the carries that leave the last level.
 #[derive(Clone, Copy)]
-pub(super) struct Runs {
-    pub shape: Shape,
-    pub run: usize,
+struct Runs {
+    shape: Shape,
+    run: usize,
 }
 
 /// One bit of a chain's state, at the start and at the end of each run.
 type Level = [Wire; 2];
 
 impl Runs {
-    pub fn count(self) -> usize {
+    fn count(self) -> usize {
         self.shape.len / self.run
     }
 
     /// The ones of each parity in each run. The lanes are by plane, then mask, then run.
-    pub fn count_parities<'a>(
+    fn count_parities<'a>(
         self,
         c: &mut Circuit,
         code: &[Wire],
@@ -302,7 +272,7 @@ mod tests {
             let number = [value[0], value[2], c.and(value[1], !value[3]), !value[1]];
             let (valid, code) = (partition.moved_by_switches(c, valid), partition.moved(c, &code));
             let numbers = [vec![Wire::ONE], partition.moved(c, &number)];
-            let totals = sums_and_keys_by_part_and_class(c, (&partition, parts), valid, (&code, classes), &numbers, None);
+            let totals = sums_by_part_and_class(c, (&partition, parts), valid, (&code, classes), &numbers);
 
             let mut expected = vec![vec![0; classes << key_bits]; 2];
             for number in (0..shape.rows()).filter(|&number| is_valid(number)) {

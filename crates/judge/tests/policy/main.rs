@@ -1,8 +1,8 @@
 //! The disclosure policy: attacks on one patient fail, and honest queries get their exact answers.
 
 mod approved;
-mod lower_bounds;
 mod self_service;
+mod suppression;
 
 use std::path::Path;
 

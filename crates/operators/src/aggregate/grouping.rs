@@ -1,6 +1,6 @@
 //! Groups whose keys have few possibilities. Every possible group gets a row, so nothing is sorted.
 
-use trefoil_circuits::histogram::{KeyFlags, Total, sums_and_keys_by_class, sums_by_class};
+use trefoil_circuits::histogram::sums_by_class;
 use trefoil_circuits::maximum::maxima_by_class;
 use trefoil_circuits::secondary_index::SecondaryIndex;
 use trefoil_circuits::word;
@@ -75,8 +75,7 @@ impl Grouping {
         word::one_hot(c, valid, &self.code, self.size)
     }
 
-    /// Folds the valid rows of `shape` into a row for each group. Also says which groups have a row, and gives
-    /// a lower bound for each flag of the `keys`.
+    /// Folds the valid rows of `shape` into a row for each group. Also says which groups have a row.
     pub fn fold(
         &self,
         c: &mut Circuit,
@@ -84,22 +83,16 @@ impl Grouping {
         valid: Wire,
         partials: &[Partial],
         partitions: &[SecondaryIndex],
-        keys: Option<KeyFlags<'_>>,
-    ) -> (Wire, Vec<Partial>, Vec<Total>) {
+    ) -> (Wire, Vec<Partial>) {
         let is_counted = |part: &Part| part.fold == Fold::Sum || part.bits.len() == 1;
         let counted = partials.iter().flat_map(|partial| &partial.parts).filter(|part| is_counted(part));
         let mut numbers: Vec<Vec<Wire>> = counted.map(|part| part.masked(c, Wire::ONE)).collect();
         numbers.push(vec![Wire::ONE]);
         let mut totals = partitions
             .iter()
-            .find_map(|partition| partitioned::sums(c, partition, valid, &self.digits, &numbers, keys))
-            .or_else(|| by_blocks::sums(c, shape, valid, (&self.code, self.size), &numbers, keys))
-            .unwrap_or_else(|| match keys {
-                Some(keys) => {
-                    sums_and_keys_by_class(c, shape, valid, (&self.code, self.size), &numbers, keys)
-                }
-                None => sums_by_class(c, shape, valid, &self.code, self.size, &numbers),
-            })
+            .find_map(|partition| partitioned::sums(c, partition, valid, &self.digits, &numbers))
+            .or_else(|| by_blocks::sums(c, shape, valid, (&self.code, self.size), &numbers))
+            .unwrap_or_else(|| sums_by_class(c, shape, valid, &self.code, self.size, &numbers))
             .into_iter();
         let mut next = || totals.next().expect("each number has a total");
         let mut total = |part: &Part| match part.fold {
@@ -114,8 +107,7 @@ impl Grouping {
             .iter()
             .map(|partial| partial.with_totals(partial.parts.iter().map(&mut total).collect()));
         let folded = folded.collect();
-        let Total { is_nonzero, .. } = next();
-        (is_nonzero, folded, totals.collect())
+        (next().is_nonzero, folded)
     }
 
     /// In each row of `shape`, its own group's row of `number`.

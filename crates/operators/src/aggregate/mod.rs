@@ -8,13 +8,13 @@ mod percentile;
 
 use std::collections::BTreeMap;
 
-use trefoil_circuits::histogram::{KeyFlags, gates_per_row};
+use trefoil_circuits::histogram::gates_per_row;
 use trefoil_circuits::secondary_index::SecondaryIndex;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_sql::{Aggregate, ColumnId, Type};
+use trefoil_sql::{Aggregate, ColumnId};
 
-use crate::{Faults, Number, Table, Value};
+use crate::{Faults, Table, Value};
 pub use grouping::Grouping;
 pub use partial::{Fold, Part, Partial};
 pub use partitioned::stored_indexes;
@@ -35,42 +35,13 @@ pub fn aggregate_small(
     aggregates: &[(ColumnId, Aggregate)],
     indexes: &[SecondaryIndex],
 ) -> Option<Table> {
-    aggregate_with_keys(c, faults, table, keys, aggregates, indexes, None)
-}
-
-/// Lower bounds on the distinct keys of the timeline in each group, for a table whose rows are in its order.
-#[derive(Clone, Copy)]
-pub struct KeyCounts<'a> {
-    /// Set only in the first row of a key.
-    pub starts: Wire,
-    /// Each count, and the Boolean column that is true in the rows that it counts.
-    pub counts: &'a [(ColumnId, ColumnId)],
-}
-
-/// [`aggregate_small`], with a column for each of the `key_counts` too.
-pub fn aggregate_with_keys(
-    c: &mut Circuit,
-    faults: &mut Faults,
-    table: &Table,
-    keys: &[ColumnId],
-    aggregates: &[(ColumnId, Aggregate)],
-    indexes: &[SecondaryIndex],
-    key_counts: Option<KeyCounts<'_>>,
-) -> Option<Table> {
-    let counts = key_counts.map_or(&[][..], |it| it.counts);
-    let flags: Vec<Wire> = counts.iter().map(|(_, flag)| table.columns[flag].is_true(c)).collect();
-    let key_flags = key_counts.map(|KeyCounts { starts, .. }| KeyFlags { starts, flags: &flags });
     let key_values: Vec<Value> = keys.iter().map(|key| table.columns[key].clone()).collect();
     let grouping = Grouping::new(c, &key_values)?;
     let measures: Vec<Measure> =
         aggregates.iter().map(|(_, aggregate)| Measure::new(c, faults, table, aggregate)).collect();
-    let rows = Rows { keys: &key_values, shape: table.shape, valid: table.valid, indexes, key_flags };
+    let rows = Rows { keys: &key_values, shape: table.shape, valid: table.valid, indexes };
     let (present, values) = rows.aggregate(c, &measures)?;
-    let ids = keys
-        .iter()
-        .copied()
-        .chain(aggregates.iter().map(|(id, _)| *id))
-        .chain(counts.iter().map(|(id, _)| *id));
+    let ids = keys.iter().copied().chain(aggregates.iter().map(|(id, _)| *id));
     let columns: BTreeMap<ColumnId, Value> = ids.zip(grouping.keys(c).into_iter().chain(values)).collect();
     Some(Table { shape: grouping.shape(), valid: if keys.is_empty() { Wire::ONE } else { present }, columns })
 }
@@ -95,11 +66,10 @@ struct Rows<'a> {
     shape: Shape,
     valid: Wire,
     indexes: &'a [SecondaryIndex],
-    key_flags: Option<KeyFlags<'a>>,
 }
 
 impl Rows<'_> {
-    /// Which groups have rows, and in each group the value of each measure and each count of keys.
+    /// Which groups have rows, and in each group the value of each measure.
     fn aggregate(&self, c: &mut Circuit, measures: &[Measure<'_>]) -> Option<(Wire, Vec<Value>)> {
         let grouping = Grouping::new(c, self.keys)?;
         let partial = |measure: &Measure<'_>| {
@@ -111,19 +81,14 @@ impl Rows<'_> {
         if !self.is_cheaper_than_sort(c, grouping.size(), &folded) {
             return None;
         }
-        let (present, folded, key_counts) =
-            grouping.fold(c, self.shape, self.valid, &folded, self.indexes, self.key_flags);
+        let (present, folded) = grouping.fold(c, self.shape, self.valid, &folded, self.indexes);
         let mut folded = folded.iter();
         let value = |(measure, partial): (&Measure<'_>, &Option<Partial>)| match partial {
             Some(_) => Some(folded.next()?.finish(c)),
             None if measure.aggregate.distinct => self.distinct(c, measure),
             None => self.percentile(c, &grouping, measure),
         };
-        let mut values: Vec<Value> = measures.iter().zip(&partials).map(value).collect::<Option<_>>()?;
-        values.extend(
-            key_counts.iter().map(|count| Value::exact(Type::Integer, Number::unsigned(&count.bits))),
-        );
-        Some((present, values))
+        Some((present, measures.iter().zip(&partials).map(value).collect::<Option<_>>()?))
     }
 
     fn is_cheaper_than_sort(&self, c: &Circuit, groups: usize, partials: &[Partial]) -> bool {
@@ -154,15 +119,12 @@ impl Rows<'_> {
     fn distinct(&self, c: &mut Circuit, measure: &Measure<'_>) -> Option<Value> {
         let present = word::all(c, &[self.valid, measure.when, !measure.argument.null]);
         let keys = [self.keys, &[measure.argument.with_null(Wire::ZERO)]].concat();
-        let (valid, _) = Rows { keys: &keys, valid: present, key_flags: None, ..*self }.aggregate(c, &[])?;
+        let (valid, _) = Rows { keys: &keys, valid: present, ..*self }.aggregate(c, &[])?;
         let grouping = Grouping::new(c, &keys)?;
         let mut keys = grouping.keys(c);
         let once = Aggregate { distinct: false, ..measure.aggregate.clone() };
         let measure = Measure { aggregate: &once, argument: keys.pop()?, when: Wire::ONE };
-        Rows { keys: &keys, shape: grouping.shape(), valid, indexes: &[], key_flags: None }
-            .aggregate(c, &[measure])?
-            .1
-            .pop()
+        Rows { keys: &keys, shape: grouping.shape(), valid, indexes: &[] }.aggregate(c, &[measure])?.1.pop()
     }
 
     fn percentile(&self, c: &mut Circuit, grouping: &Grouping, measure: &Measure<'_>) -> Option<Value> {

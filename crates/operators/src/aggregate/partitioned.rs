@@ -1,6 +1,6 @@
 //! Sums by group in a secondary index, when a key of the grouping begins with that order's key.
 
-use trefoil_circuits::histogram::{KeyFlags, Total, gates_per_row, sums_and_keys_by_part_and_class};
+use trefoil_circuits::histogram::{Total, gates_per_row, sums_by_part_and_class};
 use trefoil_circuits::secondary_index::SecondaryIndex;
 use trefoil_gates::{Circuit, Piece, Route, Shape, Wire};
 use trefoil_schema::{Schema, Sizes};
@@ -47,15 +47,14 @@ pub fn stored_indexes(c: &mut Circuit, schema: &Schema, sizes: &Sizes, shape: Sh
     partitions
 }
 
-/// The sum of each number over the valid rows, for each value of the joined `digits`, and then the bounds
-/// on the `keys`. `None` unless the partition makes that cheaper.
+/// The sum of each number over the valid rows, for each value of the joined `digits`.
+/// `None` unless the partition makes that cheaper.
 pub(super) fn sums(
     c: &mut Circuit,
     partition: &SecondaryIndex,
     valid: Wire,
     digits: &[Digit],
     numbers: &[Vec<Wire>],
-    keys: Option<KeyFlags<'_>>,
 ) -> Option<Vec<Total>> {
     let place = digits.iter().position(|digit| digit.code.starts_with(partition.key()))?;
     let (mark, key_bits, values) = (c.mark(), partition.key().len(), digits[place].values);
@@ -78,9 +77,7 @@ pub(super) fn sums(
     }
 
     let parts = (partition, values.min(1 << key_bits));
-    let flags = partition.moved(c, keys.map_or(&[], |keys| keys.flags));
-    let keys = keys.map(|keys| KeyFlags { flags: &flags, ..keys });
-    let totals = sums_and_keys_by_part_and_class(c, parts, valid, (&class.code, class.values), &moved, keys);
+    let totals = sums_by_part_and_class(c, parts, valid, (&class.code, class.values), &moved);
     let below: usize = digits[place + 1..].iter().map(|digit| digit.values).product();
     let lane = |group: usize| {
         let (above, own) = (group / below / values, group / below % values);

@@ -94,7 +94,6 @@ impl Evaluator<'_> {
             Function::Quotient => self.quotient(first, &operands[1]).value(self.c),
             Function::QuotientText => self.quotient(first, &operands[1]).text(self.c),
             Function::Sqrt => self.square_root(first),
-            Function::Bucket => bucket(c, first),
             Function::Ln => self.logarithm(first),
             Function::Exp => self.exponential(first),
             Function::Power => self.power(first, &operands[1]),
@@ -241,12 +240,4 @@ fn running_and(c: &mut Circuit, blocks: &mut Vec<(usize, Wire)>, next: Wire) -> 
     }
     blocks.push(block);
     blocks.iter().fold(Wire::ONE, |all, &(_, wire)| c.and(all, wire))
-}
-
-/// A value's bits, folded by XOR, which is free. Eleven patients fall into eleven buckets 99 times in 100.
-fn bucket(c: &mut Circuit, value: &Value) -> Value {
-    const BUCKET_BITS: usize = 12;
-    let bits = value.without_derived_columns().ordered(c).0;
-    let folded = bits.chunks(BUCKET_BITS).fold(Vec::new(), |folded, more| word::xor(c, &folded, more));
-    Value::exact(Type::Integer, crate::Number::unsigned(&folded))
 }

@@ -5,7 +5,7 @@
 use trefoil_circuits::scan::Direction;
 use trefoil_circuits::word;
 use trefoil_operators::{Grouping, Value};
-use trefoil_sql::{Aggregate, ColumnId, Function, Scalar, Type};
+use trefoil_sql::{Aggregate, ColumnId, Type};
 
 use super::{General, Side};
 
@@ -22,16 +22,10 @@ impl General<'_> {
     ) -> Vec<(ColumnId, Aggregate)> {
         let mut aggregates = aggregates.to_vec();
         for (_, aggregate) in aggregates.iter_mut().filter(|(_, aggregate)| aggregate.distinct) {
-            // An exact count serves where a count of buckets would.
-            let argument = match &aggregate.argument {
-                Scalar::Call(Function::Bucket, of) => of[0].clone(),
-                other => other.clone(),
-            };
-            let exact = Aggregate { argument, ..aggregate.clone() };
-            if let Some(is_first) = self.first_of_each_value(input, keys, &exact) {
+            if let Some(is_first) = self.first_of_each_value(input, keys, aggregate) {
                 let column = self.ids.fresh(Type::Boolean);
                 input.table.columns.insert(column, is_first);
-                *aggregate = Aggregate { distinct: false, filter: column.into(), ..exact };
+                (aggregate.distinct, aggregate.filter) = (false, column.into());
             }
         }
         aggregates

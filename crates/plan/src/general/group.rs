@@ -24,10 +24,6 @@ impl General<'_> {
         keys: &[ColumnId],
         aggregates: &[(ColumnId, Aggregate)],
     ) -> Table {
-        if let Some(table) = self.count_groups_in_blocks(&input.table, keys, aggregates) {
-            return table;
-        }
-        let aggregates = &self.with_cheapest_buckets(&input.table, keys, aggregates);
         let aggregates = &self.without_ordered_distincts(&mut input, keys, aggregates);
         let order = self.orders.arrange(&input.table, keys);
         if !self.was_sorted_by(&input.table, &order)

@@ -5,7 +5,6 @@
 //! of rows is there a bound that the data can pass, and passing it is an error.
 
 mod bounds;
-mod buckets;
 mod condition;
 mod distinct;
 mod few;
@@ -37,8 +36,6 @@ pub(crate) struct General<'a> {
     pub schema: &'a Schema,
     pub sizes: &'a Sizes,
     pub options: &'a SortOptions,
-    /// See [`crate::Options::min_buckets`].
-    pub min_buckets: usize,
 }
 
 /// An operator's input, and what is publicly known of it.

@@ -5,7 +5,6 @@
 //! do not matter, and otherwise by aggregating it first. What is left is joined smallest first.
 
 mod block;
-mod buckets;
 mod estimate;
 mod fold;
 mod measure;
@@ -19,11 +18,11 @@ use estimate::Estimates;
 use measure::Measures;
 
 /// A tree with the same rows and columns as `rel`.
-pub fn rewrite(rel: Rel, ids: &mut ColumnIds, schema: &Schema, sizes: &Sizes, buckets: u32) -> Rel {
+pub fn rewrite(rel: Rel, ids: &mut ColumnIds, schema: &Schema, sizes: &Sizes) -> Rel {
     let mut rewrite_tree = |rel: Rel| {
         let columns = rel.columns();
         let estimates = Estimates::new(&rel, schema, sizes);
-        prune::prune(Rewriter { ids, estimates, buckets }.rewrite(rel), &columns)
+        prune::prune(Rewriter { ids, estimates }.rewrite(rel), &columns)
     };
     let rel = rel.map_shared(&mut |shared, _| rewrite_tree(shared));
     rewrite_tree(rel)
@@ -32,8 +31,6 @@ pub fn rewrite(rel: Rel, ids: &mut ColumnIds, schema: &Schema, sizes: &Sizes, bu
 struct Rewriter<'a> {
     ids: &'a mut ColumnIds,
     estimates: Estimates,
-    /// In how many buckets the disclosure policy counts patients.
-    buckets: u32,
 }
 
 impl Rewriter<'_> {
@@ -52,11 +49,10 @@ impl Rewriter<'_> {
     }
 
     fn aggregate(&mut self, input: Rel, keys: Vec<ColumnId>, aggregates: Vec<(ColumnId, Aggregate)>) -> Rel {
-        let mut block = self.flatten(input);
-        let (aggregates, sums) = self.spread_buckets(&mut block, aggregates);
+        let block = self.flatten(input);
         let mut measures = Measures::new(aggregates, &block, self.ids);
         let rows = self.assemble(block, &keys.iter().copied().collect(), &mut measures);
-        measures.aggregate(rows, keys).extend(sums)
+        measures.aggregate(rows, keys)
     }
 
     /// Joins the block's leaves into one, which has `columns` and whatever `measures` then read.

@@ -23,7 +23,7 @@ use trefoil_sql::{ColumnSet, Rel};
 
 use crate::lower::Lowering;
 pub(crate) use obstacle::Obstacle;
-use translate::{Buckets, Translator};
+use translate::Translator;
 
 /// The outcome of planning something by scans.
 type Planned<T> = Result<T, Obstacle>;
@@ -31,24 +31,15 @@ type Planned<T> = Result<T, Obstacle>;
 /// The rows of `rel`, if scans can make them. Columns other than those `needed` may be NULL.
 pub(crate) fn lower(lowering: &mut Lowering<'_>, rel: &Rel, needed: &ColumnSet) -> Planned<Table> {
     let before = (lowering.faults.clone(), lowering.shared.clone());
-    let mut table = plan_and_emit(lowering, rel, needed, Buckets::Blocks);
-    if table.as_ref().is_err_and(|obstacle| *obstacle == Obstacle::ManyGroups) {
-        (lowering.faults, lowering.shared) = before.clone();
-        table = plan_and_emit(lowering, rel, needed, Buckets::Keys);
-    }
+    let table = plan_and_emit(lowering, rel, needed);
     if table.is_err() {
         (lowering.faults, lowering.shared) = before;
     }
     table
 }
 
-fn plan_and_emit(
-    lowering: &mut Lowering<'_>,
-    rel: &Rel,
-    needed: &ColumnSet,
-    buckets: Buckets,
-) -> Planned<Table> {
-    let (plan, parameters) = Translator::new(lowering, rel)?.plan(&buckets.chosen_in(rel), needed)?;
+fn plan_and_emit(lowering: &mut Lowering<'_>, rel: &Rel, needed: &ColumnSet) -> Planned<Table> {
+    let (plan, parameters) = Translator::new(lowering, rel)?.plan(rel, needed)?;
     let table = plan.emit(lowering, parameters)?;
     if lowering.options.prints_plans {
         lowering.printed_plans.push(plan.display(lowering.schema));

@@ -173,9 +173,6 @@ pub enum Function {
     },
     /// The integer that a text spells. Any other text is an error.
     ReadInteger,
-    /// An integer that is equal for equal arguments, and seldom otherwise. The planner chooses which, so a count
-    /// of distinct buckets is a cheap lower bound on the count of distinct arguments. SQL has no name for it.
-    Bucket,
 }
 
 impl Scalar {
@@ -279,7 +276,7 @@ impl Scalar {
             Scalar::Arithmetic(operator, left, right) => operator.result(left.ty(), right.ty()),
             Scalar::Case { otherwise, .. } => otherwise.ty(),
             Scalar::Call(Function::Floor | Function::Extract(_) | Function::Length, _) => Type::Integer,
-            Scalar::Call(Function::Position | Function::ReadInteger | Function::Bucket, _) => Type::Integer,
+            Scalar::Call(Function::Position | Function::ReadInteger, _) => Type::Integer,
             Scalar::Call(Function::RoundHalfToEven, _) => Type::Integer,
             Scalar::Call(Function::Quotient | Function::Ln | Function::Exp | Function::Power, _) => {
                 Type::Double

@@ -269,8 +269,6 @@ pub struct Totals {
     pub calls: Vec<(ColumnId, Aggregate)>,
     /// The calls that are sums of the input's column of the same id, and are zero over no rows.
     pub sums: Vec<ColumnId>,
-    /// Lower bounds on the distinct keys, each with the column that is true in the rows that it counts.
-    pub key_counts: Vec<(ColumnId, ColumnId)>,
 }
 
 /// The nodes of a plan, and of the alternatives that were costed beside it.

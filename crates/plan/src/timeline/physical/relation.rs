@@ -1,14 +1,12 @@
 //! The gates of the tables that leave the timeline.
 
-use trefoil_circuits::histogram::has_enough_blocks;
 use trefoil_gates::{Shape, Wire};
-use trefoil_operators::{KeyCounts, Number, Table, Value, aggregate_with_keys, stored_indexes};
+use trefoil_operators::{Number, Table, Value};
 use trefoil_sql::{ColumnId, Constant, Type};
 
 use super::{Emitter, NodeId, Relation, Totals};
-use crate::explain::{Purpose, Step};
-use crate::lower::Lowering;
-use crate::timeline::{Obstacle, Planned};
+use crate::explain::Purpose;
+use crate::timeline::Planned;
 
 impl Emitter<'_, '_> {
     /// A relation's rows.
@@ -25,9 +23,6 @@ impl Emitter<'_, '_> {
             Relation::Append(inputs) => {
                 let tables = inputs.iter().map(|input| self.relation(input)).collect::<Planned<Vec<_>>>()?;
                 self.lowering.general().append(&tables)
-            }
-            Relation::Aggregate { input, totals, .. } if !totals.key_counts.is_empty() => {
-                self.aggregate_in_blocks(input, totals)?
             }
             Relation::Aggregate { input, max_rows, totals } => {
                 let table = self.relation(input)?;
@@ -66,33 +61,7 @@ impl Emitter<'_, '_> {
 
     fn aggregate(&mut self, table: Table, max_rows: usize, totals: &Totals) -> Table {
         let step = self.lowering.begin("total over all keys".to_owned(), Purpose::Group);
-        let table = self.lowering.general().aggregate_table(table, max_rows, &totals.keys, &totals.calls);
-        self.end_totals(step, table, totals)
-    }
-
-    /// Totals and counts of keys, which need the rows in the timeline's order and the groups side by side.
-    fn aggregate_in_blocks(&mut self, input: &Relation, totals: &Totals) -> Planned<Table> {
-        let Relation::Rows { valid, .. } = input else { return Err(Obstacle::ManyGroups) };
-        let (runs, table) = (self.timeline(self.nodes[*valid].path).keys, self.relation(input)?);
-        if !has_enough_blocks(table.shape) {
-            return Err(Obstacle::ManyGroups);
-        }
-        let step = self.lowering.begin("total over all keys".to_owned(), Purpose::Group);
-        let Lowering { circuit: c, faults, schema, sizes, .. } = &mut *self.lowering;
-        let indexes = stored_indexes(c, schema, sizes, table.shape);
-        let halvings = (runs.shape.len / table.shape.len).ilog2();
-        let starts = (0..halvings).fold(runs.first, |starts, _| c.unzip(starts, 1).0);
-        let key_counts = Some(KeyCounts { starts, counts: &totals.key_counts });
-        match aggregate_with_keys(c, faults, &table, &totals.keys, &totals.calls, &indexes, key_counts) {
-            Some(table) => Ok(self.end_totals(step, table, totals)),
-            None => {
-                self.lowering.end(step, []);
-                Err(Obstacle::ManyGroups)
-            }
-        }
-    }
-
-    fn end_totals(&mut self, step: Step, mut table: Table, totals: &Totals) -> Table {
+        let mut table = self.lowering.general().aggregate_table(table, max_rows, &totals.keys, &totals.calls);
         // The sum of nothing comes out as zero, so nobody need count whether there was anything.
         for &sum in &totals.sums {
             table.columns.entry(sum).and_modify(|total| *total = total.with_null(Wire::ZERO));

@@ -1,13 +1,11 @@
 //! A relational tree to the logical form: a union of [`Branch`]es.
 
-mod buckets;
 mod groups;
 mod joins;
 mod output;
 mod partitions;
 mod split;
 
-pub use buckets::Buckets;
 use std::collections::BTreeMap;
 
 use trefoil_gates::Checkpoint;

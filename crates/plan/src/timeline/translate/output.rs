@@ -6,7 +6,6 @@ use trefoil_gates::Wire;
 use trefoil_operators::Value;
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnSet, Rel, Scalar, Type};
 
-use super::buckets::Bucketed;
 use super::{Branch, Translator};
 use crate::timeline::logical::algebra::function_of;
 use crate::timeline::logical::duplicates::apart;
@@ -53,7 +52,6 @@ impl Translator<'_, '_> {
         aggregates: &[(ColumnId, Aggregate)],
     ) -> Planned<Relation> {
         let (mut parts, mut holistic) = (Parts::default(), Vec::new());
-        let Bucketed { aggregates, key_counts } = &self.take_buckets(branches, aggregates, &mut parts);
         for (id, aggregate) in aggregates {
             let has_parts = !aggregate.distinct
                 || branches.iter().all(|branch| self.is_key_or_null(branch, &aggregate.argument));
@@ -61,7 +59,7 @@ impl Translator<'_, '_> {
                 holistic.push((*id, aggregate));
             }
         }
-        let totals = Totals { key_counts: key_counts.clone(), ..totals_of(keys, &parts) };
+        let totals = totals_of(keys, &parts);
         let input = match (&holistic[..], &parts.distinct[..]) {
             ([], _) => self.totals_of_parts(branches, &parts, &totals)?,
             (_, []) => self.totals_of_rows(branches, &parts, totals, &holistic)?,
@@ -193,8 +191,7 @@ impl Translator<'_, '_> {
         let of_parts = self.totals_of_parts(branches, parts, totals)?;
         let of_rows =
             self.totals_of_rows(branches, &no_parts, totals_of(&totals.keys, &no_parts), holistic)?;
-        let others =
-            totals.calls.iter().map(|(id, _)| *id).chain(totals.key_counts.iter().map(|(id, _)| *id));
+        let others = totals.calls.iter().map(|(id, _)| *id);
         let both = vec![
             Relation::WithNulls { input: Box::new(of_parts), columns: ids.clone() },
             Relation::WithNulls { input: Box::new(of_rows), columns: others.collect() },
@@ -313,21 +310,14 @@ impl Translator<'_, '_> {
 fn totals_of(keys: &[ColumnId], parts: &Parts) -> Totals {
     let call = |part: &Part| (part.id, Aggregate::new(function_of(part.kind), part.id.into()));
     let sums = parts.parts.iter().filter(|part| part.kind == Kind::Total).map(|part| part.id).collect();
-    Totals {
-        keys: keys.to_vec(),
-        calls: parts.parts.iter().map(call).collect(),
-        sums,
-        key_counts: Vec::new(),
-    }
+    Totals { keys: keys.to_vec(), calls: parts.parts.iter().map(call).collect(), sums }
 }
 
 /// The groups of several tables of `totals`, in which only one table has a value in each of the columns `whole`.
 fn put_together(tables: Vec<Relation>, totals: &Totals, whole: &[ColumnId]) -> Relation {
-    // The same key may be in several tables, so its counts are not added.
-    let greatest = totals.key_counts.iter().map(|(id, _)| id).chain(whole);
-    let greatest = greatest.map(|&id| (id, Aggregate::new(AggregateFunction::Max, id.into())));
+    let greatest = whole.iter().map(|&id| (id, Aggregate::new(AggregateFunction::Max, id.into())));
     let calls = totals.calls.iter().cloned().chain(greatest).collect();
-    let totals = Totals { calls, key_counts: Vec::new(), ..totals.clone() };
+    let totals = Totals { calls, ..totals.clone() };
     Relation::Aggregate { input: Box::new(Relation::Append(tables)), max_rows: usize::MAX, totals }
 }
 

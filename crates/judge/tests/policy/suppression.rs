@@ -1,12 +1,12 @@
-//! With suppression, patients are counted from below. That must show no small cell, and mask no plainly large one.
+//! Suppression hides just what is small, at any size and however patients are numbered.
 
 use trefoil_judge::{Choices, Class, query};
 use trefoil_schema::Datum;
 
 use super::*;
 
-/// Enough rows to be counted in blocks. Each of 30,000 patients has two encounters of group 9. Besides, 14 patients
-/// who lie far apart have one of group 1; ten have 20 each of group 2; and one has 9,000 of group 3, in several blocks.
+/// Each of 30,000 patients has two encounters of group 9. Besides, 14 patients
+/// who lie far apart have one of group 1; ten have 20 each of group 2; and one has 9,000 of group 3.
 fn many_rows(schema: &Schema) -> Data {
     let mut tables = vec![Vec::new(); 3];
     let mut add = |table: usize, row: String| {
@@ -32,7 +32,7 @@ fn many_rows(schema: &Schema) -> Data {
 }
 
 #[test]
-fn blocks_of_a_large_timeline_count_each_patient_once_at_most() {
+fn a_patient_with_many_rows_counts_once() {
     let schema = Schema::parse(SCHEMA, 18).unwrap();
     let plain = Plain::new(&schema, &many_rows(&schema)).unwrap();
     let network =
@@ -52,12 +52,67 @@ fn blocks_of_a_large_timeline_count_each_patient_once_at_most() {
 }
 
 #[test]
-fn buckets_that_are_folded_through_a_join_count_each_patient_once_at_most() {
+fn a_patient_whom_a_join_repeats_counts_once() {
     Network::new(Disclosure::approved(11)).shows(&[(
         "SELECT g, COUNT(*), SUM(length_of_stay) FROM (VALUES (3), (3), (4), (99)) AS v (g)
          LEFT JOIN encounters ON dx_group = g GROUP BY 1 ORDER BY 1",
         "3 160 0; 4 40 40",
     )]);
+}
+
+const VISITS: &str =
+    "CREATE TABLE visits (patient_id INTEGER NOT NULL, site SMALLINT NOT NULL CHECK (site BETWEEN 1 AND 8),
+                                          days SMALLINT NOT NULL CHECK (days BETWEEN 0 AND 9));
+                      CREATE INDEX ON visits (patient_id);";
+/// The patients of each site. Each has ten visits, which makes over two million.
+const SITES: [u32; 8] = [110_000, 3000, 10, 11, 100_000, 500, 12, 1];
+
+/// Compares suppression with PostgreSQL's counts, where a site's patients have the identifiers that `identifier` makes of
+/// the site's number and their own in the network.
+fn hides_just_the_small_sites(identifier: fn(u32, u32) -> u32) {
+    let schema = Schema::parse(VISITS, 1).unwrap();
+    let sites = (1..).zip(SITES).flat_map(|(site, patients)| (0..patients).map(move |_| site));
+    let patients = sites.zip(0..).map(|(site, number)| (identifier(site, number) as i32, site));
+    let visits = patients.flat_map(|(id, site)| (0..10).map(move |days| [id.into(), site.into(), days]));
+    let (mut rows, mut csv) = (Vec::new(), String::from("patient_id,site,days\n"));
+    for visit @ [id, site, days] in visits {
+        rows.push(visit.map(Datum::Integer).to_vec());
+        csv += &format!("{id},{site},{days}\n");
+    }
+    let (file, mut postgres) = (tempfile::NamedTempFile::new().unwrap(), Postgres::start().unwrap());
+    std::fs::write(&file, csv).unwrap();
+    postgres.load(&VISITS.replace("CREATE INDEX", "-- ")).unwrap();
+    postgres.copy("visits", file.path()).unwrap();
+    let plain = Plain::new(&schema, &Data { tables: vec![rows], padding: 0, chunk_len: 1 << 18 }).unwrap();
+
+    let query = "SELECT site, COUNT(*), SUM(days) FROM visits GROUP BY 1";
+    let wanted = postgres.run(&format!("{query} HAVING COUNT(DISTINCT patient_id) >= 11")).unwrap().unwrap();
+    assert_eq!(wanted.rows.len(), 6);
+    for disclosure in [Disclosure::self_service(11), Disclosure::approved(11)] {
+        let options = Options { disclosure: Some(disclosure), ..Options::default() };
+        let shown = plain.run_with(&format!("{SUPPRESS} {query}"), &options).unwrap().rows;
+        assert_eq!(wanted.difference(&shown, false), None);
+    }
+}
+
+#[test]
+fn millions_of_rows_with_serial_identifiers() {
+    hides_just_the_small_sites(|_, number| number);
+}
+
+/// Within a site they are equal in their low bits.
+#[test]
+fn millions_of_rows_with_clustered_identifiers() {
+    hides_just_the_small_sites(|site, number| site << 28 | number << 10);
+}
+
+/// An odd factor and a shift lose no bit, so no two patients get one identifier.
+#[test]
+fn millions_of_rows_with_random_identifiers() {
+    hides_just_the_small_sites(|_, number| {
+        let mixed = number.wrapping_mul(0x9E37_79B1);
+        (mixed ^ mixed >> 15).wrapping_mul(0x85EB_CA6B)
+    });
 }
 
 /// Whether each shown row is a row of the whole answer, but for masked cells.
