@@ -6,7 +6,7 @@
 
 use std::fmt;
 
-use crate::{Capacity, Column, Domain, HOSPITAL_COLUMN, Privacy, Schema, SchemaError, Table};
+use crate::{Capacity, Column, Domain, HOSPITAL_COLUMN, Privacy, Schema, SchemaError, Table, TablePrivacy};
 
 /// One difference between two schemas, for the operators who are to sign it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -92,6 +92,11 @@ impl Comparison {
 
     /// Whoever signs must see what the disclosure policy will let through.
     fn declarations(&mut self, old: Option<&Table>, new: &Table) {
+        let before = old.map_or(TablePrivacy::Undeclared, |old| old.privacy);
+        if before != new.privacy {
+            let (before, now) = (before.name(), new.privacy.name());
+            self.allow(&new.name, format!("goes from {before} to {now} for the disclosure policy"));
+        }
         for column in &new.columns {
             let earlier = old.and_then(|old| old.column(&column.name)).map(|it| it.privacy);
             let is_news = earlier.map_or(column.privacy == Privacy::Ordinary, |it| it != column.privacy);

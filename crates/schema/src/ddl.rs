@@ -12,7 +12,7 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, Tokenizer};
 
-use crate::{Column, Domain, HOSPITAL_COLUMN, Privacy, Reference, Table, Type, check, privacy};
+use crate::{Column, Domain, HOSPITAL_COLUMN, Privacy, Reference, Table, TablePrivacy, Type, check, privacy};
 
 /// Every byte of declared width is eight planes for every row, used or not.
 const LONGEST_TEXT_BYTES: u64 = 1024;
@@ -32,8 +32,16 @@ impl SchemaError {
     }
 }
 
-/// The secret tables of a DDL file, not yet put in table groups, and its public ones.
-pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<(Vec<Table>, Vec<Reference>), SchemaError> {
+/// What a DDL file defines.
+pub(crate) struct Tables {
+    /// They are not yet put in table groups.
+    pub secret: Vec<Table>,
+    pub references: Vec<Reference>,
+    /// Why each of the comments that declare nothing, though they seem to, does not.
+    pub unheeded: Vec<String>,
+}
+
+pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
     check_depth(ddl)?;
     let statements =
         Parser::parse_sql(&PostgreSqlDialect {}, ddl).map_err(|error| SchemaError(error.to_string()))?;
@@ -70,7 +78,8 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<(Vec<Table>, Vec<Refer
         return Err(SchemaError("there is no CREATE TABLE in it for hospitals to fill".to_owned()));
     }
     privacy::complete(&mut tables).map_err(SchemaError)?;
-    Ok((tables, references))
+    let unheeded = privacy::declare_tables(&statements, &mut tables, &references);
+    Ok(Tables { secret: tables, references, unheeded })
 }
 
 /// Refuses what would overflow the stack. Of a list in brackets, only the longest item counts.
@@ -124,6 +133,7 @@ fn table(create: &CreateTable, hospitals: u32) -> Result<Table, String> {
         table_group: 0,
         key_column: None,
         order_column: None,
+        privacy: TablePrivacy::Undeclared,
     };
     for definition in &create.columns {
         let column = column(definition).map_err(|why| format!("column {}: {why}", definition.name))?;
@@ -299,6 +309,6 @@ pub(crate) fn name(ident: &Ident) -> String {
 }
 
 /// The name without its schema: there is only one.
-fn last_name(qualified: &ObjectName) -> String {
+pub(crate) fn last_name(qualified: &ObjectName) -> String {
     qualified.0.last().and_then(|part| part.as_ident()).map(name).unwrap_or_default()
 }

@@ -32,7 +32,7 @@ pub use datum::{Datum, Type};
 pub use ddl::SchemaError;
 pub use derived_columns::DerivedColumn;
 pub use layout::{Field, Layout, TableGroup, TableLayout, Year};
-pub use privacy::Privacy;
+pub use privacy::{Privacy, TablePrivacy};
 pub use projection::ProjectionLayout;
 pub use reference::Reference;
 pub use rule::Rule;
@@ -54,6 +54,8 @@ pub struct Schema {
     pub references: Vec<Reference>,
     /// The timelines that are to be kept in blocks.
     pub capacities: Vec<Capacity>,
+    /// The comments that look like declarations and are none. See [`Schema::check_declarations`].
+    unheeded: Vec<String>,
 }
 
 /// One table of the schema.
@@ -71,15 +73,17 @@ pub struct Table {
     pub key_column: Option<usize>,
     /// The column that orders the table's rows within a key, if its index has one.
     pub order_column: Option<usize>,
+    /// What the disclosure policy takes the whole table for.
+    pub privacy: TablePrivacy,
 }
 
 impl Schema {
     /// Reads `CREATE TABLE`, `CREATE INDEX`, `COMMENT ON` and `INSERT` statements, for a network whose hospitals are
     /// numbered from 1 to `hospitals`.
     pub fn parse(ddl: &str, hospitals: u32) -> Result<Schema, SchemaError> {
-        let (mut tables, references) = ddl::tables(ddl, hospitals)?;
+        let ddl::Tables { secret: mut tables, references, unheeded } = ddl::tables(ddl, hospitals)?;
         let table_groups = layout::table_groups(&mut tables)?;
-        Ok(Schema { tables, table_groups, references, capacities: Vec::new() })
+        Ok(Schema { tables, table_groups, references, capacities: Vec::new(), unheeded })
     }
 
     /// The number of the table with exactly this name.

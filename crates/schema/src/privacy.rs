@@ -1,8 +1,8 @@
 //! What the schema declares for the disclosure policy, as in `COMMENT ON COLUMN person.mrn IS 'trefoil: identifier'`.
 
-use sqlparser::ast::ObjectName;
+use sqlparser::ast::{CommentObject, ObjectName, Statement};
 
-use crate::{Column, Domain, Table, Type, ddl};
+use crate::{Column, Domain, Reference, Schema, SchemaError, Table, Type, ddl};
 
 const PREFIX: &str = "trefoil:";
 /// An integer with more values than a `SMALLINT` could tell patients apart.
@@ -40,6 +40,57 @@ impl Privacy {
     }
 }
 
+/// What the rows of a table that hospitals fill could tell. From the loosest to the strictest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TablePrivacy {
+    /// They list things and not people, as those of a table of clinics do, and may be shown beside aggregates.
+    Public,
+    /// Each may be about somebody.
+    Undeclared,
+    /// No query may read them without a steward's approval.
+    Sensitive,
+}
+
+impl TablePrivacy {
+    /// The word that declares it.
+    pub fn name(self) -> &'static str {
+        match self {
+            TablePrivacy::Public => "public",
+            TablePrivacy::Undeclared => "undeclared",
+            TablePrivacy::Sensitive => "sensitive",
+        }
+    }
+}
+
+impl Schema {
+    /// Refuses a schema with a comment that looks like a declaration and is none.
+    ///
+    /// [`Schema::parse`] cannot, since a network may already be stored under such a schema. It takes the tables that the
+    /// comment could mean for sensitive.
+    pub fn check_declarations(&self) -> Result<(), SchemaError> {
+        if self.unheeded.is_empty() { Ok(()) } else { Err(SchemaError::new(self.unheeded.join("; "))) }
+    }
+
+    /// The same tables, with whatever a `later` version declares more strictly of them.
+    pub fn restricted_by(&self, later: &Schema) -> Schema {
+        let mut schema = self.clone();
+        for table in &mut schema.tables {
+            let Some(later) = later.table(&table.name) else { continue };
+            table.privacy = table.privacy.max(later.privacy);
+            for column in &mut table.columns {
+                let Some(declared) = later.column(&column.name).map(|it| it.privacy) else { continue };
+                column.privacy = match (column.privacy, declared) {
+                    (Privacy::Patient, Privacy::Ordinary | Privacy::Undeclared) => Privacy::Identifier,
+                    (own, Privacy::Ordinary) => own,
+                    (own, Privacy::Undeclared) if own != Privacy::Ordinary => own,
+                    _ => declared,
+                };
+            }
+        }
+        schema
+    }
+}
+
 impl Column {
     /// Whether it is an identifier, or is undeclared and wide enough to be one.
     pub fn may_identify(&self) -> bool {
@@ -72,11 +123,96 @@ impl Table {
     }
 }
 
+/// The words of a comment after the prefix, if it begins with that.
+fn declaration(comment: &str) -> Option<Vec<String>> {
+    let comment = comment.trim().to_lowercase();
+    let words = comment.strip_prefix(PREFIX)?.split(|c: char| !c.is_alphanumeric());
+    Some(words.filter(|word| !word.is_empty()).map(str::to_owned).collect())
+}
+
+/// How often a text has the prefix, however it is spaced.
+fn prefixes(text: &str) -> usize {
+    text.to_lowercase().replace(char::is_whitespace, "").matches(PREFIX).count()
+}
+
+/// The one word that a comment declares, if it has the form of a declaration and hides no second one.
+fn declared_word(comment: &str) -> Result<String, String> {
+    let words = declaration(comment).ok_or(format!("a declaration begins with `{PREFIX}`"))?;
+    if prefixes(comment) > 1 || words.iter().skip(1).any(|word| word == Privacy::Sensitive.name()) {
+        return Err("a comment can declare only one thing".to_owned());
+    }
+    Ok(words.into_iter().next().unwrap_or_default())
+}
+
+/// Applies the comments on tables, once the columns are declared. Says why, of each other use of the prefix, that it
+/// declares nothing.
+pub(crate) fn declare_tables(
+    statements: &[Statement],
+    tables: &mut [Table],
+    public: &[Reference],
+) -> Vec<String> {
+    let mut unheeded = Vec::new();
+    for statement in statements {
+        let (meant, outcome) = match statement {
+            Statement::CreateTable(create) if prefixes(&create.to_string()) > 0 => {
+                let name = ddl::last_name(&create.name);
+                let why = format!("table {name}: declare it by COMMENT ON COLUMN or COMMENT ON TABLE");
+                (Some(name), Err(why))
+            }
+            Statement::Comment { object_type, object_name, comment: Some(comment), .. }
+                if prefixes(comment) > 0 =>
+            {
+                let meant = table_of(object_type, object_name);
+                let table = tables.iter_mut().find(|table| Some(&table.name) == meant.as_ref());
+                let outcome = declared_word(comment).and_then(|word| heed(object_type, table, &word));
+                (meant, outcome.map_err(|why| format!("the comment on {object_name}: {why}")))
+            }
+            _ => continue,
+        };
+        let Err(why) = outcome else { continue };
+        let all = tables.iter().chain(public.iter().map(|it| &it.table));
+        let meant = meant.filter(|name| all.clone().any(|table| table.name == *name));
+        for table in tables.iter_mut().filter(|table| meant.as_ref().is_none_or(|name| table.name == *name)) {
+            table.privacy = TablePrivacy::Sensitive;
+        }
+        unheeded.push(why);
+    }
+    unheeded
+}
+
+fn table_of(object: &CommentObject, name: &ObjectName) -> Option<String> {
+    let mut parts = name.0.iter().rev().filter_map(|part| part.as_ident()).map(ddl::name);
+    match object {
+        CommentObject::Table => parts.next(),
+        CommentObject::Column => parts.nth(1),
+        _ => None,
+    }
+}
+
+/// Sees that a declared `word` has its effect. The `table` is the one that it is about, if hospitals fill that.
+fn heed(object: &CommentObject, table: Option<&mut Table>, word: &str) -> Result<(), String> {
+    let is_personal = |column: &Column| matches!(column.privacy, Privacy::Patient | Privacy::Sensitive);
+    match (object, table, word) {
+        (CommentObject::Column, Some(_), _) | (CommentObject::Column, None, "ordinary") => {}
+        (_, None, _) => {
+            return Err("only a table that hospitals fill, or its columns, can be declared".to_owned());
+        }
+        (_, Some(table), "sensitive") => table.privacy = TablePrivacy::Sensitive,
+        (_, Some(table), "public") => {
+            if table.privacy == TablePrivacy::Sensitive || table.columns.iter().any(is_personal) {
+                return Err("a table with a patient, or with anything sensitive, cannot be public".to_owned());
+            }
+            table.privacy = TablePrivacy::Public;
+        }
+        _ => return Err(format!("on a table, write public or sensitive after `{PREFIX}`")),
+    }
+    Ok(())
+}
+
 /// Applies a comment on a column. One without the prefix declares nothing.
 pub(crate) fn declare(name: &ObjectName, comment: &str, tables: &mut [Table]) -> Result<(), String> {
-    let comment = comment.trim().to_lowercase();
-    let Some(declaration) = comment.strip_prefix(PREFIX) else { return Ok(()) };
-    let word = declaration.split(|c: char| !c.is_alphanumeric()).find(|word| !word.is_empty());
+    let Some(words) = declaration(comment) else { return Ok(()) };
+    let word = words.first().map(String::as_str);
     let choices = [Privacy::Patient, Privacy::Identifier, Privacy::Sensitive, Privacy::Ordinary];
     let privacy = choices.into_iter().find(|privacy| Some(privacy.name()) == word);
     let privacy =

@@ -50,6 +50,7 @@ pub async fn run(Arguments { dir, schema, hospitals }: Arguments) -> Result<(), 
         capacities: Vec::new(),
     };
     let tables = wanted.parse().or_bad_input("the new schema")?;
+    tables.check_declarations().or_bad_input("the new schema")?;
     let still_applies = |capacity: &&Capacity| tables.clone().with_capacities(&[(*capacity).clone()]).is_ok();
     wanted.capacities = before.capacities.iter().filter(still_applies).cloned().collect();
 

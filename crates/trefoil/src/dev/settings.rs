@@ -163,7 +163,9 @@ impl Settings {
 
     fn generate(schema: &str, options: &Options) -> Result<Settings, Failure> {
         let hospitals = options.hospitals.unwrap_or(18);
-        Schema::parse(schema, hospitals).or_bad_input("the schema")?;
+        Schema::parse(schema, hospitals)
+            .and_then(|tables| tables.check_declarations())
+            .or_bad_input("the schema")?;
         let policy = options.policy.unwrap_or(PolicyName::Guarded).into();
         let keys = DevNetwork::generate(schema.to_owned(), hospitals, policy, COORDINATORS)?;
         let keys = if options.etcd_and_s3 { keys.with_servers()? } else { keys };

@@ -166,6 +166,7 @@ fn drops_a_signing_key(old: &PartyInfo, new: &PartyInfo) -> bool {
 fn draft(arguments: Draft) -> Result<(), Failure> {
     let schema = files::read_text(&arguments.schema)?;
     let tables = Schema::parse(&schema, arguments.hospitals).or_bad_input(arguments.schema.display())?;
+    tables.check_declarations().or_bad_input(arguments.schema.display())?;
     let proposal = arguments.capacities.as_deref().map(files::read_toml::<Proposal>).transpose()?;
     let capacities = proposal.map_or(Vec::new(), |proposal| proposal.capacities);
     tables.with_capacities(&capacities).or_bad_input("--capacities")?;
