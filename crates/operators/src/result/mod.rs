@@ -56,9 +56,10 @@ pub fn finish(
     let client_order: Option<Vec<Direction>> = page.keys.iter().map(direction).collect();
     let telling = telling_columns(c, &table, &shown);
     let is_whole = page.places(table.shape.rows()) == (0..table.shape.rows());
-    let (mut table, order) = match (client_order, telling) {
-        (Some(order), Some(_)) if is_whole => (table, order),
-        (_, telling) => {
+    let is_sorted = !(is_whole && client_order.is_some() && telling.is_some());
+    let (mut table, order) = match client_order {
+        Some(order) if !is_sorted => (table, order),
+        _ => {
             // Rows that tie must not keep their places, which would tell where they came from.
             let ascending = |column| SortKey { column, descending: false, nulls_first: false };
             let keys = page.keys.iter().copied().chain(telling.unwrap_or(shown).into_iter().map(ascending));
@@ -66,8 +67,13 @@ pub fn finish(
         }
     };
 
-    let shape = Shape::single(table.shape.rows());
+    let on_page = table.valid;
     let flags = checks.map_or_else(|| faults.clone(), |checks| checks.apply(c, faults, &mut table)).flags(c);
+    // A gap would show that a row was suppressed, and where it sorts.
+    if is_sorted && table.valid != on_page {
+        table = table.compact(c, table.shape);
+    }
+    let shape = Shape::single(table.shape.rows());
     let (messages, flags): (Vec<String>, Vec<Wire>) = flags.into_iter().unzip();
     let has_failed = word::any(c, &flags);
     let (valid, has_failed) = (c.gather(table.shape, table.valid), c.spread(has_failed, shape.len));
