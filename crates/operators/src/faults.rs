@@ -1,6 +1,6 @@
 //! Errors that depend on the data. They stay secret until the researcher opens the result.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_circuits::reduce::any_row;
 use trefoil_circuits::word;
@@ -8,26 +8,44 @@ use trefoil_gates::{Circuit, Shape, Wire};
 
 /// The errors that a query can end in, each with the rows that raise it.
 #[derive(Clone, Debug, Default)]
-pub struct Faults(BTreeMap<String, BTreeMap<Shape, Vec<Wire>>>);
+pub struct Faults {
+    raised: BTreeMap<String, BTreeMap<Shape, Vec<Wire>>>,
+    /// The messages of those that are raised on the way into an aggregate.
+    in_aggregates: BTreeSet<String>,
+}
 
 impl Faults {
     /// Fails the query with `message` if any of `rows` is set. Rows that do not count must be clear.
     pub fn raise(&mut self, shape: Shape, rows: Wire, message: &str) {
         if rows != Wire::ZERO {
-            self.0.entry(message.to_owned()).or_default().entry(shape).or_default().push(rows);
+            self.raised.entry(message.to_owned()).or_default().entry(shape).or_default().push(rows);
         }
+    }
+
+    /// Adds the faults of an aggregate and of all that it reads.
+    pub fn add_of_aggregate(&mut self, faults: Faults) {
+        for (message, shapes) in faults.raised {
+            let known = self.raised.entry(message.clone()).or_default();
+            shapes.into_iter().for_each(|(shape, wires)| known.entry(shape).or_default().extend(wires));
+            self.in_aggregates.insert(message);
+        }
+    }
+
+    /// The messages of the faults that rows can raise before they are aggregated.
+    pub fn in_aggregates(&self) -> impl Iterator<Item = &str> {
+        self.in_aggregates.iter().map(String::as_str)
     }
 
     /// Whether the query cannot fail.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.raised.is_empty()
     }
 
     /// The same faults under one message, which does not say which of them was raised.
     pub(crate) fn merged(self) -> Faults {
-        let messages: Vec<_> = self.0.keys().rev().map(String::as_str).collect();
+        let messages: Vec<_> = self.raised.keys().rev().map(String::as_str).collect();
         let (message, mut merged) = (messages.join("\nor else: "), Faults::default());
-        for (&shape, wires) in self.0.values().flatten() {
+        for (&shape, wires) in self.raised.values().flatten() {
             wires.iter().for_each(|&rows| merged.raise(shape, rows, &message));
         }
         merged
@@ -36,7 +54,7 @@ impl Faults {
     /// Each message, and one row that says whether it was raised.
     pub(crate) fn flags(&self, c: &mut Circuit) -> Vec<(String, Wire)> {
         let mut flags = Vec::new();
-        for (message, shapes) in &self.0 {
+        for (message, shapes) in &self.raised {
             let in_shape = |(&shape, wires): (&Shape, &Vec<Wire>)| {
                 let rows = word::any(c, wires);
                 any_row(c, shape, &[rows])

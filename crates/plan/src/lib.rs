@@ -13,7 +13,7 @@ mod timeline;
 use trefoil_budget as budget;
 pub use trefoil_gates::CostModel;
 use trefoil_gates::Graph;
-use trefoil_operators::{CellChecks, Finished, OnSmall, Page, finish};
+use trefoil_operators::{CellChecks, Faults, Finished, OnSmall, Page, finish};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{Field, Rel, Statement};
 
@@ -107,12 +107,25 @@ pub fn without_settings(text: &str) -> Option<String> {
     settings::take(text, &Options::default()).ok().map(|(query, _)| query)
 }
 
-/// Refuses a query that the policy would refuse on `schema`, or in whose answer it would mask an identifier.
-pub fn check_policy(schema: &Schema, text: &str, disclosure: Disclosure) -> Result<(), PlanError> {
+/// Refuses a query on a snapshot of `schema` that the declarations of a `later` one forbid, or would guard otherwise.
+pub fn check_policy(
+    schema: &Schema,
+    later: &Schema,
+    text: &str,
+    disclosure: Disclosure,
+) -> Result<(), PlanError> {
+    let stricter = schema.restricted_by(later);
+    if stricter == *schema {
+        return Ok(());
+    }
     let check = || {
-        let (text, _) = settings::take(text, &Options::default())?;
-        let Statement { rel, fields, mut ids } = trefoil_sql::parse(schema, &text)?;
-        Disclosure { suppresses: false, ..disclosure }.guard(rel, &fields, schema, &mut ids).map(drop)
+        let (text, options) =
+            settings::take(text, &Options { disclosure: Some(disclosure), ..Options::default() })?;
+        options.disclosure.unwrap_or(disclosure).check_stricter(
+            trefoil_sql::parse(schema, &text)?,
+            schema,
+            &stricter,
+        )
     };
     budget::within(MAX_STEPS, check).unwrap_or_else(|budget::Exhausted| Err(too_large()))
 }
@@ -126,16 +139,22 @@ fn plan(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) -> Result
     };
     let query = Guarded { rel: narrow::keys(query.rel), ..query };
     let as_written = build(Lowering::new(schema, sizes, &options, ids.clone(), false), &query, &fields);
-    Ok(as_written.unwrap_or_else(|NeedsRewriting(obstacle)| {
+    let (planned, faults) = as_written.unwrap_or_else(|NeedsRewriting(obstacle)| {
         let rel = rewrite::rewrite(query.rel, &mut ids, schema, sizes);
         let mut lowering = Lowering::new(schema, sizes, &options, ids, true);
         lowering.first_obstacle = obstacle;
         let rewritten = build(lowering, &Guarded { rel, ..query }, &fields);
         rewritten.unwrap_or_else(|NeedsRewriting(_)| unreachable!("any join can be sorted"))
-    }))
+    });
+    options.disclosure.map_or(Ok(()), |disclosure| disclosure.check_row_faults(faults.in_aggregates()))?;
+    Ok(planned)
 }
 
-fn build(mut lowering: Lowering<'_>, query: &Guarded, fields: &[Field]) -> Result<Query, NeedsRewriting> {
+fn build(
+    mut lowering: Lowering<'_>,
+    query: &Guarded,
+    fields: &[Field],
+) -> Result<(Query, Faults), NeedsRewriting> {
     let rel = &query.rel;
     let checks = lowering.options.disclosure.map(|disclosure| CellChecks {
         small_row: query.small_row,
@@ -162,10 +181,11 @@ fn build(mut lowering: Lowering<'_>, query: &Guarded, fields: &[Field]) -> Resul
     lowering.end(step, wires.iter().copied());
     let sorted_rows = lowering.circuit.sorted_rows();
     let graph = lowering.circuit.finish(&[(shape, wires)]);
-    Ok(Query {
+    let planned = Query {
         operators: lowering.steps.in_graph(&graph, &sorted_rows, lowering.sizes.table_rows.iter().sum()),
         graph,
         result: layout,
         physical_plans: lowering.printed_plans,
-    })
+    };
+    Ok((planned, lowering.faults))
 }

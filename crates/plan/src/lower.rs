@@ -90,9 +90,21 @@ impl<'a> Lowering<'a> {
 
     /// The rows of `rel`. Columns other than those `needed` may hold anything.
     pub fn lower(&mut self, rel: &Rel, needed: &ColumnSet) -> Result<Table, NeedsRewriting> {
-        if let Rel::Shared { source, columns } = rel {
-            return self.lower_shared(source, columns);
+        match rel {
+            Rel::Shared { source, columns } => self.lower_shared(source, columns),
+            // The disclosure policy tells the faults of rows from those of their totals.
+            Rel::Aggregate { .. } => {
+                let earlier = std::mem::take(&mut self.faults);
+                let table = self.lower_operator(rel, needed);
+                let own = std::mem::replace(&mut self.faults, earlier);
+                self.faults.add_of_aggregate(own);
+                table
+            }
+            _ => self.lower_operator(rel, needed),
         }
+    }
+
+    fn lower_operator(&mut self, rel: &Rel, needed: &ColumnSet) -> Result<Table, NeedsRewriting> {
         let mut obstacle = None;
         if self.options.scans && combines_rows(rel) {
             let step = self
@@ -146,15 +158,7 @@ impl<'a> Lowering<'a> {
     /// The operators that need no timeline.
     pub fn general(&mut self) -> General<'_> {
         let Lowering { circuit: c, faults, ids, orders, schema, sizes, options, .. } = self;
-        General {
-            c,
-            faults,
-            ids,
-            orders,
-            schema,
-            sizes,
-            options: &options.sort,
-        }
+        General { c, faults, ids, orders, schema, sizes, options: &options.sort }
     }
 
     /// Charges the gates made from now on to a new step of the plan. If it sorts, that is for `purpose`.

@@ -8,7 +8,7 @@ use crate::cells::Cells;
 use crate::{Guard, Known, Place, Result, refusal};
 
 /// A query, with the columns that enforce the policy on it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Guarded {
     pub rel: Rel,
     /// True in the rows that may not be shown. With suppression they are left out, after any LIMIT has counted

@@ -21,7 +21,9 @@ mod self_service;
 pub mod template;
 
 use trefoil_schema::Schema;
-use trefoil_sql::{ColumnId, ColumnIds, Comparison, Field, Function, JoinKind, Rel, Scalar, SqlError, Type};
+use trefoil_sql::{
+    ColumnId, ColumnIds, Comparison, Field, Function, JoinKind, Rel, Scalar, SqlError, Statement, Type,
+};
 
 pub use answer::Guarded;
 use cells::Cells;
@@ -74,6 +76,27 @@ impl Disclosure {
             guard.check_filters(&rel, true);
         }
         guard.answer(rel, fields)
+    }
+
+    /// Refuses a query on a snapshot of `schema`, unless the `stricter` declarations of the same tables allow it and
+    /// ask for the same checks. They cannot add any, since only some parties may have them yet.
+    pub fn check_stricter(self, query: Statement, schema: &Schema, stricter: &Schema) -> Result<()> {
+        let guarded = |schema| self.guard(query.rel.clone(), &query.fields, schema, &mut query.ids.clone());
+        if guarded(stricter)? == guarded(schema)? {
+            return Ok(());
+        }
+        Err(refusal(
+            "a later schema declares what this query reads more strictly than the snapshot's own",
+            "ask on the newest snapshot, once the change of schema is complete",
+        ))
+    }
+
+    /// Refuses a plan in which rows can raise errors with these messages, unless a steward has approved it.
+    pub fn check_row_faults<'m>(self, messages: impl Iterator<Item = &'m str>) -> Result<()> {
+        match self.clearance {
+            Clearance::SelfService => self_service::check_faults(messages),
+            Clearance::Approved => Ok(()),
+        }
     }
 
     /// What the researcher is told when the answer is withheld.

@@ -40,10 +40,10 @@ pub fn plan(
     }
 }
 
-/// Refuses a query on an older snapshot that the `newest` schema's declarations forbid. It changes no plan, so the
+/// Refuses a query on a snapshot of `schema` that the `newest` schema's declarations forbid. It changes no plan, so the
 /// parties need not agree on which schema is the newest.
-pub fn check_newest(newest: &Schema, sql: &str, permit: &Permit) -> Result<(), Refusal> {
+pub fn check_newest(schema: &Schema, newest: &Schema, sql: &str, permit: &Permit) -> Result<(), Refusal> {
     let Some(disclosure) = permit.disclosure else { return Ok(()) };
-    trefoil_plan::check_policy(newest, sql, disclosure)
+    trefoil_plan::check_policy(schema, newest, sql, disclosure)
         .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })
 }

@@ -38,7 +38,7 @@ impl Queries {
         let compile = move || {
             let _turn = turn;
             for later in later_schemas {
-                check_newest(&later.version.schema, &sql, &permit)?;
+                check_newest(&schema, &later.version.schema, &sql, &permit)?;
             }
             let Plan { graph, result: layout, .. } = plan(&schema, &sizes, &sql, &permit, links)?;
             Ok((

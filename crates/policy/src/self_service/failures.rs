@@ -1,6 +1,7 @@
 //! An error that one row can raise would tell about that row, however large the cells are.
 //!
-//! So what is evaluated on rows must be seen not to fail. Cells may be divided freely.
+//! So what is evaluated on rows must be seen not to fail. Cells may be divided freely. The text is checked first, for
+//! the errors that it can be seen to avoid. Any other that the circuit has for rows refuses the plan.
 
 use trefoil_schema::{Column, Domain, Schema};
 use trefoil_sql::{
@@ -9,6 +10,26 @@ use trefoil_sql::{
 
 use super::needs_steward;
 use crate::Result;
+
+/// The faults that [`Failures`] has ruled out. A circuit may still test for them, as it does after `NULLIF(x, 0)`.
+const RULED_OUT: [&str; 6] = [
+    "division by zero",
+    "cannot take logarithm of zero",
+    "cannot take logarithm of a negative number",
+    "cannot take square root of a negative number",
+    "value out of range: overflow",
+    "date field value out of range",
+];
+
+/// Refuses a plan whose circuit has faults for rows with these messages.
+pub(crate) fn check_faults<'m>(mut messages: impl Iterator<Item = &'m str>) -> Result<()> {
+    let Some(message) = messages.find(|message| !RULED_OUT.contains(message)) else { return Ok(()) };
+    let what = message.split(';').next().unwrap_or(message);
+    Err(needs_steward(
+        format!("a plan that could fail on one patient's rows, with \"{what}\""),
+        "compute on narrower values; for a join, use EXISTS, or bring one side down to a row for each patient",
+    ))
+}
 
 /// What is known to be safe to compute with.
 #[derive(Default)]

@@ -10,12 +10,13 @@ mod identifiers;
 
 use std::fmt::Display;
 
-use trefoil_schema::{Privacy, Schema};
+use trefoil_schema::{Privacy, Schema, TablePrivacy};
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, JoinKind, Rel, SqlError, Type};
 
 use crate::{Result, refusal};
 use bounds::Bounds;
 use failures::Failures;
+pub(crate) use failures::check_faults;
 use identifiers::Identifiers;
 
 /// The most values that one key may have: enough for a formulary or for months, and too few for days.
@@ -111,6 +112,9 @@ impl AllowList<'_> {
 
     fn scan(&self, table: usize, columns: &[(ColumnId, usize)]) -> Result<()> {
         let table = &self.schema.tables[table];
+        if table.privacy == TablePrivacy::Sensitive {
+            return Err(needs_steward(format!("the sensitive table {}", table.name), "leave it out"));
+        }
         if table.patient_column().is_none() {
             let instead = "have the schema declare whom its rows are about";
             return Err(needs_steward(
