@@ -1,8 +1,9 @@
 //! The whole engine, on plain bits.
 
 use anyhow::{Result, anyhow};
+use trefoil_bits::Plane;
 use trefoil_ingest::Timeline;
-use trefoil_plan::{Disclosure, Options, Purpose, Shuffles, SortOptions};
+use trefoil_plan::{Disclosure, Options, Purpose, Query, Shuffles, SortOptions};
 use trefoil_schema::{Datum, Schema};
 
 use crate::{Data, Rows};
@@ -75,11 +76,18 @@ impl Plain {
         })
     }
 
-    /// Compiles `sql` with these options, runs its circuit, and decodes the result.
-    pub fn run_with(&self, sql: &str, options: &Options) -> Result<Run> {
+    /// The plan of `sql`, and all the bits that the researcher opens.
+    pub fn open(&self, sql: &str, options: &Options) -> Result<(Query, Vec<Plane>)> {
         let query = trefoil_plan::compile(&self.schema, &self.timeline.sizes, sql, options)?;
         let stored = |table_group, plane, chunk| self.timeline.plane(table_group, plane, chunk);
-        let answer = query.result.decode(&trefoil_gates::plain::evaluate(&query.graph, stored)[0])?;
+        let planes = trefoil_gates::plain::evaluate(&query.graph, stored).swap_remove(0);
+        Ok((query, planes))
+    }
+
+    /// Compiles `sql` with these options, runs its circuit, and decodes the result.
+    pub fn run_with(&self, sql: &str, options: &Options) -> Result<Run> {
+        let (query, planes) = self.open(sql, options)?;
+        let answer = query.result.decode(&planes)?;
         let cell = |datum: Datum| (datum != Datum::Null).then(|| datum.to_string());
         let rows = answer.rows.into_iter().map(|row| row.into_iter().map(cell).collect()).collect();
         let methods = query.sorts().map(|sort| match sort.purpose {

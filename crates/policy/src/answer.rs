@@ -34,13 +34,14 @@ impl Guarded {
 
 impl Guard<'_> {
     pub(crate) fn answer(mut self, mut rel: Rel, fields: &[Field]) -> Result<Guarded> {
-        let (body, sorted_by, is_paged) = match &mut rel {
+        let (body, keys, end, is_paged) = match &mut rel {
             Rel::Sort { input, keys, offset, limit } => {
-                let sorted_by: ColumnSet = keys.iter().map(|key| key.column).collect();
-                (&mut **input, sorted_by, *offset > 0 || limit.is_some())
+                let end = limit.map(|limit| limit.saturating_add(*offset));
+                (&mut **input, keys.clone(), end, *offset > 0 || limit.is_some())
             }
-            body => (body, ColumnSet::new(), false),
+            body => (body, Vec::new(), None, false),
         };
+        let sorted_by: ColumnSet = keys.iter().map(|key| key.column).collect();
         let (mut rows, Known::Cells(mut cells)) = self.relation(body.take(), Place::Shown) else {
             let help = "use COUNT, SUM or AVG, and GROUP BY something that many patients share";
             return Err(refusal(
@@ -55,6 +56,15 @@ impl Guard<'_> {
             &cells,
             if is_paged { &sorted_by } else { const { &ColumnSet::new() } },
         );
+        // A short page tells how many rows were left out. That must not be the value of a small cell.
+        let repeated = &cells.row & &self.repeated;
+        if is_paged && self.disclosure.suppresses && self.is_self_service && !repeated.is_empty() {
+            rows = self.rest_on_page(
+                Rel::Sort { input: Box::new(rows), keys, offset: 0, limit: end },
+                &mut cells,
+                &repeated,
+            );
+        }
         rows = self.with_overall_supports(rows, &mut cells);
 
         let (mut flags, mut guarded) = (Vec::new(), Guarded::open(Rel::one_row()));

@@ -12,7 +12,8 @@ use trefoil_sql::{
     Scalar, Type, WindowFunction,
 };
 
-use crate::counting::aggregates_of;
+use crate::borrowed::copying;
+use crate::counting::{aggregates_of, columns_read_by};
 use crate::{Guard, coalesce, pass_through};
 
 /// The supports of a relation of cells. Each is one of its columns.
@@ -31,6 +32,11 @@ impl Cells {
         columns.iter().filter_map(|id| self.columns.get(id)).flatten().copied().collect()
     }
 
+    /// Whether it rests on nobody, as constants do.
+    pub fn is_public(&self) -> bool {
+        self.all().is_empty()
+    }
+
     fn all(&self) -> ColumnSet {
         self.columns.values().flatten().chain(&self.row).copied().collect()
     }
@@ -38,8 +44,20 @@ impl Cells {
 
 /// How a semi join, an anti join or a mark join follows from its number of matches.
 pub(crate) struct Test {
-    kind: JoinKind,
-    matches: ColumnId,
+    pub kind: JoinKind,
+    pub matches: ColumnId,
+}
+
+impl Test {
+    /// Undoes [`as_group_join`].
+    pub fn applied(self, node: Rel) -> Rel {
+        let has_match = Scalar::from(self.matches).compare(Comparison::Gt, Scalar::integer(0));
+        match self.kind {
+            JoinKind::Mark(mark) => node.extend(vec![(mark, has_match)]),
+            JoinKind::Semi => node.filter(has_match),
+            _ => node.filter(!has_match),
+        }
+    }
 }
 
 /// A join that tests for matches, as one that counts them. Any other node stays as it is.
@@ -76,8 +94,11 @@ impl Guard<'_> {
                     columns.iter().map(|(id, value)| (*id, cells.supports_of(&value.columns()))).collect();
                 cells.all().into_iter().for_each(|support| pass_through(&mut node, support));
             }
-            Rel::Filter { .. } | Rel::Sort { limit: Some(_), .. } | Rel::Sort { offset: 1.., .. } => {
+            Rel::Filter { .. } => cells.row.extend(cells.supports_of(&node.columns_read())),
+            Rel::Sort { limit: Some(_), .. } | Rel::Sort { offset: 1.., .. } => {
                 cells.row.extend(cells.supports_of(&node.columns_read()));
+                let supports = cells.row.clone();
+                node = self.rest_on_page(node, &mut cells, &supports);
             }
             Rel::Window { .. } => return self.window_of_cells(node, cells),
             Rel::Aggregate { .. } => return self.aggregate_of_cells(node, Cells::default(), &cells),
@@ -90,34 +111,52 @@ impl Guard<'_> {
         (node, cells)
     }
 
-    /// Undoes [`as_group_join`].
-    pub(crate) fn tested(&mut self, node: Rel, mut cells: Cells, test: Option<Test>) -> (Rel, Cells) {
-        let Some(Test { kind, matches }) = test else { return (node, cells) };
-        let has_match = Scalar::from(matches).compare(Comparison::Gt, Scalar::integer(0));
-        let supports = cells.columns.remove(&matches).unwrap_or_default();
-        if let JoinKind::Mark(mark) = kind {
-            cells.columns.insert(mark, supports);
-            return (node.extend(vec![(mark, has_match)]), cells);
-        }
-        cells.row.extend(supports);
-        (node.filter(if kind == JoinKind::Semi { has_match } else { !has_match }), cells)
+    /// Which rows a LIMIT keeps depends on how many come before them. So each rests on the `supports` of all, up to the
+    /// end of the page. Resting on just those before it would show the place of a small row.
+    pub(crate) fn rest_on_page(&mut self, sort: Rel, cells: &mut Cells, supports: &ColumnSet) -> Rel {
+        let Rel::Sort { input, keys, offset, limit } = sort else { unreachable!("it is a sort") };
+        let function = if self.is_self_service { AggregateFunction::Min } else { AggregateFunction::Max };
+        let over_page = |&support: &ColumnId| {
+            (
+                self.ids.fresh(Type::Integer),
+                WindowFunction::Aggregate(Aggregate::new(function, support.into()), Frame::WHOLE),
+            )
+        };
+        let functions: Vec<_> = supports.iter().map(over_page).collect();
+        cells.row.extend(functions.iter().map(|(id, _)| *id));
+        let end = limit.map(|limit| limit.saturating_add(offset));
+        let input = Box::new(Rel::Sort { input, keys: keys.clone(), offset: 0, limit: end });
+        let page = Rel::Window { input, partition: Vec::new(), order: Vec::new(), functions };
+        if offset == 0 { page } else { Rel::Sort { input: Box::new(page), keys, offset, limit } }
     }
 
-    /// Notes that `node` puts the `cells` of `input` into rows, where nothing follows their supports.
-    ///
-    /// A scalar subquery bears on the whole answer. Other cells are matched with rows, whose patients are counted.
-    pub(crate) fn read_into_rows(&mut self, node: &Rel, input: &Rel, cells: &Cells) {
-        let supports = cells.all();
-        if supports.is_empty() {
+    /// Applies the `test` to the join that counts its matches.
+    pub(crate) fn tested(&mut self, node: Rel, mut cells: Cells, test: Option<Test>) -> (Rel, Cells) {
+        let Some(test) = test else { return (node, cells) };
+        let supports = cells.columns.remove(&test.matches).unwrap_or_default();
+        self.repeated.extend(&supports);
+        match test.kind {
+            JoinKind::Mark(mark) => _ = cells.columns.insert(mark, supports),
+            _ => cells.row.extend(supports),
+        }
+        (test.applied(node), cells)
+    }
+
+    /// Notes that `node` puts the `cells` of `input` into rows, where nothing follows their supports. So they bear on
+    /// the whole answer. In a union they are rows of nobody.
+    pub(crate) fn read_into_rows(&mut self, node: &Rel, input: &Rel, mut cells: Cells) {
+        cells.columns.retain(|id, _| !self.flags.contains(id));
+        if cells.is_public() {
             return;
         }
         if matches!(node, Rel::UnionAll { .. }) {
             self.disclosure.shows_zeros = false;
-        } else if input.is_unique_on(&ColumnSet::new()) {
-            let (id, least) =
-                (self.ids.fresh(Type::Integer), Aggregate::new(AggregateFunction::Min, weakest(&supports)));
-            let (rel, names) = input.clone().aggregate(Vec::new(), vec![(id, least)]).duplicate(self.ids);
-            self.overall.push((rel, names[&id]));
+        } else {
+            let (id, least) = (
+                self.ids.fresh(Type::Integer),
+                Aggregate::new(AggregateFunction::Min, weakest(&cells.all())),
+            );
+            self.rest_answer_on(&input.clone().aggregate(Vec::new(), vec![(id, least)]), id);
         }
     }
 
@@ -128,8 +167,11 @@ impl Guard<'_> {
             if each.iter().all(ColumnSet::is_empty) {
                 return ColumnSet::new();
             }
-            let values = each.iter().map(weakest).collect();
-            ColumnSet::from([*made.entry(each).or_insert_with(|| self.add_to_union(union, values))])
+            let (values, is_repeated) =
+                (each.iter().map(weakest).collect(), each.iter().any(|it| !it.is_disjoint(&self.repeated)));
+            let united = *made.entry(each).or_insert_with(|| self.add_to_union(union, values));
+            self.repeated.extend(is_repeated.then_some(united));
+            ColumnSet::from([united])
         };
         let row = united(inputs.iter().map(|cells| cells.row.clone()).collect());
         let mut cells = Cells { row, ..Cells::default() };
@@ -149,8 +191,11 @@ impl Guard<'_> {
         row.extend(right.row.iter().filter(|_| !is_lookup));
 
         let (mut columns, mut supports) = (BTreeMap::new(), Vec::new());
-        let sides = [(ours, left, *kind == JoinKind::Full), (theirs, right, *kind != JoinKind::Inner)];
-        for (side, cells, may_be_absent) in sides {
+        let sides =
+            [(ours, theirs, left, *kind == JoinKind::Full), (theirs, ours, right, *kind != JoinKind::Inner)];
+        for (side, other, cells, may_be_absent) in sides {
+            let is_repeated = !other.matches_once(on);
+            self.repeated.extend(cells.all().into_iter().filter(|_| is_repeated));
             for id in side.columns() {
                 let mut own = cells.columns.get(&id).cloned().unwrap_or_default();
                 if may_be_absent {
@@ -168,11 +213,13 @@ impl Guard<'_> {
         if self.disclosure.shows_zeros {
             return support;
         }
-        self.find_or_add(supports, coalesce(support.into(), Scalar::integer(0)), Type::Integer)
+        let id = self.find_or_add(supports, coalesce(support.into(), Scalar::integer(0)), Type::Integer);
+        self.repeated.extend(self.repeated.contains(&support).then_some(id));
+        id
     }
 
-    /// The support of an aggregate of many rows, from one of theirs.
-    fn combined(&self, rows: &Cells, support: ColumnId, of: &Aggregate) -> Aggregate {
+    /// The supports of an aggregate of many rows, from one of theirs.
+    fn combined(&self, rows: &Cells, support: ColumnId, of: &Aggregate) -> Vec<Aggregate> {
         // The least of some counts is one of them, and likely the small one.
         let is_counted =
             of.argument.as_column().is_some_and(|id| rows.columns.get(&id).is_some_and(|it| !it.is_empty()));
@@ -183,9 +230,18 @@ impl Guard<'_> {
         } else {
             AggregateFunction::Max
         };
-        let is_present = if of.argument.can_fail() { Scalar::TRUE } else { !of.argument.clone().is_null() };
-        let filter = trefoil_sql::simplify(Scalar::all([of.filter.clone(), is_present]));
-        Aggregate { filter, ..Aggregate::new(function, support.into()) }
+        let of_rows = |filter| Aggregate {
+            filter: trefoil_sql::simplify(filter),
+            ..Aggregate::new(function, support.into())
+        };
+        let known = self.contributions(&Aggregate {
+            function: AggregateFunction::Count,
+            distinct: false,
+            ..of.clone()
+        });
+        // The least over all the rows with a value is no more than that over those that contribute.
+        let contributing = (function != AggregateFunction::Min).then(|| self.contributions(of).conditions());
+        known.conditions().chain(contributing.into_iter().flatten()).map(of_rows).collect()
     }
 
     /// An aggregate of `rows`; or a join that adds such aggregates to `cells`.
@@ -199,21 +255,23 @@ impl Guard<'_> {
         let is_join = matches!(node, Rel::Join { .. });
         let (aggregates, mut supports) = (aggregates_of(&mut node), Vec::new());
         for (id, aggregate) in aggregates.clone() {
-            let read = &grouped_by | &aggregate.scalars().into_iter().flat_map(Scalar::columns).collect();
+            let read = &grouped_by | &columns_read_by(&aggregate);
             let mut own = cells.supports_of(&read);
             for support in &rows.row | &rows.supports_of(&read) {
-                let combined =
-                    self.find_or_add(aggregates, self.combined(rows, support, &aggregate), Type::Integer);
-                let combined = self.or_nobody(&mut supports, combined);
-                cells.additive.extend((!is_join && rows.additive.contains(&support)).then_some(combined));
-                own.insert(combined);
+                for combined in self.combined(rows, support, &aggregate) {
+                    let combined = self.find_or_add(aggregates, combined, Type::Integer);
+                    let combined = self.or_nobody(&mut supports, combined);
+                    cells.additive.extend((!is_join && rows.additive.contains(&support)).then_some(combined));
+                    own.insert(combined);
+                }
             }
             cells.columns.insert(id, own);
         }
         if !is_join && !grouped_by.is_empty() {
             for support in &rows.row | &rows.supports_of(&grouped_by) {
-                let combined = self.combined(rows, support, &Aggregate::count_rows());
-                cells.row.insert(self.find_or_add(aggregates, combined, Type::Integer));
+                for combined in self.combined(rows, support, &Aggregate::count_rows()) {
+                    cells.row.insert(self.find_or_add(aggregates, combined, Type::Integer));
+                }
             }
         }
         self.tested(node.extend(supports), cells, test)
@@ -235,13 +293,16 @@ impl Guard<'_> {
                         Aggregate::new(AggregateFunction::Min, support.into()),
                         Frame::WHOLE,
                     );
-                    own.insert(self.find_or_add(&mut strictest, least, Type::Integer));
+                    let least = self.find_or_add(&mut strictest, least, Type::Integer);
+                    self.repeated.insert(least);
+                    own.insert(least);
                 }
             } else {
                 for support in &rows.row | &rows.supports_of(&read) {
-                    let Some(moved) = self.over_the_same_rows(&rows, support, &function) else { continue };
-                    let moved = self.find_or_add(functions, moved, Type::Integer);
-                    own.insert(self.or_nobody(&mut supports, moved));
+                    for moved in self.over_the_same_rows(&rows, support, &function) {
+                        let moved = self.find_or_add(functions, moved, Type::Integer);
+                        own.insert(self.or_nobody(&mut supports, moved));
+                    }
                 }
             }
             cells.columns.insert(id, own);
@@ -252,23 +313,21 @@ impl Guard<'_> {
         (node.extend(supports), cells)
     }
 
-    /// The support of what `function` takes from other rows. A rank takes no value from them.
+    /// The supports of what `function` takes from other rows. A rank takes no value from them.
     fn over_the_same_rows(
         &self,
         rows: &Cells,
         support: ColumnId,
         function: &WindowFunction,
-    ) -> Option<WindowFunction> {
-        Some(match function {
-            WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank => return None,
-            &WindowFunction::Shift { offset, .. } => {
-                WindowFunction::Shift { argument: support.into(), offset, default: support.into() }
-            }
-            &WindowFunction::FirstValue(_, frame) => WindowFunction::FirstValue(support.into(), frame),
-            &WindowFunction::LastValue(_, frame) => WindowFunction::LastValue(support.into(), frame),
-            WindowFunction::Aggregate(of, frame) => {
-                WindowFunction::Aggregate(self.combined(rows, support, of), *frame)
-            }
-        })
+    ) -> Vec<WindowFunction> {
+        match function {
+            WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank => Vec::new(),
+            WindowFunction::Aggregate(of, frame) => self
+                .combined(rows, support, of)
+                .into_iter()
+                .map(|it| WindowFunction::Aggregate(it, *frame))
+                .collect(),
+            _ => vec![copying(function, support)],
+        }
     }
 }

@@ -23,22 +23,21 @@ impl Guard<'_> {
                 return None;
             }
             let all = self.count(counts, who, Scalar::TRUE);
-            let others = Scalar::from(all).arithmetic(Arithmetic::Subtract, id.into());
+            let others = all.arithmetic(Arithmetic::Subtract, id.into());
             // An outer join may well match everybody.
             if of.filter == Scalar::TRUE { unless_zero(others) } else { others }
         } else {
             let chooses =
                 matches!(of.argument, Scalar::Case { .. }) || self.lineage.of(&of.argument).is_indicator;
-            let chosen = if chooses && of.function != AggregateFunction::Count {
-                self.contributes(of)
+            let condition = if chooses && of.function != AggregateFunction::Count {
+                Scalar::all(self.contributions(of).conditions())
             } else {
-                Scalar::TRUE
+                of.filter.clone()
             };
-            let condition = Scalar::all([of.filter.clone(), chosen]);
             if condition == Scalar::TRUE {
                 return None;
             }
-            self.count(counts, who, is_not_true(condition)).into()
+            self.count(counts, who, is_not_true(condition))
         };
         Some(self.as_support(counts, who, count))
     }
@@ -106,8 +105,7 @@ impl Guard<'_> {
             let support =
                 if hides_zero && !self.disclosure.shows_zeros { id.into() } else { unless_zero(id.into()) };
             let support = counted.materialize(support, self.ids);
-            let (counted, names) = counted.duplicate(self.ids);
-            self.overall.push((counted, names[&support]));
+            self.rest_answer_on(&counted, support);
         }
     }
 }

@@ -6,11 +6,12 @@
 use std::collections::BTreeSet;
 
 use trefoil_sql::{
-    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel,
-    Scalar, Type, simplify,
+    Aggregate, AggregateFunction, ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel, Scalar, Type,
+    simplify,
 };
 
 use crate::cells::{Cells, as_group_join};
+use crate::constants::Contributions;
 use crate::rows::Patient;
 use crate::{Guard, Known, Place, unless_zero};
 
@@ -29,7 +30,7 @@ pub(crate) struct Counts {
 /// Who is counted.
 #[derive(Clone, Copy)]
 pub(crate) struct Counted<'a> {
-    /// Without one, each row counts as a patient.
+    /// Without one, as in a public table, each row counts as a patient.
     pub patient: Option<&'a Patient>,
     /// Whether each has at most one row.
     pub is_unique: bool,
@@ -41,8 +42,10 @@ impl Guard<'_> {
         let Some(Known::Rows(rows)) = inputs.pop() else { unreachable!("its last input is rows") };
         let (mut node, test) = as_group_join(node, self.ids);
         let source = node.inputs().pop().expect("it has an input");
-        let counted =
-            |patient| Counted { patient: Some(patient), is_unique: Patient::is_unique_in(patient, source) };
+        let counted = |patient| Counted {
+            patient: Some(patient),
+            is_unique: Patient::is_unique_in(patient, source, self.schema),
+        };
         let mut everyone: Vec<Counted<'_>> = rows.patients.iter().map(counted).collect();
         if everyone.is_empty() {
             everyone.push(Counted { patient: None, is_unique: true });
@@ -55,10 +58,14 @@ impl Guard<'_> {
 
         let mut cells = inputs.pop().map(Known::into_cells).unwrap_or_default();
         let of_left = cells.supports_of(&node.columns_read());
+        let chosen_by = match &node {
+            Rel::Join { on, .. } => on.columns(),
+            _ => keys.iter().copied().collect(),
+        };
         for (id, aggregate) in &asked {
-            let mut supports = of_left.clone();
-            for &who in &everyone {
-                supports.insert(self.support(&mut counts, who, *id, aggregate));
+            let (mut supports, read) = (of_left.clone(), &chosen_by | &columns_read_by(aggregate));
+            for &who in everyone.iter().filter(|who| who.bears_on_any(&read)) {
+                supports.extend(self.supports(&mut counts, who, *id, aggregate));
                 if self.is_self_service {
                     supports.extend(self.complement(&mut counts, who, *id, aggregate));
                 }
@@ -66,9 +73,9 @@ impl Guard<'_> {
             cells.columns.insert(*id, supports);
         }
         // The keys of a group tell about its patients too.
-        for &who in everyone.iter().filter(|_| !keys.is_empty()) {
+        for &who in everyone.iter().filter(|who| !keys.is_empty() && who.bears_on_any(&chosen_by)) {
             let count = self.count(&mut counts, who, Scalar::TRUE);
-            cells.row.insert(self.as_support(&mut counts, who, count.into()));
+            cells.row.insert(self.as_support(&mut counts, who, count));
         }
         keys.iter().for_each(|&key| self.lineage.share(key));
 
@@ -84,12 +91,31 @@ impl Guard<'_> {
         self.tested(node, cells, test)
     }
 
-    fn support(&mut self, counts: &mut Counts, who: Counted<'_>, id: ColumnId, of: &Aggregate) -> ColumnId {
-        let count = match who.is_counted_by(of) {
-            true => id,
-            false => self.count(counts, who, Scalar::all([of.filter.clone(), self.contributes(of)])),
-        };
-        self.as_support(counts, who, count.into())
+    fn supports(
+        &mut self,
+        counts: &mut Counts,
+        who: Counted<'_>,
+        id: ColumnId,
+        of: &Aggregate,
+    ) -> Vec<ColumnId> {
+        if who.is_counted_by(of) {
+            return vec![self.as_support(counts, who, id.into())];
+        }
+        let Contributions { present, own } = self.contributions(of);
+        let present = self.count(counts, who, present);
+        let own = own.map(|(own, varies)| {
+            let own = self.count(counts, who, own);
+            if !varies {
+                return own;
+            }
+            // Where nobody's own value is, the constants that were chosen would tell. That is no zero.
+            let at_least_one = Scalar::Call(Function::Greatest, vec![own, Scalar::integer(1)]);
+            present
+                .clone()
+                .compare(Comparison::Eq, Scalar::integer(0))
+                .choose(Scalar::integer(0), at_least_one)
+        });
+        [present].into_iter().chain(own).map(|count| self.as_support(counts, who, count)).collect()
     }
 
     /// The support that a count of patients gives.
@@ -99,10 +125,8 @@ impl Guard<'_> {
         who: Counted<'_>,
         mut count: Scalar,
     ) -> ColumnId {
-        // Other operators will have to move it, and need only a few bits.
         if counts.place != Place::Shown {
-            count =
-                Scalar::Call(Function::Least, vec![count, Scalar::integer(self.disclosure.min_cell.into())]);
+            count = self.capped(count);
         }
         let support = if self.disclosure.shows_zeros { unless_zero(count) } else { count };
         let id = self.find_or_add(&mut counts.supports, support, Type::Integer);
@@ -111,7 +135,16 @@ impl Guard<'_> {
     }
 
     /// The number of patients who have a row with this condition.
-    pub(crate) fn count(&mut self, counts: &mut Counts, who: Counted<'_>, condition: Scalar) -> ColumnId {
+    pub(crate) fn count(&mut self, counts: &mut Counts, who: Counted<'_>, condition: Scalar) -> Scalar {
+        let named = self.count_named(counts, who, condition.clone()).into();
+        let Some(among) = who.patient.and_then(|patient| patient.among) else { return named };
+        let most = Aggregate { filter: condition, ..Aggregate::new(AggregateFunction::Max, among.into()) };
+        let most = self.find_or_add(&mut counts.aggregates, most, Type::Integer);
+        Scalar::Call(Function::Greatest, vec![named, most.into()])
+    }
+
+    /// The same, of those whom the rows name.
+    fn count_named(&mut self, counts: &mut Counts, who: Counted<'_>, condition: Scalar) -> ColumnId {
         let patient = who.patient.map_or(Scalar::TRUE, |patient| patient.column.into());
         let terms = counts.terms(condition.clone());
         let is_the_same = |own: &Aggregate| {
@@ -154,35 +187,13 @@ impl Guard<'_> {
         columns.push((id, wanted));
         id
     }
-
-    /// Whether a row that passes an aggregate's filter really bears on its value.
-    pub(crate) fn contributes(&self, aggregate: &Aggregate) -> Scalar {
-        let value = &aggregate.argument;
-        match (aggregate.function, value.ty()) {
-            (AggregateFunction::Count, _) => !value.clone().is_null(),
-            (AggregateFunction::Max, Type::Boolean) => value.clone(),
-            (AggregateFunction::Min, Type::Boolean) => !value.clone(),
-            _ => {
-                let value = without_offset(value);
-                Scalar::all([self.is_present(value), is_from_the_row(value)])
-            }
-        }
-    }
-
-    /// Zeros are how `SUM(CASE WHEN rare THEN 1 ELSE 0 END)` would hide a small count. In an amount, a zero is a value
-    /// like any other. Self-service trusts only a stored one, since arithmetic can make zeros too.
-    fn is_present(&self, value: &Scalar) -> Scalar {
-        let origin = self.lineage.of(value);
-        let is_amount = if self.is_self_service { origin.copy_of.is_some() } else { origin.is_amount };
-        if value.ty().is_number() && (origin.is_indicator || !is_amount) {
-            value.clone().compare(Comparison::Ne, Scalar::integer(0).cast(value.ty()))
-        } else {
-            !value.clone().is_null()
-        }
-    }
 }
 
 impl Counted<'_> {
+    fn bears_on_any(self, columns: &ColumnSet) -> bool {
+        self.patient.is_none_or(|patient| patient.bears_on_any(columns))
+    }
+
     /// Whether `aggregate` is itself a count of these patients.
     pub fn is_counted_by(self, aggregate: &Aggregate) -> bool {
         let is_patient = self.patient.is_some_and(|patient| patient.is(&aggregate.argument));
@@ -209,33 +220,6 @@ pub(crate) fn aggregates_of(node: &mut Rel) -> &mut Vec<(ColumnId, Aggregate)> {
     }
 }
 
-/// In `CASE WHEN rare THEN charge ELSE -1 END` or `COALESCE(rare, -1)`, the constant is no contribution.
-fn is_from_the_row(value: &Scalar) -> Scalar {
-    let is_own = |value: &&Scalar| !value.columns().is_empty();
-    let in_branch = |value: &Scalar| if is_own(&value) { is_from_the_row(value) } else { Scalar::FALSE };
-    match value {
-        Scalar::Case { branches, otherwise }
-            if is_own(&&**otherwise) || branches.iter().any(|it| is_own(&&it.1)) =>
-        {
-            let branches = branches.iter().map(|(when, then)| (when.clone(), in_branch(then))).collect();
-            Scalar::Case { branches, otherwise: Box::new(in_branch(otherwise)) }
-        }
-        Scalar::Call(Function::Coalesce, choices) if !choices.iter().all(|choice| is_own(&choice)) => {
-            let own = choices.iter().filter(is_own);
-            Scalar::any(own.map(|choice| Scalar::all([!choice.clone().is_null(), is_from_the_row(choice)])))
-        }
-        Scalar::Cast(from, _) => is_from_the_row(from),
-        _ => Scalar::TRUE,
-    }
-}
-
-/// In `1 + rare`, the constant is no contribution.
-fn without_offset(value: &Scalar) -> &Scalar {
-    match value {
-        Scalar::Arithmetic(Arithmetic::Add, a, b) if a.columns().is_empty() => without_offset(b),
-        Scalar::Arithmetic(Arithmetic::Add | Arithmetic::Subtract, a, b) if b.columns().is_empty() => {
-            without_offset(a)
-        }
-        _ => value,
-    }
+pub(crate) fn columns_read_by(aggregate: &Aggregate) -> ColumnSet {
+    aggregate.scalars().into_iter().flat_map(Scalar::columns).collect()
 }

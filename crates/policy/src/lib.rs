@@ -6,13 +6,16 @@
 //! 2. It adds counts of the patients behind each value, which the parties compute like any other column.
 //!
 //! Each relation is either *rows*, which each tell about somebody (`rows`), or *cells*, which are made of
-//! aggregates and constants. Where rows become cells, each gets its *supports*: lower bounds on the patients
-//! behind it (`counting`). Supports follow the values through the rest of the query (`cells`). The answer must be
-//! cells, and a value in it is small if a support is below the network's least cell (`answer`).
+//! aggregates and constants. Where rows become cells, each gets its *supports*: counts of the patients behind it
+//! (`counting`). For those, each value is followed back to the rows that it comes from: to those of other patients
+//! (`borrowed`), or to none (`constants`). Supports follow the values through the rest of the query (`cells`). The answer
+//! must be cells, and a value in it is small if a support is below the network's least cell (`answer`).
 
 mod answer;
+mod borrowed;
 mod cells;
 mod complements;
+mod constants;
 mod counting;
 mod empty;
 mod lineage;
@@ -20,13 +23,17 @@ mod rows;
 mod self_service;
 pub mod template;
 
+use std::collections::BTreeMap;
+
 use trefoil_schema::Schema;
 use trefoil_sql::{
-    ColumnId, ColumnIds, Comparison, Field, Function, JoinKind, Rel, Scalar, SqlError, Statement, Type,
+    ColumnId, ColumnIds, ColumnSet, Comparison, Field, Function, JoinKind, Rel, Scalar, SqlError, Statement,
+    Type,
 };
 
 pub use answer::Guarded;
 use cells::Cells;
+use constants::StandIn;
 use lineage::Lineage;
 use rows::Rows;
 
@@ -70,8 +77,18 @@ impl Disclosure {
         if is_self_service {
             self_service::check(&rel, schema)?;
         }
-        let (lineage, overall) = Default::default();
-        let mut guard = Guard { disclosure: self, is_self_service, schema, ids, lineage, overall };
+        let (lineage, overall, stand_ins, flags, repeated) = Default::default();
+        let mut guard = Guard {
+            disclosure: self,
+            is_self_service,
+            schema,
+            ids,
+            lineage,
+            overall,
+            stand_ins,
+            flags,
+            repeated,
+        };
         if is_self_service {
             guard.check_filters(&rel, true);
         }
@@ -153,6 +170,8 @@ enum Place {
     /// A join, a window or a limit reads it, but no aggregate.
     Inside,
     Aggregated,
+    /// It is joined to rows, so its groups stay rows too.
+    AmongRows,
 }
 
 /// The adding of the checks to one query.
@@ -164,24 +183,20 @@ struct Guard<'a> {
     lineage: Lineage<'a>,
     /// Relations of one row, each with a support that every value of the answer depends on.
     overall: Vec<(Rel, ColumnId)>,
+    /// What can stand in for the data in each column, and the columns that have been added to say where.
+    stand_ins: BTreeMap<ColumnId, StandIn>,
+    flags: ColumnSet,
+    /// The supports of the cells that a join or a window has copied to many rows.
+    repeated: ColumnSet,
 }
 
 impl Guard<'_> {
     /// `rel` with the columns that the checks need.
     fn relation(&mut self, rel: Rel, place: Place) -> (Rel, Known) {
-        let below = place.max(match rel {
-            Rel::Filter { .. } | Rel::Project { .. } | Rel::UnionAll { .. } => Place::Shown,
-            Rel::Aggregate { .. } => Place::Aggregated,
-            _ => Place::Inside,
-        });
-        let mut known = Vec::new();
-        let node = rel.map_inputs(&mut |input| {
-            let (input, of_input) = self.relation(input, below);
-            known.push(of_input);
-            input
-        });
+        let (mut node, known) = self.inputs(rel, place);
         self.lineage.follow(&node, self.schema);
-        if self.makes_cells(&node, &known, place) {
+        let stand_ins = self.follow_constants(&mut node);
+        let guarded = if self.makes_cells(&node, &known, place) {
             let (node, cells) = self.counted(node, known, place);
             (node, Known::Cells(cells))
         } else if self.stays_cells(&node, &known) {
@@ -190,7 +205,43 @@ impl Guard<'_> {
         } else {
             let (node, rows) = self.of_rows(node, known);
             (node, Known::Rows(rows))
+        };
+        self.stand_ins.extend(stand_ins);
+        guarded
+    }
+
+    /// `rel` with the checks added to its inputs, and what is known of those.
+    fn inputs(&mut self, rel: Rel, place: Place) -> (Rel, Vec<Known>) {
+        let below = match &rel {
+            Rel::Filter { .. } | Rel::Project { .. } | Rel::UnionAll { .. } => place,
+            Rel::Aggregate { keys, .. } if keys.is_empty() => Place::Aggregated,
+            Rel::Aggregate { .. } => place.max(Place::Aggregated),
+            _ => place.max(Place::Inside),
+        };
+        let is_join = matches!(rel, Rel::Join { .. }) && below != Place::AmongRows;
+        let mut unguarded: Vec<Rel> = rel.inputs().into_iter().filter(|_| is_join).cloned().collect();
+        let (mut known, mut overall) = (Vec::new(), vec![self.overall.len()]);
+        let mut node = rel.map_inputs(&mut |input| {
+            let (input, of_input) = self.relation(input, below);
+            known.push(of_input);
+            overall.push(self.overall.len());
+            input
+        });
+        // Only now is it known that groups are joined to rows. As rows themselves, they say who is behind each.
+        let is_groups = |side: &usize| {
+            matches!(&known[*side], Known::Cells(cells) if !cells.is_public())
+                && !node.inputs()[*side].is_unique_on(&ColumnSet::new())
+        };
+        if let Some(side) = (0..unguarded.len()).find(is_groups)
+            && !self.makes_cells(&node, &known, place)
+            && !self.stays_cells(&node, &known)
+            && let Rel::Join { left, right, .. } = &mut node
+        {
+            self.overall.drain(overall[side]..overall[side + 1]);
+            let input = if side == 0 { left } else { right };
+            (**input, known[side]) = self.relation(unguarded.swap_remove(side), Place::AmongRows);
         }
+        (node, known)
     }
 
     /// Whether `node` sums up the rows of many patients.
@@ -198,21 +249,24 @@ impl Guard<'_> {
         match (node, inputs) {
             (Rel::Aggregate { keys, .. }, [Known::Rows(rows)]) => !self.keeps_rows_apart(keys, rows, place),
             (Rel::Join { kind: JoinKind::Group(_), .. }, [Known::Rows(left), Known::Rows(right)]) => {
-                left.is_directory && !right.is_directory
+                left.is_public && !right.is_public
             }
             (Rel::Join { kind, .. }, [Known::Cells(_), Known::Rows(_)]) => !kind.keeps_right_columns(),
             _ => false,
         }
     }
 
-    /// Whether `node` reads only cells, or looks up their keys in a directory.
+    /// Whether `node` reads only cells, or looks up their keys in a public table.
     fn stays_cells(&self, node: &Rel, inputs: &[Known]) -> bool {
         match (node, inputs) {
             (Rel::Scan { .. }, _) => false,
             (
                 Rel::Join { .. },
                 [Known::Cells(cells), Known::Rows(rows)] | [Known::Rows(rows), Known::Cells(cells)],
-            ) => rows.is_directory && !cells.row.is_empty(),
+            ) => rows.is_public && !cells.row.is_empty(),
+            (Rel::UnionAll { .. }, _) if inputs.iter().any(|input| matches!(input, Known::Cells(_))) => {
+                inputs.iter().all(|input| !matches!(input, Known::Rows(rows) if !rows.is_public))
+            }
             _ => inputs.iter().all(|input| matches!(input, Known::Cells(_))),
         }
     }
@@ -221,6 +275,17 @@ impl Guard<'_> {
     fn is_small(&self, support: Scalar) -> Scalar {
         let is_below = support.compare(Comparison::Lt, Scalar::integer(self.disclosure.min_cell.into()));
         coalesce(is_below, Scalar::FALSE)
+    }
+
+    /// A count of patients in the few bits that matter, for other operators to move.
+    fn capped(&self, count: Scalar) -> Scalar {
+        Scalar::Call(Function::Least, vec![count, Scalar::integer(self.disclosure.min_cell.into())])
+    }
+
+    /// Makes every value of the answer depend on a `support` in a copy of `rel`, which has one row.
+    fn rest_answer_on(&mut self, rel: &Rel, support: ColumnId) {
+        let (rel, names) = rel.duplicate(self.ids);
+        self.overall.push((rel, names[&support]));
     }
 
     /// Adds to a union a column with this value in each input.
@@ -234,7 +299,7 @@ impl Guard<'_> {
 }
 
 impl Known {
-    /// A directory's rows count as public.
+    /// The rows of a table that the schema declares public rest on nobody.
     fn into_cells(self) -> Cells {
         if let Known::Cells(cells) = self { cells } else { Cells::default() }
     }

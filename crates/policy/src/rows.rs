@@ -3,33 +3,37 @@
 //! A join that is not on the patient makes rows about several. Each of them is then counted separately; or one
 //! patient's value, copied to a thousand rows, would pass for a thousand patients'.
 
-use trefoil_schema::{Privacy, Table};
-use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnSet, Function, JoinKind, Rel, Scalar, Type};
+use trefoil_schema::{Schema, TablePrivacy};
+use trefoil_sql::{ColumnId, ColumnSet, Function, JoinKind, Rel, Scalar, Type, WindowFunction};
 
+use crate::counting::columns_read_by;
 use crate::lineage::is_declared;
 use crate::{Guard, Known, Place, coalesce, pass_through};
 
 /// What is known about a relation whose rows are not aggregates.
 #[derive(Clone, Default)]
 pub(crate) struct Rows {
-    /// With none, as in a table that has no patient column, each row counts as a patient.
     pub patients: Vec<Patient>,
-    /// Whether the rows list things and not people, as a table of clinics does.
-    pub is_directory: bool,
+    /// Whether they all come from tables that the schema declares public. They then have no patients.
+    pub is_public: bool,
 }
 
-/// A patient whom a row tells about.
+/// A patient whom a row tells about. In a table that has no patient column, each row stands for one.
 #[derive(Clone)]
 pub(crate) struct Patient {
     /// Who it is. A NULL counts as nobody.
     pub column: ColumnId,
     /// The columns that hold the same, or else NULL; `column` is one.
     pub copies: ColumnSet,
+    /// If this is the witness of several (see `borrowed`), the column that says how many.
+    pub among: Option<ColumnId>,
+    /// The only columns that tell about this patient. With `None`, the row does by being there.
+    pub bears_on: Option<ColumnSet>,
 }
 
 impl Patient {
-    fn new(column: ColumnId) -> Patient {
-        Patient { column, copies: ColumnSet::from([column]) }
+    pub fn new(column: ColumnId) -> Patient {
+        Patient { column, copies: ColumnSet::from([column]), among: None, bears_on: None }
     }
 
     /// Whether `value` is this patient, or NULL.
@@ -41,26 +45,51 @@ impl Patient {
         }
     }
 
+    pub fn bears_on_any(&self, columns: &ColumnSet) -> bool {
+        self.bears_on.as_ref().is_none_or(|own| !own.is_disjoint(columns))
+    }
+
+    /// One of the `columns` that always says who the patient is. A copy that is NULL for many does not.
+    pub fn told_by(&self, columns: &ColumnSet, not_null: &ColumnSet) -> Option<ColumnId> {
+        let copies = self.copies.intersection(not_null);
+        [&self.column].into_iter().chain(copies).find(|id| columns.contains(id)).copied()
+    }
+
     /// Whether `rel` has at most one row for each patient.
-    pub fn is_unique_in(&self, rel: &Rel) -> bool {
-        self.copies.iter().any(|&copy| rel.is_unique_on(&ColumnSet::from([copy])))
+    pub fn is_unique_in(&self, rel: &Rel, schema: &Schema) -> bool {
+        let unique = self.copies.iter().copied().filter(|&copy| rel.is_unique_on(&ColumnSet::from([copy])));
+        self.among.is_none() && self.told_by(&unique.collect(), &rel.not_null(schema)).is_some()
+    }
+}
+
+impl Rows {
+    /// Notes that `column` is computed from those that are `read`.
+    pub fn derive(&mut self, column: ColumnId, read: &ColumnSet) {
+        let own = self.patients.iter_mut().filter_map(|patient| patient.bears_on.as_mut());
+        own.filter(|own| !own.is_disjoint(read)).for_each(|own| _ = own.insert(column));
+    }
+
+    /// Notes that the columns that are `read` decide which rows there are.
+    pub fn choose_by(&mut self, read: &ColumnSet) {
+        self.patients
+            .iter_mut()
+            .filter(|patient| patient.bears_on_any(read))
+            .for_each(|it| it.bears_on = None);
     }
 }
 
 impl Guard<'_> {
     /// Whether the groups by `keys` are still about one patient each, as those by a visit are.
     pub(crate) fn keeps_rows_apart(&self, keys: &[ColumnId], rows: &Rows, place: Place) -> bool {
-        keys.iter().any(|&key| {
-            let is_identifier = self.identifier(&key.into()).is_some_and(|column| {
-                is_declared(column) && !rows.is_directory
-                    || place == Place::Aggregated && key.ty() != Type::Text
+        let is_apart = |key: &ColumnId| {
+            let identifier =
+                self.lineage.of(&(*key).into()).copy_of.filter(|column| column.likely_identifies());
+            let is_identifier = identifier.is_some_and(|column| {
+                is_declared(column) && !rows.is_public || place == Place::Aggregated && key.ty() != Type::Text
             });
-            is_identifier || rows.patients.iter().any(|patient| patient.copies.contains(&key))
-        })
-    }
-
-    fn identifier(&self, value: &Scalar) -> Option<&trefoil_schema::Column> {
-        self.lineage.of(value).copy_of.filter(|column| column.likely_identifies())
+            is_identifier || rows.patients.iter().any(|patient| patient.copies.contains(key))
+        };
+        keys.iter().any(|key| place == Place::AmongRows || is_apart(key))
     }
 
     /// An operator whose output is rows, and the patients in them.
@@ -70,138 +99,146 @@ impl Guard<'_> {
             inputs.push(match known {
                 Known::Rows(rows) => Some(rows),
                 Known::Cells(cells) => {
-                    self.read_into_rows(&node, input, &cells);
+                    self.read_into_rows(&node, input, cells);
                     None
                 }
             });
         }
-        let mut next = || inputs.remove(0);
-        let rows = match &mut node {
-            Rel::Scan { table, columns } => self.scan(*table, columns),
-            Rel::Project { columns, .. } => projected(next().unwrap_or_default(), columns),
-            Rel::Aggregate { keys, aggregates, .. } => {
-                self.grouped(next().unwrap_or_default(), keys, aggregates)
-            }
-            Rel::Join { .. } => match (next(), next()) {
-                (Some(left), Some(right)) => self.joined(&mut node, left, right),
-                (left, right) => left.or(right).unwrap_or_default(),
-            },
+        let mut next = || inputs.remove(0).unwrap_or(Rows { patients: Vec::new(), is_public: true });
+        let rows = match &node {
+            Rel::Scan { .. } => return self.scan(node),
+            Rel::Aggregate { .. } => return self.grouped(node, next()),
+            Rel::Window { .. } => return self.windowed(node, next()),
+            Rel::Join { .. } => return self.joined(node, next(), next()),
             Rel::UnionAll { .. } => self.united(&mut node, &inputs),
-            _ => next().unwrap_or_default(),
+            Rel::Project { columns, .. } => projected(next(), columns),
+            _ => {
+                let mut rows = next();
+                self.filter_by(node.inputs()[0], &mut rows, &node.columns_read());
+                rows
+            }
         };
-        rows.patients.iter().for_each(|patient| pass_through(&mut node, patient.column));
+        let needed =
+            rows.patients.iter().flat_map(|patient| patient.among.into_iter().chain([patient.column]));
+        needed.for_each(|column| pass_through(&mut node, column));
         (node, rows)
     }
 
-    /// Reads the patient, whether or not the query does.
-    fn scan(&mut self, table: usize, columns: &mut Vec<(ColumnId, usize)>) -> Rows {
-        let table = &self.schema.tables[table];
-        let Some(place) = table.patient_column() else {
-            return Rows { patients: Vec::new(), is_directory: self.is_directory(table) };
-        };
-        // Rows of nobody would count as none.
-        self.disclosure.shows_zeros &= !table.columns[place].nullable;
-        let read = columns.iter().find(|(_, read)| *read == place).map(|(id, _)| *id);
-        let id = read.unwrap_or_else(|| self.ids.fresh(Type::of(table.columns[place].ty)));
-        columns.extend(read.is_none().then_some((id, place)));
-        Rows { patients: vec![Patient::new(id)], is_directory: false }
-    }
-
-    /// A table beside the patients' that has no dates, and nothing sensitive, holds no events of theirs.
-    fn is_directory(&self, table: &Table) -> bool {
-        use trefoil_schema::Type::{Date, Timestamp};
-        let is_personal = |column: &trefoil_schema::Column| {
-            matches!(column.ty, Date | Timestamp) || column.privacy == Privacy::Sensitive
-        };
-        self.schema.tables.iter().any(|table| table.patient_column().is_some())
-            && !table.columns.iter().any(is_personal)
-    }
-
-    /// Groups by the patient, or else by another identifier. One patient of each then stands for it.
-    fn grouped(
-        &mut self,
-        mut rows: Rows,
-        keys: &[ColumnId],
-        aggregates: &mut Vec<(ColumnId, Aggregate)>,
-    ) -> Rows {
-        let first = rows.patients.first().map(|patient| patient.column);
-        rows.patients.retain_mut(|patient| {
-            patient.copies.retain(|copy| keys.contains(copy));
-            if !keys.contains(&patient.column) {
-                patient.column = patient.copies.first().copied().unwrap_or(patient.column);
-            }
-            !patient.copies.is_empty()
-        });
-        if let Some(patient) = first.filter(|_| rows.patients.is_empty()) {
-            let id = self.ids.fresh(patient.ty());
-            aggregates.push((id, Aggregate::new(AggregateFunction::Min, patient.into())));
-            rows.patients.push(Patient::new(id));
+    /// Reads the patient, whether or not the query does. Where there is none, it numbers the rows.
+    fn scan(&mut self, mut node: Rel) -> (Rel, Rows) {
+        let Rel::Scan { table, columns } = &mut node else { unreachable!("it is a scan") };
+        let table = &self.schema.tables[*table];
+        if table.privacy == TablePrivacy::Public {
+            return (node, Rows { patients: Vec::new(), is_public: true });
         }
-        rows
+        let id = if let Some(place) = table.patient_column() {
+            // Rows of nobody would count as none.
+            self.disclosure.shows_zeros &= !table.columns[place].nullable;
+            self.find_or_add(columns, place, Type::of(table.columns[place].ty))
+        } else {
+            let id = self.ids.fresh(Type::Integer);
+            let functions = vec![(id, WindowFunction::RowNumber)];
+            node = Rel::Window { input: Box::new(node), partition: Vec::new(), order: Vec::new(), functions };
+            id
+        };
+        (node, Rows { patients: vec![Patient::new(id)], is_public: false })
     }
 
-    fn joined(&mut self, node: &mut Rel, mut left: Rows, right: Rows) -> Rows {
-        let Rel::Join { kind, right: theirs, on, .. } = &*node else { unreachable!("it is a join") };
-        if !kind.keeps_right_columns() {
-            return left;
+    fn joined(&mut self, mut node: Rel, mut left: Rows, mut right: Rows) -> (Rel, Rows) {
+        let Rel::Join { kind, right: theirs, on, .. } = &node else { unreachable!("it is a join") };
+        let (kind, columns, on) = (kind.clone(), theirs.columns(), on.clone());
+        [&mut left, &mut right].into_iter().for_each(|side| side.choose_by(&on.columns()));
+        if let JoinKind::Group(aggregates) = &kind {
+            aggregates.iter().for_each(|(id, aggregate)| left.derive(*id, &columns_read_by(aggregate)));
         }
-        left.is_directory &= right.is_directory;
-        let (columns, is_full) = (theirs.columns(), *kind == JoinKind::Full);
+        left.is_public &= right.is_public;
         let links: Vec<_> =
             on.conjuncts().iter().filter_map(|term| term.as_equality_with(&columns)).collect();
-        // Rows that share a visit are about one patient.
-        let is_linked = !is_full && links.iter().any(|(_, theirs)| self.identifier(theirs).is_some());
-        let (mut others, mut either) = (Vec::new(), Vec::new());
+        let mut others = Vec::new();
         for other in right.patients {
-            let is_same = |ours: &Patient| links.iter().any(|(a, b)| ours.is(a) && other.is(b));
-            match left.patients.iter().position(is_same) {
-                Some(place) => {
-                    left.patients[place].copies.extend(&other.copies);
-                    either.extend(is_full.then_some((place, other.column)));
-                }
-                None if is_linked && !left.patients.is_empty() => {}
-                None => others.push(other),
+            let is_same = |ours: &&mut Patient| links.iter().any(|(a, b)| ours.is(a) && other.is(b));
+            let Some(ours) = left.patients.iter_mut().find(is_same) else {
+                others.push(other);
+                continue;
+            };
+            if kind.keeps_right_columns() {
+                ours.copies.extend(&other.copies);
+            }
+            if kind == JoinKind::Full {
+                ours.column = node.materialize(coalesce(ours.column.into(), other.column.into()), self.ids);
+                ours.copies.insert(ours.column);
             }
         }
-        for (place, other) in either {
-            let ours = &mut left.patients[place];
-            ours.column = node.materialize(coalesce(ours.column.into(), other.into()), self.ids);
-            ours.copies.insert(ours.column);
+        if !kind.keeps_right_columns() && !others.is_empty() {
+            return self.matched(node, left, others);
         }
         left.patients.extend(others);
-        left
+        (node, left)
     }
 
-    /// An input is `None` if it is cells.
+    /// The first patients of all inputs are counted together. An input is `None` if it is cells.
     fn united(&mut self, union: &mut Rel, inputs: &[Option<Rows>]) -> Rows {
-        let patients: Vec<Option<&Patient>> =
-            inputs.iter().map(|rows| rows.as_ref()?.patients.first()).collect();
-        let Some(ty) = patients.iter().flatten().next().map(|patient| patient.column.ty()) else {
-            return Rows {
-                patients: Vec::new(),
-                is_directory: inputs.iter().flatten().all(|rows| rows.is_directory),
-            };
+        let each: Vec<&[Patient]> =
+            inputs.iter().map(|rows| rows.as_ref().map_or(&[][..], |it| &it.patients)).collect();
+        let Some(ty) = each.iter().copied().flatten().next().map(|patient| patient.column.ty()) else {
+            return Rows { patients: Vec::new(), is_public: true };
         };
-        let patients: Vec<_> = patients.iter().map(|of| of.filter(|of| of.column.ty() == ty)).collect();
-        let has_uncounted = inputs.iter().zip(&patients).any(|(rows, of)| rows.is_some() && of.is_none());
+        let firsts: Vec<_> =
+            each.iter().map(|of| of.first().filter(|first| first.column.ty() == ty)).collect();
+        let has_uncounted = inputs.iter().zip(&firsts).any(|(rows, first)| rows.is_some() && first.is_none());
         self.disclosure.shows_zeros &= !has_uncounted;
 
         let Rel::UnionAll { columns, .. } = &*union else { unreachable!("it is a union") };
-        let all_are = |test: fn(&Patient, ColumnId) -> bool| {
-            let patients = &patients;
-            let passes = move |sources: &[ColumnId]| {
-                patients.iter().zip(sources).all(|(of, &id)| of.is_some_and(|of| test(of, id)))
+        let columns = columns.clone();
+        let mut patients = vec![self.united_patient(union, &firsts, ty)];
+        // Any further one is counted by itself, beside those of the inputs that have just one.
+        for (place, other) in
+            each.iter().enumerate().flat_map(|(place, of)| of.iter().skip(1).map(move |it| (place, it)))
+        {
+            let only = each
+                .iter()
+                .map(|of| of.first().filter(|only| of.len() == 1 && only.column.ty() == other.column.ty()));
+            let mut sources: Vec<_> = only.collect();
+            sources[place] = Some(other);
+            let columns_among = |own: &ColumnSet| {
+                columns
+                    .iter()
+                    .filter(|(_, sources)| own.contains(&sources[place]))
+                    .map(|(id, _)| *id)
+                    .collect()
             };
-            columns.iter().filter(move |(_, sources)| passes(sources)).map(|(id, _)| *id)
+            let united = self.united_patient(union, &sources, other.column.ty());
+            let bears_on = other.bears_on.as_ref().map(columns_among);
+            patients.push(Patient { bears_on, copies: ColumnSet::from([united.column]), ..united });
+        }
+        Rows { patients, is_public: false }
+    }
+
+    /// The patient of a union who is, in the rows of each input, its own among these `sources`.
+    fn united_patient(&mut self, union: &mut Rel, sources: &[Option<&Patient>], ty: Type) -> Patient {
+        let Rel::UnionAll { inputs, columns } = &*union else { unreachable!("it is a union") };
+        let not_null: ColumnSet = inputs.iter().flat_map(|input| input.not_null(self.schema)).collect();
+        let in_all = |ids: &[ColumnId], test: &dyn Fn(&Patient, ColumnId) -> bool| {
+            sources
+                .iter()
+                .zip(ids)
+                .all(|(source, &id)| source.is_some_and(|it| it.among.is_none() && test(it, id)))
         };
-        let mut copies: ColumnSet = all_are(|patient, id| patient.copies.contains(&id)).collect();
-        let selected = all_are(|patient, id| patient.column == id).next().or(copies.first().copied());
-        let column = selected.unwrap_or_else(|| {
-            let values = patients.iter().map(|of| of.map_or(Scalar::null(ty), |of| of.column.into()));
-            self.add_to_union(union, values.collect())
-        });
+        let copies = columns.iter().filter(|(_, ids)| in_all(ids, &|it, id| it.copies.contains(&id)));
+        let tells = |it: &Patient, id| it.told_by(&ColumnSet::from([id]), &not_null).is_some();
+        let selected = copies.clone().find(|(_, ids)| in_all(ids, &tells)).map(|(id, _)| *id);
+        let mut copies: ColumnSet = copies.map(|(id, _)| *id).collect();
+        let mut add = |ty, of: fn(&Patient) -> Option<ColumnId>| {
+            self.add_to_union(
+                union,
+                sources.iter().map(|it| it.and_then(of).map_or(Scalar::null(ty), Scalar::from)).collect(),
+            )
+        };
+        let column = selected.unwrap_or_else(|| add(ty, |it| Some(it.column)));
+        let among =
+            sources.iter().flatten().any(|it| it.among.is_some()).then(|| add(Type::Integer, |it| it.among));
         copies.insert(column);
-        Rows { patients: vec![Patient { column, copies }], is_directory: false }
+        Patient { column, copies, among, bears_on: None }
     }
 }
 
@@ -211,5 +248,6 @@ fn projected(mut rows: Rows, columns: &[(ColumnId, Scalar)]) -> Rows {
             columns.iter().filter(|(_, value)| patient.is(value)).map(|(id, _)| *id).collect();
         patient.copies.extend(copies);
     }
+    columns.iter().for_each(|(id, value)| rows.derive(*id, &value.columns()));
     rows
 }

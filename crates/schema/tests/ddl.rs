@@ -150,3 +150,42 @@ fn comments_declare_what_the_policy_takes_a_column_for() {
         assert!(parse(&format!("COMMENT ON COLUMN {wrong}")).is_err(), "{wrong}");
     }
 }
+
+#[test]
+fn a_declaration_is_honoured_or_refused() {
+    use trefoil_schema::TablePrivacy::*;
+    let parse = |option: &str, comments: &str| {
+        let ddl = format!(
+            "CREATE TABLE labs (who INT, hiv BOOLEAN {option}); CREATE INDEX l ON labs (who); CREATE TABLE sites (id INT);
+             CREATE TABLE codes (code INT); INSERT INTO codes VALUES (1); {comments}"
+        );
+        let schema = Schema::parse(&ddl, 1).unwrap();
+        (schema.check_declarations().is_ok(), schema.tables[0].privacy, schema.tables[1].privacy)
+    };
+    assert_eq!(parse("COMMENT 'a test'", "COMMENT ON TABLE labs IS 'tests'"), (true, Undeclared, Undeclared));
+    assert_eq!(parse("", "COMMENT ON TABLE labs IS 'trefoil: sensitive'"), (true, Sensitive, Undeclared));
+    assert_eq!(parse("", "COMMENT ON TABLE sites IS 'trefoil: public'"), (true, Undeclared, Public));
+
+    // A network that is stored under one of these must still start, so they parse, and close what they could mean.
+    assert_eq!(parse("COMMENT 'trefoil: sensitive'", ""), (false, Sensitive, Undeclared));
+    for comment in [
+        "COLUMN labs.hiv IS 'The result. trefoil: sensitive'",
+        "COLUMN labs.hiv IS 'trefoil : sensitive'",
+        "COLUMN labs.hiv IS 'trefoil: ordinary, trefoil: identifier'",
+        "COLUMN labs.hiv IS 'trefoil: identifier and sensitive'",
+        "TABLE labs IS 'trefoil: identifier'",
+        "TABLE labs IS 'trefoil: public'",
+    ] {
+        assert_eq!(parse("", &format!("COMMENT ON {comment}")), (false, Sensitive, Undeclared), "{comment}");
+    }
+    for comment in ["INDEX l", "TABLE lbas"] {
+        assert_eq!(
+            parse("", &format!("COMMENT ON {comment} IS 'trefoil: sensitive'")),
+            (false, Sensitive, Sensitive)
+        );
+    }
+    assert_eq!(
+        parse("", "COMMENT ON COLUMN codes.code IS 'trefoil: sensitive'"),
+        (false, Undeclared, Undeclared)
+    );
+}

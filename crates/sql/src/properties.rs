@@ -147,6 +147,14 @@ impl Rel {
             Rel::Filter { input, predicate } if let Some(partition) = one_of_each(input, predicate) => {
                 partition.iter().all(|key| columns.contains(key)) || input.is_unique_on(columns)
             }
+            Rel::Window { partition, functions, .. }
+                if partition.is_empty()
+                    && functions
+                        .iter()
+                        .any(|(id, it)| *it == WindowFunction::RowNumber && columns.contains(id)) =>
+            {
+                true
+            }
             Rel::Values { rows, .. } => rows.len() <= 1,
             Rel::Shared { source, columns: read } => source
                 .rel

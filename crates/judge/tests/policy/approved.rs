@@ -28,6 +28,20 @@ fn any_aggregate_is_answered() {
 }
 
 #[test]
+fn values_that_many_patients_lend_to_others_are_shown() {
+    network().answers(&[
+        "SELECT COUNT(*) FROM encounters WHERE encounter_id IN (SELECT encounter_id FROM medications)",
+        "SELECT COUNT(*) FROM encounters e WHERE NOT EXISTS (SELECT 1 FROM medications m WHERE m.encounter_id = e.encounter_id)",
+        "SELECT COUNT(*) FROM (SELECT charge > AVG(charge) OVER (PARTITION BY enc_type) AS dear FROM encounters) AS t WHERE dear",
+        "SELECT SUM(x) FROM (SELECT LAG(zip3) OVER (ORDER BY patient_id) AS x FROM patients) AS t",
+        "SELECT SUM(x) FROM (SELECT SUM(zip3) OVER (ORDER BY patient_id ROWS 1 PRECEDING) AS x FROM patients) AS t",
+        "SELECT COUNT(*) FROM encounters JOIN (SELECT charge, COUNT(*) AS n FROM encounters GROUP BY 1) AS t USING (charge) WHERE n < 5",
+        "SELECT COUNT(*) FROM patients p WHERE EXISTS (SELECT 1 FROM patients q WHERE q.birth_year < p.birth_year)",
+        "SELECT AVG(charge / length_of_stay) FILTER (WHERE length_of_stay > 0) FROM encounters",
+    ]);
+}
+
+#[test]
 fn a_small_row_inside_does_not_withhold_an_answer_that_does_not_show_it() {
     let mut network = network();
     let years = "WITH years AS (SELECT birth_year, COUNT(*) AS n FROM patients GROUP BY 1)";

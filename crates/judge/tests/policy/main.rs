@@ -1,6 +1,8 @@
 //! The disclosure policy: attacks on one patient fail, and honest queries get their exact answers.
 
 mod approved;
+mod declarations;
+mod generated;
 mod self_service;
 mod suppression;
 
@@ -8,7 +10,7 @@ use std::path::Path;
 
 use trefoil_judge::{Data, Plain, Postgres, Rows, SCHEMA};
 use trefoil_plan::{Disclosure, Options};
-use trefoil_schema::Schema;
+use trefoil_schema::{Datum, Schema};
 
 /// The one patient whom the attacks are about.
 const VICTIM: &str = "birth_year = 1900";
@@ -19,11 +21,8 @@ fn data(schema: &Schema) -> Data {
     let mut tables = vec![Vec::new(); 3];
     let mut add = |table: usize, row: String| {
         let cells = row.split(',').zip(&schema.tables[table].columns);
-        tables[table].push(
-            cells
-                .map(|(cell, column)| column.ty.parse(cell).unwrap_or(trefoil_schema::Datum::Null))
-                .collect(),
-        );
+        tables[table]
+            .push(cells.map(|(cell, column)| column.ty.parse(cell).unwrap_or(Datum::Null)).collect());
     };
     for patient in 0..40 {
         let (born, sex) =
@@ -60,8 +59,11 @@ impl Network {
 
     /// With these comments in the schema.
     fn declaring(disclosure: Disclosure, comments: &str) -> Network {
-        let ddl = format!("{SCHEMA}{comments}");
-        let schema = Schema::parse(&ddl, 18).unwrap();
+        Network::of(disclosure, &format!("{SCHEMA}{comments}"), data)
+    }
+
+    fn of(disclosure: Disclosure, ddl: &str, data: impl Fn(&Schema) -> Data) -> Network {
+        let schema = Schema::parse(ddl, 18).unwrap();
         let (data, mut postgres) = (data(&schema), Postgres::start().unwrap());
         postgres.load(&format!("{ddl}{}", data.inserts(&schema))).unwrap();
         Network { plain: Plain::new(&schema, &data).unwrap(), postgres, disclosure }
@@ -96,6 +98,18 @@ impl Network {
         }
     }
 
+    /// Asserts that each query is refused or withheld, and that suppression shows none of its values either.
+    #[track_caller]
+    fn hides(&self, queries: &[&str]) {
+        self.declines("the disclosure policy", queries);
+        for sql in queries {
+            match self.ask(&format!("{SUPPRESS} {sql}")) {
+                Ok(rows) => assert!(rows.iter().flatten().all(Option::is_none), "{sql}: {rows:?}"),
+                Err(error) => assert!(error.contains("refused by the disclosure policy"), "{sql}: {error}"),
+            }
+        }
+    }
+
     #[track_caller]
     fn declines(&self, why: &str, queries: &[&str]) {
         for sql in queries {
@@ -103,6 +117,16 @@ impl Network {
             assert!(outcome.as_ref().is_err_and(|error| error.contains(why)), "{sql}: {outcome:?}");
         }
     }
+}
+
+/// The data whose tables have these lines of values between commas.
+fn data_of(schema: &Schema, tables: &[Vec<String>]) -> Data {
+    let rows = |(lines, table): (&Vec<String>, &trefoil_schema::Table)| {
+        let cell =
+            |(cell, column): (&str, &trefoil_schema::Column)| column.ty.parse(cell).unwrap_or(Datum::Null);
+        lines.iter().map(|line| line.split(',').zip(&table.columns).map(cell).collect()).collect()
+    };
+    Data { tables: tables.iter().zip(&schema.tables).map(rows).collect(), padding: 3, chunk_len: 64 }
 }
 
 /// The queries in a folder of `workload/`.
@@ -231,4 +255,121 @@ fn none_looks_like_a_few_unless_zeros_are_shown() {
             "SELECT sex, COUNT(*), COUNT(*) FILTER (WHERE sex = 'F'), COUNT(death_date) FROM patients GROUP BY 1",
         ]);
     }
+}
+
+#[test]
+fn one_patients_value_is_not_spread_over_others() {
+    // Twenty groups, each of one other patient and of the victim, under an identifier that is NULL.
+    let pairs = "MAX(charge) FILTER (WHERE dx_group = 99) AS x FROM encounters, generate_series(11, 30) AS n
+                 WHERE dx_group = 99 OR charge = n + 0.5 GROUP BY n, CASE WHEN charge = 0 THEN encounter_id END";
+    for network in both_researchers() {
+        network.hides(&[
+            "SELECT x, COUNT(*) FROM (SELECT MIN(CASE WHEN VICTIM THEN zip3 END) OVER () AS x FROM patients) AS t GROUP BY 1",
+            "SELECT x, COUNT(*) FROM (SELECT FIRST_VALUE(zip3) OVER (ORDER BY birth_year) AS x FROM patients) AS t GROUP BY 1",
+            "SELECT x, COUNT(*) FROM (SELECT MIN(birth_year) FILTER (WHERE VICTIM) OVER (PARTITION BY CASE WHEN zip3 = 0 THEN patient_id END)
+             AS x FROM patients) AS t GROUP BY 1",
+            &format!("SELECT x, COUNT(*) FROM patients JOIN (SELECT MAX(patient_id) AS patient_id, {pairs}) AS t USING (patient_id) GROUP BY 1"),
+            &format!("SELECT x, COUNT(*) FROM (SELECT {pairs}) AS t GROUP BY 1"),
+            "SELECT x, COUNT(*) FROM (SELECT MIN(v.zip3) AS x FROM patients p, patients v WHERE v.VICTIM
+             GROUP BY p.patient_id) AS t GROUP BY 1",
+            "SELECT COUNT(*) FROM patients WHERE EXISTS (SELECT 1 FROM encounters WHERE dx_group = 99)",
+            "SELECT COUNT(*) FROM patients WHERE sex IN (SELECT sex FROM patients WHERE VICTIM)",
+            "SELECT COUNT(*) FROM patients WHERE zip3 IN (SELECT zip3 FROM patients WHERE VICTIM)",
+            "SELECT MIN(sex) FROM patients WHERE sex NOT IN (SELECT sex FROM patients WHERE VICTIM)",
+            "SELECT MAX(zip3) FROM patients p WHERE NOT EXISTS (SELECT 1 FROM patients v WHERE v.VICTIM AND v.zip3 <= p.zip3)",
+            "SELECT MAX((SELECT MAX(zip3) FROM patients v WHERE v.VICTIM AND v.birth_year <= p.birth_year)) FROM patients p",
+            "SELECT z, COUNT(*) FROM patients, (SELECT zip3 AS z FROM patients WHERE VICTIM GROUP BY 1) AS t GROUP BY 1",
+            "SELECT v.zip3, COUNT(DISTINCT p.patient_id) FROM patients p, patients v WHERE v.VICTIM GROUP BY 1",
+            "SELECT MAX(x) FROM (SELECT v.zip3 AS x FROM patients p, patients v WHERE v.VICTIM UNION ALL
+             SELECT v.zip3 FROM medications p, patients v WHERE v.VICTIM) AS t",
+            "SELECT COUNT(*) FROM patients WHERE zip3 < (SELECT MAX(zip3) FROM patients WHERE VICTIM)",
+            "SELECT EXISTS (SELECT 1 FROM patients WHERE VICTIM)",
+        ]);
+    }
+}
+
+#[test]
+fn a_constant_pads_no_cell_wherever_it_is_put_in() {
+    let own = "CASE WHEN VICTIM THEN zip3 END";
+    for network in both_researchers() {
+        network.hides(&[
+            "SELECT COUNT(DISTINCT CASE WHEN VICTIM THEN zip3 ELSE -1 END) FROM patients",
+            &format!("SELECT SUM(GREATEST({own}, 1)) FROM patients"),
+            &format!("SELECT MAX(CONCAT({own}, '')) FROM patients"),
+            &format!("SELECT MAX(ABS(COALESCE({own}, -1))) FROM patients"),
+            "SELECT SUM(LEAST(birth_year, 1901)) FROM patients",
+            "SELECT MAX(CONCAT(zip3 * (VICTIM)::integer, '')) FROM patients",
+            "SELECT SUM(CASE WHEN VICTIM THEN 2 ELSE 1 END) FROM patients",
+            "SELECT SUM(CASE WHEN VICTIM THEN 2 WHEN sex = 'U' THEN zip3 ELSE 1 END) FROM patients",
+            "SELECT SUM(CASE WHEN VICTIM THEN 1 WHEN sex = 'U' THEN zip3 ELSE 0 END) FROM patients",
+            "SELECT SUM(100 - 100 * (NOT VICTIM)::integer) FROM patients",
+            &format!("SELECT MAX(x) FROM (SELECT MAX(COALESCE({own}, -1)) AS x FROM patients GROUP BY patient_id) AS t"),
+            &format!("SELECT MAX(x) FROM (SELECT DISTINCT patient_id, COALESCE({own}, -1) AS x FROM patients) AS t"),
+            "SELECT MAX(x) FROM (SELECT LAG(charge, 10, -1) OVER (PARTITION BY patient_id ORDER BY encounter_id) AS x FROM encounters) AS t",
+            "SELECT MAX(x) FROM (SELECT zip3 AS x FROM patients WHERE VICTIM UNION ALL SELECT -1 FROM patients) AS t",
+            "SELECT MAX(CASE WHEN n = 1 THEN z ELSE -1 END) FROM (SELECT COUNT(*) AS n, AVG(zip3) AS z FROM patients GROUP BY birth_year) AS t",
+            "SELECT MAX(CASE WHEN n = 1 THEN z / n END) FROM (SELECT COUNT(*) AS n, AVG(zip3) AS z FROM patients GROUP BY birth_year) AS t",
+        ]);
+    }
+}
+
+#[test]
+fn a_constant_hides_no_large_cell() {
+    for mut network in both_researchers() {
+        network.answers(&[
+            "SELECT AVG(COALESCE(zip3, 500)), SUM(LEAST(birth_year, 1950)), SUM(1 - (sex = 'M')::integer) FROM patients",
+            "SELECT SUM(COALESCE(is_man, 0)) FROM patients LEFT JOIN (SELECT DISTINCT patient_id, 1 AS is_man FROM patients
+             WHERE sex = 'M') AS m USING (patient_id)",
+            "SELECT SUM(w) FROM (SELECT 1 AS w FROM patients UNION ALL SELECT 0 FROM medications) AS t",
+        ]);
+    }
+}
+
+#[test]
+fn an_outer_join_makes_no_small_cell_look_empty() {
+    let join = "FROM patients p LEFT JOIN encounters e ON e.patient_id = p.patient_id AND dx_group = 98 WHERE VICTIM";
+    for network in both_researchers() {
+        network.hides(&[
+            &format!("SELECT zip3, COUNT(*) FROM (SELECT DISTINCT e.patient_id, zip3 {join}) AS t GROUP BY 1"),
+            &format!("SELECT MAX(z) FROM (SELECT MAX(zip3) AS z {join} GROUP BY e.patient_id) AS t"),
+            &format!("SELECT zip3, COUNT(patient_id) FROM (SELECT e.patient_id, zip3 {join} UNION ALL SELECT e.patient_id, zip3 {join}) AS t GROUP BY 1"),
+            "SELECT x, COUNT(*) FROM (SELECT MAX(CASE WHEN VICTIM THEN zip3 END) OVER (PARTITION BY e.patient_id) AS x
+             FROM patients p LEFT JOIN encounters e ON e.patient_id = p.patient_id AND dx_group = 98) AS t GROUP BY 1",
+        ]);
+    }
+}
+
+#[test]
+fn a_small_cell_does_not_decide_which_rows_a_limit_keeps() {
+    let rows = "WITH c AS (SELECT SUM(zip3) FILTER (WHERE VICTIM) AS n FROM patients),
+        u AS (SELECT 0 AS g FROM generate_series(1, 299) AS s (g), c WHERE g <= n UNION ALL SELECT g FROM generate_series(1, 300) AS s (g))";
+    for mut network in both_researchers() {
+        network.hides(&[&format!(
+            "{rows} SELECT 300 - g FROM (SELECT g FROM u ORDER BY g LIMIT 300) AS t ORDER BY g DESC LIMIT 1"
+        )]);
+        network.answers(&[
+            "SELECT * FROM (SELECT birth_year, COUNT(*) FROM patients GROUP BY 1 ORDER BY 2 DESC LIMIT 2) AS t ORDER BY 1",
+        ]);
+    }
+    Network::new(Disclosure::self_service(11))
+        .hides(&[&format!("{rows} SELECT g FROM u ORDER BY g LIMIT 300")]);
+}
+
+#[test]
+fn a_suppressed_row_leaves_no_gap_in_the_result() {
+    let ddl = "CREATE TABLE visits (person INT NOT NULL, code INT NOT NULL CHECK (code BETWEEN 0 AND 15), amount INT NOT NULL);
+               CREATE INDEX ON visits (person); COMMENT ON COLUMN visits.amount IS 'trefoil: ordinary';";
+    let sql = format!("{SUPPRESS} SELECT code, AVG(amount) FROM visits GROUP BY 1 ORDER BY 2 LIMIT 10");
+    let schema = Schema::parse(ddl, 1).unwrap();
+    let options = Options { disclosure: Some(Disclosure::self_service(11)), ..Options::default() };
+    // Forty patients each have the code and amount (1, 10), (2, 20) or (3, 30). One more has a code of its own.
+    let opened = [5, 15, 25, 35].map(|amount| {
+        let rows = (0..120).map(|at| format!("{at},{0},{0}0", 1 + at % 3)).chain([format!("999,9,{amount}")]);
+        Plain::new(&schema, &data_of(&schema, &[rows.collect()])).unwrap().open(&sql, &options).unwrap()
+    });
+    assert_eq!(opened[0].0.result.decode(&opened[0].1).unwrap().rows.len(), 3);
+    assert!(
+        opened.iter().all(|(_, planes)| *planes == opened[0].1),
+        "the rows' places show the one patient's amount"
+    );
 }

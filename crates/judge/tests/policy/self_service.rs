@@ -37,7 +37,7 @@ fn no_disguise_gets_an_identifier_out_or_in() {
 }
 
 #[test]
-fn one_patients_value_is_not_spread_over_others() {
+fn nothing_that_could_spread_a_value_over_patients_is_allowed() {
     network().declines("self-service does not allow", &[
         "SELECT x, COUNT(*) FROM (SELECT MIN(birth_year) OVER () AS x FROM patients) AS t GROUP BY 1",
         "SELECT x, COUNT(*) FROM (SELECT MIN(birth_year) OVER (PARTITION BY CASE WHEN zip3 = 0 THEN patient_id END)
@@ -94,6 +94,20 @@ fn an_error_does_not_tell_about_a_row() {
 }
 
 #[test]
+fn a_plan_is_judged_by_the_faults_that_its_circuit_has() {
+    let queries = [
+        "SELECT COUNT(*) FROM (SELECT CASE WHEN VICTIM THEN 1000000000000000000::numeric * zip3 ELSE 1 END AS x
+         FROM patients) AS t WHERE x * x * x * x * x * x * x * x > 0",
+        "SET join_rows = 1; SELECT COUNT(*) FROM patients p JOIN encounters a USING (patient_id) JOIN encounters b USING (patient_id)
+         JOIN encounters c USING (patient_id) WHERE VICTIM AND a.charge * b.charge * zip3 > c.charge * a.dx_group * b.dx_group",
+    ];
+    network().declines("could fail on one patient's rows", &queries);
+    network().answers(&[
+        "SELECT COUNT(charge / NULLIF(length_of_stay, 0)), SUM(charge) / COUNT(*) FROM encounters",
+    ]);
+}
+
+#[test]
 fn a_logarithm_or_a_root_that_cannot_fail_is_answered() {
     network().answers(&[
         "SELECT COUNT(*) FROM encounters WHERE LN(charge + 1) + SQRT(dx_group) + LOG(dx_group) > 0",
@@ -141,7 +155,7 @@ fn most_of_what_analysts_ask_is_self_service() {
     };
     assert_eq!(workload("queries/cohort").iter().filter_map(output_bits).count(), 9);
     let allowed = Vec::from_iter(workload("analysts/queries/cohort").iter().filter_map(output_bits));
-    assert!(allowed.len() >= 24, "only {} of 30", allowed.len());
+    assert!(allowed.len() >= 26, "only {} of 30", allowed.len());
     assert!(
         allowed.iter().sum::<u64>() <= 1 << 18,
         "together they are over the budget for one query: {allowed:?}"
@@ -172,4 +186,18 @@ fn self_service_never_changes_an_answer() {
         }
     }
     assert!(answered > 0);
+}
+
+#[test]
+fn a_study_may_ask_all_that_analysts_ask() {
+    let schema = Schema::parse(SCHEMA, 18).unwrap();
+    let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
+    let options = Options { disclosure: Some(Disclosure::approved(11)), ..Options::default() };
+    let queries = workload("analysts/queries/cohort");
+    assert_eq!(queries.len(), 30);
+    for sql in queries {
+        let plan = trefoil_plan::compile(&schema, &sizes, &format!("{SUPPRESS} {sql}"), &options);
+        let faults = plan.unwrap_or_else(|error| panic!("{sql}: {error}")).result.faults().concat();
+        assert!(!faults.contains("a join has more"), "{sql}: {faults}");
+    }
 }

@@ -1,7 +1,6 @@
 //! Suppression hides just what is small, at any size and however patients are numbered.
 
 use trefoil_judge::{Choices, Class, query};
-use trefoil_schema::Datum;
 
 use super::*;
 
@@ -58,6 +57,27 @@ fn a_patient_whom_a_join_repeats_counts_once() {
          LEFT JOIN encounters ON dx_group = g GROUP BY 1 ORDER BY 1",
         "3 160 0; 4 40 40",
     )]);
+}
+
+#[test]
+fn suppression_leaves_out_just_the_rows_with_a_small_cell() {
+    for mut network in both_researchers() {
+        for (query, behind) in [
+            ("SELECT birth_year, COUNT(*) FROM patients GROUP BY 1", "true"),
+            ("SELECT dx_group, COUNT(*) FROM encounters GROUP BY 1", "true"),
+            ("SELECT dx_group, SUM(length_of_stay) FROM encounters GROUP BY 1", "length_of_stay IS NOT NULL"),
+            (
+                "SELECT sex, COUNT(*) FILTER (WHERE birth_year = 1951) FROM patients GROUP BY 1",
+                "birth_year = 1951",
+            ),
+        ] {
+            let having = format!("HAVING COUNT(DISTINCT patient_id) FILTER (WHERE {behind}) >= 11");
+            let mut shown = network.ask(&format!("{SUPPRESS} {query}")).unwrap();
+            shown.retain(|row| row[1].is_some());
+            let wanted = network.postgres.run(&format!("{query} {having}")).unwrap().unwrap();
+            assert_eq!(wanted.difference(&shown, false), None, "{query}");
+        }
+    }
 }
 
 const VISITS: &str =

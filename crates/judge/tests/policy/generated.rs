@@ -1,0 +1,178 @@
+//! Two promises, held against generated queries.
+
+use trefoil_judge::{Choices, Class, query};
+
+use super::*;
+
+fn seeds(usual: u64) -> std::ops::Range<u64> {
+    0..std::env::var("POLICY_QUERIES").map_or(usual, |count| count.parse().unwrap())
+}
+
+fn one_of<'a>(choices: &mut Choices, options: &[&'a str]) -> &'a str {
+    options[choices.below(options.len())]
+}
+
+/// A query whose answer SQL leaves open, since it depends on the order of rows that tie.
+fn query_with_ties(choices: &mut Choices) -> String {
+    let (table, day, value) =
+        [("encounters", "admit_date", "dx_group"), ("medications", "start_date", "drug_id")]
+            [choices.below(2)];
+    let order = if choices.chance(70) { format!("ORDER BY {day}") } else { String::new() };
+    let function = one_of(
+        choices,
+        &["ROW_NUMBER()", "LAG(V)", "LEAD(V)", "FIRST_VALUE(V)", "LAST_VALUE(V)", "NTILE(2)", "SUM(V)"],
+    );
+    let frame = if function.starts_with("SUM") { "ROWS 1 PRECEDING" } else { "" };
+    let rows = match choices.chance(15) {
+        true => format!("SELECT DISTINCT ON (patient_id) V, 1 AS w FROM {table} ORDER BY patient_id, {day}"),
+        false => {
+            format!("SELECT V, {function} OVER (PARTITION BY patient_id {order} {frame}) AS w FROM {table}")
+        }
+    };
+    let (test, total) =
+        (one_of(choices, &["w = 1", "w < V", "w % 2 = 0"]), one_of(choices, &["SUM(V)", "COUNT(*)"]));
+    format!("SELECT {total} FROM ({rows}) AS t WHERE {test}")
+        .replace("(V)", &format!("({value})"))
+        .replace(" V", &format!(" {value}"))
+}
+
+#[test]
+fn changing_only_a_sensitive_column_changes_no_bit_of_a_result_in_self_service() {
+    // Each table gets the column twice, since either end of a row may be the first to break a tie.
+    let declared = "COMMENT ON COLUMN patients.head IS 'trefoil: sensitive'; COMMENT ON COLUMN patients.tail IS 'trefoil: sensitive';";
+    let ddl = SCHEMA
+        .replace("    patient_id ", "    head SMALLINT, patient_id ")
+        .replace("\n);", ", tail SMALLINT);")
+        + declared;
+    let [usual, schema] = [SCHEMA, &ddl].map(|ddl| Schema::parse(ddl, 18).unwrap());
+    let mut compared = 0;
+    for seed in seeds(120) {
+        let choices = &mut Choices::random(seed);
+        let sql = if seed % 2 == 0 { query_with_ties(choices) } else { query(choices, Class::Cohort) };
+        let sql = format!("{} {sql}", one_of(choices, &[SUPPRESS, SUPPRESS, ""]));
+        let [first, second] = [(); 2].map(|()| {
+            let mut data = Data::hostile(&usual, seed / 10, 2);
+            for row in data.tables.iter_mut().flatten() {
+                let [head, tail] = [(); 2].map(|()| Datum::Integer(choices.below(4) as i64));
+                *row = [&[head], &row[..], &[tail]].concat();
+            }
+            let plain = Plain::new(&schema, &data).unwrap();
+            let options = Options { disclosure: Some(Disclosure::self_service(2)), ..plain.options.clone() };
+            plain.open(&sql, &options).map(|(_, planes)| planes).map_err(|error| error.to_string())
+        });
+        assert!(first == second, "seed {seed}: {sql}");
+        compared += u64::from(first.is_ok());
+    }
+    assert!(3 * compared > seeds(120).end, "only {compared} were answered");
+}
+
+/// Ways to make rows `(patient_id, k, x)`. What is in braces is for PostgreSQL alone: it keeps, in `who`, the patients
+/// whose data `x` comes from.
+const SOURCES: [&str; 5] = [
+    "SELECT patient_id, hospital_id AS k, CASE WHEN RARE THEN zip3 END AS x {, CASE WHEN RARE THEN ARRAY[patient_id] END AS who} FROM patients",
+    "SELECT patient_id, hospital_id AS k, zip3 * (RARE)::integer AS x {, CASE WHEN RARE THEN ARRAY[patient_id] END AS who} FROM patients",
+    "SELECT patient_id, p.hospital_id AS k, drug_id AS x {, ARRAY[patient_id] AS who} FROM patients p JOIN medications USING (patient_id) WHERE RARE",
+    "SELECT v.patient_id, p.hospital_id AS k, p.zip3 AS x {, ARRAY[p.patient_id] AS who} FROM (SELECT * FROM patients WHERE RARE) AS p
+     LEFT JOIN medications v ON v.patient_id = p.patient_id AND drug_id = 1",
+    "SELECT patient_id, hospital_id AS k, zip3 AS x {, (SELECT ARRAY_AGG(patient_id) FROM patients v WHERE RARE AND v.sex = p.sex) AS who}
+     FROM patients p WHERE sex IN (SELECT sex FROM patients WHERE RARE)",
+];
+/// Ways to make more such rows from those in `T`.
+const STEPS: [&str; 11] = [
+    "SELECT patient_id, k, PADDED AS x {, who} FROM T",
+    "SELECT patient_id, k, FOLD(PADDED) AS x {, UNITE(who) AS who} FROM T GROUP BY 1, 2",
+    "SELECT patient_id, k, FOLD(PADDED) OVER w AS x {, UNITE(who) OVER w AS who} FROM T WINDOW w AS (PARTITION BY patient_id)",
+    "SELECT patient_id, k, FOLD(PADDED) OVER w AS x {, UNITE(who) OVER w AS who} FROM T WINDOW w AS (PARTITION BY k)",
+    "SELECT patient_id, k, FOLD(PADDED) OVER w AS x {, UNITE(who) OVER w AS who} FROM T WINDOW w AS (ORDER BY k)",
+    "SELECT p.patient_id, hospital_id AS k, x {, who} FROM patients p LEFT JOIN T USING (patient_id)",
+    "SELECT p.patient_id, hospital_id AS k, FOLD(x) AS x {, UNITE(who) AS who} FROM patients p JOIN T ON k = hospital_id GROUP BY 1, 2",
+    "SELECT patient_id, k, x {, who} FROM patients JOIN (SELECT k, FOLD(PADDED) AS x {, UNITE(who) AS who} FROM T GROUP BY 1) AS g ON k = hospital_id",
+    "SELECT patient_id, hospital_id AS k, (SELECT FOLD(x) FROM T WHERE k <= hospital_id) AS x
+     {, (SELECT UNITE(who) FROM T WHERE k <= hospital_id) AS who} FROM patients",
+    "SELECT patient_id, k, x {, who} FROM T UNION ALL SELECT patient_id, hospital_id, -1 {, NULL} FROM patients",
+    "SELECT patient_id, k, x {, who} FROM T, generate_series(1, 3) AS s (g)",
+];
+const PADDED: [&str; 9] = [
+    "x",
+    "x + 1",
+    "COALESCE(x, -1)",
+    "COALESCE(x, 0)",
+    "GREATEST(x, 1)",
+    "LEAST(x, 5000)",
+    "ABS(COALESCE(x, -2))",
+    "CASE WHEN x IS NULL THEN 7 ELSE 2 * x END",
+    "LENGTH(CONCAT(x, 'a'))",
+];
+const UNITE: &str = "CREATE FUNCTION either(bigint[], bigint[]) RETURNS bigint[] LANGUAGE sql AS 'SELECT ARRAY(SELECT UNNEST($1) UNION SELECT UNNEST($2))';
+                     CREATE AGGREGATE unite(bigint[]) (sfunc = either, stype = bigint[], initcond = '{}');";
+
+/// A query of a key and a cell, and the same for PostgreSQL with the patients behind the cell.
+fn query_of_cells(choices: &mut Choices) -> [String; 2] {
+    let rare = format!("birth_year < {}", 1950 + [1, 5, 10, 11, 20, 21, 22, 30, 45][choices.below(9)]);
+    let mut sql = format!("WITH t0 AS ({})", one_of(choices, &SOURCES).replace("RARE", &rare));
+    let steps = choices.below(3);
+    let fill = |choices: &mut Choices, text: &str, number: usize| {
+        let text = text.replace(" T ", &format!(" t{number} ")).replace(" T,", &format!(" t{number},"));
+        text.replace("PADDED", one_of(choices, &PADDED))
+            .replace("FOLD", one_of(choices, &["SUM", "SUM", "MAX", "MIN"]))
+    };
+    for step in 0..steps {
+        let text = format!("{} ", one_of(choices, &STEPS));
+        // A minimum that comes out as one of the zeros has nobody's data in it.
+        let without_zeros = "{SELECT patient_id, k, x, CASE WHEN x <> 0 THEN who END AS who FROM (}";
+        sql += &format!(", t{} AS ({without_zeros}{}{{) AS s}})", step + 1, fill(choices, &text, step));
+    }
+    let cell = one_of(choices, &["FOLD(PADDED)", "AVG(PADDED)", "COUNT(DISTINCT PADDED)"]);
+    sql +=
+        &fill(choices, &format!(" SELECT k, {cell} {{, CARDINALITY(UNITE(who))}} FROM T GROUP BY 1"), steps);
+    [sql.split(['{', '}']).step_by(2).collect(), sql.replace(['{', '}'], "")]
+}
+
+/// Patients of two hospitals by turns, one for each year of birth from 1950 on, with two fills each.
+fn sixty_patients(schema: &Schema) -> Data {
+    let patient = |at: usize| {
+        format!("{at},{},{},{},white,{},", 1 + at % 2, 1950 + at, ["F", "M"][at / 7 % 2], 200 + at)
+    };
+    let fill = |at: usize| format!("{},1,,2020-01-05,{},30", at / 2, 2 + at);
+    data_of(schema, &[(0..60).map(patient).collect(), Vec::new(), (0..120).map(fill).collect()])
+}
+
+fn every_shown_cell_has_eleven_patients(disclosure: Disclosure) {
+    let mut network = Network::of(disclosure, SCHEMA, sixty_patients);
+    network.postgres.execute(UNITE).unwrap();
+    let (mut shown, mut hidden) = (0, 0);
+    for seed in seeds(150) {
+        let [sql, counting] = query_of_cells(&mut Choices::random(seed));
+        let rows = match network.ask(&format!("{SUPPRESS} {sql}")) {
+            Err(error) if error.contains("self-service does not allow") => continue,
+            outcome => outcome.unwrap_or_else(|error| panic!("seed {seed}: {sql}: {error}")),
+        };
+        for wanted in network.postgres.run(&counting).unwrap().unwrap().rows {
+            let patients: u32 = wanted[2].as_ref().unwrap().parse().unwrap();
+            let Some(cell) = rows.iter().find(|row| row[0] == wanted[0]).and_then(|row| row[1].as_ref())
+            else {
+                hidden += 1;
+                continue;
+            };
+            assert!(
+                patients >= 11 || patients == 0 && disclosure.shows_zeros,
+                "seed {seed}: {patients} patients: {sql}"
+            );
+            let [got, wanted] =
+                [cell, wanted[1].as_ref().unwrap()].map(|number| number.parse::<f64>().unwrap());
+            assert!((got - wanted).abs() <= 1e-12 * wanted.abs(), "seed {seed}: {got} for {wanted}: {sql}");
+            shown += 1;
+        }
+    }
+    assert!(4 * shown > hidden && 4 * hidden > shown, "{shown} cells were shown, and {hidden} were not");
+}
+
+#[test]
+fn every_cell_that_a_study_shows_has_eleven_patients() {
+    every_shown_cell_has_eleven_patients(Disclosure::approved(11));
+}
+
+#[test]
+fn every_cell_that_self_service_shows_has_eleven_patients() {
+    every_shown_cell_has_eleven_patients(Disclosure::self_service(11));
+}

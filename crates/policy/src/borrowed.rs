@@ -1,0 +1,231 @@
+//! Values that one patient's row takes from the rows of others: by a window, a subquery, or a grouping.
+//!
+//! Those others are counted too, or one patient's value, copied to a thousand rows, would pass for a thousand patients'.
+//! A row cannot list them. So it names one of them, a *witness*, and says how many they are. Behind a cell there are at
+//! least as many patients as it has different witnesses, and as stand behind any one of its rows.
+
+use trefoil_sql::{
+    Aggregate, AggregateFunction, ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel, Scalar, SortKey,
+    Type, WindowFunction, simplify,
+};
+
+use crate::cells::as_group_join;
+use crate::counting::{aggregates_of, columns_read_by};
+use crate::rows::{Patient, Rows};
+use crate::{Guard, unless_zero};
+
+/// The columns that are added to a node to tell who is behind its values.
+struct Witnesses<T> {
+    /// Aggregates, or window functions.
+    folds: Vec<(ColumnId, T)>,
+    /// What is computed from those.
+    counts: Vec<(ColumnId, Scalar)>,
+    patients: Vec<Patient>,
+}
+
+impl<T> Witnesses<T> {
+    fn new() -> Witnesses<T> {
+        Witnesses { folds: Vec::new(), counts: Vec::new(), patients: Vec::new() }
+    }
+
+    /// Notes that some patients are behind `column`, or with none behind the whole row.
+    fn add(&mut self, mut found: Patient, column: Option<ColumnId>) {
+        found.bears_on = column.map(|id| ColumnSet::from([id]));
+        match self.patients.iter_mut().find(|known| known.column == found.column) {
+            Some(known) => known.bears_on = known.bears_on.take().zip(found.bears_on).map(|(a, b)| &a | &b),
+            None => self.patients.push(found),
+        }
+    }
+}
+
+impl Guard<'_> {
+    /// Groups that are still rows. A patient who is not among the keys is one of several in each.
+    pub(crate) fn grouped(&mut self, mut node: Rel, mut rows: Rows) -> (Rel, Rows) {
+        let Rel::Aggregate { input, keys, aggregates } = &mut node else {
+            unreachable!("it is an aggregate")
+        };
+        let (keys, not_null) = (ColumnSet::from_iter(keys.iter().copied()), input.not_null(self.schema));
+        let mut found = Witnesses::new();
+        for mut patient in std::mem::take(&mut rows.patients) {
+            if let Some(key) = patient.told_by(&keys, &not_null) {
+                patient.column = key;
+                patient.copies.retain(|copy| keys.contains(copy));
+                rows.patients.push(patient);
+                continue;
+            }
+            for (column, condition) in self.conditions(&patient, &keys, aggregates) {
+                let count = Aggregate { distinct: true, ..counting(&patient, condition.clone()) };
+                let behind = self.summed_up(&mut found, &patient, condition, count, |it| it);
+                found.add(behind, column);
+            }
+        }
+        aggregates.extend(found.folds);
+        rows.patients.extend(found.patients);
+        (node.extend(found.counts), rows)
+    }
+
+    /// A join that tests for matches, or sums them up. The `others` are on its right, and not known to be on its left.
+    pub(crate) fn matched(&mut self, node: Rel, mut rows: Rows, others: Vec<Patient>) -> (Rel, Rows) {
+        let (mut node, test) = as_group_join(node, self.ids);
+        let Rel::Join { kind: JoinKind::Group(aggregates), right, on, .. } = &mut node else {
+            unreachable!("it has been made a group join")
+        };
+        let (theirs, mut found) = (right.columns(), Witnesses::new());
+        let keys = Vec::from_iter(
+            on.conjuncts().iter().filter_map(|term| Some(term.as_equality_with(&theirs)?.1.clone())),
+        );
+        for patient in &others {
+            for (id, condition) in self.conditions(patient, &on.columns(), aggregates) {
+                // A count of distinct patients would make the join list all its pairs.
+                let alike =
+                    keys.iter().chain([&condition]).filter(|it| it.reads_only(&theirs) && !it.can_fail());
+                let is_first = self.first_of_patient(right, patient, alike.cloned().collect(), Vec::new());
+                let count = counting(patient, Scalar::all([is_first, condition.clone()]));
+                let behind = self.summed_up(&mut found, patient, condition, count, |it| it);
+                id.into_iter().for_each(|id| found.add(behind.clone(), Some(id)));
+            }
+        }
+        aggregates_of(&mut node).extend(found.folds);
+        rows.patients.extend(found.patients);
+        let node = node.extend(found.counts);
+        let Some(test) = test else { return (node, rows) };
+        let matches = ColumnSet::from([test.matches]);
+        match test.kind {
+            JoinKind::Mark(mark) => rows.derive(mark, &matches),
+            JoinKind::Anti => self.filter_by(&node, &mut rows, &matches),
+            _ => rows.choose_by(&matches),
+        }
+        (test.applied(node), rows)
+    }
+
+    /// Rows that are kept or dropped by what they have `read`. Those that are kept may have nobody else behind them, as
+    /// after `NOT EXISTS`, so the answer rests on those behind all the rows of the `input`.
+    pub(crate) fn filter_by(&mut self, input: &Rel, rows: &mut Rows, read: &ColumnSet) {
+        for patient in rows.patients.iter().filter(|it| it.bears_on.is_some() && it.bears_on_any(read)) {
+            let (mut found, count) =
+                (Witnesses::new(), Aggregate { distinct: true, ..counting(patient, Scalar::TRUE) });
+            let all = self.summed_up(&mut found, patient, Scalar::TRUE, count, |it| it);
+            let count = Scalar::from(all.among.expect("they have been counted"));
+            let mut counted = input.clone().aggregate(Vec::new(), found.folds).extend(found.counts);
+            let support = if self.disclosure.shows_zeros { unless_zero(count) } else { count };
+            let support = counted.materialize(support, self.ids);
+            self.rest_answer_on(&counted, support);
+        }
+        rows.choose_by(read);
+    }
+
+    /// A window takes values from the other patients of its partition. A rank takes none.
+    pub(crate) fn windowed(&mut self, mut node: Rel, mut rows: Rows) -> (Rel, Rows) {
+        let Rel::Window { input, partition, order, functions } = &mut node else {
+            unreachable!("it is a window")
+        };
+        let (keys, not_null) = (ColumnSet::from_iter(partition.iter().copied()), input.not_null(self.schema));
+        let placed_by = &keys | &order.iter().map(|key| key.column).collect();
+        let mut found = Witnesses::new();
+        for patient in rows.patients.iter().filter(|patient| patient.told_by(&keys, &not_null).is_none()) {
+            for (id, function) in functions.iter() {
+                let read = &placed_by | &function.scalars().into_iter().flat_map(Scalar::columns).collect();
+                if function.scalars().is_empty() || !patient.bears_on_any(&read) {
+                    continue;
+                }
+                let WindowFunction::Aggregate(aggregate, frame) = function else {
+                    let mut moved =
+                        |id: ColumnId| self.find_or_add(&mut found.folds, copying(function, id), id.ty());
+                    let behind = Patient {
+                        among: patient.among.map(&mut moved),
+                        ..Patient::new(moved(patient.column))
+                    };
+                    found.add(behind, Some(*id));
+                    continue;
+                };
+                for condition in self.contributions(aggregate).conditions().map(simplify) {
+                    let alike = keys.iter().map(|&key| key.into()).chain([condition.clone()]).collect();
+                    let is_first = self.first_of_patient(input, patient, alike, order.clone());
+                    let count = counting(patient, Scalar::all([is_first, condition.clone()]));
+                    let over = |it| WindowFunction::Aggregate(it, *frame);
+                    let behind = self.summed_up(&mut found, patient, condition, count, over);
+                    found.add(behind, Some(*id));
+                }
+            }
+        }
+        functions.iter().for_each(|(id, _)| rows.derive(*id, &placed_by));
+        functions.extend(found.folds);
+        rows.patients.extend(found.patients);
+        (node.extend(found.counts), rows)
+    }
+
+    /// The rows in which `patient` is behind each of the `aggregates`, and behind the group that is `chosen_by` some columns.
+    fn conditions(
+        &self,
+        patient: &Patient,
+        chosen_by: &ColumnSet,
+        aggregates: &[(ColumnId, Aggregate)],
+    ) -> Vec<(Option<ColumnId>, Scalar)> {
+        let mut conditions = Vec::from_iter(patient.bears_on_any(chosen_by).then_some((None, Scalar::TRUE)));
+        for (id, aggregate) in aggregates.iter().filter(|(id, _)| !self.flags.contains(id)) {
+            if patient.bears_on_any(&(chosen_by | &columns_read_by(aggregate))) {
+                conditions
+                    .extend(self.contributions(aggregate).conditions().map(|it| (Some(*id), simplify(it))));
+            }
+        }
+        conditions
+    }
+
+    /// Those whom `patient` stands for in all the rows with a `condition`. `count` counts none of its values twice.
+    fn summed_up<T: PartialEq>(
+        &mut self,
+        found: &mut Witnesses<T>,
+        patient: &Patient,
+        condition: Scalar,
+        count: Aggregate,
+        as_fold: impl Fn(Aggregate) -> T,
+    ) -> Patient {
+        let of = |function, id: ColumnId| Aggregate {
+            filter: condition.clone(),
+            ..Aggregate::new(function, id.into())
+        };
+        let mut fold = |it: Aggregate| {
+            let ty = it.ty();
+            self.find_or_add(&mut found.folds, as_fold(it), ty)
+        };
+        let witness = fold(of(AggregateFunction::Min, patient.column));
+        let counts = [count].into_iter().chain(patient.among.map(|id| of(AggregateFunction::Max, id)));
+        let most = Scalar::Call(Function::Greatest, counts.map(|it| fold(it).into()).collect());
+        let among = self.capped(simplify(most));
+        Patient {
+            among: Some(self.find_or_add(&mut found.counts, among, Type::Integer)),
+            ..Patient::new(witness)
+        }
+    }
+
+    /// A condition that is true of the first of each patient's `rows` that are `alike` in some values.
+    fn first_of_patient(
+        &mut self,
+        rows: &mut Rel,
+        patient: &Patient,
+        alike: Vec<Scalar>,
+        order: Vec<SortKey>,
+    ) -> Scalar {
+        if patient.is_unique_in(rows, self.schema) {
+            return Scalar::TRUE;
+        }
+        let alike = alike.into_iter().filter(|value| !value.columns().is_empty());
+        let keys: ColumnSet =
+            alike.map(|value| rows.materialize(value, self.ids)).chain([patient.column]).collect();
+        let number = self.ids.fresh(Type::Integer);
+        let (input, functions) = (Box::new(rows.take()), vec![(number, WindowFunction::RowNumber)]);
+        *rows = Rel::Window { input, partition: keys.into_iter().collect(), order, functions };
+        Scalar::from(number).compare(Comparison::Eq, Scalar::integer(1))
+    }
+}
+
+fn counting(patient: &Patient, filter: Scalar) -> Aggregate {
+    Aggregate { filter, ..Aggregate::new(AggregateFunction::Count, patient.column.into()) }
+}
+
+/// The function that takes `column` from the row that `function` takes its value from.
+pub(crate) fn copying(function: &WindowFunction, column: ColumnId) -> WindowFunction {
+    let mut copying = function.clone();
+    copying.scalars_mut().into_iter().for_each(|value| *value = column.into());
+    copying
+}
