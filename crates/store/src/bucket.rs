@@ -1,20 +1,26 @@
 //! A folder or an S3 bucket, and the few things that the two do differently.
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{BackoffConfig, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{
+    BackoffConfig, OBJECT_STORE_COALESCE_DEFAULT, ObjectStore, ObjectStoreExt, RetryConfig, coalesce_ranges,
+};
 use reqwest::Url;
 
 use crate::StoreError;
 
 /// After this long without an answer from S3 the caller is told, and decides whether to go on.
 const S3_TIMEOUT: Duration = Duration::from_secs(20);
+/// A store that takes longer over one small file is not in order.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub(crate) struct Bucket {
@@ -52,12 +58,57 @@ impl Bucket {
 
     /// What a file holds before its checksum, or `None` if it is lost or damaged.
     pub(crate) async fn get_checked(&self, path: &Path) -> Result<Option<Vec<u8>>, StoreError> {
-        let file = match self.objects.get(path).await {
-            Err(object_store::Error::NotFound { .. }) => return Ok(None),
-            found => found?.bytes().await?,
-        };
+        let mut file = self.get(path).await;
+        if file.is_err() && self.is_in_order().await {
+            // Callers give such a file up, so one failure is not enough.
+            file = self.get(path).await;
+            if file.is_err() && self.is_in_order().await {
+                return Ok(None);
+            }
+        }
+        let Some(file) = file? else { return Ok(None) };
         let sound = file.split_last_chunk().filter(|(bytes, sum)| blake3::hash(bytes) == **sum);
         Ok(sound.map(|(bytes, _)| bytes.to_vec()))
+    }
+
+    async fn get(&self, path: &Path) -> object_store::Result<Option<Bytes>> {
+        match self.objects.get(path).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            found => found?.bytes().await.map(Some),
+        }
+    }
+
+    /// Whether a new file can be written and read back. If so, one that cannot be read is damaged.
+    pub(crate) async fn is_in_order(&self) -> bool {
+        let path = Path::from(format!("probe/read-{:032x}", rand::random::<u128>()));
+        let test = async {
+            self.objects.put(&path, "sound".into()).await.ok()?;
+            let read = self.get(&path).await;
+            _ = self.objects.delete(&path).await;
+            read.ok()?
+        };
+        tokio::time::timeout(PROBE_TIMEOUT, test).await.is_ok_and(|read| read.is_some())
+    }
+
+    /// Reads parts of a file, and fails if it ends before any of them does.
+    pub(crate) async fn get_ranges(
+        &self,
+        path: &Path,
+        ranges: &[Range<u64>],
+    ) -> object_store::Result<Vec<Bytes>> {
+        if self.local_root.is_some() {
+            return self.objects.get_ranges(path, ranges).await;
+        }
+        // S3 cuts a range short at the end of the object, and the library would panic when it splits that up again.
+        let fetch = |range: Range<u64>| async move {
+            let bytes = self.objects.get_range(path, range.clone()).await?;
+            if bytes.len() as u64 != range.end - range.start {
+                let source = format!("{path} is cut short").into();
+                return Err(object_store::Error::Generic { store: "S3", source });
+            }
+            Ok(bytes)
+        };
+        coalesce_ranges(ranges, fetch, OBJECT_STORE_COALESCE_DEFAULT).await
     }
 
     pub(crate) async fn delete(&self, files: Vec<Path>) -> Result<(), StoreError> {

@@ -52,7 +52,7 @@ impl Scratch {
         name: &str,
         ranges: &[Range<u64>],
     ) -> Result<Vec<Bytes>, StoreError> {
-        Ok(self.0.objects.get_ranges(&path(job, name), ranges).await?)
+        Ok(self.0.get_ranges(&path(job, name), ranges).await?)
     }
 
     /// After a read has failed: whether the file is known to be missing or shorter than `least_bytes`. If not, the

@@ -69,10 +69,10 @@ impl Shares {
     async fn bodies(&self, id: &ObjectId, planes: &[usize]) -> Result<Vec<Bytes>, StoreError> {
         let ranges = planes.iter().map(|&plane| id.size.plane_range(plane));
         let ranges: Vec<_> = ranges.map(|range| range.start as u64..range.end as u64).collect();
-        self.explain(id, id.size.object_bytes(), self.0.objects.get_ranges(&path(id), &ranges).await).await
+        self.explain(id, id.size.object_bytes(), self.0.get_ranges(&path(id), &ranges).await).await
     }
 
-    /// Tells a lost or truncated object, which can be repaired, from a store that is out of order.
+    /// Tells a lost, truncated or unreadable object, which can be repaired, from a store that is out of order.
     async fn explain<T>(
         &self,
         id: &ObjectId,
@@ -84,6 +84,10 @@ impl Shares {
             Err(object_store::Error::NotFound { .. }) => Err(StoreError::damaged(id)),
             Err(error) => match self.0.objects.head(&path(id)).await {
                 Ok(meta) if meta.size < least_bytes as u64 => Err(StoreError::damaged(id)),
+                _ if self.0.is_in_order().await => {
+                    tracing::warn!(%id, %error, "an object cannot be read, though the store works");
+                    Err(StoreError::damaged(id))
+                }
                 _ => Err(error.into()),
             },
         }
@@ -145,4 +149,56 @@ async fn check<T: Send + 'static>(
     checked
         .map_err(|source| object_store::Error::JoinError { source })?
         .ok_or_else(|| StoreError::damaged(&id))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::os::unix::net::UnixListener;
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::Files;
+
+    const FOLDER: Folder = Folder::Timelines { snapshot: 1, nonce: 0 };
+
+    fn object() -> Object {
+        Object::from_planes(0, &[1; 32], &vec![Plane::zeros(800); 3])
+    }
+
+    /// Puts a socket in the place of a file, so that opening it fails, even for root.
+    fn make_unreadable(root: &std::path::Path, file: &str) {
+        UnixListener::bind(root.join("socket")).unwrap();
+        fs::rename(root.join("socket"), root.join(file)).unwrap();
+    }
+
+    #[tokio::test]
+    async fn what_cannot_be_read_is_damaged_unless_the_store_is_out_of_order() {
+        let root = tempfile::tempdir().unwrap();
+        let location = root.path().to_str().unwrap();
+        let (shares, files) = (Shares::open(location).unwrap(), Files::results(location).unwrap());
+        let id = shares.put(FOLDER, &object()).await.unwrap();
+        files.put("a", vec![1]).await.unwrap();
+        make_unreadable(root.path(), &id.to_string());
+        make_unreadable(root.path(), "results/a/content");
+        assert!(matches!(shares.get(&id).await, Err(StoreError::Damaged(_))));
+        assert!(matches!(shares.read(&id, &[0]).await, Err(StoreError::Damaged(_))));
+        assert_eq!(files.get("a").await.unwrap(), None);
+
+        fs::remove_dir(root.path().join("probe")).unwrap();
+        fs::write(root.path().join("probe"), "nothing can be written below this").unwrap();
+        assert!(matches!(shares.get(&id).await, Err(StoreError::Objects(_))));
+        assert!(files.get("a").await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_remote_object_that_is_cut_short_is_damaged() {
+        let root = tempfile::tempdir().unwrap();
+        let mut shares = Shares::open(root.path().to_str().unwrap()).unwrap();
+        (shares.0.objects, shares.0.local_root) = (Arc::new(object_store::memory::InMemory::new()), None);
+        let (object, id) = (object(), object().id_in(FOLDER));
+        let kept = object.bytes().slice(..id.size.plane_range(1).start);
+        shares.0.objects.put(&path(&id), kept.into()).await.unwrap();
+        assert!(matches!(shares.read(&id, &[0, 2]).await, Err(StoreError::Damaged(_))));
+    }
 }
