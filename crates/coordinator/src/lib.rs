@@ -122,6 +122,7 @@ async fn stand_and_serve(
             schemas,
             signing_key,
             jobs: jobs.clone(),
+            timers: own.timers,
         };
         let ledger = Ledger::open(parts, &config.store).await?;
         // Only the coordinator in charge listens, which is how everyone finds it.
@@ -274,6 +275,7 @@ impl Coordinator {
             uploads,
             revoked_keys: self.ledger.endpoint().revocations().counts(),
             lent_objects: self.ledger.lent_objects(),
+            losses: self.ledger.losses(),
             upload_wait_s: upload_wait.as_secs(),
             probes,
             standbys: self.prober.standbys(),

@@ -61,6 +61,43 @@ pub struct CoordinatorConfig {
     /// How much it keeps for researchers.
     #[serde(default)]
     pub retention: Retention,
+    /// How long its slow timers run.
+    #[serde(default, skip_serializing_if = "Timers::is_default")]
+    pub timers: Timers,
+}
+
+/// A coordinator's slow timers, in seconds. Tests shorten them. No acknowledged batch depends on their length.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Timers {
+    /// An upload or a withdrawal that its hospital has not asked about for this long is neither merged nor signed.
+    pub abandon_s: u32,
+    /// How long shares are kept that nobody has a use for, in case their upload or merge is resumed.
+    pub grace_s: u32,
+    /// How often to look for such shares.
+    pub sweep_s: u32,
+    /// How long another party's word can put off the erasure of a withdrawn batch.
+    pub erasure_s: u32,
+    /// From a start to the first scrub.
+    pub first_scrub_s: u32,
+    /// From one scrub to the next.
+    pub scrub_s: u32,
+}
+
+impl Timers {
+    /// As a real network has them.
+    pub const DEFAULT: Self =
+        Self { abandon_s: 3600, grace_s: 300, sweep_s: 30, erasure_s: 60, first_scrub_s: 3600, scrub_s: 24 * 3600 };
+
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl Default for Timers {
+    fn default() -> Self {
+        Self::DEFAULT
+    }
 }
 
 /// How many queries a party takes from a researcher in any 24 hours. Refused ones count too, or the policy could

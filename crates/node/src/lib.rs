@@ -9,7 +9,7 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::time::{Duration, Instant};
 
-pub use config::{Config, CoordinatorConfig, Duty, Quota, Retention, WorkerConfig};
+pub use config::{Config, CoordinatorConfig, Duty, Quota, Retention, Timers, WorkerConfig};
 pub use monitor::Monitor;
 use trefoil_store::StoreError;
 use trefoil_wire::WireError;

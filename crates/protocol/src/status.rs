@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trefoil_schema::Packing;
+use trefoil_store::BatchName;
 use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError};
 
 use crate::links::ImpairedLink;
@@ -59,8 +60,19 @@ pub struct Status {
     pub self_test: Option<SelfTest>,
     /// Why the party's store may lose writes that it has acknowledged.
     pub store_warnings: Vec<String>,
+    /// What it should hold, and neither it nor the other holder has.
+    pub losses: Losses,
     /// The failed proofs that this coordinator has seen, newest last.
     pub alarms: Vec<String>,
+}
+
+/// What both holders of some share have lost.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Losses {
+    /// Batches whose raw shares are incomplete.
+    pub batches: Vec<BatchName>,
+    /// The newest snapshot and kept ones, if their timelines are incomplete.
+    pub snapshots: Vec<u64>,
 }
 
 /// The milliseconds that a small question takes, as the median of the last few; or why the last one failed.

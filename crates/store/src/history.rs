@@ -83,11 +83,14 @@ impl Fate {
 #[derive(Default)]
 pub struct History {
     entries: Vec<(Position, Entry)>,
-    /// Each batch's fate, and its place among those that came with it.
-    batches: BTreeMap<BatchName, (Fate, usize)>,
-    /// Which batch lies in each folder.
-    uploads: BTreeMap<Folder, BatchName>,
+    /// Each batch's fate, and where its newest sharing is listed.
+    batches: BTreeMap<BatchName, (Fate, Place)>,
+    /// Where the sharing in each folder is listed, and the number of the entry that withdrew or replaced it, if any.
+    uploads: BTreeMap<Folder, (Place, Option<u64>)>,
 }
+
+/// The number of an entry, and an index into the batches that it adds.
+type Place = (u64, usize);
 
 impl History {
     /// The newest snapshot's place.
@@ -144,43 +147,77 @@ impl History {
         withdrawn.find(|name| self.batches.get(name).is_some_and(|(fate, _)| fate.added.number <= number))
     }
 
+    /// The number of the last entry that added a batch, replaced its shares or withdrew it, or 0.
+    pub fn last_change_of(&self, name: &BatchName) -> u64 {
+        self.batches.get(name).map_or(0, |(fate, (listed_in, _))| fate.latest().number.max(*listed_in))
+    }
+
+    /// The number of the entry that withdrew the batch whose shares lie in `folder`, or replaced them with new ones.
+    pub fn end_of(&self, folder: Folder) -> Option<u64> {
+        self.uploads.get(&folder)?.1
+    }
+
+    /// The number of the last snapshot before number `number` that has other timelines, or 0.
+    pub fn before_timelines_of(&self, number: u64) -> u64 {
+        let timelines = |number| self.snapshot(number).map(|snapshot| &snapshot.manifest.datasets);
+        (0..number).rev().find(|&earlier| timelines(earlier) != timelines(number)).unwrap_or(0)
+    }
+
     /// All that a party must hold to serve the snapshots from number `oldest` on, and to merge anew.
     pub fn datasets_since(&self, oldest: u64) -> impl Iterator<Item = &Dataset> {
         let timelines =
             self.after(oldest.saturating_sub(1)).flat_map(|entry| &entry.snapshot.manifest.datasets);
-        let kept = move |(_, fate): &(_, Fate)| fate.withdrawn.is_none_or(|gone| gone.number > oldest);
-        timelines.chain(self.batches().filter(kept).flat_map(|(batch, _)| &batch.manifest.datasets))
+        let raw = self.uploads.keys().filter_map(move |&folder| self.sharing_since(folder, oldest));
+        timelines.chain(raw.flat_map(|batch| &batch.manifest.datasets))
     }
 
     /// Those of [`History::datasets_since`] that lie in `folder`, found without a look at every batch.
     pub fn datasets_in(&self, folder: Folder, oldest: u64) -> impl Iterator<Item = &Dataset> {
-        let batch = self.uploads.get(&folder).and_then(|name| self.batch(name));
-        let raw = batch.filter(|(_, fate)| fate.withdrawn.is_none_or(|gone| gone.number > oldest));
         // A timeline is in no snapshot before the one that it was made for.
         let first = match folder {
             Folder::Timelines { snapshot, .. } => oldest.max(snapshot).saturating_sub(1),
             Folder::Upload(_) => self.head().number,
         };
         let manifests = self.after(first).map(|entry| &entry.snapshot.manifest);
-        let manifests = manifests.chain(raw.map(|(batch, _)| &batch.manifest));
+        let manifests = manifests.chain(self.sharing_since(folder, oldest).map(|batch| &batch.manifest));
         manifests.flat_map(|manifest| &manifest.datasets).filter(move |dataset| dataset.folder == folder)
     }
 
-    fn look_up(&self, &(fate, index): &(Fate, usize)) -> (&Batch, Fate) {
-        let snapshot = self.snapshot(fate.added.number).expect("a batch is indexed with its entry");
-        (&snapshot.change.added[index], fate)
+    /// The batch whose shares lie in `folder`, if they are part of some snapshot from number `oldest` on.
+    pub fn sharing_since(&self, folder: Folder, oldest: u64) -> Option<&Batch> {
+        let &(place, end) = self.uploads.get(&folder)?;
+        end.is_none_or(|end| end > oldest).then(|| self.batch_at(place))
+    }
+
+    fn look_up(&self, &(fate, place): &(Fate, Place)) -> (&Batch, Fate) {
+        (self.batch_at(place), fate)
+    }
+
+    fn batch_at(&self, (number, index): Place) -> &Batch {
+        &self.snapshot(number).expect("a batch is indexed with its entry").change.added[index]
     }
 
     pub(crate) fn push(&mut self, entry: Entry) {
         assert_eq!(entry.snapshot.parent, self.head(), "an entry follows the head");
-        let (position, change) = (entry.snapshot.position(), &entry.snapshot.change);
-        for (index, batch) in change.added.iter().enumerate() {
-            self.batches.insert(batch.name.clone(), (Fate { added: position, withdrawn: None }, index));
-            self.uploads.insert(batch.folder(), batch.name.clone());
+        let (position, snapshot) = (entry.snapshot.position(), entry.snapshot.clone());
+        self.entries.push((position, entry));
+        for (index, batch) in snapshot.change.added.iter().enumerate() {
+            // A new sharing of the same rows changes nothing that a receipt says.
+            let fate = self.end_sharing(&batch.name, position.number);
+            let fate = fate.unwrap_or(Fate { added: position, withdrawn: None });
+            self.batches.insert(batch.name.clone(), (fate, (position.number, index)));
+            self.uploads.insert(batch.folder(), ((position.number, index), None));
         }
-        for name in &change.withdrawn {
+        for name in &snapshot.change.withdrawn {
+            self.end_sharing(name, position.number);
             self.batches.entry(name.clone()).and_modify(|(fate, _)| fate.withdrawn = Some(position));
         }
-        self.entries.push((position, entry));
+    }
+
+    /// Notes that the entry with this number ends the shares that a batch has had, and returns its fate until then.
+    fn end_sharing(&mut self, name: &BatchName, number: u64) -> Option<Fate> {
+        let (folder, fate) = self.batch(name).map(|(batch, fate)| (batch.folder(), fate))?;
+        self.uploads.entry(folder).and_modify(|(_, end)| *end = Some(number));
+        Some(fate)
     }
 }

@@ -3,6 +3,7 @@
 mod bucket;
 pub mod catalog;
 pub mod commit;
+pub mod custody;
 mod dataset;
 mod error;
 mod files;

@@ -60,7 +60,8 @@ impl Batch {
 /// What makes a snapshot differ from the one before.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Change {
-    /// The new batches, in the order in which they were merged.
+    /// The new batches, in the order in which they were merged. One whose name the log has already is a new sharing of
+    /// the same rows, in the place of one that is lost.
     pub added: Vec<Batch>,
     /// The batches that their hospitals have taken back.
     pub withdrawn: Vec<BatchName>,

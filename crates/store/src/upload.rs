@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trefoil_wire::{PrivateKey, Signature, SigningKeys, WireError};
 
-use crate::{Batch, BatchName, Digest, Fate, LogError, ObjectId, SchemaId, StoreError, encode};
+use crate::{Batch, BatchName, Digest, Fate, Folder, LogError, ObjectId, SchemaId, StoreError, encode};
 
 /// The most bytes of an object in one message.
 pub const PART_BYTES: usize = 4 << 20;
@@ -37,6 +37,13 @@ pub enum Request {
     Withdraw(String),
     /// Asks for receipts for the hospital's batches whose names come after this one.
     List(Option<String>),
+    /// Asks for a new sharing of a batch to replace one that [`Reply::Lost`] has named, and how that stands.
+    Resend {
+        /// The new sharing.
+        batch: Batch,
+        /// Where the lost one lay.
+        lost: Folder,
+    },
 }
 
 /// A piece of a share object. The pieces of one object come in order, on one connection.
@@ -61,8 +68,38 @@ pub enum Reply {
     Missing(Vec<ObjectId>),
     /// The party has stored a snapshot that does what was asked.
     Done(Box<SignedReceipt>),
-    /// The next few receipts, by name; none at the end.
-    Receipts(Vec<SignedReceipt>),
+    /// The next few batches, by name; none at the end.
+    Receipts(Vec<Listed>),
+    /// The log has a batch of this name, and both holders have lost some share of it.
+    Lost(LostSharing),
+}
+
+/// What a party says of one batch in its log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Listed {
+    /// It is withdrawn, or the party has just seen that its shares are sound.
+    Signed(SignedReceipt),
+    /// Both holders have lost some share of it, so the party does not sign.
+    Lost(Receipt),
+}
+
+impl Listed {
+    /// What the log says of it.
+    pub fn receipt(&self) -> &Receipt {
+        let (Self::Signed(SignedReceipt { receipt, .. }) | Self::Lost(receipt)) = self;
+        receipt
+    }
+}
+
+/// What a hospital needs to send a batch again.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LostSharing {
+    /// Where it lay.
+    pub folder: Folder,
+    /// The schema that it was encoded under, as the new one must be.
+    pub schema: SchemaId,
+    /// The MAC of its rows.
+    pub content: Digest,
 }
 
 /// Why something was not done. The three kinds are the command line's exit codes 2, 3 and 4.

@@ -127,6 +127,8 @@ pub struct Jobs {
     workers_are_back: watch::Sender<bool>,
     /// The jobs that had files in the store when it was last swept. `None` before the first time.
     left_behind: Arc<Mutex<Option<Vec<String>>>>,
+    /// Shared by jobs that are being opened: they have files, and are not in the table yet.
+    opening: Arc<tokio::sync::RwLock<()>>,
 }
 
 impl Jobs {
@@ -138,6 +140,7 @@ impl Jobs {
             scratch,
             workers_are_back: watch::Sender::new(false),
             left_behind: Arc::default(),
+            opening: Arc::default(),
         })
     }
 
@@ -157,6 +160,7 @@ impl Jobs {
     pub(crate) async fn open(&self, job: &Prepared) -> Result<watch::Receiver<View>, JobError> {
         // It cannot fail: the sender is ours.
         _ = self.workers_are_back.subscribe().wait_for(|&back| back).await;
+        let _opening = self.opening.read().await;
         // A query is spared the look into the store, unless an earlier coordinator may have begun it.
         let resumed = job.plan.spec.class == Class::Background || self.may_be_left_behind(job.id);
         let records = if resumed { checkpoint::recover(&self.scratch, job.id).await } else { Vec::new() };
@@ -248,6 +252,18 @@ impl Jobs {
             self.job_table.lock().set_store_room(StoreRoom { bytes, is_remote: self.scratch.is_remote() });
             tokio::time::sleep(STORE_ROOM_PERIOD).await;
         }
+    }
+
+    /// Deletes the files of every job that is not open, since they may have been computed from a withdrawn batch. One
+    /// that is resumed after all computes them again.
+    pub(crate) async fn delete_idle_scratch(&self) -> Result<(), StoreError> {
+        for job in self.scratch.jobs().await? {
+            let _none_is_opening = self.opening.write().await;
+            if !self.job_table.lock().job_names().contains(&job) {
+                self.scratch.delete_job(&job).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Deletes what the jobs of crashed coordinators left behind.

@@ -58,7 +58,7 @@ impl Ledger {
         order: CheckCommand,
         round: u64,
     ) -> Result<Option<BitShares>, Failure> {
-        let Some(batch) = self.batch_to_check(&order).await? else { return Ok(None) };
+        let Some((_, batch)) = self.batch_to_check(&order).await? else { return Ok(None) };
         self.checks.poll(order.label(), round, self.clone().check(order, batch)).await
     }
 
@@ -67,24 +67,16 @@ impl Ledger {
         order: CheckCommand,
         round: u64,
     ) -> Result<Option<()>, Failure> {
-        let Some(batch) = self.batch_to_check(&order).await? else { return Ok(None) };
-        self.verdicts.poll(order.label(), round, self.clone().judge(order, round, batch)).await
+        let Some((pending, batch)) = self.batch_to_check(&order).await? else { return Ok(None) };
+        self.verdicts.poll(order.label(), round, self.clone().judge(order, round, pending, batch)).await
     }
 
     /// After a restart the batch is unknown here, until its hospital asks again.
-    async fn batch_to_check(&self, order: &CheckCommand) -> Result<Option<Arc<Batch>>, Failure> {
-        match self
-            .intake
-            .await_arrival(&order.pending)
-            .await
-            .and_then(|()| self.intake.look_up(&order.pending))
-        {
-            None => Ok(None),
-            Some((PendingChange::Add(batch), _)) => Ok(Some(batch)),
-            Some((PendingChange::Withdraw(_), _)) => {
-                Err(Failure::Refused("a withdrawal has no check".into()))
-            }
-        }
+    async fn batch_to_check(&self, order: &CheckCommand) -> Result<Option<(PendingChange, Arc<Batch>)>, Failure> {
+        let arrived = self.intake.await_arrival(&order.pending).await;
+        let Some((pending, _)) = arrived.and_then(|()| self.intake.look_up(&order.pending)) else { return Ok(None) };
+        let batch = pending.batch().cloned().ok_or_else(|| Failure::Refused("a withdrawal has no check".into()))?;
+        Ok(Some((pending, batch)))
     }
 
     async fn check(self: Arc<Self>, order: CheckCommand, batch: Arc<Batch>) -> Result<BitShares, Failure> {
@@ -108,6 +100,7 @@ impl Ledger {
         self: Arc<Self>,
         order: CheckCommand,
         round: u64,
+        pending: PendingChange,
         batch: Arc<Batch>,
     ) -> Result<(), Failure> {
         // A batch can have passed before a restart, under a first schema that has since been replaced.
@@ -116,7 +109,7 @@ impl Ledger {
             return Ok(());
         }
         if open(&self.poll_all(&Request::Check { order, round }).await?)? {
-            return Ok(self.intake.pass(&PendingChange::Add(batch)).await?);
+            return Ok(self.intake.pass(&pending).await?);
         }
         tracing::warn!(batch = %batch.name, "a batch has failed its check");
         let failure =

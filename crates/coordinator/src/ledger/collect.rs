@@ -1,22 +1,28 @@
 //! Deleting what nobody needs any more.
 //!
-//! Nothing is deleted because this party's catalog, which may be old, lacks it. Each pass begins with
-//! fresh word from both other parties, and goes by entries that all three have stored.
+//! Deletion needs positive evidence: the log says that a folder is withdrawn or replaced, or `custody` says that no
+//! entry can come to list it. Each folder is judged and deleted under the custodian's lock, by what holds at that moment.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::Instant;
+use trefoil_protocol::query::MAX_OUTAGE;
+use trefoil_store::custody::Custody;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Commitment, Dataset, Folder, StoreError};
+use trefoil_store::{Commitment, Dataset, Folder, History, StoreError};
+use trefoil_wire::PARTIES;
 
-use super::Ledger;
 use super::intake::PendingChange;
+use super::parties::Request;
+use super::{Ledger, seconds};
 
-/// How often to look for leftovers when no snapshot has been replaced.
-const SWEEP_PERIOD: Duration = Duration::from_secs(30);
-/// How long shares are kept that no snapshot or waiting upload lists.
-const UPLOAD_GRACE: Duration = Duration::from_secs(300);
+/// A query needs all three parties. So another's claim to read a snapshot counts only for as long as a query can come
+/// back to this one, after it has ceased to read that snapshot here.
+const CLAIM_STANDS: Duration = MAX_OUTAGE.saturating_mul(2);
 
 /// What some parties have just said about their logs.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -27,112 +33,261 @@ pub(super) struct Agreement {
     pub(super) oldest_in_use: u64,
 }
 
-/// The objects to keep, by folder.
-type Keep = BTreeMap<Folder, BTreeSet<Commitment>>;
+/// What a sweep goes by. Each is the number of a snapshot, and the default allows nothing.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Evidence {
+    /// All three parties have stored the entries up to this one.
+    stored: u64,
+    /// No other party needs an older timeline than this one's.
+    oldest_needed: u64,
+    /// No other party's word keeps what the entries up to this one have withdrawn.
+    erasable: u64,
+}
+
+enum Verdict {
+    Keep,
+    /// Of what the log lists, all but these objects have been replaced or withdrawn.
+    KeepOnly(BTreeSet<Commitment>),
+    /// No entry lists it, and none can come to.
+    Unwanted,
+    /// It is of no use, but the next entry may be one that has been held back, and lists it.
+    Undecided,
+}
+
+/// What a growing number was some time ago.
+#[derive(Default)]
+struct Delayed {
+    changes: VecDeque<(Instant, u64)>,
+    value: u64,
+}
+
+impl Delayed {
+    fn update(&mut self, now: u64, delay: Duration) -> u64 {
+        if self.changes.back().map_or(self.value, |(_, last)| *last) != now {
+            self.changes.push_back((Instant::now(), now));
+        }
+        while let Some((_, value)) = self.changes.pop_front_if(|(at, _)| at.elapsed() >= delay) {
+            self.value = value;
+        }
+        self.value
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Collector {
-    last_sweep: Option<(Agreement, Instant)>,
-    /// The timelines that were held for researchers at that sweep.
-    last_held: Vec<Folder>,
-    /// Uploads that neither the log nor the intake knows, and since when.
-    unclaimed: BTreeMap<Folder, Instant>,
+    /// With the oldest snapshot in use here, and the timelines that were held for researchers.
+    last_sweep: Option<((Evidence, u64, Vec<Folder>), Instant)>,
+    /// All three parties have had the timelines of the snapshot with this number, and have seen that they were sound.
+    held_by_all: u64,
+    earlier_head: Delayed,
+    earlier_in_use: Delayed,
 }
 
 impl Collector {
-    /// While a party is silent, it may be completing a snapshot that claims these uploads.
-    pub(super) fn distrust_clock(&mut self) {
-        self.unclaimed.clear();
-    }
+    /// Without both other parties' word, it only erases what was withdrawn a while ago.
+    pub(super) async fn collect(
+        &mut self,
+        ledger: &Arc<Ledger>,
+        agreed: Option<Agreement>,
+    ) -> Result<(), Failure> {
+        // A party that answers nobody deletes nothing, and `status` says why.
+        let Ok(head) = ledger.pin_newest().await.map(|newest| newest.position.number) else { return Ok(()) };
+        let overdue = self.earlier_head.update(head, seconds(ledger.parts.timers.erasure_s));
+        let evidence = match agreed {
+            Some(agreed) => self.weigh(ledger, agreed, head).await,
+            None => {
+                // While a party is silent, nobody can resume an upload or a merge.
+                ledger.custodian.unclaimed.lock().clear();
+                Evidence::default()
+            }
+        };
+        let evidence = Evidence { erasable: evidence.erasable.max(overdue), ..evidence };
 
-    pub(super) async fn collect(&mut self, ledger: &Ledger, agreed: Agreement) -> Result<(), Failure> {
-        let held: Vec<_> = ledger.timelines_held_anywhere().iter().map(|timeline| timeline.folder).collect();
-        let is_fresh = |(last, at): (_, Instant)| last == agreed && at.elapsed() < SWEEP_PERIOD;
-        if self.last_sweep.is_some_and(is_fresh) && held == self.last_held {
-            return Ok(());
-        }
-        let is_decided =
-            |folder| matches!(folder, Folder::Timelines { snapshot, .. } if snapshot <= agreed.stored);
-        ledger.parts.jobs.end_merges(is_decided);
-        let newest = ledger.pin_newest().await?;
-        if !ledger.missing(&newest.manifest.datasets).await?.is_empty() {
-            ledger.damage_found.notify_one();
-            return Err(Failure::Unavailable(
-                "nothing is deleted while the newest timeline is incomplete".into(),
-            ));
-        }
-        let is_settled = |pending: &PendingChange| pending.is_settled_in(&ledger.log.history());
-        if let Err(error) = ledger.intake.forget(is_settled).await {
-            // If the disk is full, what follows is the cure.
-            tracing::warn!(%error, "cannot forget old uploads");
-        }
-
-        let folders = ledger.parts.shares.folders().await?;
-        if ledger.lacks_a_raw_batch(&folders) {
-            ledger.damage_found.notify_one();
-        }
-        let keep = ledger.objects_to_keep(agreed.oldest_in_use);
-        let withdrawn = ledger.withdrawn_folders();
-        self.unclaimed.retain(|folder, _| !keep.contains_key(folder) && folders.contains(folder));
-        for folder in folders {
-            let may_delete = match folder {
-                Folder::Timelines { .. } => is_decided(folder),
-                Folder::Upload(_) if keep.contains_key(&folder) => false,
-                Folder::Upload(_) => withdrawn.contains(&folder) || self.has_long_been_unclaimed(folder),
-            };
-            if may_delete {
-                // This coordinator may have been paused, and replaced, since it made up its mind.
-                ledger.parts.term.confirm().await?;
-                ledger.parts.shares.retain(folder, keep.get(&folder).unwrap_or(&BTreeSet::new())).await?;
+        let held = ledger.timelines_held_anywhere().iter().map(|timeline| timeline.folder).collect();
+        let grounds = (evidence, ledger.oldest_in_use(), held);
+        let lacks_room = agreed.is_some() && ledger.custodian.lacks_room.swap(false, Ordering::Relaxed);
+        let period = seconds(ledger.parts.timers.sweep_s);
+        let is_fresh = self.last_sweep.as_ref().is_some_and(|(last, at)| *last == grounds && at.elapsed() < period);
+        if !is_fresh || lacks_room {
+            let is_entry_needed = ledger.sweep(evidence, lacks_room).await?;
+            self.last_sweep = Some((grounds, Instant::now()));
+            if is_entry_needed && agreed.is_some() {
+                ledger.ask_for_empty_entry(head + 1).await;
             }
         }
-        (self.last_sweep, self.last_held) = (Some((agreed, Instant::now())), held);
         Ok(())
     }
 
-    fn has_long_been_unclaimed(&mut self, folder: Folder) -> bool {
-        self.unclaimed.entry(folder).or_insert_with(Instant::now).elapsed() > UPLOAD_GRACE
+    /// What follows from the parties' words, of which one may be false.
+    async fn weigh(&mut self, ledger: &Arc<Ledger>, agreed: Agreement, head: u64) -> Evidence {
+        // A party signs only what follows its newest entry.
+        let stored = agreed.stored.max(head.saturating_sub(1)).min(head);
+        // And only with all of the new timelines in hand. So a party that never says more keeps one old one at most.
+        let previous = ledger.log.history().before_timelines_of(stored);
+        if self.held_by_all < stored && ledger.may_drop(previous, stored).await {
+            self.held_by_all = stored;
+        }
+        let held = self.held_by_all.max(previous);
+        let claimed = agreed.oldest_in_use.max(self.earlier_in_use.update(ledger.oldest_in_use(), CLAIM_STANDS));
+        Evidence { stored, oldest_needed: claimed.min(held), erasable: held }
     }
 }
 
 impl Ledger {
-    /// Deletes an upload that has come to nothing, at once: it may be what filled the disk.
+    /// Whether all three parties hold the timelines of snapshot `new`, or this one has nothing left of `old` anyway.
+    async fn may_drop(self: &Arc<Self>, old: u64, new: u64) -> bool {
+        let timelines = |number| self.log.history().snapshot(number).map(|it| it.manifest.datasets.clone());
+        let (mut replaced, new_timelines) = (timelines(old).unwrap_or_default(), timelines(new).unwrap_or_default());
+        replaced.retain(|timeline| !new_timelines.contains(timeline));
+        let objects = replaced.iter().flat_map(|timeline| timeline.objects_of_party(self.party)).count();
+        if self.missing(&replaced).await.is_ok_and(|missing| missing.len() == objects) {
+            return true;
+        }
+        let asking = (0..PARTIES).map(|party| self.ask::<Option<u64>>(party, &Request::NewestHeld));
+        join_all(asking).await.into_iter().all(|held| held.is_ok_and(|held| held >= Some(new)))
+    }
+
+    /// Returns whether an entry should be made only to free what waits for one.
+    async fn sweep(&self, evidence: Evidence, lacks_room: bool) -> Result<bool, StoreError> {
+        self.parts.jobs.end_merges(|folder| is_decided(folder, evidence.stored.max(evidence.erasable)));
+        let is_settled = |pending: &PendingChange| pending.is_settled_in(&self.log.history());
+        if let Err(error) = self.intake.forget(is_settled).await {
+            // If the disk is full, what follows is the cure.
+            tracing::warn!(%error, "cannot forget old uploads");
+        }
+        let folders = BTreeSet::from_iter(self.parts.shares.folders().await?);
+        if self.lacks_shares(&folders).await? {
+            self.damage_found.notify_one();
+        }
+        let mut is_entry_needed = false;
+        for &folder in &folders {
+            match self.sweep_folder(folder, evidence).await {
+                Ok(Verdict::Undecided) => is_entry_needed |= self.has_long_been_unclaimed(folder) || lacks_room,
+                Ok(_) => {}
+                Err(error @ (StoreError::Fenced | StoreError::WentBack)) => return Err(error),
+                Err(error) => tracing::warn!(%folder, %error, "cannot delete shares that are no longer needed"),
+            }
+        }
+        self.custodian.unclaimed.lock().retain(|folder, _| folders.contains(folder));
+        self.custodian.lock().await.forget(evidence.stored, |folder| match folder {
+            Folder::Timelines { .. } => is_decided(folder, evidence.stored),
+            Folder::Upload(_) => !folders.contains(&folder) && !self.intake.lists(folder),
+        });
+        Ok(is_entry_needed)
+    }
+
+    async fn sweep_folder(&self, folder: Folder, evidence: Evidence) -> Result<Verdict, StoreError> {
+        let mut rules = self.custodian.lock().await;
+        let verdict = self.verdict_on(folder, evidence, &mut rules);
+        match &verdict {
+            Verdict::KeepOnly(keep) => {
+                if let Folder::Upload(_) = folder {
+                    // First, so that a crash cannot leave them behind.
+                    self.parts.jobs.delete_idle_scratch().await?;
+                }
+                self.delete(folder, keep).await?;
+            }
+            Verdict::Unwanted if is_decided(folder, evidence.stored) || self.has_long_been_unclaimed(folder) => {
+                self.delete(folder, &BTreeSet::new()).await?;
+            }
+            Verdict::Keep | Verdict::Unwanted | Verdict::Undecided => {}
+        }
+        Ok(verdict)
+    }
+
+    /// Deletes an upload or a merge that has come to nothing, at once if it may: it can be what filled the disk.
     pub(super) async fn discard(&self, folder: Folder) -> Result<(), StoreError> {
-        let keep = self.objects_to_keep(0).remove(&folder);
-        self.parts.shares.retain(folder, &keep.unwrap_or_default()).await
+        let mut rules = self.custodian.lock().await;
+        if self.is_caught_up() && matches!(self.verdict_on(folder, Evidence::default(), &mut rules), Verdict::Unwanted) {
+            self.delete(folder, &BTreeSet::new()).await?;
+        }
+        Ok(())
     }
 
-    /// Whether this party has any use for what is in `folder`.
-    pub(super) fn keeps(&self, folder: Folder) -> bool {
-        self.objects_to_keep(self.oldest_in_use()).contains_key(&folder)
+    async fn delete(&self, folder: Folder, keep: &BTreeSet<Commitment>) -> Result<(), StoreError> {
+        // This coordinator may have been paused, and replaced, since it made up its mind.
+        self.parts.term.confirm().await?;
+        self.parts.shares.retain(folder, keep).await
     }
 
-    fn objects_to_keep(&self, oldest_in_use: u64) -> Keep {
-        let mut keep = Keep::new();
-        let mut add = |dataset: &Dataset| {
-            let objects = dataset.objects_of_party(self.party).map(|(_, id)| id.commitment);
-            keep.entry(dataset.folder).or_default().extend(objects);
-        };
-        // A batch moves from the intake to the log, so in this order none is missed.
-        self.intake.datasets().iter().for_each(&mut add);
-        self.timelines_held_anywhere().iter().for_each(&mut add);
-        self.log.history().datasets_since(oldest_in_use).for_each(add);
-        keep
+    fn verdict_on(&self, folder: Folder, evidence: Evidence, rules: &mut Custody<Folder>) -> Verdict {
+        // A pin becomes a lease, and a batch moves from the intake to the log. So in this order none is missed.
+        let in_use = self.oldest_in_use();
+        let is_waiting = self.intake.lists(folder);
+        let held = if let Folder::Timelines { .. } = folder { self.timelines_held_anywhere() } else { Vec::new() };
+        let history = self.log.history();
+        if history.datasets_in(folder, 0).next().is_some() {
+            return match folder {
+                Folder::Upload(_) if is_over(&history, folder, evidence, in_use) => Verdict::KeepOnly(BTreeSet::new()),
+                Folder::Timelines { snapshot, .. } if snapshot <= evidence.stored.max(evidence.erasable) => {
+                    let needed = timelines_needed(&history, snapshot, evidence, in_use).chain(&held);
+                    let objects = needed.filter(|it| it.folder == folder).flat_map(|it| it.objects_of_party(self.party));
+                    Verdict::KeepOnly(objects.map(|(_, id)| id.commitment).collect())
+                }
+                _ => Verdict::Keep,
+            };
+        }
+        let head = history.head().number;
+        rules.note_found(folder, head + 1);
+        let is_released = |stored| is_decided(folder, stored) || rules.is_released(folder, stored);
+        if is_waiting {
+            Verdict::Keep
+        } else if is_released(evidence.stored) {
+            Verdict::Unwanted
+        } else if is_released(head + 1) && !is_released(head) {
+            Verdict::Undecided
+        } else {
+            Verdict::Keep
+        }
+    }
+
+    fn has_long_been_unclaimed(&self, folder: Folder) -> bool {
+        let since = *self.custodian.unclaimed.lock().entry(folder).or_insert_with(Instant::now);
+        since.elapsed() > seconds(self.parts.timers.grace_s)
     }
 
     /// Only a withdrawal reads raw batches, so their loss would otherwise wait for the next scrub.
-    fn lacks_a_raw_batch(&self, folders: &[Folder]) -> bool {
-        let (history, folders) = (self.log.history(), BTreeSet::from_iter(folders));
-        let mut raw = history.live_batches().flat_map(|batch| &batch.manifest.datasets);
-        raw.any(|dataset| !dataset.chunks.is_empty() && !folders.contains(&dataset.folder))
+    async fn lacks_shares(&self, folders: &BTreeSet<Folder>) -> Result<bool, StoreError> {
+        let lacks_a_batch = (self.log.history().live_batches().flat_map(|batch| &batch.manifest.datasets))
+            .any(|dataset| !dataset.chunks.is_empty() && !folders.contains(&dataset.folder));
+        Ok(lacks_a_batch || !self.missing(&self.newest_known().manifest.datasets).await?.is_empty())
     }
+}
 
-    fn withdrawn_folders(&self) -> BTreeSet<Folder> {
-        let history = self.log.history();
-        history
-            .batches()
-            .filter(|(_, fate)| fate.withdrawn.is_some())
-            .map(|(batch, _)| batch.folder())
-            .collect()
+/// Whether these are timelines for a number that is taken. No later entry can be the first to list them.
+fn is_decided(folder: Folder, stored: u64) -> bool {
+    matches!(folder, Folder::Timelines { snapshot, .. } if snapshot <= stored)
+}
+
+/// Whether the raw shares in `folder` are withdrawn or replaced, and no longer read.
+fn is_over(history: &History, folder: Folder, evidence: Evidence, in_use: u64) -> bool {
+    let fate = history.sharing_since(folder, 0).and_then(|batch| history.batch(&batch.name));
+    let is_erasable = fate.and_then(|(_, fate)| fate.withdrawn).is_some_and(|at| at.number <= evidence.erasable);
+    history.end_of(folder).is_some_and(|end| end <= in_use && (end <= evidence.stored || is_erasable))
+}
+
+/// The timelines of the snapshots from number `first` on that some party may still read.
+fn timelines_needed(history: &History, first: u64, evidence: Evidence, in_use: u64) -> impl Iterator<Item = &Dataset> {
+    // No query begins or resumes on such a snapshot, so only one that is running here can need it.
+    let is_erasable = move |number| {
+        let withdrawn = history.withdrawn_from(number).and_then(|name| history.batch(name)?.1.withdrawn);
+        withdrawn.is_some_and(|at| at.number <= evidence.erasable)
+    };
+    let numbers = first.max(evidence.oldest_needed.min(in_use))..=history.head().number;
+    let needed = numbers.filter(move |&number| number >= in_use || !is_erasable(number));
+    needed.filter_map(|number| history.snapshot(number)).flat_map(|snapshot| &snapshot.manifest.datasets)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_delayed_number_follows_each_change_after_the_delay() {
+        let (mut delayed, delay) = (Delayed::default(), Duration::from_secs(10));
+        for (now, earlier) in [(3, 0), (5, 0), (5, 3), (9, 5), (9, 5), (9, 9)] {
+            assert_eq!(delayed.update(now, delay), earlier);
+            tokio::time::advance(delay / 2).await;
+        }
     }
 }

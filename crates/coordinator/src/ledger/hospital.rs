@@ -1,6 +1,6 @@
 //! A coordinator's side of the conversation with a hospital.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -8,13 +8,14 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use trefoil_schema::Schema;
 use trefoil_store::upload::{
-    Failure, OBJECTS_IN_FLIGHT, Part, Receipt, Reply, Request, SignedReceipt, check_name,
+    Failure, Listed, LostSharing, OBJECTS_IN_FLIGHT, Part, Receipt, Reply, Request, SignedReceipt, check_name,
 };
 use trefoil_store::{
-    Batch, BatchName, ChunkSize, Digest, Fate, History, Object, ObjectId, RecordedSchema, StoreError,
+    Batch, BatchName, ChunkSize, Dataset, Digest, Fate, Folder, History, Object, ObjectId, RecordedSchema, StoreError,
 };
 
 use super::intake::{PendingChange, Stage};
+use super::running::Running;
 use super::{Ledger, POLL, blocking};
 
 const RECEIPTS_PER_PAGE: usize = 1000;
@@ -25,6 +26,8 @@ pub(super) struct UploadSession {
     hospital: u32,
     connection: u64,
     transfer: Mutex<Option<Transfer>>,
+    /// The reading of raw shares before receipts, which can take longer than one request may.
+    inspections: Running<BTreeSet<Folder>>,
 }
 
 /// The objects that this party has asked the hospital for.
@@ -48,6 +51,7 @@ impl UploadSession {
             hospital,
             connection: CONNECTIONS.fetch_add(1, Ordering::Relaxed),
             transfer: Mutex::new(None),
+            inspections: Running::default(),
         }
     }
 
@@ -57,31 +61,36 @@ impl UploadSession {
                 self.ledger.intake.announce(self.connection, self.transfer.lock().is_none());
                 Ok(Reply::Noted)
             }
-            Request::Submit(batch) => self.submit(Arc::new(batch)).await,
+            Request::Submit(batch) => self.submit(PendingChange::Add(batch.into())).await,
+            Request::Resend { batch, lost } => self.submit(PendingChange::Resend { batch: batch.into(), lost }).await,
             Request::Put(part) => self.put(part).await.map(|()| Reply::Noted),
             Request::Withdraw(name) => self.withdraw(BatchName { hospital: self.hospital, name }).await,
             Request::List(after) => self.list(after).await,
         }
     }
 
-    async fn submit(&self, batch: Arc<Batch>) -> Result<Reply, Failure> {
-        let ledger = &self.ledger;
+    async fn submit(&self, pending: PendingChange) -> Result<Reply, Failure> {
+        let (ledger, batch) = (&self.ledger, pending.batch().expect("only a withdrawal has no shares"));
         if batch.name.hospital != self.hospital {
             return Err(Failure::Refused(format!("hospital {} can upload only as itself", self.hospital)));
         }
         check_name(&batch.name.name)?;
         ledger.await_caught_up().await?;
-        ledger.schema_of_batch(&batch).await?;
-        let pending = PendingChange::Add(batch.clone());
+        ledger.schema_of_batch(batch).await?;
         let is_settled = pending.is_settled_in(&ledger.log.history());
         if !is_settled && ledger.intake.look_up(&pending.digest()).is_none() {
-            ledger.check_room(&batch).await?;
+            if matches!(pending, PendingChange::Resend { .. }) && !self.may_replace(batch).await? {
+                return Ok(Reply::Noted);
+            }
+            ledger.check_room(batch).await?;
         }
-        let is_arriving =
-            !is_settled && ledger.intake.enter(pending.clone(), Stage::Arriving)? == Stage::Arriving;
+        let is_arriving = !is_settled && {
+            let _claimed = ledger.claim(batch.folder()).await?;
+            ledger.intake.enter(pending.clone(), Stage::Arriving)? == Stage::Arriving
+        };
         ledger.intake.announce(self.connection, false);
         if is_arriving {
-            let missing = self.lacking(&batch).await?;
+            let missing = self.lacking(batch).await?;
             let wanted = missing.iter().copied().collect();
             *self.transfer.lock() =
                 Some(Transfer { pending: pending.digest(), wanted, begun: HashMap::new() });
@@ -93,6 +102,42 @@ impl UploadSession {
         self.await_outcome(&pending).await
     }
 
+    /// Fails unless `new` may take the place of the log's batch of that name. Returns false while that is being read.
+    ///
+    /// No party can tell whether the rows are the same. So sound shares are never replaced, and their hospital's key
+    /// gives no way to change rows that `trefoil batches` does not show.
+    async fn may_replace(&self, new: &Batch) -> Result<bool, Failure> {
+        let (old, is_used) = {
+            let history = self.ledger.log.history();
+            (history.batch(&new.name).map(|(old, _)| old.clone()), history.sharing_since(new.folder(), 0).is_some())
+        };
+        let describe = |batch: &Batch| (batch.content, batch.manifest.schema, batch.manifest.sizes.clone());
+        let Some(old) = old.filter(|old| describe(old) == describe(new)) else {
+            return Err(Failure::Refused(format!("{} was uploaded before with other rows; choose another name", new.name)));
+        };
+        if is_used {
+            return Err(Failure::Refused(format!("{} must be shared afresh", new.name)));
+        }
+        if self.inspect(old.manifest.datasets).await?.is_none() {
+            return Ok(false);
+        }
+        match self.ledger.batches_lost_anywhere().await.contains(&new.name) {
+            true => Ok(true),
+            false => Err(Failure::Unavailable(format!("the shares of {} are not known to be lost", new.name))),
+        }
+    }
+
+    /// Reads this party's shares of `datasets` afresh. Once that has ended, returns the folders with a lost one.
+    async fn inspect(&self, datasets: Vec<Dataset>) -> Result<Option<BTreeSet<Folder>>, Failure> {
+        let name = Digest::of("trefoil inspection", &datasets);
+        self.inspections.stop_neglected();
+        let ending = self.inspections.poll(name, 0, self.ledger.clone().inspect(datasets)).await;
+        if ending != Ok(None) {
+            self.inspections.stop(&name);
+        }
+        ending
+    }
+
     /// The objects of a batch that this party should hold and does not.
     async fn lacking(&self, batch: &Batch) -> Result<Vec<ObjectId>, StoreError> {
         let mut lacking = Vec::new();
@@ -101,6 +146,7 @@ impl UploadSession {
         for (_, id) in objects {
             // The planes were checked before the object was written; the header says that it is this one.
             match self.ledger.parts.shares.read(&id, &[]).await {
+                Ok(_) if self.ledger.lost.lock().contains(&id) => lacking.push(id),
                 Ok(_) => {}
                 Err(StoreError::Damaged(_)) => lacking.push(id),
                 Err(error) => return Err(error),
@@ -116,11 +162,13 @@ impl UploadSession {
         let object = object.ok_or_else(|| Failure::Refused(format!("{id} does not match its commitment")))?;
         if let Err(error) = self.ledger.parts.shares.put(id.folder, &object).await {
             tracing::warn!(%error, "cannot store an upload");
+            self.ledger.note_lack_of_room();
             if self.ledger.intake.drop_if_arriving(&pending) {
                 self.ledger.discard(id.folder).await?;
             }
             return Err(Failure::Unavailable("its store refuses the shares, and may be full".into()));
         }
+        self.ledger.lost.lock().remove(&id);
         Ok(())
     }
 
@@ -155,73 +203,87 @@ impl UploadSession {
         }
         let pending = PendingChange::Withdraw(name);
         if !pending.is_settled_in(&ledger.log.history()) {
-            let is_new = ledger.intake.look_up(&pending.digest()).is_none();
             ledger.intake.enter(pending.clone(), Stage::Passed)?;
-            if is_new {
-                // So that its merge outlasts this coordinator.
-                ledger.intake.pass(&pending).await?;
-            }
         }
         self.await_outcome(&pending).await
     }
 
     /// Waits a moment for a pending change to be settled or to fail.
     async fn await_outcome(&self, pending: &PendingChange) -> Result<Reply, Failure> {
+        // So that its merge outlasts this coordinator.
+        self.ledger.intake.renew(pending).await?;
         let (mut history, digest) = (self.ledger.log.subscribe(), pending.digest());
         let settled = async { history.wait_for(|history| pending.is_settled_in(history)).await.map(drop) };
         tokio::select! {
             biased;
-            _ = settled => self.receipt(pending.name()).await,
+            _ = settled => self.receipt(pending).await,
             failure = self.ledger.intake.await_failure(&digest) => Err(failure),
             () = tokio::time::sleep(POLL) => match self.ledger.parts.jobs.status().ready {
+                true if pending.batch().is_none() => {
+                    self.ledger.check_writable().and(self.ledger.check_withdrawable()).map(|()| Reply::Noted)
+                }
                 true => self.ledger.check_writable().map(|()| Reply::Noted),
                 false => Err(Failure::Unavailable("some party is out of reach, or has no worker".into())),
             },
         }
     }
 
-    /// This party's word that it has stored the snapshot, and holds its shares of it.
-    async fn receipt(&self, name: &BatchName) -> Result<Reply, Failure> {
-        let ledger = &self.ledger;
+    /// This party's word that it has stored the snapshot, and has just seen that its shares of the batch are sound.
+    async fn receipt(&self, pending: &PendingChange) -> Result<Reply, Failure> {
+        let (ledger, name) = (&self.ledger, pending.name());
         let newest = ledger.pin_newest().await?;
-        let (receipt, mut datasets) = {
+        let (receipt, batch, listed_in) = {
             let history = ledger.log.history();
-            let (batch, fate) = history.batch(name).expect("a settled wish's batch is in the log");
-            let raw = if fate.withdrawn.is_none() { batch.manifest.datasets.clone() } else { Vec::new() };
-            (self.signed(&history, batch, fate), raw)
+            let (batch, fate) = history.batch(name).ok_or_else(|| Failure::Refused(format!("there is no {name}")))?;
+            (receipt_for(&history, batch, fate), batch.clone(), history.last_change_of(name))
         };
-        datasets.extend_from_slice(&newest.manifest.datasets);
-        if !ledger.restore(&datasets).await? {
-            return Err(Failure::Unavailable("some of its shares are lost".into()));
+        ledger.prepare_receipts(listed_in).await?;
+        if receipt.fate.withdrawn.is_none() {
+            let Some(lost) = self.inspect(batch.manifest.datasets.clone()).await? else { return Ok(Reply::Noted) };
+            if !lost.is_empty() {
+                return Ok(Reply::Lost(LostSharing { folder: batch.folder(), schema: batch.manifest.schema, content: batch.content }));
+            }
         }
-        ledger.prepare_receipts(receipt.receipt.fate.latest().number).await?;
-        Ok(Reply::Done(Box::new(receipt)))
+        // Lost timelines are made anew only when every lost batch is back, which no one hospital can bring about.
+        let is_resent = matches!(pending, PendingChange::Resend { .. });
+        if !is_resent && !ledger.restore(&newest.manifest.datasets).await? {
+            return Err(Failure::Unavailable("some shares of the newest timelines are lost".into()));
+        }
+        Ok(Reply::Done(Box::new(SignedReceipt::new(receipt, &ledger.parts.signing_key))))
     }
 
     async fn list(&self, after: Option<String>) -> Result<Reply, Failure> {
         self.ledger.await_restored().await?;
-        let receipts: Vec<_> = {
+        let (mut receipts, mut raw, mut newest) = (Vec::new(), Vec::new(), 0);
+        {
             let history = self.ledger.log.history();
             let wanted =
                 |name: &BatchName| name.hospital == self.hospital && Some(&name.name) > after.as_ref();
             let page = history.batches().filter(|(batch, _)| wanted(&batch.name)).take(RECEIPTS_PER_PAGE);
-            page.map(|(batch, fate)| self.signed(&history, batch, fate)).collect()
+            for (batch, fate) in page {
+                receipts.push((receipt_for(&history, batch, fate), batch.folder()));
+                raw.extend(batch.manifest.datasets.iter().filter(|_| fate.withdrawn.is_none()).cloned());
+                newest = newest.max(history.last_change_of(&batch.name));
+            }
+        }
+        self.ledger.prepare_receipts(newest).await?;
+        let Some(lost) = self.inspect(raw).await? else { return Ok(Reply::Noted) };
+        let listed = |(receipt, folder)| match lost.contains(&folder) {
+            true => Listed::Lost(receipt),
+            false => Listed::Signed(SignedReceipt::new(receipt, &self.ledger.parts.signing_key)),
         };
-        let newest = receipts.iter().map(|signed| signed.receipt.fate.latest().number).max();
-        self.ledger.prepare_receipts(newest.unwrap_or(0)).await?;
-        Ok(Reply::Receipts(receipts))
+        Ok(Reply::Receipts(receipts.into_iter().map(listed).collect()))
     }
+}
 
-    fn signed(&self, history: &History, batch: &Batch, fate: Fate) -> SignedReceipt {
-        let receipt = Receipt {
-            name: batch.name.clone(),
-            content: batch.content,
-            schema: batch.manifest.schema,
-            table_rows: batch.manifest.sizes.table_rows.clone(),
-            time_s: history.snapshot(fate.added.number).map_or(0, |snapshot| snapshot.time_s),
-            fate,
-        };
-        SignedReceipt::new(receipt, &self.ledger.parts.signing_key)
+fn receipt_for(history: &History, batch: &Batch, fate: Fate) -> Receipt {
+    Receipt {
+        name: batch.name.clone(),
+        content: batch.content,
+        schema: batch.manifest.schema,
+        table_rows: batch.manifest.sizes.table_rows.clone(),
+        time_s: history.snapshot(fate.added.number).map_or(0, |snapshot| snapshot.time_s),
+        fate,
     }
 }
 

@@ -3,7 +3,7 @@
 //! Only withdrawals, and batches that have passed their check, are kept in the catalog. For the rest the hospital
 //! is the memory: it asks again every second.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,19 +18,18 @@ use super::POLL;
 use crate::audit::now_s;
 
 const PREFIX: &str = "passed/";
-const PENDING_CHANGES_PER_HOSPITAL: usize = 64;
+/// Withdrawals do not count: each names a batch in the log, and those of lost batches must all wait together.
+const BATCHES_PER_HOSPITAL: usize = 64;
 /// How long a try that came to nothing stands. It outlasts the patience of the client that waited.
 const FAILURE_STANDS: Duration = Duration::from_secs(20);
-
-/// A pending change whose hospital has not asked about it for this long is abandoned, and is neither merged nor
-/// signed. Until then its upload can be resumed. Nothing that the proposer says counts towards that.
-const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
 
 /// What a hospital wants.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum PendingChange {
     Add(Arc<Batch>),
     Withdraw(BatchName),
+    /// A new sharing of a batch, in the place of the one in the folder `lost`.
+    Resend { batch: Arc<Batch>, lost: Folder },
 }
 
 impl PendingChange {
@@ -41,8 +40,16 @@ impl PendingChange {
 
     pub(super) fn name(&self) -> &BatchName {
         match self {
-            Self::Add(batch) => &batch.name,
+            Self::Add(batch) | Self::Resend { batch, .. } => &batch.name,
             Self::Withdraw(name) => name,
+        }
+    }
+
+    /// The shares that come with it.
+    pub(super) fn batch(&self) -> Option<&Arc<Batch>> {
+        match self {
+            Self::Add(batch) | Self::Resend { batch, .. } => Some(batch),
+            Self::Withdraw(_) => None,
         }
     }
 
@@ -57,6 +64,9 @@ impl PendingChange {
         match self {
             Self::Add(_) => found.is_some(),
             Self::Withdraw(_) => found.is_none_or(|(_, fate)| fate.withdrawn.is_some()),
+            Self::Resend { lost, .. } => {
+                found.is_none_or(|(batch, fate)| fate.withdrawn.is_some() || batch.folder() != *lost)
+            }
         }
     }
 }
@@ -83,29 +93,35 @@ pub(super) struct Waiting {
     pub(super) touched: Instant,
     /// When this coordinator first heard of it.
     since: Instant,
+    /// When the catalog was last told that its hospital still asks.
+    recorded: Option<Instant>,
 }
 
 impl Waiting {
     fn new(pending: PendingChange, stage: Stage) -> Self {
-        Self { pending, stage, touched: Instant::now(), since: Instant::now() }
+        Self { pending, stage, touched: Instant::now(), since: Instant::now(), recorded: None }
     }
 
-    /// For a batch that had passed its check at `passed_s`, under an earlier coordinator.
-    fn resume(pending: PendingChange, passed_s: u64) -> Self {
-        let age = Duration::from_secs(now_s().saturating_sub(passed_s));
-        let stage = if age < ABANDONED_AFTER { Stage::Passed } else { Stage::Arriving };
+    /// For what had passed under an earlier coordinator, and was last known to be asked for at `asked_s`.
+    fn resume(pending: PendingChange, asked_s: u64, abandon_after: Duration) -> Self {
+        let age = Duration::from_secs(now_s().saturating_sub(asked_s)).min(abandon_after + POLL);
+        let stage = if age < abandon_after { Stage::Passed } else { Stage::Arriving };
         let touched = Instant::now().checked_sub(age).unwrap_or_else(Instant::now);
         Self { touched, ..Self::new(pending, stage) }
     }
 
-    fn is_abandoned(&self) -> bool {
-        self.touched.elapsed() > ABANDONED_AFTER
+    /// Whether it has failed, and may be asked for again. A withdrawal is the same request each time, so none of its
+    /// failures may last for ever.
+    fn has_failed_for_now(&self) -> bool {
+        match &self.stage {
+            Stage::Failed(failure) => matches!(failure, Failure::Unavailable(_)) || self.pending.batch().is_none(),
+            _ => false,
+        }
     }
 
-    /// A withdrawal is the same wish each time it is asked for, so its failure must not last for ever.
-    fn may_begin_again(&self) -> bool {
-        matches!(self.stage, Stage::Failed(Failure::Unavailable(_)))
-            && self.touched.elapsed() > FAILURE_STANDS
+    /// Its shares, unless they have been refused.
+    fn batch(&self) -> Option<&Arc<Batch>> {
+        self.pending.batch().filter(|_| !matches!(self.stage, Stage::Failed(Failure::Refused(_))))
     }
 }
 
@@ -118,23 +134,30 @@ pub(super) struct PendingChanges {
 
 pub(super) struct Intake {
     term: Arc<Term>,
+    /// A pending change whose hospital has not asked about it for this long is abandoned, and is neither merged nor
+    /// signed. Until then its upload can be resumed. Nothing that the proposer says counts towards that.
+    abandon_after: Duration,
     pending_changes: watch::Sender<PendingChanges>,
 }
 
 impl Intake {
-    pub(super) async fn open(term: Arc<Term>) -> Result<Self, StoreError> {
+    pub(super) async fn open(term: Arc<Term>, abandon_after: Duration) -> Result<Self, StoreError> {
         let cells = term.catalog().list(PREFIX).await?;
         // The key holds the pending change's digest, so damage cannot turn one batch into another.
         let sound = |(key, bytes): &(String, Vec<u8>)| {
             decode(bytes).filter(|(it, _): &(PendingChange, u64)| *key == key_of(&it.digest()))
         };
         let passed =
-            |(pending, time_s): (PendingChange, u64)| (pending.digest(), Waiting::resume(pending, time_s));
+            |(pending, time_s): (PendingChange, u64)| (pending.digest(), Waiting::resume(pending, time_s, abandon_after));
         let pending_changes = PendingChanges {
             waiting: cells.iter().filter_map(sound).map(passed).collect(),
             ..PendingChanges::default()
         };
-        Ok(Self { term, pending_changes: watch::Sender::new(pending_changes) })
+        Ok(Self { term, abandon_after, pending_changes: watch::Sender::new(pending_changes) })
+    }
+
+    fn is_abandoned(&self, waiting: &Waiting) -> bool {
+        waiting.touched.elapsed() > self.abandon_after
     }
 
     /// Tells of each new wish, stage and departure.
@@ -146,11 +169,12 @@ impl Intake {
     pub(super) fn enter(&self, pending: PendingChange, stage: Stage) -> Result<Stage, Failure> {
         let (digest, hospital) = (pending.digest(), pending.name().hospital);
         self.pending_changes.send_if_modified(|pending_changes| {
-            let theirs =
-                pending_changes.waiting.values().filter(|other| other.pending.name().hospital == hospital);
+            let batches = pending_changes.waiting.values().filter_map(|other| other.pending.batch());
+            let theirs = batches.filter(|batch| batch.name.hospital == hospital);
             let is_new = match pending_changes.waiting.get(&digest) {
-                Some(known) => known.may_begin_again(),
-                None => theirs.count() < PENDING_CHANGES_PER_HOSPITAL,
+                Some(known) if known.has_failed_for_now() => known.touched.elapsed() > FAILURE_STANDS.min(self.abandon_after),
+                Some(known) => self.is_abandoned(known) || (known.stage == Stage::Arriving && stage != Stage::Arriving),
+                None => pending.batch().is_none() || theirs.count() < BATCHES_PER_HOSPITAL,
             };
             if is_new {
                 pending_changes.waiting.insert(digest, Waiting::new(pending, stage));
@@ -166,7 +190,7 @@ impl Intake {
             .borrow()
             .waiting
             .get(digest)
-            .filter(|waiting| !waiting.is_abandoned())
+            .filter(|waiting| !self.is_abandoned(waiting))
             .map(|waiting| (waiting.pending.clone(), waiting.stage.clone()))
     }
 
@@ -175,7 +199,7 @@ impl Intake {
         self.pending_changes.send_if_modified(|pending_changes| {
             let waiting = pending_changes.waiting.get_mut(digest);
             if let Some(waiting) =
-                waiting.filter(|it| !matches!(it.stage, Stage::Failed(Failure::Unavailable(_))))
+                waiting.filter(|it| !it.has_failed_for_now() && !self.is_abandoned(it))
             {
                 waiting.touched = Instant::now();
             }
@@ -194,9 +218,27 @@ impl Intake {
 
     /// Remembers durably that a batch has passed its check, so that a merge survives a restart.
     pub(super) async fn pass(&self, pending: &PendingChange) -> Result<(), StoreError> {
+        self.record(pending).await?;
+        self.advance(&pending.digest(), |stage| *stage == Stage::Arrived, Stage::Passed);
+        Ok(())
+    }
+
+    /// Tells the catalog now and then that a hospital still asks for what has passed, so that a successor goes on with it.
+    pub(super) async fn renew(&self, pending: &PendingChange) -> Result<(), StoreError> {
+        let is_due = self.pending_changes.borrow().waiting.get(&pending.digest()).is_some_and(|it| {
+            matches!(it.stage, Stage::Passed | Stage::Admitted(_))
+                && it.recorded.is_none_or(|at| at.elapsed() > self.abandon_after / 10)
+        });
+        if is_due { self.record(pending).await } else { Ok(()) }
+    }
+
+    async fn record(&self, pending: &PendingChange) -> Result<(), StoreError> {
         let digest = pending.digest();
         self.term.write(&[(&key_of(&digest), Some(&encode(&(pending, now_s()))))]).await?;
-        self.advance(&digest, |stage| *stage == Stage::Arrived, Stage::Passed);
+        self.pending_changes.send_if_modified(|pending_changes| {
+            pending_changes.waiting.entry(digest).and_modify(|it| it.recorded = Some(Instant::now()));
+            false
+        });
         Ok(())
     }
 
@@ -219,7 +261,7 @@ impl Intake {
             for waiting in
                 pending_changes.waiting.values_mut().filter(|it| !matches!(it.stage, Stage::Failed(_)))
             {
-                if matches!(&waiting.pending, PendingChange::Add(batch) if batch.folder() == folder) {
+                if waiting.pending.batch().is_some_and(|batch| batch.folder() == folder) {
                     waiting.stage = Stage::Arriving;
                 }
             }
@@ -241,7 +283,7 @@ impl Intake {
             pending_changes
                 .waiting
                 .get(digest)
-                .is_some_and(|it| it.stage != Stage::Arriving && !it.is_abandoned())
+                .is_some_and(|it| it.stage != Stage::Arriving && !self.is_abandoned(it))
         };
         timeout(POLL, self.subscribe().wait_for(arrived)).await.ok().map(drop)
     }
@@ -280,29 +322,37 @@ impl Intake {
     /// The raw shares of the batches that may yet be merged.
     pub(super) fn datasets(&self) -> Vec<Dataset> {
         let pending_changes = self.pending_changes.borrow();
-        let datasets =
-            pending_changes.waiting.values().filter_map(|waiting| match (&waiting.pending, &waiting.stage) {
-                (PendingChange::Withdraw(_), _) | (_, Stage::Failed(Failure::Refused(_))) => None,
-                (PendingChange::Add(batch), _) => Some(batch.manifest.datasets.clone()),
-            });
-        datasets.flatten().collect()
+        let batches = pending_changes.waiting.values().filter_map(Waiting::batch);
+        batches.flat_map(|batch| batch.manifest.datasets.clone()).collect()
+    }
+
+    /// Whether any of those lie in `folder`.
+    pub(super) fn lists(&self, folder: Folder) -> bool {
+        let pending_changes = self.pending_changes.borrow();
+        let mut batches = pending_changes.waiting.values().filter_map(Waiting::batch);
+        batches.any(|batch| batch.manifest.datasets.iter().any(|dataset| dataset.folder == folder))
+    }
+
+    /// The batches that their hospitals want withdrawn.
+    pub(super) fn withdrawals(&self) -> BTreeSet<BatchName> {
+        let pending_changes = self.pending_changes.borrow();
+        let waiting = pending_changes.waiting.values().filter(|it| !self.is_abandoned(it));
+        waiting.filter(|it| it.pending.batch().is_none()).map(|it| it.pending.name().clone()).collect()
     }
 
     /// Drops the pending changes that are settled, or abandoned.
     pub(super) async fn forget(&self, is_settled: impl Fn(&PendingChange) -> bool) -> Result<(), StoreError> {
-        let all: Vec<_> = self
-            .pending_changes
-            .borrow()
-            .waiting
-            .values()
-            .map(|it| (it.pending.clone(), it.is_abandoned()))
-            .collect();
-        for (pending, is_abandoned) in all {
-            if is_settled(&pending) || is_abandoned {
-                let digest = pending.digest();
+        let all: Vec<_> =
+            self.pending_changes.borrow().waiting.iter().map(|(digest, it)| (*digest, it.pending.clone())).collect();
+        for (digest, pending) in all {
+            let is_settled = is_settled(&pending);
+            if is_settled || self.look_up(&digest).is_none() {
                 self.term.write(&[(&key_of(&digest), None)]).await?;
-                self.pending_changes
-                    .send_if_modified(|pending_changes| pending_changes.waiting.remove(&digest).is_some());
+                // Its hospital may have come back meanwhile.
+                self.pending_changes.send_if_modified(|PendingChanges { waiting, .. }| {
+                    let is_over = waiting.get(&digest).is_some_and(|it| is_settled || self.is_abandoned(it));
+                    is_over && waiting.remove(&digest).is_some()
+                });
             }
         }
         Ok(())
@@ -317,6 +367,42 @@ fn key_of(digest: &Digest) -> String {
 mod tests {
     use super::*;
 
+    const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
+
+    async fn term_in(folder: &tempfile::TempDir) -> Arc<Term> {
+        let catalog = trefoil_store::catalog::open(folder.path().to_str().unwrap()).await.unwrap();
+        Arc::new(Term::win(catalog, "a", POLL).await)
+    }
+
+    fn withdrawal(name: impl ToString) -> PendingChange {
+        PendingChange::Withdraw(BatchName { hospital: 1, name: name.to_string() })
+    }
+
+    #[tokio::test]
+    async fn a_withdrawal_that_was_abandoned_before_a_restart_begins_again_and_is_recorded() {
+        let (folder, pending) = (tempfile::tempdir().unwrap(), withdrawal("night"));
+        let (term, long_ago) = (term_in(&folder).await, now_s() - 2 * ABANDONED_AFTER.as_secs());
+        term.write(&[(&key_of(&pending.digest()), Some(&encode(&(&pending, long_ago))))]).await.unwrap();
+        let intake = Intake::open(term.clone(), ABANDONED_AFTER).await.unwrap();
+        assert!(intake.enter(pending.clone(), Stage::Passed) == Ok(Stage::Passed));
+        intake.renew(&pending).await.unwrap();
+        assert!(Intake::open(term, ABANDONED_AFTER).await.unwrap().not_passed(vec![pending.digest()]).is_empty());
+    }
+
+    #[tokio::test]
+    async fn no_failure_of_a_withdrawal_lasts_and_any_number_may_wait() {
+        let (folder, pending) = (tempfile::tempdir().unwrap(), withdrawal("night"));
+        let intake = Intake::open(term_in(&folder).await, ABANDONED_AFTER).await.unwrap();
+        tokio::time::pause();
+        intake.enter(pending.clone(), Stage::Passed).unwrap();
+        intake.fail(&pending.digest(), Failure::Tampered("a signature".into()));
+        for is_over in [false, true] {
+            tokio::time::advance(FAILURE_STANDS * 3 / 4).await;
+            assert_eq!(intake.enter(pending.clone(), Stage::Passed) == Ok(Stage::Passed), is_over);
+        }
+        (0..=BATCHES_PER_HOSPITAL).for_each(|name| _ = intake.enter(withdrawal(name), Stage::Passed).unwrap());
+    }
+
     #[tokio::test]
     async fn what_its_hospital_has_abandoned_is_not_merged_even_after_a_restart() {
         let folder = tempfile::tempdir().unwrap();
@@ -327,12 +413,12 @@ mod tests {
         for (age_s, is_passed) in [(2 * ABANDONED_AFTER.as_secs(), false), (0, true)] {
             term.write(&[(&key_of(&digest), Some(&encode(&(&pending, now_s() - age_s))))]).await.unwrap();
             assert_eq!(
-                Intake::open(term.clone()).await.unwrap().not_passed(vec![digest]).is_empty(),
+                Intake::open(term.clone(), ABANDONED_AFTER).await.unwrap().not_passed(vec![digest]).is_empty(),
                 is_passed
             );
         }
 
-        let intake = Intake::open(term).await.unwrap();
+        let intake = Intake::open(term, ABANDONED_AFTER).await.unwrap();
         tokio::time::pause();
         tokio::time::advance(ABANDONED_AFTER + POLL).await;
         assert_eq!(intake.not_passed(vec![digest]), [digest]);

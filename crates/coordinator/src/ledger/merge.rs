@@ -37,9 +37,15 @@ impl MergeCommand {
         Digest::of("trefoil merge", self)
     }
 
+    /// Whether it is for an entry that only takes the number after `parent`.
+    pub(super) fn is_empty(&self, parent: &Manifest) -> bool {
+        let is_plain = !self.anew && !self.packs && parent.sizes.packing != Packing::Due;
+        is_plain && self.pending_changes.is_empty() && self.schema == parent.schema
+    }
+
     pub(super) fn folder(&self) -> Folder {
         // From the label, so that orders have folders of their own. A cheating proposer could search for two
-        // that collide in 64 bits, which is why `signed_folders` goes by folder and not by label.
+        // that collide in 64 bits, which is why custody goes by folder and not by label.
         let nonce = u64::from_le_bytes(*self.label().0.first_chunk().expect("a digest is long enough"));
         Folder::Timelines { snapshot: self.parent.number.saturating_add(1), nonce }
     }
@@ -58,6 +64,8 @@ pub(super) struct Draft {
     /// The table groups that have a new timeline.
     table_groups: Vec<usize>,
     own: OwnCommitments,
+    /// Whether it was made without the timelines, which it lists as they were. They may be lost.
+    changes_no_row: bool,
 }
 
 impl Draft {
@@ -120,6 +128,7 @@ impl Ledger {
         order: MergeCommand,
         round: u64,
     ) -> Result<Option<OwnCommitments>, Failure> {
+        self.custodian.unclaimed.lock().remove(&order.folder());
         let draft = self.merges.poll(order.label(), round, self.clone().merge(order, round)).await?;
         Ok(draft.map(|draft| draft.own.clone()))
     }
@@ -128,15 +137,19 @@ impl Ledger {
         // A party that is being rebuilt would not sign, however well the merge went.
         while self.await_restored().await.is_err() {}
         let parent = self.pin(order.parent.number).await?;
-        let change = self.change_for(&order, &parent)?;
-        let schema = self.schema_for(&order, &parent).await?;
-        let raw: Vec<_> =
-            change.added.iter().flat_map(|batch| batch.manifest.datasets.iter().cloned()).collect();
-        if !self.restore(&raw).await? {
-            return Err(Failure::Unavailable("some shares of a new batch are lost".into()));
+        let (change, changes_no_row) = self.change_for(&order, &parent)?;
+        if changes_no_row {
+            let (schema, manifest) = (self.schema_of(&parent.manifest).await?, parent.manifest.clone());
+            let snapshot = Snapshot { parent: order.parent, time_s: order.time_s, change, manifest };
+            return Ok(Arc::new(Draft { snapshot, schema, table_groups: vec![], own: vec![], changes_no_row }));
         }
+        let schema = self.schema_for(&order, &parent).await?;
         let (sources, target) = (self.sources(&parent, &change, &schema, order.anew).await?, schema.clone());
         let datasets = sources.datasets();
+        if !self.restore(&datasets).await? {
+            return Err(Failure::Unavailable("some shares that the merge reads are lost".into()));
+        }
+        drop(self.claim(order.folder()).await?);
         let packs = order.packs && self.has_room_for_blocks(order.parent.number, round).await?;
         let merge =
             blocking(move || if packs { sources.pack() } else { sources.merge_into(&target) }).await?;
@@ -158,7 +171,7 @@ impl Ledger {
         };
         let manifest = Manifest::new(schema.id, merge.sizes, timelines);
         let snapshot = Snapshot { parent: order.parent, time_s: order.time_s, change, manifest };
-        Ok(Arc::new(Draft { snapshot, schema, table_groups, own }))
+        Ok(Arc::new(Draft { snapshot, schema, table_groups, own, changes_no_row }))
     }
 
     /// The schema that an order names, if this party has arrived at the same from its own log and network file.
@@ -176,10 +189,11 @@ impl Ledger {
         targets.find(order.schema).cloned().ok_or_else(|| Failure::Unavailable(why()))
     }
 
-    /// What an order asks for, if hospitals have asked this party for the same and it is still to do.
-    fn change_for(&self, order: &MergeCommand, parent: &Pinned) -> Result<Change, Failure> {
+    /// What an order asks for, if hospitals have asked this party for the same and it is still to do; and
+    /// whether that leaves the timelines as they are.
+    fn change_for(&self, order: &MergeCommand, parent: &Pinned) -> Result<(Change, bool), Failure> {
         let stale = |why: &str| Err(Failure::Unavailable(format!("a merge was proposed {why}")));
-        let (mut change, mut names) = (Change::default(), BTreeSet::new());
+        let (mut change, mut names, mut resent) = (Change::default(), BTreeSet::new(), 0);
         let pending_changes: Vec<_> =
             order.pending_changes.iter().map(|digest| self.intake.look_up(digest)).collect();
         let history = self.log.history();
@@ -195,17 +209,22 @@ impl Ledger {
             }
             match pending {
                 PendingChange::Add(batch) => change.added.push(Batch::clone(&batch)),
+                PendingChange::Resend { batch, .. } => {
+                    change.added.push(Batch::clone(&batch));
+                    resent += 1;
+                }
                 PendingChange::Withdraw(name) => change.withdrawn.push(name),
             }
         }
-        let changes_nothing = names.is_empty() && !order.anew && order.schema == parent.manifest.schema;
-        // If packing is due, any snapshot is a change: it either packs, or ends the declaration.
+        let keeps_rows = names.len() == resent && !order.anew && order.schema == parent.manifest.schema;
         let is_due = parent.manifest.sizes.packing == Packing::Due;
-        match (order.packs, changes_nothing) {
-            (true, false) => stale("that would pack the timelines and change them too"),
-            (_, true) if !is_due => stale("that changes nothing"),
-            _ => Ok(change),
+        if order.packs && !(keeps_rows && names.is_empty() && is_due) {
+            return stale("that would pack timelines that are not due, or change them too");
         }
+        if resent > 0 && !keeps_rows {
+            return stale("that would replace lost shares and change rows too");
+        }
+        Ok((change, resent > 0 || order.is_empty(&parent.manifest)))
     }
 
     /// The rows of one batch cannot be picked out of a timeline, so a withdrawal merges the others anew.
@@ -259,12 +278,16 @@ impl Ledger {
         if !self.intake.not_passed(order.pending_changes.clone()).is_empty() {
             return Err(unavailable("a hospital has abandoned what that merge was for"));
         }
-        self.signed_folders.lock().await.insert(order.folder());
+        let raw = snapshot.change.added.iter().flat_map(|batch| &batch.manifest.datasets);
+        let drafted = draft.table_groups.iter().map(|&group| &snapshot.manifest.datasets[group]);
+        // Before the look at the shares, so that none of them can be deleted after it.
+        let folders = raw.clone().chain(drafted).map(|dataset| dataset.folder).collect();
+        self.record_signature(snapshot.position().number, folders).await?;
         self.await_restored().await?;
         self.restore_schemas().await?;
         self.parts.schemas.store(&draft.schema).await?;
-        let raw = snapshot.change.added.iter().flat_map(|batch| &batch.manifest.datasets);
-        if !self.restore(&raw.chain(&snapshot.manifest.datasets).cloned().collect::<Vec<_>>()).await? {
+        let timelines = if draft.changes_no_row { &[][..] } else { &snapshot.manifest.datasets };
+        if !self.restore(&raw.chain(timelines).cloned().collect::<Vec<_>>()).await? {
             return Err(unavailable("some shares of the proposed snapshot are lost"));
         }
         Ok(snapshot)
@@ -290,12 +313,8 @@ impl Ledger {
     /// is taken, since a signature cannot be called back.
     pub(super) async fn abandon(&self, order: &MergeCommand) -> Result<(), Failure> {
         self.parts.jobs.end_merges(|folder| folder == order.folder());
-        // Held throughout, so that nothing is signed while it is being deleted.
-        let signed = self.signed_folders.lock().await;
-        if self.merges.stop(&order.label()) && !signed.contains(&order.folder()) {
-            self.discard(order.folder()).await?;
-        }
-        Ok(())
+        self.merges.stop(&order.label());
+        Ok(self.discard(order.folder()).await?)
     }
 }
 
@@ -322,7 +341,7 @@ mod tests {
         for party in 0..3 {
             let snapshot = Snapshot { manifest: Manifest::empty(&schema), ..Snapshot::default() };
             let own = vec![vec![shares_of(party).map(|share| chunk[share])]];
-            let draft = Draft { snapshot, schema: schema.clone(), table_groups: vec![0], own };
+            let draft = Draft { snapshot, schema: schema.clone(), table_groups: vec![0], own, changes_no_row: false };
             assert_eq!(
                 draft.complete(party, vec![vec![chunk]]).unwrap().manifest.datasets[0].chunks,
                 [chunk]

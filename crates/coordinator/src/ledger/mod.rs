@@ -9,13 +9,16 @@
 //!
 //! One party, in `proposer`, says when each step is taken. It is trusted with nothing else: every
 //! party works each step out from what the hospital itself sent it. Meanwhile `repair` makes good what
-//! the disks lose, and `collect` deletes what has been replaced, unless it is `retained`. `schemas` knows how
-//! each batch and snapshot is encoded, and which schema the next snapshot may have.
+//! the disks lose, and `losses` knows what it cannot. `collect` deletes what has been replaced, unless it is `retained`,
+//! and what `custody` shows that no entry can come to list. `schemas` knows how each batch and snapshot is encoded, and which schema the next snapshot may have.
 
 pub(crate) mod check;
 mod collect;
+mod custody;
+mod empty_entry;
 pub(crate) mod hospital;
 mod intake;
+mod losses;
 pub(crate) mod merge;
 pub(crate) mod parties;
 mod pins;
@@ -45,12 +48,13 @@ use pins::Pins;
 use retained::Retained;
 use running::Running;
 pub use schemas::Schemas;
-use tokio::sync::{Mutex, Notify, Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tracing::Instrument;
+use trefoil_node::Timers;
 use trefoil_store::catalog::Term;
 use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Folder, Log, LogCopy, LogParts, Shares, StoreError};
+use trefoil_store::{Log, LogCopy, LogParts, ObjectId, Shares, StoreError};
 use trefoil_wire::{Channel, Endpoint, PARTIES, Party, PrivateKey, Role, rpc};
 
 use crate::jobs::Jobs;
@@ -75,6 +79,8 @@ pub struct Parts {
     pub signing_key: PrivateKey,
     /// Runs the checks and the merges.
     pub jobs: Jobs,
+    /// How long its slow timers run.
+    pub timers: Timers,
 }
 
 /// One party's data, for one run of its coordinator.
@@ -89,8 +95,12 @@ pub struct Ledger {
     checks: Running<check::BitShares>,
     verdicts: Running<()>,
     merges: Running<Arc<merge::Draft>>,
-    /// The timelines that this run may have signed for. It outlasts `merges`, which the proposer can reset.
-    signed_folders: Mutex<BTreeSet<Folder>>,
+    custodian: custody::Custodian,
+    empty_entries: empty_entry::EmptyEntries,
+    /// The reading of the newest timelines, before the ones that they replace are deleted.
+    inspections: Running<()>,
+    /// The objects of which neither holder had a sound copy when this party last looked.
+    lost: parking_lot::Mutex<BTreeSet<ObjectId>>,
     /// Whether the log has been compared with both peers' since the start.
     caught_up: watch::Sender<bool>,
     /// Why the parties' logs do not agree, for as long as they do not.
@@ -120,11 +130,14 @@ impl Ledger {
             log: Log::open(LogParts { term, copy: LogCopy::open(store)?, party, key, keys }).await?,
             pins: Pins::default(),
             retained: Retained::open(&parts.term).await?,
-            intake: Intake::open(parts.term.clone()).await?,
+            intake: Intake::open(parts.term.clone(), seconds(parts.timers.abandon_s)).await?,
             checks: Running::default(),
             verdicts: Running::default(),
             merges: Running::default(),
-            signed_folders: Mutex::default(),
+            custodian: custody::Custodian::open(parts.term.clone(), store, &parts.shares.folders().await?).await?,
+            empty_entries: Default::default(),
+            inspections: Running::default(),
+            lost: Default::default(),
             caught_up: watch::Sender::new(false),
             conflict: watch::Sender::new(None),
             restored: watch::Sender::new(false),
@@ -140,11 +153,14 @@ impl Ledger {
 
     /// Does the work that nobody asks for, until it is dropped.
     pub async fn run(self: &Arc<Self>) -> Infallible {
+        #[cfg(test)]
+        tests::cluster::LEDGERS.lock().push(Arc::downgrade(self));
         self.catch_up().await;
         tokio::select! {
             never = self.keep_level_and_collect() => never,
             never = self.keep_log_copied() => never,
             never = self.restore_and_scrub() => never,
+            never = self.keep_seeking_losses() => never,
             never = self.watch_writes() => never,
             never = self.keep_schemas() => never,
             never = self.admit_pending_changes(), if self.party == PROPOSER => never,
@@ -220,6 +236,10 @@ impl Ledger {
 async fn await_flag(flag: &watch::Sender<bool>, otherwise: &str) -> Result<(), Failure> {
     let raised = tokio::time::timeout(START_TIMEOUT, flag.subscribe().wait_for(|&up| up)).await.is_ok();
     if raised { Ok(()) } else { Err(Failure::Unavailable(otherwise.into())) }
+}
+
+fn seconds(timer_s: u32) -> Duration {
+    Duration::from_secs(timer_s.into())
 }
 
 /// Runs work that keeps a processor busy away from the threads that serve the network.

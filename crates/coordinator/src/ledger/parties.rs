@@ -58,6 +58,12 @@ pub(crate) enum Request {
     SchemaRecord(SchemaId),
     /// From the proposer: which version of the schema does this party's network file ask for next?
     WantedSchema,
+    /// The number of the newest snapshot, once its timelines have been read here and found sound.
+    NewestHeld,
+    /// The batches of which this party and their other holder have lost a share.
+    LostBatches,
+    /// To the proposer: shares wait here for an entry with this number, so one that changes nothing will do.
+    EmptyEntry(u64),
 }
 
 /// The encoding of whatever the request's handler returns.
@@ -95,6 +101,12 @@ impl Ledger {
                 Request::TestQuery(command) => reply(self.run_test_query(command).await),
                 Request::SchemaRecord(id) => reply(self.parts.schemas.record(id).await),
                 Request::Remerge(snapshot) => reply(self.clone().remerge(snapshot).await),
+                Request::NewestHeld => reply(self.poll_newest_held().await),
+                Request::LostBatches => reply(Ok(self.lost_batches())),
+                Request::EmptyEntry(number) => {
+                    self.note_empty_entry_wanted(number);
+                    reply(Ok(()))
+                }
                 _ if asker != PROPOSER => Err(Failure::Refused("only the proposer may ask for that".into())),
                 Request::Leases(pending) => reply(Ok(self.intake.await_arrival(&pending).await)),
                 Request::Judge { order, round } => reply(self.poll_verdict(order, round).await),

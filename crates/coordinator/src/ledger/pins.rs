@@ -54,6 +54,10 @@ impl Ledger {
         let position = history.position(number);
         let position =
             position.ok_or_else(|| Failure::Unavailable(format!("there is no snapshot {number}")))?;
+        if let Some(batch) = history.withdrawn_from(number) {
+            // Or another party could put off its erasure, by asking for work on it.
+            return Err(Failure::Unavailable(format!("snapshot {number} has {batch}, which was withdrawn")));
+        }
         Ok(self.pin_in(&history, position))
     }
 

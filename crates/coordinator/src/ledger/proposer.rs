@@ -1,7 +1,7 @@
 //! The party that says when: it has each batch checked, gathers those that come close together into
 //! one merge, and leads the commit.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -19,7 +19,7 @@ use super::check::CheckCommand;
 use super::intake::{PendingChange, PendingChanges, Stage};
 use super::merge::{AllCommitments, MergeCommand, OwnCommitments};
 use super::parties::Request;
-use super::{Ledger, POLL, Pinned};
+use super::{Ledger, POLL, Pinned, seconds};
 
 /// The merge under way, kept so that a successor can carry it on.
 const ORDER_KEY: &str = "merge/order";
@@ -36,10 +36,21 @@ const LONGEST_LULL: Duration = Duration::from_secs(10);
 const SILENCE: Duration = Duration::from_secs(5);
 /// Keeps a log entry well under etcd's limit on a value.
 const PENDING_CHANGES_PER_MERGE: usize = 128;
+/// A withdrawal takes only a name there, and those of lost batches have to go together.
+const WITHDRAWALS_PER_MERGE: usize = 1024;
 /// How often a check or a merge is tried before its hospitals are told to come back later.
 const TRIES: u32 = 4;
 /// After a change of the schema has been given up, the next try waits this long, and lets uploads go first.
 const SCHEMA_RETRY_PAUSE: Duration = Duration::from_secs(10);
+
+/// How the tries at one order have ended, if not in failure.
+enum Ending {
+    Committed,
+    /// Something else has to come first.
+    Postponed,
+    /// Only a new merge will do, for this reason. That counts as a try.
+    Spoiled(Failure),
+}
 
 impl Ledger {
     /// Has each wish that arrives checked at all three parties, many at once.
@@ -65,7 +76,7 @@ impl Ledger {
         let order = CheckCommand { pending: pending.digest(), nonce: random_number() };
         let admitted = self.persevere("a batch's check", || async {
             self.poll_all::<()>(&Request::Leases(order.pending)).await?;
-            if let PendingChange::Add(_) = pending {
+            if pending.batch().is_some() {
                 self.poll_all::<()>(&Request::Judge { order, round: random_number() }).await?;
             }
             Ok(())
@@ -83,37 +94,35 @@ impl Ledger {
     /// Makes one snapshot after another, for as long as hospitals or the network file ask for any.
     pub(super) async fn propose_snapshots(self: &Arc<Self>) -> Infallible {
         let (mut interrupted, mut schema_failed_at) = (self.interrupted_order().await, None);
-        let mut packing_failed_on = None;
+        let (mut packing_failed_on, mut spoiled) = (None, 0);
         loop {
             let order = match interrupted.take().or_else(|| self.packing_order(packing_failed_on)) {
                 Some(order) => order,
                 None => self.next_order(schema_failed_at).await,
             };
-            let began = Instant::now();
-            let attempt = || async {
-                match self.commit(&order).await {
-                    Err(Failure::Unavailable(_)) if self.remerges.is_wanted() && !order.anew => Ok(false),
-                    Err(Failure::Unavailable(_)) if self.readmit_forgotten(&order).await => Ok(false),
-                    Err(Failure::Unavailable(_)) if self.is_draft_lost(&order).await => Ok(false),
-                    ending => ending.map(|()| true),
-                }
-            };
-            match self.persevere("a merge", attempt).await {
-                Ok(false) => self.call_off(order).await,
-                Ok(true) => {
-                    count(&EVENTS.merges, "made");
-                    self.remerges.note_ending(&order, Ok(()));
-                    let (snapshot, pending_changes) =
-                        (self.log.history().head().number, order.pending_changes.len());
-                    tracing::info!(
-                        snapshot,
-                        pending_changes,
-                        seconds = began.elapsed().as_secs_f32(),
-                        "made a snapshot"
-                    );
+            let (began, is_empty) = (Instant::now(), order.is_empty(&self.newest_known().manifest));
+            let ending = self.persevere("a merge", || self.try_order(&order, is_empty)).await;
+            match ending {
+                Ok(Ending::Committed) if is_empty => {
+                    self.empty_entries.note_made(seconds(self.parts.timers.grace_s));
+                    tracing::info!(snapshot = order.parent.number + 1, "made an empty entry, to free shares");
                     tokio::spawn(self.clone().tell_followers());
                 }
-                Err(failure) => {
+                Ok(Ending::Committed) => {
+                    spoiled = 0;
+                    self.announce(&order, began);
+                }
+                Ok(Ending::Postponed) => self.call_off(order).await,
+                Ok(Ending::Spoiled(_)) if spoiled + 1 < TRIES => {
+                    spoiled += 1;
+                    self.call_off(order).await;
+                }
+                Err(failure) if is_empty => {
+                    self.give_up(order, failure).await;
+                    self.empty_entries.note_failed();
+                }
+                Ok(Ending::Spoiled(failure)) | Err(failure) => {
+                    spoiled = 0;
                     self.remerges.note_ending(&order, Err(failure.clone()));
                     if order.packs {
                         packing_failed_on = Some(order.parent);
@@ -125,6 +134,34 @@ impl Ledger {
                 }
             }
         }
+    }
+
+    /// One try, and after a failure a look at whether the same order is worth another.
+    async fn try_order(self: &Arc<Self>, order: &MergeCommand, is_empty: bool) -> Result<Ending, Failure> {
+        let failure = match self.commit(order).await {
+            Err(failure @ Failure::Unavailable(_)) if !is_empty => failure,
+            ending => return ending.map(|()| Ending::Committed),
+        };
+        let pending_changes = order.pending_changes.iter().filter_map(|digest| self.intake.look_up(digest));
+        let pending_changes: Vec<_> = pending_changes.map(|(pending, _)| pending).collect();
+        if (self.remerges.is_wanted() && !order.anew)
+            || self.readmit_forgotten(order).await
+            || self.are_withdrawals_blocked(pending_changes.iter()).await
+        {
+            Ok(Ending::Postponed)
+        } else if self.empty_entries.is_wanted(order.parent.number + 1) {
+            Ok(Ending::Spoiled(failure))
+        } else {
+            self.lost_draft(order).await.map(Ending::Spoiled).ok_or(failure)
+        }
+    }
+
+    fn announce(self: &Arc<Self>, order: &MergeCommand, began: Instant) {
+        count(&EVENTS.merges, "made");
+        self.remerges.note_ending(order, Ok(()));
+        let (snapshot, pending_changes) = (self.log.history().head().number, order.pending_changes.len());
+        tracing::info!(snapshot, pending_changes, seconds = began.elapsed().as_secs_f32(), "made a snapshot");
+        tokio::spawn(self.clone().tell_followers());
     }
 
     /// Only a hint, in the order of the chain: the followers also ask every second.
@@ -159,10 +196,10 @@ impl Ledger {
     /// Waits for the next merge to be due. A change of the schema gets a merge of its own, so that no upload fails
     /// with it.
     async fn next_order(self: &Arc<Self>, schema_failed_at: Option<Instant>) -> MergeCommand {
-        let (parent, targets) = loop {
+        let (parent, stored_schema, targets) = loop {
             let Pinned { position, manifest, .. } = self.newest_known();
             match self.targets_after(&manifest).await {
-                Ok(targets) => break (position, targets),
+                Ok(targets) => break (position, manifest.schema, targets),
                 Err(failure) => tracing::error!(%failure, "nothing can be merged"),
             }
             sleep(POLL).await;
@@ -177,9 +214,14 @@ impl Ledger {
         };
         let (pending_changes, schema, anew) = tokio::select! {
             biased;
+            () = self.empty_entries.await_due(parent.number + 1) => (Vec::new(), stored_schema, false),
             () = self.remerges.await_request() => (Vec::new(), targets.unchanged.id, true),
             schema = self.await_agreement_on(next_version, schema_failed_at) => (Vec::new(), schema, false),
-            pending_changes = gathered => (pending_changes, targets.unchanged.id, false),
+            pending_changes = gathered => {
+                let is_resent = |it| matches!(self.intake.look_up(it), Some((PendingChange::Resend { .. }, _)));
+                let schema = if pending_changes.iter().any(is_resent) { stored_schema } else { targets.unchanged.id };
+                (pending_changes, schema, false)
+            }
         };
         MergeCommand {
             parent,
@@ -200,8 +242,10 @@ impl Ledger {
     ) -> SchemaId {
         let Some(next) = next else { return std::future::pending().await };
         loop {
-            let is_due =
-                failed_at.is_none_or(|at| at.elapsed() > SCHEMA_RETRY_PAUSE && self.backlog().0 == 0);
+            // Only what is ready to be merged goes first, and only for as long as gathering it can take.
+            let is_ready = !admitted(&self.intake.subscribe().borrow()).is_empty();
+            let pause = SCHEMA_RETRY_PAUSE + if is_ready { LONGEST_GATHERING } else { Duration::ZERO };
+            let is_due = failed_at.is_none_or(|at| at.elapsed() > pause);
             if is_due {
                 let asking = self.peers().map(|peer| self.ask(peer, &Request::WantedSchema));
                 if join_all(asking).await.iter().all(|wanted| *wanted == Ok(Some(next))) {
@@ -215,7 +259,7 @@ impl Ledger {
     }
 
     /// Waits until there is something to merge, and nothing more is about to come.
-    async fn gather(&self) -> Vec<Digest> {
+    async fn gather(self: &Arc<Self>) -> Vec<Digest> {
         let stored_rows = self.newest_known().manifest.rows();
         let lull = LULL_PER_ROW.mul_f64(stored_rows as f64).min(LONGEST_LULL);
         let mut pending_changes = self.intake.subscribe();
@@ -224,11 +268,13 @@ impl Ledger {
                 let pending_changes = pending_changes.borrow_and_update();
                 (admitted(&pending_changes), is_more_to_come(&pending_changes))
             };
+            let admitted = self.mergeable(admitted).await;
             let ready_rows: usize = admitted.iter().map(|(.., pending)| pending.rows()).sum();
             let longest_wait = GATHERING_PER_ROW.mul_f64(ready_rows as f64).max(LONGEST_GATHERING);
             let mut by_name = BTreeMap::new();
             for (since, digest, pending) in admitted {
-                if by_name.len() < PENDING_CHANGES_PER_MERGE && !pending.is_settled_in(&self.log.history()) {
+                let most = if pending.batch().is_some() { PENDING_CHANGES_PER_MERGE } else { WITHDRAWALS_PER_MERGE };
+                if by_name.len() < most {
                     by_name.entry(pending.name().clone()).or_insert((since, digest));
                 }
             }
@@ -240,6 +286,28 @@ impl Ledger {
             }
             let _ = timeout(lull_left.unwrap_or(POLL).min(POLL), pending_changes.changed()).await;
         }
+    }
+
+    /// Those of the admitted changes that can go into the next entry. The others stay pending.
+    async fn mergeable(
+        self: &Arc<Self>,
+        mut admitted: Vec<(Instant, Digest, PendingChange)>,
+    ) -> Vec<(Instant, Digest, PendingChange)> {
+        admitted.retain(|(.., pending)| !pending.is_settled_in(&self.log.history()));
+        let is_resent = |(.., pending): &(_, _, PendingChange)| matches!(pending, PendingChange::Resend { .. });
+        if admitted.iter().any(is_resent) {
+            // Their entry reads no timeline, so it can be made whatever else is lost.
+            admitted.retain(is_resent);
+        } else if self.are_withdrawals_blocked(admitted.iter().map(|(.., pending)| pending)).await {
+            admitted.retain(|(.., pending)| pending.batch().is_some());
+        }
+        admitted
+    }
+
+    /// Whether there are withdrawals among these, and their merge would have to read a batch that is lost.
+    async fn are_withdrawals_blocked(self: &Arc<Self>, changes: impl Iterator<Item = &PendingChange>) -> bool {
+        let withdrawn: BTreeSet<_> = changes.filter(|it| it.batch().is_none()).map(|it| it.name().clone()).collect();
+        !withdrawn.is_empty() && !self.batches_lost_anywhere().await.is_subset(&withdrawn)
     }
 
     /// One try at the merge and at both phases of the commit.
@@ -276,12 +344,13 @@ impl Ledger {
         !forgotten.is_empty()
     }
 
-    /// Whether some party has lost its new timeline before the signing, so that only a new merge will do.
-    async fn is_draft_lost(self: &Arc<Self>, order: &MergeCommand) -> bool {
+    /// Says which party, if any, has lost its new timeline before the signing, so that only a new merge will do.
+    async fn lost_draft(self: &Arc<Self>, order: &MergeCommand) -> Option<Failure> {
         let request = Request::HasLost(order.clone());
         let replies = join_all((0..PARTIES).map(|party| self.ask::<bool>(party, &request))).await;
-        let loser = replies.iter().position(|reply| *reply == Ok(true));
-        loser.inspect(|party| tracing::warn!(party, "a new timeline is lost, and is made again")).is_some()
+        let party = replies.iter().position(|reply| *reply == Ok(true))?;
+        tracing::warn!(party, "a new timeline is lost");
+        Some(Failure::Unavailable("its store lacks what its workers have just merged".into()).at(party))
     }
 
     async fn give_up(self: &Arc<Self>, order: MergeCommand, failure: Failure) {
@@ -297,6 +366,7 @@ impl Ledger {
     }
 
     async fn call_off(self: &Arc<Self>, order: MergeCommand) {
+        self.empty_entries.allow_at_once();
         let request = Request::Abandon(order);
         join_all((0..PARTIES).map(|party| self.ask::<()>(party, &request))).await;
         if let Err(error) = self.parts.term.write(&[(ORDER_KEY, None)]).await {

@@ -58,6 +58,9 @@ impl Remerges {
                     Err(failure) => state.failed = Some((Instant::now(), failure)),
                 }
             });
+        } else if ending.is_ok() && !order.pending_changes.is_empty() {
+            // It may have replaced the lost batch that the last try failed on.
+            self.0.send_modify(|state| state.failed = None);
         }
     }
 }

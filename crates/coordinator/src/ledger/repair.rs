@@ -1,6 +1,6 @@
 //! Making good a lost or damaged object from its other holder, against the signed commitment.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -8,20 +8,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 use trefoil_node::monitor::metrics::{EVENTS, count};
 use trefoil_store::upload::Failure;
-use trefoil_store::{Dataset, Object, ObjectId, StoreError, holders_of, shares_of};
+use trefoil_store::{Dataset, Digest, Folder, Object, ObjectId, StoreError, holders_of, shares_of};
 use trefoil_wire::Party;
 
 use super::parties::Request;
-use super::{Ledger, POLL, blocking};
+use super::{Ledger, POLL, blocking, seconds};
 
 /// Each is held in memory whole.
 pub(super) const OBJECTS_AT_ONCE: usize = 4;
 const PART_BYTES: usize = 64 << 20;
-const FIRST_SCRUB_AFTER: Duration = Duration::from_secs(3600);
-const SCRUB_PERIOD: Duration = Duration::from_secs(24 * 3600);
 /// Slow enough that queries do not notice; a terabyte takes four hours.
 const SCRUB_BYTES_PER_S: f64 = 70e6;
 
@@ -48,7 +46,7 @@ impl Repairing {
 }
 
 /// How a look at one object ended.
-enum Condition {
+pub(super) enum Condition {
     Sound(usize),
     Repaired,
     /// Its other holder has no good copy either.
@@ -65,9 +63,25 @@ impl Ledger {
         }
     }
 
-    async fn examine(self: &Arc<Self>, id: ObjectId) -> Result<Condition, Failure> {
+    /// Reads an object, and repairs it if need be.
+    pub(super) async fn examine(self: &Arc<Self>, id: ObjectId) -> Result<Condition, Failure> {
         let turn = self.repairing.turn(id);
         let (_turn, _room) = (turn.lock().await, self.repairing.room.acquire().await);
+        let condition = self.read_or_fetch(id).await?;
+        if !matches!(condition, Condition::Lost) {
+            self.lost.lock().remove(&id);
+            return Ok(condition);
+        }
+        if self.lost.lock().insert(id) {
+            tracing::error!(%id, "an object is damaged, and its other holder has no sound copy");
+            count(&EVENTS.damaged_objects, "lost");
+        }
+        self.intake.await_again(id.folder);
+        self.remerge_if_newest(id.folder);
+        Ok(condition)
+    }
+
+    async fn read_or_fetch(self: &Arc<Self>, id: ObjectId) -> Result<Condition, Failure> {
         match self.parts.shares.get(&id).await {
             Ok(object) => return Ok(Condition::Sound(object.bytes().len())),
             Err(StoreError::Damaged(_)) => {}
@@ -77,14 +91,10 @@ impl Ledger {
         let holder =
             holder.ok_or_else(|| Failure::Unavailable(format!("{id} is in no snapshot or batch")))?;
         let Some(object) = self.borrow(holder, id).await? else {
-            if !self.keeps(id.folder) {
+            if !self.is_needed(&id) {
                 // The reader was late, and nothing is lost.
                 return Err(Failure::Unavailable(format!("{id} has been replaced, and is deleted")));
             }
-            tracing::error!(%id, holder, "an object is damaged, and its other holder has no sound copy");
-            count(&EVENTS.damaged_objects, "lost");
-            self.intake.await_again(id.folder);
-            self.remerge_if_newest(id.folder);
             return Ok(Condition::Lost);
         };
         self.parts.shares.put(id.folder, &object).await?;
@@ -158,6 +168,34 @@ impl Ledger {
         Ok(!conditions.iter().any(|condition| matches!(condition, Condition::Lost)))
     }
 
+    /// Reads all of this party's objects of `datasets`, and repairs what it can. Returns the folders with a lost one.
+    pub(super) async fn inspect(self: Arc<Self>, datasets: Vec<Dataset>) -> Result<BTreeSet<Folder>, Failure> {
+        // A deletion that was decided before the log listed these ends first.
+        drop(self.custodian.lock().await);
+        let objects = datasets.iter().flat_map(|dataset| dataset.objects_of_party(self.party));
+        let (objects, ledger): (Vec<_>, _) = (objects.map(|(_, id)| id).collect(), &self);
+        let folder_if_lost = |id: ObjectId| async move {
+            Ok::<_, Failure>(matches!(ledger.examine(id).await?, Condition::Lost).then_some(id.folder))
+        };
+        let examined = futures::stream::iter(objects).map(folder_if_lost).buffer_unordered(OBJECTS_AT_ONCE);
+        Ok(examined.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
+    /// The number of the newest snapshot, once this party has read its timelines and still has all of them.
+    pub(super) async fn poll_newest_held(self: &Arc<Self>) -> Result<Option<u64>, Failure> {
+        let newest = self.pin_newest().await?;
+        let (timelines, lost) = (&newest.manifest.datasets, || Failure::Unavailable("a timeline is lost".into()));
+        if self.has_lost(timelines) || !self.restore(timelines).await? {
+            return Err(lost());
+        }
+        let (name, ledger, pinned) = (Digest::of("trefoil inspection", timelines), self.clone(), newest.clone());
+        let inspect = async move {
+            if ledger.inspect(pinned.manifest.datasets.clone()).await?.is_empty() { Ok(()) } else { Err(lost()) }
+        };
+        let inspected = self.inspections.poll(name, 0, inspect).await;
+        Ok(inspected.inspect_err(|_| _ = self.inspections.stop(&name))?.map(|()| newest.position.number))
+    }
+
     /// After a start, fetches what is missing. From then on reads everything now and again, and at
     /// once when damage has been found, which seldom comes alone.
     pub(super) async fn restore_and_scrub(self: &Arc<Self>) -> Infallible {
@@ -166,31 +204,54 @@ impl Ledger {
             sleep(POLL).await;
         }
         self.restored.send_replace(true);
-        let mut pause = FIRST_SCRUB_AFTER;
+        let (mut due, mut failed) = (Instant::now() + seconds(self.parts.timers.first_scrub_s), Vec::new());
         loop {
-            let _ = timeout(pause, self.damage_found.notified()).await;
-            pause = SCRUB_PERIOD;
-            while let Err(failure) = self.scrub().await {
-                tracing::warn!(%failure, "the scrub was interrupted");
-                sleep(10 * POLL).await;
+            let until = if failed.is_empty() { due } else { due.min(Instant::now() + 10 * POLL) };
+            let is_damaged = timeout_at(until, self.damage_found.notified()).await.is_ok();
+            if is_damaged || Instant::now() >= due {
+                failed = self.scrub_all().await;
+                due = Instant::now() + seconds(self.parts.timers.scrub_s);
+            } else {
+                failed = self.scrub(failed).await;
             }
         }
     }
 
-    async fn scrub(self: &Arc<Self>) -> Result<(), Failure> {
-        for dataset in self.needed_datasets() {
-            for (_, id) in dataset.objects_of_party(self.party) {
-                // Pinned object by object, so that a long scrub keeps no replaced timeline alive.
-                let _pinned = self.pin_newest().await?;
-                if !self.is_needed(&dataset) {
-                    break;
-                }
-                if let Condition::Sound(bytes) = self.examine(id).await? {
-                    sleep(Duration::from_secs_f64(bytes as f64 / SCRUB_BYTES_PER_S)).await;
+    async fn scrub_all(self: &Arc<Self>) -> Vec<ObjectId> {
+        if let Err(error) = self.custodian.mend_record().await {
+            tracing::warn!(%error, "cannot check the record of this party's signatures");
+        }
+        let datasets = self.needed_datasets();
+        let objects = datasets.iter().flat_map(|dataset| dataset.objects_of_party(self.party));
+        self.scrub(objects.map(|(_, id)| id).collect()).await
+    }
+
+    /// Returns the objects that could be neither read nor repaired, and are to be tried again.
+    async fn scrub(self: &Arc<Self>, objects: Vec<ObjectId>) -> Vec<ObjectId> {
+        let (mut failed, mut last_failure) = (Vec::new(), None);
+        for id in objects {
+            match self.scrub_object(id).await {
+                Ok(bytes) => sleep(Duration::from_secs_f64(bytes as f64 / SCRUB_BYTES_PER_S)).await,
+                Err(failure) => {
+                    failed.push(id);
+                    last_failure = Some(failure);
                 }
             }
         }
-        Ok(())
+        if let Some(failure) = last_failure {
+            tracing::warn!(objects = failed.len(), %failure, "the scrub has left objects for later");
+        }
+        failed
+    }
+
+    /// Returns how many bytes were read and found sound.
+    async fn scrub_object(self: &Arc<Self>, id: ObjectId) -> Result<usize, Failure> {
+        // Pinned object by object, so that a long scrub keeps no replaced timeline alive.
+        let _pinned = self.pin_newest().await?;
+        if !self.is_needed(&id) {
+            return Ok(0);
+        }
+        Ok(if let Condition::Sound(bytes) = self.examine(id).await? { bytes } else { 0 })
     }
 
     /// What the newest snapshot and the kept ones consist of.
@@ -199,11 +260,12 @@ impl Ledger {
         history.datasets_since(history.head().number).cloned().chain(retained).collect()
     }
 
-    fn is_needed(&self, dataset: &Dataset) -> bool {
-        if self.retained_timelines().iter().any(|retained| retained.folder == dataset.folder) {
-            return true;
-        }
-        let history = self.log.history();
-        history.datasets_in(dataset.folder, history.head().number).next().is_some()
+    /// Whether a waiting batch, a kept snapshot, or one that this party reads or can come to read, has this object.
+    pub(super) fn is_needed(&self, id: &ObjectId) -> bool {
+        let lists = |set: &Dataset| set.folder == id.folder && set.objects_of_share(id.share).any(|it| it == *id);
+        let in_use = self.oldest_in_use();
+        self.intake.datasets().iter().any(lists)
+            || self.retained_timelines().iter().any(lists)
+            || self.log.history().datasets_in(id.folder, in_use).any(lists)
     }
 }

@@ -1,6 +1,7 @@
 //! Telling hospitals that the store or the catalog is full or down, where they would otherwise wait for a merge that cannot end.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering;
 
 use trefoil_store::upload::Failure;
 use trefoil_store::{Batch, Dataset};
@@ -19,12 +20,18 @@ impl Ledger {
             |(group, raw)| 2 * least_bytes(raw) + newest.manifest.datasets.get(group).map_or(0, least_bytes);
         let needed_bytes: u64 = touched.map(with_timeline).sum();
         if needed_bytes > free_bytes {
+            self.note_lack_of_room();
             let (free, needed) = (free_bytes / MIB, needed_bytes.div_ceil(MIB));
             return Err(Failure::Unavailable(format!(
                 "its store has {free} MiB free, and the upload needs {needed}"
             )));
         }
         Ok(())
+    }
+
+    /// Has the collector free what it can, even at the price of an empty entry.
+    pub(super) fn note_lack_of_room(&self) {
+        self.custodian.lacks_room.store(true, Ordering::Relaxed);
     }
 
     /// Fails if no snapshot can be stored here at present.
@@ -45,7 +52,7 @@ impl Ledger {
             let written =
                 if longest_wait > POLL { self.parts.shares.test_writing("upload").await } else { Ok(()) };
             let refusal = written.inspect_err(|error| tracing::warn!(%error, "the store refuses writes"));
-            self.refuses_writes.send_replace(refusal.is_err());
+            self.refuses_writes.send_replace(refusal.inspect_err(|_| self.note_lack_of_room()).is_err());
             tokio::time::sleep(POLL).await;
         }
     }

@@ -132,10 +132,11 @@ impl Ledger {
             self.checks.stop_neglected();
             self.verdicts.stop_neglected();
             self.merges.stop_neglected();
-            let pass = async { collector.collect(self, self.level_with_peers().await?).await };
-            if let Err(failure) = pass.await {
-                tracing::debug!(%failure, "cannot compare logs with the other parties");
-                collector.distrust_clock();
+            self.inspections.stop_neglected();
+            let agreed = self.level_with_peers().await;
+            let agreed = agreed.inspect_err(|failure| tracing::debug!(%failure, "cannot compare logs with the other parties"));
+            if let Err(failure) = collector.collect(self, agreed.ok()).await {
+                tracing::warn!(%failure, "cannot delete the shares that are no longer needed");
             }
             if timeout(POLL, grown.changed()).await.is_ok() {
                 // Lets the others store the new entry too, which frees the old timelines.

@@ -234,6 +234,7 @@ pub fn run(command: Command) -> Result<(), Failure> {
                 signing_key,
                 quota,
                 retention: Default::default(),
+ timers: Default::default(),
             });
             configure(node, Role::Coordinator, duty)
         }

@@ -59,6 +59,7 @@ fn within(party: usize, status: &Status) -> Vec<String> {
         ));
     }
     found.extend(schema_change(party, &status.schema_change));
+    found.extend(losses(party, status));
     for (peer, probe) in status.probes.links.iter().enumerate() {
         if let Some(Err(why)) = probe {
             found.push(format!("Party {party} cannot reach party {peer}: {why}"));
@@ -84,6 +85,22 @@ fn within(party: usize, status: &Status) -> Vec<String> {
         status.store_warnings.iter().map(|why| format!("Party {party}'s store may lose data: {why}")),
     );
     found
+}
+
+fn losses(party: usize, status: &Status) -> impl Iterator<Item = String> {
+    let lost = move |what: String, remedy| {
+        format!("Party {party} and their other holder have lost shares of {what}. {remedy}")
+    };
+    let batches = status.losses.batches.iter().map(move |name| {
+        lost(name.to_string(), "Restore a backup, or have its hospital upload it again or withdraw it.")
+    });
+    batches.chain(status.losses.snapshots.iter().map(move |&number| {
+        let remedy = match number == status.snapshot {
+            true => "It is merged anew as soon as no batch is lost.",
+            false => "Only a backup can bring it back.",
+        };
+        lost(format!("snapshot {number}"), remedy)
+    }))
 }
 
 /// After a takeover, it is the standby that has the dead link.

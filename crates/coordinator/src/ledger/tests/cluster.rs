@@ -3,17 +3,19 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
+use std::sync::{Arc, Weak};
 
 use tempfile::TempDir;
 use trefoil_bits::Plane;
 use trefoil_client::upload::{Acknowledgment, Failure, Workspace, upload};
-use trefoil_node::Config;
+use trefoil_node::{Config, Duty, Timers};
 use trefoil_node::dev::DevNetwork;
 use trefoil_protocol::schema::definition_of;
 use trefoil_schema::{Schema, SchemaVersion};
 use trefoil_store::{Dataset, Entry, Folder, RecordedSchema, SchemaId, Shares, Snapshot, catalog, decode};
 use trefoil_wire::{Network, PARTIES, Party, Policy, Profile, Role};
 
+use crate::ledger::Ledger;
 use crate::testing::{Node, eventually};
 
 pub const HOSPITALS: u32 = 4;
@@ -21,6 +23,9 @@ pub const SCHEMA: &str = "
     CREATE TABLE visits (person INT NOT NULL CHECK (person BETWEEN 0 AND 1000), hospital_id INT NOT NULL);
     CREATE INDEX ON visits (person);
     CREATE TABLE notes (note INT NOT NULL CHECK (note BETWEEN 0 AND 1000));";
+
+/// Every ledger that runs in this process.
+pub static LEDGERS: parking_lot::Mutex<Vec<Weak<Ledger>>> = parking_lot::Mutex::new(Vec::new());
 
 pub struct Cluster {
     nodes: parking_lot::Mutex<BTreeMap<(Party, &'static str), Node>>,
@@ -31,12 +36,18 @@ pub struct Cluster {
     /// What manifests call the schema with which the network began.
     pub first_schema: SchemaId,
     pub hospitals: BTreeMap<u32, Profile>,
+    /// For the coordinators that are started from now on.
+    pub timers: Timers,
     folder: TempDir,
 }
 
 impl Cluster {
     pub fn start() -> Self {
-        let cluster = Self::stopped(SCHEMA, Policy::Open);
+        Self::start_with_timers(Timers::DEFAULT)
+    }
+
+    pub fn start_with_timers(timers: Timers) -> Self {
+        let cluster = Self { timers, ..Self::stopped(SCHEMA, Policy::Open) };
         (0..PARTIES).for_each(|party| cluster.start_party(party));
         cluster
     }
@@ -54,6 +65,7 @@ impl Cluster {
             schema,
             first_schema,
             hospitals,
+            timers: Timers::DEFAULT,
             folder,
         }
     }
@@ -68,7 +80,17 @@ impl Cluster {
             "worker" => self.keys.worker(party, 2, 256, &self.path(party, "")),
             _ => self.keys.coordinator(party, usize::from(role == "standby"), &self.path(party, "")),
         };
-        self.start_with(party, role, Config { network: self.network.clone(), ..config.unwrap() });
+        let mut config = Config { network: self.network.clone(), ..config.unwrap() };
+        if let Duty::Coordinator(own) = &mut config.duty {
+            own.timers = self.timers;
+        }
+        self.start_with(party, role, config);
+    }
+
+    /// The ledger of a party's running coordinator.
+    pub fn ledger(&self, party: Party) -> Arc<Ledger> {
+        let is_wanted = |ledger: &Arc<Ledger>| ledger.parts.signing_key.public() == self.network.parties[party].signing_key;
+        LEDGERS.lock().iter().rev().filter_map(Weak::upgrade).find(is_wanted).expect("it is not running")
     }
 
     pub fn start_with(&self, party: Party, role: &'static str, config: Config) {

@@ -2,7 +2,9 @@
 
 pub mod blocks;
 pub mod cluster;
+mod deletion;
 mod log;
+mod losses;
 mod results;
 mod schemas;
 

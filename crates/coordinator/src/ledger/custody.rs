@@ -1,0 +1,116 @@
+//! The rules of [`trefoil_store::custody`], joined to a store, a catalog and the one lock under which shares are deleted.
+//!
+//! Whatever comes to rely on a folder takes that lock first: an upload, a merge, a signature and a receipt. So it
+//! either keeps the folder from being deleted, or finds it gone.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Mutex, MutexGuard};
+use tokio::time::Instant;
+use trefoil_store::catalog::Term;
+use trefoil_store::custody::Custody;
+use trefoil_store::upload::Failure;
+use trefoil_store::{Folder, Merge, Mirrored, StoreError};
+
+use super::Ledger;
+
+const KEY: &str = "signed/folders";
+/// Each is a whole timeline, and stays until its number is taken.
+const MAX_SIGNED_DRAFTS: usize = 2;
+
+/// The highest number that this party has signed for, and the folders that it has signed for since it reached it.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Signed {
+    number: u64,
+    folders: BTreeSet<Folder>,
+}
+
+impl Merge for Signed {
+    /// Lower numbers need no record, since a later run takes all that it finds as signed for the highest.
+    fn merge(&mut self, other: Self) {
+        if other.number == self.number {
+            self.folders.extend(other.folders);
+        } else if other.number > self.number {
+            *self = other;
+        }
+    }
+}
+
+pub(super) struct Custodian {
+    rules: Mutex<Custody<Folder>>,
+    record: Mirrored<Signed>,
+    /// Folders that the log does not list and nobody has asked about, and since when.
+    pub(super) unclaimed: parking_lot::Mutex<BTreeMap<Folder, Instant>>,
+    /// Whether something has failed for lack of room since the last sweep.
+    pub(super) lacks_room: AtomicBool,
+}
+
+impl Custodian {
+    pub(super) async fn open(term: Arc<Term>, store: &str, present: &[Folder]) -> Result<Self, StoreError> {
+        let record = Mirrored::<Signed>::open(term, store, KEY).await?;
+        let Signed { number, folders } = record.get("").unwrap_or_default();
+        let mut rules = Custody::recover(folders.into_iter().map(|folder| (folder, number)).collect());
+        for folder in present {
+            if let Folder::Timelines { snapshot, .. } = *folder {
+                rules.note_reached(snapshot);
+            }
+        }
+        Ok(Self { rules: Mutex::new(rules), record, unclaimed: Default::default(), lacks_room: false.into() })
+    }
+
+    /// Nothing is deleted by anybody else while this is held.
+    pub(super) async fn lock(&self) -> MutexGuard<'_, Custody<Folder>> {
+        self.rules.lock().await
+    }
+
+    pub(super) async fn mend_record(&self) -> Result<(), StoreError> {
+        self.record.mend().await
+    }
+}
+
+impl Ledger {
+    /// Takes the lock for an upload or a merge that is about to write to `folder`. This party must have caught up.
+    pub(super) async fn claim(&self, folder: Folder) -> Result<MutexGuard<'_, Custody<Folder>>, StoreError> {
+        let mut rules = self.custodian.lock().await;
+        self.custodian.unclaimed.lock().remove(&folder);
+        if rules.is_unknown(folder) {
+            if self.parts.shares.list(folder).await?.is_empty() {
+                rules.note_begun(folder);
+            } else {
+                rules.note_found(folder, self.next_number());
+            }
+        }
+        Ok(rules)
+    }
+
+    /// Makes sure that `folders` stay until all three parties hold an entry with this number, even after a restart.
+    pub(super) async fn record_signature(
+        self: &Arc<Self>,
+        number: u64,
+        folders: BTreeSet<Folder>,
+    ) -> Result<(), Failure> {
+        if folders.is_empty() {
+            // It has to be possible on a full disk, since an empty entry is what makes room.
+            return Ok(());
+        }
+        let mut rules = self.custodian.lock().await;
+        let is_draft = |folder: &Folder| matches!(*folder, Folder::Timelines { snapshot, .. } if snapshot == number);
+        let others = rules.signed().filter(|folder| is_draft(folder) && !folders.contains(folder)).count();
+        if others >= MAX_SIGNED_DRAFTS && folders.iter().any(is_draft) {
+            drop(rules);
+            self.ask_for_empty_entry(number).await;
+            return Err(Failure::Unavailable(format!("it keeps {others} other merges for snapshot {number}")));
+        }
+        folders.iter().for_each(|&folder| rules.note_signed(folder, number));
+        drop(rules);
+        Ok(self.custodian.record.put("", Signed { number, folders }).await?)
+    }
+
+    /// The number that the next entry will have.
+    pub(super) fn next_number(&self) -> u64 {
+        self.log.history().head().number + 1
+    }
+}

@@ -1,0 +1,66 @@
+//! Taking a number with an entry that changes nothing.
+//!
+//! Shares that a party has signed for, or may have, stay until all three hold an entry of that number. If no upload
+//! brings one, or those shares leave no room for it, the party asks the proposer for an entry that needs none.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+use trefoil_store::commit::PROPOSER;
+
+use super::Ledger;
+use super::parties::Request;
+
+const RETRY_PAUSE: Duration = Duration::from_secs(10);
+
+/// What the proposer knows of them. Whoever asks is the memory, and asks again.
+#[derive(Default)]
+pub(super) struct EmptyEntries {
+    /// The number that some party wants taken.
+    wanted: watch::Sender<u64>,
+    /// Keeps a party that always asks from flooding the log.
+    not_before: parking_lot::Mutex<Option<Instant>>,
+}
+
+impl EmptyEntries {
+    pub(super) fn is_wanted(&self, number: u64) -> bool {
+        *self.wanted.borrow() == number
+    }
+
+    pub(super) async fn await_due(&self, number: u64) {
+        // It cannot fail: the sender is ours.
+        _ = self.wanted.subscribe().wait_for(|&wanted| wanted == number).await;
+        let not_before = *self.not_before.lock();
+        if let Some(not_before) = not_before {
+            sleep_until(not_before).await;
+        }
+    }
+
+    pub(super) fn note_made(&self, pause: Duration) {
+        *self.not_before.lock() = Some(Instant::now() + pause);
+    }
+
+    pub(super) fn note_failed(&self) {
+        self.note_made(RETRY_PAUSE);
+    }
+
+    /// A merge has been called off, and may have left shares behind.
+    pub(super) fn allow_at_once(&self) {
+        *self.not_before.lock() = None;
+    }
+}
+
+impl Ledger {
+    pub(super) async fn ask_for_empty_entry(self: &Arc<Self>, number: u64) {
+        // If it does not get through, the next sweep asks again.
+        _ = self.ask::<()>(PROPOSER, &Request::EmptyEntry(number)).await;
+    }
+
+    pub(super) fn note_empty_entry_wanted(&self, number: u64) {
+        if number == self.next_number() {
+            self.empty_entries.wanted.send_replace(number);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! What both holders of a share have lost, and what that stands in the way of.
+//!
+//! It is kept in memory. A start finds what is missing, and a scrub, a receipt or a read finds what is damaged.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use tokio::time::sleep;
+use trefoil_protocol::status::Losses;
+use trefoil_store::upload::Failure;
+use trefoil_store::{BatchName, Dataset, Folder, ObjectId};
+
+use super::parties::Request;
+use super::{Ledger, POLL};
+
+const MAX_NAMED: usize = 20;
+
+impl Ledger {
+    /// What `status` reports.
+    pub(crate) fn losses(&self) -> Losses {
+        let kept = self.leases().into_iter().map(|lease| lease.snapshot);
+        let numbers: BTreeSet<u64> = kept.chain([self.next_number() - 1]).collect();
+        let snapshots = numbers.into_iter().filter(|&number| self.has_lost_snapshot(number)).collect();
+        Losses { batches: self.lost_batches().into_iter().collect(), snapshots }
+    }
+
+    /// The batches of the newest snapshot of which this party has found raw shares to be lost.
+    pub(super) fn lost_batches(&self) -> BTreeSet<BatchName> {
+        let folders: BTreeSet<Folder> = self.lost.lock().iter().map(|id| id.folder).collect();
+        let history = self.log.history();
+        let batches = folders.into_iter().filter_map(|folder| history.sharing_since(folder, history.head().number));
+        batches.map(|batch| batch.name.clone()).collect()
+    }
+
+    /// Those, and the ones that both other parties have lost a share of. One party's word alone is not taken.
+    pub(super) async fn batches_lost_anywhere(self: &Arc<Self>) -> BTreeSet<BatchName> {
+        let asking = self.peers().map(|peer| self.ask::<BTreeSet<BatchName>>(peer, &Request::LostBatches));
+        let theirs: Vec<_> = join_all(asking).await.into_iter().map(Result::unwrap_or_default).collect();
+        &self.lost_batches() | &(&theirs[0] & &theirs[1])
+    }
+
+    pub(super) fn has_lost_snapshot(&self, number: u64) -> bool {
+        let snapshot = self.log.history().snapshot(number).cloned();
+        snapshot.is_some_and(|snapshot| self.has_lost(&snapshot.manifest.datasets))
+    }
+
+    pub(super) fn has_lost(&self, datasets: &[Dataset]) -> bool {
+        let lost = self.lost.lock();
+        let mut objects = datasets.iter().flat_map(|dataset| dataset.objects_of_party(self.party));
+        !lost.is_empty() && objects.any(|(_, id)| lost.contains(&id))
+    }
+
+    /// A withdrawal merges all other batches anew. So it waits while any is lost that is not being withdrawn too.
+    pub(super) fn check_withdrawable(&self) -> Result<(), Failure> {
+        let in_the_way = &self.lost_batches() - &self.intake.withdrawals();
+        if in_the_way.is_empty() {
+            return Ok(());
+        }
+        let names: Vec<_> = in_the_way.iter().take(MAX_NAMED).map(BatchName::to_string).collect();
+        Err(Failure::Unavailable(format!(
+            "the withdrawal stays pending until the batches with lost shares are uploaded again or withdrawn too: {} \
+             ({} in all)",
+            names.join(", "),
+            in_the_way.len()
+        )))
+    }
+
+    /// Looks for what is lost again and again, since an operator may put a backup in its place.
+    pub(super) async fn keep_seeking_losses(self: &Arc<Self>) -> Infallible {
+        loop {
+            sleep(5 * POLL).await;
+            let lost: Vec<ObjectId> = self.lost.lock().iter().copied().collect();
+            for id in lost {
+                if !self.is_needed(&id) {
+                    self.lost.lock().remove(&id);
+                } else if let Err(failure) = self.examine(id).await {
+                    tracing::debug!(%id, %failure, "cannot look for a lost object");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! What is deleted, and when: sweeps that meet uploads, and erasure against another party's word.
+
+use trefoil_client::retention::RetentionClient;
+use trefoil_node::Timers;
+use trefoil_store::Snapshot;
+use trefoil_wire::Role;
+
+use super::*;
+use crate::ledger::test_query::TestCommand;
+
+fn in_store(cluster: &Cluster, party: usize, folder: Folder) -> std::path::PathBuf {
+    cluster.path(party, &format!("store/{folder}"))
+}
+
+#[tokio::test]
+async fn a_batch_that_is_acknowledged_during_a_sweep_keeps_its_shares() {
+    let mut cluster = Cluster::start();
+    cluster.upload(1, "history", &[1]).await.unwrap();
+    cluster.kill_node(2, "worker");
+    let have_arrived = async || {
+        (0..PARTIES).all(|party| files_under(&cluster.path(party, "store/uploads")).len() >= 8)
+    };
+    tokio::select! {
+        () = async { loop { cluster.upload(2, "night", &[2]).await.unwrap_err(); } } => {}
+        () = eventually(have_arrived) => {}
+    }
+    (0..PARTIES).for_each(|party| cluster.kill_party(party));
+
+    // They stand for other interrupted uploads, and keep the sweep busy before it comes to this one.
+    let other = |party, number: usize| cluster.path(party, &format!("store/uploads/{number:064x}"));
+    let others: Vec<Vec<_>> = (0..PARTIES).map(|party| (0..3000).map(|it| other(party, it)).collect()).collect();
+    others.iter().flatten().for_each(|folder| fs::create_dir(folder).unwrap());
+    cluster.timers = Timers { grace_s: 1, sweep_s: 1, ..Timers::DEFAULT };
+    (0..PARTIES).for_each(|party| cluster.start_party(party));
+    eventually(async || others.iter().any(|folders| !folders[0].exists())).await;
+    cluster.upload(2, "night", &[2]).await.unwrap();
+
+    let log = cluster.log(0).await;
+    let raw = log.iter().flat_map(|snapshot| &snapshot.change.added).map(Batch::folder);
+    cluster.await_folders(raw.chain([log.last().unwrap().manifest.datasets[0].folder]).collect()).await;
+    withdraw(&cluster.hospitals[&1], "history").await.unwrap();
+    cluster.assert_holds(&[2]).await;
+}
+
+async fn start_with_a_batch_to_withdraw(timers: Timers) -> (Cluster, Snapshot) {
+    let cluster = Cluster::start_with_timers(timers);
+    cluster.upload(1, "kept", &[1]).await.unwrap();
+    cluster.upload(2, "taken", &[2]).await.unwrap();
+    let with_it = cluster.newest(0).await;
+    (cluster, with_it)
+}
+
+fn has_any_of(cluster: &Cluster, party: usize, snapshot: &Snapshot) -> bool {
+    let folders = [snapshot.change.added[0].folder(), snapshot.manifest.datasets[0].folder];
+    folders.into_iter().any(|folder| in_store(cluster, party, folder).exists())
+}
+
+#[tokio::test]
+async fn one_party_cannot_keep_a_withdrawn_batch_on_the_honest_disks() {
+    let (cluster, with_it) = start_with_a_batch_to_withdraw(Timers { erasure_s: 3600, ..Timers::DEFAULT }).await;
+    let claim = cluster.ledger(2).newest_known();
+    withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+    eventually(async || !has_any_of(&cluster, 0, &with_it) && !has_any_of(&cluster, 1, &with_it)).await;
+    assert!(has_any_of(&cluster, 2, &with_it), "a query that runs at the party itself keeps what it reads");
+
+    // Nor can it make an honest party read that snapshot.
+    let request = Request::TestQuery(TestCommand { snapshot: claim.position.number, nonce: 0 });
+    let reply = posing_as(&cluster, 2, 0).call(&request, LONG).await.unwrap();
+    assert!(reply.is_err_and(|failure| failure.to_string().contains("withdrawn")));
+}
+
+#[tokio::test]
+async fn nor_can_it_by_falling_silent() {
+    let (cluster, with_it) = start_with_a_batch_to_withdraw(Timers { erasure_s: 2, ..Timers::DEFAULT }).await;
+    let query = cluster.ledger(0).newest_known();
+    withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+    cluster.kill_party(2);
+    drop(query);
+    eventually(async || !has_any_of(&cluster, 0, &with_it)).await;
+    cluster.start_party(2);
+    cluster.assert_holds(&[1]).await;
+}
+
+#[tokio::test]
+async fn checkpoints_that_a_crash_has_left_go_with_a_withdrawn_batch() {
+    let (cluster, with_it) = start_with_a_batch_to_withdraw(Timers::DEFAULT).await;
+    let job = cluster.path(1, "store/scratch/0123");
+    fs::create_dir_all(&job).and_then(|()| fs::write(job.join("0-0"), "shares")).unwrap();
+    withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+    eventually(async || !has_any_of(&cluster, 1, &with_it)).await;
+    assert!(!job.exists());
+}
+
+#[tokio::test]
+async fn a_folder_that_cannot_be_swept_does_not_keep_the_next() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let researcher = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+    RetentionClient::new(&researcher).unwrap().keep(1, 30, "ada").await.unwrap();
+    let kept = cluster.newest(0).await.manifest.datasets[0].folder;
+    cluster.upload(2, "taken", &[2]).await.unwrap();
+    let with_it = cluster.newest(0).await;
+    std::os::unix::fs::symlink(".", in_store(&cluster, 1, kept).join("loop")).unwrap();
+    assert!(cluster.shares(1).list(kept).await.is_err());
+    withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+    eventually(async || !has_any_of(&cluster, 1, &with_it)).await;
+}

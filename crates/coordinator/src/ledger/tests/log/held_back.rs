@@ -1,0 +1,202 @@
+//! A corrupt proposer has a snapshot signed, and holds it back while the honest parties look for shares to delete.
+
+use trefoil_node::Timers;
+
+use super::*;
+
+const HONEST: [usize; 2] = [1, 2];
+const SHORT: Timers = Timers { abandon_s: 10, grace_s: 1, sweep_s: 1, ..Timers::DEFAULT };
+
+async fn start_with_base(timers: Timers) -> Cluster {
+    let cluster = Cluster::start_with_timers(timers);
+    cluster.upload(1, "base", &[42]).await.unwrap();
+    cluster
+}
+
+/// With a key that is not its own, a coordinator answers as ever and completes no entry.
+fn restart_with_wrong_key(cluster: &Cluster, party: usize) {
+    let (config, own) = settings(cluster, party);
+    let own = trefoil_node::CoordinatorConfig { signing_key: PrivateKey::generate(), timers: cluster.timers, ..own };
+    cluster.kill_node(party, "coordinator");
+    cluster.start_with(party, "coordinator", trefoil_node::Config { duty: Duty::Coordinator(own), ..config });
+}
+
+/// Hospital 2 uploads, and the cheat has the snapshot signed by both honest parties. The hospital then gives up, and
+/// party 0's coordinator is left stopped.
+async fn sign_and_hold_back(cluster: &Cluster) -> (MergeCommand, Entry) {
+    let parent = cluster.newest(0).await;
+    let cheat = async {
+        let batch = passed(cluster, "night").await;
+        let (order, all) = merge(cluster, parent.position(), &batch).await;
+        let rows = parent.manifest.sizes.table_rows.iter().zip(&batch.manifest.sizes.table_rows);
+        let sizes = Sizes::new(&cluster.schema, rows.map(|(old, new)| old + new).collect());
+        let timeline = |chunks: &Vec<[Digest; 3]>| Dataset {
+            folder: order.folder(),
+            size: stored_size(cluster, order.folder(), chunks[0][0]),
+            chunks: chunks.clone(),
+        };
+        let snapshot = Snapshot {
+            parent: parent.position(),
+            time_s: 0,
+            manifest: Manifest::new(order.schema, sizes, all.iter().map(timeline).collect()),
+            change: Change { added: vec![batch], withdrawn: vec![] },
+        };
+        let own = snapshot.position().sign(&settings(cluster, 0).1.signing_key);
+        let signatures =
+            [own, ask_to_sign(cluster, 1, &order, &all).await, ask_to_sign(cluster, 2, &order, &all).await];
+        cluster.kill_node(0, "coordinator");
+        (order, Entry { snapshot: snapshot.into(), signatures })
+    };
+    let upload = async {
+        let endpoint = Endpoint::client(&cluster.hospitals[&4]).unwrap();
+        let proposer = rpc::Client::<_, Result<Reply, Failure>>::coordinator(&endpoint, 0, Service::Storage);
+        proposer.call(&upload::Request::Announce, LONG).await.unwrap().unwrap();
+        cluster.upload(2, "night", &[42; 3]).await
+    };
+    let held = tokio::select! {
+        held = cheat => held,
+        ended = upload => panic!("{ended:?}"),
+        never = hold_the_proposer(cluster) => never,
+    };
+    // Party 0's real proposer forgets the batch, so that it commits nothing by itself.
+    forget(cluster, 0, "passed/").await;
+    held
+}
+
+async fn forget(cluster: &Cluster, party: usize, prefix: &str) {
+    let catalog = catalog_of(cluster, party).await;
+    for (key, _) in catalog.list(prefix).await.unwrap() {
+        catalog.swap(&[], &[(&key, None)]).await.unwrap();
+    }
+}
+
+/// The cheat shows the entry, and is honest from then on.
+async fn release(cluster: &Cluster, entry: &Entry) {
+    put_in_own_log(cluster, entry.clone()).await;
+    cluster.start_node(0, "coordinator");
+    eventually(async || cluster.log(2).await.contains(&entry.snapshot)).await;
+}
+
+/// After a failover of `party`'s coordinator, the cheat begins the merge again there, and calls it off.
+async fn call_off_after_restart(cluster: &Cluster, party: usize, order: &MergeCommand) {
+    cluster.kill_node(party, "coordinator");
+    cluster.start_node(party, "coordinator");
+    let endpoint = Endpoint::client(&cluster.hospitals[&1]).unwrap();
+    eventually(async || Status::ask(&endpoint, party, LONG).await.is_ok_and(|status| status.ready)).await;
+    let client = posing_as(cluster, 0, party);
+    _ = client.call(&Request::Merge { order: order.clone(), round: 1 }, LONG).await.unwrap();
+    client.call(&Request::Abandon(order.clone()), LONG).await.unwrap().unwrap();
+}
+
+/// Returns when both honest parties have deleted an upload that was abandoned after all others, and never signed.
+async fn outlast_the_timers(cluster: &Cluster) {
+    let folder = BatchName { hospital: 3, name: 0.to_string() }.folder(&Digest::default());
+    let is_at = |party| cluster.path(party, &format!("store/{folder}")).exists();
+    cluster.kill_node(0, "coordinator");
+    eventually(async || (send_ones(cluster, 3, 3, 0).await, HONEST.into_iter().all(is_at)).1).await;
+    restart_with_wrong_key(cluster, 0);
+    eventually(async || !HONEST.into_iter().any(is_at)).await;
+}
+
+async fn assert_honest_parties_hold(cluster: &Cluster, entry: &Entry) {
+    let manifests = [&entry.snapshot.manifest, &entry.snapshot.change.added[0].manifest];
+    for (party, dataset) in HONEST.into_iter().flat_map(|party| manifests.map(|it| (party, &it.datasets))) {
+        for (_, id) in dataset.iter().flat_map(|dataset| dataset.objects_of_party(party)) {
+            assert!(cluster.shares(party).get(&id).await.is_ok(), "party {party} has deleted {id}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_restart_does_not_let_the_proposer_have_a_signed_timeline_deleted() {
+    let cluster = start_with_base(Timers::DEFAULT).await;
+    let (order, entry) = sign_and_hold_back(&cluster).await;
+    restart_with_wrong_key(&cluster, 0);
+    for party in HONEST {
+        call_off_after_restart(&cluster, party, &order).await;
+    }
+    assert_honest_parties_hold(&cluster, &entry).await;
+    release(&cluster, &entry).await;
+    cluster.upload(2, "night", &[42; 3]).await.unwrap();
+    cluster.assert_holds(&[42; 4]).await;
+}
+
+#[tokio::test]
+async fn a_snapshot_that_was_held_back_keeps_its_raw_shares() {
+    let cluster = start_with_base(SHORT).await;
+    let (_, entry) = sign_and_hold_back(&cluster).await;
+    outlast_the_timers(&cluster).await;
+    assert_honest_parties_hold(&cluster, &entry).await;
+    release(&cluster, &entry).await;
+    withdraw(&cluster.hospitals[&1], "base").await.unwrap();
+    assert_eq!(count(&cluster).await, Ok(3));
+}
+
+#[tokio::test]
+async fn a_party_that_has_lost_both_records_of_a_signature_deletes_nothing_that_it_covers() {
+    let cluster = start_with_base(SHORT).await;
+    let (order, entry) = sign_and_hold_back(&cluster).await;
+    cluster.kill_node(1, "coordinator");
+    assert_eq!(catalog_of(&cluster, 1).await.list("signed/").await.unwrap().len(), 1);
+    forget(&cluster, 1, "signed/").await;
+    fs::remove_dir_all(cluster.path(1, "store/records/signed-folders")).unwrap();
+    restart_with_wrong_key(&cluster, 0);
+    for party in HONEST {
+        call_off_after_restart(&cluster, party, &order).await;
+    }
+    outlast_the_timers(&cluster).await;
+    assert_honest_parties_hold(&cluster, &entry).await;
+    release(&cluster, &entry).await;
+    let auditor = cluster.keys.profile(Role::Auditor("operator".into())).unwrap();
+    trefoil_client::remerge::remerge(&auditor).await.unwrap();
+    cluster.upload(3, "later", &[42]).await.unwrap();
+    assert_eq!(count(&cluster).await, Ok(5));
+}
+
+#[tokio::test]
+async fn what_was_signed_and_never_committed_goes_with_an_empty_entry() {
+    let cluster = start_with_base(SHORT).await;
+    let base = cluster.newest(0).await;
+    sign_and_hold_back(&cluster).await;
+    cluster.start_node(0, "coordinator");
+    cluster.await_folders(vec![base.change.added[0].folder(), base.manifest.datasets[0].folder]).await;
+    let newest = cluster.newest(2).await;
+    assert_eq!((newest.change, newest.manifest), (Change::default(), base.manifest));
+    assert_eq!(count(&cluster).await, Ok(1));
+}
+
+#[tokio::test]
+async fn an_old_timeline_stays_until_all_three_hold_the_new_one() {
+    let cluster = start_with_base(Timers::DEFAULT).await;
+    let old = cluster.path(2, &format!("store/{}", cluster.newest(0).await.manifest.datasets[0].folder));
+    let (_, entry) = sign_and_hold_back(&cluster).await;
+    // Party 2 has no part in this share, and nothing can be merged anew without a worker.
+    let lost = entry.snapshot.manifest.datasets[0].object(0, 1);
+    [0, 1].into_iter().for_each(|party| fs::write(cluster.path(party, &format!("store/{lost}")), "").unwrap());
+    cluster.kill_node(0, "worker");
+    // A sweep comes to this rival of snapshot 2 after the old timeline.
+    let rival = cluster.path(2, "store/timelines/2-1");
+    fs::create_dir(&rival).unwrap();
+    release(&cluster, &entry).await;
+    eventually(async || !rival.exists()).await;
+    assert!(old.exists());
+
+    cluster.start_node(0, "worker");
+    eventually(async || !old.exists()).await;
+    assert_eq!(count(&cluster).await, Ok(4));
+}
+
+#[tokio::test]
+async fn merges_that_fail_at_the_signing_do_not_pile_up() {
+    let cluster = start_with_base(Timers::DEFAULT).await;
+    let timelines = || fs::read_dir(cluster.path(1, "store/timelines")).unwrap().count();
+    restart_with_wrong_key(&cluster, 2);
+    for name in ["a", "b", "c"] {
+        cluster.upload(2, name, &[1]).await.unwrap_err();
+    }
+    eventually(async || timelines() <= 3).await;
+    cluster.kill_node(2, "coordinator");
+    cluster.start_node(2, "coordinator");
+    eventually(async || cluster.upload(2, "night", &[42]).await.is_ok()).await;
+    eventually(async || timelines() == 1).await;
+}

@@ -1,0 +1,71 @@
+//! When a party may delete shares that its log does not list. The rules are apart from all input and output, and
+//! `tests/custody_model.rs` checks this very code against uploads, restarts and a proposer that holds entries back.
+//!
+//! A signature cannot be called back, and the proposer may show the complete entry at any time. So that the log lacks
+//! a folder is no reason to delete it. There must be evidence that no entry can come to list it:
+//!
+//! - this run of the coordinator began the folder, and has not signed for it; or
+//! - all three parties hold entries of every number for which this party has signed for it, or may have.
+//!
+//! A record that is read from a disk may be old. It can show that something was signed, and never that it was not.
+
+use std::collections::BTreeMap;
+
+/// What one run of a coordinator knows about its party's signatures. `F` names a folder.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Custody<F> {
+    /// For each folder, the highest number of an entry that may list it with this party's signature. 0 is for none.
+    covered: BTreeMap<F, u64>,
+    /// The highest number that an earlier run is known to have worked on.
+    horizon: u64,
+}
+
+impl<F: Copy + Ord> Custody<F> {
+    /// Starts from the recorded signatures: folders, each with the number of an entry that lists it.
+    pub fn recover(recorded: BTreeMap<F, u64>) -> Self {
+        Self { horizon: recorded.values().copied().max().unwrap_or(0), covered: recorded }
+    }
+
+    /// Whether nothing is known of `folder`.
+    pub fn is_unknown(&self, folder: F) -> bool {
+        !self.covered.contains_key(&folder)
+    }
+
+    /// The store has nothing in `folder`, and this run is about to write to it.
+    pub fn note_begun(&mut self, folder: F) {
+        self.covered.entry(folder).or_insert(0);
+    }
+
+    /// The store has `folder`. Unless this run began it, it may have been signed for in the entry with the number
+    /// `next`, or in any that an earlier run worked on.
+    pub fn note_found(&mut self, folder: F, next: u64) {
+        let latest = next.max(self.horizon);
+        self.covered.entry(folder).or_insert(latest);
+    }
+
+    /// The store shows that an earlier run worked on the entry with this number.
+    pub fn note_reached(&mut self, number: u64) {
+        self.horizon = self.horizon.max(number);
+    }
+
+    /// This party is about to sign an entry with this number, which lists `folder`.
+    pub fn note_signed(&mut self, folder: F, number: u64) {
+        let horizon = self.horizon;
+        self.covered.entry(folder).and_modify(|it| *it = number.max(*it)).or_insert(number.max(horizon));
+    }
+
+    /// Whether no entry after number `stored`, up to which all three parties hold the log, can list `folder`.
+    pub fn is_released(&self, folder: F, stored: u64) -> bool {
+        self.covered.get(&folder).is_some_and(|&number| number <= stored)
+    }
+
+    /// The folders that this party has signed for, or may have.
+    pub fn signed(&self) -> impl Iterator<Item = F> {
+        self.covered.iter().filter(|(_, number)| **number > 0).map(|(folder, _)| *folder)
+    }
+
+    /// Forgets the released folders that `is_gone`. One that comes back is unknown.
+    pub fn forget(&mut self, stored: u64, is_gone: impl Fn(F) -> bool) {
+        self.covered.retain(|&folder, &mut number| number > stored || !is_gone(folder));
+    }
+}
