@@ -35,7 +35,8 @@ pub fn json(Rows { columns, rows, .. }: &Rows) -> String {
     };
     let names = distinct_names(columns);
     let object = |row: &Vec<Datum>| {
-        let members = names.iter().zip(row).map(|(name, datum)| format!("{}: {}", string(name), value(datum)));
+        let members =
+            names.iter().zip(row).map(|(name, datum)| format!("{}: {}", string(name), value(datum)));
         format!("\n  {{{}}}", members.collect::<Vec<_>>().join(", "))
     };
     format!("[{}\n]\n", rows.iter().map(object).collect::<Vec<_>>().join(","))
@@ -130,7 +131,8 @@ mod tests {
     #[test]
     fn no_format_loses_a_column_of_a_repeated_name() {
         let columns = ["sum", "sum", "sum_2"].map(|name| Heading { name: name.into(), kind: Kind::Integer });
-        let rows = Rows { columns: columns.into(), rows: vec![[1, 2, 3].map(Datum::Integer).into()], ..sample() };
+        let rows =
+            Rows { columns: columns.into(), rows: vec![[1, 2, 3].map(Datum::Integer).into()], ..sample() };
         let want = serde_json::json!([{"sum": 1, "sum_3": 2, "sum_2": 3}]);
         assert_eq!(serde_json::from_str::<serde_json::Value>(&json(&rows)).unwrap(), want);
         let batch = ParquetRecordBatchReader::try_new(bytes::Bytes::from(parquet(&rows).unwrap()), 10);

@@ -138,17 +138,26 @@ fn encode(row: &mut [u64], column: &Column, field: &Field, value: &Datum) -> Res
 }
 
 /// The rows of one table in a chunk of a batch, from the chunk's planes in the clear.
-pub fn rows_in<'a>(schema: &'a Schema, table: usize, planes: &'a [Plane]) -> impl Iterator<Item = Vec<Datum>> {
+pub fn rows_in<'a>(
+    schema: &'a Schema,
+    table: usize,
+    planes: &'a [Plane],
+) -> impl Iterator<Item = Vec<Datum>> {
     let (columns, layout) = (&schema.tables[table].columns, schema.table_layout(table));
     let tags = &planes[layout.tag];
     (0..tags.len()).filter(|&row| tags.get(row)).map(move |row| {
-        columns.iter().zip(&layout.columns).map(|(column, field)| decode(planes, row, column, field)).collect()
+        columns
+            .iter()
+            .zip(&layout.columns)
+            .map(|(column, field)| decode(planes, row, column, field))
+            .collect()
     })
 }
 
 /// Undoes [`encode`].
 fn decode(planes: &[Plane], row: usize, column: &Column, field: &Field) -> Datum {
-    let number = |bits: &[Plane]| bits.iter().rev().fold(0, |sum, plane| sum << 1 | u128::from(plane.get(row)));
+    let number =
+        |bits: &[Plane]| bits.iter().rev().fold(0, |sum, plane| sum << 1 | u128::from(plane.get(row)));
     let bits = &planes[field.value.clone()];
     match &column.encoding {
         _ if field.null.is_some_and(|null| planes[null].get(row)) => Datum::Null,

@@ -86,8 +86,14 @@ pub struct Timers {
 
 impl Timers {
     /// As a real network has them.
-    pub const DEFAULT: Self =
-        Self { abandon_s: 3600, grace_s: 300, sweep_s: 30, erasure_s: 60, first_scrub_s: 3600, scrub_s: 24 * 3600 };
+    pub const DEFAULT: Self = Self {
+        abandon_s: 3600,
+        grace_s: 300,
+        sweep_s: 30,
+        erasure_s: 60,
+        first_scrub_s: 3600,
+        scrub_s: 24 * 3600,
+    };
 
     fn is_default(&self) -> bool {
         *self == Self::default()

@@ -117,7 +117,7 @@ impl DevNetwork {
             signing_key: self.signing_keys[party].clone(),
             quota: Default::default(),
             retention: Default::default(),
- timers: Default::default(),
+            timers: Default::default(),
         });
         self.node(party, Role::Coordinator, duty, party_dir)
     }

@@ -69,21 +69,21 @@ pub enum Reply {
     /// The party has stored a snapshot that does what was asked.
     Done(Box<SignedReceipt>),
     /// The next few batches, by name; none at the end.
-    Receipts(Vec<Listed>),
+    Receipts(Vec<Statement>),
     /// The log has a batch of this name, and both holders have lost some share of it.
     Lost(LostSharing),
 }
 
 /// What a party says of one batch in its log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Listed {
+pub enum Statement {
     /// It is withdrawn, or the party has just seen that its shares are sound.
     Signed(SignedReceipt),
     /// Both holders have lost some share of it, so the party does not sign.
     Lost(Receipt),
 }
 
-impl Listed {
+impl Statement {
     /// What the log says of it.
     pub fn receipt(&self) -> &Receipt {
         let (Self::Signed(SignedReceipt { receipt, .. }) | Self::Lost(receipt)) = self;
@@ -92,7 +92,7 @@ impl Listed {
 }
 
 /// What a hospital needs to send a batch again.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostSharing {
     /// Where it lay.
     pub folder: Folder,

@@ -149,7 +149,9 @@ impl Model for Deletion {
                 world.record = Some(next);
                 world.signed.insert(next);
             }
-            Step::Commit { has_batch } => (world.head, world.is_listed) = (next, world.is_listed || has_batch),
+            Step::Commit { has_batch } => {
+                (world.head, world.is_listed) = (next, world.is_listed || has_batch)
+            }
             Step::HearFromPeers => world.stored = world.head,
             Step::GiveReceipt => world.is_acknowledged = true,
             Step::Judge => self.judge(&mut world),

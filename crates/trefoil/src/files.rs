@@ -33,7 +33,8 @@ fn replaced<T>(path: &Path, parse: impl FnOnce(&str) -> Option<T>) -> Result<Opt
         return Ok(None);
     }
     let bytes = fs::read(path).or_bad_input(path.display())?;
-    let other = || format!("{} is a file of another kind, and is left as it is; name another", path.display());
+    let other =
+        || format!("{} is a file of another kind, and is left as it is; name another", path.display());
     str::from_utf8(&bytes).ok().and_then(parse).map(Some).ok_or_else(|| Failure::bad_input(other()))
 }
 

@@ -5,13 +5,12 @@ use std::path::PathBuf;
 
 use trefoil_client::files::check_files;
 use trefoil_client::notes::Notes;
-use trefoil_client::upload::{self, Acknowledgment, Progress, Workspace};
-use trefoil_schema::Datum;
+use trefoil_client::upload::{self, Acknowledgment, Progress, Receipt, Workspace};
 use trefoil_wire::{Profile, Role};
 
 use crate::failure::{Blame, Failure};
 use crate::files::{Output, ProfileOption, schema_of};
-use crate::output::grid;
+use crate::output::{grid, moment};
 use crate::progress::Line;
 
 /// How the names of receipts begin, in the folder of notes beside the profile.
@@ -91,7 +90,10 @@ pub async fn upload(arguments: Upload) -> Result<(), Failure> {
     if let Some(Err(failure)) = receipt_file.map(|file| file.write(&(json(&acknowledgment) + "\n"))) {
         warn(&format!("The receipt could not be written, and `trefoil batches --json` has it: {failure}"));
     }
-    confirm(&format!("All three parties hold {name}, since snapshot {}.", acknowledgment.receipt.fate.added.number));
+    confirm(&format!(
+        "All three parties hold {name}, since snapshot {}.",
+        acknowledgment.receipt.fate.added.number
+    ));
     Ok(())
 }
 
@@ -124,22 +126,22 @@ async fn check(profile: &Profile, files: &[(String, PathBuf)]) -> Result<(), Fai
 
 pub async fn batches(arguments: Batches) -> Result<(), Failure> {
     let saved = saved_receipts(&arguments.profile.notes()).or_bad_input("the saved receipts")?;
-    let batches = upload::list_batches_against(&arguments.profile.load()?, &saved).await?;
-    let row = |Acknowledgment { receipt, .. }: &Acknowledgment| {
-        vec![
-            receipt.name.name.clone(),
-            Datum::Timestamp(receipt.time_s as i64 * 1_000_000).to_string(),
-            receipt.table_rows.iter().sum::<usize>().to_string(),
-            receipt.fate.added.number.to_string(),
-            receipt.fate.withdrawn.map(|snapshot| snapshot.number.to_string()).unwrap_or_default(),
-        ]
-    };
-    let headings = ["batch", "time (UTC)", "padded rows", "added in", "withdrawn in"];
-    println!(
-        "{}",
-        if arguments.json { json(&batches) } else { grid(headings, batches.iter().map(row)).to_string() }
-    );
-    Ok(())
+    let listing = upload::list_batches_against(&arguments.profile.load()?, &saved).await?;
+    let (batches, headings) =
+        (&listing.acknowledged, ["batch", "time (UTC)", "padded rows", "added in", "withdrawn in"]);
+    let rows = batches.iter().map(|batch| row(&batch.receipt));
+    println!("{}", if arguments.json { json(batches) } else { grid(headings, rows).to_string() });
+    Ok(listing.check_none_is_lost()?)
+}
+
+fn row(receipt: &Receipt) -> Vec<String> {
+    vec![
+        receipt.name.name.clone(),
+        moment(receipt.time_s),
+        receipt.table_rows.iter().sum::<usize>().to_string(),
+        receipt.fate.added.number.to_string(),
+        receipt.fate.withdrawn.map(|snapshot| snapshot.number.to_string()).unwrap_or_default(),
+    ]
 }
 
 pub async fn withdraw(arguments: Withdraw) -> Result<(), Failure> {
@@ -167,4 +169,27 @@ fn saved_receipts(notes: &Notes) -> std::io::Result<Vec<Acknowledgment>> {
 
 fn json(value: &impl serde::Serialize) -> String {
     serde_json::to_string_pretty(value).expect("an acknowledgment has a JSON form")
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_store::{BatchName, Fate};
+
+    use super::*;
+
+    #[test]
+    fn any_time_that_a_proposer_chooses_can_be_listed() {
+        let shown = |time_s| {
+            let (name, fate) = (
+                BatchName { hospital: 1, name: "night".into() },
+                Fate { added: Default::default(), withdrawn: None },
+            );
+            let (content, schema, table_rows) = Default::default();
+            row(&Receipt { name, content, schema, table_rows, time_s, fate }).swap_remove(1)
+        };
+        assert_eq!(shown(86_400), "1970-01-02 00:00:00");
+        for time_s in [1 << 50, 1 << 62, u64::MAX] {
+            assert_eq!(shown(time_s), shown(0));
+        }
+    }
 }

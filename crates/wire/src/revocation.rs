@@ -93,7 +93,8 @@ impl RevocationFile {
                 (_, Ok(revocation)) if revocation.is_genuine() => file.signed.push((number, revocation)),
                 (_, Ok(_)) => file.faults.push(format!("line {number} has a false signature")),
                 (Err(_), Err(_)) => {
-                    file.faults.push(format!("line {number} is neither a key nor from `trefoil party revoke`"));
+                    file.faults
+                        .push(format!("line {number} is neither a key nor from `trefoil party revoke`"));
                     continue;
                 }
             }
@@ -107,7 +108,8 @@ impl RevocationFile {
 }
 
 fn read_text(path: &Path) -> Result<String, WireError> {
-    let bytes = std::fs::read(path).map_err(|error| WireError::Credentials(format!("{}: {error}", path.display())))?;
+    let bytes = std::fs::read(path)
+        .map_err(|error| WireError::Credentials(format!("{}: {error}", path.display())))?;
     Ok(String::from_utf8_lossy(&bytes).into_owned())
 }
 
@@ -262,7 +264,10 @@ mod tests {
         let list = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&list, lines.join("\n")).unwrap();
         let known = Revocations::new(&world.network, Some(list.path().into())).unwrap();
-        assert_eq!([forged, stranger, foreign, stolen].map(|key| known.is_revoked(1, &key)), [false, false, false, true]);
+        assert_eq!(
+            [forged, stranger, foreign, stolen].map(|key| known.is_revoked(1, &key)),
+            [false, false, false, true]
+        );
         assert_eq!(known.signed(), [world.revoke(0, foreign), world.revoke(1, stolen)]);
         assert!(known.faults().iter().map(|fault| &fault[..6]).eq(["line 1", "line 2", "line 3"]));
 

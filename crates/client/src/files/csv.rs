@@ -137,7 +137,10 @@ impl<R: BufRead> Records<R> {
     fn check_line_end(&mut self, next: Option<u8>) -> io::Result<()> {
         let is_bare = self.after_return && next != Some(b'\n');
         if self.line > 1 && !*self.has_bare_returns.get_or_insert(is_bare) && is_bare {
-            return Err(io::Error::other(format!("line {} has a carriage return outside quotes", self.line - 1)));
+            return Err(io::Error::other(format!(
+                "line {} has a carriage return outside quotes",
+                self.line - 1
+            )));
         }
         Ok(())
     }
@@ -202,7 +205,9 @@ impl Quoting {
     /// What is wrong with a field that ends so.
     fn fault(self) -> Option<&'static str> {
         match self {
-            Quoting::Open | Quoting::TextAfterClosing => Some("a field starts with a quote but does not end with one"),
+            Quoting::Open | Quoting::TextAfterClosing => {
+                Some("a field starts with a quote but does not end with one")
+            }
             Quoting::QuoteInUnquoted => Some("a field has a quote but does not start with one"),
             Quoting::Unknown | Quoting::Unquoted | Quoting::Closed => None,
         }

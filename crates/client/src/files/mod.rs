@@ -147,7 +147,8 @@ impl Sink<'_, '_> {
             numbers.push(number);
         }
         let is_optional = |column: &Column| column.is_added && !column.has_default;
-        let is_missing = |number: &usize| !numbers.contains(number) && !is_optional(&self.table.columns[*number]);
+        let is_missing =
+            |number: &usize| !numbers.contains(number) && !is_optional(&self.table.columns[*number]);
         match (0..names.len()).find(is_missing) {
             Some(missing) => Err(refuse(format!("it lacks the column {}", names[missing]))),
             None => Ok(numbers),

@@ -67,7 +67,8 @@ fn stated_rows(metadata: &ParquetMetaData) -> Option<u64> {
         let is_even = flat.all(|column| column.num_values() == group.num_rows());
         u64::try_from(group.num_rows()).ok().filter(|_| is_even)
     };
-    let total = metadata.row_groups().iter().try_fold(0_u64, |sum, group| sum.checked_add(rows_of(group)?))?;
+    let total =
+        metadata.row_groups().iter().try_fold(0_u64, |sum, group| sum.checked_add(rows_of(group)?))?;
     (u64::try_from(metadata.file_metadata().num_rows()) == Ok(total)).then_some(total)
 }
 

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use party::Conversation;
+use party::{Conversation, Outcome};
 use serde::{Deserialize, Serialize};
 use sharing::{Input, SharedBatch};
 
@@ -24,8 +24,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use trefoil_store::commit::PROPOSER;
 pub use trefoil_store::upload::{Failure, Receipt};
-use trefoil_store::upload::{SignedReceipt, check_name};
-use trefoil_store::BatchName;
+use trefoil_store::upload::{LostSharing, SignedReceipt, Statement, check_name};
+use trefoil_store::{BatchName, Folder, SchemaId};
 use trefoil_wire::{Endpoint, Network, PARTIES, Profile, Role, Signature};
 
 /// How long the parties' lists may differ on a batch. They store a snapshot in turn.
@@ -146,7 +146,13 @@ pub async fn upload(
     };
 
     hospital.knock().await?;
-    let receipts = hospital.submit(&shared, &progress).await;
+    let receipts = match hospital.submit(&shared, None, &progress).await {
+        Ok(outcomes) => match verdict::lost_sharing(&outcomes) {
+            Some(lost) => hospital.send_again(shared.clone(), lost, input.clone(), &progress).await,
+            None => verdict::receipts(outcomes),
+        },
+        Err(failure) => Err(failure),
+    };
     if !matches!(receipts, Err(Failure::Unavailable(_))) {
         shared.resume_token.spend();
     }
@@ -157,12 +163,16 @@ pub async fn upload(
         )));
     }
     if !hospital.is_repeat(&acknowledgment.receipt, shared, input).await? {
-        return Err(Failure::Refused(format!(
-            "{name} was uploaded before with other rows, or with a key that this profile lacks, and that batch is in. \
-             Only if these rows are new, choose another name"
-        )));
+        return Err(other_rows(&name));
     }
     Ok(acknowledgment)
+}
+
+fn other_rows(name: &BatchName) -> Failure {
+    Failure::Refused(format!(
+        "{name} was uploaded before with other rows, or with a key that this profile lacks, and that batch is in. \
+         Only if these rows are new, choose another name"
+    ))
 }
 
 /// Takes a batch out of all later snapshots, and has its shares erased. It is safe to repeat.
@@ -170,7 +180,7 @@ pub async fn withdraw(profile: &Profile, name: &str) -> Result<Acknowledgment, F
     let hospital = Hospital::new(profile)?;
     let name = hospital.batch_name(name)?;
     hospital.knock().await?;
-    let receipts = verdict::of(hospital.parties.each_ref().map(|party| party.withdraw(&name.name))).await?;
+    let receipts = verdict::of(|party| hospital.parties[party].withdraw(&name.name)).await?;
     let acknowledgment = agree_on(&name, receipts)?;
     match acknowledgment.receipt.fate.withdrawn {
         Some(_) => Ok(acknowledgment),
@@ -178,31 +188,63 @@ pub async fn withdraw(profile: &Profile, name: &str) -> Result<Acknowledgment, F
     }
 }
 
-/// The hospital's acknowledged batches, oldest first. It fails, and names them, if the parties go on differing on some.
-pub async fn list_batches(profile: &Profile) -> Result<Vec<Acknowledgment>, Failure> {
-    list_batches_against(profile, &[]).await
+/// A hospital's batches, oldest first.
+#[derive(Clone, Debug, Default)]
+pub struct Listing {
+    /// Those that all three parties hold, or have withdrawn.
+    pub acknowledged: Vec<Acknowledgment>,
+    /// Those of which both holders have lost some share. Nobody has signed these receipts.
+    pub lost: Vec<Receipt>,
 }
 
-/// As [`list_batches`], but it fails if a party has gone back on one of these `earlier` acknowledgments.
-pub async fn list_batches_against(
-    profile: &Profile,
-    earlier: &[Acknowledgment],
-) -> Result<Vec<Acknowledgment>, Failure> {
+impl Listing {
+    /// Fails, and names them, if any are lost.
+    pub fn check_none_is_lost(&self) -> Result<(), Failure> {
+        if self.lost.is_empty() {
+            return Ok(());
+        }
+        let names: Vec<_> = self.lost.iter().map(|receipt| format!("{:?}", receipt.name.name)).collect();
+        Err(Failure::Unavailable(format!(
+            "the parties have lost shares of {}. Upload each again, with the same name and rows, or withdraw it",
+            names.join(", ")
+        )))
+    }
+}
+
+/// The hospital's acknowledged batches, oldest first. It fails, and names them, if some are lost, or if the parties go
+/// on differing on some.
+pub async fn list_batches(profile: &Profile) -> Result<Vec<Acknowledgment>, Failure> {
+    let listing = list_batches_against(profile, &[]).await?;
+    listing.check_none_is_lost().map(|()| listing.acknowledged)
+}
+
+/// As [`list_batches`], but it lists the lost ones too, and fails if a party has gone back on one of these `earlier`
+/// acknowledgments.
+pub async fn list_batches_against(profile: &Profile, earlier: &[Acknowledgment]) -> Result<Listing, Failure> {
     let hospital = Hospital::new(profile)?;
     let (deadline, mut agreed) = (Instant::now() + AGREEMENT_TIMEOUT, BTreeMap::new());
     let is_own = |it: &&Acknowledgment| it.receipt.name.hospital == hospital.number;
-    let earlier: Vec<_> = earlier.iter().filter(is_own).filter(|it| it.is_signed_in(&profile.network)).collect();
+    let earlier: Vec<_> =
+        earlier.iter().filter(is_own).filter(|it| it.is_signed_in(&profile.network)).collect();
     let mut listed = hospital.list(&earlier).await?;
     // Batches that come later need not be shown, so a stream of uploads holds nothing up.
     let mut open: Vec<BatchName> = listed.keys().cloned().collect();
     loop {
-        let unanimous = listed.values().filter_map(|it| Acknowledgment::unanimous(it.values().cloned().collect()));
-        agreed.extend(unanimous.map(|batch| (batch.receipt.name.clone(), batch)));
+        for (name, statements) in &listed {
+            agreed.extend(agreement_in(statements).map(|it| (name.clone(), it)));
+        }
         open.retain(|name| !agreed.contains_key(name));
         if open.is_empty() {
-            let mut batches: Vec<_> = agreed.into_values().collect();
-            batches.sort_by_key(|batch| batch.receipt.fate.added);
-            return Ok(batches);
+            let mut listing = Listing::default();
+            for batch in agreed.into_values() {
+                match batch {
+                    Agreed::Acknowledged(acknowledgment) => listing.acknowledged.push(acknowledgment),
+                    Agreed::Lost(receipt) => listing.lost.push(receipt),
+                }
+            }
+            listing.acknowledged.sort_by_key(|batch| batch.receipt.fate.added);
+            listing.lost.sort_by_key(|receipt| receipt.fate.added);
+            return Ok(listing);
         }
         if Instant::now() > deadline {
             return Err(verdict::disagreement(&open, &listed));
@@ -213,7 +255,25 @@ pub async fn list_batches_against(
 }
 
 /// For each batch, what each party that lists it says.
-type Listed = BTreeMap<BatchName, BTreeMap<usize, SignedReceipt>>;
+type Listed = BTreeMap<BatchName, BTreeMap<usize, Statement>>;
+
+enum Agreed {
+    Acknowledged(Acknowledgment),
+    Lost(Receipt),
+}
+
+/// It takes all three parties to acknowledge a batch, and two to call it lost.
+fn agreement_in(statements: &BTreeMap<usize, Statement>) -> Option<Agreed> {
+    let (mut signed, mut lost) = (Vec::new(), Vec::new());
+    for statement in statements.values().cloned() {
+        match statement {
+            Statement::Signed(receipt) => signed.push(receipt),
+            Statement::Lost(receipt) if lost.contains(&receipt) => return Some(Agreed::Lost(receipt)),
+            Statement::Lost(receipt) => lost.push(receipt),
+        }
+    }
+    Acknowledgment::unanimous(signed).map(Agreed::Acknowledged)
+}
 
 /// Whether `now` says all that `earlier` did. The batch may have been withdrawn since.
 fn upholds(now: &Receipt, earlier: &Receipt) -> bool {
@@ -249,7 +309,7 @@ impl Hospital {
         let lists = try_join_all(self.parties.iter().map(Conversation::list)).await?;
         for Acknowledgment { receipt, .. } in earlier {
             if let Some(party) =
-                lists.iter().position(|list| !list.iter().any(|now| upholds(&now.receipt, receipt)))
+                lists.iter().position(|list| !list.iter().any(|now| upholds(now.receipt(), receipt)))
             {
                 let (name, number) = (&receipt.name, receipt.fate.latest().number);
                 return Err(Failure::Tampered(format!(
@@ -259,8 +319,8 @@ impl Hospital {
         }
         let mut listed = Listed::new();
         for (party, receipts) in lists.into_iter().enumerate() {
-            for signed in receipts {
-                listed.entry(signed.receipt.name.clone()).or_default().insert(party, signed);
+            for statement in receipts {
+                listed.entry(statement.receipt().name.clone()).or_default().insert(party, statement);
             }
         }
         Ok(listed)
@@ -268,22 +328,56 @@ impl Hospital {
 
     /// Whether the receipt is for the rows that were just sent. If the schema has changed since the batch was first
     /// uploaded, they are encoded once more, under the schema of that time.
-    async fn is_repeat(&self, receipt: &Receipt, sent: Arc<SharedBatch>, input: Input) -> Result<bool, Failure> {
-        let (content, mut earlier) = (receipt.content, input.clone());
-        if receipt.schema != input.schema_id {
-            let recorded = self.schemas.record(receipt.schema).await?;
-            (earlier.schema_id, earlier.schema) = (recorded.id, recorded.version.schema);
-        }
+    async fn is_repeat(
+        &self,
+        receipt: &Receipt,
+        sent: Arc<SharedBatch>,
+        input: Input,
+    ) -> Result<bool, Failure> {
+        let (content, earlier) = (receipt.content, self.under_schema(receipt.schema, &input).await?);
         let compared = tokio::task::spawn_blocking(move || sent.has_content(content, &input, &earlier)).await;
         let compared = compared.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
-        compared.map_err(|error| Failure::Unavailable(format!("cannot compare the rows with those that are in: {error}")))
+        compared.map_err(|error| {
+            Failure::Unavailable(format!("cannot compare the rows with those that are in: {error}"))
+        })
+    }
+
+    async fn under_schema(&self, id: SchemaId, input: &Input) -> Result<Input, Failure> {
+        let mut input = input.clone();
+        if id != input.schema_id {
+            let recorded = self.schemas.record(id).await?;
+            (input.schema_id, input.schema) = (recorded.id, recorded.version.schema);
+        }
+        Ok(input)
+    }
+
+    /// Replaces a `lost` sharing with a new one of the rows that were just `sent`, if they are the same.
+    async fn send_again(
+        &self,
+        sent: Arc<SharedBatch>,
+        lost: LostSharing,
+        input: Input,
+        progress: &(impl Fn(Progress) + Sync),
+    ) -> Result<Vec<SignedReceipt>, Failure> {
+        let (name, earlier) = (input.name.clone(), self.under_schema(lost.schema, &input).await?);
+        let shared = tokio::task::spawn_blocking(move || sent.share_again(lost, &input, &earlier)).await;
+        let shared = shared.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+        let shared =
+            shared.map_err(|error| Failure::Unavailable(format!("cannot share the rows again: {error}")))?;
+        let shared = Arc::new(shared.ok_or_else(|| other_rows(&name))?);
+        let receipts = self.submit(&shared, Some(lost.folder), progress).await.and_then(verdict::receipts);
+        if !matches!(receipts, Err(Failure::Unavailable(_))) {
+            shared.resume_token.spend();
+        }
+        receipts
     }
 
     async fn submit(
         &self,
         shared: &Arc<SharedBatch>,
+        lost: Option<Folder>,
         progress: &(impl Fn(Progress) + Sync),
-    ) -> Result<Vec<SignedReceipt>, Failure> {
+    ) -> Result<Vec<Outcome>, Failure> {
         let needed: [u64; PARTIES] = std::array::from_fn(|party| shared.bytes_for(party));
         let (total_bytes, left) = (needed.iter().sum(), &std::sync::Mutex::new(needed));
         let submit = async |conversation: &Conversation| {
@@ -297,9 +391,9 @@ impl Hospital {
                     }
                 });
             };
-            conversation.submit(shared, &on_left).await
+            conversation.submit(shared, lost, &on_left).await
         };
-        verdict::of(self.parties.each_ref().map(submit)).await
+        verdict::of(|party| submit(&self.parties[party])).await
     }
 
     fn batch_name(&self, name: &str) -> Result<BatchName, Failure> {

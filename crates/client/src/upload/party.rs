@@ -7,8 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::sleep;
-use trefoil_store::ObjectId;
-use trefoil_store::upload::{Failure, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Reply, Request, SignedReceipt};
+use trefoil_store::upload::{
+    Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Reply, Request, SignedReceipt, Statement,
+};
+use trefoil_store::{Folder, ObjectId};
 use trefoil_wire::{Endpoint, Party, Service, SigningKeys, rpc};
 
 use super::sharing::SharedBatch;
@@ -18,6 +20,13 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Enough for one part at 1 Mbit/s.
 const PART_TIMEOUT: Duration = Duration::from_secs(90);
 const ANNOUNCE_PERIOD: Duration = Duration::from_millis(500);
+
+/// What a party says in the end of a batch that was offered to it.
+#[derive(Clone)]
+pub(super) enum Outcome {
+    Held(Box<SignedReceipt>),
+    Lost(LostSharing),
+}
 
 pub(super) struct Conversation {
     pub(super) party: Party,
@@ -46,18 +55,26 @@ impl Conversation {
     }
 
     /// Offers the batch, sends what the party lacks, and waits for its receipt. `on_left` hears how many bytes
-    /// the party still lacks.
+    /// the party still lacks. A batch that is sent again names the `lost` folder.
     pub(super) async fn submit(
         &self,
         shared: &Arc<SharedBatch>,
+        lost: Option<Folder>,
         on_left: &(impl Fn(u64) + Sync),
-    ) -> Result<SignedReceipt, Failure> {
-        let (request, least_lacked) = (Request::Submit(shared.batch.clone()), AtomicU64::new(u64::MAX));
+    ) -> Result<Outcome, Failure> {
+        let (batch, least_lacked) = (shared.batch.clone(), AtomicU64::new(u64::MAX));
+        let request = match lost {
+            Some(lost) => Request::Resend { batch, lost },
+            None => Request::Submit(batch),
+        };
         let step = || async {
-            let reply = self.call(&request, CALL_TIMEOUT).await?;
-            let Reply::Missing(missing) = reply else {
-                on_left(0);
-                return self.receipt_in(reply);
+            let missing = match self.call(&request, CALL_TIMEOUT).await? {
+                Reply::Missing(missing) => missing,
+                Reply::Lost(sharing) => return Ok(Some(Outcome::Lost(sharing))),
+                reply => {
+                    on_left(0);
+                    return Ok(self.receipt_in(reply)?.map(|receipt| Outcome::Held(receipt.into())));
+                }
             };
             let lacked = missing.iter().map(|id| shared.bytes_of(&id.commitment)).sum();
             let left = AtomicU64::new(lacked);
@@ -80,17 +97,23 @@ impl Conversation {
         persist(|| async { self.receipt_in(self.call(&request, CALL_TIMEOUT).await?) }).await
     }
 
-    /// The party's receipts for all of the hospital's batches.
-    pub(super) async fn list(&self) -> Result<Vec<SignedReceipt>, Failure> {
-        let mut all: Vec<SignedReceipt> = Vec::new();
+    /// What the party says of each of the hospital's batches.
+    pub(super) async fn list(&self) -> Result<Vec<Statement>, Failure> {
+        let is_forged =
+            |it: &Statement| matches!(it, Statement::Signed(signed) if !signed.is_signed_by(&self.keys));
+        let mut all: Vec<Statement> = Vec::new();
         loop {
-            let request = Request::List(all.last().map(|last| last.receipt.name.name.clone()));
-            match persist(|| async { self.call(&request, CALL_TIMEOUT).await.map(Some) }).await? {
-                Reply::Receipts(page) if page.is_empty() => return Ok(all),
-                Reply::Receipts(page) if page.iter().all(|one| one.is_signed_by(&self.keys)) => {
-                    all.extend(page)
+            let request = Request::List(all.last().map(|last| last.receipt().name.name.clone()));
+            let page = persist(|| async {
+                match self.call(&request, CALL_TIMEOUT).await? {
+                    Reply::Noted => Ok(None),
+                    Reply::Receipts(page) if !page.iter().any(is_forged) => Ok(Some(page)),
+                    _ => Err(self.cheated("sent a list that it had not signed")),
                 }
-                _ => return Err(self.cheated("sent a list that it had not signed")),
+            });
+            match page.await? {
+                page if page.is_empty() => return Ok(all),
+                page => all.extend(page),
             }
         }
     }

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use trefoil_bits::Plane;
 use trefoil_ingest::{BatchBuilder, PackedRows, RowFormat, rows_in};
 use trefoil_schema::{Datum, Schema, Sizes, Table};
+use trefoil_store::upload::LostSharing;
 use trefoil_store::{
     Batch, BatchName, ChunkSize, Commitment, Dataset, Digest, Manifest, Object, SchemaId, Seed, encode,
     shares_of,
@@ -105,6 +106,26 @@ impl SharedBatch {
         }
         let Some((runs, sizes)) = self.plain.runs_under(&input.schema, earlier)? else { return Ok(false) };
         Ok(Chunks::merge(earlier, runs, sizes, &mut || ())?.contents.contains(&content))
+    }
+
+    /// These rows shared afresh, under the schema of `earlier`, unless they are not those of the `lost` sharing.
+    pub(super) fn share_again(
+        &self,
+        lost: LostSharing,
+        input: &Input,
+        earlier: &Input,
+    ) -> io::Result<Option<Self>> {
+        let Some((runs, sizes)) = self.plain.runs_under(&input.schema, earlier)? else { return Ok(None) };
+        let chunks = Chunks::merge(earlier, runs, sizes, &mut || ())?;
+        if !chunks.contents.contains(&lost.content) {
+            return Ok(None);
+        }
+        // Not the ticket of the first try, which may still be there, and would give the same shares.
+        let purpose = Digest::of("trefoil new sharing", &(lost.content, lost.folder));
+        let resume_token = ResumeToken::claim(&input.workspace.folder, &input.profile, purpose);
+        let mut shared = Self::share(earlier, chunks, resume_token, &mut || ())?;
+        shared.batch.content = lost.content;
+        Ok(Some(shared))
     }
 
     /// An object that `party` asked for, unless it is of the share which that party must not see.

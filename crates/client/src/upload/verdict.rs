@@ -5,27 +5,59 @@
 
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, timeout_at};
+use futures::{FutureExt, StreamExt};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout_at};
 use trefoil_store::BatchName;
-use trefoil_store::upload::Failure;
-use trefoil_wire::PARTIES;
+use trefoil_store::upload::{Failure, LostSharing, SignedReceipt, Statement};
+use trefoil_wire::{PARTIES, Party};
 
 use super::Listed;
+use super::party::Outcome;
 
 /// How long after one party's refusal a second is waited for. Honest parties refuse for the same reason.
 const SECOND_REFUSAL_TIMEOUT: Duration = Duration::from_secs(20);
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const MAX_BATCHES_NAMED: usize = 100;
 
 /// The three parties' answers, in their order.
-pub(super) async fn of<T>(calls: [impl Future<Output = Result<T, Failure>>; PARTIES]) -> Result<Vec<T>, Failure> {
+///
+/// One that has answered is asked again until the others have too. If it comes back with an old disk before they have
+/// heard of its snapshot, it knows nothing of the request, and they would wait for it for ever.
+pub(super) async fn of<T, F>(ask: impl Fn(Party) -> F) -> Result<Vec<T>, Failure>
+where
+    F: Future<Output = Result<T, Failure>>,
+{
+    let (ask, ended) = (&ask, &watch::Sender::new(0));
+    let keep_asking = |party| async move {
+        let first = ask(party).await;
+        ended.send_modify(|count| *count += 1);
+        let (mut answer, mut count) = (first?, ended.subscribe());
+        loop {
+            let again = async {
+                sleep(ASK_AGAIN_AFTER).await;
+                ask(party).await
+            };
+            tokio::select! {
+                biased;
+                _ = count.wait_for(|&count| count == PARTIES).map(drop) => return Ok(answer),
+                newer = again => answer = newer?,
+            }
+        }
+    };
+    weigh(std::array::from_fn(keep_asking)).await
+}
+
+async fn weigh<T>(calls: [impl Future<Output = Result<T, Failure>>; PARTIES]) -> Result<Vec<T>, Failure> {
     let numbered = calls.into_iter().enumerate().map(|(party, call)| async move { (party, call.await) });
     let (mut calls, mut answers) = (numbered.collect::<FuturesUnordered<_>>(), Vec::new());
     while let Some((party, ending)) = calls.next().await {
         match ending {
             Ok(answer) => answers.push((party, answer)),
-            Err(Failure::Refused(why)) => return Err(seconded(why, calls.map(|(_, ending)| ending.err())).await),
+            Err(Failure::Refused(why)) => {
+                return Err(seconded(why, calls.map(|(_, ending)| ending.err())).await);
+            }
             Err(failure) => return Err(failure),
         }
     }
@@ -50,6 +82,22 @@ async fn seconded(why: String, mut others: impl futures::Stream<Item = Option<Fa
     ))
 }
 
+/// The sharing that two parties call lost, as both holders of a lost share do.
+pub(super) fn lost_sharing(outcomes: &[Outcome]) -> Option<LostSharing> {
+    let lost =
+        || outcomes.iter().filter_map(|it| if let Outcome::Lost(lost) = it { Some(*lost) } else { None });
+    lost().find(|one| lost().filter(|other| other == one).count() > 1)
+}
+
+/// Fails unless every party has given a receipt.
+pub(super) fn receipts(outcomes: Vec<Outcome>) -> Result<Vec<SignedReceipt>, Failure> {
+    let receipt = |(party, outcome)| match outcome {
+        Outcome::Held(receipt) => Ok(*receipt),
+        Outcome::Lost(_) => Err(Failure::Unavailable("it has lost shares of the batch".into()).at(party)),
+    };
+    outcomes.into_iter().enumerate().map(receipt).collect()
+}
+
 /// A failure before anything was asked for. An earlier try may have gone through, whatever the party says.
 pub(super) fn turned_away(failure: Failure) -> Failure {
     match failure {
@@ -61,17 +109,41 @@ pub(super) fn turned_away(failure: Failure) -> Failure {
 /// Says who lists each of the batches on which the parties differ.
 pub(super) fn disagreement(names: &[BatchName], listed: &Listed) -> Failure {
     let said = |name: &BatchName, party| match listed.get(name).and_then(|receipts| receipts.get(&party)) {
-        Some(signed) if signed.receipt.fate.withdrawn.is_some() => format!("party {party} lists it as withdrawn"),
-        Some(signed) => format!("party {party} lists it since snapshot {}", signed.receipt.fate.added.number),
+        Some(Statement::Lost(_)) => format!("party {party} has lost shares of it"),
+        Some(Statement::Signed(signed)) if signed.receipt.fate.withdrawn.is_some() => {
+            format!("party {party} lists it as withdrawn")
+        }
+        Some(Statement::Signed(signed)) => {
+            format!("party {party} lists it since snapshot {}", signed.receipt.fate.added.number)
+        }
         None => format!("party {party} does not list it"),
     };
     // An honest party's batches come first, so that invented ones cannot crowd them out.
     let mut names: Vec<_> = names.iter().collect();
     names.sort_by_key(|name| listed.get(name).is_none_or(|receipts| receipts.len() < 2));
-    let line = |name: &&BatchName| format!("\n{:?}: {}", name.name, [0, 1, 2].map(|it| said(name, it)).join(", "));
+    let line =
+        |name: &&BatchName| format!("\n{:?}: {}", name.name, [0, 1, 2].map(|it| said(name, it)).join(", "));
     Failure::Unavailable(format!(
         "the parties differ on {} of the batches. If that lasts, tell the three operators.{}",
         names.len(),
         names.iter().take(MAX_BATCHES_NAMED).map(line).collect::<String>()
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_party_that_has_given_its_receipt_is_asked_again_while_the_others_wait_for_it() {
+        let (asked, watched) = watch::channel(0);
+        let ask = async |party| {
+            asked.send_modify(|count| *count += usize::from(party == 0));
+            if party != 0 {
+                watched.clone().wait_for(|&count| count > 1).await.unwrap();
+            }
+            Ok(party)
+        };
+        assert_eq!(tokio::time::timeout(30 * ASK_AGAIN_AFTER, of(ask)).await, Ok(Ok(vec![0, 1, 2])));
+    }
 }

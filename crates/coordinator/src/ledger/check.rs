@@ -72,10 +72,16 @@ impl Ledger {
     }
 
     /// After a restart the batch is unknown here, until its hospital asks again.
-    async fn batch_to_check(&self, order: &CheckCommand) -> Result<Option<(PendingChange, Arc<Batch>)>, Failure> {
+    async fn batch_to_check(
+        &self,
+        order: &CheckCommand,
+    ) -> Result<Option<(PendingChange, Arc<Batch>)>, Failure> {
         let arrived = self.intake.await_arrival(&order.pending).await;
-        let Some((pending, _)) = arrived.and_then(|()| self.intake.look_up(&order.pending)) else { return Ok(None) };
-        let batch = pending.batch().cloned().ok_or_else(|| Failure::Refused("a withdrawal has no check".into()))?;
+        let Some((pending, _)) = arrived.and_then(|()| self.intake.look_up(&order.pending)) else {
+            return Ok(None);
+        };
+        let batch =
+            pending.batch().cloned().ok_or_else(|| Failure::Refused("a withdrawal has no check".into()))?;
         Ok(Some((pending, batch)))
     }
 

@@ -107,7 +107,8 @@ impl Collector {
         let grounds = (evidence, ledger.oldest_in_use(), held);
         let lacks_room = agreed.is_some() && ledger.custodian.lacks_room.swap(false, Ordering::Relaxed);
         let period = seconds(ledger.parts.timers.sweep_s);
-        let is_fresh = self.last_sweep.as_ref().is_some_and(|(last, at)| *last == grounds && at.elapsed() < period);
+        let is_fresh =
+            self.last_sweep.as_ref().is_some_and(|(last, at)| *last == grounds && at.elapsed() < period);
         if !is_fresh || lacks_room {
             let is_entry_needed = ledger.sweep(evidence, lacks_room).await?;
             self.last_sweep = Some((grounds, Instant::now()));
@@ -128,7 +129,8 @@ impl Collector {
             self.held_by_all = stored;
         }
         let held = self.held_by_all.max(previous);
-        let claimed = agreed.oldest_in_use.max(self.earlier_in_use.update(ledger.oldest_in_use(), CLAIM_STANDS));
+        let claimed =
+            agreed.oldest_in_use.max(self.earlier_in_use.update(ledger.oldest_in_use(), CLAIM_STANDS));
         Evidence { stored, oldest_needed: claimed.min(held), erasable: held }
     }
 }
@@ -137,7 +139,8 @@ impl Ledger {
     /// Whether all three parties hold the timelines of snapshot `new`, or this one has nothing left of `old` anyway.
     async fn may_drop(self: &Arc<Self>, old: u64, new: u64) -> bool {
         let timelines = |number| self.log.history().snapshot(number).map(|it| it.manifest.datasets.clone());
-        let (mut replaced, new_timelines) = (timelines(old).unwrap_or_default(), timelines(new).unwrap_or_default());
+        let (mut replaced, new_timelines) =
+            (timelines(old).unwrap_or_default(), timelines(new).unwrap_or_default());
         replaced.retain(|timeline| !new_timelines.contains(timeline));
         let objects = replaced.iter().flat_map(|timeline| timeline.objects_of_party(self.party)).count();
         if self.missing(&replaced).await.is_ok_and(|missing| missing.len() == objects) {
@@ -162,10 +165,14 @@ impl Ledger {
         let mut is_entry_needed = false;
         for &folder in &folders {
             match self.sweep_folder(folder, evidence).await {
-                Ok(Verdict::Undecided) => is_entry_needed |= self.has_long_been_unclaimed(folder) || lacks_room,
+                Ok(Verdict::Undecided) => {
+                    is_entry_needed |= self.has_long_been_unclaimed(folder) || lacks_room
+                }
                 Ok(_) => {}
                 Err(error @ (StoreError::Fenced | StoreError::WentBack)) => return Err(error),
-                Err(error) => tracing::warn!(%folder, %error, "cannot delete shares that are no longer needed"),
+                Err(error) => {
+                    tracing::warn!(%folder, %error, "cannot delete shares that are no longer needed")
+                }
             }
         }
         self.custodian.unclaimed.lock().retain(|folder, _| folders.contains(folder));
@@ -187,7 +194,9 @@ impl Ledger {
                 }
                 self.delete(folder, keep).await?;
             }
-            Verdict::Unwanted if is_decided(folder, evidence.stored) || self.has_long_been_unclaimed(folder) => {
+            Verdict::Unwanted
+                if is_decided(folder, evidence.stored) || self.has_long_been_unclaimed(folder) =>
+            {
                 self.delete(folder, &BTreeSet::new()).await?;
             }
             Verdict::Keep | Verdict::Unwanted | Verdict::Undecided => {}
@@ -198,7 +207,9 @@ impl Ledger {
     /// Deletes an upload or a merge that has come to nothing, at once if it may: it can be what filled the disk.
     pub(super) async fn discard(&self, folder: Folder) -> Result<(), StoreError> {
         let mut rules = self.custodian.lock().await;
-        if self.is_caught_up() && matches!(self.verdict_on(folder, Evidence::default(), &mut rules), Verdict::Unwanted) {
+        if self.is_caught_up()
+            && matches!(self.verdict_on(folder, Evidence::default(), &mut rules), Verdict::Unwanted)
+        {
             self.delete(folder, &BTreeSet::new()).await?;
         }
         Ok(())
@@ -214,14 +225,19 @@ impl Ledger {
         // A pin becomes a lease, and a batch moves from the intake to the log. So in this order none is missed.
         let in_use = self.oldest_in_use();
         let is_waiting = self.intake.lists(folder);
-        let held = if let Folder::Timelines { .. } = folder { self.timelines_held_anywhere() } else { Vec::new() };
+        let held =
+            if let Folder::Timelines { .. } = folder { self.timelines_held_anywhere() } else { Vec::new() };
         let history = self.log.history();
         if history.datasets_in(folder, 0).next().is_some() {
             return match folder {
-                Folder::Upload(_) if is_over(&history, folder, evidence, in_use) => Verdict::KeepOnly(BTreeSet::new()),
+                Folder::Upload(_) if is_over(&history, folder, evidence, in_use) => {
+                    Verdict::KeepOnly(BTreeSet::new())
+                }
                 Folder::Timelines { snapshot, .. } if snapshot <= evidence.stored.max(evidence.erasable) => {
                     let needed = timelines_needed(&history, snapshot, evidence, in_use).chain(&held);
-                    let objects = needed.filter(|it| it.folder == folder).flat_map(|it| it.objects_of_party(self.party));
+                    let objects = needed
+                        .filter(|it| it.folder == folder)
+                        .flat_map(|it| it.objects_of_party(self.party));
                     Verdict::KeepOnly(objects.map(|(_, id)| id.commitment).collect())
                 }
                 _ => Verdict::Keep,
@@ -262,12 +278,18 @@ fn is_decided(folder: Folder, stored: u64) -> bool {
 /// Whether the raw shares in `folder` are withdrawn or replaced, and no longer read.
 fn is_over(history: &History, folder: Folder, evidence: Evidence, in_use: u64) -> bool {
     let fate = history.sharing_since(folder, 0).and_then(|batch| history.batch(&batch.name));
-    let is_erasable = fate.and_then(|(_, fate)| fate.withdrawn).is_some_and(|at| at.number <= evidence.erasable);
+    let is_erasable =
+        fate.and_then(|(_, fate)| fate.withdrawn).is_some_and(|at| at.number <= evidence.erasable);
     history.end_of(folder).is_some_and(|end| end <= in_use && (end <= evidence.stored || is_erasable))
 }
 
 /// The timelines of the snapshots from number `first` on that some party may still read.
-fn timelines_needed(history: &History, first: u64, evidence: Evidence, in_use: u64) -> impl Iterator<Item = &Dataset> {
+fn timelines_needed(
+    history: &History,
+    first: u64,
+    evidence: Evidence,
+    in_use: u64,
+) -> impl Iterator<Item = &Dataset> {
     // No query begins or resumes on such a snapshot, so only one that is running here can need it.
     let is_erasable = move |number| {
         let withdrawn = history.withdrawn_from(number).and_then(|name| history.batch(name)?.1.withdrawn);

@@ -97,12 +97,15 @@ impl Ledger {
             return Ok(());
         }
         let mut rules = self.custodian.lock().await;
-        let is_draft = |folder: &Folder| matches!(*folder, Folder::Timelines { snapshot, .. } if snapshot == number);
+        let is_draft =
+            |folder: &Folder| matches!(*folder, Folder::Timelines { snapshot, .. } if snapshot == number);
         let others = rules.signed().filter(|folder| is_draft(folder) && !folders.contains(folder)).count();
         if others >= MAX_SIGNED_DRAFTS && folders.iter().any(is_draft) {
             drop(rules);
             self.ask_for_empty_entry(number).await;
-            return Err(Failure::Unavailable(format!("it keeps {others} other merges for snapshot {number}")));
+            return Err(Failure::Unavailable(format!(
+                "it keeps {others} other merges for snapshot {number}"
+            )));
         }
         folders.iter().for_each(|&folder| rules.note_signed(folder, number));
         drop(rules);

@@ -8,10 +8,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use trefoil_schema::Schema;
 use trefoil_store::upload::{
-    Failure, Listed, LostSharing, OBJECTS_IN_FLIGHT, Part, Receipt, Reply, Request, SignedReceipt, check_name,
+    Failure, LostSharing, OBJECTS_IN_FLIGHT, Part, Receipt, Reply, Request, SignedReceipt, Statement,
+    check_name,
 };
 use trefoil_store::{
-    Batch, BatchName, ChunkSize, Dataset, Digest, Fate, Folder, History, Object, ObjectId, RecordedSchema, StoreError,
+    Batch, BatchName, ChunkSize, Dataset, Digest, Fate, Folder, History, Object, ObjectId, RecordedSchema,
+    StoreError,
 };
 
 use super::intake::{PendingChange, Stage};
@@ -62,7 +64,9 @@ impl UploadSession {
                 Ok(Reply::Noted)
             }
             Request::Submit(batch) => self.submit(PendingChange::Add(batch.into())).await,
-            Request::Resend { batch, lost } => self.submit(PendingChange::Resend { batch: batch.into(), lost }).await,
+            Request::Resend { batch, lost } => {
+                self.submit(PendingChange::Resend { batch: batch.into(), lost }).await
+            }
             Request::Put(part) => self.put(part).await.map(|()| Reply::Noted),
             Request::Withdraw(name) => self.withdraw(BatchName { hospital: self.hospital, name }).await,
             Request::List(after) => self.list(after).await,
@@ -109,11 +113,17 @@ impl UploadSession {
     async fn may_replace(&self, new: &Batch) -> Result<bool, Failure> {
         let (old, is_used) = {
             let history = self.ledger.log.history();
-            (history.batch(&new.name).map(|(old, _)| old.clone()), history.sharing_since(new.folder(), 0).is_some())
+            (
+                history.batch(&new.name).map(|(old, _)| old.clone()),
+                history.sharing_since(new.folder(), 0).is_some(),
+            )
         };
         let describe = |batch: &Batch| (batch.content, batch.manifest.schema, batch.manifest.sizes.clone());
         let Some(old) = old.filter(|old| describe(old) == describe(new)) else {
-            return Err(Failure::Refused(format!("{} was uploaded before with other rows; choose another name", new.name)));
+            return Err(Failure::Refused(format!(
+                "{} was uploaded before with other rows; choose another name",
+                new.name
+            )));
         };
         if is_used {
             return Err(Failure::Refused(format!("{} must be shared afresh", new.name)));
@@ -123,7 +133,9 @@ impl UploadSession {
         }
         match self.ledger.batches_lost_anywhere().await.contains(&new.name) {
             true => Ok(true),
-            false => Err(Failure::Unavailable(format!("the shares of {} are not known to be lost", new.name))),
+            false => {
+                Err(Failure::Unavailable(format!("the shares of {} are not known to be lost", new.name)))
+            }
         }
     }
 
@@ -234,20 +246,27 @@ impl UploadSession {
         let newest = ledger.pin_newest().await?;
         let (receipt, batch, listed_in) = {
             let history = ledger.log.history();
-            let (batch, fate) = history.batch(name).ok_or_else(|| Failure::Refused(format!("there is no {name}")))?;
+            let (batch, fate) =
+                history.batch(name).ok_or_else(|| Failure::Refused(format!("there is no {name}")))?;
             (receipt_for(&history, batch, fate), batch.clone(), history.last_change_of(name))
         };
         ledger.prepare_receipts(listed_in).await?;
+        let sharing =
+            LostSharing { folder: batch.folder(), schema: batch.manifest.schema, content: batch.content };
         if receipt.fate.withdrawn.is_none() {
-            let Some(lost) = self.inspect(batch.manifest.datasets.clone()).await? else { return Ok(Reply::Noted) };
-            if !lost.is_empty() {
-                return Ok(Reply::Lost(LostSharing { folder: batch.folder(), schema: batch.manifest.schema, content: batch.content }));
+            match self.inspect(batch.manifest.datasets).await? {
+                None => return Ok(Reply::Noted),
+                Some(lost) if !lost.is_empty() => return Ok(Reply::Lost(sharing)),
+                Some(_) => {}
             }
         }
         // Lost timelines are made anew only when every lost batch is back, which no one hospital can bring about.
         let is_resent = matches!(pending, PendingChange::Resend { .. });
         if !is_resent && !ledger.restore(&newest.manifest.datasets).await? {
-            return Err(Failure::Unavailable("some shares of the newest timelines are lost".into()));
+            return match ledger.batches_lost_anywhere().await.contains(name) {
+                true => Ok(Reply::Lost(sharing)),
+                false => Err(Failure::Unavailable("some shares of the newest timelines are lost".into())),
+            };
         }
         Ok(Reply::Done(Box::new(SignedReceipt::new(receipt, &ledger.parts.signing_key))))
     }
@@ -269,8 +288,8 @@ impl UploadSession {
         self.ledger.prepare_receipts(newest).await?;
         let Some(lost) = self.inspect(raw).await? else { return Ok(Reply::Noted) };
         let listed = |(receipt, folder)| match lost.contains(&folder) {
-            true => Listed::Lost(receipt),
-            false => Listed::Signed(SignedReceipt::new(receipt, &self.ledger.parts.signing_key)),
+            true => Statement::Lost(receipt),
+            false => Statement::Signed(SignedReceipt::new(receipt, &self.ledger.parts.signing_key)),
         };
         Ok(Reply::Receipts(receipts.into_iter().map(listed).collect()))
     }

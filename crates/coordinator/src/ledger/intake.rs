@@ -29,7 +29,10 @@ pub(super) enum PendingChange {
     Add(Arc<Batch>),
     Withdraw(BatchName),
     /// A new sharing of a batch, in the place of the one in the folder `lost`.
-    Resend { batch: Arc<Batch>, lost: Folder },
+    Resend {
+        batch: Arc<Batch>,
+        lost: Folder,
+    },
 }
 
 impl PendingChange {
@@ -114,7 +117,9 @@ impl Waiting {
     /// failures may last for ever.
     fn has_failed_for_now(&self) -> bool {
         match &self.stage {
-            Stage::Failed(failure) => matches!(failure, Failure::Unavailable(_)) || self.pending.batch().is_none(),
+            Stage::Failed(failure) => {
+                matches!(failure, Failure::Unavailable(_)) || self.pending.batch().is_none()
+            }
             _ => false,
         }
     }
@@ -147,8 +152,9 @@ impl Intake {
         let sound = |(key, bytes): &(String, Vec<u8>)| {
             decode(bytes).filter(|(it, _): &(PendingChange, u64)| *key == key_of(&it.digest()))
         };
-        let passed =
-            |(pending, time_s): (PendingChange, u64)| (pending.digest(), Waiting::resume(pending, time_s, abandon_after));
+        let passed = |(pending, time_s): (PendingChange, u64)| {
+            (pending.digest(), Waiting::resume(pending, time_s, abandon_after))
+        };
         let pending_changes = PendingChanges {
             waiting: cells.iter().filter_map(sound).map(passed).collect(),
             ..PendingChanges::default()
@@ -172,8 +178,12 @@ impl Intake {
             let batches = pending_changes.waiting.values().filter_map(|other| other.pending.batch());
             let theirs = batches.filter(|batch| batch.name.hospital == hospital);
             let is_new = match pending_changes.waiting.get(&digest) {
-                Some(known) if known.has_failed_for_now() => known.touched.elapsed() > FAILURE_STANDS.min(self.abandon_after),
-                Some(known) => self.is_abandoned(known) || (known.stage == Stage::Arriving && stage != Stage::Arriving),
+                Some(known) if known.has_failed_for_now() => {
+                    known.touched.elapsed() > FAILURE_STANDS.min(self.abandon_after)
+                }
+                Some(known) => {
+                    self.is_abandoned(known) || (known.stage == Stage::Arriving && stage != Stage::Arriving)
+                }
                 None => pending.batch().is_none() || theirs.count() < BATCHES_PER_HOSPITAL,
             };
             if is_new {
@@ -198,9 +208,7 @@ impl Intake {
     pub(super) fn touch(&self, digest: &Digest) -> Option<(PendingChange, Stage)> {
         self.pending_changes.send_if_modified(|pending_changes| {
             let waiting = pending_changes.waiting.get_mut(digest);
-            if let Some(waiting) =
-                waiting.filter(|it| !it.has_failed_for_now() && !self.is_abandoned(it))
-            {
+            if let Some(waiting) = waiting.filter(|it| !it.has_failed_for_now() && !self.is_abandoned(it)) {
                 waiting.touched = Instant::now();
             }
             false
@@ -342,8 +350,13 @@ impl Intake {
 
     /// Drops the pending changes that are settled, or abandoned.
     pub(super) async fn forget(&self, is_settled: impl Fn(&PendingChange) -> bool) -> Result<(), StoreError> {
-        let all: Vec<_> =
-            self.pending_changes.borrow().waiting.iter().map(|(digest, it)| (*digest, it.pending.clone())).collect();
+        let all: Vec<_> = self
+            .pending_changes
+            .borrow()
+            .waiting
+            .iter()
+            .map(|(digest, it)| (*digest, it.pending.clone()))
+            .collect();
         for (digest, pending) in all {
             let is_settled = is_settled(&pending);
             if is_settled || self.look_up(&digest).is_none() {
@@ -386,7 +399,9 @@ mod tests {
         let intake = Intake::open(term.clone(), ABANDONED_AFTER).await.unwrap();
         assert!(intake.enter(pending.clone(), Stage::Passed) == Ok(Stage::Passed));
         intake.renew(&pending).await.unwrap();
-        assert!(Intake::open(term, ABANDONED_AFTER).await.unwrap().not_passed(vec![pending.digest()]).is_empty());
+        assert!(
+            Intake::open(term, ABANDONED_AFTER).await.unwrap().not_passed(vec![pending.digest()]).is_empty()
+        );
     }
 
     #[tokio::test]
@@ -400,7 +415,8 @@ mod tests {
             tokio::time::advance(FAILURE_STANDS * 3 / 4).await;
             assert_eq!(intake.enter(pending.clone(), Stage::Passed) == Ok(Stage::Passed), is_over);
         }
-        (0..=BATCHES_PER_HOSPITAL).for_each(|name| _ = intake.enter(withdrawal(name), Stage::Passed).unwrap());
+        (0..=BATCHES_PER_HOSPITAL)
+            .for_each(|name| _ = intake.enter(withdrawal(name), Stage::Passed).unwrap());
     }
 
     #[tokio::test]
@@ -413,7 +429,11 @@ mod tests {
         for (age_s, is_passed) in [(2 * ABANDONED_AFTER.as_secs(), false), (0, true)] {
             term.write(&[(&key_of(&digest), Some(&encode(&(&pending, now_s() - age_s))))]).await.unwrap();
             assert_eq!(
-                Intake::open(term.clone(), ABANDONED_AFTER).await.unwrap().not_passed(vec![digest]).is_empty(),
+                Intake::open(term.clone(), ABANDONED_AFTER)
+                    .await
+                    .unwrap()
+                    .not_passed(vec![digest])
+                    .is_empty(),
                 is_passed
             );
         }

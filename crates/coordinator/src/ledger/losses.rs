@@ -30,7 +30,8 @@ impl Ledger {
     pub(super) fn lost_batches(&self) -> BTreeSet<BatchName> {
         let folders: BTreeSet<Folder> = self.lost.lock().iter().map(|id| id.folder).collect();
         let history = self.log.history();
-        let batches = folders.into_iter().filter_map(|folder| history.sharing_since(folder, history.head().number));
+        let batches =
+            folders.into_iter().filter_map(|folder| history.sharing_since(folder, history.head().number));
         batches.map(|batch| batch.name.clone()).collect()
     }
 

@@ -141,7 +141,13 @@ impl Ledger {
         if changes_no_row {
             let (schema, manifest) = (self.schema_of(&parent.manifest).await?, parent.manifest.clone());
             let snapshot = Snapshot { parent: order.parent, time_s: order.time_s, change, manifest };
-            return Ok(Arc::new(Draft { snapshot, schema, table_groups: vec![], own: vec![], changes_no_row }));
+            return Ok(Arc::new(Draft {
+                snapshot,
+                schema,
+                table_groups: vec![],
+                own: vec![],
+                changes_no_row,
+            }));
         }
         let schema = self.schema_for(&order, &parent).await?;
         let (sources, target) = (self.sources(&parent, &change, &schema, order.anew).await?, schema.clone());
@@ -341,7 +347,8 @@ mod tests {
         for party in 0..3 {
             let snapshot = Snapshot { manifest: Manifest::empty(&schema), ..Snapshot::default() };
             let own = vec![vec![shares_of(party).map(|share| chunk[share])]];
-            let draft = Draft { snapshot, schema: schema.clone(), table_groups: vec![0], own, changes_no_row: false };
+            let draft =
+                Draft { snapshot, schema: schema.clone(), table_groups: vec![0], own, changes_no_row: false };
             assert_eq!(
                 draft.complete(party, vec![vec![chunk]]).unwrap().manifest.datasets[0].chunks,
                 [chunk]

@@ -134,7 +134,8 @@ impl Ledger {
             checks: Running::default(),
             verdicts: Running::default(),
             merges: Running::default(),
-            custodian: custody::Custodian::open(parts.term.clone(), store, &parts.shares.folders().await?).await?,
+            custodian: custody::Custodian::open(parts.term.clone(), store, &parts.shares.folders().await?)
+                .await?,
             empty_entries: Default::default(),
             inspections: Running::default(),
             lost: Default::default(),

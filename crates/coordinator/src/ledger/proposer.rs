@@ -273,7 +273,8 @@ impl Ledger {
             let longest_wait = GATHERING_PER_ROW.mul_f64(ready_rows as f64).max(LONGEST_GATHERING);
             let mut by_name = BTreeMap::new();
             for (since, digest, pending) in admitted {
-                let most = if pending.batch().is_some() { PENDING_CHANGES_PER_MERGE } else { WITHDRAWALS_PER_MERGE };
+                let most =
+                    if pending.batch().is_some() { PENDING_CHANGES_PER_MERGE } else { WITHDRAWALS_PER_MERGE };
                 if by_name.len() < most {
                     by_name.entry(pending.name().clone()).or_insert((since, digest));
                 }
@@ -294,7 +295,8 @@ impl Ledger {
         mut admitted: Vec<(Instant, Digest, PendingChange)>,
     ) -> Vec<(Instant, Digest, PendingChange)> {
         admitted.retain(|(.., pending)| !pending.is_settled_in(&self.log.history()));
-        let is_resent = |(.., pending): &(_, _, PendingChange)| matches!(pending, PendingChange::Resend { .. });
+        let is_resent =
+            |(.., pending): &(_, _, PendingChange)| matches!(pending, PendingChange::Resend { .. });
         if admitted.iter().any(is_resent) {
             // Their entry reads no timeline, so it can be made whatever else is lost.
             admitted.retain(is_resent);
@@ -305,8 +307,12 @@ impl Ledger {
     }
 
     /// Whether there are withdrawals among these, and their merge would have to read a batch that is lost.
-    async fn are_withdrawals_blocked(self: &Arc<Self>, changes: impl Iterator<Item = &PendingChange>) -> bool {
-        let withdrawn: BTreeSet<_> = changes.filter(|it| it.batch().is_none()).map(|it| it.name().clone()).collect();
+    async fn are_withdrawals_blocked(
+        self: &Arc<Self>,
+        changes: impl Iterator<Item = &PendingChange>,
+    ) -> bool {
+        let withdrawn: BTreeSet<_> =
+            changes.filter(|it| it.batch().is_none()).map(|it| it.name().clone()).collect();
         !withdrawn.is_empty() && !self.batches_lost_anywhere().await.is_subset(&withdrawn)
     }
 

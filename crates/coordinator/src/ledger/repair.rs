@@ -169,7 +169,10 @@ impl Ledger {
     }
 
     /// Reads all of this party's objects of `datasets`, and repairs what it can. Returns the folders with a lost one.
-    pub(super) async fn inspect(self: Arc<Self>, datasets: Vec<Dataset>) -> Result<BTreeSet<Folder>, Failure> {
+    pub(super) async fn inspect(
+        self: Arc<Self>,
+        datasets: Vec<Dataset>,
+    ) -> Result<BTreeSet<Folder>, Failure> {
         // A deletion that was decided before the log listed these ends first.
         drop(self.custodian.lock().await);
         let objects = datasets.iter().flat_map(|dataset| dataset.objects_of_party(self.party));
@@ -184,13 +187,19 @@ impl Ledger {
     /// The number of the newest snapshot, once this party has read its timelines and still has all of them.
     pub(super) async fn poll_newest_held(self: &Arc<Self>) -> Result<Option<u64>, Failure> {
         let newest = self.pin_newest().await?;
-        let (timelines, lost) = (&newest.manifest.datasets, || Failure::Unavailable("a timeline is lost".into()));
+        let (timelines, lost) =
+            (&newest.manifest.datasets, || Failure::Unavailable("a timeline is lost".into()));
         if self.has_lost(timelines) || !self.restore(timelines).await? {
             return Err(lost());
         }
-        let (name, ledger, pinned) = (Digest::of("trefoil inspection", timelines), self.clone(), newest.clone());
+        let (name, ledger, pinned) =
+            (Digest::of("trefoil inspection", timelines), self.clone(), newest.clone());
         let inspect = async move {
-            if ledger.inspect(pinned.manifest.datasets.clone()).await?.is_empty() { Ok(()) } else { Err(lost()) }
+            if ledger.inspect(pinned.manifest.datasets.clone()).await?.is_empty() {
+                Ok(())
+            } else {
+                Err(lost())
+            }
         };
         let inspected = self.inspections.poll(name, 0, inspect).await;
         Ok(inspected.inspect_err(|_| _ = self.inspections.stop(&name))?.map(|()| newest.position.number))
@@ -262,7 +271,8 @@ impl Ledger {
 
     /// Whether a waiting batch, a kept snapshot, or one that this party reads or can come to read, has this object.
     pub(super) fn is_needed(&self, id: &ObjectId) -> bool {
-        let lists = |set: &Dataset| set.folder == id.folder && set.objects_of_share(id.share).any(|it| it == *id);
+        let lists =
+            |set: &Dataset| set.folder == id.folder && set.objects_of_share(id.share).any(|it| it == *id);
         let in_use = self.oldest_in_use();
         self.intake.datasets().iter().any(lists)
             || self.retained_timelines().iter().any(lists)

@@ -168,7 +168,9 @@ impl Ledger {
             Some(batch) => format!("snapshot {number} is erased: it had {batch}, which was withdrawn"),
             None if number > head => format!("there is no snapshot {number}; the newest is {head}"),
             None if number < head && self.has_lost_snapshot(number) => {
-                format!("snapshot {number} is lost: both holders of a share have lost it, and only a backup has it")
+                format!(
+                    "snapshot {number} is lost: both holders of a share have lost it, and only a backup has it"
+                )
             }
             None if number >= newest.position.number || self.is_retained(number) => {
                 return self.pin(number).await;

@@ -134,7 +134,9 @@ impl Ledger {
             self.merges.stop_neglected();
             self.inspections.stop_neglected();
             let agreed = self.level_with_peers().await;
-            let agreed = agreed.inspect_err(|failure| tracing::debug!(%failure, "cannot compare logs with the other parties"));
+            let agreed = agreed.inspect_err(
+                |failure| tracing::debug!(%failure, "cannot compare logs with the other parties"),
+            );
             if let Err(failure) = collector.collect(self, agreed.ok()).await {
                 tracing::warn!(%failure, "cannot delete the shares that are no longer needed");
             }

@@ -18,8 +18,8 @@ use super::{Ledger, Pinned};
 /// Any party's word to run the query.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct TestCommand {
-    snapshot: u64,
-    nonce: u64,
+    pub(super) snapshot: u64,
+    pub(super) nonce: u64,
 }
 
 impl Ledger {

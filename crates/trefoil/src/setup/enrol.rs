@@ -100,8 +100,12 @@ fn finish(key: &Path, network: &Path, certificates: &[PathBuf], out: &Path) -> R
             Some(it) if !network.parties[party].has_issued(&it.certificate) => {
                 format!("party {party}'s certificate is not from a root that this network file lists")
             }
-            Some(it) if !it.endorsements.iter().any(|word| file.is_endorsed(party, &it.certificate, word)) => {
-                format!("this network file is out of date, or in force nowhere: party {party}'s certificate is for another")
+            Some(it)
+                if !it.endorsements.iter().any(|word| file.is_endorsed(party, &it.certificate, word)) =>
+            {
+                format!(
+                    "this network file is out of date, or in force nowhere: party {party}'s certificate is for another"
+                )
             }
             Some(it) => return Ok(it.certificate.clone()),
         };
@@ -111,7 +115,8 @@ fn finish(key: &Path, network: &Path, certificates: &[PathBuf], out: &Path) -> R
     let (approvals, earlier_keys) = Default::default();
     let mut profile = Profile { role, key, certificates, network, approvals, earlier_keys };
     if let Some(replaced) = files::replaced_toml(out)? {
-        inherit(&mut profile, replaced).map_err(|why| Failure::bad_input(format!("{} {why}", out.display())))?;
+        inherit(&mut profile, replaced)
+            .map_err(|why| Failure::bad_input(format!("{} {why}", out.display())))?;
     }
     // Finds a certificate that is for another key.
     Endpoint::client(&profile)?;

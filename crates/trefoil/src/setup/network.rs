@@ -16,7 +16,8 @@ use crate::files;
 use crate::tune::Proposal;
 
 /// Only the coordinators know which schema the data is stored under, and they never drop what it holds.
-const CALLED_OFF: &str = "the last change of the schema is called off. If the data has followed it already, it stays in force";
+const CALLED_OFF: &str =
+    "the last change of the schema is called off. If the data has followed it already, it stays in force";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -95,7 +96,9 @@ fn sign(Sign { keys: keys_file, confirm, accept, holds_no_data, file: path }: Si
     let (mut keys, mut file) = (keys_file.load()?, files::read_toml::<NetworkFile>(&path)?);
     file.check_entries().or_bad_input(path.display())?;
     if keys.have_forgotten(&file) {
-        eprintln!("These keys have signed this file, and do not remember it. Ask the other two if it is the one in force.");
+        eprintln!(
+            "These keys have signed this file, and do not remember it. Ask the other two if it is the one in force."
+        );
         keys.recall(&file);
     } else if file.entry(keys.party()).fingerprint() != keys.entry.fingerprint() {
         let party = keys.party();

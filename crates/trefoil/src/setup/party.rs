@@ -314,8 +314,13 @@ fn retire(info: &mut PartyInfo, last_snapshot: u64) {
 
 fn configure(Node { issue, network, store, revoked }: Node, role: Role, duty: Duty) -> Result<(), Failure> {
     let is_coordinator = |duty: &Duty| matches!(duty, Duty::Coordinator(_));
-    if files::replaced_toml::<Config>(&issue.out)?.is_some_and(|old| is_coordinator(&old.duty) != is_coordinator(&duty)) {
-        return Err(Failure::bad_input(format!("{} has the settings of another kind of node", issue.out.display())));
+    if files::replaced_toml::<Config>(&issue.out)?
+        .is_some_and(|old| is_coordinator(&old.duty) != is_coordinator(&duty))
+    {
+        return Err(Failure::bad_input(format!(
+            "{} has the settings of another kind of node",
+            issue.out.display()
+        )));
     }
     let (network, keys, key) =
         (issue.keys.put_in_force(&network)?, issue.load_keys()?, PrivateKey::generate());
@@ -351,7 +356,8 @@ fn revoke(keys: &Keys, list: &Path, key: PublicKey) -> Result<(), Failure> {
     let append = || {
         let mut file = OpenOptions::new().create(true).append(true).open(list)?;
         // In one write, so that no node reads half a line.
-        file.write_all(format!("\n{}\n{lines}\n", String::from(key)).as_bytes()).and_then(|()| file.sync_all())
+        file.write_all(format!("\n{}\n{lines}\n", String::from(key)).as_bytes())
+            .and_then(|()| file.sync_all())
     };
     append().or_bad_input(list.display())?;
     let file = RevocationFile::read(list)?;

@@ -8,8 +8,8 @@ use std::sync::{Arc, Weak};
 use tempfile::TempDir;
 use trefoil_bits::Plane;
 use trefoil_client::upload::{Acknowledgment, Failure, Workspace, upload};
-use trefoil_node::{Config, Duty, Timers};
 use trefoil_node::dev::DevNetwork;
+use trefoil_node::{Config, Duty, Timers};
 use trefoil_protocol::schema::definition_of;
 use trefoil_schema::{Schema, SchemaVersion};
 use trefoil_store::{Dataset, Entry, Folder, RecordedSchema, SchemaId, Shares, Snapshot, catalog, decode};
@@ -89,7 +89,9 @@ impl Cluster {
 
     /// The ledger of a party's running coordinator.
     pub fn ledger(&self, party: Party) -> Arc<Ledger> {
-        let is_wanted = |ledger: &Arc<Ledger>| ledger.parts.signing_key.public() == self.network.parties[party].signing_key;
+        let is_wanted = |ledger: &Arc<Ledger>| {
+            ledger.parts.signing_key.public() == self.network.parties[party].signing_key
+        };
         LEDGERS.lock().iter().rev().filter_map(Weak::upgrade).find(is_wanted).expect("it is not running")
     }
 

@@ -17,9 +17,8 @@ async fn a_batch_that_is_acknowledged_during_a_sweep_keeps_its_shares() {
     let mut cluster = Cluster::start();
     cluster.upload(1, "history", &[1]).await.unwrap();
     cluster.kill_node(2, "worker");
-    let have_arrived = async || {
-        (0..PARTIES).all(|party| files_under(&cluster.path(party, "store/uploads")).len() >= 8)
-    };
+    let have_arrived =
+        async || (0..PARTIES).all(|party| files_under(&cluster.path(party, "store/uploads")).len() >= 8);
     tokio::select! {
         () = async { loop { cluster.upload(2, "night", &[2]).await.unwrap_err(); } } => {}
         () = eventually(have_arrived) => {}
@@ -28,7 +27,8 @@ async fn a_batch_that_is_acknowledged_during_a_sweep_keeps_its_shares() {
 
     // They stand for other interrupted uploads, and keep the sweep busy before it comes to this one.
     let other = |party, number: usize| cluster.path(party, &format!("store/uploads/{number:064x}"));
-    let others: Vec<Vec<_>> = (0..PARTIES).map(|party| (0..3000).map(|it| other(party, it)).collect()).collect();
+    let others: Vec<Vec<_>> =
+        (0..PARTIES).map(|party| (0..3000).map(|it| other(party, it)).collect()).collect();
     others.iter().flatten().for_each(|folder| fs::create_dir(folder).unwrap());
     cluster.timers = Timers { grace_s: 1, sweep_s: 1, ..Timers::DEFAULT };
     (0..PARTIES).for_each(|party| cluster.start_party(party));
@@ -57,7 +57,8 @@ fn has_any_of(cluster: &Cluster, party: usize, snapshot: &Snapshot) -> bool {
 
 #[tokio::test]
 async fn one_party_cannot_keep_a_withdrawn_batch_on_the_honest_disks() {
-    let (cluster, with_it) = start_with_a_batch_to_withdraw(Timers { erasure_s: 3600, ..Timers::DEFAULT }).await;
+    let (cluster, with_it) =
+        start_with_a_batch_to_withdraw(Timers { erasure_s: 3600, ..Timers::DEFAULT }).await;
     let claim = cluster.ledger(2).newest_known();
     withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
     eventually(async || !has_any_of(&cluster, 0, &with_it) && !has_any_of(&cluster, 1, &with_it)).await;

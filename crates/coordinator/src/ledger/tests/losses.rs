@@ -105,7 +105,10 @@ async fn the_withdrawal_of_a_lost_batch_waits_for_that_of_the_other() {
     let (one, two) = (upload_raw(&cluster, 1, 1).await, upload_raw(&cluster, 2, 2).await);
     lose(&cluster, &[one.folder(), two.folder()]);
     let failure = withdraw(&cluster.hospitals[&1], "night").await.unwrap_err();
-    assert!(matches!(&failure, Failure::Unavailable(why) if why.contains(&two.name.to_string())), "{failure}");
+    assert!(
+        matches!(&failure, Failure::Unavailable(why) if why.contains(&two.name.to_string())),
+        "{failure}"
+    );
     cluster.upload(4, "meanwhile", &[4]).await.unwrap();
     withdraw(&cluster.hospitals[&2], "night").await.unwrap();
     cluster.assert_holds(&[3, 4]).await;

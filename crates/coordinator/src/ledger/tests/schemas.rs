@@ -164,3 +164,30 @@ async fn a_catalog_from_before_manifests_is_refused_and_left_alone() {
     assert!(refusal.to_string().contains("earlier release"), "{refusal}");
     assert_eq!(catalog.list("log/").await.unwrap().len(), 1);
 }
+
+#[tokio::test]
+async fn a_change_that_has_failed_does_not_wait_for_an_upload_that_was_given_up() {
+    let mut cluster = Cluster::start();
+    cluster.upload(1, "first", &[10]).await.unwrap();
+    let paths =
+        ["schemas", "uploads"].map(|name| (cluster.path(2, &format!("store/{name}")), cluster.path(2, name)));
+    let block = |(folder, aside): &(_, _)| {
+        fs::rename(folder, aside)
+            .and_then(|()| fs::write(folder, "nothing can be written below this"))
+            .unwrap()
+    };
+    block(&paths[0]);
+    restart_with(&mut cluster, &[0, 1, 2], &wider());
+    eventually(async || matches!(status(&cluster, 0).await.schema_change, SchemaChange::Failed(_))).await;
+    // The upload reaches the proposer, and not all three.
+    block(&paths[1]);
+    let has_arrived = async || cluster.ledger(0).backlog().0 > 0;
+    tokio::select! {
+        () = async { loop { cluster.upload(2, "second", &[20]).await.unwrap_err(); } } => {}
+        () = eventually(has_arrived) => {}
+    }
+    for (folder, aside) in paths {
+        fs::remove_file(&folder).and_then(|()| fs::rename(aside, folder)).unwrap();
+    }
+    eventually(async || cluster.newest(0).await.manifest.schema == second_version(&cluster)).await;
+}

@@ -112,7 +112,10 @@ async fn stored_data_of_this_format_is_read_queried_and_merged() {
     let cluster = fixture.start().await;
     assert_sum(&cluster, 240).await;
     assert!(fixture.receipts.iter().all(|receipt| receipt.is_signed_in(&cluster.network)));
-    assert_eq!(list_batches_against(&cluster.hospitals[&1], &fixture.receipts).await.unwrap().len(), 1);
+    assert_eq!(
+        list_batches_against(&cluster.hospitals[&1], &fixture.receipts).await.unwrap().acknowledged.len(),
+        1
+    );
     let auditor = cluster.keys.profile(Role::Auditor("eve".into())).unwrap();
     let report = audit::audit(&auditor, &Default::default()).await.unwrap();
     assert_eq!((report.queries.len(), report.findings, report.notes), (2, vec![], vec![]));

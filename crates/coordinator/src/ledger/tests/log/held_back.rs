@@ -16,7 +16,11 @@ async fn start_with_base(timers: Timers) -> Cluster {
 /// With a key that is not its own, a coordinator answers as ever and completes no entry.
 fn restart_with_wrong_key(cluster: &Cluster, party: usize) {
     let (config, own) = settings(cluster, party);
-    let own = trefoil_node::CoordinatorConfig { signing_key: PrivateKey::generate(), timers: cluster.timers, ..own };
+    let own = trefoil_node::CoordinatorConfig {
+        signing_key: PrivateKey::generate(),
+        timers: cluster.timers,
+        ..own
+    };
     cluster.kill_node(party, "coordinator");
     cluster.start_with(party, "coordinator", trefoil_node::Config { duty: Duty::Coordinator(own), ..config });
 }
@@ -172,7 +176,9 @@ async fn an_old_timeline_stays_until_all_three_hold_the_new_one() {
     let (_, entry) = sign_and_hold_back(&cluster).await;
     // Party 2 has no part in this share, and nothing can be merged anew without a worker.
     let lost = entry.snapshot.manifest.datasets[0].object(0, 1);
-    [0, 1].into_iter().for_each(|party| fs::write(cluster.path(party, &format!("store/{lost}")), "").unwrap());
+    [0, 1]
+        .into_iter()
+        .for_each(|party| fs::write(cluster.path(party, &format!("store/{lost}")), "").unwrap());
     cluster.kill_node(0, "worker");
     // A sweep comes to this rival of snapshot 2 after the old timeline.
     let rival = cluster.path(2, "store/timelines/2-1");
