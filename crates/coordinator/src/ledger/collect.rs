@@ -195,7 +195,8 @@ impl Ledger {
                 self.delete(folder, keep).await?;
             }
             Verdict::Unwanted
-                if is_decided(folder, evidence.stored) || self.has_long_been_unclaimed(folder) =>
+                if is_decided(folder, evidence.stored.max(evidence.erasable))
+                    || self.has_long_been_unclaimed(folder) =>
             {
                 self.delete(folder, &BTreeSet::new()).await?;
             }
@@ -248,7 +249,7 @@ impl Ledger {
         let is_released = |stored| is_decided(folder, stored) || rules.is_released(folder, stored);
         if is_waiting {
             Verdict::Keep
-        } else if is_released(evidence.stored) {
+        } else if is_released(evidence.stored) || is_rival_to_erase(&history, folder, evidence) {
             Verdict::Unwanted
         } else if is_released(head + 1) && !is_released(head) {
             Verdict::Undecided
@@ -275,6 +276,17 @@ fn is_decided(folder: Folder, stored: u64) -> bool {
     matches!(folder, Folder::Timelines { snapshot, .. } if snapshot <= stored)
 }
 
+/// Whether these are timelines for a number that is taken here, and may have rows that are due to be erased.
+fn is_rival_to_erase(history: &History, folder: Folder, evidence: Evidence) -> bool {
+    matches!(folder, Folder::Timelines { snapshot, .. } if is_erasable(history, snapshot.saturating_sub(1), evidence))
+}
+
+/// Whether the snapshot with this number has a batch that is due to be erased.
+fn is_erasable(history: &History, number: u64, evidence: Evidence) -> bool {
+    let withdrawn = history.withdrawn_from(number).and_then(|name| history.batch(name)?.1.withdrawn);
+    withdrawn.is_some_and(|at| at.number <= evidence.erasable)
+}
+
 /// Whether the raw shares in `folder` are withdrawn or replaced, and no longer read.
 fn is_over(history: &History, folder: Folder, evidence: Evidence, in_use: u64) -> bool {
     let fate = history.sharing_since(folder, 0).and_then(|batch| history.batch(&batch.name));
@@ -290,13 +302,9 @@ fn timelines_needed(
     evidence: Evidence,
     in_use: u64,
 ) -> impl Iterator<Item = &Dataset> {
-    // No query begins or resumes on such a snapshot, so only one that is running here can need it.
-    let is_erasable = move |number| {
-        let withdrawn = history.withdrawn_from(number).and_then(|name| history.batch(name)?.1.withdrawn);
-        withdrawn.is_some_and(|at| at.number <= evidence.erasable)
-    };
     let numbers = first.max(evidence.oldest_needed.min(in_use))..=history.head().number;
-    let needed = numbers.filter(move |&number| number >= in_use || !is_erasable(number));
+    // No query begins or resumes on a snapshot with a withdrawn batch, so only one that runs here can need it.
+    let needed = numbers.filter(move |&number| number >= in_use || !is_erasable(history, number, evidence));
     needed.filter_map(|number| history.snapshot(number)).flat_map(|snapshot| &snapshot.manifest.datasets)
 }
 

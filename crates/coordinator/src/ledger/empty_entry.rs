@@ -9,19 +9,22 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 use trefoil_store::commit::PROPOSER;
+use trefoil_store::upload::Failure;
 
-use super::Ledger;
 use super::parties::Request;
+use super::{Ledger, seconds};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(10);
 
-/// What the proposer knows of them. Whoever asks is the memory, and asks again.
+/// What a party knows of them. Whoever asks is the memory, and asks again.
 #[derive(Default)]
 pub(super) struct EmptyEntries {
-    /// The number that some party wants taken.
+    /// At the proposer: the number that some party wants taken.
     wanted: watch::Sender<u64>,
-    /// Keeps a party that always asks from flooding the log.
+    /// At the proposer: keeps a party that always asks from flooding the log.
     not_before: parking_lot::Mutex<Option<Instant>>,
+    /// The number of the last one that this party has signed, and when; unless it has seen a reason for another since.
+    last_signed: parking_lot::Mutex<Option<(u64, Instant)>>,
 }
 
 impl EmptyEntries {
@@ -54,8 +57,22 @@ impl EmptyEntries {
 
 impl Ledger {
     pub(super) async fn ask_for_empty_entry(self: &Arc<Self>, number: u64) {
+        *self.empty_entries.last_signed.lock() = None;
         // If it does not get through, the next sweep asks again.
         _ = self.ask::<()>(PROPOSER, &Request::EmptyEntry(number)).await;
+    }
+
+    /// Empty entries cost the proposer nothing, so a party signs few enough that they cannot fill its log.
+    pub(super) fn ration_empty_entries(&self, number: u64, is_empty: bool) -> Result<(), Failure> {
+        let (mut last, pause) =
+            (self.empty_entries.last_signed.lock(), seconds(self.parts.timers.grace_s) / 2);
+        if is_empty && last.is_some_and(|(signed, at)| signed != number && at.elapsed() < pause) {
+            return Err(Failure::Unavailable(
+                "it has only just signed another entry that changes nothing".into(),
+            ));
+        }
+        *last = is_empty.then(|| (number, Instant::now()));
+        Ok(())
     }
 
     pub(super) fn note_empty_entry_wanted(&self, number: u64) {

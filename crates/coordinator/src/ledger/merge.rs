@@ -288,7 +288,9 @@ impl Ledger {
         let drafted = draft.table_groups.iter().map(|&group| &snapshot.manifest.datasets[group]);
         // Before the look at the shares, so that none of them can be deleted after it.
         let folders = raw.clone().chain(drafted).map(|dataset| dataset.folder).collect();
-        self.record_signature(snapshot.position().number, folders).await?;
+        let number = snapshot.position().number;
+        self.ration_empty_entries(number, draft.changes_no_row && snapshot.change.added.is_empty())?;
+        self.record_signature(number, folders).await?;
         self.await_restored().await?;
         self.restore_schemas().await?;
         self.parts.schemas.store(&draft.schema).await?;

@@ -135,6 +135,16 @@ async fn a_cheating_hospital_is_refused_alone() {
 
 /// Uploads well-formed shares of a batch in which every bit is set, and returns how that ends.
 pub async fn send_ones(cluster: &Cluster, sender: u32, hospital: u32, name: u64) -> Failure {
+    send_ones_to(&[0, 1, 2], cluster, sender, hospital, name).await
+}
+
+async fn send_ones_to(
+    parties: &[usize],
+    cluster: &Cluster,
+    sender: u32,
+    hospital: u32,
+    name: u64,
+) -> Failure {
     let (name, nonce) = (BatchName { hospital, name: name.to_string() }, Digest::default());
     let sizes = trefoil_ingest::batch_sizes(&cluster.schema, &[16, 16]).unwrap();
     let (mut objects, mut datasets) = (Vec::new(), Vec::new());
@@ -164,7 +174,7 @@ pub async fn send_ones(cluster: &Cluster, sender: u32, hospital: u32, name: u64)
             }
         }
     };
-    try_join_all((0..PARTIES).map(converse)).await.unwrap_err()
+    try_join_all(parties.iter().copied().map(converse)).await.unwrap_err()
 }
 
 #[tokio::test]

@@ -96,9 +96,11 @@ async fn call_off_after_restart(cluster: &Cluster, party: usize, order: &MergeCo
 async fn outlast_the_timers(cluster: &Cluster) {
     let folder = BatchName { hospital: 3, name: 0.to_string() }.folder(&Digest::default());
     let is_at = |party| cluster.path(party, &format!("store/{folder}")).exists();
-    cluster.kill_node(0, "coordinator");
-    eventually(async || (send_ones(cluster, 3, 3, 0).await, HONEST.into_iter().all(is_at)).1).await;
     restart_with_wrong_key(cluster, 0);
+    tokio::select! {
+        () = async { loop { send_ones_to(&HONEST, cluster, 3, 3, 0).await; } } => {}
+        () = eventually(async || HONEST.into_iter().all(is_at)) => {}
+    }
     eventually(async || !HONEST.into_iter().any(is_at)).await;
 }
 
@@ -205,4 +207,26 @@ async fn merges_that_fail_at_the_signing_do_not_pile_up() {
     cluster.start_node(2, "coordinator");
     eventually(async || cluster.upload(2, "night", &[42]).await.is_ok()).await;
     eventually(async || timelines() == 1).await;
+}
+
+#[tokio::test]
+async fn a_proposer_cannot_flood_the_log_with_empty_entries() {
+    let cluster = start_with_base(Timers::DEFAULT).await;
+    let follower = posing_as(&cluster, 0, 1);
+    posing_as(&cluster, 1, 0).call(&Request::EmptyEntry(2), LONG).await.unwrap().unwrap();
+    eventually(async || cluster.log(2).await.len() == 2).await;
+    let order = MergeCommand {
+        parent: cluster.newest(0).await.position(),
+        pending_changes: Vec::new(),
+        schema: cluster.first_schema,
+        anew: false,
+        packs: false,
+        time_s: 0,
+        nonce: 0,
+    };
+    let merge = Request::Merge { order: order.clone(), round: 0 };
+    let is_merged = |reply: Bytes| decode::<Option<OwnCommitments>>(&reply).unwrap().is_some();
+    eventually(async || is_merged(follower.call(&merge, LONG).await.unwrap().unwrap())).await;
+    let refusal = follower.call(&Request::Sign { order, commitments: Vec::new() }, LONG).await.unwrap();
+    assert!(refusal.is_err_and(|failure| failure.to_string().contains("changes nothing")));
 }

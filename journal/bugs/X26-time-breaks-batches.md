@@ -1,0 +1,11 @@
+# X26. A proposer's time made `trefoil batches` panic for good
+
+**How it showed.** After a snapshot with the time 2^62, `batches` exited 101.
+
+**Cause.** It multiplied that time unchecked.
+
+**Fix.** It shows the time as the other commands do. Followers still sign any time: refusing would stop uploads whenever a clock is wrong.
+
+**Test.** `any_time_that_a_proposer_chooses_can_be_listed` in `trefoil/src/hospital.rs`.
+
+**Cost.** None.
