@@ -5,6 +5,7 @@ pub mod cluster;
 mod deletion;
 mod log;
 mod losses;
+mod one_partys_word;
 mod results;
 mod schemas;
 
