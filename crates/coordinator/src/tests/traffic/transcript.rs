@@ -10,7 +10,7 @@ use trefoil_wire::Party;
 use crate::tests::message::Message;
 
 /// How many of these are sent, and when, depends on timing: heartbeats, polls, news of attempts, and passing errors.
-const UNTIMED: [&str; 15] = [
+const UNTIMED: [&str; 17] = [
     "report",
     "order: Heartbeat",
     "order: Prioritise",
@@ -18,6 +18,8 @@ const UNTIMED: [&str; 15] = [
     "order: Finish",
     "request: Log",
     "reply: Log",
+    "request: NewestHeld",
+    "reply: NewestHeld",
     "request: Learn",
     "reply: Learn",
     "from hospital: Announce",
