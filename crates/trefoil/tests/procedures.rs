@@ -80,7 +80,8 @@ fn a_hospital_with_a_new_key_still_repeats_its_batches() {
 fn a_bad_line_hides_no_revocation_and_is_named() {
     let site = running();
     let key = site.enrol("researcher", "thief", [9; 3]);
-    let mut false_line = site.ok(&format!("party revoke --keys keys-0 --revoked spare {key}"));
+    let printed = site.ok(&format!("party revoke --keys keys-0 --revoked spare {key}"));
+    let mut false_line = printed.lines().next().unwrap().to_owned();
     let at = false_line.len() - 10;
     false_line.replace_range(at..=at, if &false_line[at..=at] == "0" { "1" } else { "0" });
     site.write("revoked-1", &false_line);
