@@ -41,7 +41,7 @@ tells how things stood when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md
 - [first-sight](first-sight.md): what each new set of cohort queries cost before anything was changed for it.
 - [joins-by-sorting](joins-by-sorting.md): the other joins; which list their pairs, and which only sum them.
 - [disclosure-policy](disclosure-policy.md): why there are two sets of rules with a steward between them, and how cells are masked.
-- [counting-patients](counting-patients.md): a lower bound on the patients in each cell, for 3% and not up to six times the query.
+- [counting-patients](counting-patients.md): a lower bound on the patients in each cell. It hid large groups, and has been taken out.
 
 ## Uploads and storage
 

@@ -1,5 +1,7 @@
 # Counting the patients behind each cell
 
+The count from below that this describes [hid large groups](bugs/W1-suppression-hides-large-groups.md), and is gone. Patients are counted exactly.
+
 **The problem.** The policy needs to know whether 11 distinct patients stand behind each cell. `COUNT(DISTINCT patient)` takes about three gates a row for each
 group, where a count of rows takes a fraction of one. It made two top tens five times as expensive, and `possession_ratio` almost seven. Masking cells needs
 more such counts than dropping rows did.

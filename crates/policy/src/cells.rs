@@ -1,9 +1,11 @@
 //! Carries supports through the operators that read cells.
 //!
 //! A value that is computed within one row has all the supports of what it reads. One that sums up many rows, as a
-//! grand total does, has at least as many patients as the largest of them, so a small row that is not itself shown
-//! hides nothing. Self-service is stricter: there it has the supports of the smallest, since a total less the rows
-//! that are shown would be the row that is not.
+//! grand total does, has at least as many patients as the largest of them, and as they have different witnesses. So a
+//! small row that is not itself shown hides nothing.
+//!
+//! Self-service is stricter: there it has the supports of the smallest, since a total less the rows that are shown
+//! would be the row that is not.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +16,7 @@ use trefoil_sql::{
 
 use crate::borrowed::copying;
 use crate::counting::{aggregates_of, columns_read_by};
-use crate::{Guard, coalesce, pass_through};
+use crate::{Guard, coalesce, pass_through, unless_zero};
 
 /// The supports of a relation of cells. Each is one of its columns.
 #[derive(Clone, Default)]
@@ -25,6 +27,8 @@ pub(crate) struct Cells {
     pub columns: BTreeMap<ColumnId, ColumnSet>,
     /// The supports that count no patient in two rows.
     pub additive: ColumnSet,
+    /// For some of the others, a column that names one of their patients (see `borrowed`).
+    pub witnesses: BTreeMap<ColumnId, ColumnId>,
 }
 
 impl Cells {
@@ -92,7 +96,8 @@ impl Guard<'_> {
             Rel::Project { columns, .. } => {
                 cells.columns =
                     columns.iter().map(|(id, value)| (*id, cells.supports_of(&value.columns()))).collect();
-                cells.all().into_iter().for_each(|support| pass_through(&mut node, support));
+                let needed = cells.all().into_iter().chain(cells.witnesses.values().copied());
+                needed.for_each(|column| pass_through(&mut node, column));
             }
             Rel::Filter { .. } => cells.row.extend(cells.supports_of(&node.columns_read())),
             Rel::Sort { limit: Some(_), .. } | Rel::Sort { offset: 1.., .. } => {
@@ -191,6 +196,7 @@ impl Guard<'_> {
         row.extend(right.row.iter().filter(|_| !is_lookup));
 
         let (mut columns, mut supports) = (BTreeMap::new(), Vec::new());
+        let witnesses = left.witnesses.clone().into_iter().chain(right.witnesses.clone()).collect();
         let sides =
             [(ours, theirs, left, *kind == JoinKind::Full), (theirs, ours, right, *kind != JoinKind::Inner)];
         for (side, other, cells, may_be_absent) in sides {
@@ -205,7 +211,7 @@ impl Guard<'_> {
                 columns.insert(id, own);
             }
         }
-        (node.extend(supports), Cells { row, columns, additive: ColumnSet::new() })
+        (node.extend(supports), Cells { row, columns, additive: ColumnSet::new(), witnesses })
     }
 
     /// A support that is NULL where there is no row, as one that is 0 there if none must look like a few.
@@ -253,13 +259,16 @@ impl Guard<'_> {
             _ => unreachable!("nothing else has aggregates"),
         };
         let is_join = matches!(node, Rel::Join { .. });
-        let (aggregates, mut supports) = (aggregates_of(&mut node), Vec::new());
+        // A count of distinct witnesses would make a join list all its pairs.
+        let witness_of = |support| rows.witnesses.get(&support).copied().filter(|_| !is_join);
+        let (aggregates, mut counted, mut supports) = (aggregates_of(&mut node), Vec::new(), Vec::new());
         for (id, aggregate) in aggregates.clone() {
             let read = &grouped_by | &columns_read_by(&aggregate);
             let mut own = cells.supports_of(&read);
             for support in &rows.row | &rows.supports_of(&read) {
                 for combined in self.combined(rows, support, &aggregate) {
-                    let combined = self.find_or_add(aggregates, combined, Type::Integer);
+                    let combined =
+                        self.with_witnesses(aggregates, &mut counted, combined, witness_of(support));
                     let combined = self.or_nobody(&mut supports, combined);
                     cells.additive.extend((!is_join && rows.additive.contains(&support)).then_some(combined));
                     own.insert(combined);
@@ -270,11 +279,39 @@ impl Guard<'_> {
         if !is_join && !grouped_by.is_empty() {
             for support in &rows.row | &rows.supports_of(&grouped_by) {
                 for combined in self.combined(rows, support, &Aggregate::count_rows()) {
-                    cells.row.insert(self.find_or_add(aggregates, combined, Type::Integer));
+                    cells.row.insert(self.with_witnesses(
+                        aggregates,
+                        &mut counted,
+                        combined,
+                        witness_of(support),
+                    ));
                 }
             }
         }
-        self.tested(node.extend(supports), cells, test)
+        self.tested(node.extend(counted).extend(supports), cells, test)
+    }
+
+    /// Adds a `combined` support to the `aggregates`. If it is that of the largest row, many small rows still pass by
+    /// their different witnesses, which takes one more of the `columns` that are computed from the aggregates.
+    fn with_witnesses(
+        &mut self,
+        aggregates: &mut Vec<(ColumnId, Aggregate)>,
+        columns: &mut Vec<(ColumnId, Scalar)>,
+        combined: Aggregate,
+        witness: Option<ColumnId>,
+    ) -> ColumnId {
+        let id = self.find_or_add(aggregates, combined.clone(), Type::Integer);
+        let Some(witness) = witness.filter(|_| combined.function == AggregateFunction::Max) else {
+            return id;
+        };
+        let count = Aggregate {
+            function: AggregateFunction::Count,
+            argument: witness.into(),
+            distinct: true,
+            ..combined
+        };
+        let count = unless_zero(self.find_or_add(aggregates, count, Type::Integer).into());
+        self.find_or_add(columns, Scalar::Call(Function::Greatest, vec![id.into(), count]), Type::Integer)
     }
 
     fn window_of_cells(&mut self, mut node: Rel, mut cells: Cells) -> (Rel, Cells) {

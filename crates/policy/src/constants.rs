@@ -79,16 +79,22 @@ impl Guard<'_> {
             false => Scalar::all([of.filter.clone(), condition]),
         };
         let is_known = !value.clone().is_null();
+        let is_count = of.function == AggregateFunction::Count;
+        let is_own = |is_own| filtered(Scalar::all([is_known.clone(), is_own]));
         let (present, own) = match (of.function, value.ty(), self.stand_in(value)) {
-            (AggregateFunction::Count, ..) if !of.distinct => (is_known, None),
+            _ if is_count && !of.distinct => (is_known, None),
             (AggregateFunction::Max, Type::Boolean, _) => (value.clone(), None),
             (AggregateFunction::Min, Type::Boolean, _) => (!value.clone(), None),
-            (.., StandIn::Constant { is_own, varies }) if !value.columns().is_empty() => {
-                let own = filtered(Scalar::all([is_known.clone(), is_own]));
+            (.., StandIn::Constant { is_own: flag, varies }) if !value.columns().is_empty() => {
+                let skips_zeros = self.has_empty_zeros(value) && !is_count;
                 (
-                    if self.has_empty_zeros(value) { StandIn::Zero.is_own(value) } else { is_known },
-                    Some((own, varies)),
+                    if skips_zeros { StandIn::Zero.is_own(value) } else { is_known.clone() },
+                    Some((is_own(flag), varies)),
                 )
+            }
+            // A count of distinct zeros is no zero.
+            (.., zero @ StandIn::Zero) if is_count => {
+                (is_known.clone(), Some((is_own(zero.is_own(value)), false)))
             }
             (.., zero @ StandIn::Zero) => (zero.is_own(value), None),
             _ => (is_known, None),

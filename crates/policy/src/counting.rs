@@ -3,7 +3,7 @@
 //! These counts are most of what the policy costs, so each is the cheapest that will do: one that the query has
 //! already; a count of rows, if each patient has one; or else a count of distinct patients.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_sql::{
     Aggregate, AggregateFunction, ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel, Scalar, Type,
@@ -24,6 +24,8 @@ pub(crate) struct Counts {
     supports: Vec<(ColumnId, Scalar)>,
     /// The supports that can be added up, because no patient is in two groups.
     additive: ColumnSet,
+    /// See [`Cells::witnesses`]. It is `None` unless an aggregate may read them.
+    witnesses: Option<BTreeMap<ColumnId, ColumnId>>,
     place: Place,
 }
 
@@ -54,7 +56,9 @@ impl Guard<'_> {
         let keys = if let Rel::Aggregate { keys, .. } = &node { keys.clone() } else { Vec::new() };
         let asked = std::mem::take(aggregates_of(&mut node));
         let (supports, additive) = Default::default();
-        let mut counts = Counts { aggregates: asked.clone(), not_null, supports, additive, place };
+        let is_summed_up = place == Place::Aggregated && !keys.is_empty() && !self.is_self_service;
+        let witnesses = is_summed_up.then(BTreeMap::new);
+        let mut counts = Counts { aggregates: asked.clone(), not_null, supports, additive, witnesses, place };
 
         let mut cells = inputs.pop().map(Known::into_cells).unwrap_or_default();
         let of_left = cells.supports_of(&node.columns_read());
@@ -75,13 +79,13 @@ impl Guard<'_> {
         // The keys of a group tell about its patients too.
         for &who in everyone.iter().filter(|who| !keys.is_empty() && who.bears_on_any(&chosen_by)) {
             let count = self.count(&mut counts, who, Scalar::TRUE);
-            cells.row.insert(self.as_support(&mut counts, who, count));
+            cells.row.insert(self.witnessed(&mut counts, who, count, Scalar::TRUE));
         }
         keys.iter().for_each(|&key| self.lineage.share(key));
 
         // A row on the right of a join can be in several groups.
         if matches!(node, Rel::Aggregate { .. }) {
-            cells.additive = counts.additive;
+            (cells.additive, cells.witnesses) = (counts.additive, counts.witnesses.unwrap_or_default());
         }
         *aggregates_of(&mut node) = counts.aggregates;
         let mut node = node.extend(counts.supports);
@@ -99,23 +103,43 @@ impl Guard<'_> {
         of: &Aggregate,
     ) -> Vec<ColumnId> {
         if who.is_counted_by(of) {
-            return vec![self.as_support(counts, who, id.into())];
+            let is_counted = Scalar::all([of.filter.clone(), !of.argument.clone().is_null()]);
+            return vec![self.witnessed(counts, who, id.into(), is_counted)];
         }
         let Contributions { present, own } = self.contributions(of);
-        let present = self.count(counts, who, present);
-        let own = own.map(|(own, varies)| {
-            let own = self.count(counts, who, own);
-            if !varies {
-                return own;
-            }
-            // Where nobody's own value is, the constants that were chosen would tell. That is no zero.
-            let at_least_one = Scalar::Call(Function::Greatest, vec![own, Scalar::integer(1)]);
-            present
-                .clone()
-                .compare(Comparison::Eq, Scalar::integer(0))
-                .choose(Scalar::integer(0), at_least_one)
+        let all = self.count(counts, who, present.clone());
+        let mut supports = vec![self.witnessed(counts, who, all.clone(), present)];
+        let Some((own, varies)) = own else { return supports };
+        let count = self.count(counts, who, own.clone());
+        supports.push(if varies {
+            // Where nobody's own value is, the constants that were chosen would tell. That is no zero, but no patient either.
+            let at_least_one = Scalar::Call(Function::Greatest, vec![count, Scalar::integer(1)]);
+            let count =
+                all.compare(Comparison::Eq, Scalar::integer(0)).choose(Scalar::integer(0), at_least_one);
+            self.witnessed(counts, Counted { is_unique: false, ..who }, count, own)
+        } else {
+            self.witnessed(counts, who, count, own)
         });
-        [present].into_iter().chain(own).map(|count| self.as_support(counts, who, count)).collect()
+        supports
+    }
+
+    /// The support from a `count` of the patients with a `condition`, with a witness if it will need one.
+    fn witnessed(
+        &mut self,
+        counts: &mut Counts,
+        who: Counted<'_>,
+        count: Scalar,
+        condition: Scalar,
+    ) -> ColumnId {
+        let support = self.as_support(counts, who, count);
+        if let (Some(witnesses), Some(patient), false) = (&mut counts.witnesses, who.patient, who.is_unique) {
+            let first = Aggregate {
+                filter: simplify(condition),
+                ..Aggregate::new(AggregateFunction::Min, patient.column.into())
+            };
+            witnesses.insert(support, self.find_or_add(&mut counts.aggregates, first, patient.column.ty()));
+        }
+        support
     }
 
     /// The support that a count of patients gives.

@@ -42,6 +42,21 @@ fn values_that_many_patients_lend_to_others_are_shown() {
 }
 
 #[test]
+fn many_small_rows_add_up_to_a_large_cell() {
+    let charges = "FROM (SELECT charge, COUNT(*) AS n FROM encounters GROUP BY 1) AS t";
+    network().answers(&[
+        &format!("SELECT AVG(n) {charges}"),
+        &format!("SELECT n, COUNT(*) {charges} WHERE n < 5 GROUP BY 1"),
+    ]);
+    network().hides(&[
+        &format!("SELECT SUM(n) {charges} WHERE charge < 20"),
+        "SELECT MAX(n) FROM (SELECT encounter_id % 100, COUNT(*) AS n FROM encounters WHERE dx_group = 99 GROUP BY 1) AS t",
+        "SELECT MAX(x) FROM (SELECT MAX(CASE WHEN c = 10.5 THEN c WHEN c < 20 THEN -1 ELSE -2 END) AS x
+         FROM (SELECT MAX(charge) AS c FROM encounters GROUP BY patient_id) AS p GROUP BY c) AS t",
+    ]);
+}
+
+#[test]
 fn a_small_row_inside_does_not_withhold_an_answer_that_does_not_show_it() {
     let mut network = network();
     let years = "WITH years AS (SELECT birth_year, COUNT(*) AS n FROM patients GROUP BY 1)";

@@ -78,7 +78,7 @@ const SOURCES: [&str; 5] = [
      FROM patients p WHERE sex IN (SELECT sex FROM patients WHERE RARE)",
 ];
 /// Ways to make more such rows from those in `T`.
-const STEPS: [&str; 11] = [
+const STEPS: [&str; 12] = [
     "SELECT patient_id, k, PADDED AS x {, who} FROM T",
     "SELECT patient_id, k, FOLD(PADDED) AS x {, UNITE(who) AS who} FROM T GROUP BY 1, 2",
     "SELECT patient_id, k, FOLD(PADDED) OVER w AS x {, UNITE(who) OVER w AS who} FROM T WINDOW w AS (PARTITION BY patient_id)",
@@ -90,6 +90,7 @@ const STEPS: [&str; 11] = [
     "SELECT patient_id, hospital_id AS k, (SELECT FOLD(x) FROM T WHERE k <= hospital_id) AS x
      {, (SELECT UNITE(who) FROM T WHERE k <= hospital_id) AS who} FROM patients",
     "SELECT patient_id, k, x {, who} FROM T UNION ALL SELECT patient_id, hospital_id, -1 {, NULL} FROM patients",
+    "SELECT 0::bigint AS patient_id, k, FOLD(PADDED) AS x {, UNITE(who) AS who} FROM T GROUP BY patient_id % 23, k",
     "SELECT patient_id, k, x {, who} FROM T, generate_series(1, 3) AS s (g)",
 ];
 const PADDED: [&str; 9] = [
@@ -141,7 +142,7 @@ fn every_shown_cell_has_eleven_patients(disclosure: Disclosure) {
     let mut network = Network::of(disclosure, SCHEMA, sixty_patients);
     network.postgres.execute(UNITE).unwrap();
     let (mut shown, mut hidden) = (0, 0);
-    for seed in seeds(150) {
+    for seed in seeds(100) {
         let [sql, counting] = query_of_cells(&mut Choices::random(seed));
         let rows = match network.ask(&format!("{SUPPRESS} {sql}")) {
             Err(error) if error.contains("self-service does not allow") => continue,

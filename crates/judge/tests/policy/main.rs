@@ -297,6 +297,7 @@ fn a_constant_pads_no_cell_wherever_it_is_put_in() {
             &format!("SELECT SUM(GREATEST({own}, 1)) FROM patients"),
             &format!("SELECT MAX(CONCAT({own}, '')) FROM patients"),
             &format!("SELECT MAX(ABS(COALESCE({own}, -1))) FROM patients"),
+            "SELECT COUNT(DISTINCT zip3 % 1) FROM patients WHERE VICTIM",
             "SELECT SUM(LEAST(birth_year, 1901)) FROM patients",
             "SELECT MAX(CONCAT(zip3 * (VICTIM)::integer, '')) FROM patients",
             "SELECT SUM(CASE WHEN VICTIM THEN 2 ELSE 1 END) FROM patients",

@@ -108,6 +108,17 @@ fn a_plan_is_judged_by_the_faults_that_its_circuit_has() {
 }
 
 #[test]
+fn a_division_that_is_seen_not_to_fail_fails_in_no_row() {
+    let daily = "(SELECT patient_id, admit_date, charge / length_of_stay AS daily FROM encounters WHERE length_of_stay > 0) AS t";
+    network().answers(&[
+        &format!("SELECT COUNT(*) FROM {daily} WHERE daily > 1"),
+        &format!("SELECT COUNT(*) FILTER (WHERE daily > 30) FROM {daily} JOIN patients USING (patient_id)"),
+        &format!("SELECT COUNT(*) FROM patients p WHERE EXISTS (SELECT 1 FROM {daily} WHERE t.patient_id = p.patient_id AND daily < zip3)"),
+        &format!("SELECT COUNT(*) FROM (SELECT LAG(daily) OVER (PARTITION BY patient_id ORDER BY admit_date, daily) AS x FROM {daily}) AS u WHERE x IS NULL"),
+    ]);
+}
+
+#[test]
 fn a_logarithm_or_a_root_that_cannot_fail_is_answered() {
     network().answers(&[
         "SELECT COUNT(*) FROM encounters WHERE LN(charge + 1) + SQRT(dx_group) + LOG(dx_group) > 0",

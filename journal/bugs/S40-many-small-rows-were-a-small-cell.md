@@ -1,0 +1,12 @@
+# S40. A total of many small rows was taken for a small cell
+
+**How it showed.** Under a study, `SELECT AVG(n) FROM (SELECT COUNT(*) AS n FROM encounters GROUP BY charge)` was withheld, though it rests on all
+patients.
+
+**Cause.** Where a patient can be in several rows, their total had only as many patients as the largest of them.
+
+**Fix.** Each row also names one of its patients, and different ones are counted, as in S7.
+
+**Test.** `many_small_rows_add_up_to_a_large_cell` in `judge/tests/policy/approved.rs`.
+
+**Cost.** An aggregate of aggregates takes a minimum of identifiers, which usually sorts.
