@@ -55,7 +55,7 @@ impl Work for Compile {
         let Compile { sql, permit, schema, later_schemas, sizes, links, label, account, datasets, class } =
             self;
         for later in later_schemas {
-            check_newest(&later, &sql, &permit)?;
+            check_newest(&schema, &later, &sql, &permit)?;
         }
         let Plan { graph, result: layout, .. } = plan(&schema, &sizes, &sql, &permit, links)?;
         let job = Prepared::new(JobSpec { label, account, graph, datasets, sink: Sink::Return, class });

@@ -28,6 +28,35 @@ fn any_aggregate_is_answered() {
 }
 
 #[test]
+fn values_that_many_patients_lend_to_others_are_shown() {
+    network().answers(&[
+        "SELECT COUNT(*) FROM encounters WHERE encounter_id IN (SELECT encounter_id FROM medications)",
+        "SELECT COUNT(*) FROM encounters e WHERE NOT EXISTS (SELECT 1 FROM medications m WHERE m.encounter_id = e.encounter_id)",
+        "SELECT COUNT(*) FROM (SELECT charge > AVG(charge) OVER (PARTITION BY enc_type) AS dear FROM encounters) AS t WHERE dear",
+        "SELECT SUM(x) FROM (SELECT LAG(zip3) OVER (ORDER BY patient_id) AS x FROM patients) AS t",
+        "SELECT SUM(x) FROM (SELECT SUM(zip3) OVER (ORDER BY patient_id ROWS 1 PRECEDING) AS x FROM patients) AS t",
+        "SELECT COUNT(*) FROM encounters JOIN (SELECT charge, COUNT(*) AS n FROM encounters GROUP BY 1) AS t USING (charge) WHERE n < 5",
+        "SELECT COUNT(*) FROM patients p WHERE EXISTS (SELECT 1 FROM patients q WHERE q.birth_year < p.birth_year)",
+        "SELECT AVG(charge / length_of_stay) FILTER (WHERE length_of_stay > 0) FROM encounters",
+    ]);
+}
+
+#[test]
+fn many_small_rows_add_up_to_a_large_cell() {
+    let charges = "FROM (SELECT charge, COUNT(*) AS n FROM encounters GROUP BY 1) AS t";
+    network().answers(&[
+        &format!("SELECT AVG(n) {charges}"),
+        &format!("SELECT n, COUNT(*) {charges} WHERE n < 5 GROUP BY 1"),
+    ]);
+    network().hides(&[
+        &format!("SELECT SUM(n) {charges} WHERE charge < 20"),
+        "SELECT MAX(n) FROM (SELECT encounter_id % 100, COUNT(*) AS n FROM encounters WHERE dx_group = 99 GROUP BY 1) AS t",
+        "SELECT MAX(x) FROM (SELECT MAX(CASE WHEN c = 10.5 THEN c WHEN c < 20 THEN -1 ELSE -2 END) AS x
+         FROM (SELECT MAX(charge) AS c FROM encounters GROUP BY patient_id) AS p GROUP BY c) AS t",
+    ]);
+}
+
+#[test]
 fn a_small_row_inside_does_not_withhold_an_answer_that_does_not_show_it() {
     let mut network = network();
     let years = "WITH years AS (SELECT birth_year, COUNT(*) AS n FROM patients GROUP BY 1)";

@@ -230,8 +230,15 @@ pub fn run(command: Command) -> Result<(), Failure> {
             let (mut quota, retention) = limits_in(&node.issue.out)?;
             quota.queries_per_day = queries_per_day.or(quota.queries_per_day);
             let signing_key = node.issue.load_keys()?.signing_key;
-            let duty =
-                Duty::Coordinator(CoordinatorConfig { name, listen, catalog, signing_key, quota, retention });
+            let duty = Duty::Coordinator(CoordinatorConfig {
+                name,
+                listen,
+                catalog,
+                signing_key,
+                quota,
+                retention,
+                timers: Default::default(),
+            });
             configure(node, Role::Coordinator, duty)
         }
         Command::Worker(Worker { node, host, gate_port, fetch_port, cores, memory_mib, link_mbit }) => {
