@@ -102,6 +102,6 @@ macro_rules! files {
 }
 
 files!(
-    functions, order, types, aggregates, dates, errors, joins, names, numbers, public, sets, subqueries,
-    text, windows
+    functions, order, types, aggregates, dates, errors, joins, names, numbers, public, rules, sets,
+    subqueries, text, windows
 );

@@ -45,7 +45,14 @@ impl Orders {
             let firsts = schema.table_groups[table.table_group].layout.first_of_key;
             if let Some(plane) = firsts.filter(|_| sizes.table_groups[table.table_group].chunks > 0) {
                 let key = stored.columns[&keys[0].column].without_derived_columns().wires();
-                orders.timelines.push((key, stored.shape, c.stored(table.table_group, plane, stored.shape)));
+                // A key of one value has the wires of any constant, in any table.
+                if key.iter().any(|wire| wire.as_constant().is_none()) {
+                    orders.timelines.push((
+                        key,
+                        stored.shape,
+                        c.stored(table.table_group, plane, stored.shape),
+                    ));
+                }
             }
         }
         orders

@@ -164,7 +164,7 @@ pub struct Band {
 pub enum Definition {
     /// The key, which all rows share.
     Key,
-    /// The column by which the timeline orders a key's rows. We call it the date.
+    /// The column by which the timeline orders a key's rows, if it is a date or a whole number. We call it the date.
     Date(Row),
     /// Any other stored column.
     Stored {

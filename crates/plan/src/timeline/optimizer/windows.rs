@@ -94,7 +94,8 @@ fn only_grows(o: &mut Optimizer<'_, '_>, value: &Scalar) -> bool {
     let Some(Definition::Window(window)) = o.form.definition_of(value).cloned() else { return false };
     let window = simplest(o, &window);
     let WindowFunction::Aggregate(call, frame) = &window.function else { return false };
-    let is_by_date = matches!(&window.order[..], [key] if is_date(o.form, &key.value));
+    // The window must meet the rows without a date at the same end as the timeline has them.
+    let is_by_date = matches!(&window.order[..], [key] if is_date(o.form, &key.value) && direction_of(o.form, key).is_some());
     if !window.partition.is_empty() || !is_by_date || frame.start != Bound::Unbounded {
         return false;
     }

@@ -24,7 +24,9 @@ impl Rule for AnyUnequal {
         let Scalar::Compare(_, a, b) = &unequal else { return Err(OtherShape) };
         let slacks =
             Linear::inequalities(&a.clone().compare(Comparison::Ge, (**b).clone())).ok_or(OtherShape)?;
-        let (theirs, _) = slacks[0].split(|term| cx.form.reads(term, lookup.source));
+        // `ABS` gives two, and is not linear: it can be equal at both extremes and differ between them.
+        let [slack] = &slacks[..] else { return Err(OtherShape) };
+        let (theirs, _) = slack.split(|term| cx.form.reads(term, lookup.source));
         let [(value, &coefficient)] = Vec::from_iter(&theirs.terms)[..] else { return Err(OtherShape) };
         if lookup.kind != Kind::Exists || others.is_empty() || coefficient == 0 || unequal.can_fail() {
             return Err(OtherShape);

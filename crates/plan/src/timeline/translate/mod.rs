@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 
 use trefoil_gates::Checkpoint;
 use trefoil_operators::Value;
-use trefoil_sql::{ColumnId, ColumnSet, Comparison, Rel, Scalar, SharedRel, WindowFunction};
+use trefoil_sql::{ColumnId, ColumnSet, Comparison, Rel, Scalar, SharedRel, Type, WindowFunction};
 
 use super::logical::form::{Definition, Form, Row, Select, Window};
 use super::logical::scalars::{size, unguarded};
@@ -160,7 +160,10 @@ impl<'l, 'a> Translator<'l, 'a> {
         for &(id, column) in columns {
             let definition = match Some(column) {
                 place if place == described.key_column => Definition::Key,
-                place if place == described.order_column => Definition::Date(row),
+                // The rules count the days between two dates, which a text or a fraction does not have.
+                place if place == described.order_column && matches!(id.ty(), Type::Date | Type::Integer) => {
+                    Definition::Date(row)
+                }
                 _ => {
                     Definition::Stored { row, table, column, is_nullable: described.columns[column].nullable }
                 }
