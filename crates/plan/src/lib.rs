@@ -15,7 +15,7 @@ pub use trefoil_gates::CostModel;
 use trefoil_gates::Graph;
 use trefoil_operators::{CellChecks, Finished, OnSmall, Page, finish};
 use trefoil_schema::{Schema, Sizes};
-use trefoil_sql::{Field, Rel, Statement};
+use trefoil_sql::{Field, Rel, Statement, Ties, break_ties};
 
 pub use explain::{Operator, Purpose, Sort};
 pub use general::SortOptions;
@@ -127,6 +127,13 @@ pub fn check_policy(schema: &Schema, text: &str, disclosure: Disclosure) -> Resu
 fn plan(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) -> Result<Query, PlanError> {
     let (text, options) = settings::take(text, options)?;
     let Statement { rel, fields, mut ids } = trefoil_sql::parse(schema, &text)?;
+    // The stored order of peers follows all their columns, those that self-service may not read among them.
+    let rel = match options.disclosure.map(|disclosure| disclosure.clearance) {
+        Some(Clearance::SelfService) => {
+            break_ties(rel, &fields.iter().map(|field| field.column).collect(), Ties::All, &mut ids)
+        }
+        Some(Clearance::Approved) | None => rel,
+    };
     let query = match options.disclosure {
         Some(disclosure) => disclosure.guard(rel, &fields, schema, &mut ids)?,
         None => Guarded::open(rel),

@@ -6,7 +6,7 @@
 //!    DataFusion plans with PostgreSQL's meaning.
 //! 2. DataFusion, told about the tables by `catalog`, makes a logical plan.
 //! 3. `convert` types that plan, making a [`Rel`]; `decorrelate` turns its subqueries into joins.
-//! 4. `normalize` brings the tree to one form, however the query was spelled.
+//! 4. `ties` makes the copies of a relation agree, and `normalize` brings the tree to one form, however the query was spelled.
 //!
 //! Every party does this for itself, so the result depends on the schema and the text alone.
 
@@ -17,6 +17,7 @@ mod decorrelate;
 mod error;
 mod normalize;
 mod properties;
+mod ties;
 mod tree;
 
 use datafusion_sql::sqlparser::{ast, dialect::PostgreSqlDialect, parser::Parser, tokenizer};
@@ -24,6 +25,7 @@ use trefoil_schema::Schema;
 
 pub use error::SqlError;
 pub use normalize::{normalize, simplify};
+pub use ties::{Ties, break_ties};
 pub use tree::*;
 
 /// Room for a code list of tens of thousands of entries.
@@ -89,8 +91,10 @@ fn parse_here(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
     let bound = bind::bind(&mut query, schema, text)?;
     let plan = catalog::plan(query, schema).map_err(|error| SqlError::from_planner(&error, text))?;
     let Statement { rel, fields, mut ids } = convert::convert(&plan, bound, schema, text)?;
+    let wanted = fields.iter().map(|field| field.column).collect();
+    let rel = break_ties(rel, &wanted, Ties::OfCopies, &mut ids);
     let rel = rel.map_shared(&mut |shared, outputs| normalize(shared, outputs, schema, &mut ids));
-    let rel = normalize(rel, &fields.iter().map(|field| field.column).collect(), schema, &mut ids);
+    let rel = normalize(rel, &wanted, schema, &mut ids);
     Ok(Statement { rel, fields, ids })
 }
 

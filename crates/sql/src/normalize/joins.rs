@@ -88,7 +88,10 @@ fn count_as_exists(term: Scalar, input: &mut Rel, ids: &mut ColumnIds) -> Scalar
 fn add_mark(rel: &mut Rel, count: ColumnId, ids: &mut ColumnIds) -> Option<ColumnId> {
     let Rel::Join { kind: JoinKind::Group(aggregates), right, on, .. } = &*rel else { return None };
     let (_, aggregate) = aggregates.iter().find(|(id, _)| *id == count)?;
-    if *aggregate != (Aggregate { filter: aggregate.filter.clone(), ..Aggregate::count_rows() }) {
+    // A copy might break ties in another way than the rows that are counted.
+    if *aggregate != (Aggregate { filter: aggregate.filter.clone(), ..Aggregate::count_rows() })
+        || right.has_open_ties()
+    {
         return None;
     }
     let (right, names) = right.duplicate(ids);
