@@ -60,7 +60,16 @@ impl Table {
 
     /// Where a condition is true. It means nothing in rows that are not valid.
     pub fn predicate(&self, c: &mut Circuit, faults: &mut Faults, condition: &Scalar) -> Wire {
-        self.evaluate(c, faults, condition).is_true(c)
+        // A term that can fail meets only the rows of which the terms without that risk, and those before it, are true.
+        let (risky, safe): (Vec<_>, Vec<_>) =
+            condition.conjuncts().iter().cloned().partition(Scalar::can_fail);
+        let mut holds = self.evaluate(c, faults, &Scalar::all(safe)).is_true(c);
+        for term in risky {
+            let left = Table { valid: c.and(self.valid, holds), ..self.clone() };
+            let is_true = left.evaluate(c, faults, &term).is_true(c);
+            holds = c.and(holds, is_true);
+        }
+        holds
     }
 
     /// The rows in which a condition is true. What it says of a column narrows that column's domain.

@@ -34,7 +34,7 @@ impl Scalar {
     }
 
     /// The columns in which a NULL makes the whole expression NULL.
-    fn strict_columns(&self) -> ColumnSet {
+    pub(crate) fn strict_columns(&self) -> ColumnSet {
         match self {
             Scalar::Column(id) => ColumnSet::from([*id]),
             _ if self.is_strict() => self.children().into_iter().flat_map(Scalar::strict_columns).collect(),
@@ -71,6 +71,57 @@ impl Scalar {
             Scalar::Call(Function::Ln, of) => of[0].as_number().is_none_or(|number| number <= 0),
             Scalar::Call(Function::Sqrt | Function::Exp | Function::Power, _) => true,
             Scalar::Call(Function::MakeDate | Function::ReadInteger, _) => true,
+            _ => false,
+        }
+    }
+
+    /// [`Scalar::can_fail`], in spite of the guards that the expression has within it, such as `NULLIF(x, 0)`.
+    /// If not, it may be evaluated whole on rows that the query does not take.
+    pub fn can_fail_unguarded(&self) -> bool {
+        self.can_fail_given(&[])
+    }
+
+    /// The same, where the values `nonzero` are not zero.
+    fn can_fail_given(&self, nonzero: &[&Scalar]) -> bool {
+        if let Scalar::Case { branches, otherwise } = self {
+            let branch_can_fail = |(when, then): &(Scalar, Scalar)| {
+                let known = when.conjuncts().iter().filter_map(Scalar::tested_not_zero);
+                when.can_fail_given(nonzero)
+                    || then.can_fail_given(&Vec::from_iter(known.chain(nonzero.iter().copied())))
+            };
+            return branches.iter().any(branch_can_fail) || otherwise.can_fail_given(nonzero);
+        }
+        let is_guarded = match self {
+            Scalar::Arithmetic(_, _, divisor) => divisor.is_never_zero(nonzero),
+            Scalar::Call(Function::Quotient | Function::QuotientText, operands) => {
+                operands[1].is_never_zero(nonzero)
+            }
+            _ => false,
+        };
+        self.can_fail_itself() && !is_guarded
+            || self.children().into_iter().any(|child| child.can_fail_given(nonzero))
+    }
+
+    /// `x`, if this is `x > 0` or `x <> 0`.
+    fn tested_not_zero(&self) -> Option<&Scalar> {
+        let Scalar::Compare(Comparison::Gt | Comparison::Ne, tested, zero) = self else { return None };
+        (zero.as_number() == Some(0)).then_some(tested)
+    }
+
+    fn is_never_zero(&self, nonzero: &[&Scalar]) -> bool {
+        match self {
+            _ if nonzero.contains(&self) => true,
+            Scalar::Literal(..) => self.as_number() != Some(0),
+            Scalar::Cast(from, to) => {
+                from.ty() == Type::Integer && to.is_number() && from.is_never_zero(nonzero)
+            }
+            Scalar::Call(Function::Greatest, choices) => {
+                choices.iter().any(|choice| choice.as_number() > Some(0))
+            }
+            // NULLIF(x, 0)
+            Scalar::Case { branches, otherwise } => matches!(&branches[..],
+                [(Scalar::Compare(Comparison::Eq, tested, zero), then)]
+                    if tested == otherwise && zero.as_number() == Some(0) && then.is_never_zero(nonzero)),
             _ => false,
         }
     }
@@ -173,6 +224,12 @@ impl Rel {
         let columns = self.columns();
         let pinned = on.conjuncts().iter().filter_map(|term| term.as_equality_with(&columns)?.1.as_column());
         self.is_unique_on(&pinned.collect())
+    }
+
+    /// Whether some row of its inputs could make this node raise an error.
+    pub fn can_fail_itself(&self) -> bool {
+        matches!(self, Rel::Join { kind: JoinKind::Single, right, on, .. } if !right.matches_once(on))
+            || self.scalars().into_iter().any(Scalar::can_fail_unguarded)
     }
 
     /// The columns that the tree reads but does not make: those of an enclosing query.

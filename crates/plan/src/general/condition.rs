@@ -53,8 +53,14 @@ impl Term {
 impl Condition {
     pub fn new(terms: &[Scalar], source: &ColumnSet) -> Condition {
         let mut condition = Condition::default();
+        // A sort computes each side of a term for all rows. One that can fail waits for the pairs, if another can pair them.
+        let can_pair = |term: &Scalar| {
+            term.as_equality_with(source).is_some_and(|(probe, _)| !probe.columns().is_empty())
+        };
+        let has_safe_key = terms.iter().any(|term| can_pair(term) && !term.can_fail_unguarded());
         for term in terms {
             match (separate(term, source), separate_sums(term, source)) {
+                _ if has_safe_key && term.can_fail_unguarded() => condition.rest.push(term.clone()),
                 (Some(key), _) if matches!(key.how, Comparison::Eq | Comparison::NotDistinct) => {
                     condition.keys.push(key);
                 }

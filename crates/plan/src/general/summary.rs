@@ -54,13 +54,14 @@ struct End {
 
 impl General<'_> {
     /// The join, if it can be done by [`General::summarise`].
-    pub(super) fn summarised_join(
+    pub(super) fn summarised_join<'r>(
         &mut self,
         kind: &JoinKind,
-        left: &Side<'_>,
-        right: &Side<'_>,
+        left: &Side<'r>,
+        right: &Side<'r>,
         mut on: Condition,
     ) -> Option<Table> {
+        let terms = Scalar::all(on.keys.iter().map(Term::to_scalar).chain([on.residual()]));
         let (band, aggregates, exists) = match kind {
             JoinKind::Group(aggregates) => (on.take_band(), aggregates.clone(), Scalar::TRUE),
             JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_) => {
@@ -73,13 +74,15 @@ impl General<'_> {
         let has_two_ends = band.as_ref().is_some_and(|band| band.near.is_some());
         let can_total = |(_, aggregate): &(ColumnId, Aggregate)| {
             let is_extreme = matches!(aggregate.function, AggregateFunction::Min | AggregateFunction::Max);
-            // An argument that can fail must not meet the rows that match nothing.
-            aggregate.scalars().iter().all(|scalar| scalar.reads_only(&right.columns()) && !scalar.can_fail())
+            aggregate.scalars().iter().all(|scalar| scalar.reads_only(&right.columns()))
                 && !(has_two_ends && is_extreme && aggregate.ty() != Type::Boolean)
         };
         if on.residual() != Scalar::TRUE || !aggregates.iter().all(can_total) {
             return None;
         }
+        // An argument that can fail must not meet the rows that match nothing.
+        let can_fail = aggregates.iter().flat_map(|(_, it)| it.scalars()).any(Scalar::can_fail_unguarded);
+        let right = &if can_fail { self.matched(right, left, &terms) } else { right.clone() };
         let counted =
             if band.is_none() { self.look_up_counted(left, right, &on.keys, &aggregates) } else { None };
         let table = counted.unwrap_or_else(|| {
@@ -87,6 +90,13 @@ impl General<'_> {
         });
         let exists = table.predicate(self.c, self.faults, &exists);
         Some(self.by_existence(kind, table, exists))
+    }
+
+    /// The rows of `side` that match a row of `other`.
+    fn matched<'r>(&mut self, side: &Side<'r>, other: &Side<'r>, on: &Scalar) -> Side<'r> {
+        let mut table = self.join(&JoinKind::Semi, side.clone(), other.clone(), on);
+        table.columns.retain(|id, _| side.table.columns.contains_key(id));
+        Side { rows: side.rows.min(table.shape.rows()), table, ..*side }
     }
 
     /// The left rows with the aggregates of their matches, if the right side's keys have few values.

@@ -45,9 +45,9 @@ impl Block {
     /// Makes one leaf the left input of `join`, if that is all it reads and the meaning stays.
     pub fn attach(mut self, join: Rel) -> Result<Block, Box<(Block, Rel)>> {
         let Rel::Join { kind, right, .. } = &join else { unreachable!("only joins are attached") };
-        // These two would keep, or complain of, rows that the block's conditions drop.
-        let commutes = !matches!(kind, JoinKind::Full | JoinKind::Single);
         let inlined = join.clone().map_scalars(&mut |scalar| self.inline(scalar));
+        // These would keep, or complain of, rows that the block's conditions drop.
+        let commutes = !matches!(kind, JoinKind::Full | JoinKind::Single) && !inlined.can_fail_itself();
         let read = &inlined.columns_read() - &right.columns();
         let Some(at) = self.leaf_with(&read).filter(|_| commutes) else {
             return Err(Box::new((self, join)));

@@ -59,7 +59,10 @@ impl Ear {
         let both = &own | &parents;
         let conditions: Vec<&Scalar> = block.conditions.iter().filter(|term| reads(term, &private)).collect();
         let aggregates = measures.reading(&private)?;
+        // What can fail must wait until no other leaf can drop its rows.
+        let is_early = block.leaves.len() > 2 && can_fail(&aggregates);
         let hangs_on = leaf != parent
+            && !is_early
             && !block.computed.values().any(|value| reads(value, &private))
             && conditions.iter().all(|term| term.reads_only(&both))
             && aggregates.iter().flat_map(|aggregate| aggregate.scalars()).all(|it| it.reads_only(&both));
@@ -131,7 +134,10 @@ fn is_optional_ear(block: &Block, at: usize, measures: &Measures) -> bool {
     };
     !block.conditions.iter().chain(block.computed.values()).any(|scalar| reads(scalar, &own))
         && block.classes.iter().all(|class| class.is_disjoint(&own))
-        && measures.reading(&own).is_some_and(|aggregates| aggregates.iter().all(skips_null_row))
+        && measures.reading(&own).is_some_and(|aggregates| {
+            let is_last = block.leaves.len() == 1 && block.conditions.is_empty();
+            aggregates.iter().all(skips_null_row) && (is_last || !can_fail(&aggregates))
+        })
 }
 
 fn fold_optional(block: &mut Block, at: usize, measures: &mut Measures, ids: &mut ColumnIds) {
@@ -156,4 +162,8 @@ fn fold_optional(block: &mut Block, at: usize, measures: &mut Measures, ids: &mu
 
 fn reads(scalar: &Scalar, columns: &ColumnSet) -> bool {
     !scalar.columns().is_disjoint(columns)
+}
+
+fn can_fail(aggregates: &[&Aggregate]) -> bool {
+    aggregates.iter().flat_map(|aggregate| aggregate.scalars()).any(Scalar::can_fail_unguarded)
 }

@@ -122,9 +122,15 @@ impl Measures {
             let (argument, ignores_duplicates) =
                 (measure.aggregate.argument.clone(), measure.ignores_duplicates());
             let is_inside = !argument.columns().is_disjoint(columns);
-            // An argument that can fail stays under all of its filter.
-            let goes_inside =
-                |term: &Scalar| is_inside && argument.can_fail() || !term.columns().is_disjoint(columns);
+            // What can fail stays under all of the filter.
+            let can_fail_inside = is_inside && argument.can_fail()
+                || measure
+                    .aggregate
+                    .filter
+                    .conjuncts()
+                    .iter()
+                    .any(|term| term.can_fail_unguarded() && !term.columns().is_disjoint(columns));
+            let goes_inside = |term: &Scalar| can_fail_inside || !term.columns().is_disjoint(columns);
             let (inside, mut outside): (Vec<_>, Vec<_>) =
                 measure.aggregate.filter.conjuncts().iter().cloned().partition(goes_inside);
             let filter = Scalar::all(inside);

@@ -15,6 +15,7 @@ impl Converter<'_> {
     ) -> Result<Typed> {
         let operands = self.exprs(operands, input)?;
         let (rel, mut values) = self.within(&input.row, |this| this.plan(plan))?.into_parts();
+        let rel = crate::decorrelate::only_where(rel, &Scalar::all(self.guards.clone()));
         match name {
             "exists" => Ok(self.mark(input, rel, Scalar::TRUE)?.into()),
             "scalar" => {

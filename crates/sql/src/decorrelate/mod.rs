@@ -57,17 +57,37 @@ pub(crate) fn apply(
             Ok(beside_one_row(left, kind, Scalar::any(marks), []))
         }
         core => {
-            let (left, right, link) = if let Some((right, terms)) = lift::lift(core.clone(), &outer, ids) {
-                (left, right, Scalar::all(terms))
-            } else if let Some(parts) = nearest::split(&left, &core, &outer, ids) {
-                parts
-            } else {
-                let (right, link) = domain::for_each_value(&left, core, &outer, ids)?;
-                (left, right, link)
-            };
+            // With its conditions lifted, the subquery would meet rows that no row of `left` asks for.
+            let may_lift = !can_fail_for(&core, &outer);
+            let (left, right, link) =
+                if may_lift && let Some((right, terms)) = lift::lift(core.clone(), &outer, ids) {
+                    (left, right, Scalar::all(terms))
+                } else if may_lift && let Some(parts) = nearest::split(&left, &core, &outer, ids) {
+                    parts
+                } else {
+                    let (right, link) = domain::for_each_value(&left, core, &outer, ids)?;
+                    (left, right, link)
+                };
             Ok(join_and_compute(left, kind, right, Scalar::all([link, on]), outputs, ids))
         }
     }
+}
+
+/// Whether an operator that depends on the columns `outer` can raise an error.
+fn can_fail_for(rel: &Rel, outer: &ColumnSet) -> bool {
+    rel.can_fail_itself() && !rel.free_columns().is_disjoint(outer)
+        || rel.inputs().into_iter().any(|input| can_fail_for(input, outer))
+}
+
+/// A subquery that raises no error for the enclosing rows of which `guard` is not true. Its rows are then of no use.
+pub(crate) fn only_where(subquery: Rel, guard: &Scalar) -> Rel {
+    subquery.rewrite(&mut |node| {
+        if !node.can_fail_itself() || node.free_columns().is_empty() {
+            return node;
+        }
+        let mut guard = Some(guard.clone());
+        node.map_inputs(&mut |input| input.filter(guard.take().unwrap_or(Scalar::TRUE)))
+    })
 }
 
 /// A subquery, less the filters and projections on top of it, which the join can do instead.
@@ -102,6 +122,16 @@ fn peel(mut core: Rel, mut on: Scalar, asks_only_existence: bool) -> Peeled {
                 if asks_only_existence && on == Scalar::TRUE =>
             {
                 *input
+            }
+            // What is selected is computed for the rows that the LIMIT keeps.
+            Rel::Sort { input, keys, offset, limit } => {
+                let can_wait = |(id, _): &(ColumnId, Scalar)| keys.iter().all(|key| key.column != *id);
+                let (input, postponed) = normalize::without_failures(*input, can_wait);
+                let core = Rel::Sort { input: Box::new(input), keys, offset, limit };
+                if postponed.is_empty() {
+                    return Peeled { core, on, outputs };
+                }
+                core.extend(postponed)
             }
             core => return Peeled { core, on, outputs },
         }

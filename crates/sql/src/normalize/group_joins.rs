@@ -4,6 +4,10 @@ use crate::{Aggregate, AggregateFunction, ColumnId, ColumnIds, Comparison, Funct
 
 pub(super) fn lower(node: Rel, ids: &mut ColumnIds) -> Rel {
     let Rel::Join { kind: JoinKind::Group(aggregates), left, right, on } = &node else { return node };
+    // The GROUP BY would take the rows that match nothing too.
+    if node.can_fail_itself() {
+        return node;
+    }
     let theirs = right.columns();
     let keyed =
         |term: &Scalar| term.columns().is_disjoint(&theirs) || term.as_equality_with(&theirs).is_some();

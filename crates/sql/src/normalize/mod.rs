@@ -6,6 +6,7 @@ mod constants;
 mod exclusive;
 mod group_joins;
 mod joins;
+mod late_errors;
 mod literals;
 mod logic;
 mod nulls;
@@ -15,6 +16,7 @@ mod push_down;
 mod rules;
 mod simplify;
 
+pub(crate) use late_errors::without_failures;
 pub use simplify::simplify;
 
 use trefoil_schema::Schema;
@@ -28,6 +30,7 @@ const MAX_PASSES: usize = 8;
 ///
 /// - expressions are simplified (see [`simplify`]), and tests for NULLs that cannot occur are gone;
 /// - each condition is as low in the tree as it can be, and is part of a join's `on` if it reads both sides;
+/// - a value that can fail is computed no earlier than it is read;
 /// - each join is of the simplest kind that gives the same rows;
 /// - what depends on public rows alone is done, and joins with them are expressions;
 /// - nothing is computed that nothing reads, and no projection merely passes columns through.
@@ -49,7 +52,7 @@ fn settle(mut rel: Rel, wanted: &ColumnSet, schema: &Schema, ids: &mut ColumnIds
             joins::simplify(rules::apply(aggregates::simplify(node)), ids)
         });
         rel = push_down::push_down(rel, Vec::new(), schema, ids);
-        rel = prune::prune(rel, wanted).rewrite(&mut public::fold);
+        rel = prune::prune(rel, wanted).rewrite(&mut |node| late_errors::postpone(public::fold(node), ids));
         if rel == before {
             break;
         }

@@ -18,7 +18,9 @@ pub(super) fn resolve(node: Rel, schema: &Schema) -> Rel {
 
 fn resolve_scalar(scalar: Scalar, not_null: &ColumnSet) -> Scalar {
     match scalar.map_children(&mut |child| resolve_scalar(child, not_null)) {
-        Scalar::IsNull(tested) if tested.never_null(not_null) => Scalar::FALSE,
+        Scalar::IsNull(tested) if tested.never_null(not_null) && !tested.can_fail_unguarded() => {
+            Scalar::FALSE
+        }
         Scalar::Compare(Comparison::NotDistinct, left, right)
             if left.never_null(not_null) || right.never_null(not_null) =>
         {

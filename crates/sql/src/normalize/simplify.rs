@@ -69,7 +69,9 @@ fn is_null(tested: Scalar) -> Scalar {
     match tested {
         Scalar::Literal(value, _) => Scalar::boolean(value == Constant::Null),
         Scalar::Column(_) => tested.is_null(),
-        _ if tested.is_strict() => logic::or(tested.children().into_iter().cloned().map(is_null).collect()),
+        _ if tested.is_strict() && !tested.can_fail_unguarded() => {
+            logic::or(tested.children().into_iter().cloned().map(is_null).collect())
+        }
         _ => tested.is_null(),
     }
 }
@@ -143,7 +145,7 @@ fn case(all: Vec<(Scalar, Scalar)>, mut otherwise: Scalar) -> Scalar {
             when => branches.push((when, then)),
         }
     }
-    while branches.last().is_some_and(|(_, then)| *then == otherwise) {
+    while branches.last().is_some_and(|(when, then)| *then == otherwise && !when.can_fail_unguarded()) {
         branches.pop();
     }
     if branches.is_empty() { otherwise } else { Scalar::Case { branches, otherwise: Box::new(otherwise) } }

@@ -6,6 +6,7 @@ pub mod algebra;
 pub mod cases;
 pub mod display;
 pub mod duplicates;
+pub mod failures;
 pub mod form;
 pub mod layers;
 pub mod linear;

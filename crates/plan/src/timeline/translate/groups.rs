@@ -131,7 +131,7 @@ impl Translator<'_, '_> {
         for (id, argument) in &parts.distinct {
             let mut having = Vec::new();
             for branch in branches {
-                let (guard, value) = unguarded(branch.read(argument));
+                let (guard, value) = unguarded(self.evaluate(branch, argument));
                 let conditions = guard.into_iter().chain([not_null(value.clone())]);
                 having.extend(self.restrict(branch.clone().with([(*id, value)]), conditions));
             }
@@ -150,15 +150,15 @@ impl Translator<'_, '_> {
         once_for: Option<ColumnId>,
     ) -> Contribution {
         let key = |&column: &ColumnId| {
-            let value = branch.columns[&column].clone();
+            let value = self.evaluate(branch, &column.into());
             if self.is_key(branch, &column.into()) { unguarded(value).1 } else { value }
         };
+        let keys: Vec<_> = keys.iter().map(key).collect();
         let term = |part: &Part| match part.once_for == once_for {
-            true => branch.read(&part.term),
+            true => self.evaluate(branch, &part.term),
             false => Scalar::null(part.id.ty()),
         };
-        let (keys, terms): (Vec<_>, Vec<_>) =
-            (keys.iter().map(key).collect(), parts.parts.iter().map(term).collect());
+        let terms: Vec<_> = parts.parts.iter().map(term).collect();
         let [keys, terms] = [keys, terms]
             .map(|values| values.into_iter().map(|value| as_existence(&mut self.form, value)).collect());
         Contribution { select: branch.select.clone(), keys, terms, is_plain: once_for.is_none() }

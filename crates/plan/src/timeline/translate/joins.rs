@@ -137,7 +137,7 @@ impl Translator<'_, '_> {
         for branch in &left.branches {
             let mut matches = self.matches(branch, right, on);
             if let ([only], JoinKind::Left | JoinKind::Single) = (&mut matches[..], kind) {
-                self.look_up_if_single(only, &right.columns);
+                self.asked_by(branch, |this| this.look_up_if_single(only, &right.columns));
             }
             match kind {
                 JoinKind::Left => joined.extend(self.left_join(branch, &matches, &right.columns)),
@@ -154,7 +154,8 @@ impl Translator<'_, '_> {
                 }
                 JoinKind::Mark(mark) => joined.push(branch.clone().with([(*mark, self.any(&matches))])),
                 JoinKind::Group(aggregates) => {
-                    joined.push(branch.clone().with(self.aggregates(matches, aggregates)?))
+                    let values = self.asked_by(branch, |this| this.aggregates(matches, aggregates))?;
+                    joined.push(branch.clone().with(values));
                 }
                 JoinKind::Single | JoinKind::Inner | JoinKind::Full => return Err(Obstacle::ListsPairs),
             }
@@ -165,7 +166,7 @@ impl Translator<'_, '_> {
     /// The rows of `right` that match a row of `left`, which stays free. They have the columns of both.
     fn matches(&mut self, left: &Branch, right: &Side, on: &Scalar) -> Vec<Branch> {
         let beside = |branch: &Branch| branch.clone().with(left.columns.clone());
-        self.filter(right.branches.iter().map(beside).collect(), on)
+        self.asked_by(left, |this| this.filter(right.branches.iter().map(beside).collect(), on))
     }
 
     /// If the matches are one row a day, on a day that the left row names, makes their `columns` lookups.
@@ -182,7 +183,7 @@ impl Translator<'_, '_> {
             return;
         }
         for id in columns {
-            let value = matches.columns[id].clone();
+            let value = self.evaluate(matches, &(*id).into());
             if self.form.reads(&value, row) {
                 matches.columns.insert(*id, self.form.define_fold(select.clone(), Kind::Last, value));
             }

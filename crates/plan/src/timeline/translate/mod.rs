@@ -14,6 +14,7 @@ use trefoil_gates::Checkpoint;
 use trefoil_operators::Value;
 use trefoil_sql::{ColumnId, ColumnSet, Comparison, Rel, Scalar, SharedRel, Type, WindowFunction};
 
+use super::logical::failures;
 use super::logical::form::{Definition, Form, Row, Select, Window};
 use super::logical::scalars::{size, unguarded};
 use super::logical::thresholds::as_existence;
@@ -63,6 +64,8 @@ pub struct Translator<'l, 'a> {
     parameters: Vec<Value>,
     /// The rows of each shared relation that has been translated.
     shared: BTreeMap<usize, Planned<Vec<Branch>>>,
+    /// The rows that ask for the matches in hand, if those are a subquery's or an outer join's.
+    asking: Select,
 }
 
 impl<'l, 'a> Translator<'l, 'a> {
@@ -72,7 +75,14 @@ impl<'l, 'a> Translator<'l, 'a> {
         let memo = Memo::new(lowering, table.table_group)
             .ok_or_else(|| Obstacle::NoIndex(Some(table.name.clone())))?;
         let form = Form::new(lowering.ids.clone(), memo.storage());
-        Ok(Translator { lowering, form, memo, parameters: Vec::new(), shared: BTreeMap::new() })
+        Ok(Translator {
+            lowering,
+            form,
+            memo,
+            parameters: Vec::new(),
+            shared: BTreeMap::new(),
+            asking: Select::default(),
+        })
     }
 
     /// The physical plan for `rel`, and the values of its parameters.
@@ -205,9 +215,32 @@ impl<'l, 'a> Translator<'l, 'a> {
     pub fn filter(&mut self, branches: Vec<Branch>, predicate: &Scalar) -> Vec<Branch> {
         let filter = |branch: Branch| {
             let condition = as_existence(&mut self.form, branch.read(predicate));
-            self.restrict(branch, [condition])
+            let taken = self.taken(&branch.select);
+            let terms = failures::terms_in_turn(&mut self.form, condition, &taken);
+            self.restrict(branch, [Scalar::all(terms)])
         };
         branches.into_iter().filter_map(filter).collect()
+    }
+
+    /// [`Branch::read`], for a value that is to be computed in the branch's rows. It raises no error in any others.
+    pub fn evaluate(&mut self, branch: &Branch, scalar: &Scalar) -> Scalar {
+        let taken = self.taken(&branch.select);
+        failures::only_where(&mut self.form, branch.read(scalar), &taken)
+    }
+
+    /// The combinations of `select`, each with the rows that ask for it.
+    fn taken(&self, select: &Select) -> Select {
+        let mut taken = self.asking.and(select.filter.iter().cloned());
+        taken.rows.extend(self.form.free_in(&select.filter).union(&select.rows));
+        taken
+    }
+
+    /// Does `work` on the matches of the rows of `branch`.
+    fn asked_by<T>(&mut self, branch: &Branch, work: impl FnOnce(&mut Self) -> T) -> T {
+        let outer = std::mem::replace(&mut self.asking, branch.select.clone());
+        let done = work(self);
+        self.asking = outer;
+        done
     }
 
     /// The branch with more conditions, in the normal form, unless they leave no row.

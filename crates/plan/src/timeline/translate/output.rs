@@ -170,7 +170,7 @@ impl Translator<'_, '_> {
         let mut contributions = self.contributions(branches, &columns, parts)?;
         for &(id, aggregate) in holistic {
             let argument = self.lowering.ids.fresh(aggregate.argument.ty());
-            bring_argument(&mut contributions, branches, aggregate)?;
+            bring_argument(self, &mut contributions, branches, aggregate)?;
             columns.push(argument);
             totals.calls.push((
                 id,
@@ -333,6 +333,7 @@ fn put_together(tables: Vec<Relation>, totals: &Totals, whole: &[ColumnId]) -> R
 
 /// Adds to the contributions' keys the argument of an aggregate that has no parts, and so needs the rows themselves.
 fn bring_argument(
+    translator: &mut Translator<'_, '_>,
     contributions: &mut [Contribution],
     branches: &[Branch],
     aggregate: &Aggregate,
@@ -342,7 +343,7 @@ fn bring_argument(
     }
     let argument = guarded(aggregate.filter.conjuncts().to_vec(), aggregate.argument.clone());
     for (contribution, branch) in contributions.iter_mut().zip(branches) {
-        contribution.keys.push(branch.read(&argument));
+        contribution.keys.push(translator.evaluate(branch, &argument));
     }
     Ok(())
 }

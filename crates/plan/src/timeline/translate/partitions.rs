@@ -9,6 +9,7 @@ use super::{Branch, Translator};
 use crate::timeline::logical::form::{Ordering, Row, Select};
 use crate::timeline::logical::layers::{common, overlay};
 use crate::timeline::logical::linear::difference_in;
+use crate::timeline::logical::scalars::guarded;
 use crate::timeline::rules::skip_peers::rejects_peers;
 use crate::timeline::{Obstacle, Planned};
 
@@ -80,9 +81,10 @@ impl Translator<'_, '_> {
         seen: &ColumnSet,
     ) -> Planned<Vec<Branch>> {
         let (row, branch) = self.side_by_side(branches)?;
-        let partition: Vec<_> = partition.iter().map(|column| branch.columns[column].clone()).collect();
+        let partition: Vec<_> =
+            partition.iter().map(|&column| self.evaluate(&branch, &column.into())).collect();
         let ordering = |key: &SortKey| Ordering {
-            value: branch.columns[&key.column].clone(),
+            value: self.evaluate(&branch, &key.column.into()),
             descending: key.descending,
             nulls_first: key.nulls_first,
         };
@@ -106,7 +108,12 @@ impl Translator<'_, '_> {
                 continue;
             }
             let mut function = function.clone();
-            function.scalars_mut().into_iter().for_each(|scalar| *scalar = branch.read(scalar));
+            if let WindowFunction::Aggregate(call, _) = &mut function
+                && call.argument.can_fail_unguarded()
+            {
+                call.argument = guarded(call.filter.conjuncts().to_vec(), call.argument.clone());
+            }
+            function.scalars_mut().into_iter().for_each(|scalar| *scalar = self.evaluate(&branch, scalar));
             columns.push((
                 *id,
                 self.form.window(row, &branch.select.filter, partition.clone(), order.clone(), function),
