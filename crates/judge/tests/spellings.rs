@@ -143,7 +143,7 @@ fn doubling_chains(steps: usize) -> [(String, bool); 4] {
 fn a_cte_is_planned_once_however_often_it_is_used() {
     let schema = Schema::parse(SCHEMA, 18).unwrap();
     let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
-    for (sql, is_by_scans) in doubling_chains(10) {
+    for (sql, is_by_scans) in doubling_chains(14) {
         let query = compile(&schema, &sizes, &sql, &Options::default())
             .unwrap_or_else(|error| panic!("{error}: {sql}"));
         assert!(!is_by_scans || query.sorts().next().is_none(), "{sql}");

@@ -149,7 +149,7 @@ impl Rel {
                 (0..columns.len()).filter(filled).map(|place| columns[place]).collect()
             }
             Rel::Shared { source, columns } => {
-                let known = source.rel.not_null(schema);
+                let known = source.not_null(schema);
                 chosen(columns, |own| known.contains(own)).into_iter().collect()
             }
             Rel::Join { kind: JoinKind::Full, .. } => ColumnSet::new(),
@@ -200,8 +200,7 @@ impl Rel {
             }
             Rel::Values { rows, .. } => rows.len() <= 1,
             Rel::Shared { source, columns: read } => source
-                .rel
-                .is_unique_on(&read.iter().filter(|(id, _)| columns.contains(id)).map(|it| it.1).collect()),
+                .is_unique_on(read.iter().filter(|(id, _)| columns.contains(id)).map(|it| it.1).collect()),
             Rel::Scan { .. } | Rel::UnionAll { .. } | Rel::Join { kind: JoinKind::Full, .. } => false,
             Rel::Join { kind: JoinKind::Inner | JoinKind::Left, left, right, on } => {
                 let is_inner = matches!(self, Rel::Join { kind: JoinKind::Inner, .. });

@@ -34,6 +34,9 @@ pub fn break_ties(rel: Rel, wanted: &ColumnSet, ties: Ties, ids: &mut ColumnIds)
 }
 
 fn with_longer_orders(rel: Rel, wanted: &ColumnSet, ties: Ties, ids: &mut ColumnIds) -> Rel {
+    if !rel.has_open_ties() && !rel.has_shared() {
+        return rel;
+    }
     let mut origins = Origins::default();
     origins.follow(&rel);
     let mut readers = Readers { origins: &origins, ties, seen: BTreeMap::new(), copies: BTreeMap::new() };

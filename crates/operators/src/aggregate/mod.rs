@@ -12,7 +12,7 @@ use trefoil_circuits::histogram::{KeyFlags, gates_per_row};
 use trefoil_circuits::secondary_index::SecondaryIndex;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_sql::{Aggregate, ColumnId, Type};
+use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, Type};
 
 use crate::{Faults, Number, Table, Value};
 pub use grouping::Grouping;
@@ -108,7 +108,9 @@ impl Rows<'_> {
         };
         let partials: Vec<Option<Partial>> = measures.iter().map(partial).collect();
         let folded: Vec<Partial> = partials.iter().flatten().cloned().collect();
-        if !self.is_cheaper_than_sort(c, grouping.size(), &folded) {
+        if !self.is_cheaper_than_sort(c, grouping.size(), &folded)
+            || self.has_too_many_percentiles(c, grouping.size(), measures)
+        {
             return None;
         }
         let (present, folded, key_counts) =
@@ -142,6 +144,18 @@ impl Rows<'_> {
                 && gates <= self.gates_to_sort(c, groups, summed + compared)
     }
 
+    /// Whether all the percentiles together take too many counters. One sort serves all those of a column.
+    fn has_too_many_percentiles(&self, c: &mut Circuit, groups: usize, measures: &[Measure<'_>]) -> bool {
+        use AggregateFunction::{PercentileCont, PercentileDisc};
+        let is_percentile = |measure: &&Measure<'_>| {
+            matches!(measure.aggregate.function, PercentileCont { .. } | PercentileDisc { .. })
+                && !measure.aggregate.distinct
+        };
+        let bits: usize =
+            measures.iter().filter(is_percentile).map(|it| it.argument.ordered(c).0.len()).sum();
+        groups > 1 && groups * bits > MAX_COUNTERS
+    }
+
     /// About what a row pays to be sorted by its group and scanned, a small table's rounds included.
     fn gates_to_sort(&self, c: &Circuit, groups: usize, payload: usize) -> usize {
         let levels = word::bits_for(self.shape.rows() as u128);
@@ -167,9 +181,8 @@ impl Rows<'_> {
 
     fn percentile(&self, c: &mut Circuit, grouping: &Grouping, measure: &Measure<'_>) -> Option<Value> {
         let (groups, width) = (grouping.size(), measure.argument.ordered(c).0.len());
-        let is_expensive = groups * width > MAX_COUNTERS
-            || percentile::cheapest_digit(c, self.shape, groups, width).1
-                > self.gates_to_sort(c, groups, 2 * width);
+        let is_expensive = percentile::cheapest_digit(c, self.shape, groups, width).1
+            > self.gates_to_sort(c, groups, 2 * width);
         if groups > 1 && is_expensive {
             return None;
         }

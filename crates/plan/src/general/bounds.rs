@@ -108,14 +108,18 @@ impl General<'_> {
 
 /// A bound on the rows of `rel` that holds whatever the data.
 fn max_rows(rel: &Rel, sizes: &Sizes) -> usize {
-    let inputs: Vec<usize> = rel.inputs().into_iter().map(|input| max_rows(input, sizes)).collect();
+    rel.fold(&|node, inputs| max_rows_given(node, inputs, sizes))
+}
+
+/// The same, given the bounds on its inputs.
+fn max_rows_given(rel: &Rel, inputs: &[usize], sizes: &Sizes) -> usize {
     match rel {
         Rel::Scan { table, .. } => sizes.table_rows[*table],
         Rel::Values { rows, .. } => rows.len(),
-        Rel::Shared { source, .. } => max_rows(&source.rel, sizes),
+
         Rel::Aggregate { keys, .. } if keys.is_empty() => 1,
         Rel::Sort { limit: Some(limit), .. } => inputs[0].min(usize::try_from(*limit).unwrap_or(usize::MAX)),
-        Rel::UnionAll { .. } => inputs.into_iter().fold(0, usize::saturating_add),
+        Rel::UnionAll { .. } => inputs.iter().copied().fold(0, usize::saturating_add),
         Rel::Join { kind: kind @ (JoinKind::Inner | JoinKind::Left | JoinKind::Full), left, right, on } => {
             let [ours, theirs] = [inputs[0], inputs[1]];
             let pairs = match (right.matches_once(on), left.matches_once(on)) {

@@ -39,19 +39,22 @@ impl Estimates {
 
     /// How many rows `rel` is padded to, if its joins follow foreign keys.
     pub fn rows(&self, rel: &Rel) -> u128 {
-        let inputs = rel.inputs().into_iter().map(|input| self.rows(input));
+        rel.fold(&|node, inputs| self.rows_given(node, inputs))
+    }
+
+    fn rows_given(&self, rel: &Rel, inputs: &[u128]) -> u128 {
         match rel {
             Rel::Scan { table, .. } => self.table_rows[*table] as u128,
             Rel::Values { rows, .. } => rows.len() as u128,
-            Rel::Shared { source, .. } => self.rows(&source.rel),
-            Rel::Aggregate { input, keys, .. } => {
+
+            Rel::Aggregate { keys, .. } => {
                 let values = keys.iter().map(|key| self.values.get(key).copied().unwrap_or(u128::MAX));
-                values.fold(1, u128::saturating_mul).min(self.rows(input))
+                values.fold(1, u128::saturating_mul).min(inputs[0])
             }
-            Rel::Sort { input, limit: Some(limit), .. } => self.rows(input).min((*limit).into()),
-            Rel::Join { kind: JoinKind::Inner | JoinKind::Left, .. } => inputs.max().unwrap_or(0),
-            Rel::Join { kind, left, .. } if *kind != JoinKind::Full => self.rows(left),
-            _ => inputs.sum(),
+            Rel::Sort { limit: Some(limit), .. } => inputs[0].min((*limit).into()),
+            Rel::Join { kind: JoinKind::Inner | JoinKind::Left, .. } => inputs[0].max(inputs[1]),
+            Rel::Join { kind, .. } if *kind != JoinKind::Full => inputs[0],
+            _ => inputs.iter().copied().fold(0, u128::saturating_add),
         }
     }
 

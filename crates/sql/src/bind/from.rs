@@ -147,7 +147,7 @@ impl Binder<'_> {
     ) -> Result<(String, Vec<String>)> {
         if let Some(cte) = self.ctes.iter().rfind(|cte| may_be_common && cte.name == name) {
             let found = (cte.bound.clone(), cte.columns.clone());
-            self.shared_uses += cte.shared_uses;
+
             return self.add_weight(cte.weight).map(|()| found);
         }
         let Some(table) = self.schema.all_tables().find(|table| table.name == name) else {

@@ -16,8 +16,6 @@ mod synonyms;
 
 use std::collections::HashSet;
 
-use std::collections::BTreeSet;
-
 use datafusion_sql::sqlparser::ast::*;
 use datafusion_sql::sqlparser::tokenizer::Span;
 use trefoil_schema::Schema;
@@ -34,22 +32,18 @@ const MAX_WEIGHT: usize = 200_000;
 const TABLE_WEIGHT: usize = MAX_WEIGHT / 500;
 /// A CTE of more nodes is not copied.
 const MAX_COPIED_WEIGHT: usize = 16 * TABLE_WEIGHT;
-/// The most uses of such CTEs, with the uses within each counted again. Some passes do go through them all.
-const MAX_SHARED_USES: usize = 4096;
 
 /// What is known of a query once it is bound.
 pub(crate) struct BoundQuery {
     /// The headings of its columns.
     pub headings: Vec<String>,
-    /// The names that it now has for the CTEs that are not to be copied.
-    pub shared: BTreeSet<String>,
 }
 
 /// Respells `query`.
 pub(crate) fn bind(query: &mut Query, schema: &Schema, text: &str) -> Result<BoundQuery> {
-    let (scopes, ctes, shared) = Default::default();
-    let mut binder = Binder { schema, text, scopes, ctes, shared, shared_uses: 0, depth: 0, weight: 0 };
-    Ok(BoundQuery { headings: binder.query(query)?, shared: binder.shared })
+    let (scopes, ctes) = Default::default();
+    let mut binder = Binder { schema, text, scopes, ctes, depth: 0, weight: 0 };
+    Ok(BoundQuery { headings: binder.query(query)? })
 }
 
 struct Binder<'a> {
@@ -58,8 +52,6 @@ struct Binder<'a> {
     /// One for each enclosing SELECT, the innermost last.
     scopes: Vec<Scope>,
     ctes: Vec<CommonTable>,
-    shared: BTreeSet<String>,
-    shared_uses: usize,
     depth: usize,
     weight: usize,
 }
@@ -70,7 +62,6 @@ struct CommonTable {
     columns: Vec<String>,
     /// What each use of it adds to the query.
     weight: usize,
-    shared_uses: usize,
 }
 
 /// One column of a select list, respelled.
@@ -100,11 +91,7 @@ impl Binder<'_> {
 
     fn add_weight(&mut self, weight: usize) -> Result<()> {
         self.weight += weight;
-        if self.weight > MAX_WEIGHT || self.shared_uses > MAX_SHARED_USES || self.depth > MAX_DEPTH {
-            Err(SqlError::too_complex())
-        } else {
-            Ok(())
-        }
+        if self.weight > MAX_WEIGHT || self.depth > MAX_DEPTH { Err(SqlError::too_complex()) } else { Ok(()) }
     }
 
     /// Does `work` one level deeper.
@@ -144,20 +131,23 @@ impl Binder<'_> {
     }
 
     fn common_table(&mut self, cte: &mut Cte) -> Result<()> {
-        let (weight_before, uses_before) = (self.weight, self.shared_uses);
+        let weight_before = self.weight;
         let columns = self.nested(|this| this.query(&mut cte.query))?;
         let columns = self.renamed(columns, &std::mem::take(&mut cte.alias.columns))?;
         // DataFusion does not let one CTE hide another.
-        let (name, mut bound) = (fold(&cte.alias.name), format!("with {}", self.ctes.len()));
-        let (mut weight, mut shared_uses) = (self.weight - weight_before, self.shared_uses - uses_before);
+        let (name, bound) = (fold(&cte.alias.name), format!("with {}", self.ctes.len()));
+        let weight = self.weight - weight_before;
         // One inside a SELECT may read its row.
-        if weight >= MAX_COPIED_WEIGHT && self.scopes.is_empty() {
-            bound = format!("shared {}", self.shared.len());
-            self.shared.insert(bound.clone());
-            (weight, shared_uses) = (TABLE_WEIGHT, shared_uses + 1);
-        }
-        (cte.alias.name, cte.materialized) = (quoted(&bound, cte.alias.name.span), None);
-        self.ctes.push(CommonTable { name, bound, columns, weight, shared_uses });
+        let is_shared = weight >= MAX_COPIED_WEIGHT && self.scopes.is_empty();
+        // Each use of it is then a leaf of DataFusion's plan.
+        cte.materialized = is_shared.then_some(CteAsMaterialized::Materialized);
+        cte.alias.name = quoted(&bound, cte.alias.name.span);
+        self.ctes.push(CommonTable {
+            name,
+            bound,
+            columns,
+            weight: if is_shared { TABLE_WEIGHT } else { weight },
+        });
         Ok(())
     }
 

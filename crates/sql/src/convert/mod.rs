@@ -43,7 +43,7 @@ pub(crate) fn convert(
         outer: Vec::new(),
         guards: Vec::new(),
         texts: BTreeMap::new(),
-        shared_names: bound.shared,
+        shared_plans: BTreeMap::new(),
         shared: BTreeMap::new(),
     };
     let Input { mut rel, row, order } = converter.plan(plan)?;
@@ -57,7 +57,7 @@ pub(crate) fn convert(
         rel = Rel::Sort { input: Box::new(rel), keys: order, offset: 0, limit: None };
     }
     let rel = shared::copied_if_small(rel, &mut converter.ids);
-    if depth(&rel) > MAX_DEPTH {
+    if rel.depth() > MAX_DEPTH {
         return Err(SqlError::too_complex());
     }
     Ok(Statement { rel: quotients::exact_where_alike(rel), fields, ids: converter.ids })
@@ -74,8 +74,8 @@ struct Converter<'a> {
     /// The values of each public column of text.
     texts: BTreeMap<ColumnId, BTreeSet<Constant>>,
     /// The CTEs that are too large to copy, and those of them that have been converted.
-    shared_names: BTreeSet<String>,
-    shared: BTreeMap<String, shared::Converted>,
+    shared_plans: BTreeMap<u64, std::sync::Arc<LogicalPlan>>,
+    shared: BTreeMap<u64, shared::Converted>,
 }
 
 /// A relation, and what DataFusion calls its columns.
@@ -108,10 +108,12 @@ impl Converter<'_> {
             LogicalPlan::TableScan(scan) => self.scan(scan.table_name.table()).into(),
             LogicalPlan::EmptyRelation(_) => (Rel::one_row(), Vec::new()).into(),
             LogicalPlan::Values(values) => self.values(&values.values)?.into(),
-            LogicalPlan::SubqueryAlias(df::SubqueryAlias { input, alias, .. })
-                if self.shared_names.contains(alias.table()) =>
-            {
-                self.shared(alias.table(), input)?
+            LogicalPlan::MaterializedCte(df::MaterializedCtePlan::Cte(with)) => {
+                self.shared_plans.insert(with.id.as_u64(), with.cte.clone());
+                self.plan(&with.continuation)?.into()
+            }
+            LogicalPlan::MaterializedCte(df::MaterializedCtePlan::Scan(scan)) => {
+                self.shared(scan.id.as_u64())?
             }
             LogicalPlan::SubqueryAlias(df::SubqueryAlias { input, .. })
             | LogicalPlan::Subquery(df::Subquery { subquery: input, .. }) => self.plan(input)?.into(),
@@ -394,12 +396,5 @@ fn keep_listed_rows(rel: &mut Rel, offset: usize, limit: Option<usize>) -> bool 
             true
         }
         _ => false,
-    }
-}
-
-fn depth(rel: &Rel) -> usize {
-    match rel {
-        Rel::Shared { source, .. } => 1 + depth(&source.rel),
-        _ => 1 + rel.inputs().into_iter().map(depth).max().unwrap_or(0),
     }
 }

@@ -15,18 +15,19 @@ pub(super) struct Converted {
 }
 
 impl Converter<'_> {
-    /// One more use of the CTE that the binder has given this `name`.
-    pub(super) fn shared(&mut self, name: &str, plan: &LogicalPlan) -> Result<Output> {
-        if !self.shared.contains_key(name) {
+    /// One more use of the CTE that DataFusion has given this `id`.
+    pub(super) fn shared(&mut self, id: u64) -> Result<Output> {
+        if !self.shared.contains_key(&id) {
+            let plan = self.shared_plans[&id].clone();
             let guards = std::mem::take(&mut self.guards);
-            let Input { rel, row, order } = self.plan(plan)?;
+            let Input { rel, row, order } = self.plan(&plan)?;
             self.guards = guards;
             let read = row.values.iter().flat_map(|value| value.scalar.columns());
             let outputs = read.chain(order.iter().map(|key| key.column)).collect();
             let source = SharedRel::new(self.shared.len(), rel, outputs);
-            self.shared.insert(name.to_owned(), Converted { source, values: row.values, order });
+            self.shared.insert(id, Converted { source, values: row.values, order });
         }
-        let Converted { source, values, order } = &self.shared[name];
+        let Converted { source, values, order } = &self.shared[&id];
         let names: BTreeMap<_, _> =
             source.outputs.iter().map(|&own| (own, self.ids.fresh(own.ty()))).collect();
         let columns = names.iter().map(|(&own, &id)| (id, own)).collect();

@@ -5,7 +5,9 @@
 
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+
+use trefoil_schema::Schema;
 
 use super::{ColumnIds, ColumnSet, Rel};
 
@@ -20,11 +22,28 @@ pub struct SharedRel {
     pub outputs: ColumnSet,
     /// [`Rel::copied_size`] of `rel`.
     size: usize,
+    /// [`Rel::depth`] of `rel`.
+    depth: usize,
+    /// What has been asked of `rel` so far. To find it out at each use would take as long as to make the copies.
+    not_null: OnceLock<ColumnSet>,
+    unique_on: Mutex<BTreeMap<ColumnSet, bool>>,
 }
 
 impl SharedRel {
     pub(crate) fn new(number: usize, rel: Rel, outputs: ColumnSet) -> Arc<SharedRel> {
-        Arc::new(SharedRel { number, size: rel.copied_size(), rel, outputs })
+        let (size, depth, (not_null, unique_on)) = (rel.copied_size(), rel.depth(), Default::default());
+        Arc::new(SharedRel { number, rel, outputs, size, depth, not_null, unique_on })
+    }
+
+    /// See [`Rel::not_null`].
+    pub(crate) fn not_null(&self, schema: &Schema) -> &ColumnSet {
+        self.not_null.get_or_init(|| self.rel.not_null(schema))
+    }
+
+    /// See [`Rel::is_unique_on`].
+    pub(crate) fn is_unique_on(&self, columns: ColumnSet) -> bool {
+        let mut known = self.unique_on.lock().unwrap_or_else(PoisonError::into_inner);
+        *known.entry(columns).or_insert_with_key(|columns| self.rel.is_unique_on(columns))
     }
 }
 
@@ -54,6 +73,32 @@ impl Rel {
             Rel::Shared { source, .. } => source.size,
             _ => self.inputs().into_iter().map(Rel::copied_size).fold(0, usize::saturating_add).max(1),
         }
+    }
+
+    /// The most operators on a way from the root to a table.
+    pub(crate) fn depth(&self) -> usize {
+        match self {
+            Rel::Shared { source, .. } => 1 + source.depth,
+            _ => 1 + self.inputs().into_iter().map(Rel::depth).max().unwrap_or(0),
+        }
+    }
+
+    /// What `combine` makes of the root, given what it has made of the inputs. A shared relation is gone through once.
+    pub fn fold<T: Copy>(&self, combine: &dyn Fn(&Rel, &[T]) -> T) -> T {
+        self.fold_once(&mut BTreeMap::new(), combine)
+    }
+
+    fn fold_once<T: Copy>(&self, done: &mut BTreeMap<usize, T>, combine: &dyn Fn(&Rel, &[T]) -> T) -> T {
+        let Rel::Shared { source, .. } = self else {
+            let inputs: Vec<T> =
+                self.inputs().into_iter().map(|input| input.fold_once(done, combine)).collect();
+            return combine(self, &inputs);
+        };
+        if !done.contains_key(&source.number) {
+            let folded = source.rel.fold_once(done, combine);
+            done.insert(source.number, folded);
+        }
+        done[&source.number]
     }
 
     /// The tree with a copy in place of each use of a shared relation.
