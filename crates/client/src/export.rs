@@ -71,7 +71,9 @@ fn array(kind: Kind, values: &[&Datum]) -> Result<ArrayRef, Box<dyn Error>> {
             Arc::new(ordinals(Type::BigInt).map(|v| v.map(|v| v as i64)).collect::<Int64Array>())
         }
         Kind::Decimal { scale } => decimals(scale)?,
-        Kind::Double => Arc::new(texts().map(|text| text?.parse().ok()).collect::<Float64Array>()),
+        Kind::Double | Kind::Numeric => {
+            Arc::new(texts().map(|text| text?.parse().ok()).collect::<Float64Array>())
+        }
         Kind::Date => Arc::new(ordinals(Type::Date).map(|v| v.map(|v| v as i32)).collect::<Date32Array>()),
         Kind::Timestamp => Arc::new(
             ordinals(Type::Timestamp).map(|v| v.map(|v| v as i64)).collect::<TimestampMicrosecondArray>(),

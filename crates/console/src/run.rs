@@ -79,7 +79,7 @@ impl Answers {
     fn show(&self, Answer { rows, stats }: Answer, seconds: f64) -> Value {
         let column = |Heading { name, kind }: &Heading| {
             let kind = match kind {
-                Kind::Integer | Kind::Decimal { .. } | Kind::Double => "number",
+                Kind::Integer | Kind::Decimal { .. } | Kind::Numeric | Kind::Double => "number",
                 Kind::Date | Kind::Timestamp => "date",
                 Kind::Boolean | Kind::Text => "text",
             };

@@ -1,11 +1,15 @@
 //! Comparing rows with PostgreSQL's.
 
 use postgres::types::Type;
+use trefoil_operators::{Heading, Kind};
 
 use crate::Rows;
 
-/// How far apart two numbers that have been rounded may be: so much of their size, or of 1.
+/// How far apart two fractions that have been rounded may be: so much of their size.
 const TOLERANCE: f64 = 1e-12;
+
+/// A fraction is shown to this place.
+const LAST_PLACE: f64 = 1e-15;
 
 /// PostgreSQL gives a quotient or a root at least 16 digits. A number with fewer than this is taken as exact.
 const DIGITS_OF_A_ROUNDED_NUMBER: usize = 15;
@@ -16,10 +20,22 @@ const MAX_PLACES_OF_A_SUM: usize = 6;
 /// The right answer to a query.
 pub struct Answer {
     pub rows: Rows,
+    pub(crate) names: Vec<String>,
     pub(crate) types: Vec<Type>,
 }
 
 impl Answer {
+    /// How the names or the types of `columns` differ from this answer's, if they do.
+    pub fn difference_in_columns(&self, columns: &[Heading]) -> Option<String> {
+        if columns.len() != self.names.len() {
+            return Some(format!("has {} columns for {}", columns.len(), self.names.len()));
+        }
+        let mut pairs = columns.iter().zip(self.names.iter().zip(&self.types));
+        let (ours, (name, ty)) =
+            pairs.find(|(ours, (name, ty))| !is_named(&ours.name, name) || !is_of_type(ours.kind, ty))?;
+        Some(format!("has the column {} ({:?}) for {name} ({ty})", ours.name, ours.kind))
+    }
+
     /// How `rows` differ from this answer, if they do.
     pub fn difference(&self, rows: &Rows, ordered: bool) -> Option<String> {
         let mut unmatched: Vec<_> = rows.iter().collect();
@@ -41,6 +57,24 @@ impl Answer {
 /// A row on one line.
 pub fn show(row: &[Option<String>]) -> String {
     row.iter().map(|cell| cell.as_deref().unwrap_or("NULL")).collect::<Vec<_>>().join(" | ")
+}
+
+/// Casts, subqueries, `CASE` and `SUBSTR` do not have PostgreSQL's names yet.
+fn is_named(ours: &str, theirs: &str) -> bool {
+    ours == theirs || ["?column?", "case", "substring"].contains(&ours)
+}
+
+/// Integers and texts have no widths here, and timestamps no zone.
+fn is_of_type(kind: Kind, ty: &Type) -> bool {
+    match kind {
+        Kind::Boolean => *ty == Type::BOOL,
+        Kind::Integer => [Type::INT2, Type::INT4, Type::INT8].contains(ty),
+        Kind::Decimal { .. } | Kind::Numeric => *ty == Type::NUMERIC,
+        Kind::Double => *ty == Type::FLOAT8,
+        Kind::Date => *ty == Type::DATE,
+        Kind::Timestamp => [Type::TIMESTAMP, Type::TIMESTAMPTZ].contains(ty),
+        Kind::Text => [Type::TEXT, Type::VARCHAR, Type::BPCHAR].contains(ty),
+    }
 }
 
 fn same(got: &Option<String>, wanted: &Option<String>, ty: &Type) -> bool {
@@ -69,7 +103,8 @@ fn agrees_to_last_place(got: &str, wanted: &str) -> bool {
 
 fn is_close(got: &str, wanted: &str) -> bool {
     let (Ok(got), Ok(wanted)) = (got.parse::<f64>(), wanted.parse::<f64>()) else { return false };
-    (got - wanted).abs() <= TOLERANCE * wanted.abs().max(1.0)
+    let are_whole = got.fract() == 0.0 && wanted.fract() == 0.0 && wanted.abs() < 1e15;
+    got == wanted || !are_whole && (got - wanted).abs() <= TOLERANCE * wanted.abs() + LAST_PLACE
 }
 
 fn without_trailing_zeros(number: &str) -> &str {

@@ -21,7 +21,7 @@ pub use generate::{Class, query};
 pub use mangle::{crashes, mangled};
 pub use network::Network;
 pub use plain::{Method, Plain, Run};
-pub use postgres::Postgres;
+pub use postgres::{Postgres, translation};
 pub use trial::{Case, Oracle, Summary, Trials, Verdict, is_ordered};
 
 /// An answer as text, with `None` for NULL.

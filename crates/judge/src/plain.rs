@@ -2,6 +2,7 @@
 
 use anyhow::{Result, anyhow};
 use trefoil_ingest::Timeline;
+use trefoil_operators::Heading;
 use trefoil_plan::{Disclosure, Options, Purpose, Shuffles, SortOptions};
 use trefoil_schema::{Datum, Schema};
 
@@ -17,6 +18,7 @@ pub struct Plain {
 
 /// What a query gave.
 pub struct Run {
+    pub columns: Vec<Heading>,
     pub rows: Rows,
     pub method: Method,
 }
@@ -87,6 +89,6 @@ impl Plain {
             Purpose::Group => Method::SortsToGroup,
             Purpose::Join | Purpose::Window => Method::SortsToJoin,
         });
-        Ok(Run { rows, method: methods.max().unwrap_or(Method::Scans) })
+        Ok(Run { columns: answer.columns, rows, method: methods.max().unwrap_or(Method::Scans) })
     }
 }

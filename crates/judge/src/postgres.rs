@@ -62,8 +62,7 @@ impl Postgres {
     /// The answer to `sql`, or PostgreSQL's reason for giving none. A query in another dialect says what it means
     /// on a line that begins `-- In PostgreSQL:`.
     pub fn run(&mut self, sql: &str) -> Result<Result<Answer, String>> {
-        let sql = sql.lines().find_map(|line| line.trim().strip_prefix("-- In PostgreSQL:")).unwrap_or(sql);
-        match self.answer(sql) {
+        match self.answer(translation(sql).unwrap_or(sql)) {
             Ok(answer) => Ok(Ok(answer)),
             Err(error) => match error.as_db_error() {
                 Some(reason) => Ok(Err(reason.message().to_owned())),
@@ -75,14 +74,20 @@ impl Postgres {
     fn answer(&mut self, sql: &str) -> Result<Answer, postgres::Error> {
         let statement = self.client.prepare(sql)?;
         let types: Vec<Type> = statement.columns().iter().map(|column| column.type_().clone()).collect();
+        let names = statement.columns().iter().map(|column| column.name().to_owned()).collect();
         let mut rows = Vec::new();
         for message in self.client.simple_query(sql)? {
             if let SimpleQueryMessage::Row(row) = message {
                 rows.push((0..row.len()).map(|place| row.get(place).map(str::to_owned)).collect());
             }
         }
-        Ok(Answer { rows, types })
+        Ok(Answer { rows, names, types })
     }
+}
+
+/// What a query in another dialect says that it means.
+pub fn translation(sql: &str) -> Option<&str> {
+    sql.lines().find_map(|line| line.trim().strip_prefix("-- In PostgreSQL:"))
 }
 
 /// A server in a temporary folder. It stops, and the folder goes, when this process ends in any way.

@@ -9,7 +9,7 @@ use std::sync::Mutex;
 use anyhow::Result;
 use trefoil_schema::Schema;
 
-use crate::{Choices, Class, Data, Method, Network, Plain, Postgres, Run, SCHEMA, query};
+use crate::{Choices, Class, Data, Method, Network, Plain, Postgres, Run, SCHEMA, query, translation};
 
 /// So many neighbouring seeds share their data, since loading it takes longer than a query.
 const SEEDS_PER_DATA: u64 = 10;
@@ -39,7 +39,7 @@ pub enum Verdict {
     Refused(String),
     /// The disclosure policy refused it, or withheld its answer.
     Declined(String),
-    /// PostgreSQL gave an error.
+    /// PostgreSQL gave an error, and the engine gave one too or need not.
     Unjudged(String),
 }
 
@@ -87,24 +87,29 @@ impl Oracle {
 
     /// Runs `sql` on both sides.
     pub fn judge(&mut self, sql: &str) -> Result<Verdict> {
-        let answer = match self.postgres.run(sql)? {
-            Ok(answer) => answer,
-            Err(error) => return Ok(Verdict::Unjudged(error)),
-        };
-        let run = match catch_unwind(AssertUnwindSafe(|| self.run(sql))) {
-            Ok(Ok(run)) => run,
-            Ok(Err(error)) if error.to_string().contains("the disclosure policy") => {
-                return Ok(Verdict::Declined(error.to_string()));
-            }
-            Ok(Err(error)) => return Ok(Verdict::Refused(error.to_string())),
+        let outcome = match catch_unwind(AssertUnwindSafe(|| self.run(sql))) {
+            Ok(outcome) => outcome.map_err(|error| error.to_string()),
             Err(panic) => {
                 let message =
                     panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
                 return Ok(Verdict::Refused(format!("panicked: {}", message.unwrap_or_default())));
             }
         };
-        let right = Verdict::Right { method: run.method, rows: run.rows.len() };
-        Ok(answer.difference(&run.rows, is_ordered(sql)).map_or(right, Verdict::Wrong))
+        Ok(match (self.postgres.run(sql)?, outcome) {
+            (Ok(answer), Ok(run)) => {
+                // A translation has names and types of its own.
+                let columns =
+                    answer.difference_in_columns(&run.columns).filter(|_| translation(sql).is_none());
+                let difference = columns.or_else(|| answer.difference(&run.rows, is_ordered(sql)));
+                difference.map_or(Verdict::Right { method: run.method, rows: run.rows.len() }, Verdict::Wrong)
+            }
+            (Ok(_), Err(error)) if error.contains("the disclosure policy") => Verdict::Declined(error),
+            (Ok(_), Err(error)) => Verdict::Refused(error),
+            (Err(error), Ok(_)) if !is_only_postgresqls(&error) => {
+                Verdict::Wrong(format!("is an answer, where PostgreSQL says {error}"))
+            }
+            (Err(error), _) => Verdict::Unjudged(error),
+        })
     }
 
     /// Makes the query simpler, and then the data, for as long as it fails in the same way.
@@ -151,6 +156,15 @@ impl Oracle {
         }
         Ok(failure)
     }
+}
+
+/// Whether this is one of the errors that docs/sql.md says we do not have: an overflow, or a missing function.
+fn is_only_postgresqls(error: &str) -> bool {
+    let is_missing = ["function", "operator"].iter().any(|what| error.starts_with(what));
+    is_missing
+        || ["int out of range", "integer out of range", "field overflow"]
+            .iter()
+            .any(|end| error.ends_with(end))
 }
 
 fn alike(a: &Verdict, b: &Verdict) -> bool {

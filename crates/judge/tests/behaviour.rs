@@ -6,7 +6,7 @@ use std::io::Error;
 use std::path::Path;
 
 use sqllogictest::{DB, DBOutput, DefaultColumnType, Runner};
-use trefoil_judge::{Data, Plain, Postgres, Rows, is_ordered};
+use trefoil_judge::{Data, Plain, Postgres, Rows, Run, is_ordered, translation};
 use trefoil_schema::{Datum, Schema};
 
 /// Takes CREATE and INSERT statements as well as queries.
@@ -29,15 +29,19 @@ impl Database {
     fn judged(&mut self, sql: &str) -> anyhow::Result<Rows> {
         let outcome = self.query(sql);
         match (&outcome, self.postgres.run(sql).unwrap()) {
-            (Ok(rows), Ok(answer)) => assert_eq!(answer.difference(rows, is_ordered(sql)), None, "{sql}"),
+            (Ok(run), Ok(answer)) => {
+                let columns =
+                    answer.difference_in_columns(&run.columns).filter(|_| translation(sql).is_none());
+                assert_eq!(columns.or_else(|| answer.difference(&run.rows, is_ordered(sql))), None, "{sql}");
+            }
             (Ok(_), Err(error)) => panic!("PostgreSQL says {error}: {sql}"),
             (Err(error), Ok(_)) => assert!(error.to_string().contains("not supported"), "{error}: {sql}"),
             (Err(_), Err(_)) => {}
         }
-        outcome
+        outcome.map(|run| run.rows)
     }
 
-    fn query(&self, sql: &str) -> anyhow::Result<Rows> {
+    fn query(&self, sql: &str) -> anyhow::Result<Run> {
         let schema = Schema::parse(&self.ddl, 18)?;
         let mut tables = vec![Vec::new(); schema.tables.len()];
         for (name, rows) in &self.inserts {
@@ -49,7 +53,7 @@ impl Database {
                 tables[table].push(cells.collect());
             }
         }
-        Ok(Plain::new(&schema, &Data { tables, padding: 1, chunk_len: 8 })?.run(sql)?.rows)
+        Plain::new(&schema, &Data { tables, padding: 1, chunk_len: 8 })?.run(sql)
     }
 }
 
@@ -67,7 +71,7 @@ impl DB for Database {
         } else if let Some((table, values)) =
             sql.strip_prefix("INSERT INTO ").and_then(|rest| rest.split_once(' '))
         {
-            self.inserts.push((table.to_owned(), self.query(values).map_err(Error::other)?));
+            self.inserts.push((table.to_owned(), self.query(values).map_err(Error::other)?.rows));
         } else {
             let rows = self.judged(sql).map_err(Error::other)?;
             let rows: Vec<Vec<String>> =

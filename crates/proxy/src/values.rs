@@ -29,7 +29,7 @@ pub fn type_of(kind: Kind) -> Type {
     match kind {
         Kind::Boolean => Type::BOOL,
         Kind::Integer => Type::INT8,
-        Kind::Decimal { .. } => Type::NUMERIC,
+        Kind::Decimal { .. } | Kind::Numeric => Type::NUMERIC,
         Kind::Double => Type::FLOAT8,
         Kind::Date => Type::DATE,
         Kind::Timestamp => Type::TIMESTAMP,
@@ -67,7 +67,7 @@ fn binary(datum: &Datum, kind: Kind) -> Result<Vec<u8>, Error> {
     Ok(match (datum, kind) {
         (Datum::Null, _) => Vec::new(),
         (_, Kind::Double) => datum.to_string().parse().unwrap_or(f64::NAN).to_be_bytes().into(),
-        (&Datum::Decimal { units, scale }, Kind::Decimal { .. }) => numeric(units, scale),
+        (&Datum::Decimal { units, scale }, Kind::Decimal { .. } | Kind::Numeric) => numeric(units, scale),
         (Datum::Decimal { .. }, _) => return Err(Error::new(DATA_EXCEPTION, "bigint out of range")),
         (Datum::Boolean(value), _) => vec![u8::from(*value)],
         (Datum::Integer(value), _) => value.to_be_bytes().into(),

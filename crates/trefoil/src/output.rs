@@ -74,7 +74,7 @@ fn table(Rows { columns, rows, .. }: &Rows) -> String {
     let cells = rows.iter().map(|row| row.iter().map(Datum::to_string).collect());
     let mut table = grid(columns.iter().map(|column| &column.name), cells);
     for (column, heading) in table.column_iter_mut().zip(columns) {
-        if matches!(heading.kind, Kind::Integer | Kind::Decimal { .. } | Kind::Double) {
+        if matches!(heading.kind, Kind::Integer | Kind::Decimal { .. } | Kind::Numeric | Kind::Double) {
             column.set_cell_alignment(CellAlignment::Right);
         }
     }

@@ -68,6 +68,8 @@ pub enum Kind {
     Date,
     Timestamp,
     Text,
+    /// A `numeric` whose digits after the point vary: a [`Datum::Decimal`] with no zero at their end.
+    Numeric,
 }
 
 /// An answer in the clear.
@@ -123,7 +125,7 @@ impl Heading {
             Type::Boolean => Kind::Boolean,
             Type::Integer => Kind::Integer,
             Type::Decimal { scale } => Kind::Decimal { scale },
-            Type::Double => Kind::Double,
+            Type::Double => Kind::Numeric,
             Type::Date => Kind::Date,
             Type::Text => Kind::Text,
         };
@@ -232,7 +234,7 @@ impl ColumnLayout {
                 units.to_i64().map_or(Datum::Decimal { units: units.to_i128()?, scale: 0 }, Datum::Integer)
             }
             Kind::Decimal { scale } => Datum::Decimal { units: units.to_i128()?, scale },
-            Kind::Double => {
+            Kind::Double | Kind::Numeric => {
                 let (mut scale, ten) = (self.digits, BigInt::from(10));
                 while scale > 0 && (units.is_multiple_of(&ten) || units.to_i128().is_none()) {
                     (units, scale) = (units / &ten, scale - 1);
