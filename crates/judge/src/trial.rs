@@ -260,7 +260,14 @@ impl Trials {
     fn try_one(&self, oracle: &mut Oracle, data: &Data, seed: u64) -> Result<(Case, Vec<usize>)> {
         let mut choices = Choices::random(seed);
         let sql = query(&mut choices, self.class);
-        Ok((Case { seed, verdict: oracle.judge(&sql)?, sql, data: data.clone() }, choices.made))
+        let verdict = match oracle.judge(&sql)? {
+            // SQL leaves open whether a value is computed for a row that is then dropped. PostgreSQL often does so.
+            Verdict::Wrong(why) if self.class == Class::Failing && why.ends_with("division by zero") => {
+                Verdict::Unjudged(why)
+            }
+            verdict => verdict,
+        };
+        Ok((Case { seed, verdict, sql, data: data.clone() }, choices.made))
     }
 }
 

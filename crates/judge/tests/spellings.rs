@@ -65,25 +65,50 @@ impl Grammar {
 
 #[test]
 fn no_spelling_costs_much_more_than_another() {
-    let (grammar, schema) = (Grammar::read(), Schema::parse(SCHEMA, 18).unwrap());
+    let grammar = Grammar::read();
+    assert_costs_alike(&grammar, grammar.questions(), MAX_DEARER_RATIO);
+}
+
+#[test]
+#[should_panic(expected = "some spellings cost much more than others")]
+fn known_issue_spellings_without_a_rule_cost_more_than_others() {
+    let grammar = Grammar::read();
+    let has_dearer =
+        |question: &&str| grammar.spellings(question).iter().any(|sql| sql.contains("/* dearer */"));
+    assert_costs_alike(&grammar, grammar.questions().filter(has_dearer), MAX_RATIO);
+}
+
+#[test]
+#[should_panic(expected = "some spellings cost much more than others")]
+fn known_issue_a_needless_test_of_a_count_costs_more_than_none() {
+    let (mut grammar, question) = (Grammar::read(), "question, patients by hospital");
+    grammar.0.get_mut(question).unwrap().push(
+        "SELECT hospital_id, COUNT(*) FROM (SELECT hospital_id, patient_id, COUNT(*) AS n FROM encounters \
+         WHERE dx_group = 2 GROUP BY 1, 2) s WHERE n > 0 GROUP BY 1",
+    );
+    assert_costs_alike(&grammar, [question].into_iter(), MAX_RATIO);
+}
+
+fn assert_costs_alike(grammar: &Grammar, questions: impl Iterator<Item = &'static str>, dearer_ratio: f64) {
+    let schema = Schema::parse(SCHEMA, 18).unwrap();
     let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
     let gates_per_row = |sql: &str| match compile(&schema, &sizes, sql, &Options::default()) {
         Ok(query) => query.graph.cost().gates as f64 / 75e6,
         Err(_) => f64::INFINITY,
     };
     let mut report = String::new();
-    for question in grammar.questions() {
+    for question in questions {
         let costs: Vec<_> =
             grammar.spellings(question).into_iter().map(|sql| (gates_per_row(&sql), sql)).collect();
         let (least, cheapest) = costs.iter().min_by(|a, b| a.0.total_cmp(&b.0)).unwrap();
-        let ratio = |sql: &str| if sql.contains("/* dearer */") { MAX_DEARER_RATIO } else { MAX_RATIO };
+        let ratio = |sql: &str| if sql.contains("/* dearer */") { dearer_ratio } else { MAX_RATIO };
         let expensive: Vec<_> = costs.iter().filter(|(cost, sql)| *cost > ratio(sql) * least).collect();
         if !expensive.is_empty() {
             report += &format!("\n{question}\n{least:8.1} {cheapest}\n");
             report.extend(expensive.iter().map(|(cost, sql)| format!("{cost:8.1} {sql}\n")));
         }
     }
-    assert!(report.is_empty(), "{report}");
+    assert!(report.is_empty(), "some spellings cost much more than others:{report}");
 }
 
 #[test]

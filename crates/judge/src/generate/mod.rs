@@ -1,12 +1,13 @@
 //! Random queries on the Tidewater schema, each with exactly one right answer.
 //!
 //! Whatever SQL leaves open is kept out of the answer: rows that tie in a window's order or under a LIMIT
-//! are alike in every column that is kept, and nothing is divided by zero.
+//! are alike in every column that is kept. Only [`Class::Failing`] divides by zero.
 
 mod aggregates;
 mod conditions;
 mod functions;
 mod sources;
+mod ties;
 mod values;
 
 use crate::choices::Choices;
@@ -18,14 +19,25 @@ pub enum Class {
     Cohort,
     /// Any keys, and the rest of SQL.
     General,
+    /// Either kind, with a relation that has open ties and is read twice.
+    Ties,
+    /// Either kind, with divisors that are zero in a few rows.
+    Failing,
 }
 
 /// One query.
 pub fn query(choices: &mut Choices, class: Class) -> String {
-    let mut generator =
-        Generator { choices, general: class == Class::General, ctes: Vec::new(), names: 0, fuel: 0 };
+    let general = class == Class::General || class != Class::Cohort && choices.chance(30);
+    let mut generator = Generator {
+        choices,
+        general,
+        can_fail: class == Class::Failing,
+        ctes: Vec::new(),
+        names: 0,
+        fuel: 0,
+    };
     generator.fuel = generator.choices.weighted(&[1, 4, 6, 4, 2, 1]);
-    let body = generator.report();
+    let body = if class == Class::Ties { generator.read_twice() } else { generator.report() };
     let ctes: Vec<_> =
         generator.ctes.iter().map(|cte| format!("{} AS ({})", cte.name, cte.table.sql)).collect();
     if ctes.is_empty() { body } else { format!("WITH {}\n{body}", ctes.join(",\n     ")) }
@@ -34,6 +46,7 @@ pub fn query(choices: &mut Choices, class: Class) -> String {
 struct Generator<'a> {
     choices: &'a mut Choices,
     general: bool,
+    can_fail: bool,
     ctes: Vec<Cte>,
     /// How many names have been made up.
     names: usize,

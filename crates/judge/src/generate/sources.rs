@@ -138,7 +138,7 @@ impl Generator<'_> {
     }
 
     /// `SELECT <modifier> <values> <rest>`.
-    fn select(&mut self, modifier: &str, values: &[Value], rest: &str) -> Table {
+    pub(super) fn select(&mut self, modifier: &str, values: &[Value], rest: &str) -> Table {
         let names = values
             .iter()
             .enumerate()

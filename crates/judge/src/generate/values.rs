@@ -71,6 +71,13 @@ impl Generator<'_> {
 
     fn vary(&mut self, value: Value, columns: &[Value]) -> Value {
         let (x, other) = (&value.sql, self.column(columns, &[value.kind]).unwrap_or(value.clone()).sql);
+        if self.can_fail && value.kind == Kind::Integer && self.choices.chance(60) {
+            let rare = self.choices.pick(&value.pool[value.pool.len() / 2..]);
+            return Value::new(
+                format!("(CAST({other} AS BIGINT) / (CAST({x} AS BIGINT) - {rare}))"),
+                Kind::Integer,
+            );
+        }
         match self.choices.weighted(&[14, 6, 1, 1, 1, 1, 2]) {
             1 => match value.kind {
                 Kind::Integer => self.of_integer(x, &other),

@@ -32,6 +32,8 @@ const MAX_WEIGHT: usize = 200_000;
 const TABLE_WEIGHT: usize = MAX_WEIGHT / 500;
 /// A CTE of more nodes is not copied.
 const MAX_COPIED_WEIGHT: usize = 16 * TABLE_WEIGHT;
+/// Nor is any, once the query has so many. Its copies would use up the rest.
+const LONG_WEIGHT: usize = MAX_WEIGHT / 4;
 
 /// What is known of a query once it is bound.
 pub(crate) struct BoundQuery {
@@ -138,7 +140,7 @@ impl Binder<'_> {
         let (name, bound) = (fold(&cte.alias.name), format!("with {}", self.ctes.len()));
         let weight = self.weight - weight_before;
         // One inside a SELECT may read its row.
-        let is_shared = weight >= MAX_COPIED_WEIGHT && self.scopes.is_empty();
+        let is_shared = (weight >= MAX_COPIED_WEIGHT || self.weight >= LONG_WEIGHT) && self.scopes.is_empty();
         // Each use of it is then a leaf of DataFusion's plan.
         cte.materialized = is_shared.then_some(CteAsMaterialized::Materialized);
         cte.alias.name = quoted(&bound, cte.alias.name.span);

@@ -61,6 +61,8 @@ impl Form {
             Some(_) => false,
             None => match scalar {
                 Scalar::Literal(..) => !is_null(scalar),
+                // Whoever asks would drop the value, and its error with it.
+                _ if scalar.can_fail_unguarded() => false,
                 Scalar::IsNull(_) => true,
                 Scalar::Case { branches, otherwise } => {
                     branches.iter().all(|(_, then)| self.is_never_null(then)) && self.is_never_null(otherwise)

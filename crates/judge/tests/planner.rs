@@ -1,0 +1,206 @@
+//! The planner keeps a query's meaning: a relation has one value, and only the rows that it takes raise errors.
+
+use trefoil_judge::{Class, Data, Oracle, Plain, SCHEMA, Trials, Verdict};
+use trefoil_plan::{Disclosure, Options, compile};
+use trefoil_schema::{Datum, Schema, Sizes};
+
+fn queries(file: &str) -> impl Iterator<Item = &str> {
+    file.split_terminator(";\n").map(str::trim)
+}
+
+/// Each table's rows, with their cells between commas.
+fn data(schema: &Schema, tables: &[Vec<String>], chunk_len: usize) -> Data {
+    let rows = |(table, rows): (&trefoil_schema::Table, &Vec<String>)| {
+        let row = |row: &String| {
+            row.split(',')
+                .zip(&table.columns)
+                .map(
+                    |(cell, column)| {
+                        if cell.is_empty() { Datum::Null } else { column.ty.parse(cell).unwrap() }
+                    },
+                )
+                .collect()
+        };
+        rows.iter().map(row).collect()
+    };
+    Data { tables: schema.tables.iter().zip(tables).map(rows).collect(), padding: 0, chunk_len }
+}
+
+fn lines(text: &str) -> Vec<String> {
+    text.split_whitespace().map(str::to_owned).collect()
+}
+
+fn assert_all_right(oracle: &mut Oracle, file: &str) {
+    let wrong = |sql: &str| match oracle.judge(sql).unwrap() {
+        Verdict::Right { .. } => None,
+        verdict => Some(format!("{verdict:?}\n{sql}\n\n")),
+    };
+    let report: String = queries(file).filter_map(wrong).collect();
+    assert!(report.is_empty(), "{report}");
+}
+
+#[test]
+fn a_window_that_is_read_twice_breaks_its_ties_once() {
+    let mut oracle = Oracle::open().unwrap();
+    let visits = (1..=3).map(|n| format!("1,1,{n},2020-01-10,{},IP,3,E04,5,1", n + 2)).collect();
+    oracle.load(&data(&oracle.schema, &[Vec::new(), visits, Vec::new()], 8)).unwrap();
+    assert_all_right(&mut oracle, include_str!("planner/windows_read_twice.sql"));
+}
+
+/// From about 100,000 rows on, a LIMIT shuffles or not by the width of its rows.
+#[test]
+fn a_limit_that_is_read_twice_keeps_the_same_rows() {
+    let mut oracle = Oracle::open().unwrap();
+    let visit = |n: u64| {
+        let (patient, day) = (n * 7919 % 18_750, 1 + n * n % 1009 % 30);
+        format!("{patient},1,{n},2020-01-{day:02},{},IP,{},E04,{},{}", n % 9, 1 + n % 6, n % 5, n % 100)
+    };
+    oracle
+        .load(&data(&oracle.schema, &[Vec::new(), (1..=150_000).map(visit).collect(), Vec::new()], 1 << 15))
+        .unwrap();
+    oracle.plain.options = Options::default();
+    assert_all_right(&mut oracle, include_str!("planner/limits_read_twice.sql"));
+}
+
+#[test]
+fn random_relations_that_are_read_twice_have_one_value() {
+    let schema = Schema::parse(SCHEMA, 18).unwrap();
+    for (count, scale, padding) in [(80, 1, None), (4, 30, Some(100_000))] {
+        let trials = Trials { class: Class::Ties, seed: 0, count, scale, padding, min_cell: None };
+        let summary = trials.run(4, 0).unwrap();
+        assert!(summary.failures.is_empty(), "{summary}\n{}", summary.failures[0].report(&schema));
+        assert!(summary.unjudged.len() * 10 <= summary.right, "{summary}: {:?}", summary.unjudged[0]);
+    }
+}
+
+const LABS: &str = "
+    CREATE TABLE labs (patient_id BIGINT NOT NULL, day DATE NOT NULL CHECK (day BETWEEN DATE '2000-01-01' AND DATE '2030-01-01'),
+        test VARCHAR(6) NOT NULL CHECK (test IN ('hiv', 'lipids', 'sugar')), ward SMALLINT NOT NULL CHECK (ward BETWEEN 1 AND 2),
+        level SMALLINT NOT NULL CHECK (level BETWEEN 0 AND 3));
+    COMMENT ON COLUMN labs.patient_id IS 'trefoil: patient';";
+
+/// No query reads `level`. It need not be declared sensitive, since that can be done after a snapshot is kept.
+#[test]
+fn self_service_depends_on_no_column_that_it_does_not_read() {
+    for index in ["patient_id, day", "patient_id, level"] {
+        let schema = Schema::parse(&format!("{LABS} CREATE INDEX ON labs ({index});"), 1).unwrap();
+        let answers = |level: fn(usize, usize) -> usize| {
+            let labs = |patient: usize| {
+                let tests = ["hiv", "lipids", "sugar"].into_iter().enumerate();
+                tests.map(move |(n, test)| {
+                    format!("{patient},2020-01-01,{test},{},{}", 1 + (patient + n / 2) % 2, level(patient, n))
+                })
+            };
+            let mut plain =
+                Plain::new(&schema, &data(&schema, &[(0..120).flat_map(labs).collect()], 64)).unwrap();
+            plain.options.disclosure = Some(Disclosure { suppresses: true, ..Disclosure::self_service(11) });
+            let answer = |sql| (sql, plain.run(sql).unwrap_or_else(|error| panic!("{error}: {sql}")).rows);
+            Vec::from_iter(queries(include_str!("planner/peers.sql")).map(answer))
+        };
+        let alike = answers(|_, _| 0);
+        for level in [|patient, n| (patient / 2 + n) % 3, |patient, n| (patient % 7 * (3 - n)) % 4]
+            as [fn(usize, usize) -> usize; 2]
+        {
+            answers(level)
+                .iter()
+                .zip(&alike)
+                .for_each(|(ours, theirs)| assert_eq!(ours, theirs, "by ({index})"));
+        }
+    }
+}
+
+/// Only patient 2 has a stay of 0 days, and nobody was born in 2020.
+fn with_one_zero() -> Oracle {
+    let mut oracle = Oracle::open().unwrap();
+    let tables = [
+        lines("1,1,1950,F,,, 2,1,1950,M,,, 3,1,1960,F,,,"),
+        lines(
+            "1,1,1,2020-01-10,2,IP,3,E04,5,100 1,1,3,2020-01-12,3,IP,4,E04,5,300 2,1,2,2020-01-10,0,AV,9,E04,,100
+             2,1,5,2019-01-10,4,AV,8,E04,6,100 3,1,4,2020-01-10,7,ED,3,E04,5,700",
+        ),
+        lines("1,1,1,2020-01-11,21,30 1,1,3,2020-01-13,14,7 2,1,9,2021-06-01,7,30 3,1,4,2020-01-10,21,90"),
+    ];
+    oracle.load(&data(&oracle.schema, &tables, 8)).unwrap();
+    oracle
+}
+
+/// By scans, by comparing all pairs, and by sorting.
+fn for_each_method(oracle: &mut Oracle, check: impl Fn(&mut Oracle)) {
+    for (scans, few) in [(true, 1 << 12), (false, 1 << 12), (false, 0)] {
+        let options = &mut oracle.plain.options;
+        (options.scans, options.sort.few_pairs, options.sort.few_rows) = (scans, few, few);
+        check(oracle);
+    }
+}
+
+#[test]
+fn a_value_that_no_row_has_raises_no_error() {
+    for_each_method(&mut with_one_zero(), |oracle| {
+        assert_all_right(oracle, include_str!("planner/absent_values.sql"))
+    });
+}
+
+#[test]
+fn a_row_that_the_query_does_not_take_raises_no_error() {
+    for_each_method(&mut with_one_zero(), |oracle| {
+        assert_all_right(oracle, include_str!("planner/rows_not_taken.sql"))
+    });
+}
+
+#[test]
+fn a_row_that_the_query_takes_raises_its_error() {
+    for_each_method(&mut with_one_zero(), |oracle| {
+        for sql in queries(include_str!("planner/rows_taken.sql")) {
+            let error = oracle.plain.run(sql).err().map(|error| error.to_string());
+            assert!(error.as_ref().is_some_and(|it| it.contains("division by zero")), "{error:?}: {sql}");
+            assert!(matches!(oracle.judge(sql).unwrap(), Verdict::Unjudged(_)), "{sql}");
+        }
+    });
+}
+
+#[test]
+fn a_sum_that_can_fail_lists_no_pairs() {
+    let mut oracle = with_one_zero();
+    (oracle.plain.options.sort.few_pairs, oracle.plain.options.sort.few_rows) = (0, 0);
+    oracle.plain.options.sort.join_rows = Some(1);
+    let sql = "SELECT m.drug_id, SUM(100 / e.dx_group) FROM medications m JOIN encounters e USING (hospital_id) GROUP BY 1";
+    oracle.plain.run_with(sql, &oracle.plain.options).unwrap();
+}
+
+#[test]
+fn many_percentiles_can_be_planned_at_any_size() {
+    let schema = Schema::parse(SCHEMA, 18).unwrap();
+    let deciles = (1..10).map(|n| format!(", PERCENTILE_CONT(0.{n}) WITHIN GROUP (ORDER BY charge)"));
+    let sql = format!("SELECT dx_group {} FROM encounters GROUP BY 1", deciles.collect::<String>());
+    for rows in [1_000, 10_000, 100_000, 1_000_000] {
+        compile(&schema, &Sizes::new(&schema, vec![rows / 10, rows, rows / 6]), &sql, &Options::default())
+            .unwrap();
+    }
+    assert_all_right(&mut with_one_zero(), &sql);
+}
+
+/// Each step keeps those of the step before who have, or have not, a diagnosis. The answer counts them all.
+fn attrition(steps: usize) -> String {
+    let step = |n: usize| {
+        format!(
+            ", s{n} AS (SELECT patient_id FROM s{} s WHERE {}EXISTS \
+             (SELECT 1 FROM encounters e WHERE e.patient_id = s.patient_id AND e.dx_group = {}))",
+            n - 1,
+            if n == 1 { "" } else { "NOT " },
+            n + 2
+        )
+    };
+    let counts = Vec::from_iter((0..=steps).map(|n| format!("SELECT {n} AS step, COUNT(*) FROM s{n}")));
+    let steps: String = (1..=steps).map(step).collect();
+    format!("WITH s0 AS (SELECT DISTINCT patient_id FROM patients){steps} {}", counts.join(" UNION ALL "))
+}
+
+#[test]
+fn a_long_attrition_table_can_be_planned() {
+    let schema = Schema::parse(SCHEMA, 18).unwrap();
+    let sizes = Sizes::new(&schema, vec![1_000, 10_000, 1_500]);
+    for disclosure in [None, Some(Disclosure::approved(11))] {
+        compile(&schema, &sizes, &attrition(28), &Options { disclosure, ..Options::default() }).unwrap();
+    }
+    assert_all_right(&mut with_one_zero(), &attrition(28));
+}

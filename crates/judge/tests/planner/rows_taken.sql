@@ -1,0 +1,18 @@
+-- Each of these takes the stay of 0 days, or divides by zero in every row.
+SELECT COUNT(dx_group / 0) FROM encounters;
+
+SELECT patient_id, COUNT(dx_group / length_of_stay) FROM encounters GROUP BY 1;
+
+SELECT COUNT(*) FROM encounters WHERE dx_group / length_of_stay IS NULL;
+
+SELECT COUNT(*) FROM encounters WHERE 1 / (dx_group - 9) IS NOT NULL;
+
+SELECT SUM(CASE WHEN 1 / length_of_stay > 0 THEN 1 ELSE 1 END) FROM encounters;
+
+SELECT (SELECT SUM(100 / e.length_of_stay) FROM encounters e WHERE e.patient_id = p.patient_id) FROM patients p WHERE p.sex = 'M';
+
+SELECT SUM(m.days_supply / e.length_of_stay) FROM encounters e JOIN medications m USING (patient_id) WHERE e.length_of_stay <= 7;
+
+SELECT m.drug_id, SUM(100 / e.length_of_stay) FROM medications m JOIN encounters e USING (hospital_id) GROUP BY 1;
+
+SELECT LEAD(100 / length_of_stay) OVER (PARTITION BY patient_id ORDER BY admit_date) FROM encounters;

@@ -1,0 +1,17 @@
+-- Each query has one answer, however the ties are broken, provided that they are broken once.
+WITH v AS (
+  SELECT encounter_id, ROW_NUMBER() OVER w AS n, SUM(length_of_stay) OVER (w ROWS BETWEEN 20 PRECEDING AND CURRENT ROW) AS days
+  FROM encounters WINDOW w AS (PARTITION BY patient_id ORDER BY admit_date DESC))
+SELECT SUM(encounter_id), COUNT(days)
+FROM (SELECT encounter_id, days FROM v WHERE n = 1 UNION ALL SELECT encounter_id, NULL FROM v WHERE n > 1) t;
+
+WITH v AS MATERIALIZED (
+  SELECT patient_id, encounter_id, ROW_NUMBER() OVER w AS n, SUM(length_of_stay) OVER (w ROWS BETWEEN 20 PRECEDING AND CURRENT ROW) AS days
+  FROM encounters WINDOW w AS (PARTITION BY patient_id ORDER BY admit_date DESC))
+SELECT COUNT(*), COUNT(b.days) FROM v a JOIN v b USING (patient_id, n, encounter_id);
+
+WITH v AS (
+  SELECT encounter_id, FIRST_VALUE(encounter_id) OVER w AS first, LAST_VALUE(encounter_id) OVER w AS last, RANK() OVER w AS place,
+         SUM(length_of_stay) OVER (w ROWS BETWEEN 20 PRECEDING AND CURRENT ROW) AS days
+  FROM encounters WINDOW w AS (PARTITION BY patient_id ORDER BY admit_date DESC))
+SELECT COUNT(*), COUNT(b.days), MAX(a.place) FROM v a JOIN v b USING (encounter_id, first, last) WHERE first <> last;
