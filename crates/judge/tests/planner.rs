@@ -44,7 +44,9 @@ fn a_window_that_is_read_twice_breaks_its_ties_once() {
     let mut oracle = Oracle::open().unwrap();
     let visits = (1..=3).map(|n| format!("1,1,{n},2020-01-10,{},IP,3,E04,5,1", n + 2)).collect();
     oracle.load(&data(&oracle.schema, &[Vec::new(), visits, Vec::new()], 8)).unwrap();
-    assert_all_right(&mut oracle, include_str!("planner/windows_read_twice.sql"));
+    for_each_method(&mut oracle, |oracle| {
+        assert_all_right(oracle, include_str!("planner/windows_read_twice.sql"))
+    });
 }
 
 /// From about 100,000 rows on, a LIMIT shuffles or not by the width of its rows.
@@ -199,7 +201,7 @@ fn attrition(steps: usize) -> String {
 fn a_long_attrition_table_can_be_planned() {
     let schema = Schema::parse(SCHEMA, 18).unwrap();
     let sizes = Sizes::new(&schema, vec![1_000, 10_000, 1_500]);
-    for disclosure in [None, Some(Disclosure::approved(11))] {
+    for disclosure in [None, Some(Disclosure::approved(11)), Some(Disclosure::self_service(11))] {
         compile(&schema, &sizes, &attrition(28), &Options { disclosure, ..Options::default() }).unwrap();
     }
     assert_all_right(&mut with_one_zero(), &attrition(28));

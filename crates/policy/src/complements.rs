@@ -1,6 +1,8 @@
 //! A count of all but a few patients tells as much as a count of those few. So self-service also counts who is left
 //! out: of an aggregate by its own condition, of a group by its keys, and of a table by its filter.
 
+use std::collections::BTreeSet;
+
 use trefoil_sql::{
     Aggregate, AggregateFunction, Arithmetic, ColumnId, Frame, JoinKind, Rel, Scalar, Type, WindowFunction,
 };
@@ -63,26 +65,16 @@ impl Guard<'_> {
     /// Makes the answer depend on the patients whom the filter of each table leaves out. If the table `selects` the
     /// rows that are aggregated, also on those whom it keeps: `NOT IN` a few leaves out a few.
     pub(crate) fn check_filters(&mut self, rel: &Rel, selects: bool) {
-        match rel {
-            Rel::Filter { input, predicate } if let Rel::Scan { table, columns } = &**input => {
-                self.check_filter(*table, columns.clone(), predicate, selects);
+        let mut checked = BTreeSet::new();
+        for_each_filter(rel, selects, &mut |table, columns, filter, selects| {
+            // Each step of an attrition table has copies of all the filters before it.
+            let mut ids = trefoil_sql::ColumnIds::default();
+            let names = columns.iter().map(|&(id, _)| (id, ids.fresh(id.ty()))).collect();
+            let places: Vec<usize> = columns.iter().map(|&(_, place)| place).collect();
+            if checked.insert((table, places, filter.clone().rename(&names), selects)) {
+                self.check_filter(table, columns.to_vec(), filter, selects);
             }
-            Rel::Join {
-                kind: JoinKind::Left | JoinKind::Mark(_) | JoinKind::Group(_), left, right, ..
-            } => {
-                self.check_filters(left, selects);
-                self.check_filters(right, false);
-            }
-            // Cells have supports of their own.
-            Rel::Aggregate { input, keys, .. }
-                if keys.is_empty()
-                    && matches!(**input, Rel::Filter { .. })
-                    && input.inputs().iter().all(|it| matches!(it, Rel::Scan { .. })) =>
-            {
-                self.check_filters(input, false);
-            }
-            _ => rel.inputs().into_iter().for_each(|input| self.check_filters(input, selects)),
-        }
+        });
     }
 
     fn check_filter(
@@ -109,6 +101,30 @@ impl Guard<'_> {
             let (counted, names) = counted.duplicate(self.ids);
             self.overall.push((counted, names[&support]));
         }
+    }
+}
+
+/// Takes a table, the columns that are read of it, its filter, and whether it selects the rows that are aggregated.
+type Check<'c> = &'c mut dyn FnMut(usize, &[(ColumnId, usize)], &Scalar, bool);
+
+fn for_each_filter(rel: &Rel, selects: bool, check: Check<'_>) {
+    match rel {
+        Rel::Filter { input, predicate } if let Rel::Scan { table, columns } = &**input => {
+            check(*table, columns, predicate, selects);
+        }
+        Rel::Join { kind: JoinKind::Left | JoinKind::Mark(_) | JoinKind::Group(_), left, right, .. } => {
+            for_each_filter(left, selects, check);
+            for_each_filter(right, false, check);
+        }
+        // Cells have supports of their own.
+        Rel::Aggregate { input, keys, .. }
+            if keys.is_empty()
+                && matches!(**input, Rel::Filter { .. })
+                && input.inputs().iter().all(|it| matches!(it, Rel::Scan { .. })) =>
+        {
+            for_each_filter(input, false, check);
+        }
+        _ => rel.inputs().into_iter().for_each(|input| for_each_filter(input, selects, check)),
     }
 }
 

@@ -5,12 +5,17 @@
 //! would tell of columns that the query may not read. So the order goes on through every column that anything reads
 //! afterwards. Rows that still tie cannot be told apart.
 //!
+//! Where a column of an earlier window is read, that window's order comes first. PostgreSQL does not sort such rows
+//! again, and a running sum over a `LAG` counts on meeting them in the same order.
+//!
 //! Each copy of a relation is read for other columns, and all must go by the same ones. Copies are known by where
 //! their columns come from, so it does not matter who made them. Taking two relations for copies costs only gates.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use crate::normalize::prune;
 use crate::*;
 
 /// Which ties to break. It can take a sort, so others stay as they come.
@@ -37,7 +42,9 @@ fn with_longer_orders(rel: Rel, wanted: &ColumnSet, ties: Ties, ids: &mut Column
     if !rel.has_open_ties() && !rel.has_shared() {
         return rel;
     }
-    let mut origins = Origins::default();
+    let mut numbering = Numbering { ids, numbers: Numbers::new(), shared: BTreeMap::new() };
+    let rel = numbering.numbered(rel);
+    let mut origins = Origins { numbers: numbering.numbers, ..Origins::default() };
     origins.follow(&rel);
     let mut readers = Readers { origins: &origins, ties, seen: BTreeMap::new(), copies: BTreeMap::new() };
     // What breaks one operator's ties is read from those below it, and so must break theirs.
@@ -46,16 +53,83 @@ fn with_longer_orders(rel: Rel, wanted: &ColumnSet, ties: Ties, ids: &mut Column
         before = Some((readers.seen.clone(), readers.copies.clone()));
         readers.visit_query(&rel, wanted);
     }
-    if readers.seen.is_empty() {
-        return rel;
-    }
+
     let mut lengthen = |rel: Rel| {
         rel.rewrite_from_top(&mut |node| readers.tie_breakers(node), &mut |node, more| {
             lengthened(node, more, ids)
         })
     };
-    let rel = rel.map_shared(&mut |shared, _| lengthen(shared));
-    lengthen(rel)
+    let rel = rel.map_shared(&mut |shared, outputs| prune(lengthen(shared), outputs));
+    prune(lengthen(rel), wanted)
+}
+
+/// Gives each window with open ties a row number, which goes up the tree with the columns that depend on its order.
+struct Numbering<'i> {
+    ids: &'i mut ColumnIds,
+    /// For each such column, those numbers. A number is its own.
+    numbers: Numbers,
+    shared: BTreeMap<usize, Arc<SharedRel>>,
+}
+
+type Numbers = BTreeMap<ColumnId, ColumnSet>;
+
+fn numbers_of(numbers: &Numbers, columns: &ColumnSet) -> ColumnSet {
+    columns.iter().filter_map(|id| numbers.get(id)).flatten().copied().collect()
+}
+
+impl Numbering<'_> {
+    fn numbered(&mut self, rel: Rel) -> Rel {
+        rel.rewrite(&mut |mut node| {
+            let is_open = Choice::of(&node).is_some();
+            match &mut node {
+                Rel::Window { functions, .. } if is_open => self.number(functions),
+                Rel::Project { input, columns } => self.pass_on(input, columns),
+                Rel::Shared { source, columns } => self.read_shared(source, columns),
+                _ => {}
+            }
+            node
+        })
+    }
+
+    fn number(&mut self, functions: &mut Vec<(ColumnId, WindowFunction)>) {
+        let known = functions.iter().find(|(_, function)| *function == WindowFunction::RowNumber);
+        let number = known.map(|(id, _)| *id).unwrap_or_else(|| {
+            let id = self.ids.fresh(Type::Integer);
+            functions.push((id, WindowFunction::RowNumber));
+            id
+        });
+        let ordered = functions.iter().filter(|(_, function)| depends_on_ties(function));
+        self.numbers.extend(ordered.map(|(id, _)| (*id, ColumnSet::from([number]))));
+    }
+
+    fn pass_on(&mut self, input: &Rel, columns: &mut Vec<(ColumnId, Scalar)>) {
+        let (mut passed, at_hand) = (ColumnSet::new(), input.columns());
+        for (id, value) in columns.iter() {
+            let numbers = &numbers_of(&self.numbers, &value.columns()) & &at_hand;
+            passed.extend(&numbers);
+            self.numbers.insert(*id, numbers);
+        }
+        let missing = &passed - &columns.iter().map(|(id, _)| *id).collect();
+        columns.extend(missing.into_iter().map(|id| (id, id.into())));
+    }
+
+    fn read_shared(&mut self, source: &mut Arc<SharedRel>, columns: &mut Vec<(ColumnId, ColumnId)>) {
+        if !self.shared.contains_key(&source.number) {
+            let rel = self.numbered(source.rel.clone());
+            let outputs = &source.outputs | &(&numbers_of(&self.numbers, &source.outputs) & &rel.columns());
+            self.shared.insert(source.number, SharedRel::new(source.number, rel, outputs));
+        }
+        *source = self.shared[&source.number].clone();
+        let mut names: BTreeMap<ColumnId, ColumnId> = columns.iter().map(|&(id, own)| (own, id)).collect();
+        for own in &numbers_of(&self.numbers, &names.keys().copied().collect()) & &source.outputs {
+            names.entry(own).or_insert_with(|| self.ids.fresh(own.ty()));
+        }
+        *columns = names.iter().map(|(&own, &id)| (id, own)).collect();
+        for &(id, own) in columns.iter() {
+            let numbers = numbers_of(&self.numbers, &ColumnSet::from([own]));
+            self.numbers.insert(id, numbers.iter().filter_map(|number| names.get(number)).copied().collect());
+        }
+    }
 }
 
 impl Rel {
@@ -178,7 +252,7 @@ enum Definition {
     Computed(Scalar),
     Matched(Scalar),
     Aggregate(Aggregate),
-    Window(WindowFunction),
+    Window(WindowFunction, Vec<SortKey>),
     Union(Vec<ColumnId>),
 }
 
@@ -192,6 +266,7 @@ struct Origins {
     /// The order in which the columns were met. It tells apart those of one origin, as in a self-join.
     places: BTreeMap<ColumnId, usize>,
     formulas: BTreeMap<ColumnId, Scalar>,
+    numbers: Numbers,
     shared: BTreeMap<usize, Arc<SharedRel>>,
 }
 
@@ -229,10 +304,10 @@ impl Origins {
                     self.define(id, Definition::Aggregate(aggregate));
                 }
             }
-            Rel::Window { functions, .. } => {
-                functions
-                    .iter()
-                    .for_each(|(id, function)| self.define(*id, Definition::Window(self.function(function))));
+            Rel::Window { order, functions, .. } => {
+                for (id, function) in functions {
+                    self.define(*id, Definition::Window(self.function(function), self.order(order)));
+                }
             }
             Rel::UnionAll { columns, .. } => {
                 for (id, sources) in columns {
@@ -275,9 +350,12 @@ impl Origins {
         function
     }
 
+    fn order(&self, keys: &[SortKey]) -> Vec<SortKey> {
+        keys.iter().map(|key| SortKey { column: self.of[&key.column], ..*key }).collect()
+    }
+
     fn kind(&self, choice: &Choice<'_>) -> Kind {
-        let order = choice.order.iter().map(|key| SortKey { column: self.of[&key.column], ..*key });
-        (order.collect(), choice.functions.iter().map(|function| self.function(function)).collect())
+        (self.order(choice.order), choice.functions.iter().map(|function| self.function(function)).collect())
     }
 
     /// Columns among those `at_hand` that decide `columns`. Where there is a choice, none is a mere copy, a fraction,
@@ -338,7 +416,8 @@ impl Readers<'_> {
             matches!(node, Rel::Sort { .. }) || node.columns_made().iter().any(|id| wanted.contains(id));
         if is_needed && let Some(choice) = Choice::of(node) {
             let (kind, at_hand) = (self.origins.kind(&choice), choice.input.columns());
-            let read = self.origins.deciding(&(&below & &at_hand) - &choice.fixed, &at_hand);
+            let mut read = self.origins.deciding(&(&below & &at_hand) - &choice.fixed, &at_hand);
+            read.extend(&numbers_of(&self.origins.numbers, &read) & &at_hand);
             self.seen.entry(kind.clone()).or_default().extend(read.iter().map(|id| self.origins.of[id]));
             below.extend(self.tie_breakers(node).into_iter().map(|key| key.column));
             count(kind);
@@ -354,7 +433,11 @@ impl Readers<'_> {
         let Some(seen) = self.seen.get(&kind).filter(|_| is_wanted) else { return Vec::new() };
         let read = at_hand.iter().copied().filter(|id| seen.contains(&origins.of[id])).collect();
         let mut columns = Vec::from_iter(&origins.deciding(read, &at_hand) - &choice.fixed);
-        columns.sort_by_key(|id| (origins.of[id], origins.places[id]));
+        // The latest row number first.
+        let is_number = |id| origins.numbers.get(&id).is_some_and(|numbers| numbers.contains(&id));
+        columns.sort_by_key(|&id| {
+            (Reverse(is_number(id).then(|| origins.places[&id])), origins.of[&id], origins.places[&id])
+        });
         columns.into_iter().map(|column| SortKey { column, descending: false, nulls_first: false }).collect()
     }
 }

@@ -17,6 +17,7 @@ mod rules;
 mod simplify;
 
 pub(crate) use late_errors::without_failures;
+pub(crate) use prune::prune;
 pub use simplify::simplify;
 
 use trefoil_schema::Schema;

@@ -3,7 +3,7 @@
 use crate::{ColumnId, ColumnSet, JoinKind, Rel, Scalar};
 
 /// A relation with the same rows, and at least those of its columns that are in `wanted`.
-pub(super) fn prune(rel: Rel, wanted: &ColumnSet) -> Rel {
+pub(crate) fn prune(rel: Rel, wanted: &ColumnSet) -> Rel {
     let node = drop_columns(rel, wanted);
     let idle = match &node {
         Rel::Project { .. } | Rel::Window { .. } => node.columns_made().is_empty(),

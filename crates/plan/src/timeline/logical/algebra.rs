@@ -221,6 +221,7 @@ impl Form {
             filter.retain(|term| self.reads(term, row));
         }
         partition.retain(|value| self.reads(value, row));
+
         order.retain(|key| self.reads(&key.value, row) && !partition.contains(&key.value));
         // Among the rows of one day, `date + x` is the same just where `x` is, and that has fewer values.
         if let Some(date) =
@@ -243,6 +244,24 @@ impl Form {
             }),
             ty,
         )
+    }
+
+    /// If `order` ends with a row number, and begins as the order of that number does: that order. It meets the rows
+    /// in the same turn, since all windows of one order meet those that still tie in the same way.
+    pub fn order_of_number(
+        &self,
+        row: Row,
+        partition: &[Scalar],
+        order: &[Ordering],
+    ) -> Option<Vec<Ordering>> {
+        let (last, before) = order.split_last()?;
+        let Definition::Window(numbered) = self.definition_of(&last.value)? else { return None };
+        let is_same = (numbered.row, &numbered.function, last.descending)
+            == (row, &WindowFunction::RowNumber, false)
+            && numbered.order.starts_with(before)
+            && numbered.partition.iter().all(|value| partition.contains(value))
+            && numbered.order.iter().all(|key| !partition.contains(&key.value));
+        is_same.then(|| numbered.order.clone())
     }
 
     /// `value` at the row `offset` rows later in the timeline, among the rows `row` that pass `filter`.

@@ -90,6 +90,8 @@ impl Translator<'_, '_> {
         };
         let mut order: Vec<_> = order.iter().map(ordering).collect();
         if functions.iter().all(|(_, function)| ignores_peers(function)) {
+            let of_number = |at| self.form.order_of_number(row, &partition, &order[..=at]);
+            order = (0..order.len()).find_map(of_number).unwrap_or(order);
             let seen: Vec<_> = seen.iter().map(|column| &branch.columns[column]).collect();
             order.truncate(self.keys_that_matter(row, &partition, &order, &seen));
         }
