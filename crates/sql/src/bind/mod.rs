@@ -20,7 +20,8 @@ mod series;
 mod synonyms;
 mod window;
 
-use std::collections::{BTreeSet, HashSet};
+use std::cmp::Ordering;
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use datafusion_sql::sqlparser::ast::*;
 use datafusion_sql::sqlparser::tokenizer::Span;
@@ -333,17 +334,16 @@ impl Binder<'_> {
         select.from.iter_mut().try_for_each(|table| self.joined_tables(table))?;
         self.exprs(&mut select.selection)?;
         std::mem::take(&mut select.named_window).into_iter().try_for_each(|it| self.define_window(it))?;
-        let mut items = Vec::new();
         for item in std::mem::take(&mut select.projection) {
             let columns = self.item(item)?;
-            self.scope().items.extend(columns.iter().cloned());
-            items.extend(columns);
-            if items.len() > MAX_COLUMNS {
+            self.scope().items.extend(columns);
+            if self.scope().items.len() > MAX_COLUMNS {
                 let what = format!("a select list of more than {MAX_COLUMNS} columns");
                 return self.refuse(what, select.select_token.0.span);
             }
         }
         self.group_by(&mut select.group_by)?;
+        let items = self.scope().items.clone();
         self.exprs(select.having.iter_mut().chain(&mut select.qualify))?;
         let distinct_on = match &mut select.distinct {
             Some(Distinct::On(keys)) => &mut keys[..],
@@ -395,16 +395,21 @@ impl Binder<'_> {
         }
         let has_sets =
             keys.iter().any(|key| matches!(key, Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_)));
+        let (before, mut members) = (self.weight, Vec::new());
         for key in keys.iter_mut() {
             match key {
                 Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => {
-                    let before = self.weight;
-                    sets.iter_mut().flatten().try_for_each(|key| self.group_key(key, has_sets))?;
-                    self.list_grouping_sets(key, self.weight - before)?;
+                    members.extend(sets.iter_mut().flatten())
                 }
-                _ => self.group_key(key, has_sets)?,
+                _ => members.push(key),
             }
         }
+        let places = members.iter_mut().map(|key| self.group_key(key)).collect::<Result<Vec<_>>>()?;
+        if has_sets {
+            self.tell_equal_outputs_apart(members.into_iter().zip(places))?;
+        }
+        let weight = self.weight - before;
+        keys.iter_mut().try_for_each(|key| self.list_grouping_sets(key, weight))?;
         let count = |key: &Expr| if let Expr::GroupingSets(sets) = key { sets.len() } else { 1 };
         if keys.iter().map(count).fold(1, usize::saturating_mul) > MAX_GROUPING_SETS {
             return Err(too_many_grouping_sets());
@@ -416,7 +421,7 @@ impl Binder<'_> {
     }
 
     /// Lists the sets of a ROLLUP or a CUBE, which DataFusion cannot do if a member has several columns.
-    /// All its members together have `weight`.
+    /// Its members together have at most `weight`.
     fn list_grouping_sets(&mut self, key: &mut Expr, weight: usize) -> Result<()> {
         let count = match &*key {
             Expr::Rollup(members) => members.len() + 1,
@@ -440,27 +445,46 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// In GROUP BY, a number is a place in the select list, and a name is first an input's.
-    fn group_key(&mut self, key: &mut Expr, has_sets: bool) -> Result<()> {
+    /// In GROUP BY, a number is a place in the select list, and a name is first an input's. Returns the place.
+    fn group_key(&mut self, key: &mut Expr) -> Result<Option<usize>> {
         let scope = self.scopes.last().expect("a SELECT is being read");
         let is_input = matches!(bare(key), Expr::Identifier(name) if scope.has_column(&fold(name)));
         let place =
             if is_input { None } else { self.output_named(key, scope.items.iter().map(Item::entry))? };
-        let item = place.map(|place| scope.items[place].clone());
-        // PostgreSQL would take the two for different keys, each of which a set can leave out.
-        if has_sets
-            && item
-                .as_ref()
-                .is_some_and(|item| scope.items[..place.unwrap_or(0)].iter().any(|it| it.expr == item.expr))
-        {
-            return self.refuse("grouping sets by the second of two equal output columns", key.span());
-        }
-        *key = match item {
+        *key = match place.map(|place| scope.items[place].clone()) {
             Some(item) => self.copy(&item)?,
             None => self.take_expr(key)?,
         };
         if matches!(key, Expr::Value(_)) {
             *key = call("same", [key.clone()]);
+        }
+        Ok(place)
+    }
+
+    /// To PostgreSQL, two equal outputs that are each grouped by are two keys, and a set can leave out either.
+    /// A key that has no place stands for the first such output.
+    fn tell_equal_outputs_apart<'k>(
+        &mut self,
+        keys: impl Iterator<Item = (&'k mut Expr, Option<usize>)>,
+    ) -> Result<()> {
+        let items = &mut self.scope().items;
+        let originals: Vec<Expr> = items.iter().map(|item| item.expr.clone()).collect();
+        let mut first_places = HashMap::new();
+        for (key, place) in keys {
+            let Some(place) = place.or_else(|| originals.iter().position(|output| output == key)) else {
+                continue;
+            };
+            match place.cmp(first_places.entry(&originals[place]).or_insert(place)) {
+                Ordering::Equal => {}
+                Ordering::Greater => {
+                    *key = call("copy", [originals[place].clone(), number(place)]);
+                    items[place].expr = key.clone();
+                }
+                // PostgreSQL has no one rule for which of the two another expression then reads.
+                Ordering::Less => {
+                    return Err(SqlError::unsupported("grouping sets by two equal outputs, the later first"));
+                }
+            }
         }
         Ok(())
     }

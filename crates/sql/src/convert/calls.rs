@@ -12,6 +12,7 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
     };
     let scalar = match name {
         "same" => return exactly(arguments).map(|[value]| value),
+        "copy" => return exactly(arguments).map(|[value, _place]| value),
         "and" => Scalar::all(conditions(arguments)?),
         "or" => Scalar::any(conditions(arguments)?),
         "not" => !Scalar::all(conditions(arguments)?),
