@@ -188,6 +188,7 @@ fn commands(bytes: &[u8], scratch: &Scratch) {
     let hello = Hello {
         id,
         draining: false,
+        store: None,
         fetch_address: id.socket,
         capacity,
         jobs: Vec::new(),

@@ -5,6 +5,7 @@ mod audit;
 pub mod fuzzing;
 pub mod jobs;
 pub mod ledger;
+mod ownership;
 mod probes;
 mod query;
 mod revocations;
@@ -28,7 +29,7 @@ use trefoil_protocol::status::{SelfTest, Status};
 use trefoil_scheduler::SCHEDULING_PARTY;
 use trefoil_schema::SchemaVersion;
 use trefoil_store::catalog::{self, Catalog, Term};
-use trefoil_store::{ObjectId, RecordedSchema, Scratch, Shares, StoreError};
+use trefoil_store::{ObjectId, Owner, RecordedSchema, Scratch, Shares, StoreError};
 use trefoil_wire::{Channel, Endpoint, PARTIES, Service, rpc};
 
 use crate::audit::Audit;
@@ -70,6 +71,7 @@ pub async fn run(config: &Config, own: &CoordinatorConfig, monitor: &Monitor) ->
     tokio::select! {
         never = endpoint.keep_learning_revocations(others) => match never {},
         _ = join(prober.run(&scratch, &*catalog), keep_compacting(&*catalog)) => unreachable!("neither ends"),
+        replaced = ownership::await_replacement(&*catalog) => Err(replaced.into()),
         ended = stand_and_serve(config, own, monitor, &endpoint, catalog.clone(), &prober) => ended,
     }
 }
@@ -97,8 +99,13 @@ async fn stand_and_serve(
     let shares = Shares::open(&config.store)?;
     let mut challenger = Challenger::default();
     let challenge = |note: &[u8]| challenger.should_take_over(prober, note);
+    let owner = Owner::new(endpoint.party(), config.network.signing_keys(), &config.store)?;
+    let elected = async {
+        ownership::await_answer(|| owner.claim_catalog(&*catalog)).await?;
+        Ok::<_, StoreError>(Term::contest(catalog.clone(), &own.name, ELECTION_TIMEOUT, challenge).await)
+    };
     let term = tokio::select! {
-        term = Term::contest(catalog, &own.name, ELECTION_TIMEOUT, challenge) => Arc::new(term),
+        term = elected => Arc::new(term?),
         () = monitor.keep_noting(|| Condition::Standby(prober.probes())) => unreachable!("it notes for ever"),
         () = monitor.drain_by(async {}) => return Ok(()),
     };
@@ -106,11 +113,12 @@ async fn stand_and_serve(
     let jobs = Jobs::new(endpoint, &config.store)?;
     let serve = async {
         term.check_format().await?;
-        let revocations = StoredRevocations::load(&term, endpoint).await?;
-        while let Err(error) = shares.folders().await {
-            tracing::warn!(%error, "waiting for the object store");
-            tokio::time::sleep(ELECTION_TIMEOUT / 3).await;
+        ownership::await_answer(|| owner.claim_store()).await?;
+        let scratch = Scratch::open(&config.store)?;
+        if let Err(error) = scratch.renew_token().await {
+            tracing::warn!(%error, "the store keeps its old token for workers");
         }
+        let revocations = StoredRevocations::load(&term, endpoint).await?;
         let audit = Audit::open(term.clone(), &config.store, own.quota.clone()).await?;
         let withdrawn = query::WithdrawnStudies::open(term.clone()).await?;
         let detached = Detached::open(term.clone(), &config.store, own.retention.clone()).await?;
@@ -122,6 +130,7 @@ async fn stand_and_serve(
             schemas,
             signing_key,
             jobs: jobs.clone(),
+            log_page_entries: own.log_page_entries,
         };
         let ledger = Ledger::open(parts, &config.store).await?;
         // Only the coordinator in charge listens, which is how everyone finds it.
@@ -149,19 +158,20 @@ async fn stand_and_serve(
         });
         tokio::select! {
             () = coordinator.work(&endpoint, listener, schedule, &shares, monitor) => {}
+            foreign = ownership::keep_marking(&owner, &scratch) => return Err(foreign.into()),
             never = revocations.keep_storing(&term, &endpoint) => match never {},
             () = monitor.drain_by(coordinator.finish()) => {}
         }
         Ok::<_, NodeError>(())
     };
-    tokio::select! {
+    let ended = tokio::select! {
         lost = term.hold() => return Err(lost.into()),
         () = prober.lead(&term, &jobs, challenger.report) => return Err(StoreError::Fenced.into()),
-        drained = serve => drained?,
-    }
-    // A standby takes over anyway, a moment later.
+        ended = serve => ended,
+    };
+    // After a failed start too: the next start would take the term back before a standby had missed it.
     _ = tokio::time::timeout(ELECTION_TIMEOUT, term.resign()).await;
-    Ok(())
+    ended
 }
 
 impl Coordinator {
@@ -257,6 +267,7 @@ impl Coordinator {
     fn status(&self, self_test: Option<SelfTest>) -> Status {
         let (mut status, probes) = (self.jobs.status(), self.prober.probes());
         status.alarms.extend(self.ledger.conflict());
+        status.obstacles.extend(self.ledger.shortfall());
         let Pinned { position, manifest, .. } = self.ledger.newest_known();
         let is_tested = self_test.as_ref().is_none_or(SelfTest::has_passed);
         let ready = status.ready && self.ledger.is_caught_up() && probes.are_answered() && is_tested;

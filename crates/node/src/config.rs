@@ -61,6 +61,9 @@ pub struct CoordinatorConfig {
     /// How much it keeps for researchers.
     #[serde(default)]
     pub retention: Retention,
+    /// How many entries of the snapshot log move to the store at a time, if not 64. Tests make it small.
+    #[serde(default)]
+    pub log_page_entries: Option<std::num::NonZeroU16>,
 }
 
 /// How many queries a party takes from a researcher in any 24 hours. Refused ones count too, or the policy could

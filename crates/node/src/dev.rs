@@ -117,6 +117,7 @@ impl DevNetwork {
             signing_key: self.signing_keys[party].clone(),
             quota: Default::default(),
             retention: Default::default(),
+            log_page_entries: None,
         });
         self.node(party, Role::Coordinator, duty, party_dir)
     }
@@ -157,6 +158,11 @@ impl DevNetwork {
             network: self.network.clone(),
         })
     }
+}
+
+/// A port that no other local network has been given, and that no outgoing connection takes while its node is down.
+pub fn free_port() -> Result<u16, WireError> {
+    Ok(free_address(&mut Vec::new())?.port())
 }
 
 /// Finds a free port, and holds it in `taken` so that it is not found twice.

@@ -61,6 +61,8 @@ pub struct Status {
     pub self_test: Option<SelfTest>,
     /// Why the party's store may lose writes that it has acknowledged.
     pub store_warnings: Vec<String>,
+    /// What keeps the party or one of its workers from working, and what its operator can do.
+    pub obstacles: Vec<String>,
     /// The failed proofs that this coordinator has seen, newest last.
     pub alarms: Vec<String>,
 }

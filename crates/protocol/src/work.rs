@@ -82,6 +82,8 @@ pub struct Hello {
     pub fetch_address: SocketAddr,
     pub capacity: Capacity,
     pub draining: bool,
+    /// What it has read in its store. It gets work only if its coordinator reads the same.
+    pub store: trefoil_store::StoreToken,
     pub jobs: Vec<JobId>,
     pub attempts: Vec<(JobId, Placement, AttemptState)>,
 }

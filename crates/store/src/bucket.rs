@@ -27,7 +27,7 @@ pub(crate) struct Bucket {
 impl Bucket {
     /// `location` is a folder, or `http(s)://[KEY:SECRET@]HOST/BUCKET`. S3 always writes durably.
     pub(crate) fn open(location: &str, durable: bool) -> Result<Self, StoreError> {
-        if let Some(url) = crate::http_url(location) {
+        if let Some(url) = crate::location::store_url(location)? {
             return Ok(Self {
                 objects: Arc::new(s3(&url).build()?),
                 local_root: None,
@@ -39,6 +39,11 @@ impl Bucket {
         })?;
         let objects = Arc::new(LocalFileSystem::new_with_prefix(location)?.with_fsync(durable));
         Ok(Self { objects, local_root: Some(location.into()), origin: None })
+    }
+
+    /// For a folder that was lost under a running node, and has been made again by a write.
+    pub(crate) fn make_private(&self) {
+        self.local_root.iter().for_each(|root| _ = crate::create_folder(root));
     }
 
     /// The names of the folders directly inside `folder`.
@@ -93,8 +98,11 @@ fn s3(url: &Url) -> AmazonS3Builder {
         // Objects carry their own hashes, and hashing each twice is slow.
         .with_unsigned_payload(true)
         .with_retry(RetryConfig { backoff, max_retries: 30, retry_timeout: S3_TIMEOUT });
+    let decoded = |text| percent_encoding::percent_decode_str(text).decode_utf8_lossy();
     match url.password() {
-        Some(secret) => builder.with_access_key_id(url.username()).with_secret_access_key(secret),
+        Some(secret) => {
+            builder.with_access_key_id(decoded(url.username())).with_secret_access_key(decoded(secret))
+        }
         None => builder,
     }
 }

@@ -15,6 +15,11 @@
 //!   others, and none if their logs conflict.
 //! - Nobody else stores anything meanwhile. Its question voids what they were about to store, and its answers tell
 //!   them to wait.
+//!
+//! Even if all honest parties lose entries at once, none goes below what it has vouched for. It *owes* every entry of
+//! which its disks have a trace, takes no rival of one, and stays recovering until its log has them all.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -40,7 +45,10 @@ pub enum Refusal {
 
 /// Two logs have different entries of one number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("parties {} and {} have different snapshots with the number {number}", parties[0], parties[1])]
+#[error("{} different snapshots with the number {number}", match parties {
+    [one, other] if one == other => format!("party {one} has two"),
+    [one, other] => format!("parties {one} and {other} have"),
+})]
 pub struct Fork {
     /// Whose logs they are.
     pub parties: [usize; 2],
@@ -94,6 +102,8 @@ impl<Id: Copy> Answer<Id> {
 pub struct Replica<Id> {
     party: usize,
     log: Vec<Id>,
+    /// The entries that this party has once held and its log lacks, by number.
+    owed: BTreeMap<u64, Vec<Id>>,
     /// The entries up to this number were at the parties before this one while it had them too.
     confirmed: u64,
     is_recovering: bool,
@@ -109,11 +119,28 @@ impl<Id: Copy + Eq> Replica<Id> {
         Self {
             party,
             log,
+            owed: BTreeMap::new(),
             confirmed: 0,
             is_recovering: true,
             is_round_valid: false,
             is_proposal_valid: false,
         }
+    }
+
+    /// Notes that the disks have a trace of the entry with this number.
+    pub fn owe(&mut self, number: u64, id: Id) {
+        if self.stored_at(number) != Some(id) && !self.owed_at(number).contains(&id) {
+            self.owed.entry(number).or_default().push(id);
+            (self.is_recovering, self.is_round_valid, self.is_proposal_valid) = (true, false, false);
+        }
+    }
+
+    fn stored_at(&self, number: u64) -> Option<Id> {
+        self.log.get(number.checked_sub(1)? as usize).copied()
+    }
+
+    fn owed_at(&self, number: u64) -> &[Id] {
+        self.owed.get(&number).map_or(&[], Vec::as_slice)
     }
 
     /// The stored entries.
@@ -160,10 +187,12 @@ impl<Id: Copy + Eq> Replica<Id> {
     }
 
     fn check_for_forks(&self, question: Question, answers: &[Answer<Id>]) -> Result<(), Fork> {
+        if let Some((&number, _)) = self.owed.range(..=self.log.len() as u64).next() {
+            return Err(Fork { parties: [self.party; 2], number });
+        }
         for (index, answer) in answers.iter().enumerate() {
             for (number, id) in answer.shown(question) {
-                let stored = number.checked_sub(1).and_then(|index| self.log.get(index as usize));
-                if stored.is_some_and(|stored| *stored != id) {
+                if self.stored_at(number).iter().chain(self.owed_at(number)).any(|own| *own != id) {
                     return Err(Fork { parties: [self.party, answer.party], number });
                 }
                 let differs =
@@ -179,15 +208,19 @@ impl<Id: Copy + Eq> Replica<Id> {
     /// Notes that the next entry is on the disk.
     pub fn stored(&mut self, id: Id) {
         self.log.push(id);
+        if self.owed_at(self.log.len() as u64) == [id] {
+            self.owed.remove(&(self.log.len() as u64));
+        }
     }
 
-    /// Ends a round whose entries have been stored. Returns whether this party has all that the answers had.
+    /// Ends a round whose entries have been stored. Returns whether this party has all that the answers had,
+    /// and all that it owes.
     pub fn end_round(&mut self, answers: &[Answer<Id>]) -> bool {
         self.is_round_valid = false;
         let earlier = answers.iter().filter(|answer| answer.party < self.party).map(|answer| answer.length);
         self.confirmed = self.confirmed.max(earlier.fold(self.log.len() as u64, u64::min));
         let mut ahead = answers.iter().filter(|answer| answer.length > self.log.len() as u64);
-        let is_level = ahead.clone().next().is_none();
+        let is_level = ahead.clone().next().is_none() && self.owed.is_empty();
         if is_level {
             self.is_recovering = false;
         } else if ahead.any(|answer| answer.party > self.party) {

@@ -22,6 +22,11 @@ pub enum Verdict {
         /// The first number at which they differ.
         number: u64,
     },
+    /// Receipts speak for both sides, since all three parties have gone back and then gone on. Operators must choose.
+    BothAcknowledged {
+        /// The first number at which they differ.
+        number: u64,
+    },
     /// No receipt speaks for either, and both other parties show the rival. A corrupt one may show each honest party
     /// the other's side, so this alone decides nothing.
     Outvoted {
@@ -50,14 +55,37 @@ pub fn judge(party: usize, logs: &[Vec<Position>; 3], acknowledged: &[Position])
     let rivals: Vec<_> =
         logs.iter().filter(|log| log.get(index).is_some_and(|it| *it != own[index])).collect();
     let is_outvoted = matches!(rivals[..], [one, other] if one[index] == other[index]);
-    if has_receipt(own) {
+    let has_rival_receipt = rivals.iter().any(|log| has_receipt(log));
+    if has_receipt(own) && has_rival_receipt {
+        Verdict::BothAcknowledged { number }
+    } else if has_receipt(own) {
         Verdict::Keep { number, rival }
-    } else if rivals.iter().any(|log| has_receipt(log)) {
+    } else if has_rival_receipt {
         Verdict::GiveWay { number }
     } else if is_outvoted {
         Verdict::Outvoted { number }
     } else {
         Verdict::Undecided { number, rival }
+    }
+}
+
+/// The same for a fork between a party's log and the `strays` on its own disks, as after a backup was copied over
+/// them. The rival is then the party itself.
+pub fn judge_strays(
+    party: usize,
+    log: &[Position],
+    strays: &[Position],
+    acknowledged: &[Position],
+) -> Verdict {
+    let first = strays.iter().map(|stray| stray.number).min();
+    let Some(number) = first.filter(|number| *number <= log.len() as u64) else { return Verdict::NoFork };
+    let has_receipt =
+        |side: &[Position]| side.iter().any(|it| it.number >= number && acknowledged.contains(it));
+    match (has_receipt(log), has_receipt(strays)) {
+        (true, true) => Verdict::BothAcknowledged { number },
+        (true, false) => Verdict::Keep { number, rival: party },
+        (false, true) => Verdict::GiveWay { number },
+        (false, false) => Verdict::Undecided { number, rival: party },
     }
 }
 
@@ -77,6 +105,15 @@ mod tests {
         assert_eq!(judge(2, &logs, &[real[2]]), Verdict::Keep { number: 2, rival: 0 });
         assert_eq!(judge(0, &logs, &[real[2]]), Verdict::GiveWay { number: 2 });
         assert_eq!(judge(2, &logs, &[real[0]]), Verdict::Outvoted { number: 2 });
+    }
+
+    #[test]
+    fn receipts_for_both_sides_decide_nothing() {
+        let logs = [log(&[1, 9]), log(&[1, 2]), log(&[1, 2])];
+        let (both, verdict) = ([logs[0][1], logs[1][1]], Verdict::BothAcknowledged { number: 2 });
+        assert_eq!([0, 1, 2].map(|party| judge(party, &logs, &both)), [verdict; 3]);
+        assert_eq!(judge_strays(0, &logs[0], &logs[1][1..], &both), verdict);
+        assert_eq!(judge_strays(0, &logs[0], &logs[1][1..], &both[1..]), Verdict::GiveWay { number: 2 });
     }
 
     #[test]

@@ -18,7 +18,7 @@ impl Position {
 }
 
 /// A complete entry: a snapshot that all three parties have signed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     /// What was signed.
     pub snapshot: Arc<Snapshot>,
@@ -60,6 +60,13 @@ impl Entry {
             }
         }
         Ok(())
+    }
+
+    /// Whether some party has signed it, with any key that it ever had.
+    pub(crate) fn has_any_signature(&self, keys: &[SigningKeys; 3]) -> bool {
+        let message = encode(&self.snapshot.position());
+        let mut signatures = keys.iter().zip(&self.signatures);
+        signatures.any(|(keys, signature)| keys.signer_of(SIGNING_CONTEXT, &message, signature).is_some())
     }
 }
 

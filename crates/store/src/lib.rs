@@ -9,37 +9,44 @@ mod files;
 pub mod fork;
 mod history;
 mod inspection;
+mod location;
 mod log;
 mod log_copy;
 mod manifest;
 mod mirrored;
 mod object;
+mod owner;
 mod reserve;
 mod scratch;
 mod servers;
 mod shares;
 mod snapshot;
 mod stored_log;
+mod strays;
 pub mod upload;
 
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 pub use dataset::{ChunkSize, Commitment, Dataset, Digest, Folder, ObjectId, holders_of, shares_of};
 pub use error::StoreError;
 pub use files::Files;
 pub use history::{BadSignature, Entry, Fate, History};
+pub use location::{check_catalog, check_store};
 pub use log::{Excerpt, Log, LogError, LogParts};
 pub use log_copy::LogCopy;
 pub use manifest::{Manifest, RecordError, RecordedSchema, SchemaId};
 pub use mirrored::{Found, Merge, Mirrored, Versioned};
 pub use object::{Object, Salt, Seed};
-pub use scratch::Scratch;
+pub use owner::Owner;
+pub use scratch::{Scratch, StoreToken};
 pub use servers::Servers;
 pub use shares::Shares;
 pub use snapshot::{Batch, BatchName, Change, Position, Snapshot};
 pub use stored_log::StoredLog;
+pub use strays::Shortfall;
 
 /// The canonical encoding of what is hashed, signed or kept in the catalog.
 pub fn encode(value: &impl serde::Serialize) -> Vec<u8> {
@@ -51,25 +58,35 @@ pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     postcard::from_bytes(bytes).ok()
 }
 
-/// Makes a folder, and the ones above it, so that a power cut does not take them away again.
+/// Makes a private folder, and the ones above it, so that a power cut does not take them away again.
 fn create_folder(folder: &Path) -> io::Result<()> {
     let folder = std::path::absolute(folder)?;
     let new = folder.ancestors().take_while(|above| !above.exists()).count();
     std::fs::create_dir_all(&folder)?;
+    make_private(&folder, new > 0);
     folder.ancestors().skip(1).take(new).try_for_each(|above| File::open(above)?.sync_all())
+}
+
+/// Shuts other accounts out of a folder. One that an operator has made stays open to its group, which may be how a
+/// party's nodes share it, and one like `/tmp` stays as it is.
+fn make_private(folder: &Path, is_new: bool) {
+    const STICKY: u32 = 0o1000;
+    let Ok(mode) = folder.metadata().map(|it| it.permissions().mode()) else { return };
+    let private = mode & !if is_new { 0o077 } else { 0o007 };
+    if private != mode
+        && mode & STICKY == 0
+        && let Err(error) = std::fs::set_permissions(folder, Permissions::from_mode(private))
+    {
+        tracing::warn!(%error, folder = %folder.display(), "other accounts may be able to read this folder");
+    }
 }
 
 /// The `host:port` that a node connects to for the store at `location`; or `None` if that is a folder, or if the way
 /// there may lead through a proxy.
 pub fn server_address(location: &str) -> Option<String> {
-    let url = http_url(location)?;
+    let url = location::store_url(location).ok()??;
     let proxies = [format!("{}_proxy", url.scheme()), "all_proxy".into(), "aws_proxy_url".into()];
     let is_set = |name: &str| std::env::var_os(name).is_some_and(|value| !value.is_empty());
     let has_proxy = proxies.iter().any(|name| is_set(name) || is_set(&name.to_uppercase()));
     if has_proxy { None } else { Some(format!("{}:{}", url.host_str()?, url.port_or_known_default()?)) }
-}
-
-/// `location` as a URL, if it names a server and not a folder.
-fn http_url(location: &str) -> Option<reqwest::Url> {
-    reqwest::Url::parse(location).ok().filter(|url| ["http", "https"].contains(&url.scheme()))
 }

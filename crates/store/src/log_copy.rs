@@ -5,21 +5,47 @@
 
 use std::collections::BTreeSet;
 
+use futures::StreamExt;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use trefoil_wire::SigningKeys;
 
 use crate::bucket::Bucket;
+use crate::stored_log::READS_AT_ONCE;
+use crate::strays::Strays;
 use crate::{Digest, Entry, Files, Position, StoreError, decode, encode};
 
-const ROOT: &str = "log";
-/// Has the entries that gave way to a rival. Nothing reads them, but a wrong decision can be undone by hand.
-const DROPPED: &str = "log-dropped";
+/// A folder of entries, each in a file that is named by its position. So a backup that is copied over a store hides
+/// nothing, and a file that is damaged still shows that there was such a snapshot.
+#[derive(Clone, Copy)]
+pub(crate) enum Shelf {
+    /// Every entry of the log.
+    Entries,
+    /// The newest that the party has vouched for. It is whole, since it may have reached no other party.
+    Vouched,
+    /// Those that an operator has dropped. Nothing reads them, but a wrong decision can be undone by hand.
+    Dropped,
+}
 
-/// Entries, each in a file that is named by its position.
+impl Shelf {
+    fn folder(self) -> &'static str {
+        match self {
+            Self::Entries => "log",
+            Self::Vouched => "log-vouched",
+            Self::Dropped => "log-dropped",
+        }
+    }
+
+    fn path(self, position: Position) -> Path {
+        format!("{}/{:020}-{}", self.folder(), position.number, position.digest).into()
+    }
+}
+
+/// The part of the log that lies in the store.
 pub struct LogCopy {
     bucket: Bucket,
     /// The oldest entries once more, in place of the catalog's, and so many to a file that a start reads few.
-    pub(crate) pages: Files,
+    pages: Files,
 }
 
 impl LogCopy {
@@ -28,47 +54,80 @@ impl LogCopy {
         Ok(Self { bucket: Bucket::open(location, true)?, pages: Files::log_archive(location)? })
     }
 
-    pub(crate) async fn positions(&self) -> Result<BTreeSet<Position>, StoreError> {
+    pub(crate) async fn positions(&self, shelf: Shelf) -> Result<BTreeSet<Position>, StoreError> {
         let parse = |file: &Path| {
             let (number, digest) = file.filename()?.split_once('-')?;
             Some(Position { number: number.parse().ok()?, digest: Digest::parse(digest)? })
         };
-        Ok(self.bucket.files_in(ROOT).await?.iter().filter_map(parse).collect())
+        Ok(self.bucket.files_in(shelf.folder()).await?.iter().filter_map(parse).collect())
     }
 
-    pub(crate) async fn put(&self, entry: &Entry) -> Result<(), StoreError> {
-        self.bucket.objects.put(&path(ROOT, entry.snapshot.position()), encode(entry).into()).await?;
+    pub(crate) async fn put(&self, shelf: Shelf, entry: &Entry) -> Result<(), StoreError> {
+        self.bucket.objects.put(&shelf.path(entry.snapshot.position()), encode(entry).into()).await?;
         Ok(())
     }
 
-    /// The entry at this position, or `None` if its file is lost or damaged. Its signatures are not checked.
-    pub(crate) async fn get(&self, position: Position) -> Result<Option<Entry>, StoreError> {
-        let bytes = match self.bucket.objects.get(&path(ROOT, position)).await {
-            Err(object_store::Error::NotFound { .. }) => return Ok(None),
-            found => found?.bytes().await?,
-        };
-        Ok(decode::<Entry>(&bytes).filter(|entry| entry.snapshot.position() == position))
+    /// The entry at this position, or `None` if its file is lost, damaged or unreadable. Its signatures are not
+    /// checked.
+    pub(crate) async fn get(&self, shelf: Shelf, position: Position) -> Option<Entry> {
+        let bytes = self.bucket.objects.get(&shelf.path(position)).await.ok()?.bytes().await.ok()?;
+        decode::<Entry>(&bytes).filter(|entry| entry.snapshot.position() == position)
     }
 
-    /// Keeps an entry apart from the log, and takes it out of this copy.
-    pub(crate) async fn set_aside(&self, entry: &Entry) -> Result<(), StoreError> {
+    /// Writes an entry again, unless its file is sound.
+    pub(crate) async fn repair(&self, shelf: Shelf, entry: &Entry) -> Result<(), StoreError> {
         let position = entry.snapshot.position();
-        tracing::error!(number = position.number, digest = %position.digest, "a snapshot has given way to a rival");
-        self.bucket.objects.put(&path(DROPPED, position), encode(entry).into()).await?;
-        self.bucket.delete(vec![path(ROOT, position)]).await
-    }
-
-    /// The same for the entries that this copy has at `positions`.
-    pub(crate) async fn set_aside_all(&self, positions: Vec<Position>) -> Result<(), StoreError> {
-        for position in positions {
-            if let Some(entry) = self.get(position).await? {
-                self.set_aside(&entry).await?;
-            }
+        if self.get(shelf, position).await.is_none_or(|found| found.signatures != entry.signatures) {
+            tracing::warn!(number = position.number, "a copy of a snapshot is damaged, and is written again");
+            self.put(shelf, entry).await?;
         }
         Ok(())
     }
-}
 
-fn path(folder: &str, position: Position) -> Path {
-    format!("{folder}/{:020}-{}", position.number, position.digest).into()
+    /// Adds whatever is left of the entries at `positions` to `strays`.
+    pub(crate) async fn add_to(
+        &self,
+        strays: &mut Strays,
+        shelf: Shelf,
+        positions: BTreeSet<Position>,
+        keys: &[SigningKeys; 3],
+    ) {
+        strays.extend(positions.iter().copied());
+        let mut entries =
+            futures::stream::iter(positions).map(|it| self.get(shelf, it)).buffered(READS_AT_ONCE);
+        while let Some(entry) = entries.next().await {
+            entry.into_iter().for_each(|entry| strays.add(entry, keys));
+        }
+    }
+
+    pub(crate) async fn delete(&self, shelf: Shelf, position: Position) -> Result<(), StoreError> {
+        self.bucket.delete(vec![shelf.path(position)]).await
+    }
+
+    /// Moves an entry to those that were dropped.
+    pub(crate) async fn set_aside(&self, shelf: Shelf, position: Position) -> Result<(), StoreError> {
+        if let Some(entry) = self.get(shelf, position).await {
+            self.put(Shelf::Dropped, &entry).await?;
+        }
+        self.delete(shelf, position).await
+    }
+
+    pub(crate) async fn page_numbers(&self) -> Result<BTreeSet<u64>, StoreError> {
+        Ok(self.pages.list().await?.iter().filter_map(|name| name.parse().ok()).collect())
+    }
+
+    /// The entries of a page, or none if it is lost, damaged or unreadable: each has a file of its own too.
+    pub(crate) async fn page(&self, number: u64) -> Vec<Entry> {
+        let page = self.pages.get(&number.to_string()).await;
+        let page = page.inspect_err(|error| tracing::warn!(%error, "cannot read a page of the snapshot log"));
+        page.ok().flatten().as_deref().and_then(decode).unwrap_or_default()
+    }
+
+    pub(crate) async fn put_page(&self, number: u64, entries: &[Entry]) -> Result<(), StoreError> {
+        self.pages.put(&number.to_string(), encode(&entries)).await
+    }
+
+    pub(crate) async fn delete_page(&self, number: u64) -> Result<(), StoreError> {
+        self.pages.delete(&number.to_string()).await
+    }
 }

@@ -6,10 +6,14 @@ use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
-use crate::StoreError;
 use crate::bucket::Bucket;
+use crate::{Digest, StoreError};
 
 const ROOT: &str = "scratch";
+const TOKEN: &str = "probe/token";
+
+/// What a coordinator has put in its store, if anything. A worker that reads the same has the same store.
+pub type StoreToken = Option<Digest>;
 
 /// Files that can be computed again, and so are written without waiting for the disk. After a power
 /// cut one may be missing or hold anything: the reader must check it.
@@ -70,6 +74,20 @@ impl Scratch {
             Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// The token that the store has now.
+    pub async fn token(&self) -> Result<StoreToken, StoreError> {
+        match self.0.objects.get(&TOKEN.into()).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            found => Ok(Some(Digest::of("trefoil store token", &found?.bytes().await?))),
+        }
+    }
+
+    /// Gives the store a new token, which no backup of it has.
+    pub async fn renew_token(&self) -> Result<(), StoreError> {
+        self.0.objects.put(&TOKEN.into(), rand::random::<[u8; 16]>().to_vec().into()).await?;
+        Ok(())
     }
 
     /// The names of a job's files.

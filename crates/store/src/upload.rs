@@ -107,7 +107,9 @@ impl From<StoreError> for Failure {
 impl From<LogError> for Failure {
     fn from(error: LogError) -> Self {
         match error {
-            LogError::Store(_) | LogError::Refused(_) => Self::Unavailable(error.to_string()),
+            LogError::Store(_) | LogError::Refused(_) | LogError::Short(_) | LogError::TooLarge(_) => {
+                Self::Unavailable(error.to_string())
+            }
             LogError::Forged(_) | LogError::Unchained(_) | LogError::Forked(_) => {
                 Self::Tampered(error.to_string())
             }
@@ -130,6 +132,16 @@ pub struct Receipt {
     pub time_s: u64,
     /// The snapshots that added it and, perhaps, withdrew it.
     pub fate: Fate,
+}
+
+impl Receipt {
+    /// Whether this says all that `earlier` did. The batch may have been withdrawn since, or, after the log has gone
+    /// back, have been uploaded again with the same rows.
+    pub fn upholds(&self, earlier: &Self) -> bool {
+        self.name == earlier.name
+            && (self.fate.added == earlier.fate.added || self.content == earlier.content)
+            && (earlier.fate.withdrawn.is_none() || self.fate.withdrawn.is_some())
+    }
 }
 
 /// A receipt with one party's signature.

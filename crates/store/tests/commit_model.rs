@@ -6,9 +6,9 @@
 //! - coordinators that crash and come back with their own catalog, an older one or an empty one. A failover is the
 //!   same: the fenced coordinator can neither store, sign nor answer, and only its messages in flight are left;
 //! - catalogs that are restored under a running coordinator. The fence makes that a crash too;
-//! - a second copy of each log, which may outlive the catalog;
+//! - a second copy of each log, which may outlive the catalog, and a note of the newest receipt, which may outlive both;
 //! - perhaps one corrupt party. It keeps every complete entry that it could have seen, and shows any of them to
-//!   anybody. As the proposer it has rivals signed. It signs everything, and gives a receipt for everything.
+//!   anybody. As the proposer it has rivals signed, and holds them back. It signs everything, and gives a receipt for everything.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,6 +20,7 @@ const FOLLOWERS: [usize; 2] = [1, 2];
 const NEVER_FORKS: &str = "honest parties never fork";
 const KEEPS_WHAT_IS_ACKNOWLEDGED: &str = "an acknowledged entry is on an honest disk";
 const CATCHES_UP: &str = "a party that answers has what was acknowledged when it started";
+const KEEPS_ITS_WORD: &str = "a party that answers has what its disks say that it has vouched for";
 
 /// A log, as the numbers of the proposals that became its entries.
 type Chain = Vec<u8>;
@@ -37,9 +38,9 @@ struct Party {
     replica: Replica<u8>,
     /// How many entries a restart would find. Without the fence, that can be fewer than the coordinator believes.
     durable: usize,
-    /// What the second copy had when this run began.
-    copy: Chain,
-    /// What had been acknowledged then.
+    /// The newest log that it has given a receipt for, as far as its disks know.
+    vouched: Chain,
+    /// What had been acknowledged when this run began.
     owed: Chain,
     /// Whether it has lost entries, and has not yet recovered.
     is_depleted: bool,
@@ -50,7 +51,7 @@ struct Party {
 impl Party {
     fn start(party: usize, log: Chain) -> Self {
         let (durable, replica) = (log.len(), Replica::recover(party, log));
-        Self { replica, durable, copy: Chain::new(), owed: Chain::new(), is_depleted: false, round: None }
+        Self { replica, durable, vouched: Chain::new(), owed: Chain::new(), is_depleted: false, round: None }
     }
 
     fn log(&self) -> &[u8] {
@@ -98,8 +99,10 @@ enum Step {
     },
     Restart {
         party: usize,
+        /// So many entries are left in the catalog or in the second copy.
         keep: usize,
-        has_copy: bool,
+        /// Whether the note of the newest receipt is left too.
+        remembers: bool,
     },
     Restore {
         party: usize,
@@ -118,6 +121,8 @@ enum Rule {
     WaitingForRecovery,
     CatchingUp,
     ConfirmedReceipts,
+    /// Without it, a party that has lost both copies of its log owes nothing.
+    Vouching,
 }
 
 struct Commit {
@@ -125,6 +130,8 @@ struct Commit {
     faults: u8,
     corrupt: Option<usize>,
     left_out: Option<Rule>,
+    /// Whether all honest parties may lose their logs at once.
+    is_disaster: bool,
 }
 
 impl Commit {
@@ -164,13 +171,16 @@ impl Commit {
             }
             Step::Ask { party, peer } => self.ask(world, party, peer),
             Step::EndRound { party, shown } => self.end_round(world, party, &shown)?,
-            Step::Restart { party, keep, has_copy } => self.restart(world, party, keep, has_copy),
+            Step::Restart { party, keep, remembers } => self.restart(world, party, keep, remembers),
             Step::Restore { party, keep } => world.parties[party].durable = keep,
         }
-        for (party, receipts) in world.parties.iter().zip(&mut world.receipts) {
+        for (party, receipts) in world.parties.iter_mut().zip(&mut world.receipts) {
             let is_hasty = self.left_out == Some(Rule::ConfirmedReceipts);
             let newest = if is_hasty { party.log().len() } else { party.replica.confirmed() as usize };
             receipts.extend((1..=newest).map(|length| party.log()[..length].to_vec()));
+            if newest > party.vouched.len() {
+                party.vouched = party.log()[..newest].to_vec();
+            }
         }
         Some(())
     }
@@ -194,25 +204,31 @@ impl Commit {
         if self.left_out == Some(Rule::Chain) && party != PROPOSER {
             answers.truncate(1);
         }
-        if question.is_recovering {
-            answers.push(Answer::from_log(party, &own.copy, question));
+        // The note holds the whole entry, which is of use once the entries before it are back.
+        let follows = own.vouched.split_last().is_some_and(|(_, before)| before == own.log());
+        if question.is_recovering && follows && self.left_out != Some(Rule::Vouching) {
+            answers.push(Answer::from_log(party, &own.vouched, question));
         }
         // A fork raises an alarm, and nothing else happens.
         let Ok(entries) = own.replica.entries_to_store(question, &answers) else { return Some(()) };
         entries.into_iter().for_each(|entry| own.store(entry));
         if own.replica.end_round(&answers) {
-            (own.is_depleted, own.copy) = (false, Chain::new());
+            own.is_depleted = false;
         }
         Some(())
     }
 
-    fn restart(&self, world: &mut World, party: usize, keep: usize, has_copy: bool) {
+    fn restart(&self, world: &mut World, party: usize, keep: usize, remembers: bool) {
         let old = &world.parties[party];
         let mut new = Party::start(party, old.log()[..keep].to_vec());
         new.is_depleted = old.is_depleted || keep < old.log().len();
         new.owed = self.acknowledged(world).max().cloned().unwrap_or_default();
-        if has_copy {
-            new.copy = old.log().to_vec();
+        new.vouched = old.vouched.clone();
+        if !remembers {
+            new.vouched.truncate(keep);
+        }
+        if let Some(&newest) = new.vouched.last().filter(|_| self.left_out != Some(Rule::Vouching)) {
+            new.replica.owe(new.vouched.len() as u64, newest);
         }
         if self.left_out == Some(Rule::CatchingUp) {
             new.replica.end_round(&[]);
@@ -248,8 +264,14 @@ impl Commit {
         steps.extend(showable.map(|shown| Step::EndRound { party, shown }));
 
         if world.faults < self.faults {
-            steps.extend((0..=own.durable).map(|keep| Step::Restart { party, keep, has_copy: false }));
-            steps.extend((0..own.durable).map(|keep| Step::Restart { party, keep, has_copy: true }));
+            for keep in 0..=own.durable {
+                steps.push(Step::Restart { party, keep, remembers: true });
+                steps.extend((keep < own.vouched.len()).then_some(Step::Restart {
+                    party,
+                    keep,
+                    remembers: false,
+                }));
+            }
         }
         // An operator restores a catalog only while all three parties report that they are well.
         let is_well = |other: &Party| !other.replica.is_recovering() && other.log() == own.log();
@@ -281,6 +303,10 @@ impl Commit {
         self.honest(world)
             .iter()
             .all(|party| party.replica.is_recovering() || party.log().starts_with(&party.owed))
+    }
+
+    fn keeps_its_word(&self, world: &World) -> bool {
+        self.honest(world).iter().all(|it| it.replica.is_recovering() || it.log().starts_with(&it.vouched))
     }
 
     /// Whether, with no more faults, one more entry gets to all three parties. A corrupt party can prevent that.
@@ -336,11 +362,16 @@ impl Model for Commit {
 
     /// Nothing can save an entry that all honest parties lose at once.
     fn within_boundary(&self, world: &World) -> bool {
-        self.honest(world).iter().any(|party| !party.is_depleted)
+        self.is_disaster || self.honest(world).iter().any(|party| !party.is_depleted)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
+        let keeps_its_word = Property::always(KEEPS_ITS_WORD, Self::keeps_its_word);
+        if self.is_disaster {
+            return vec![keeps_its_word];
+        }
         vec![
+            keeps_its_word,
             Property::always(NEVER_FORKS, Self::never_forks),
             Property::always(KEEPS_WHAT_IS_ACKNOWLEDGED, Self::keeps_what_is_acknowledged),
             Property::always(CATCHES_UP, Self::catches_up),
@@ -358,7 +389,10 @@ fn check(model: Commit, until: HasDiscoveries) -> impl Checker<Commit> {
 }
 
 fn assert_safe(proposals: u8, faults: u8, corrupt: Option<usize>) {
-    let checker = check(Commit { proposals, faults, corrupt, left_out: None }, HasDiscoveries::AnyFailures);
+    let checker = check(
+        Commit { proposals, faults, corrupt, left_out: None, is_disaster: false },
+        HasDiscoveries::AnyFailures,
+    );
     println!("corrupt party {corrupt:?}: {} states", checker.unique_state_count());
     checker.assert_properties();
 }
@@ -373,6 +407,17 @@ fn the_commit_is_safe_whichever_party_is_corrupt() {
     (0..3).for_each(|party| assert_safe(3, 3, Some(party)));
 }
 
+/// Both honest parties lose both copies of their logs, and the proposer shows a rival that it has held back, or nothing.
+#[test]
+fn parties_that_all_lose_their_logs_keep_their_word_only_if_they_note_it() {
+    let model =
+        |left_out| Commit { proposals: 2, faults: 2, corrupt: Some(PROPOSER), left_out, is_disaster: true };
+    check(model(None), HasDiscoveries::AnyFailures).assert_properties();
+    assert!(
+        check(model(Some(Rule::Vouching)), HasDiscoveries::AnyFailures).discovery(KEEPS_ITS_WORD).is_some()
+    );
+}
+
 #[test]
 fn each_rule_is_needed() {
     for (rule, corrupt, faults, broken) in [
@@ -384,7 +429,7 @@ fn each_rule_is_needed() {
         (Rule::ConfirmedReceipts, Some(PROPOSER), 3, KEEPS_WHAT_IS_ACKNOWLEDGED),
         (Rule::CatchingUp, None, 1, CATCHES_UP),
     ] {
-        let model = Commit { proposals: 2, faults, corrupt, left_out: Some(rule) };
+        let model = Commit { proposals: 2, faults, corrupt, left_out: Some(rule), is_disaster: false };
         let checker = check(model, HasDiscoveries::AnyOf([broken].into()));
         assert!(checker.discovery(broken).is_some(), "without {rule:?}, it still holds that {broken}");
     }

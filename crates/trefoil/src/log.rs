@@ -1,5 +1,6 @@
-//! `trefoil log`: an operator compares the parties' snapshot logs, and resolves a fork.
+//! `trefoil log`: an operator compares the parties' snapshot logs, and resolves a fork or a loss.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use trefoil_client::upload::Acknowledgment;
@@ -7,6 +8,7 @@ use trefoil_coordinator::ledger::resolve;
 use trefoil_node::{Config, Duty};
 use trefoil_store::Position;
 use trefoil_store::fork::{self, Verdict};
+use trefoil_store::upload::Receipt;
 
 use crate::failure::{Blame, Exit, Failure};
 use crate::files;
@@ -22,6 +24,9 @@ pub enum Command {
         /// Also give way to both other parties, if no hospital has a receipt for either side
         #[arg(long)]
         no_receipt_exists: bool,
+        /// Go on without the snapshots that this party has held and no party's log has. Their batches are lost
+        #[arg(long)]
+        accept_loss: bool,
     },
 }
 
@@ -41,9 +46,11 @@ pub async fn run(command: Command) -> Result<(), Failure> {
     let Duty::Coordinator(own) = &config.duty else {
         return Err(Failure::bad_input("these are a worker's settings, and a coordinator's are needed"));
     };
-    let acknowledged = arguments.receipts.iter().map(|path| acknowledged_in(path, &config));
-    let acknowledged = acknowledged.collect::<Result<Vec<_>, _>>()?;
-    let logs = resolve::read_logs(&config, own).await?;
+    let receipts = arguments.receipts.iter().map(|path| receipt_in(path, &config));
+    let receipts = receipts.collect::<Result<Vec<_>, _>>()?;
+    let acknowledged: Vec<_> = receipts.iter().map(|receipt| receipt.fate.latest()).collect();
+    let (logs, strays) =
+        (resolve::read_logs(&config, own).await?, resolve::read_own(&config, own).await?.strays);
     for (party, log) in logs.iter().enumerate() {
         let (head, receipts) = (log.last().copied().unwrap_or_default(), acknowledged.len());
         let held = acknowledged.iter().filter(|position| log.contains(position)).count();
@@ -52,41 +59,136 @@ pub async fn run(command: Command) -> Result<(), Failure> {
             head.number, head.digest
         );
     }
-    let problem = match (fork::judge(config.endpoint()?.party(), &logs, &acknowledged), &command) {
-        (Verdict::GiveWay { number }, Command::Resolve { .. })
-        | (Verdict::Outvoted { number }, Command::Resolve { no_receipt_exists: true, .. }) => {
+    let party = config.endpoint()?.party();
+    let found = Found { party, logs, strays, receipts, acknowledged };
+    let Some((problem, remedy)) = found.diagnose(command.may_guess(), command.may_lose()) else {
+        println!("This party's log conflicts with no other.");
+        return Ok(());
+    };
+    match remedy.filter(|_| matches!(command, Command::Resolve { .. })) {
+        Some(Remedy::GiveWay(number)) => {
             resolve::give_way(&config, own, number).await?;
             println!(
                 "This party has dropped its snapshots from number {number} on. Start its coordinator again."
             );
-            return Ok(());
         }
-        (Verdict::GiveWay { number }, Command::Compare(_)) => {
-            format!("this party's snapshot {number} was never acknowledged; run `trefoil log resolve`")
+        Some(Remedy::DropStrays(strays)) => {
+            resolve::drop_strays(&config, own, &strays).await?;
+            println!(
+                "This party has dropped {} snapshots that its log lacks. Start its coordinator again.",
+                strays.len()
+            );
         }
-        (Verdict::Outvoted { number }, _) => format!(
-            "both other parties show another snapshot {number}, and no receipt that was given speaks for either; \
-             ask every hospital, and if none has one, resolve with --no-receipt-exists"
-        ),
-        (Verdict::Keep { number, rival }, _) => {
-            format!("this party's snapshot {number} was acknowledged; party {rival} must resolve the fork")
-        }
-        (Verdict::Undecided { number, rival }, _) => format!(
-            "party {rival} has another snapshot {number}; ask the hospitals for receipts of snapshot {number} or later"
-        ),
-        (Verdict::NoFork, _) => match acknowledged.iter().find(|it| logs.iter().all(|log| !log.contains(it)))
-        {
-            Some(lost) => format!("snapshot {} was acknowledged, and no party has it", lost.number),
-            None => {
-                println!("This party's log conflicts with no other.");
-                return Ok(());
-            }
-        },
-    };
-    Err(Failure::new(Exit::Tampered, problem))
+        None => return Err(Failure::new(Exit::Tampered, problem)),
+    }
+    Ok(())
 }
 
-fn acknowledged_in(path: &Path, config: &Config) -> Result<Position, Failure> {
+impl Command {
+    fn may_guess(&self) -> bool {
+        matches!(self, Self::Resolve { no_receipt_exists: true, .. })
+    }
+
+    fn may_lose(&self) -> bool {
+        matches!(self, Self::Resolve { accept_loss: true, .. })
+    }
+}
+
+/// All that a decision goes by.
+struct Found {
+    party: usize,
+    logs: [Vec<Position>; 3],
+    /// The snapshots of which this party's disks have a trace, and that its log lacks.
+    strays: Vec<Position>,
+    receipts: Vec<Receipt>,
+    /// Where each of those stands in the log.
+    acknowledged: Vec<Position>,
+}
+
+/// What `trefoil log resolve` does.
+enum Remedy {
+    /// Drops the log's entries from this number on.
+    GiveWay(u64),
+    DropStrays(Vec<Position>),
+}
+
+impl Found {
+    /// What is wrong, and what this party may do about it. A fork on its own disks comes first.
+    fn diagnose(&self, may_guess: bool, may_lose: bool) -> Option<(String, Option<Remedy>)> {
+        let verdict =
+            match fork::judge_strays(self.party, &self.logs[self.party], &self.strays, &self.acknowledged) {
+                Verdict::NoFork => fork::judge(self.party, &self.logs, &self.acknowledged),
+                verdict => verdict,
+            };
+        let drop_strays = || Remedy::DropStrays(self.strays.clone());
+        Some(match verdict {
+            Verdict::NoFork => return self.loss(may_lose),
+            Verdict::GiveWay { number } => (
+                format!("this party's snapshot {number} was never acknowledged; run `trefoil log resolve`"),
+                Some(Remedy::GiveWay(number)),
+            ),
+            Verdict::Outvoted { number } => (
+                format!(
+                    "both other parties show another snapshot {number}, and no receipt that was given speaks for \
+                     either; ask every hospital, and if none has one, resolve with --no-receipt-exists"
+                ),
+                may_guess.then_some(Remedy::GiveWay(number)),
+            ),
+            Verdict::BothAcknowledged { number } => (
+                format!(
+                    "two different snapshots {number} were acknowledged. Agree with the other operators on one side, \
+                     resolve with the receipts of that side alone, and have the other side's batches uploaded again"
+                ),
+                None,
+            ),
+            Verdict::Keep { number, rival } if rival == self.party => (
+                format!(
+                    "this party's disks hold a rival of its acknowledged snapshot {number}; run `trefoil log resolve`"
+                ),
+                Some(drop_strays()),
+            ),
+            Verdict::Undecided { number, rival } if rival == self.party => (
+                format!(
+                    "this party's disks hold two snapshots {number}; ask every hospital for receipts of snapshot \
+                     {number} or later, and if none has one, resolve with --no-receipt-exists"
+                ),
+                may_guess.then(drop_strays),
+            ),
+            Verdict::Keep { number, rival } => (
+                format!(
+                    "this party's snapshot {number} was acknowledged; party {rival} must resolve the fork"
+                ),
+                None,
+            ),
+            Verdict::Undecided { number, rival } => (
+                format!(
+                    "party {rival} has another snapshot {number}; ask the hospitals for receipts of snapshot {number} or later"
+                ),
+                None,
+            ),
+        })
+    }
+
+    /// What was held or acknowledged, and is in no party's log.
+    fn loss(&self, may_lose: bool) -> Option<(String, Option<Remedy>)> {
+        let logged: BTreeSet<_> = self.logs.iter().flatten().collect();
+        let lost: Vec<_> = self.strays.iter().copied().filter(|it| !logged.contains(it)).collect();
+        if let Some(last) = lost.last() {
+            let problem = format!(
+                "this party has held snapshot {}, and no party's log has it. Restore a newer store at any party, or \
+                 the newest settings; failing that, resolve with --accept-loss, and have the batches uploaded again",
+                last.number
+            );
+            return Some((problem, may_lose.then_some(Remedy::DropStrays(lost))));
+        }
+        let is_logged = |receipt: &Receipt| logged.contains(&receipt.fate.latest());
+        let is_upheld = |old: &&Receipt| self.receipts.iter().any(|now| is_logged(now) && now.upholds(old));
+        let lost = self.receipts.iter().find(|old| !is_logged(old) && !is_upheld(old))?;
+        Some((format!("snapshot {} was acknowledged, and no party has it", lost.fate.latest().number), None))
+    }
+}
+
+fn receipt_in(path: &Path, config: &Config) -> Result<Receipt, Failure> {
     let acknowledgment: Acknowledgment =
         serde_json::from_str(&files::read_text(path)?).or_bad_input(path.display())?;
     if !acknowledgment.is_signed_in(&config.network) {
@@ -95,5 +197,5 @@ fn acknowledged_in(path: &Path, config: &Config) -> Result<Position, Failure> {
             path.display()
         )));
     }
-    Ok(acknowledgment.receipt.fate.latest())
+    Ok(acknowledgment.receipt)
 }

@@ -101,13 +101,16 @@ async fn restored_catalogs_lose_nothing(network: Network) {
     Ended::of(network.client("withdraw", "hospital-1").args(["--batch", "b"])).succeeds();
     assert_rows(&network, 9);
 
-    // With every copy of the log gone, only the hospital's receipts can tell.
+    // With every copy of the log gone, and all that says how far it went, only the hospital's receipts can tell.
     Ended::of(&mut network.client("batches", "hospital-1")).succeeds();
     if network.path().join("party-0/store/log").exists() {
         network.kill(|node| node["role"] == "coordinator");
         for (party, backup) in backups.iter().enumerate() {
             restore(&network, party, backup).await;
-            std::fs::remove_dir_all(network.path().join(format!("party-{party}/store/log"))).unwrap();
+            for folder in ["log", "log-vouched"] {
+                std::fs::remove_dir_all(network.path().join(format!("party-{party}/store/{folder}")))
+                    .unwrap();
+            }
         }
         Ended::of(&mut network.dev("up")).succeeds();
         Ended::of(&mut network.client("batches", "hospital-1")).fails(4, &["no longer has snapshot"]);

@@ -128,6 +128,13 @@ fn a_stolen_stewards_key_approves_nothing_once_revoked() {
 fn a_stolen_workers_key_opens_nothing_once_revoked() {
     let (mut site, [_, key], _) = running_site();
     let workers = |site: &Site| statuses(site)[1]["workers"].as_array().map(Vec::len);
+    // Without the token that is in the party's store, the key alone would not get it in.
+    std::fs::create_dir_all(site.folder.path().join("loot/probe")).unwrap();
+    std::fs::copy(
+        site.folder.path().join("store-1/probe/token"),
+        site.folder.path().join("loot/probe/token"),
+    )
+    .unwrap();
     run_as_thief(&mut site, "worker-1");
     eventually(|| workers(&site) == Some(2));
     revoke_node(&site, &key);

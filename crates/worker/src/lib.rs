@@ -29,7 +29,7 @@ use trefoil_protocol::links::Neighbour;
 use trefoil_protocol::parcel::Parcel;
 use trefoil_protocol::schedule::{AttemptName, Capacity, Priority};
 use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
-use trefoil_store::Scratch;
+use trefoil_store::{Scratch, StoreToken};
 use trefoil_wire::mesh::Mesh;
 use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
 use trefoil_wire::{Endpoint, Sender, Service, WireError};
@@ -47,6 +47,8 @@ pub const HEARTBEAT: Duration = Duration::from_millis(20);
 const ORPHANED: Duration = Duration::from_secs(120);
 /// After this long without a word from a coordinator, a worker does not count as ready.
 const COORDINATOR_SILENCE: Duration = Duration::from_secs(3);
+/// How often a worker looks whether it still has the same store, and how long a hello waits for that.
+const STORE_CHECK: Duration = Duration::from_secs(1);
 /// This many twelfths of a worker's memory are for the cache of stored planes.
 const CACHE_TWELFTHS: u64 = 5;
 
@@ -75,6 +77,8 @@ struct Holdings {
     /// Under the same lock as the attempts, so that no news falls between a hello and what follows it.
     coordinator: Option<Sender>,
     last_heard: Option<Instant>,
+    /// What the store had when it last answered.
+    store: StoreToken,
     /// The party's other workers.
     siblings: Vec<Neighbour>,
     jobs: HashMap<JobId, Arc<OpenJob>>,
@@ -142,7 +146,11 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
         // No gate is sent before it is known which keys are revoked.
         let (endpoint, party) = (&worker.endpoint, worker.endpoint.party());
         endpoint.learn_revocations(party).await;
-        tokio::join!(worker.take_commands(), endpoint.keep_learning_revocations([party]))
+        tokio::join!(
+            worker.take_commands(),
+            worker.keep_checking_store(),
+            endpoint.keep_learning_revocations([party])
+        )
     };
     let fetches = fetch::serve(&worker, fetches);
     let work = async {
@@ -200,12 +208,29 @@ impl Worker {
         loop {
             match reconnecting.next_patiently().await {
                 ConnectionEvent::Connected(coordinator) => {
+                    _ = tokio::time::timeout(STORE_CHECK, self.check_store()).await;
                     self.introduce(coordinator.clone());
                     heartbeat.shutdown().await;
                     heartbeat.spawn(beat(coordinator));
                 }
                 ConnectionEvent::Message(command) => self.apply(command),
             }
+        }
+    }
+
+    async fn keep_checking_store(&self) {
+        loop {
+            tokio::time::sleep(STORE_CHECK).await;
+            self.check_store().await;
+        }
+    }
+
+    /// A worker whose store has been unmounted or replaced must be let in again.
+    async fn check_store(&self) {
+        let Ok(token) = self.scratch.token().await else { return };
+        let mut holdings = self.holdings.lock();
+        if std::mem::replace(&mut holdings.store, token) != token {
+            holdings.coordinator.take().inspect(Sender::close);
         }
     }
 
@@ -256,6 +281,7 @@ impl Worker {
             fetch_address: self.fetch_address,
             capacity: self.capacity,
             draining: self.monitor.is_draining(),
+            store: holdings.store,
             jobs: holdings.jobs.keys().copied().collect(),
             attempts: attempts.collect(),
         }));

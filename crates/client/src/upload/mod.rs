@@ -217,13 +217,6 @@ pub async fn list_batches_against(
 /// For each batch, what each party that lists it says.
 type Listed = BTreeMap<BatchName, BTreeMap<usize, SignedReceipt>>;
 
-/// Whether `now` says all that `earlier` did. The batch may have been withdrawn since.
-fn upholds(now: &Receipt, earlier: &Receipt) -> bool {
-    now.name == earlier.name
-        && now.fate.added == earlier.fate.added
-        && earlier.fate.withdrawn.is_none_or(|position| now.fate.withdrawn == Some(position))
-}
-
 struct Hospital {
     number: u32,
     parties: [Conversation; PARTIES],
@@ -251,7 +244,7 @@ impl Hospital {
         let lists = try_join_all(self.parties.iter().map(Conversation::list)).await?;
         for Acknowledgment { receipt, .. } in earlier {
             if let Some(party) =
-                lists.iter().position(|list| !list.iter().any(|now| upholds(&now.receipt, receipt)))
+                lists.iter().position(|list| !list.iter().any(|now| now.receipt.upholds(receipt)))
             {
                 let (name, number) = (&receipt.name, receipt.fate.latest().number);
                 return Err(Failure::Tampered(format!(

@@ -36,6 +36,7 @@ use trefoil_worker::checkpoint;
 
 pub(crate) use self::job::View;
 use self::job_table::JobTable;
+use crate::ownership::WorkerCheck;
 
 /// Scratch files are deleted once their job has not been open for one to two such periods.
 const SWEEP_PERIOD: Duration = MAX_OUTAGE;
@@ -123,6 +124,7 @@ impl Prepared {
 pub struct Jobs {
     job_table: Arc<Mutex<JobTable>>,
     scratch: Scratch,
+    worker_check: Arc<WorkerCheck>,
     /// Whether the workers have had time to bring what they did for the last coordinator.
     workers_are_back: watch::Sender<bool>,
     /// The jobs that had files in the store when it was last swept. `None` before the first time.
@@ -136,6 +138,7 @@ impl Jobs {
         Ok(Self {
             job_table,
             scratch,
+            worker_check: Arc::default(),
             workers_are_back: watch::Sender::new(false),
             left_behind: Arc::default(),
         })
@@ -180,7 +183,9 @@ impl Jobs {
     }
 
     pub(crate) fn status(&self) -> Status {
-        self.job_table.lock().status()
+        let mut status = self.job_table.lock().status();
+        status.obstacles.extend(self.worker_check.obstacles());
+        status
     }
 
     /// It is in the same store as the shares.
@@ -211,6 +216,9 @@ impl Jobs {
     /// Listens to one of the party's workers until it hangs up.
     pub(crate) async fn serve_worker(&self, mut channel: Channel) {
         let Ok(WorkerEvent::Hello(hello)) = channel.receiver.recv().await else { return };
+        if !self.worker_check.admits(&hello, &self.scratch).await {
+            return;
+        }
         let (worker, session) = (hello.id, self.job_table.lock().welcome(hello, channel.sender));
         while let Ok(event) = channel.receiver.recv().await {
             self.job_table.lock().on_event(worker, session, event);

@@ -75,6 +75,8 @@ pub struct Parts {
     pub signing_key: PrivateKey,
     /// Runs the checks and the merges.
     pub jobs: Jobs,
+    /// The length of the log's pages, if it is not the usual.
+    pub log_page_entries: Option<std::num::NonZeroU16>,
 }
 
 /// One party's data, for one run of its coordinator.
@@ -106,6 +108,7 @@ pub struct Ledger {
     /// How many objects, or parts of large ones, it has lent to each party.
     lent: parking_lot::Mutex<[u64; PARTIES]>,
     damage_found: Notify,
+    log_scrub_due: Notify,
 }
 
 impl Ledger {
@@ -114,10 +117,11 @@ impl Ledger {
         let party = parts.endpoint.party();
         let (term, key, keys) =
             (parts.term.clone(), parts.signing_key.clone(), parts.endpoint.network().signing_keys());
+        let log = Log::open(LogParts { term, copy: LogCopy::open(store)?, party, key, keys }).await?;
         Ok(Arc::new(Self {
             party,
             parties: Parties::new(&parts.endpoint),
-            log: Log::open(LogParts { term, copy: LogCopy::open(store)?, party, key, keys }).await?,
+            log: log.with_page_entries(parts.log_page_entries),
             pins: Pins::default(),
             retained: Retained::open(&parts.term).await?,
             intake: Intake::open(parts.term.clone()).await?,
@@ -134,6 +138,7 @@ impl Ledger {
             lending: Semaphore::new(repair::OBJECTS_AT_ONCE),
             lent: Default::default(),
             damage_found: Notify::new(),
+            log_scrub_due: Notify::new(),
             parts,
         }))
     }
@@ -144,6 +149,7 @@ impl Ledger {
         tokio::select! {
             never = self.keep_level_and_collect() => never,
             never = self.keep_log_copied() => never,
+            never = self.keep_log_scrubbed() => never,
             never = self.restore_and_scrub() => never,
             never = self.watch_writes() => never,
             never = self.keep_schemas() => never,
@@ -170,9 +176,14 @@ impl Ledger {
         }
     }
 
-    /// Whether this party has compared its log with both others' since it started.
+    /// Whether this party has compared its log with both others' since it started, and lacks nothing that it has held.
     pub fn is_caught_up(&self) -> bool {
-        *self.caught_up.borrow()
+        *self.caught_up.borrow() && self.log.shortfall().is_none()
+    }
+
+    /// Why this party signs, answers and deletes nothing, if it is below what it has vouched for.
+    pub(crate) fn shortfall(&self) -> Option<String> {
+        self.log.shortfall().map(|why| format!("nothing is signed, answered or deleted, since {why}"))
     }
 
     pub(crate) fn endpoint(&self) -> &Endpoint {
@@ -209,7 +220,9 @@ impl Ledger {
         if let Some(why) = self.conflict() {
             return Err(Failure::Tampered(why));
         }
-        await_flag(&self.caught_up, "it has not yet heard from both other parties since it started").await
+        let why = "it has not yet been level with both other parties since it started";
+        let caught_up = await_flag(&self.caught_up, why).await;
+        self.shortfall().map_or(caught_up, |why| Err(Failure::Unavailable(why)))
     }
 
     async fn await_restored(&self) -> Result<(), Failure> {

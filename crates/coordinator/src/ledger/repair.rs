@@ -178,6 +178,7 @@ impl Ledger {
     }
 
     async fn scrub(self: &Arc<Self>) -> Result<(), Failure> {
+        self.log_scrub_due.notify_one();
         for dataset in self.needed_datasets() {
             for (_, id) in dataset.objects_of_party(self.party) {
                 // Pinned object by object, so that a long scrub keeps no replaced timeline alive.

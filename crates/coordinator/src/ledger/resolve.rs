@@ -1,18 +1,22 @@
-//! An operator's remedy for a forked log. It runs beside the party's coordinator, with the same settings.
+//! An operator's remedy for a log that has forked, or has lost snapshots for good.
+//! It runs beside the party's coordinator, with the same settings.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use tokio::time::timeout;
 use trefoil_node::{Config, CoordinatorConfig};
 use trefoil_store::catalog::{self, Term};
 use trefoil_store::commit::Question;
 use trefoil_store::upload::Failure;
-use trefoil_store::{LogCopy, Position, StoredLog};
+use trefoil_store::{LogCopy, Owner, Position, StoredLog};
 use trefoil_wire::{Endpoint, PARTIES, Party, Service, rpc};
 
 use super::parties::{Request, decoded};
 use super::sync::Standing;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const SEIZE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The three parties' logs, with every signature checked. This party's is read from its catalog and its store.
 pub async fn read_logs(
@@ -20,16 +24,31 @@ pub async fn read_logs(
     own: &CoordinatorConfig,
 ) -> Result<[Vec<Position>; PARTIES], Failure> {
     let endpoint = config.endpoint()?;
-    let (catalog, copy) = (catalog::open(&own.catalog).await?, LogCopy::open(&config.store)?);
     let mut logs: [_; PARTIES] = Default::default();
     for (party, log) in logs.iter_mut().enumerate() {
         *log = if party == endpoint.party() {
-            StoredLog { catalog: &*catalog, copy: &copy }.positions(&config.network.signing_keys()).await?
+            read_own(config, own).await?.log
         } else {
             fetch(&endpoint, party).await.map_err(|failure| failure.at(party))?
         };
     }
     Ok(logs)
+}
+
+/// What a party's own disks show.
+pub struct OwnLog {
+    /// Its log.
+    pub log: Vec<Position>,
+    /// The snapshots of which they have a trace, and that its log lacks.
+    pub strays: Vec<Position>,
+}
+
+/// Reads this party's catalog and store.
+pub async fn read_own(config: &Config, own: &CoordinatorConfig) -> Result<OwnLog, Failure> {
+    let (catalog, copy) = (catalog::open(&own.catalog).await?, LogCopy::open(&config.store)?);
+    let stored = StoredLog { catalog: &*catalog, copy: &copy };
+    let [log, strays] = stored.positions(&config.network.signing_keys()).await?;
+    Ok(OwnLog { log, strays })
 }
 
 async fn fetch(endpoint: &Endpoint, party: Party) -> Result<Vec<Position>, Failure> {
@@ -50,11 +69,39 @@ async fn fetch(endpoint: &Endpoint, party: Party) -> Result<Vec<Position>, Failu
 
 /// Drops this party's entries from `number` on. That takes the term from its coordinator, which must be restarted.
 pub async fn give_way(config: &Config, own: &CoordinatorConfig, number: u64) -> Result<(), Failure> {
-    let term = Term::win(catalog::open(&own.catalog).await?, &own.name, crate::ELECTION_TIMEOUT).await;
-    let copy = LogCopy::open(&config.store)?;
-    let truncate = StoredLog { catalog: term.catalog(), copy: &copy }.truncate(&term, number - 1);
+    drop_entries(config, own, |found| found.log.into_iter().filter(|it| it.number >= number).collect()).await
+}
+
+/// The same for these strays.
+pub async fn drop_strays(
+    config: &Config,
+    own: &CoordinatorConfig,
+    strays: &[Position],
+) -> Result<(), Failure> {
+    drop_entries(config, own, |found| found.strays.into_iter().filter(|it| strays.contains(it)).collect())
+        .await
+}
+
+async fn drop_entries(
+    config: &Config,
+    own: &CoordinatorConfig,
+    choose: impl FnOnce(OwnLog) -> BTreeSet<Position>,
+) -> Result<(), Failure> {
+    let (catalog, copy) = (catalog::open(&own.catalog).await?, LogCopy::open(&config.store)?);
+    let owner = Owner::new(config.endpoint()?.party(), config.network.signing_keys(), &config.store)?;
+    owner.claim_store().await?;
+    owner.claim_catalog(&*catalog).await?;
+    let term = timeout(SEIZE_TIMEOUT, Term::seize(catalog, crate::ELECTION_TIMEOUT)).await;
+    let term =
+        term.map_err(|_| Failure::Unavailable("the catalog takes no writes; nothing was dropped".into()))?;
+    let dropping = async {
+        let dropped = choose(read_own(config, own).await?);
+        Ok::<_, Failure>(
+            StoredLog { catalog: term.catalog(), copy: &copy }.drop_entries(&term, &dropped).await?,
+        )
+    };
     tokio::select! {
-        truncated = truncate => truncated?,
+        dropped = dropping => dropped?,
         lost = term.hold() => return Err(lost.into()),
     }
     Ok(term.resign().await?)

@@ -19,6 +19,8 @@ use super::{Ledger, POLL, RETRY_PAUSE};
 
 /// How long a party waits for an entry to come down the chain. The party before it looks at least once a second.
 const CHAIN_TIMEOUT: Duration = Duration::from_secs(3);
+/// How often to look whether the store has lost its copy of the log, or to try again to write it.
+const COPY_PERIOD: Duration = Duration::from_secs(5);
 
 /// Where a party's log stands.
 #[derive(Serialize, Deserialize)]
@@ -37,14 +39,17 @@ impl Ledger {
         Ok(Standing { oldest_in_use, held, excerpt: self.log.excerpt(question).await? })
     }
 
-    /// Asks both peers once. Returns what they agree on, if this party now has all that they had.
+    /// Asks both peers once. Returns what they agree on, if this party now has all that they had and all that it owes.
     async fn run_round(self: &Arc<Self>) -> Result<Option<Agreement>, Failure> {
         let (agreement, [first, second]) = (&OnceLock::new(), self.peers());
         let ask_both = |question| async move {
             let ((a, a_uses), (b, b_uses)) =
                 try_join(self.ask_log(first, question), self.ask_log(second, question)).await?;
             let stored = a.length.min(b.length);
-            _ = agreement.set(Agreement { stored, oldest_in_use: a_uses.min(b_uses).min(stored) });
+            // What a recovering party shows may be only the beginning of what it has held.
+            if !a.is_recovering && !b.is_recovering {
+                _ = agreement.set(Agreement { stored, oldest_in_use: a_uses.min(b_uses).min(stored) });
+            }
             Ok([(first, a), (second, b)])
         };
         let is_level = self.log.run_round(ask_both).await;
@@ -85,10 +90,10 @@ impl Ledger {
                 // Random, since two recovering parties that ask in step void each other's rounds.
                 sleep(RETRY_PAUSE * u32::from(random_bytes::<1>()[0]) / 256).await;
             } else {
-                return Err(Failure::Unavailable(format!(
-                    "snapshot {} has not reached it",
-                    before.number + 1
-                )));
+                let next = before.number + 1;
+                let waiting =
+                    || format!("another party is recovering, or snapshot {next} has not reached it");
+                return Err(Failure::Unavailable(self.shortfall().unwrap_or_else(waiting)));
             }
         }
     }
@@ -132,7 +137,12 @@ impl Ledger {
             self.checks.stop_neglected();
             self.verdicts.stop_neglected();
             self.merges.stop_neglected();
-            let pass = async { collector.collect(self, self.level_with_peers().await?).await };
+            let pass = async {
+                let agreed = self.level_with_peers().await?;
+                // A backup may have been copied into the store.
+                self.log.check_vouched().await?;
+                collector.collect(self, agreed).await
+            };
             if let Err(failure) = pass.await {
                 tracing::debug!(%failure, "cannot compare logs with the other parties");
                 collector.distrust_clock();
@@ -148,12 +158,28 @@ impl Ledger {
     pub(super) async fn keep_log_copied(&self) -> Infallible {
         let mut grown = self.log.subscribe();
         loop {
-            let copy = async { self.log.update_copy().await.and(self.log.archive().await) };
+            let copy = async {
+                self.log.update_copy().await?;
+                self.log.archive().await
+            };
             match copy.await {
-                Ok(()) => grown.changed().await.expect("the log outlives this call"),
+                Ok(()) => _ = timeout(COPY_PERIOD, grown.changed()).await,
                 Err(error) => {
                     tracing::warn!(%error, "cannot copy the snapshot log to the store");
-                    sleep(10 * POLL).await;
+                    sleep(COPY_PERIOD).await;
+                }
+            }
+        }
+    }
+
+    /// Reads all copies of the log after a start, and whenever the shares are scrubbed, as they are after any damage.
+    pub(super) async fn keep_log_scrubbed(&self) -> Infallible {
+        loop {
+            match self.log.scrub().await {
+                Ok(()) => self.log_scrub_due.notified().await,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot repair the copies of the snapshot log");
+                    sleep(COPY_PERIOD).await;
                 }
             }
         }

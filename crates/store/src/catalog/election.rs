@@ -21,6 +21,10 @@ const TERM: &str = "election/term";
 const PULSE: &str = "election/pulse";
 /// How many pulses in a row must be missed before a standby takes over.
 const PULSES_MISSED: u32 = 6;
+/// A standby also takes over from a holder that has been restarted so many times, each within so many timeouts of the
+/// one before. It may fail at each start, and yet never be silent for long.
+const MAX_RESTARTS: u32 = 3;
+const TIMEOUTS_BETWEEN_RESTARTS: u32 = 10;
 /// A pulse begins with so many random bytes, and the rest is its holder's note.
 const NONCE_BYTES: usize = 8;
 
@@ -50,6 +54,12 @@ impl Term {
     /// restarted, and does not wait. Failures of the catalog are waited out.
     pub async fn win(catalog: Arc<dyn Catalog>, candidate: &str, timeout: Duration) -> Self {
         Self::contest(catalog, candidate, timeout, |_| false).await
+    }
+
+    /// Takes the term from whoever holds it, for an operator's command. No coordinator has its name, so none takes the
+    /// term back while it is held.
+    pub async fn seize(catalog: Arc<dyn Catalog>, timeout: Duration) -> Self {
+        Self::contest(catalog, "an operator's command", timeout, |_| true).await
     }
 
     /// As [`Term::win`], but it also takes over from a holder that is alive, if `challenge` says so of its note.
@@ -144,6 +154,28 @@ impl Term {
     }
 }
 
+/// What a standby has seen of the holder's restarts.
+#[derive(Default)]
+struct Restarts {
+    /// The claim in force, and since when.
+    last: Option<(Claim, Instant)>,
+    in_a_row: u32,
+}
+
+impl Restarts {
+    /// Whether the holder of `claim` keeps failing.
+    fn note(&mut self, claim: Claim, timeout: Duration) -> bool {
+        if self.last.as_ref().is_none_or(|(last, _)| last.nonce != claim.nonce) {
+            let is_restart = self.last.as_ref().is_some_and(|(last, since)| {
+                last.candidate == claim.candidate && since.elapsed() < timeout * TIMEOUTS_BETWEEN_RESTARTS
+            });
+            self.in_a_row = if is_restart { self.in_a_row + 1 } else { 0 };
+            self.last = Some((claim, Instant::now()));
+        }
+        self.in_a_row >= MAX_RESTARTS
+    }
+}
+
 /// Waits until the term can be taken, and takes it.
 async fn campaign(
     catalog: &dyn Catalog,
@@ -152,7 +184,7 @@ async fn campaign(
     timeout: Duration,
     challenge: &mut impl FnMut(&[u8]) -> bool,
 ) -> Result<Revision, StoreError> {
-    let mut last = ((None, None), Instant::now());
+    let (mut last, mut restarts) = (((None, None), Instant::now()), Restarts::default());
     loop {
         let seen = (catalog.get(TERM).await?, catalog.get(PULSE).await?);
         if seen != last.0 {
@@ -160,8 +192,9 @@ async fn campaign(
         }
         let ((term, pulse), since) = &last;
         let holder = term.as_deref().and_then(decode::<Claim>);
-        let is_vacant =
-            holder.is_none_or(|holder| holder.candidate == candidate) || since.elapsed() >= timeout;
+        let is_vacant = holder
+            .is_none_or(|holder| holder.candidate == candidate || restarts.note(holder, timeout))
+            || since.elapsed() >= timeout;
         let note = pulse.as_ref().and_then(|pulse| pulse.get(NONCE_BYTES..));
         if is_vacant || note.is_some_and(&mut *challenge) {
             let old = catalog.get(fence::KEY).await?;

@@ -7,6 +7,7 @@ mod election;
 mod etcd;
 mod fence;
 mod format;
+mod paused;
 mod sqlite;
 
 use std::sync::Arc;
@@ -41,7 +42,7 @@ pub trait Catalog: Send + Sync {
 /// Opens the catalog at `location`: a folder for the embedded one, or the URLs of etcd's members
 /// with commas between them.
 pub async fn open(location: &str) -> Result<Arc<dyn Catalog>, StoreError> {
-    Ok(match location.split(',').map(crate::http_url).collect() {
+    Ok(match crate::location::catalog_urls(location)? {
         Some(members) => Arc::new(etcd::Etcd::open(members)?),
         None => Arc::new(sqlite::Sqlite::open(location.into()).await?),
     })

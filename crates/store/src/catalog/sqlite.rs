@@ -1,17 +1,19 @@
 //! The embedded catalog: one SQLite file, which a coordinator and its standby may both open.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use rusqlite::{Connection, ErrorCode, OptionalExtension, TransactionBehavior};
 
-use super::{Catalog, Cell};
+use super::{Catalog, Cell, paused};
 use crate::StoreError;
 
 const FILE: &str = "catalog.db";
 const PAGE_BYTES: u32 = 4096;
 const RESERVE_BYTES: u32 = 2 << 20;
+const OPENING_TRIES: usize = 5;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Two connections, so that no read waits while a write waits for the disk.
@@ -20,28 +22,65 @@ pub(super) struct Sqlite {
     writer: Handle,
 }
 
-struct Handle(Arc<Mutex<Connection>>);
+#[derive(Clone)]
+struct Handle {
+    connection: Arc<Mutex<Connection>>,
+    folder: PathBuf,
+    /// The file that the connection has open.
+    file: FileId,
+}
+
+/// A device and an inode.
+type FileId = (u64, u64);
 
 impl Sqlite {
     pub(super) async fn open(folder: PathBuf) -> Result<Self, StoreError> {
-        Ok(Self { writer: Handle::open(folder.clone()).await?, reader: Handle::open(folder).await? })
+        let opening = tokio::task::spawn_blocking(move || {
+            // The first try may make the file, and an operator may be replacing it just now.
+            for _ in 0..OPENING_TRIES {
+                let before = file_in(&folder)?;
+                let connections = [open_or_replace(&folder)?, open_or_replace(&folder)?];
+                if let Some(file) = file_in(&folder)?.filter(|file| Some(*file) == before) {
+                    let handle =
+                        |it| Handle { connection: Arc::new(Mutex::new(it)), folder: folder.clone(), file };
+                    let [writer, reader] = connections.map(handle);
+                    return Ok(Self { reader, writer });
+                }
+            }
+            Err(StoreError::catalog("its file is replaced again and again"))
+        });
+        opening.await.map_err(StoreError::catalog)?
     }
 }
 
 impl Handle {
-    async fn open(folder: PathBuf) -> Result<Self, StoreError> {
-        let opening = tokio::task::spawn_blocking(move || open_or_replace(&folder));
-        Ok(Self(Arc::new(Mutex::new(opening.await.map_err(StoreError::catalog)??))))
-    }
-
     async fn with<T: Send + 'static>(
         &self,
         work: impl FnOnce(&mut Connection) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<T, StoreError> {
-        let connection = self.0.clone();
-        // A panic rolls its transaction back, so a poisoned connection is still sound.
-        let work = move || work(&mut connection.lock().unwrap_or_else(PoisonError::into_inner));
-        tokio::task::spawn_blocking(work).await.map_err(StoreError::catalog)?.map_err(StoreError::catalog)
+        let Self { connection, folder, file } = self.clone();
+        let work = move || {
+            // A panic rolls its transaction back, so a poisoned connection is still sound.
+            let outcome = work(&mut connection.lock().unwrap_or_else(PoisonError::into_inner));
+            // A connection goes on with a file that has been deleted or replaced, where nobody else sees the fence.
+            if file_in(&folder)? != Some(file) {
+                return Err(StoreError::WentBack);
+            }
+            let code = outcome.as_ref().err().and_then(rusqlite::Error::sqlite_error_code);
+            if matches!(code, Some(ErrorCode::DatabaseBusy | ErrorCode::FileLockingProtocolFailed)) {
+                paused::end_holders_of(&folder.join(format!("{FILE}-shm")));
+            }
+            outcome.map_err(StoreError::catalog)
+        };
+        tokio::task::spawn_blocking(work).await.map_err(StoreError::catalog)?
+    }
+}
+
+fn file_in(folder: &Path) -> Result<Option<FileId>, StoreError> {
+    match folder.join(FILE).metadata() {
+        Ok(file) => Ok(Some((file.dev(), file.ino()))),
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(StoreError::catalog(error)),
     }
 }
 

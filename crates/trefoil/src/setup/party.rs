@@ -227,11 +227,19 @@ pub fn run(command: Command) -> Result<(), Failure> {
     match command {
         Command::Init(arguments) => init(arguments),
         Command::Coordinator(Coordinator { node, name, listen, catalog, queries_per_day }) => {
+            trefoil_store::check_catalog(&catalog).or_bad_input("--catalog")?;
             let (mut quota, retention) = limits_in(&node.issue.out)?;
             quota.queries_per_day = queries_per_day.or(quota.queries_per_day);
             let signing_key = node.issue.load_keys()?.signing_key;
-            let duty =
-                Duty::Coordinator(CoordinatorConfig { name, listen, catalog, signing_key, quota, retention });
+            let duty = Duty::Coordinator(CoordinatorConfig {
+                name,
+                listen,
+                catalog,
+                signing_key,
+                quota,
+                retention,
+                log_page_entries: None,
+            });
             configure(node, Role::Coordinator, duty)
         }
         Command::Worker(Worker { node, host, gate_port, fetch_port, cores, memory_mib, link_mbit }) => {
@@ -306,6 +314,7 @@ fn retire(info: &mut PartyInfo, last_snapshot: u64) {
 }
 
 fn configure(Node { issue, network, store, revoked }: Node, role: Role, duty: Duty) -> Result<(), Failure> {
+    trefoil_store::check_store(&store).or_bad_input("--store")?;
     let is_coordinator = |duty: &Duty| matches!(duty, Duty::Coordinator(_));
     if files::replaced_toml::<Config>(&issue.out)?
         .is_some_and(|old| is_coordinator(&old.duty) != is_coordinator(&duty))

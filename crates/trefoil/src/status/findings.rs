@@ -41,7 +41,7 @@ pub fn findings(statuses: &[Option<&Status>]) -> Vec<String> {
 }
 
 fn within(party: usize, status: &Status) -> Vec<String> {
-    let mut found = Vec::new();
+    let mut found: Vec<_> = status.obstacles.iter().map(|why| format!("At party {party}, {why}.")).collect();
     if status.workers.is_empty() {
         found.push(format!("Party {party} has no worker."));
     }

@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::net::TcpListener;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
@@ -25,6 +24,11 @@ pub struct Site {
 impl Drop for Site {
     fn drop(&mut self) {
         self.nodes.values_mut().for_each(stop);
+        for name in self.nodes.keys().filter(|_| std::thread::panicking()) {
+            let log = fs::read_to_string(self.folder.path().join(format!("{name}.log"))).unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
+            eprintln!("The end of {name}'s log:\n{}", lines[lines.len().saturating_sub(15)..].join("\n"));
+        }
     }
 }
 
@@ -35,8 +39,8 @@ pub fn stop(node: &mut Child) {
 impl Site {
     /// Each party has made its keys and its entry.
     pub fn new() -> Self {
-        let listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
+        // Not from the range of outgoing connections, one of which could take a port while its node restarts.
+        let ports = [(); 3].map(|()| trefoil_node::dev::free_port().unwrap());
         let (nodes, fingerprints) = Default::default();
         let mut site =
             Site { folder: TempDir::new().unwrap(), ports, nodes, fingerprints, uses_earlier_keys: false };
@@ -106,7 +110,11 @@ impl Site {
     /// Runs the node with these settings, in place of the one of that name.
     pub fn spawn(&mut self, name: &str) {
         self.nodes.get_mut(name).map(stop);
-        let node = self.command(&format!("node --config {name}")).stderr(Stdio::null()).spawn().unwrap();
+        let log = fs::File::options()
+            .create(true)
+            .append(true)
+            .open(self.folder.path().join(format!("{name}.log")));
+        let node = self.command(&format!("node --config {name}")).stderr(log.unwrap()).spawn().unwrap();
         self.nodes.insert(name.to_owned(), node);
     }
 

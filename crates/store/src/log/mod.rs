@@ -1,6 +1,8 @@
 //! A party's copy of the snapshot log: the rules of [`crate::commit`], joined to a catalog, a store and keys.
 
-use std::collections::BTreeSet;
+mod copies;
+
+use std::num::NonZeroU16;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -9,8 +11,13 @@ use trefoil_wire::{PrivateKey, Signature, SigningKeys};
 
 use crate::catalog::Term;
 use crate::commit::{Answer, ENTRIES_PER_ANSWER, Fork, PROPOSER, Question, Refusal, Replica};
-use crate::stored_log::{PAGE_ENTRIES, key_of};
+use crate::strays::{Shortfall, Strays};
 use crate::{BadSignature, Entry, History, LogCopy, Position, Snapshot, StoreError, StoredLog, encode};
+
+/// So many entries move from the catalog to the store at a time.
+const PAGE_ENTRIES: u64 = 64;
+/// An answer full of such entries still fits into one frame.
+const MAX_ENTRY_BYTES: usize = (240 << 20) / ENTRIES_PER_ANSWER;
 
 /// Why the log did not do what was asked.
 #[derive(Debug, thiserror::Error)]
@@ -21,6 +28,12 @@ pub enum LogError {
     /// The rules do not allow a signature now.
     #[error("this party does not sign: {0}")]
     Refused(#[from] Refusal),
+    /// The party is below what it has vouched for.
+    #[error(transparent)]
+    Short(#[from] Shortfall),
+    /// An entry of so many bytes could not be sent to a party that lacks it.
+    #[error("a snapshot of {0} bytes is too large for the log")]
+    TooLarge(usize),
     /// Somebody has cheated, or this party has an old network file.
     #[error(transparent)]
     Forged(#[from] BadSignature),
@@ -85,6 +98,8 @@ struct State {
     replica: Replica<Position>,
     /// An entry whose write may or may not have happened. Nothing else is decided until it has.
     unsettled: Option<Entry>,
+    /// What the replica owes, and what is left of it.
+    strays: Strays,
 }
 
 /// The log, for one run of a coordinator.
@@ -93,21 +108,59 @@ pub struct Log {
     state: Mutex<State>,
     /// Held for the length of a round.
     round: Mutex<()>,
-    /// The entries up to this number are in the second copy. `None` until that has been looked at.
-    copied: Mutex<Option<u64>>,
-    /// So many pages have been archived, or found to be, since the start.
-    archived: Mutex<u64>,
+    copied: Mutex<copies::Copied>,
+    /// So many pages have been archived, or found to be. `None` until they have been looked at.
+    archived: Mutex<Option<u64>>,
+    page_entries: u64,
     history: watch::Sender<History>,
+    shortfall: watch::Sender<Option<Shortfall>>,
 }
 
 impl Log {
-    /// Reads the log as far as it is sound. What lies beyond damage is fetched again.
+    /// Reads the log from all its copies, before anybody is answered. What lies beyond a hole is fetched again.
     pub async fn open(parts: LogParts) -> Result<Self, StoreError> {
-        let history = parts.stored().history(&parts.keys).await?;
-        let replica = Replica::recover(parts.party, history.positions().collect());
-        let state = Mutex::new(State { replica, unsettled: None });
-        let (round, copied, archived) = Default::default();
-        Ok(Self { parts, state, round, copied, archived, history: watch::Sender::new(history) })
+        let (history, strays) = parts.stored().read(&parts.keys).await?;
+        let mut replica = Replica::recover(parts.party, history.positions().collect());
+        strays.positions().for_each(|position| replica.owe(position.number, position));
+        let shortfall = strays.shortfall(history.head().number);
+        shortfall.inspect(|why| tracing::warn!(%why, "this party is below what it has vouched for"));
+        Ok(Self {
+            parts,
+            state: Mutex::new(State { replica, unsettled: None, strays }),
+            round: Mutex::default(),
+            copied: Mutex::default(),
+            archived: Mutex::default(),
+            page_entries: PAGE_ENTRIES,
+            history: watch::Sender::new(history),
+            shortfall: watch::Sender::new(shortfall),
+        })
+    }
+
+    /// Gives pages another length than the usual. Pages of any length are read.
+    pub fn with_page_entries(self, entries: Option<NonZeroU16>) -> Self {
+        Self { page_entries: entries.map_or(PAGE_ENTRIES, |entries| entries.get().into()), ..self }
+    }
+
+    /// Why this party must sign, answer and delete nothing, if its disks show a snapshot that its log lacks.
+    pub fn shortfall(&self) -> Option<Shortfall> {
+        *self.shortfall.borrow()
+    }
+
+    /// Takes in what has been found on the disks, and fails unless the log has all that they ever showed.
+    async fn note_strays(&self, mut found: Strays) -> Result<(), LogError> {
+        found.retain(|position| !self.history().contains(position));
+        if found.positions().next().is_some() {
+            let mut state = self.settled().await?;
+            found.retain(|position| !self.history().contains(position));
+            found.positions().for_each(|position| state.replica.owe(position.number, position));
+            state.strays.append(found);
+            self.update_shortfall(&state);
+        }
+        self.shortfall().map_or(Ok(()), |why| Err(why.into()))
+    }
+
+    fn update_shortfall(&self, state: &State) {
+        self.shortfall.send_replace(state.strays.shortfall(state.replica.log().len() as u64));
     }
 
     /// The stored entries. The log cannot grow while this is held, so it must not be held for long.
@@ -140,7 +193,7 @@ impl Log {
         let question = self.settled().await.map_err(LogError::from)?.replica.begin_round();
         let mut excerpts = Vec::from(ask(question).await?);
         if question.is_recovering {
-            excerpts.push((self.parts.party, self.excerpt_of_copy(question).await.map_err(LogError::from)?));
+            excerpts.push((self.parts.party, self.excerpt_of_strays(question).await));
         }
         Ok(self.end_round(question, &excerpts).await?)
     }
@@ -159,55 +212,15 @@ impl Log {
         Ok(state.replica.end_round(&answers))
     }
 
-    /// What the second copy has beyond the catalog.
-    async fn excerpt_of_copy(&self, question: Question) -> Result<Excerpt, StoreError> {
+    /// The strays that follow the log, now that a hole before them has been filled.
+    async fn excerpt_of_strays(&self, question: Question) -> Excerpt {
+        let state = self.state.lock().await;
         let base = self.history().position(question.after).unwrap_or_default();
-        // One more than a round stores, so that the length tells if another round is needed.
-        let entries =
-            self.parts.stored().copied_after(base, ENTRIES_PER_ANSWER + 1, &self.parts.keys).await?;
+        let next = |entry: &&Entry| state.strays.successor_of(entry.snapshot.position());
+        let chain = std::iter::successors(state.strays.successor_of(base), next);
+        let entries: Vec<_> = chain.take(ENTRIES_PER_ANSWER).cloned().collect();
         let length = base.number + entries.len() as u64;
-        Ok(Excerpt { is_recovering: true, length, base: (base.number > 0).then_some(base), entries })
-    }
-
-    /// Whether this party may give receipts for the snapshots up to `number`. If not, another round may help.
-    pub async fn may_acknowledge(&self, number: u64) -> Result<bool, StoreError> {
-        self.update_copy().await?;
-        Ok(self.settled().await?.replica.confirmed() >= number)
-    }
-
-    /// Brings the second copy level with the catalog.
-    pub async fn update_copy(&self) -> Result<(), StoreError> {
-        let mut copied = self.copied.lock().await;
-        let mut present = BTreeSet::new();
-        if copied.is_none() {
-            present = self.parts.copy.positions().await?;
-            let is_replaced =
-                |it: &Position| self.history().position(it.number).is_some_and(|own| own != *it);
-            let replaced = present.iter().copied().filter(is_replaced).collect();
-            self.parts.copy.set_aside_all(replaced).await?;
-        }
-        let wanted: Vec<_> = self.history().positions().skip(copied.unwrap_or(0) as usize).collect();
-        for position in wanted {
-            if !present.contains(&position) {
-                let entry = self.history().after(position.number - 1).next().cloned();
-                self.parts.copy.put(&entry.expect("the log only grows")).await?;
-            }
-            *copied = Some(position.number);
-        }
-        copied.get_or_insert(0);
-        Ok(())
-    }
-
-    /// Moves full pages from the catalog to the store. At least a page of the newest entries stays.
-    pub async fn archive(&self) -> Result<(), StoreError> {
-        let mut archived = self.archived.lock().await;
-        while (*archived + 2) * PAGE_ENTRIES <= self.history().head().number {
-            let entries: Vec<_> =
-                self.history().after(*archived * PAGE_ENTRIES).take(PAGE_ENTRIES as usize).cloned().collect();
-            self.parts.stored().archive(&self.parts.term, *archived, &entries).await?;
-            *archived += 1;
-        }
-        Ok(())
+        Excerpt { is_recovering: true, length, base: (base.number > 0).then_some(base), entries }
     }
 
     /// A follower's signature on a proposal. The caller has checked it, and holds its objects durably.
@@ -215,6 +228,7 @@ impl Log {
         let state = self.settled().await?;
         self.parts.term.confirm().await?;
         state.replica.may_sign(parent_of(snapshot))?;
+        check_size(snapshot)?;
         Ok(snapshot.position().sign(&self.parts.key))
     }
 
@@ -232,6 +246,7 @@ impl Log {
     async fn complete(&self, snapshot: Snapshot, followers: [Signature; 2]) -> Result<(), LogError> {
         let mut state = self.settled().await?;
         state.replica.may_complete(parent_of(&snapshot))?;
+        check_size(&snapshot)?;
         let mut signatures = followers.to_vec();
         signatures.insert(PROPOSER, snapshot.position().sign(&self.parts.key));
         let signatures = signatures.try_into().expect("two and one are three");
@@ -254,12 +269,19 @@ impl Log {
     async fn settle(&self, state: &mut State) -> Result<(), StoreError> {
         let Some(entry) = state.unsettled.clone() else { return Ok(()) };
         let position = entry.snapshot.position();
-        self.parts.term.write(&[(&key_of(position.number), Some(&encode(&entry)))]).await?;
+        self.parts.stored().store(&self.parts.term, &entry).await?;
         state.unsettled = None;
         state.replica.stored(position);
         self.history.send_modify(|history| history.push(entry));
+        state.strays.remove(position);
+        self.update_shortfall(state);
         Ok(())
     }
+}
+
+fn check_size(snapshot: &Snapshot) -> Result<(), LogError> {
+    let bytes = encode(snapshot).len();
+    if bytes > MAX_ENTRY_BYTES { Err(LogError::TooLarge(bytes)) } else { Ok(()) }
 }
 
 fn parent_of(snapshot: &Snapshot) -> Option<Position> {

@@ -1,0 +1,140 @@
+//! Keeping every copy of the log whole, and noticing when one shows more than the log has.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt};
+
+use super::{Log, LogError};
+use crate::log_copy::Shelf;
+use crate::stored_log::READS_AT_ONCE;
+use crate::strays::Strays;
+use crate::{Entry, Position};
+
+/// What this run has written to the store, or found there.
+#[derive(Default)]
+pub(super) struct Copied {
+    /// The entries up to this number. `None` until the store has been looked at.
+    entries: Option<u64>,
+    /// The newest that the party vouches for, in the catalog too.
+    vouched: Option<Position>,
+}
+
+impl Log {
+    /// Whether this party may give receipts for the snapshots up to `number`. If so, both its catalog and its store
+    /// say that it has. If not, another round may help.
+    pub async fn may_acknowledge(&self, number: u64) -> Result<bool, LogError> {
+        let confirmed = self.settled().await?.replica.confirmed();
+        self.update_copy().await?;
+        Ok(confirmed >= number)
+    }
+
+    /// Fails if the party is below what it has vouched for, by a fresh look at the store. It writes nothing.
+    pub async fn check_vouched(&self) -> Result<(), LogError> {
+        self.list(Shelf::Vouched).await.map(drop)
+    }
+
+    /// Brings the second copy level with the log, and vouches for all that may be acknowledged.
+    pub async fn update_copy(&self) -> Result<(), LogError> {
+        let mut copied = self.copied.lock().await;
+        let confirmed = self.settled().await?.replica.confirmed();
+        let vouched = self.list(Shelf::Vouched).await?;
+        if copied.vouched.is_some_and(|newest| !vouched.contains(&newest)) {
+            tracing::warn!("the store has lost a part of the snapshot log, which is written again");
+            (*copied, *self.archived.lock().await) = Default::default();
+        }
+        let present =
+            if copied.entries.is_none() { self.list(Shelf::Entries).await? } else { BTreeSet::new() };
+        let wanted: Vec<_> = self.history().positions().skip(copied.entries.unwrap_or(0) as usize).collect();
+        for position in wanted {
+            if !present.contains(&position) {
+                self.write(Shelf::Entries, position.number).await?;
+            }
+            copied.entries = Some(position.number);
+        }
+        copied.entries.get_or_insert(0);
+
+        let newest = self.history().position(confirmed).max(vouched.last().copied());
+        if let Some(newest) = newest.filter(|it| it.number > 0 && Some(*it) != copied.vouched) {
+            self.vouch(newest, vouched).await?;
+            copied.vouched = Some(newest);
+        }
+        Ok(())
+    }
+
+    async fn vouch(&self, newest: Position, mut earlier: BTreeSet<Position>) -> Result<(), LogError> {
+        if !earlier.remove(&newest) {
+            self.write(Shelf::Vouched, newest.number).await?;
+        }
+        self.parts.stored().vouch_in_catalog(&self.parts.term, newest).await?;
+        for position in earlier {
+            self.parts.copy.delete(Shelf::Vouched, position).await?;
+        }
+        Ok(())
+    }
+
+    /// Moves full pages from the catalog to the store. At least a page of the newest entries stays.
+    pub async fn archive(&self) -> Result<(), LogError> {
+        let (mut archived, length) = (self.archived.lock().await, self.page_entries);
+        let pages = (self.history().head().number / length).saturating_sub(1);
+        if *archived == Some(pages) {
+            return Ok(());
+        }
+        for number in archived.unwrap_or(0)..pages {
+            let (found, entries) =
+                (self.parts.copy.page(number).await, self.entries(number * length, length));
+            if found != entries {
+                self.check_page(found).await?;
+                self.parts.copy.put_page(number, &entries).await?;
+            }
+        }
+        let later = self.entries(pages * length, u64::MAX);
+        self.parts.stored().fit_catalog(&self.parts.term, pages * length, &later).await?;
+        *archived = Some(pages);
+        Ok(())
+    }
+
+    /// Reads every copy of every entry, and writes again what is lost, damaged or unreadable.
+    pub async fn scrub(&self) -> Result<(), LogError> {
+        *self.copied.lock().await = Copied::default();
+        *self.archived.lock().await = None;
+        let entries = self.entries(0, u64::MAX);
+        self.update_copy().await?;
+        self.archive().await?;
+        let repairs = futures::stream::iter(entries)
+            .map(|entry| async move { self.parts.copy.repair(Shelf::Entries, &entry).await });
+        repairs.buffer_unordered(READS_AT_ONCE).try_collect::<()>().await?;
+        if let Some(newest) = self.copied.lock().await.vouched {
+            self.parts.copy.repair(Shelf::Vouched, &self.entry(newest.number)).await?;
+        }
+        Ok(())
+    }
+
+    async fn write(&self, shelf: Shelf, number: u64) -> Result<(), LogError> {
+        // An operator who drops entries takes the term first, and they must not come back.
+        self.parts.term.confirm().await?;
+        Ok(self.parts.copy.put(shelf, &self.entry(number)).await?)
+    }
+
+    /// What a shelf has. It fails unless the log has all of that.
+    async fn list(&self, shelf: Shelf) -> Result<BTreeSet<Position>, LogError> {
+        let (present, mut strays) = (self.parts.copy.positions(shelf).await?, Strays::default());
+        let unknown = present.iter().copied().filter(|it| !self.history().contains(*it)).collect();
+        self.parts.copy.add_to(&mut strays, shelf, unknown, &self.parts.keys).await;
+        self.note_strays(strays).await.map(|()| present)
+    }
+
+    /// Fails unless the log has all of a page, which may then be replaced.
+    async fn check_page(&self, entries: Vec<Entry>) -> Result<(), LogError> {
+        let mut strays = Strays::default();
+        entries.into_iter().for_each(|entry| strays.add(entry, &self.parts.keys));
+        self.note_strays(strays).await
+    }
+
+    fn entries(&self, after: u64, most: u64) -> Vec<Entry> {
+        self.history().after(after).take(most as usize).cloned().collect()
+    }
+
+    fn entry(&self, number: u64) -> Entry {
+        self.history().after(number - 1).next().expect("the log only grows").clone()
+    }
+}

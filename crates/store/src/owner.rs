@@ -1,0 +1,135 @@
+//! Whose a store or a catalog is. Another network would delete what it does not know there, and another party would
+//! put the third share beside the two.
+
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use trefoil_wire::{PublicKey, SigningKeys};
+
+use crate::bucket::Bucket;
+use crate::catalog::Catalog;
+use crate::log_copy::Shelf;
+use crate::{Entry, LogCopy, StoreError, StoredLog, shares_of};
+
+const FOLDER: &str = "owner";
+/// Enough of a key to tell networks apart. This guards against slips, and not against attacks.
+const KEY_DIGITS: usize = 16;
+
+/// One party of one network, and its store.
+///
+/// A network is known by its parties' first signing keys, which every later network file lists. The mark is all in a
+/// name, so that damage shuts nobody out, and two that are made at once do not replace each other.
+pub struct Owner {
+    party: usize,
+    keys: [SigningKeys; 3],
+    bucket: Bucket,
+    copy: LogCopy,
+}
+
+impl Owner {
+    /// `location` is as given to [`crate::Shares::open`].
+    pub fn new(party: usize, keys: [SigningKeys; 3], location: &str) -> Result<Self, StoreError> {
+        Ok(Self { party, keys, bucket: Bucket::open(location, true)?, copy: LogCopy::open(location)? })
+    }
+
+    /// Refuses a store that is another's, and marks one that is nobody's. One that is full is marked later.
+    pub async fn claim_store(&self) -> Result<(), StoreError> {
+        if self.is_marked("store", self.marks_in_store().await?)? {
+            return Ok(());
+        }
+        self.check_unmarked_store().await?;
+        self.bucket.make_private();
+        let path = Path::from_iter([FOLDER, &self.mark()]);
+        if let Err(error) = self.bucket.objects.put(&path, "1".into()).await {
+            tracing::debug!(%error, "cannot mark the store as this party's");
+        }
+        let contested = self.is_marked("store", self.marks_in_store().await?);
+        if contested.is_err() {
+            self.bucket.delete(vec![path]).await?;
+        }
+        contested.map(drop)
+    }
+
+    /// The same for a catalog. It comes before the election, which would depose the true owner's coordinator.
+    pub async fn claim_catalog(&self, catalog: &dyn Catalog) -> Result<(), StoreError> {
+        if self.is_marked("catalog", marks_in(catalog).await?)? {
+            return Ok(());
+        }
+        self.check_signers("catalog", &StoredLog { catalog, copy: &self.copy }.catalog_entries().await?)?;
+        let key = format!("{FOLDER}/{}", self.mark());
+        if let Err(error) = catalog.swap(&[], &[(&key, Some(b"1"))]).await {
+            tracing::warn!(%error, "cannot mark the catalog as this party's");
+        }
+        let contested = self.is_marked("catalog", marks_in(catalog).await?);
+        if contested.is_err() {
+            catalog.swap(&[], &[(&key, None)]).await?;
+        }
+        contested.map(drop)
+    }
+
+    /// Earlier releases made no mark, so their stores are known by what they hold.
+    async fn check_unmarked_store(&self) -> Result<(), StoreError> {
+        let positions = self.copy.positions(Shelf::Entries).await?;
+        let mut entries = Vec::new();
+        for &position in positions.first().into_iter().chain(positions.last()) {
+            entries.extend(self.copy.get(Shelf::Entries, position).await);
+        }
+        self.check_signers("store", &entries)?;
+        let third =
+            (0..3).find(|share| !shares_of(self.party).contains(share)).expect("it holds two of three");
+        let datasets = entries.iter().flat_map(|entry| &entry.snapshot.manifest.datasets);
+        for id in datasets.filter_map(|dataset| dataset.objects_of_share(third).next()) {
+            if self.bucket.objects.head(&id.to_string().into()).await.is_ok() {
+                return Err(foreign("store", "another party of this network"));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_signers(&self, what: &str, entries: &[Entry]) -> Result<(), StoreError> {
+        let is_own = entries.is_empty() || entries.iter().any(|entry| entry.has_any_signature(&self.keys));
+        if is_own { Ok(()) } else { Err(foreign(what, "another network")) }
+    }
+
+    async fn marks_in_store(&self) -> Result<Vec<String>, StoreError> {
+        Ok(self.bucket.files_in(FOLDER).await?.iter().filter_map(Path::filename).map(str::to_owned).collect())
+    }
+
+    fn mark(&self) -> String {
+        let first_keys = self.keys.iter().filter_map(|keys| keys.0.last()).map(|first| digits_of(first.key));
+        format!("party-{}-of-{}", self.party, first_keys.collect::<Vec<_>>().join("-"))
+    }
+
+    /// Whether there is a mark. It fails if one is another's.
+    fn is_marked(&self, what: &str, marks: Vec<String>) -> Result<bool, StoreError> {
+        let mut is_marked = false;
+        for (party, network) in
+            marks.iter().filter_map(|mark| mark.strip_prefix("party-")?.split_once("-of-"))
+        {
+            let is_listed =
+                |(digits, keys): (&str, &SigningKeys)| keys.0.iter().any(|it| digits_of(it.key) == digits);
+            if !network.split('-').zip(&self.keys).all(is_listed) {
+                return Err(foreign(what, "another network"));
+            }
+            if party != self.party.to_string() {
+                return Err(foreign(what, &format!("party {party} of this network")));
+            }
+            is_marked = true;
+        }
+        Ok(is_marked)
+    }
+}
+
+async fn marks_in(catalog: &dyn Catalog) -> Result<Vec<String>, StoreError> {
+    let cells = catalog.list(&format!("{FOLDER}/")).await?;
+    Ok(cells.into_iter().map(|(key, _)| key[FOLDER.len() + 1..].to_owned()).collect())
+}
+
+fn digits_of(key: PublicKey) -> String {
+    String::from(key)[..KEY_DIGITS].to_owned()
+}
+
+fn foreign(what: &str, whose: &str) -> StoreError {
+    StoreError::Configuration(format!(
+        "this {what} belongs to {whose}, and is left as it is. Give this party its own {what}, or an empty one"
+    ))
+}

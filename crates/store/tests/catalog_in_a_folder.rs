@@ -1,0 +1,85 @@
+//! What can happen to the embedded catalog's file, and to those who share it.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::process::{Signal, getpid, kill_process};
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+use trefoil_store::catalog::{self, Catalog, Term};
+use trefoil_store::{Shares, StoreError};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+/// Tells a child process which catalog to lock.
+const LOCKED: &str = "TREFOIL_TEST_LOCKED_CATALOG";
+
+async fn open(folder: &Path) -> Arc<dyn Catalog> {
+    catalog::open(folder.to_str().unwrap()).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_file_that_is_replaced_or_deleted_is_noticed() {
+    let root = TempDir::new().unwrap();
+    let folder = root.path().join("catalog");
+    let term = Term::win(open(&folder).await, "a", PATIENCE).await;
+    fs::rename(&folder, root.path().join("replaced")).unwrap();
+    assert!(matches!(term.confirm().await, Err(StoreError::WentBack)));
+    open(&folder).await;
+    assert!(matches!(term.write(&[("key", Some(b"1"))]).await, Err(StoreError::WentBack)));
+}
+
+#[tokio::test]
+async fn a_holder_that_is_restarted_again_and_again_gives_way_to_its_standby() {
+    let folder = TempDir::new().unwrap();
+    let (catalog, silence) = (open(folder.path()).await, Duration::from_secs(3));
+    Term::win(catalog.clone(), "a", silence).await;
+    let crash_loop = async {
+        loop {
+            Term::win(catalog.clone(), "a", PATIENCE).await;
+            sleep(silence / 20).await;
+        }
+    };
+    tokio::select! {
+        won = timeout(PATIENCE / 2, Term::win(catalog.clone(), "b", silence)) => assert!(won.is_ok()),
+        () = crash_loop => {}
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_coordinator_that_is_paused_inside_a_write_keeps_no_standby_out() {
+    if let Some(folder) = std::env::var_os(LOCKED) {
+        let connection = rusqlite::Connection::open(Path::new(&folder).join("catalog.db")).unwrap();
+        connection.execute_batch("BEGIN IMMEDIATE").unwrap();
+        println!("locked");
+        return kill_process(getpid(), Signal::STOP).unwrap();
+    }
+    let folder = TempDir::new().unwrap();
+    let catalog = open(folder.path()).await;
+    let mut child = Command::new(std::env::current_exe().unwrap());
+    child.args(["paused_inside_a_write", "--nocapture"]).env(LOCKED, folder.path()).stdout(Stdio::piped());
+    let mut child = child.spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().ends_with("locked")));
+
+    let won = timeout(PATIENCE, Term::win(catalog, "b", Duration::from_millis(300))).await;
+    child.kill().and_then(|()| child.wait()).unwrap();
+    assert!(won.is_ok());
+}
+
+#[tokio::test]
+async fn other_accounts_cannot_enter_a_store_or_a_catalog() {
+    let root = TempDir::new().unwrap();
+    let [new_store, old_store, catalog] = ["new", "old", "catalog"].map(|name| root.path().join(name));
+    fs::create_dir(&old_store).unwrap();
+    fs::set_permissions(&old_store, fs::Permissions::from_mode(0o755)).unwrap();
+    [&new_store, &old_store].iter().for_each(|store| _ = Shares::open(store.to_str().unwrap()).unwrap());
+    open(&catalog).await;
+    let modes = [new_store, old_store, catalog].map(|it| it.metadata().unwrap().permissions().mode() & 0o777);
+    assert_eq!(modes, [0o700, 0o750, 0o700]);
+}
