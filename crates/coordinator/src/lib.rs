@@ -130,7 +130,7 @@ async fn stand_and_serve(
             schemas,
             signing_key,
             jobs: jobs.clone(),
-            log_page_entries: own.log_page_entries,
+            timers: own.timers,
         };
         let ledger = Ledger::open(parts, &config.store).await?;
         // Only the coordinator in charge listens, which is how everyone finds it.
@@ -286,6 +286,7 @@ impl Coordinator {
             revoked_keys: self.ledger.endpoint().revocations().counts(),
             revocation_faults: self.ledger.endpoint().revocations().faults(),
             lent_objects: self.ledger.lent_objects(),
+            losses: self.ledger.losses(),
             upload_wait_s: upload_wait.as_secs(),
             probes,
             standbys: self.prober.standbys(),

@@ -117,7 +117,7 @@ impl DevNetwork {
             signing_key: self.signing_keys[party].clone(),
             quota: Default::default(),
             retention: Default::default(),
-            log_page_entries: None,
+            timers: Default::default(),
         });
         self.node(party, Role::Coordinator, duty, party_dir)
     }

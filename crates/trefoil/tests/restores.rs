@@ -23,7 +23,8 @@ fn founded(page_entries: Option<u16>) -> Site {
     site.enrol("hospital", "1", [1; 3]);
     site.enrol("researcher", "ada", [1; 3]);
     for name in &NODES[..3] {
-        let pages = page_entries.map(|entries| format!("log_page_entries = {entries}\n")).unwrap_or_default();
+        let pages =
+            page_entries.map(|entries| format!("timers.log_page_entries = {entries}\n")).unwrap_or_default();
         let settings =
             site.read(name).replace("[duty.coordinator]\n", &format!("[duty.coordinator]\n{pages}"));
         site.write(name, &settings.replace("queries_per_day = 20", "queries_per_day = 100000"));
@@ -91,17 +92,18 @@ fn stores_that_are_lost_in_turn_lose_nothing_and_all_at_once_stop_the_network() 
         eventually(|| path(&site, &format!("store-{party}/log-pages/0/content")).exists());
         let before = files();
         shell(&site, &format!("mkdir lost-{party}; mv store-{party}/* lost-{party}"));
+        upload(&site, &format!("after-{party}"));
         eventually(|| before.lines().all(|file| path(&site, &format!("store-{party}/{file}")).exists()));
-        assert_batches(&site, 4);
+        assert_batches(&site, 5 + party);
     }
     offline(&mut site, "rm -r catalog-?");
-    assert_batches(&site, 4);
+    assert_batches(&site, 7);
 
-    upload(&site, "five");
+    upload(&site, "last");
     offline(&mut site, "mkdir unmounted; mv store-? unmounted");
     await_stop(&site, 3, "but it has held snapshot");
     offline(&mut site, "rm -r store-?; mv unmounted/* .");
-    assert_batches(&site, 5);
+    assert_batches(&site, 8);
 }
 
 #[test]

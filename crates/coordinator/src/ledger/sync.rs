@@ -108,6 +108,13 @@ impl Ledger {
         Ok(Agreement { stored, oldest_in_use: oldest_in_use.min(self.oldest_in_use()) })
     }
 
+    /// The same, with a fresh look at the store, into which a backup may have been copied.
+    async fn level_with_peers_and_store(self: &Arc<Self>) -> Result<Agreement, Failure> {
+        let agreed = self.level_with_peers().await;
+        self.log.check_vouched().await?;
+        agreed
+    }
+
     /// Fails unless this party may give receipts for the snapshots up to `number`.
     pub(super) async fn prepare_receipts(self: &Arc<Self>, number: u64) -> Result<(), Failure> {
         if !self.log.may_acknowledge(number).await? {
@@ -137,15 +144,12 @@ impl Ledger {
             self.checks.stop_neglected();
             self.verdicts.stop_neglected();
             self.merges.stop_neglected();
-            let pass = async {
-                let agreed = self.level_with_peers().await?;
-                // A backup may have been copied into the store.
-                self.log.check_vouched().await?;
-                collector.collect(self, agreed).await
-            };
-            if let Err(failure) = pass.await {
-                tracing::debug!(%failure, "cannot compare logs with the other parties");
-                collector.distrust_clock();
+            self.inspections.stop_neglected();
+            let agreed = self.level_with_peers_and_store().await.inspect_err(
+                |failure| tracing::debug!(%failure, "cannot compare logs with the other parties"),
+            );
+            if let Err(failure) = collector.collect(self, agreed.ok()).await {
+                tracing::warn!(%failure, "cannot delete the shares that are no longer needed");
             }
             if timeout(POLL, grown.changed()).await.is_ok() {
                 // Lets the others store the new entry too, which frees the old timelines.

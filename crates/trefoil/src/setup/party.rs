@@ -238,7 +238,7 @@ pub fn run(command: Command) -> Result<(), Failure> {
                 signing_key,
                 quota,
                 retention,
-                log_page_entries: None,
+                timers: Default::default(),
             });
             configure(node, Role::Coordinator, duty)
         }

@@ -43,7 +43,7 @@ async fn no_party_can_hide_a_batch_from_its_hospital() {
     cluster.upload(1, "thiefs", &[666]).await.unwrap();
     let hide = |mut answer: Answer| {
         if let Ok(Reply::Receipts(page)) = &mut answer {
-            page.retain(|signed| signed.receipt.name.name != "thiefs");
+            page.retain(|statement| statement.receipt().name.name != "thiefs");
         }
         answer
     };
