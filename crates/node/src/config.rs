@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -82,6 +83,8 @@ pub struct Timers {
     pub first_scrub_s: u32,
     /// From one scrub to the next.
     pub scrub_s: u32,
+    /// After how many snapshots a page of the log moves to the store, if not 64.
+    pub log_page_entries: Option<NonZeroU16>,
 }
 
 impl Timers {
@@ -93,6 +96,7 @@ impl Timers {
         erasure_s: 60,
         first_scrub_s: 3600,
         scrub_s: 24 * 3600,
+        log_page_entries: None,
     };
 
     fn is_default(&self) -> bool {
