@@ -66,8 +66,7 @@ impl Stage {
     pub fn pieces(&self, index: usize, chunk: usize) -> impl Iterator<Item = Piece> {
         let Input { route, len, .. } = self.inputs[index];
         let own = route.is_none().then_some(Piece::Range { source: 0, chunk, start: 0, len });
-        own.into_iter()
-            .chain(route.into_iter().flat_map(move |route| self.routes[route].pieces(chunk)).copied())
+        own.into_iter().chain(route.into_iter().flat_map(move |route| self.routes[route].pieces(chunk)))
     }
 
     /// The whole size of the stored planes out of which one chunk's routed inputs are cut.
@@ -75,7 +74,7 @@ impl Stage {
         let whole = |input: &Input| {
             let route = &self.routes[input.route?];
             input.origins.iter().find(|origin| origin.stage().is_none())?;
-            let stored = route.pieces(chunk).iter().filter_map(|&piece| match piece {
+            let stored = route.pieces(chunk).filter_map(|piece| match piece {
                 Piece::Range { source, chunk, .. } if input.origins[source].stage().is_none() => {
                     Some((source, chunk))
                 }
@@ -124,6 +123,12 @@ impl Graph {
             inputs.chain(routes.iter().map(Route::memory_bytes)).sum::<usize>() + program.memory_bytes()
         };
         self.stages.iter().map(of_stage).sum::<usize>() as u64
+    }
+
+    /// The pairs of tasks of which one reads from the other in an exchange. A scheduler has to list them all.
+    pub fn exchanging_pairs(&self) -> u64 {
+        let exchanging = self.stages.iter().filter(|stage| stage.routes.iter().any(Route::is_exchange));
+        exchanging.map(|stage| (stage.chunks as u64).saturating_pow(2)).fold(0, u64::saturating_add)
     }
 
     /// Every task, each after all that it reads from.

@@ -33,9 +33,17 @@ pub struct Route(Arc<Table>);
 #[derive(Debug, Serialize, Deserialize)]
 struct Table {
     sources: Vec<Shape>,
-    chunks: Vec<Vec<Piece>>,
+    pieces: Pieces,
     shape: Shape,
     digest: [u8; 32],
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Pieces {
+    /// For each new chunk.
+    Listed(Vec<Vec<Piece>>),
+    /// Those of [`Route::exchange`], which are too many to list: the square of the chunks.
+    Exchange { stride: usize, len: usize },
 }
 
 impl PartialEq for Route {
@@ -66,8 +74,12 @@ impl Route {
                 }
             }
         }
-        let digest = digest(&(&sources, &chunks));
-        Route(Arc::new(Table { sources, chunks, shape, digest }))
+        Route::of(sources, Pieces::Listed(chunks), shape)
+    }
+
+    fn of(sources: Vec<Shape>, pieces: Pieces, shape: Shape) -> Route {
+        let digest = digest(&(&sources, &pieces));
+        Route(Arc::new(Table { sources, pieces, shape, digest }))
     }
 
     /// Lays `pieces`, of any lengths, end to end and cuts them to `shape`. Zeros fill what is left,
@@ -110,10 +122,8 @@ impl Route {
     /// Every chunk sends `len` places to every chunk: to the first from its start, and to each next one from
     /// `stride` places further on. The last piece is followed by none.
     pub fn exchange(chunks: usize, stride: usize, len: usize) -> Route {
-        trefoil_budget::spend(chunks.saturating_mul(chunks).saturating_mul(size_of::<Piece>() / 8));
-        let piece = |to: usize, chunk| Piece::Range { source: 0, chunk, start: to * stride, len };
-        let pieces = (0..chunks).map(|to| (0..chunks).map(|from| piece(to, from)).collect());
-        Route::new(vec![Shape::new(chunks, (chunks - 1) * stride + len)], pieces.collect())
+        let source = Shape::new(chunks, (chunks - 1) * stride + len);
+        Route::of(vec![source], Pieces::Exchange { stride, len }, Shape::new(chunks, chunks * len))
     }
 
     /// The shape of the result.
@@ -127,12 +137,25 @@ impl Route {
     }
 
     /// What one new chunk is made of.
-    pub fn pieces(&self, chunk: usize) -> &[Piece] {
-        &self.0.chunks[chunk]
+    pub fn pieces(&self, chunk: usize) -> impl Iterator<Item = Piece> {
+        let (listed, senders, start, len) = match self.0.pieces {
+            Pieces::Listed(ref chunks) => (&chunks[chunk][..], 0, 0, 0),
+            Pieces::Exchange { stride, len } => (&[][..], self.shape().chunks, chunk * stride, len),
+        };
+        let exchanged = (0..senders).map(move |from| Piece::Range { source: 0, chunk: from, start, len });
+        listed.iter().copied().chain(exchanged.filter(|piece| piece.rows() > 0))
+    }
+
+    pub(crate) fn is_exchange(&self) -> bool {
+        matches!(self.0.pieces, Pieces::Exchange { .. })
+    }
+
+    fn listed(&self) -> &[Vec<Piece>] {
+        if let Pieces::Listed(chunks) = &self.0.pieces { chunks } else { &[] }
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
-        self.0.chunks.iter().map(|pieces| size_of_val(pieces) + size_of_val(&pieces[..])).sum()
+        self.listed().iter().map(|pieces| size_of_val(pieces) + size_of_val(&pieces[..])).sum()
     }
 
     /// Whether every chunk is made in the same way, and only from chunks of its own number.
@@ -142,13 +165,12 @@ impl Route {
             Piece::Zeros(_) => piece,
         };
         self.sources().iter().all(|source| source.chunks == self.shape().chunks)
-            && self.0.chunks.iter().enumerate().all(|(chunk, pieces)| {
-                self.pieces(0).iter().map(|&piece| moved_to(piece, chunk)).eq(pieces.iter().copied())
-            })
+            && (0..self.shape().chunks)
+                .all(|chunk| self.pieces(0).map(|piece| moved_to(piece, chunk)).eq(self.pieces(chunk)))
     }
 
     fn has_zeros(&self) -> bool {
-        self.0.chunks.iter().flatten().any(|piece| matches!(piece, Piece::Zeros(_)))
+        self.listed().iter().flatten().any(|piece| matches!(piece, Piece::Zeros(_)))
     }
 }
 
@@ -165,11 +187,11 @@ impl Circuit {
         if !route.stays_in_chunks() {
             return self.add_route(route, sources);
         }
-        let part = |&piece: &Piece| match piece {
+        let part = |piece: Piece| match piece {
             Piece::Zeros(len) => (Wire::ZERO, len),
             Piece::Range { source, start, len, .. } => (self.slice(sources[source], start, len), len),
         };
-        let parts: Vec<_> = route.pieces(0).iter().map(part).collect();
+        let parts: Vec<_> = route.pieces(0).map(part).collect();
         self.concat(route.shape().chunks, &parts)
     }
 

@@ -151,6 +151,24 @@ fn peak_mib(pids: &[u32], work: impl FnOnce() + Send) -> u64 {
 }
 
 #[test]
+fn open_queries_with_large_plans_take_little_memory() {
+    // The links are narrow so that the queries stay open.
+    let network = Network::loaded(&["--memory-mib", "256"]);
+    Ended::of(&mut network.dev("down")).succeeds();
+    Ended::of(network.dev("up").args(["--delay-ms", "100", "--bandwidth-mbit", "1"])).succeeds();
+    let sums: Vec<String> = (0..100).map(|more| format!("SUM(cost * person * (person + {more}))")).collect();
+    let sql = format!("SELECT {} FROM visits", sums.join(", "));
+    for _ in 0..8 {
+        Ended::of(network.client("query", "researcher").args(["--detach", &sql])).succeeds();
+    }
+    for role in ["coordinator", "worker"] {
+        let mib = nodes(&network, role).into_iter().map(mib_with_children).max().unwrap();
+        assert!(mib < 800, "a {role} holds {mib} MiB");
+        eprintln!("{role} {mib}");
+    }
+}
+
+#[test]
 fn a_short_text_takes_little_memory_and_is_refused_by_counting() {
     let network = Network::loaded(&[]);
     let coordinators = nodes(&network, "coordinator");

@@ -22,8 +22,8 @@ coordinator:
     type: LoadBalancer
     annotations: {}
   resources:
-    requests: {cpu: "2", memory: 4Gi}
-    limits: {memory: 4Gi}
+    requests: {cpu: "2", memory: 6Gi}
+    limits: {memory: 6Gi}
   nodeSelector: {}
   tolerations: []
 
