@@ -13,4 +13,4 @@ windows are counted before they are written out.
 `texts_that_libraries_would_take_long_over_are_refused_by_counting` in `sql/tests/parse.rs`.
 
 **Cost.** A process is started for each query. Only one query at a time may take over 128 MiB or 3 s to plan, and under load such a query is
-begun twice. A plan that needs over 2.5 GiB is refused. The Helm chart gives a coordinator 6 GiB, for 4.
+begun twice. A plan that needs over 2.5 GiB (5 GiB on a large network) is refused. The Helm chart gives a coordinator 6 GiB, for 4.

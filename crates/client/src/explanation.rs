@@ -10,7 +10,7 @@ use trefoil_protocol::approval::Permit;
 use trefoil_protocol::job::Class;
 use trefoil_protocol::planning::plan;
 use trefoil_protocol::query::Refusal;
-use trefoil_protocol::sandbox::Work;
+use trefoil_protocol::sandbox::{Limits, Work};
 use trefoil_protocol::summary::GraphSummary;
 use trefoil_protocol::work::PLACING_FLIGHTS;
 use trefoil_schema::{Schema, Sizes};
@@ -48,6 +48,10 @@ pub struct Explain {
 impl Work for Explain {
     const NAME: &str = "explain";
     type Output = Explanation;
+
+    fn limits(&self) -> Limits {
+        Limits::for_tables(&self.sizes)
+    }
 
     fn run(self) -> Result<Explanation, Refusal> {
         let Explain { schema, sizes, sql, permit, links } = self;

@@ -16,6 +16,7 @@ use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
+use trefoil_schema::Sizes;
 use trefoil_store::upload::Failure;
 use trefoil_store::{decode, encode};
 
@@ -41,6 +42,11 @@ pub trait Work: Serialize + DeserializeOwned + Send + 'static {
     /// What comes back.
     type Output: Serialize + DeserializeOwned + Send + 'static;
 
+    /// The most that it may take.
+    fn limits(&self) -> Limits {
+        Limits::FULL
+    }
+
     /// It has a stack of [`STACK_BYTES`].
     fn run(self) -> Result<Self::Output, Refusal>;
 }
@@ -57,6 +63,13 @@ pub struct Limits {
 impl Limits {
     /// Enough for all the steps that the planner may count.
     pub const FULL: Limits = Limits { memory_bytes: 2560 << 20, processor_s: 60 };
+
+    /// The full limits for a plan on tables of these sizes. Some cohort queries take 3.3 GiB at a billion rows.
+    pub fn for_tables(sizes: &Sizes) -> Limits {
+        const LARGE_NETWORK_ROWS: usize = 1 << 28;
+        let is_large = sizes.table_rows.iter().sum::<usize>() > LARGE_NETWORK_ROWS;
+        Limits { memory_bytes: Limits::FULL.memory_bytes * if is_large { 2 } else { 1 }, ..Limits::FULL }
+    }
 }
 
 /// Why a child gave no result.
@@ -96,9 +109,9 @@ pub fn enable(program: PathBuf) {
     PROGRAM.get_or_init(|| program);
 }
 
-/// Does `work` within the full limits. Dropping the future ends it.
+/// Does `work` within its own limits. Dropping the future ends it.
 pub async fn run<W: Work>(work: &W) -> Result<W::Output, Refusal> {
-    run_within(work, Limits::FULL).await?
+    run_within(work, work.limits()).await?
 }
 
 /// The same, for a caller that cannot wait asynchronously.

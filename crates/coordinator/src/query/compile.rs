@@ -9,7 +9,7 @@ use trefoil_protocol::approval::Permit;
 use trefoil_protocol::job::{Class, JobSpec, Sink};
 use trefoil_protocol::planning::{check_newest, plan};
 use trefoil_protocol::query::Refusal;
-use trefoil_protocol::sandbox::Work;
+use trefoil_protocol::sandbox::{Limits, Work};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Dataset, Digest, Manifest};
@@ -50,6 +50,10 @@ pub struct Compiled {
 impl Work for Compile {
     const NAME: &str = "compile";
     type Output = Compiled;
+
+    fn limits(&self) -> Limits {
+        Limits::for_tables(&self.sizes)
+    }
 
     fn run(self) -> Result<Compiled, Refusal> {
         let Compile { sql, permit, schema, later_schemas, sizes, links, label, account, datasets, class } =
