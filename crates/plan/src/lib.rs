@@ -89,7 +89,12 @@ pub fn compile(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) ->
         budget::within(MAX_STEPS / 2, || plan(schema, sizes, text, &options))
     };
     let planned = budget::within(MAX_STEPS, || plan(schema, sizes, text, options)).or_else(by_sorting);
-    planned.unwrap_or_else(|budget::Exhausted| Err(too_large()))
+    let query = planned.unwrap_or_else(|budget::Exhausted| Err(too_large()))?;
+    if let Some(name) = query.result.column_out_of_range() {
+        let message = format!("{name}: a number of more than 38 digits in the answer is not supported");
+        return Err(PlanError { message, span: None, help: None });
+    }
+    Ok(query)
 }
 
 fn too_large() -> PlanError {
@@ -105,6 +110,12 @@ fn too_large() -> PlanError {
 /// The text that [`compile`] parses: without the settings before it, if those are valid.
 pub fn without_settings(text: &str) -> Option<String> {
     settings::take(text, &Options::default()).ok().map(|(query, _)| query)
+}
+
+/// The columns of a query's answer.
+pub fn fields(schema: &Schema, text: &str) -> Result<Vec<Field>, PlanError> {
+    let parse = || trefoil_sql::parse(schema, text).map(|statement| statement.fields);
+    budget::within(MAX_STEPS, parse).unwrap_or_else(|budget::Exhausted| Err(too_large()))
 }
 
 /// Refuses a query on a snapshot of `schema` that the declarations of a `later` one forbid, or would guard otherwise.
