@@ -57,7 +57,9 @@ async fn a_coordinator_that_is_paused_inside_a_write_keeps_no_standby_out() {
         let connection = rusqlite::Connection::open(Path::new(&folder).join("catalog.db")).unwrap();
         connection.execute_batch("BEGIN IMMEDIATE").unwrap();
         println!("locked");
-        return kill_process(getpid(), Signal::STOP).unwrap();
+        kill_process(getpid(), Signal::STOP).unwrap();
+        // The signal may reach this thread late.
+        return sleep(2 * PATIENCE).await;
     }
     let folder = TempDir::new().unwrap();
     let catalog = open(folder.path()).await;
