@@ -32,7 +32,7 @@ impl Answer {
         }
         let mut pairs = columns.iter().zip(self.names.iter().zip(&self.types));
         let (ours, (name, ty)) =
-            pairs.find(|(ours, (name, ty))| !is_named(&ours.name, name) || !is_of_type(ours.kind, ty))?;
+            pairs.find(|(ours, (name, ty))| ours.name != *name || !is_of_type(ours.kind, ty))?;
         Some(format!("has the column {} ({:?}) for {name} ({ty})", ours.name, ours.kind))
     }
 
@@ -57,11 +57,6 @@ impl Answer {
 /// A row on one line.
 pub fn show(row: &[Option<String>]) -> String {
     row.iter().map(|cell| cell.as_deref().unwrap_or("NULL")).collect::<Vec<_>>().join(" | ")
-}
-
-/// Casts, subqueries, `CASE` and `SUBSTR` do not have PostgreSQL's names yet.
-fn is_named(ours: &str, theirs: &str) -> bool {
-    ours == theirs || ["?column?", "case", "substring"].contains(&ours)
 }
 
 /// Integers and texts have no widths here, and timestamps no zone.

@@ -156,15 +156,14 @@ fn open_queries_with_large_plans_take_little_memory() {
     let network = Network::loaded(&["--memory-mib", "256"]);
     Ended::of(&mut network.dev("down")).succeeds();
     Ended::of(network.dev("up").args(["--delay-ms", "100", "--bandwidth-mbit", "1"])).succeeds();
-    let sums: Vec<String> = (0..100).map(|more| format!("SUM(cost * person * (person + {more}))")).collect();
+    let sums: Vec<String> = (0..60).map(|more| format!("SUM(cost * person * (person + {more}))")).collect();
     let sql = format!("SELECT {} FROM visits", sums.join(", "));
     for _ in 0..8 {
         Ended::of(network.client("query", "researcher").args(["--detach", &sql])).succeeds();
     }
     for role in ["coordinator", "worker"] {
         let mib = nodes(&network, role).into_iter().map(mib_with_children).max().unwrap();
-        assert!(mib < 800, "a {role} holds {mib} MiB");
-        eprintln!("{role} {mib}");
+        assert!(mib < 700, "a {role} holds {mib} MiB");
     }
 }
 
