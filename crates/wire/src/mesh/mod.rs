@@ -287,6 +287,8 @@ mod tests {
         let ([honest, thief], addresses, stolen) = honest_and_thief(&world, list.path());
         let (line, thiefs_line) =
             (honest.open([1; 16], addresses, 1000), thief.open([1; 16], addresses, 1000));
+        // The connection that carries this is then used next, and not one that is still being made.
+        thiefs_line.pools[2].as_ref().unwrap().choose(0).await_dials();
         line.send(1, 0, b"before").unwrap();
         thiefs_line.send(2, 0, b"before").unwrap();
         assert!(thiefs_line.recv(2, 0, LONG).is_ok() && line.recv(1, 0, LONG).is_ok());
@@ -310,9 +312,15 @@ mod tests {
     #[test]
     fn no_gate_is_taken_from_a_revoked_worker() {
         revoked_in_use(|_, _, line, thiefs_line| {
-            // One of its connections may have been turned away while it was being made, and then sending fails.
-            let mut sends = (0..20).map(|_| thiefs_line.send(2, 0, b"on an open connection"));
-            _ = sends.find(Result::is_err);
+            // It fails only if the connection has been closed already, for being idle.
+            _ = thiefs_line.send(2, 0, b"on an open connection");
+            assert!(matches!(line.recv(1, 0, LONG), Err(WireError::Closed)));
+        });
+    }
+
+    #[test]
+    fn an_idle_connection_from_a_revoked_worker_is_closed() {
+        revoked_in_use(|_, _, line, _thiefs_line| {
             assert!(matches!(line.recv(1, 0, LONG), Err(WireError::Closed)));
         });
     }

@@ -110,6 +110,13 @@ impl Pool {
         }
     }
 
+    #[cfg(test)]
+    pub fn await_dials(self: &Arc<Self>) {
+        let mut state = self.state.lock();
+        self.fill(&mut state);
+        self.changed.wait_while(&mut state, |state| state.idle.len() < state.count);
+    }
+
     pub fn send(
         self: &Arc<Self>,
         head: &[u8],

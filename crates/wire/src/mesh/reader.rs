@@ -14,6 +14,7 @@ use super::inbox::{Inboxes, Message};
 use super::{BACKGROUND_NICENESS, Greeting, Header, lower_priority};
 use crate::endpoint::{self, HANDSHAKE_TIMEOUT, VERSION};
 use crate::limits::ConnectionLimits;
+use crate::revocation::RECHECK_PERIOD;
 use crate::{Endpoint, Peer, PublicKey, Role, WireError, tls};
 
 /// rustls reads 4 KiB at a time, which would be a system call each.
@@ -39,7 +40,7 @@ pub(super) fn accept(endpoint: Endpoint, listener: TcpListener, inboxes: Weak<In
                 let greeted = Reader::greet(&endpoint, socket);
                 drop(seat);
                 match greeted {
-                    Ok((reader, peer, greeting)) => reader.run(&endpoint, &peer, &greeting, &inboxes),
+                    Ok((reader, greeting)) => reader.run(&greeting, &inboxes),
                     Err(error) if error.is_transient() => tracing::debug!(%error, "a gate connection failed"),
                     Err(error) => tracing::warn!(%error, "turned a gate connection away"),
                 }
@@ -52,11 +53,13 @@ pub(super) fn accept(endpoint: Endpoint, listener: TcpListener, inboxes: Weak<In
 struct Reader {
     tls: ServerConnection,
     socket: BufReader<TcpStream>,
+    endpoint: Endpoint,
+    peer: Peer,
     peer_key: PublicKey,
 }
 
 impl Reader {
-    fn greet(endpoint: &Endpoint, mut socket: TcpStream) -> Result<(Self, Peer, Greeting), WireError> {
+    fn greet(endpoint: &Endpoint, mut socket: TcpStream) -> Result<(Self, Greeting), WireError> {
         let (party, config) = endpoint.server();
         endpoint::configure((&socket).into())?;
         socket.set_read_timeout(Some(HANDSHAKE_TIMEOUT))?;
@@ -68,27 +71,33 @@ impl Reader {
         if peer.role != Role::Worker || peer.party == *party {
             return Err(WireError::Refused(format!("{peer} may not send gates")));
         }
-        socket.set_read_timeout(None)?;
-        let mut reader = Self { tls, socket: BufReader::with_capacity(READ_BYTES, socket), peer_key };
+        // A connection on which nothing comes must end too, once its key is revoked.
+        socket.set_read_timeout(Some(RECHECK_PERIOD))?;
+        let socket = BufReader::with_capacity(READ_BYTES, socket);
+        let mut reader = Self { tls, socket, endpoint: endpoint.clone(), peer: peer.clone(), peer_key };
         let len = reader.read(1)?[0];
         match postcard::from_bytes(&reader.read(len.into())?)? {
-            greeting @ Greeting { version: VERSION, .. } => Ok((reader, peer, greeting)),
+            greeting @ Greeting { version: VERSION, .. } => Ok((reader, greeting)),
             Greeting { version, .. } => Err(WireError::Refused(endpoint::mismatch(*party, &peer, version))),
         }
     }
 
-    fn run(mut self, endpoint: &Endpoint, peer: &Peer, greeting: &Greeting, inboxes: &Weak<Inboxes>) {
+    fn run(mut self, greeting: &Greeting, inboxes: &Weak<Inboxes>) {
         if greeting.background {
             lower_priority(BACKGROUND_NICENESS);
         }
         loop {
             let message = self.message();
-            let message = endpoint.revocations().check(peer, &self.peer_key).and(message);
+            let message = self.check_key().and(message);
             let Some(inboxes) = inboxes.upgrade() else { return };
-            let Ok((header, bytes)) = message else { return inboxes.lost(peer.party, greeting.from) };
-            let due = endpoint.shaper.arrival(peer, Header::BYTES + bytes.len());
-            inboxes.deliver(peer.party, Message { header, due, bytes });
+            let Ok((header, bytes)) = message else { return inboxes.lost(self.peer.party, greeting.from) };
+            let due = self.endpoint.shaper.arrival(&self.peer, Header::BYTES + bytes.len());
+            inboxes.deliver(self.peer.party, Message { header, due, bytes });
         }
+    }
+
+    fn check_key(&self) -> Result<(), WireError> {
+        self.endpoint.revocations().check(&self.peer, &self.peer_key)
     }
 
     fn message(&mut self) -> Result<(Header, Bytes), WireError> {
@@ -128,6 +137,9 @@ impl Reader {
 
     fn decrypt_more(&mut self) -> Result<(), WireError> {
         match self.tls.read_tls(&mut self.socket as &mut dyn Read) {
+            Err(error) if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut) => {
+                self.check_key()
+            }
             Err(error) if error.kind() != io::ErrorKind::Interrupted => Err(error.into()),
             _ => self
                 .tls

@@ -3,6 +3,8 @@
 //! An honest party's candidate is what it would send to the researcher. With the cheat's own shares, one is enough
 //! to open the result. So a candidate must never exist for a wrong one.
 
+use std::ops::RangeFrom;
+
 use futures::StreamExt;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -78,6 +80,24 @@ impl Duel {
         let mut trial = self.begin(number, cheat, timeout, forge).await;
         trial.play(self.rogues[cheat].stored.clone(), timeout).await
     }
+
+    /// Flips a bit of the message in `slot`, if any. A trial that an honest party says was broken off by an accident of
+    /// the machine is void, if nothing was released in it.
+    async fn flipping(
+        &self,
+        numbers: &mut RangeFrom<usize>,
+        cheat: Party,
+        slot: Option<(Slot, usize)>,
+    ) -> Ending {
+        loop {
+            let forge = slot.map_or_else(honest, |(slot, bit)| flip(slot, bit));
+            let accidents = self.scheduler.accidents();
+            let ending = self.run(numbers.next().unwrap(), cheat, LONG, forge).await;
+            if ending.released > 0 || ending == CAUGHT || self.scheduler.accidents() == accidents {
+                return ending;
+            }
+        }
+    }
 }
 
 /// How many honest parties would hand over their shares, and how many have raised the alarm.
@@ -134,14 +154,14 @@ fn flip(target: Slot, bit: usize) -> Forge {
 async fn an_altered_gate_or_proof_message_releases_nothing_wrong() {
     let (duel, mut numbers) = (Duel::new().await, 0..);
     for cheat in 0..PARTIES {
-        let mut run = |forge| duel.run(numbers.next().unwrap(), cheat, LONG, forge);
-        assert_eq!(run(honest()).await, ANSWERED);
+        let mut run = async |slot| duel.flipping(&mut numbers, cheat, slot).await;
+        assert_eq!(run(None).await, ANSWERED);
         for slot in GATES.into_iter().chain(PROOFS).chain(COINS) {
-            assert_eq!(run(flip(slot, 77)).await, CAUGHT, "{slot:?} of party {cheat}");
+            assert_eq!(run(Some((slot, 77))).await, CAUGHT, "{slot:?} of party {cheat}");
         }
         // These stop a party whose gates were right.
         for slot in VERDICTS {
-            assert_eq!(run(flip(slot, 0)).await, Ending { released: 1, alarmed: 1 });
+            assert_eq!(run(Some((slot, 0))).await, Ending { released: 1, alarmed: 1 });
         }
     }
 }

@@ -1,23 +1,67 @@
 //! A corrupt scheduler.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
 use trefoil_protocol::schedule::{AttemptName, Placement, Progress, Report, WorkerId};
-use trefoil_wire::reconnecting::REDIAL;
-use trefoil_wire::{Channel, Party};
+use trefoil_wire::{Channel, Party, Sender};
 
 use super::*;
 
 /// Three real parties of one worker each, whose scheduler is the test.
 pub struct Puppeteer {
-    channels: BTreeMap<Party, Channel>,
+    parties: Arc<Mutex<Parties>>,
+    endings: mpsc::UnboundedReceiver<Ending>,
+    _serving: AbortOnDropHandle<()>,
     pub workers: [WorkerId; PARTIES],
     pub rig: Rig,
 }
 
+/// Whether an attempt has settled at a party, or has failed there.
+type Ending = (Party, AttemptName, bool);
+
+#[derive(Default)]
+struct Parties {
+    /// On each one's newest connection. A coordinator dials again whenever this process has stood still for a moment.
+    senders: BTreeMap<Party, Sender>,
+    workers: BTreeMap<Party, WorkerId>,
+    jobs: BTreeSet<JobId>,
+    accidents: usize,
+}
+
 pub fn name(task: usize, serial: u64) -> AttemptName {
     AttemptName { task, serial }
+}
+
+async fn serve(mut channel: Channel, parties: Arc<Mutex<Parties>>, endings: mpsc::UnboundedSender<Ending>) {
+    let party = channel.peer.party;
+    while let Ok(report) = channel.receiver.recv().await {
+        let mut parties = parties.lock();
+        match report {
+            Report::Hello { members, jobs } => {
+                parties.senders.insert(party, channel.sender.clone());
+                parties.workers.extend(members.iter().map(|member| (party, member.id)));
+                parties.jobs.extend(jobs.iter().map(|opened| opened.job));
+                parties.accidents += 1;
+            }
+            Report::Member(member) => {
+                parties.workers.insert(party, member.id);
+                parties.accidents += 1;
+            }
+            Report::Gone(_) => parties.accidents += 1,
+            Report::Heartbeat => {
+                let active = Some(parties.jobs.iter().copied().collect());
+                channel.sender.post(&vec![SchedulerCommand::Heartbeat { active, sent_at: Duration::ZERO }]);
+            }
+            Report::Opened(opened) => _ = parties.jobs.insert(opened.job),
+            Report::Closed(job) => _ = parties.jobs.remove(&job),
+            Report::Progress(_, name, Progress::Settled) => _ = endings.send((party, name, true)),
+            Report::Failed(_, name) => _ = endings.send((party, name, false)),
+            _ => {}
+        }
+    }
 }
 
 impl Puppeteer {
@@ -26,34 +70,27 @@ impl Puppeteer {
         let mut rig = Rig::new(shape).await;
         rig.false_scheduler = Some(inbox);
         let rig = rig.start([1; PARTIES], AMPLE_MIB);
-        let (mut channels, mut workers) = (BTreeMap::new(), BTreeMap::new());
-        while channels.len() < PARTIES {
-            let mut channel: Channel = connections.recv().await.unwrap();
-            let sender = channel.sender.clone();
-            tokio::spawn(async move {
-                while sender
-                    .send(&vec![SchedulerCommand::Heartbeat { active: None, sent_at: Default::default() }])
-                    .await
-                    .is_ok()
-                {
-                    tokio::time::sleep(REDIAL).await;
-                }
-            });
-            let worker = loop {
-                match channel.receiver.recv().await.unwrap() {
-                    Report::Member(member) => break member.id,
-                    Report::Hello { members, .. } if !members.is_empty() => break members[0].id,
-                    _ => {}
-                }
-            };
-            workers.insert(channel.peer.party, worker);
-            channels.insert(channel.peer.party, channel);
-        }
-        Self { channels, workers: [0, 1, 2].map(|party| workers[&party]), rig }
+        let (parties, (ended, endings)) = (Arc::<Mutex<Parties>>::default(), mpsc::unbounded_channel());
+        let shared = parties.clone();
+        let _serving = AbortOnDropHandle::new(tokio::spawn(async move {
+            let mut served = JoinSet::new();
+            while let Some(channel) = connections.recv().await {
+                served.spawn(serve(channel, shared.clone(), ended.clone()));
+            }
+        }));
+        eventually(async || parties.lock().workers.len() == PARTIES).await;
+        let workers = [0, 1, 2].map(|party| parties.lock().workers[&party]);
+        Self { parties, endings, _serving, workers, rig }
     }
 
     pub fn order(&self, party: Party, order: SchedulerCommand) {
-        self.channels[&party].sender.post(&vec![order]);
+        self.parties.lock().senders[&party].post(&vec![order]);
+    }
+
+    /// How often a coordinator has dialled afresh, or has lost or regained its worker. An order may be lost then, and
+    /// a real scheduler would place the task again.
+    pub fn accidents(&self) -> usize {
+        self.parties.lock().accidents
     }
 
     /// Places an attempt with the inputs that `inputs` gives for each party. Returns where it settled.
@@ -74,24 +111,15 @@ impl Puppeteer {
             };
             self.order(party, SchedulerCommand::Place(job, placement));
         }
-        let mut endings = futures::stream::select_all(self.channels.iter_mut().map(|(&party, channel)| {
-            Box::pin(futures::stream::once(async move {
-                loop {
-                    match channel.receiver.recv().await.unwrap() {
-                        Report::Progress(_, which, Progress::Settled) if which == name => {
-                            return (party, true);
-                        }
-                        Report::Failed(_, which) if which == name => return (party, false),
-                        _ => {}
-                    }
+        let mut ended = BTreeSet::new();
+        while ended.len() < PARTIES {
+            let (party, which, outcome) = self.endings.recv().await.unwrap();
+            if which == name && ended.insert(party) {
+                settled[party] = outcome;
+                if !outcome {
+                    // The others may wait for it for ever.
+                    break;
                 }
-            }))
-        }));
-        while let Some((party, outcome)) = futures::StreamExt::next(&mut endings).await {
-            settled[party] = outcome;
-            if !outcome {
-                // The others may wait for it for ever.
-                break;
             }
         }
         settled
