@@ -26,6 +26,9 @@ const MAX_SUBMISSIONS: usize = 20;
 const DETACH_TRIES: usize = 3;
 /// A party has one result for each attempt at the last task that it has verified.
 const MAX_OUTCOMES: usize = 64;
+/// How often a party may admit a query again, with no task done in between. A link that breaks at each long message
+/// would otherwise have the result sent for ever.
+const MAX_FRUITLESS_ADMISSIONS: usize = 12;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// A query's result.
@@ -221,6 +224,8 @@ impl<'a> Submissions<'a> {
                     sender: None,
                     has_checkpoints: false,
                     away_since: None,
+                    most_done: 0,
+                    fruitless_admissions: 0,
                 },
                 next,
             )
@@ -342,6 +347,9 @@ struct Attachment {
     has_checkpoints: bool,
     /// Since when the party has not had the query running, though it had before.
     away_since: Option<Instant>,
+    /// The most tasks that it has said were done, and how often it has admitted the query since.
+    most_done: usize,
+    fruitless_admissions: usize,
 }
 
 impl Attachment {
@@ -350,8 +358,21 @@ impl Attachment {
         loop {
             let reply = self.next_promptly().await;
             match &reply {
-                Ok(Reply::Progress(progress)) => self.has_checkpoints |= progress.has_checkpoints,
-                Ok(Reply::Admitted(_)) => self.away_since = None,
+                Ok(Reply::Progress(progress)) => {
+                    self.has_checkpoints |= progress.has_checkpoints;
+                    if progress.done > self.most_done {
+                        (self.most_done, self.fruitless_admissions) = (progress.done, 0);
+                    }
+                }
+                Ok(Reply::Admitted(_)) if self.fruitless_admissions == MAX_FRUITLESS_ADMISSIONS => {
+                    return Err(
+                        Failure::Unavailable("the connection to it keeps breaking".into()).at(self.party)
+                    );
+                }
+                Ok(Reply::Admitted(_)) => {
+                    self.away_since = None;
+                    self.fruitless_admissions += 1;
+                }
                 Err(Failure::Unavailable(_)) => _ = self.away_since.get_or_insert_with(Instant::now),
                 _ => {}
             }
@@ -369,22 +390,16 @@ impl Attachment {
     }
 
     async fn next_promptly(&mut self) -> Result<Reply, Failure> {
-        let reply = async {
-            loop {
-                match self.reconnecting.next().await? {
-                    ConnectionEvent::Connected(sender) => {
-                        self.away_since.get_or_insert_with(Instant::now);
-                        self.sender.insert(sender).post(&self.submit);
-                    }
-                    ConnectionEvent::Message(reply) => return Ok(reply),
+        loop {
+            match self.reconnecting.next_within(TIMEOUT).await {
+                Ok(ConnectionEvent::Connected(sender)) => {
+                    self.away_since.get_or_insert_with(Instant::now);
+                    self.sender.insert(sender).post(&self.submit);
                 }
+                Ok(ConnectionEvent::Message(reply)) => return Ok(reply),
+                Err(error) => return Err(unanswered(error).at(self.party)),
             }
-        };
-        let silent = |_| Err(Failure::Unavailable("its coordinator does not answer".into()));
-        tokio::time::timeout(TIMEOUT, reply)
-            .await
-            .unwrap_or_else(silent)
-            .map_err(|failure| failure.at(self.party))
+        }
     }
 }
 

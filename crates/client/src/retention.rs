@@ -17,8 +17,8 @@ use crate::query::{Answer, QueryError, alike};
 
 /// How long a party may be silent: enough for its coordinator to restart, or a standby to take over.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
-/// Enough for the largest result on a slow link.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(600);
+/// Enough to read the largest result from a slow store. Its time on the way is not counted.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(90);
 const POLL: Duration = Duration::from_millis(200);
 
 /// A researcher's connections to the three parties.
@@ -157,10 +157,15 @@ impl RetentionClient {
 
     async fn one<T: DeserializeOwned>(&self, party: Party, request: &RetentionRequest) -> Result<T, Failure> {
         let timeout = if matches!(request, RetentionRequest::Fetch(_)) { FETCH_TIMEOUT } else { 2 * TIMEOUT };
-        let deadline = Instant::now() + TIMEOUT;
+        let (began, mut has_failed) = (Instant::now(), false);
         let reply = loop {
+            // A standby may have taken over from a coordinator that fell silent, so one more try is always made.
+            let is_last = has_failed && began.elapsed() >= TIMEOUT;
             match self.clients[party].call(request, timeout).await {
-                Err(error) if error.is_transient() && Instant::now() < deadline => sleep(POLL).await,
+                Err(error) if error.is_transient() && !is_last && began.elapsed() < timeout => {
+                    has_failed = true;
+                    sleep(POLL).await;
+                }
                 reply => break reply??,
             }
         };

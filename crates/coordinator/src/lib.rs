@@ -29,7 +29,7 @@ use trefoil_scheduler::SCHEDULING_PARTY;
 use trefoil_schema::SchemaVersion;
 use trefoil_store::catalog::{self, Catalog, Term};
 use trefoil_store::{ObjectId, RecordedSchema, Scratch, Shares, StoreError};
-use trefoil_wire::{Channel, Endpoint, PARTIES, Service, rpc};
+use trefoil_wire::{Channel, Endpoint, PARTIES, Service, rpc, vital};
 
 use crate::audit::Audit;
 use crate::jobs::Jobs;
@@ -206,7 +206,7 @@ impl Coordinator {
             (Service::Query, _) => self.queries.serve(channel).await,
             (Service::Keep, _) => self.queries.serve_retention(channel).await,
             (Service::Storage, _) => self.ledger.clone().serve(channel).await,
-            (Service::Work, _) => self.jobs.serve_worker(channel).await,
+            (Service::Work, _) => vital::task(self.jobs.serve_worker(channel)).await,
             (Service::Repair, _) => {
                 let repair = |object: ObjectId| {
                     let ledger = self.ledger.clone();

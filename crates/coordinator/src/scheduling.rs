@@ -7,7 +7,7 @@ use tokio::sync::{mpsc, oneshot};
 use trefoil_protocol::schedule::Report;
 use trefoil_scheduler::{SCHEDULING_PARTY, Scheduler};
 use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
-use trefoil_wire::{Channel, PARTIES, Party, Sender, random_bytes};
+use trefoil_wire::{Channel, PARTIES, Party, Sender, random_bytes, vital};
 
 use crate::jobs::Jobs;
 
@@ -16,7 +16,7 @@ const TICK: Duration = Duration::from_millis(25);
 /// A coordinator that says nothing for this long is taken to be gone.
 const SILENCE: Duration = Duration::from_secs(5);
 const MAX_EVENTS: usize = 1 << 16;
-/// A stage's placements can be many megabytes, and a coordinator takes a message that is long in coming for silence.
+/// A stage's placements can be many megabytes, and the first should not wait for the last.
 const COMMANDS_PER_MESSAGE: usize = 64;
 
 struct Event {
@@ -60,7 +60,7 @@ pub fn start(jobs: Jobs) -> (SchedulerInbox, impl Future<Output = ()>) {
         let run = async move {
             tokio::select! { () = service.run(events) => {}, _ = stopped => {} }
         };
-        _ = tokio::task::spawn_blocking(move || runtime.block_on(run)).await;
+        _ = tokio::task::spawn_blocking(move || vital::run(|| runtime.block_on(run))).await;
     };
     (SchedulerInbox(inbox), run)
 }

@@ -1,8 +1,8 @@
 //! How a command ends badly: a message for people, and an exit code for scripts.
 
 use std::fmt::Display;
+use std::io::Write;
 use std::ops::Range;
-use std::process::ExitCode;
 
 use miette::{LabeledSpan, MietteDiagnostic, Report, miette};
 use trefoil_client::upload::Failure as Remote;
@@ -48,10 +48,10 @@ impl Failure {
         Failure { exit: Exit::BadInput, report: Report::new(diagnostic).with_source_code(text.to_owned()) }
     }
 
-    /// Writes the message to standard error.
-    pub fn report(self) -> ExitCode {
-        eprintln!("{:?}", self.report);
-        ExitCode::from(self.exit as u8)
+    /// Writes the message to standard error, which may be on a full disk. Returns the exit code.
+    pub fn report(self) -> i32 {
+        _ = writeln!(std::io::stderr(), "{:?}", self.report);
+        self.exit as i32
     }
 }
 

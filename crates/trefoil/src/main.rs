@@ -23,11 +23,12 @@ mod steward;
 mod synth;
 mod tune;
 
-use std::process::ExitCode;
+use std::io::Write;
 
 use clap::{CommandFactory, Parser};
 use failure::{Blame, Failure};
 use files::ProfileOption;
+use trefoil_wire::vital;
 
 /// Planes are made and dropped by the million, and the system's allocator returns each to the kernel.
 #[global_allocator]
@@ -155,14 +156,16 @@ impl Command {
     }
 }
 
-fn main() -> ExitCode {
+fn main() -> ! {
     // Scripts search messages, so they are never broken into lines.
     _ = miette::set_hook(Box::new(|_| Box::new(miette::MietteHandlerOpts::new().wrap_lines(false).build())));
     let command = Command::parse();
     let outcome = command.runtime().and_then(|runtime| {
-        let outcome = runtime.block_on(command.run());
+        let outcome = vital::run(|| runtime.block_on(command.run()));
         runtime.shutdown_background();
         outcome
     });
-    outcome.map_or_else(Failure::report, |()| ExitCode::SUCCESS)
+    let code = outcome.map_or_else(Failure::report, |()| 0);
+    _ = std::io::stdout().flush();
+    vital::exit(code)
 }

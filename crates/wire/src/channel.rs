@@ -1,5 +1,6 @@
 //! Typed messages in both directions on one connection. A frame is a length and then a message in postcard.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,22 +10,31 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::AbortHandle;
+use tokio::time::timeout;
 
+use crate::activity::Activity;
+use crate::room::{Allowance, Room};
 use crate::shaping::{self, Shaper};
 use crate::{Peer, PublicKey, Role, WireError};
 
 /// The longest message, and the most bytes that wait in either direction.
-const MAX_FRAME_BYTES: usize = 256 << 20;
+pub(crate) const MAX_FRAME_BYTES: usize = 256 << 20;
 /// The longest message from a researcher, who sends nothing but SQL.
 const MAX_RESEARCHER_FRAME_BYTES: usize = 4 << 20;
 /// The longest from a hospital, which sends its shares in parts.
 const MAX_HOSPITAL_FRAME_BYTES: usize = 16 << 20;
-/// What a waiting frame costs beside its bytes, so that empty ones are bounded too.
-const FRAME_OVERHEAD_BYTES: usize = 64;
 /// Set in a length: the frame is the reason why its sender is hanging up.
 pub(crate) const REFUSAL: u32 = 1 << 31;
-/// A peer that takes no frame for this long is given up.
+/// In place of a length, and with no message: asks for a [`PONG`], which shows that the peer's process runs.
+const PING: u32 = 1 << 30;
+const PONG: u32 = PING + 1;
+/// Likewise, from the end that accepted the connection: more of a long message has arrived.
+const RECEIVING: u32 = PING + 2;
+pub(crate) const SIGNALS: RangeInclusive<u32> = PING..=RECEIVING;
+const RECEIVING_PERIOD: Duration = Duration::from_millis(100);
+/// A peer that takes no piece of a frame for this long is given up.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
+const PIECE_BYTES: usize = 256 << 10;
 
 /// An authenticated connection. It closes when the receiver and all clones of the sender are dropped.
 pub struct Channel {
@@ -54,6 +64,7 @@ impl Channel {
         peer_key: PublicKey,
         shaper: Arc<Shaper>,
         watchdog: Watchdog,
+        accepted_with: Option<&Allowance>,
     ) -> Self
     where
         S: AsyncRead + AsyncWrite + Send + 'static,
@@ -61,15 +72,26 @@ impl Channel {
         let (read_half, write_half) = tokio::io::split(stream);
         let (outgoing, to_write) = mpsc::unbounded_channel();
         let (were_read, incoming) = mpsc::unbounded_channel();
+        // Any one signal that waits does for all, so further ones are dropped.
+        let (signals, to_signal) = mpsc::channel(1);
         let (revoked, stop_writing) = (WireError::Revoked(peer.clone()), watchdog.clone());
         tokio::spawn(async move {
             tokio::select! {
                 biased;
                 () = stop_writing => {}
-                _ = write_frames(write_half, to_write) => {}
+                _ = write_frames(write_half, to_write, to_signal) => {}
             }
         });
-        let reading = read_frames(read_half, peer.clone(), shaper, were_read.clone());
+        let (activity, own) = (Activity::new(), Allowance::new(MAX_FRAME_BYTES, MAX_FRAME_BYTES));
+        let allowance = accepted_with.unwrap_or(&own);
+        let frames = FrameReader {
+            stream: Box::pin(BufReader::new(read_half)),
+            room: Room::new(&allowance.incoming, max_frame_bytes(&peer.role)),
+            activity: activity.clone(),
+            signals: signals.clone(),
+            has_accepted: accepted_with.is_some(),
+        };
+        let reading = frames.run(peer.clone(), shaper, were_read.clone());
         let reader = tokio::spawn(async move {
             tokio::select! {
                 biased;
@@ -78,13 +100,20 @@ impl Channel {
             }
         });
         let reader = reader.abort_handle();
-        let sender = Sender { outgoing, room: room(MAX_FRAME_BYTES), reader: reader.clone() };
-        Self { peer, peer_key, sender, receiver: Receiver { incoming, next: None, reader } }
+        let sender = Sender {
+            outgoing,
+            signals,
+            room: Room::new(&allowance.outgoing, MAX_FRAME_BYTES),
+            large_answers: allowance.large_answers.clone(),
+            activity: activity.clone(),
+            reader: reader.clone(),
+        };
+        Self { peer, peer_key, sender, receiver: Receiver { incoming, next: None, activity, reader } }
     }
 
     /// Hangs up, and tells the other end why.
     pub async fn refuse(mut self, reason: String) {
-        if let Ok(room) = self.sender.room.clone().try_acquire_owned() {
+        if let Ok(Some(room)) = self.sender.room.try_take(0) {
             _ = self.sender.outgoing.send(Frame { refusal: true, bytes: reason.into_bytes(), _room: room });
         }
         // Closing with bytes unread would reset the connection, and the reason could be lost.
@@ -93,31 +122,32 @@ impl Channel {
     }
 }
 
-fn room(frame_bytes: usize) -> Arc<Semaphore> {
-    Arc::new(Semaphore::new(frame_bytes + FRAME_OVERHEAD_BYTES))
-}
-
-fn cost(len: usize, most: usize) -> Result<u32, WireError> {
-    if len > most {
-        return Err(WireError::Malformed(format!("{len} bytes, where {most} are the most")));
+fn max_frame_bytes(from: &Role) -> usize {
+    match from {
+        Role::Researcher(_) | Role::Auditor(_) | Role::Steward(_) => MAX_RESEARCHER_FRAME_BYTES,
+        Role::Hospital(_) => MAX_HOSPITAL_FRAME_BYTES,
+        Role::Coordinator | Role::Worker => MAX_FRAME_BYTES,
     }
-    Ok((len + FRAME_OVERHEAD_BYTES) as u32)
 }
 
 /// Sends messages, in order.
 #[derive(Clone)]
 pub struct Sender {
     outgoing: mpsc::UnboundedSender<Frame>,
-    room: Arc<Semaphore>,
+    signals: mpsc::Sender<u32>,
+    room: Room,
+    large_answers: Arc<Semaphore>,
+    pub(crate) activity: Activity,
     reader: AbortHandle,
 }
 
 impl Sender {
     /// Queues a message, waiting for room if much is queued already.
     pub async fn send<T: Serialize>(&self, message: &T) -> Result<(), WireError> {
-        let bytes = postcard::to_stdvec(message)?;
-        let room = self.room.clone().acquire_many_owned(cost(bytes.len(), MAX_FRAME_BYTES)?).await;
-        self.queue(bytes, room.map_err(|_| WireError::Closed)?)
+        // It is encoded only then, or each that waits would hold a copy.
+        let len = postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default())?;
+        let room = self.room.take(len).await?;
+        self.queue(postcard::to_extend(message, Vec::with_capacity(len))?, room)
     }
 
     /// Queues a message without waiting. If that cannot be done the channel is closed, so that no later message
@@ -125,8 +155,8 @@ impl Sender {
     pub fn post<T: Serialize>(&self, message: &T) {
         let attempt = || {
             let bytes = postcard::to_stdvec(message)?;
-            let room = self.room.clone().try_acquire_many_owned(cost(bytes.len(), MAX_FRAME_BYTES)?);
-            self.queue(bytes, room.map_err(|_| WireError::Closed)?)
+            let room = self.room.try_take(bytes.len())?.ok_or(WireError::Closed)?;
+            self.queue(bytes, room)
         };
         if attempt().is_err() {
             self.close();
@@ -139,6 +169,21 @@ impl Sender {
         self.reader.abort();
     }
 
+    /// Waits for one of the few turns that a client has, on all its connections together, to have a large answer made.
+    /// It is to be held until the answer has been sent.
+    pub async fn turn(&self) -> OwnedSemaphorePermit {
+        self.large_answers.clone().acquire_owned().await.expect("it is never closed")
+    }
+
+    /// When the last byte came from the other end.
+    pub fn last_heard(&self) -> Instant {
+        self.activity.heard().into_std()
+    }
+
+    pub(crate) fn ping(&self) {
+        _ = self.signals.try_send(PING);
+    }
+
     fn queue(&self, bytes: Vec<u8>, room: OwnedSemaphorePermit) -> Result<(), WireError> {
         self.outgoing.send(Frame { refusal: false, bytes, _room: room }).map_err(|_| WireError::Closed)
     }
@@ -147,65 +192,97 @@ impl Sender {
 async fn write_frames(
     stream: impl AsyncWrite,
     mut frames: mpsc::UnboundedReceiver<Frame>,
+    mut signals: mpsc::Receiver<u32>,
 ) -> Result<(), WireError> {
     // Frames that are queued together leave in one TLS record.
     let mut stream = std::pin::pin!(tokio::io::BufWriter::new(stream));
-    while let Some(frame) = frames.recv().await {
-        let write = async {
-            stream.write_u32_le(frame.bytes.len() as u32 | if frame.refusal { REFUSAL } else { 0 }).await?;
-            stream.write_all(&frame.bytes).await?;
-            if frames.is_empty() { stream.flush().await } else { Ok(()) }
+    loop {
+        let (header, frame) = tokio::select! {
+            biased;
+            frame = frames.recv() => match frame {
+                Some(frame) => (frame.bytes.len() as u32 | if frame.refusal { REFUSAL } else { 0 }, Some(frame)),
+                None => return Ok(timeout(WRITE_TIMEOUT, stream.shutdown()).await??),
+            },
+            Some(signal) = signals.recv() => (signal, None),
         };
-        tokio::time::timeout(WRITE_TIMEOUT, write).await??;
+        timeout(WRITE_TIMEOUT, stream.write_u32_le(header)).await??;
+        for piece in frame.as_ref().map_or(&[][..], |frame| &frame.bytes).chunks(PIECE_BYTES) {
+            timeout(WRITE_TIMEOUT, stream.write_all(piece)).await??;
+        }
+        if frames.is_empty() {
+            timeout(WRITE_TIMEOUT, stream.flush()).await??;
+        }
     }
-    Ok(tokio::time::timeout(WRITE_TIMEOUT, stream.shutdown()).await??)
 }
 
 /// A frame or the end of the stream, and when it may be handed over.
 type Arrival = (Instant, Result<Frame, WireError>);
 
-async fn read_frames(
-    stream: impl AsyncRead,
-    peer: Peer,
-    shaper: Arc<Shaper>,
-    out: mpsc::UnboundedSender<Arrival>,
-) {
-    let most = match peer.role {
-        Role::Researcher(_) | Role::Auditor(_) | Role::Steward(_) => MAX_RESEARCHER_FRAME_BYTES,
-        Role::Hospital(_) => MAX_HOSPITAL_FRAME_BYTES,
-        Role::Coordinator | Role::Worker => MAX_FRAME_BYTES,
-    };
-    let room = room(most);
-    let mut stream = std::pin::pin!(BufReader::new(stream));
-    loop {
-        let frame = read_frame(&mut stream, most, &room).await;
-        let last = frame.is_err();
-        let due = shaper.arrival(&peer, frame.as_ref().map_or(0, |frame| frame.bytes.len()));
-        if out.send((due, frame)).is_err() || last {
-            return;
-        }
-    }
+struct FrameReader<R> {
+    stream: R,
+    room: Room,
+    activity: Activity,
+    signals: mpsc::Sender<u32>,
+    /// A server may hang up right after its last message, which a signal in return would then cut short.
+    has_accepted: bool,
 }
 
-async fn read_frame<R>(stream: &mut R, most: usize, room: &Arc<Semaphore>) -> Result<Frame, WireError>
-where
-    R: AsyncRead + Unpin,
-{
-    let header = stream.read_u32_le().await?;
-    let len = (header & !REFUSAL) as usize;
-    let room = room.clone().acquire_many_owned(cost(len, most)?).await.map_err(|_| WireError::Closed)?;
-    // Memory is taken as bytes come, not on the peer's word.
-    let mut bytes = Vec::with_capacity(len.min(4 << 20));
-    if stream.take(len as u64).read_to_end(&mut bytes).await? < len {
-        return Err(WireError::Closed);
+impl<R: AsyncRead + Unpin> FrameReader<R> {
+    async fn run(mut self, peer: Peer, shaper: Arc<Shaper>, out: mpsc::UnboundedSender<Arrival>) {
+        loop {
+            let frame = self.frame().await;
+            let last = frame.is_err();
+            let due = shaper.arrival(&peer, frame.as_ref().map_or(0, |frame| frame.bytes.len()));
+            if out.send((due, frame)).is_err() || last {
+                return;
+            }
+        }
     }
-    Ok(Frame { refusal: header & REFUSAL != 0, bytes, _room: room })
+
+    /// Acts on signals until a frame begins.
+    async fn header(&mut self) -> Result<u32, WireError> {
+        loop {
+            let header = self.stream.read_u32_le().await?;
+            self.activity.note_bytes(!SIGNALS.contains(&header));
+            match header {
+                PING => _ = self.signals.try_send(PONG),
+                PONG => {}
+                RECEIVING => self.activity.note_transfer(),
+                _ => return Ok(header),
+            }
+        }
+    }
+
+    async fn frame(&mut self) -> Result<Frame, WireError> {
+        let header = self.header().await?;
+        let len = (header & !REFUSAL) as usize;
+        let room = self.room.take(len).await?;
+        // Memory is taken as bytes come, not on the peer's word.
+        let mut bytes = Vec::with_capacity(len.min(4 << 20));
+        let (mut body, mut noted) = ((&mut self.stream).take(len as u64), Instant::now());
+        while bytes.len() < len {
+            if body.read_buf(&mut bytes).await? == 0 {
+                return Err(WireError::Closed);
+            }
+            self.activity.note_bytes(true);
+            if noted.elapsed() >= RECEIVING_PERIOD {
+                noted = Instant::now();
+                self.activity.note_transfer();
+                if self.has_accepted {
+                    _ = self.signals.try_send(RECEIVING);
+                }
+            }
+        }
+        self.activity.note_bytes(false);
+        Ok(Frame { refusal: header & REFUSAL != 0, bytes, _room: room })
+    }
 }
 
 /// Receives messages, in order.
 pub struct Receiver {
     incoming: mpsc::UnboundedReceiver<Arrival>,
     next: Option<Arrival>,
+    activity: Activity,
     reader: AbortHandle,
 }
 
@@ -223,9 +300,14 @@ impl Receiver {
         Ok(postcard::from_bytes(&frame.bytes)?)
     }
 
-    /// The next message, if it comes within `timeout`.
+    /// The next message, if it comes within `timeout`. The time in which one is in transit does not count.
     pub async fn recv_within<T: DeserializeOwned>(&mut self, timeout: Duration) -> Result<T, WireError> {
-        tokio::time::timeout(timeout, self.recv()).await?
+        let (activity, began) = (self.activity.clone(), tokio::time::Instant::now());
+        tokio::select! {
+            biased;
+            message = self.recv() => message,
+            () = activity.expire(began, timeout) => Err(WireError::Timeout),
+        }
     }
 }
 

@@ -20,6 +20,7 @@ use crate::channel::Watchdog;
 use crate::exchange::LastHeard;
 use crate::limits::{ConnectionLimits, Guests};
 use crate::revocation::RECHECK_PERIOD;
+use crate::room::Allowance;
 use crate::shaping::{self, Shaper};
 use crate::{
     Channel, Credential, Network, Party, Peer, Profile, PublicKey, Revocations, Role, Shaping, WireError, tls,
@@ -197,7 +198,14 @@ impl Endpoint {
         let certificate = certificates.first().filter(|_| needs_current_root).cloned();
         let credentials = PeerCredentials { peer: peer.clone(), key: peer_key, certificate };
         self.check(&credentials)?;
-        Ok(Channel::over(stream, peer.clone(), peer_key, self.shaper.clone(), self.watchdog(credentials)))
+        Ok(Channel::over(
+            stream,
+            peer.clone(),
+            peer_key,
+            self.shaper.clone(),
+            self.watchdog(credentials),
+            None,
+        ))
     }
 
     fn check(&self, PeerCredentials { peer, key, certificate }: &PeerCredentials) -> Result<(), WireError> {
@@ -288,13 +296,11 @@ impl Endpoint {
             let seat = connection_limits.enter(from.ip(), || _ = push_out.send(()));
             connections.spawn(async move {
                 let accepted = tokio::select! {
-                    accepted = endpoint.accept(stream) => accepted,
+                    accepted = endpoint.accept(stream, &guests) => accepted,
                     _ = tokio::time::timeout(HANDSHAKE_TIMEOUT, pushed_out) => Err(WireError::Timeout),
                 };
                 drop(seat);
-                let (service, channel) = accepted.map_err(|error| (from, error))?;
-                // It is not refused, since the client should try again.
-                let _counted = guests.admit(&channel.peer).ok_or((from, WireError::Closed))?;
+                let (service, channel, _counted) = accepted.map_err(|error| (from, error))?;
                 if service == Service::Revocations {
                     channel.sender.post(&endpoint.report());
                     return Ok(());
@@ -305,17 +311,24 @@ impl Endpoint {
         }
     }
 
-    async fn accept(&self, stream: TcpStream) -> Result<(Service, Channel), WireError> {
+    async fn accept(
+        &self,
+        stream: TcpStream,
+        guests: &Guests,
+    ) -> Result<(Service, Channel, Arc<Allowance>), WireError> {
         let (party, config) = self.server();
         configure_control(socket2::SockRef::from(&stream))?;
         let stream = TlsAcceptor::from(config.clone()).accept(stream).await?;
         let (peer, peer_key) = tls::authenticated(stream.get_ref().1)?;
+        // It is not refused, since the client should try again.
+        let allowance = guests.admit(&peer).ok_or(WireError::Closed)?;
         let watchdog =
             self.watchdog(PeerCredentials { peer: peer.clone(), key: peer_key, certificate: None });
-        let mut channel = Channel::over(stream, peer, peer_key, self.shaper.clone(), watchdog);
+        let mut channel =
+            Channel::over(stream, peer, peer_key, self.shaper.clone(), watchdog, Some(&allowance));
         let reason = match channel.receiver.recv().await? {
             VERSION => match channel.receiver.recv::<Service>().await? {
-                service if service.admits(&channel.peer, *party) => return Ok((service, channel)),
+                service if service.admits(&channel.peer, *party) => return Ok((service, channel, allowance)),
                 service => format!("{} may not use the {service:?} service", channel.peer),
             },
             other => mismatch(*party, &channel.peer, other),

@@ -19,6 +19,7 @@ pub fn channel(role: Role, bytes: &[u8]) -> Channel {
         PublicKey([0; 32]),
         shaper,
         std::future::pending().boxed().shared(),
+        None,
     )
 }
 

@@ -6,6 +6,7 @@
 //! - control messages, on a [`Channel`] (a stream of typed messages) or as calls through [`rpc`];
 //! - gate messages between workers, on the blocking and pooled [`mesh`].
 
+mod activity;
 mod channel;
 mod endpoint;
 mod error;
@@ -21,6 +22,7 @@ mod network_file;
 mod policy;
 pub mod reconnecting;
 mod revocation;
+mod room;
 pub mod rpc;
 mod shaping;
 #[cfg(feature = "testing")]
@@ -28,6 +30,7 @@ pub mod tap;
 #[cfg(test)]
 mod testing;
 mod tls;
+pub mod vital;
 
 pub use channel::{Channel, Receiver, Sender};
 pub use endpoint::{Endpoint, Service, VERSION as PROTOCOL_VERSION};

@@ -6,6 +6,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
+use crate::channel::MAX_FRAME_BYTES;
+use crate::room::Allowance;
 use crate::{Peer, Role};
 
 /// The most connections that have yet to show a certificate.
@@ -14,6 +16,8 @@ const MAX_HANDSHAKES: usize = 1024;
 const MAX_RESEARCHER_CONNECTIONS: usize = 512;
 /// A hospital's connection can hold two share objects in memory.
 const MAX_OTHER_CLIENT_CONNECTIONS: usize = 64;
+/// The most bytes of one client's messages that arrive or wait, on all its connections together.
+const MAX_CLIENT_INCOMING_BYTES: usize = 128 << 20;
 
 type HangUp = Box<dyn FnOnce() + Send>;
 
@@ -82,18 +86,21 @@ fn source_of(address: IpAddr) -> IpAddr {
 
 /// Counts each client's connections. Nodes are not counted: a party can stop the service in any case.
 #[derive(Clone, Default)]
-pub(crate) struct Guests(Arc<Mutex<HashMap<Role, Arc<()>>>>);
+pub(crate) struct Guests(Arc<Mutex<HashMap<Role, Arc<Allowance>>>>);
 
 impl Guests {
     /// What the connection must hold for as long as it lasts, or `None` if its client has too many.
-    pub fn admit(&self, peer: &Peer) -> Option<Arc<()>> {
+    pub fn admit(&self, peer: &Peer) -> Option<Arc<Allowance>> {
         let most = match peer.role {
-            Role::Coordinator | Role::Worker => usize::MAX,
+            Role::Coordinator | Role::Worker => {
+                return Some(Arc::new(Allowance::new(MAX_FRAME_BYTES, MAX_FRAME_BYTES)));
+            }
             Role::Researcher(_) => MAX_RESEARCHER_CONNECTIONS,
             Role::Hospital(_) | Role::Auditor(_) | Role::Steward(_) => MAX_OTHER_CLIENT_CONNECTIONS,
         };
         let mut guests = self.0.lock();
-        let held = guests.entry(peer.role.clone()).or_default();
+        let new = || Arc::new(Allowance::new(MAX_CLIENT_INCOMING_BYTES, MAX_FRAME_BYTES));
+        let held = guests.entry(peer.role.clone()).or_insert_with(new);
         (Arc::strong_count(held) <= most).then(|| held.clone())
     }
 }

@@ -2,16 +2,22 @@
 
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use serde::de::DeserializeOwned;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::activity::Activity;
 use crate::{Channel, Endpoint, Party, Sender, Service, WireError};
 
 /// How often a coordinator speaks on a tether when it has nothing to say.
 pub const COORDINATOR_HEARTBEAT: Duration = Duration::from_millis(100);
-/// After this long a silence, a standby may have taken over.
+/// After this long without a byte, a standby may have taken over.
 const SILENCE: Duration = Duration::from_millis(600);
-const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same within a message. A new connection would begin it again, and a slow link delivers it in bursts.
+const SILENCE_WITHIN_MESSAGE: Duration = Duration::from_secs(4);
+/// After this long another dial begins. The earlier one goes on, since the way may only be long.
+const DIAL_PERIOD: Duration = Duration::from_secs(1);
 /// The pause between two dials.
 pub const REDIAL: Duration = Duration::from_millis(25);
 
@@ -31,26 +37,40 @@ pub struct ReconnectingClient {
     current: Option<Channel>,
     /// Kept open until the new one has answered: a coordinator that was only paused must not see us leave.
     replaced: Option<Channel>,
+    /// When [`ReconnectingClient::next_within`] began to wait for the next message.
+    waiting_since: Option<Instant>,
 }
 
 impl ReconnectingClient {
     /// A tether that has yet to dial.
     pub fn new(endpoint: &Endpoint, party: Party, service: Service) -> Self {
-        Self { endpoint: endpoint.clone(), party, service, current: None, replaced: None }
+        Self {
+            endpoint: endpoint.clone(),
+            party,
+            service,
+            current: None,
+            replaced: None,
+            waiting_since: None,
+        }
     }
 
     /// Waits for a message, and dials for as long as none comes. It fails only if we are refused.
     pub async fn next<T: DeserializeOwned>(&mut self) -> Result<ConnectionEvent<T>, WireError> {
         let (endpoint, party, service) = (&self.endpoint, self.party, self.service);
-        let dial_after = async |mut pause: Duration| {
-            loop {
+        let dial_after = async |pause: Duration| {
+            let dial = async |pause: Duration| {
                 if !pause.is_zero() {
                     sleep(pause).await;
                 }
-                match timeout(DIAL_TIMEOUT, endpoint.connect_coordinator(party, service)).await {
-                    Ok(Ok(channel)) => return Ok(channel),
-                    Ok(Err(error)) if !error.is_transient() => return Err(error),
-                    _ => pause = REDIAL,
+                endpoint.connect_coordinator(party, service).await
+            };
+            let mut dials = FuturesUnordered::from_iter([dial(pause)]);
+            loop {
+                match tokio::time::timeout(DIAL_PERIOD, dials.next()).await {
+                    Ok(Some(Ok(channel))) => return Ok(channel),
+                    Ok(Some(Err(error))) if !error.is_transient() => return Err(error),
+                    Ok(Some(Err(_))) if !dials.is_empty() => {}
+                    _ => dials.push(dial(REDIAL)),
                 }
             }
         };
@@ -66,12 +86,37 @@ impl ReconnectingClient {
                     Err(error) if error.is_transient() => dial_after(REDIAL).await?,
                     Err(error) => return Err(error),
                 },
-                channel = dial_after(SILENCE) => channel?,
+                channel = while_silent(&current.sender.activity, || dial_after(Duration::ZERO)) => channel?,
             },
         };
         let sender = channel.sender.clone();
         self.replaced = self.current.replace(channel);
         Ok(ConnectionEvent::Connected(sender))
+    }
+
+    /// Like [`ReconnectingClient::next`], but it fails if no message has come for `timeout`, on however many
+    /// connections. The time in which one is in transit does not count.
+    pub async fn next_within<T: DeserializeOwned>(
+        &mut self,
+        timeout: Duration,
+    ) -> Result<ConnectionEvent<T>, WireError> {
+        let began = *self.waiting_since.get_or_insert_with(Instant::now);
+        let activity = self.current.as_ref().map(|current| current.sender.activity.clone());
+        let expiry = async {
+            match activity {
+                Some(activity) => activity.expire(began, timeout).await,
+                None => sleep_until(began + timeout).await,
+            }
+        };
+        let event = tokio::select! {
+            biased;
+            event = self.next() => event,
+            () = expiry => Err(WireError::Timeout),
+        };
+        if !matches!(event, Ok(ConnectionEvent::Connected(_))) {
+            self.waiting_since = None;
+        }
+        event
     }
 
     /// Like [`ReconnectingClient::next`], for a node: a refusal is logged and waited out, since an operator can repair its cause.
@@ -81,7 +126,31 @@ impl ReconnectingClient {
                 Ok(heard) => return heard,
                 Err(error) => tracing::error!(party = self.party, %error, "cannot join the coordinator"),
             }
-            sleep(DIAL_TIMEOUT).await;
+            sleep(DIAL_PERIOD).await;
+        }
+    }
+}
+
+/// Runs `dial` whenever a connection has fallen silent, and gives that up if a byte comes first.
+async fn while_silent<F: Future>(activity: &Activity, dial: impl Fn() -> F) -> F::Output {
+    let began = Instant::now();
+    loop {
+        let heard = activity.heard();
+        let limit = if activity.is_within_message() { SILENCE_WITHIN_MESSAGE } else { SILENCE };
+        // No longer, since the message may end meanwhile.
+        sleep(SILENCE.min((heard.max(began) + limit).duration_since(Instant::now()))).await;
+        if activity.heard() > heard || heard.max(began).elapsed() < limit {
+            continue;
+        }
+        let spoken = async {
+            while activity.heard() == heard {
+                sleep(REDIAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = spoken => {}
+            dialled = dial() => return dialled,
         }
     }
 }

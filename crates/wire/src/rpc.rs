@@ -12,12 +12,17 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
 use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep};
 
 use crate::{Channel, Endpoint, Party, Peer, Receiver, Sender, Service, WireError};
 
 /// The most calls that one connection of a node, and of a client, has in progress. Further ones wait.
 const MAX_NODE_CALLS: usize = 1 << 16;
 const MAX_CLIENT_CALLS: usize = 8;
+/// While a call waits, a node that is silent for a period is asked for a sign of life. After so many periods it is
+/// taken to be paused or cut off. They are counted, so that a pause of our own proves nothing.
+const PING_PERIOD: Duration = Duration::from_secs(1);
+const MAX_SILENT_PERIODS: u32 = 8;
 
 /// Answers each `Request` on `channel` with `handle`, concurrently, until the caller hangs up. Calls in progress
 /// are then dropped at their next `await`: work that must be finished has to be spawned.
@@ -83,10 +88,17 @@ impl<Request: Serialize, Response: DeserializeOwned + Send + 'static> Client<Req
     }
 
     /// Makes one call. After an error the request may or may not have been carried out.
+    ///
+    /// The node has `timeout` to be reached, and as long for its work. The time that long messages take on the way does
+    /// not count. A node that falls silent is given up within seconds, however long that is.
     pub async fn call(&self, request: &Request, timeout: Duration) -> Result<Response, WireError> {
-        let deadline = tokio::time::Instant::now() + timeout;
-        let connection = tokio::time::timeout_at(deadline, self.connected()).await??;
-        let answer = tokio::time::timeout_at(deadline, connection.call(request)).await;
+        let connection = tokio::time::timeout(timeout, self.connected()).await??;
+        let answer = tokio::select! {
+            biased;
+            answer = connection.call(request) => Ok(answer),
+            () = connection.sender.activity.expire(Instant::now(), timeout) => Err(WireError::Timeout),
+            () = connection.fall_silent() => Err(WireError::Timeout),
+        };
         if answer.is_err() {
             // The node may be paused or cut off, with a standby in its place: the next call dials afresh.
             self.connection.lock().await.take_if(|current| Arc::ptr_eq(current, &connection));
@@ -134,6 +146,18 @@ impl<Response: DeserializeOwned + Send + 'static> Connection<Response> {
         }
         self.sender.send(&(id, request)).await.map_err(|_| self.failure())?;
         answered.await.map_err(|_| self.failure())
+    }
+
+    async fn fall_silent(&self) {
+        let mut silent_periods = 0;
+        while silent_periods < MAX_SILENT_PERIODS {
+            let began = Instant::now();
+            sleep(PING_PERIOD).await;
+            silent_periods = if self.sender.activity.heard() < began { silent_periods + 1 } else { 0 };
+            if silent_periods > 0 {
+                self.sender.ping();
+            }
+        }
     }
 
     fn failure(&self) -> WireError {

@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::channel::REFUSAL;
+use crate::channel::{REFUSAL, SIGNALS};
 use crate::mesh::{Header, Tag};
 use crate::{Endpoint, Peer, Service, WireError, endpoint, random_bytes, tls};
 
@@ -157,7 +157,11 @@ impl Relay {
                 Header::parse(read(input, Header::BYTES).await?.try_into().expect("it is that long"))?;
             return Ok(Frame { body: read(input, header.len as usize).await?, header: Some(header) });
         }
-        let len = input.read_u32_le().await?;
+        let mut len = input.read_u32_le().await?;
+        while SIGNALS.contains(&len) {
+            _ = path.out.send(len.to_le_bytes().to_vec());
+            len = input.read_u32_le().await?;
+        }
         let body = read(input, (len & !REFUSAL) as usize).await?;
         if len & REFUSAL != 0 {
             _ = path.out.send([len.to_le_bytes().to_vec(), body].concat());

@@ -32,7 +32,7 @@ use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
 use trefoil_store::Scratch;
 use trefoil_wire::mesh::Mesh;
 use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
-use trefoil_wire::{Endpoint, Sender, Service, WireError};
+use trefoil_wire::{Endpoint, Sender, Service, WireError, vital};
 
 use self::attempt::Attempt;
 use self::cache::StoredPlanes;
@@ -202,7 +202,7 @@ impl Worker {
                 ConnectionEvent::Connected(coordinator) => {
                     self.introduce(coordinator.clone());
                     heartbeat.shutdown().await;
-                    heartbeat.spawn(beat(coordinator));
+                    heartbeat.spawn(vital::task(beat(coordinator)));
                 }
                 ConnectionEvent::Message(command) => self.apply(command),
             }

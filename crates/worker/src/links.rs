@@ -17,7 +17,7 @@ use trefoil_node::probe_port;
 use trefoil_protocol::links::{ImpairedLink, Impairment, Neighbour, Target};
 use trefoil_protocol::work::AttemptState::Going;
 use trefoil_protocol::work::WorkerEvent;
-use trefoil_wire::{PARTIES, Party};
+use trefoil_wire::{PARTIES, Party, vital};
 
 use crate::Worker;
 
@@ -162,7 +162,7 @@ impl Worker {
         let (worker, stop) = (self.clone(), CancellationToken::new());
         let guard = stop.clone().drop_guard();
         let watch = move || runtime.block_on(stop.run_until_cancelled(worker.watch_links()));
-        std::thread::Builder::new().name("link probes".into()).spawn(watch)?;
+        std::thread::Builder::new().name("link probes".into()).spawn(|| vital::run(watch))?;
         Ok(guard)
     }
 

@@ -16,6 +16,8 @@ impl Queries {
         // One at a time and to its end: a hang-up cuts no write short, and no pile of results fills the memory.
         while let Ok((call, request)) = receiver.recv_within::<(u64, RetentionRequest)>(SUBMIT_TIMEOUT).await
         {
+            let is_large = matches!(request, RetentionRequest::Fetch(_));
+            let _turn = if is_large { Some(sender.turn().await) } else { None };
             let reply = match &peer.role {
                 Role::Researcher(researcher) => self.run_retention_request(researcher, request).await,
                 Role::Steward(steward) => self.run_steward_request(steward, peer_key, request).await,

@@ -62,9 +62,13 @@ impl Monitor {
 
     /// Fails only if a restart would help. A missing peer, store or catalog is no such case.
     pub fn health(&self) -> Result<&'static str, &'static str> {
-        let (condition, said) = &*self.condition.lock();
-        let should_speak = matches!(condition, Condition::InCharge(_) | Condition::Working { .. });
-        if should_speak && said.elapsed() > STUCK_AFTER { Err("stuck") } else { Ok("alive") }
+        let is_stuck = self.is_serving() && self.condition.lock().1.elapsed() > STUCK_AFTER;
+        if is_stuck { Err("stuck") } else { Ok("alive") }
+    }
+
+    /// Whether it has begun its work, and is no standby.
+    pub fn is_serving(&self) -> bool {
+        matches!(self.condition(), Condition::InCharge(_) | Condition::Working { .. })
     }
 
     /// Whether the node does its own part. It does not depend on the other parties, or their outage would stop

@@ -30,7 +30,7 @@ pub fn keep_freed_within(allowance_mib: u64) -> std::io::Result<()> {
             std::thread::sleep(if is_over { REST_AFTER_GIVING_BACK } else { LOOK_EVERY });
         }
     };
-    std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+    std::thread::Builder::new().name("memory".into()).spawn(|| trefoil_wire::vital::run(watch)).map(drop)
 }
 
 fn resident_mib(system: &mut System) -> Option<u64> {

@@ -17,9 +17,13 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 use trefoil_node::{Config, Duty, Monitor, NodeError};
 use trefoil_store::StoreError;
+use trefoil_wire::vital;
 
 use crate::failure::{Blame, Failure};
 use crate::files;
+
+/// After its drain a coordinator gives up its term, if its catalog answers within this time.
+const RESIGNING: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[command(
@@ -70,7 +74,7 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
         let listener =
             TcpListener::bind(address).await.or_unavailable(format!("cannot listen on {address}"))?;
         tracing::info!(address = %listener.local_addr().or_unavailable(address)?, "serving health and metrics");
-        tokio::spawn(http::serve(listener, monitor.clone()));
+        tokio::spawn(vital::task(http::serve(listener, monitor.clone())));
     }
     let run_node = async {
         match &config.duty {
@@ -78,10 +82,13 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
             Duty::Worker(own) => trefoil_worker::run(&config, own, &monitor).await,
         }
     };
-    let told_twice = async {
+    // The node drains itself. But one that is still starting may wait for its store or its catalog, and not hear of it.
+    let out_of_time = async {
         stop.recv().await;
-        monitor.drain(Duration::from_secs(arguments.drain_seconds.into()));
-        stop.recv().await;
+        let timeout = Duration::from_secs(arguments.drain_seconds.into());
+        monitor.drain(timeout);
+        let timeout = if monitor.is_serving() { timeout } else { Duration::ZERO };
+        _ = tokio::time::timeout(timeout + RESIGNING, stop.recv()).await;
     };
     tokio::select! {
         ended = run_node => {
@@ -91,7 +98,7 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
             }
             ended.inspect_err(|error| tracing::error!(%error, "stopped")).or_unavailable("the node stopped")
         }
-        () = told_twice => Ok(()),
+        () = out_of_time => Ok(()),
     }
 }
 
@@ -118,9 +125,18 @@ fn start_log(format: LogFormat) {
     // The S3 client notes every retry, and a store that is down is probed four times a second.
     let usual = || EnvFilter::new("info,object_store=warn");
     let filter = EnvFilter::try_from_env("TREFOIL_LOG").unwrap_or_else(|_| usual());
-    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    // A line that cannot be written is lost. To say so on standard error would fail too, with a panic.
+    let log =
+        tracing_subscriber::fmt().log_internal_errors(false).with_env_filter(filter).with_writer(stderr);
     match format {
         LogFormat::Text => log.with_ansi(stderr().is_terminal()).init(),
         LogFormat::Json => log.json().flatten_event(true).init(),
     }
+    let print_backtrace = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        tracing::error!(thread = std::thread::current().name(), "{panic}");
+        if matches!(format, LogFormat::Text) {
+            print_backtrace(panic);
+        }
+    }));
 }

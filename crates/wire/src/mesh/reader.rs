@@ -47,7 +47,7 @@ pub(super) fn accept(endpoint: Endpoint, listener: TcpListener, inboxes: Weak<In
             });
         }
     };
-    thread::Builder::new().name("gate listener".into()).spawn(accept).map(drop)
+    thread::Builder::new().name("gate listener".into()).spawn(|| crate::vital::run(accept)).map(drop)
 }
 
 struct Reader {

@@ -1,0 +1,60 @@
+//! What has lately moved on a connection. Waits go by this, and not by whole messages: a long one takes long on a
+//! slow link, and that is no silence.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+/// A wait is drawn out by messages in transit to at most this many times its length. A peer could otherwise make it
+/// last for ever.
+const MAX_EXTENSION: u32 = 20;
+
+/// Clones share it.
+#[derive(Clone)]
+pub(crate) struct Activity(Arc<Mutex<State>>);
+
+struct State {
+    heard: Instant,
+    is_within_message: bool,
+    /// When a message that takes long, in either direction, was last known to get on.
+    transfer: Instant,
+}
+
+impl Activity {
+    pub fn new() -> Self {
+        let now = Instant::now();
+        Self(Arc::new(Mutex::new(State { heard: now, is_within_message: false, transfer: now })))
+    }
+
+    pub fn note_bytes(&self, is_within_message: bool) {
+        let mut state = self.0.lock();
+        (state.heard, state.is_within_message) = (Instant::now(), is_within_message);
+    }
+
+    pub fn note_transfer(&self) {
+        self.0.lock().transfer = Instant::now();
+    }
+
+    /// When the last byte came.
+    pub fn heard(&self) -> Instant {
+        self.0.lock().heard
+    }
+
+    /// Whether a message has begun to arrive, and has not ended.
+    pub fn is_within_message(&self) -> bool {
+        self.0.lock().is_within_message
+    }
+
+    /// Returns once `timeout` has passed since the wait `began`, and since a message was last in transit.
+    pub async fn expire(&self, began: Instant, timeout: Duration) {
+        let deadline = || (self.0.lock().transfer.max(began) + timeout).min(began + timeout * MAX_EXTENSION);
+        loop {
+            sleep_until(deadline()).await;
+            if deadline() <= Instant::now() {
+                return;
+            }
+        }
+    }
+}
