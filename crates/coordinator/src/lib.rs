@@ -111,6 +111,7 @@ async fn stand_and_serve(
             tracing::warn!(%error, "waiting for the object store");
             tokio::time::sleep(ELECTION_TIMEOUT / 3).await;
         }
+        let keep_alarms = jobs.open_alarms(&term, &config.store).await?;
         let audit = Audit::open(term.clone(), &config.store, own.quota.clone()).await?;
         let withdrawn = query::WithdrawnStudies::open(term.clone()).await?;
         let detached = Detached::open(term.clone(), &config.store, own.retention.clone()).await?;
@@ -149,6 +150,7 @@ async fn stand_and_serve(
         });
         tokio::select! {
             () = coordinator.work(&endpoint, listener, schedule, &shares, monitor) => {}
+            () = keep_alarms => unreachable!("it keeps them for ever"),
             never = revocations.keep_storing(&term, &endpoint) => match never {},
             () = monitor.drain_by(coordinator.finish()) => {}
         }

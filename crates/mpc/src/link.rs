@@ -32,6 +32,9 @@ pub trait Link: Send + Sync {
 
     /// The calling thread is about to compute. This may wait while more urgent work has the processors.
     fn resume(&self) {}
+
+    /// A proof has failed. Its thread tells of it here, since the attempt may have ended with a broken link by then.
+    fn alarm(&self, _: Tampering) {}
 }
 
 /// One lane of a link. Both ends know the length of every message beforehand, and it is checked.
@@ -69,6 +72,13 @@ impl Lane {
         let result = compute();
         self.link.pause();
         result
+    }
+
+    /// Raises the alarm if `verdict` calls for it.
+    pub fn heed(&self, verdict: &Result<(), Error>) {
+        if let Err(Error::Tampering(tampering)) = verdict {
+            self.link.alarm(*tampering);
+        }
     }
 
     /// The bytes sent so far, on all lanes.

@@ -70,6 +70,16 @@ pub struct Capacity {
     pub link_mbit: Option<u32>,
 }
 
+impl Capacity {
+    /// A task of this size runs, alone, even on a worker that was given less.
+    const ANY_WORKER_BYTES: u64 = 2 << 30;
+
+    /// The most memory that one task may need on this worker.
+    pub fn max_task_bytes(self) -> u64 {
+        self.memory_bytes.max(Self::ANY_WORKER_BYTES)
+    }
+}
+
 /// What a party's store offers for checkpoints.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreRoom {
@@ -106,7 +116,7 @@ pub struct Member {
     pub capacity: Capacity,
     /// It has missed heartbeats, and may yet come back.
     pub suspected: bool,
-    /// It wants to stop, and gets new attempts only if its party has no other worker.
+    /// It wants to stop or keeps failing, and gets new attempts only if its party has no other worker.
     pub draining: bool,
 }
 
@@ -138,12 +148,14 @@ pub enum Report {
     Progress(JobId, AttemptName, Progress),
     /// The attempt has broken off, or its outputs are lost.
     Failed(JobId, AttemptName),
+    /// Whether the job waits for the party's store, which is down. For that job the party is then away.
+    Starving(JobId, bool),
 }
 
 /// From the scheduler to a coordinator, which checks each against its own plan.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SchedulerCommand {
-    /// The jobs that all three parties have opened; or `None` if a party is not connected, or has no worker.
+    /// The jobs that all three parties have opened and can run; or `None` if a party is not connected, or has no worker.
     Heartbeat {
         active: Option<Vec<JobId>>,
         /// By the scheduler's clock, which times the way to each party and back.

@@ -59,7 +59,9 @@ pub struct Status {
     pub self_test: Option<SelfTest>,
     /// Why the party's store may lose writes that it has acknowledged.
     pub store_warnings: Vec<String>,
-    /// The failed proofs that this coordinator has seen, newest last.
+    /// Why jobs do not get on, or have lately been given up.
+    pub obstacles: Vec<String>,
+    /// The failed proofs that the party has seen and its operator has not acknowledged, newest last.
     pub alarms: Vec<String>,
 }
 
@@ -156,6 +158,8 @@ pub struct WorkerStatus {
     pub suspected: bool,
     /// Whether it has been told to stop, and is finishing what it has.
     pub draining: bool,
+    /// Whether several of its attempts have lately failed on its store, or by its own fault.
+    pub failing: bool,
     /// The attempts that it runs now.
     pub attempts: usize,
     /// How fast it has been of late.

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use trefoil_mpc::AttemptId;
+use trefoil_store::Digest;
 
 use crate::job::{Delivery, JobId};
 use crate::links::{ImpairedLink, Neighbour};
@@ -32,6 +33,8 @@ pub enum Command {
     Forget(SocketAddr),
     /// The workers of all three parties, whose links it should watch.
     Neighbours(Vec<Neighbour>),
+    /// The alarm about this job is durable, so the worker need not tell of it again.
+    AlarmStored(JobId),
 }
 
 /// An attempt that the coordinator has checked against its party's plan.
@@ -42,6 +45,8 @@ pub struct Assignment {
     pub sources: Vec<Source>,
     /// Whether the inputs were there before the attempt was placed, so that placing it was a wait.
     pub placed_late: bool,
+    /// Where the attempt has been counted as a possible guess at a proof.
+    pub account: Digest,
 }
 
 /// Where this party keeps an attempt's outputs.
@@ -73,6 +78,12 @@ pub enum WorkerEvent {
         state: AttemptState,
         sent_bytes: u64,
     },
+    /// An attempt of this job takes long, and is getting on.
+    Moving(JobId),
+    /// An attempt that was counted in this account is known to have been no failed guess at a proof. Once at most for each.
+    NoGuess(Digest),
+    /// A proof of this job has failed. It is said again after each hello, until [`Command::AlarmStored`].
+    Alarm(JobId, String),
 }
 
 /// Who a worker is, and all that it has. A new coordinator carries on from this.
@@ -135,6 +146,12 @@ pub enum Fault {
     /// It may be tried again, once this input has been made again.
     #[error("the outputs of task {task} are lost: {1}", task = .0.task)]
     InputLost(AttemptName, String),
+    /// It may be tried again. This worker could not read or write its party's store.
+    #[error("its store: {0}")]
+    Store(String),
+    /// It may be tried again. Something went wrong inside this worker.
+    #[error("{0}")]
+    Worker(String),
     /// The job must end.
     #[error("{0}")]
     Tampered(String),
@@ -143,6 +160,10 @@ pub enum Fault {
 impl Fault {
     pub fn broken(cause: impl ToString) -> Self {
         Self::Broken(cause.to_string())
+    }
+
+    pub fn store(cause: impl ToString) -> Self {
+        Self::Store(cause.to_string())
     }
 }
 

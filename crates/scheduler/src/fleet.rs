@@ -57,7 +57,7 @@ pub struct Need {
     pub is_protected: bool,
     /// For a long job: the share of the memory that more urgent long jobs are about to need.
     pub reserved_share: f64,
-    /// Taken only if there is no other.
+    /// Taken only if there is no other that is named less often.
     pub avoid: Vec<WorkerId>,
 }
 
@@ -185,7 +185,12 @@ impl Crew {
     /// go to the worker at the place `partner` if they can: each new pair of workers costs a dozen connections.
     fn choose(&mut self, need: &Need, partner: Option<usize>) -> Option<WorkerId> {
         let home = if need.has_home { self.home(need.chunk, need.chunks) } else { None };
-        let avoided = |worker: &Worker| need.avoid.contains(&worker.member.id);
+        let avoided = |worker: &Worker| need.avoid.iter().filter(|&&id| id == worker.member.id).count();
+        // If none is large enough, the party's coordinator refuses the task, and says why.
+        let takes = |worker: &Worker| {
+            worker.member.capacity.max_task_bytes() >= need.claim.bytes + need.claim.output_bytes
+        };
+        let is_too_small = |worker: &Worker| !takes(worker) && self.workers.values().any(takes);
         // With fewer chunks than workers, homes alone would leave some idle while others queue.
         let crowded = |worker: &Worker| {
             let attempts = worker.load.attempts[usize::from(need.claim.is_long)];
@@ -193,7 +198,11 @@ impl Crew {
         };
         let home = home.map(|home| &self.workers[&home]);
         if let Some(home) = home.filter(|home| {
-            !home.member.suspected && !home.member.draining && !avoided(home) && !crowded(home)
+            !home.member.suspected
+                && !home.member.draining
+                && avoided(home) == 0
+                && !crowded(home)
+                && !is_too_small(home)
         }) {
             match (home.has_room(need), home.load.has_stuck) {
                 (true, _) => return Some(home.member.id),
@@ -203,7 +212,7 @@ impl Crew {
             }
         }
         let busy = |worker: &Worker| f64::from(worker.load.attempts.iter().sum::<u32>() + 1) / worker.speed();
-        let candidates = self.available().filter(|worker| worker.has_room(need));
+        let candidates = self.available().filter(|worker| worker.has_room(need) && !is_too_small(worker));
         let partner = partner.and_then(|place| self.workers.keys().nth(place % self.workers.len().max(1)));
         let cost = |worker: &Worker| {
             busy(worker) / if Some(&worker.member.id) == partner { PARTNER_SLACK } else { 1.0 }

@@ -22,9 +22,12 @@ const LATE_SLACK: Duration = Duration::from_millis(250);
 const LATE_ALONE: Duration = Duration::from_secs(5);
 /// A task is tried again when it is late, and a third time if that attempt takes this many times as long again.
 const VERY_LATE_FACTOR: u32 = 3;
-/// A task that keeps failing waits this long before its third try, and twice as long before each further one.
+/// A task that keeps failing waits this long before its third try, and twice as long before each further one. Later,
+/// each wait is about a third of all before it. So the tries that a party allows last a quarter of an hour.
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
-const MAX_BACKOFF: Duration = Duration::from_secs(1);
+const QUICK_BACKOFFS: u32 = 5;
+const BACKOFF_GROWTH: f64 = 1.32;
+const MAX_BACKOFF: Duration = Duration::from_secs(120);
 /// After this many attempts a task is no longer placed early: each new attempt at any input would need another.
 const EARLY_TRIES: u32 = 3;
 const HEDGING_TRIES: u32 = 8;
@@ -129,17 +132,19 @@ struct TaskState {
     not_before: Time,
     /// How many of its attempts have been late.
     late_attempts: u32,
-    /// The workers of its last attempt that was late, or that failed when others had failed already.
-    avoid: Option<[WorkerId; PARTIES]>,
+    /// The workers of its attempts that were late, or that failed when others had failed already: once for each.
+    avoid: Vec<WorkerId>,
 }
 
 impl TaskState {
     /// An attempt has failed though its workers and inputs seem sound. Once may be chance.
     fn fail_unexplained(&mut self, workers: [WorkerId; PARTIES], now: Time) {
         self.failures += 1;
-        if let Some(doublings) = self.failures.checked_sub(2) {
-            self.not_before = now + MAX_BACKOFF.min(FIRST_BACKOFF * (1 << doublings.min(16)));
-            self.avoid = Some(workers);
+        if let Some(steps) = self.failures.checked_sub(2) {
+            let quick = steps.min(QUICK_BACKOFFS);
+            let growth = BACKOFF_GROWTH.powi((steps - quick).min(32) as i32);
+            self.not_before = now + MAX_BACKOFF.min(FIRST_BACKOFF.mul_f64(growth) * (1 << quick));
+            self.avoid.extend(workers);
         }
     }
 }
@@ -165,6 +170,8 @@ pub struct Review {
 pub struct Job {
     /// The parties that have opened it.
     pub open: [bool; PARTIES],
+    /// The parties at which it waits for the store.
+    pub starving: [bool; PARTIES],
     pub finished: bool,
     /// Whether it has been counted among the recent jobs.
     pub is_known: bool,
@@ -252,6 +259,11 @@ impl Job {
         self.class.is_some() && self.open == [true; PARTIES]
     }
 
+    /// Whether an attempt would only be wasted.
+    pub fn is_starving(&self) -> bool {
+        self.starving.contains(&true)
+    }
+
     pub fn can_run(&self) -> bool {
         self.is_open_everywhere() && !self.finished
     }
@@ -274,7 +286,7 @@ impl Job {
     }
 
     pub fn open_at(&mut self, party: Party, attempts: Vec<(Placement, Progress)>) {
-        (self.open[party], self.finished) = (true, false);
+        (self.open[party], self.starving[party], self.finished) = (true, false, false);
         for attempt in self.attempts.values_mut() {
             // While a coordinator was away, no news did not mean no progress.
             (attempt.progress[party], attempt.ready_since) = (None, None);
@@ -335,12 +347,12 @@ impl Job {
             (attempt.is_settled() || !attempt.placement.checkpoint).then_some(name)
         };
         let inputs = self.summary.tasks[task].inputs.iter().map(input).collect::<Option<_>>()?;
-        let TaskState { not_before, tries, .. } = self.tasks[task];
+        let &TaskState { not_before, tries, .. } = &self.tasks[task];
         (not_before <= now && (ahead == 0 || tries < EARLY_TRIES)).then_some((inputs, ahead))
     }
 
     pub fn workers_to_avoid(&self, task: TaskIndex) -> Vec<WorkerId> {
-        self.tasks[task].avoid.into_iter().flatten().collect()
+        self.tasks[task].avoid.clone()
     }
 
     /// Whether a settled attempt's outputs are with the coordinator or in the store, and need no worker.
@@ -483,7 +495,8 @@ impl Job {
         } else if first_late {
             let (workers, since) =
                 (attempt.placement.workers, attempt.ready_since.take().unwrap_or(self.clock));
-            (attempt.late, attempt.health, state.avoid) = (true, Health::Doubtful, Some(workers));
+            (attempt.late, attempt.health) = (true, Health::Doubtful);
+            state.avoid.extend(workers);
             state.late_attempts += 1;
             self.stages[task.stage].timings.push((now - since.real, workers));
         } else {

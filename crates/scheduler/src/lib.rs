@@ -115,6 +115,9 @@ impl Scheduler {
                 self.jobs.entry(id).and_modify(|job| job.advance(party, name, progress, now));
             }
             Report::Failed(id, name) => _ = self.jobs.entry(id).and_modify(|job| job.fail(name)),
+            Report::Starving(id, starves) => {
+                _ = self.jobs.entry(id).and_modify(|job| job.starving[party] = starves)
+            }
         }
     }
 
@@ -130,7 +133,11 @@ impl Scheduler {
 
     /// Tells the parties which jobs are worth waiting for.
     pub fn heartbeat(&self, now: Time) -> SchedulerCommand {
-        let active = self.jobs.iter().filter(|(_, job)| job.is_open_everywhere()).map(|(&id, _)| id);
+        let active = self
+            .jobs
+            .iter()
+            .filter(|(_, job)| job.is_open_everywhere() && !job.is_starving())
+            .map(|(&id, _)| id);
         SchedulerCommand::Heartbeat { active: self.is_ready().then(|| active.collect()), sent_at: now }
     }
 
@@ -247,6 +254,9 @@ impl Scheduler {
         let job = self.jobs.get_mut(&id).expect("the job was just reviewed");
         let summary = job.summary().clone();
         job.lacks_room = false;
+        if job.is_starving() {
+            return;
+        }
         for task in missing {
             let Some((inputs, ahead)) = job.inputs_for(task, now) else { continue };
             if ahead > STAGES_AHEAD {

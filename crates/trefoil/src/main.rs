@@ -1,5 +1,6 @@
 //! The `trefoil` command. Results go to standard output; progress and errors go to standard error.
 
+mod acknowledge;
 mod audit;
 mod console;
 mod demo;
@@ -91,6 +92,8 @@ enum Command {
     Log(log::Command),
     /// Show each party's nodes, queue, snapshot and alarms, and what is slow
     Status(status::Arguments),
+    /// End this party's alarms about failed proofs, as its operator
+    Acknowledge(acknowledge::Arguments),
     /// Make the timelines anew from the raw batches, with an auditor's profile
     Remerge(ProfileOption),
     /// Run one coordinator or worker
@@ -132,6 +135,7 @@ impl Command {
             Command::Tune(arguments) => tune::run(arguments).await,
             Command::Log(command) => log::run(command).await,
             Command::Status(arguments) => status::run(arguments).await,
+            Command::Acknowledge(arguments) => acknowledge::run(arguments).await,
             Command::Remerge(profile) => remerge::run(profile).await,
             Command::Node(arguments) => serve::run(arguments).await,
             Command::Drain(arguments) => serve::drain::run(arguments).await,

@@ -1,12 +1,12 @@
 //! One attempt at one worker: a thread that meets its peers, reads its inputs, runs the gates, and proves them.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 use trefoil_gates::rows::RowOp;
 use trefoil_mpc::{AttemptId, Handshake, Link, Party, Shared};
@@ -29,6 +29,30 @@ use crate::{OpenJob, Worker, checkpoint, seeds};
 const CHEAP_TASK_WORK: u64 = 1 << 21;
 /// Gates are always below the threads that move messages and heartbeats.
 const GATES_NICENESS: i32 = 1;
+/// A younger attempt's moves are no sign that its job gets on. One that fails again and again makes a few each time.
+const LONG_ATTEMPT: Duration = Duration::from_secs(15);
+
+/// What an attempt's threads have to tell.
+pub enum Report {
+    State(Arc<Attempt>, AttemptState),
+    /// See [`WorkerEvent::NoGuess`].
+    NoGuess(Digest),
+}
+
+/// Attempts' threads have a low priority. One that lost its processor while it held a lock would hold up all.
+#[derive(Clone)]
+pub struct Reports(pub mpsc::UnboundedSender<Report>);
+
+/// They are lost only when the worker has stopped.
+impl Reports {
+    pub fn send(&self, attempt: &Arc<Attempt>, state: AttemptState) {
+        _ = self.0.send(Report::State(attempt.clone(), state));
+    }
+
+    fn no_guess(&self, account: Digest) {
+        _ = self.0.send(Report::NoGuess(account));
+    }
+}
 
 /// An attempt's outputs. Later attempts may compute on them, though they may not be verified yet.
 pub struct Computed {
@@ -46,14 +70,49 @@ pub struct Attempt {
     computed: OnceLock<Computed>,
     link: OnceLock<Weak<MeshLink>>,
     cancelled: CancellationToken,
-    unreported_bytes: Arc<AtomicU64>,
+    unreported_bytes: AtomicU64,
+    began: Instant,
+    has_moved: AtomicBool,
+    /// Whether a peer may have learnt a challenge of a proof from this party, and not all proofs have passed here.
+    may_be_guess: AtomicBool,
 }
 
 impl Attempt {
     pub fn new(job: JobId, placement: Placement) -> Self {
         let state = watch::Sender::new(AttemptState::Going(Progress::Placed));
-        let (computed, link, cancelled, unreported_bytes) = Default::default();
-        Self { job, placement, state, computed, link, cancelled, unreported_bytes }
+        let (computed, link, cancelled, unreported_bytes, has_moved, may_be_guess) = Default::default();
+        Self {
+            job,
+            placement,
+            state,
+            computed,
+            link,
+            cancelled,
+            unreported_bytes,
+            began: Instant::now(),
+            has_moved,
+            may_be_guess,
+        }
+    }
+
+    pub fn note_sending(&self, bytes: usize) {
+        self.unreported_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
+    }
+
+    /// A message or a read has arrived.
+    pub fn note_move(&self) {
+        self.has_moved.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether it has run for long, and has moved since this was last asked.
+    pub fn is_moving(&self) -> bool {
+        self.has_moved.swap(false, Ordering::Relaxed) && self.began.elapsed() > LONG_ATTEMPT
+    }
+
+    /// To be called before a message that may hold a challenge is sent. The line is closed before the flag is read
+    /// for the last time, so a later one does not leave.
+    pub fn note_challenge(&self) {
+        self.may_be_guess.store(true, Ordering::SeqCst);
     }
 
     pub fn state(&self) -> AttemptState {
@@ -105,6 +164,7 @@ impl Attempt {
 
 /// Starts the attempt's thread. However it ends, the coordinator hears of it.
 pub fn spawn(worker: Arc<Worker>, attempt: Arc<Attempt>, plan: Arc<OpenJob>, assignment: Assignment) {
+    let account = assignment.account;
     let thread = std::thread::Builder::new().name("attempt".into()).spawn({
         let (worker, attempt) = (worker.clone(), attempt.clone());
         move || {
@@ -113,14 +173,18 @@ pub fn spawn(worker: Arc<Worker>, attempt: Arc<Attempt>, plan: Arc<OpenJob>, ass
                 let plan = worker.runtime.block_on(plan.get(&worker.scratch))?;
                 Run { worker: &worker, attempt: &attempt, plan, share, assignment }.run()
             };
-            let outcome =
-                catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| Err(Fault::broken("it panicked")));
+            let outcome = catch_unwind(AssertUnwindSafe(run))
+                .unwrap_or_else(|_| Err(Fault::Worker("it panicked".into())));
+            if !attempt.may_be_guess.load(Ordering::SeqCst) {
+                worker.reports.no_guess(account);
+            }
             count(&EVENTS.attempts, if outcome.is_ok() { "settled" } else { "failed" });
-            worker.report(&attempt, outcome.map_or_else(AttemptState::Failed, AttemptState::Settled));
+            worker.reports.send(&attempt, outcome.map_or_else(AttemptState::Failed, AttemptState::Settled));
         }
     });
     if let Err(error) = thread {
-        worker.report(&attempt, AttemptState::Failed(Fault::broken(error)));
+        worker.reports.no_guess(account);
+        worker.reports.send(&attempt, AttemptState::Failed(Fault::Worker(error.to_string())));
     }
 }
 
@@ -158,17 +222,22 @@ impl Run<'_> {
             share.yield_if_told();
         }
         let mut inputs = self.wait(pending)?;
-        worker.report(attempt, AttemptState::Going(Progress::Running));
+        worker.reports.send(attempt, AttemptState::Going(Progress::Running));
         mesh::lower_priority(GATES_NICENESS);
 
+        let program = &plan.spec.graph.stages[task.stage].program;
+        let shuffles = program.row_ops().any(|op| matches!(op, RowOp::Permute(_)));
+        if shuffles {
+            // Once the peers have this party's id, two of them may go through a shuffle's proof without it.
+            attempt.note_challenge();
+        }
         // The job's id covers the plan and the snapshot. If a peer was given other inputs, its keys differ too.
         let mut session =
             handshake.start(&Digest::of("trefoil attempt", &(attempt.job, index, &inputs.ids)).0)?;
         let (id, salts) = (session.id(), session.salts());
         let placing = if assignment.placed_late { PLACING_FLIGHTS } else { 0 };
         let mut flights = inputs.flights + placing + cost.rounds;
-        let program = &plan.spec.graph.stages[task.stage].program;
-        if program.row_ops().any(|op| matches!(op, RowOp::Permute(_))) {
+        if shuffles {
             session.set_seeds(seeds::of_job(self)?);
         }
         if program.row_ops().any(|op| *op == RowOp::Open) {
@@ -184,9 +253,10 @@ impl Run<'_> {
         if has_readers && attempt.placement.stays_in_memory() {
             attempt.computed.get_or_init(|| Computed { id, flights, outputs: outputs.clone() });
         }
-        worker.report(attempt, AttemptState::Going(Progress::Computed));
+        worker.reports.send(attempt, AttemptState::Going(Progress::Computed));
 
         let verified = proving.finish()?;
+        attempt.may_be_guess.store(false, Ordering::SeqCst);
         let inputs = SettledInputs::new(&inputs.ids, self.wait(lineages)?)?;
         let settled = Settled::new(self, verified, &inputs, flights + cost.proof_flights);
         let settlement = settled.deliver(self, &outputs, salts)?;
@@ -202,8 +272,9 @@ impl Run<'_> {
         // A peer's gates can be two rounds ahead, and a round's messages are smaller than its operands.
         let line = self.worker.mesh.open(tag, placement.workers, 2 * working_bytes as usize);
         let party = Party::ALL[self.worker.endpoint.party()];
-        let (sent_bytes, share) = (self.attempt.unreported_bytes.clone(), self.share.clone());
-        let link = Arc::new(MeshLink { party, line, sent_bytes, share, takes_turns: false.into() });
+        let (attempt, reports, share) =
+            (self.attempt.clone(), self.worker.reports.clone(), self.share.clone());
+        let link = Arc::new(MeshLink { party, line, attempt, reports, share, takes_turns: false.into() });
         self.attempt.link.get_or_init(|| Arc::downgrade(&link));
         // A cancellation before this point found no link to close.
         self.wait(async { Ok(link) })
@@ -228,6 +299,9 @@ impl Run<'_> {
         F: Future<Output = Result<T, Fault>> + Send + 'static,
     {
         let task = tokio_util::task::AbortOnDropHandle::new(self.worker.runtime.spawn(future));
-        async { task.await.map_err(Fault::broken)? }
+        let attempt = self.attempt.clone();
+        async move {
+            task.await.map_err(|error| Fault::Worker(error.to_string()))?.inspect(|_| attempt.note_move())
+        }
     }
 }

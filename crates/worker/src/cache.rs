@@ -97,12 +97,12 @@ impl StoredPlanes {
         match read().await {
             Err(StoreError::Damaged(_)) => {
                 let repaired = self.coordinator.call(&object, REPAIR_TIMEOUT).await;
-                repaired.map_err(Fault::broken)?.map_err(Fault::broken)?;
+                repaired.map_err(Fault::broken)?.map_err(Fault::store)?;
                 read().await
             }
             read => read,
         }
-        .map_err(Fault::broken)
+        .map_err(Fault::store)
     }
 }
 

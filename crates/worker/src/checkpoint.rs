@@ -55,7 +55,7 @@ async fn blame(
 ) -> Fault {
     match scratch.lacks(&job.to_string(), &file(name, suffix), least_bytes).await {
         true => Fault::InputLost(name, error.to_string()),
-        false => Fault::broken(error),
+        false => Fault::store(error),
     }
 }
 
@@ -67,8 +67,8 @@ pub(super) fn write(run: &Run, settlement: &Settlement, outputs: &[Shared]) -> R
     let record = trefoil_store::encode(&Record { placement, settlement: settlement.clone(), hashes });
     let record = vec![Bytes::copy_from_slice(blake3::hash(&record).as_bytes()), record.into()];
     run.wait(run.spawn(async move {
-        scratch.put(&job, &file(name, ""), parts).await.map_err(Fault::broken)?;
-        scratch.put(&job, &file(name, RECORD), record).await.map_err(Fault::broken)
+        scratch.put(&job, &file(name, ""), parts).await.map_err(Fault::store)?;
+        scratch.put(&job, &file(name, RECORD), record).await.map_err(Fault::store)
     }))
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use futures::TryFutureExt;
 use futures::future::{OptionFuture, try_join, try_join_all};
 use serde::{Deserialize, Serialize};
 use trefoil_bits::Plane;
@@ -163,7 +164,10 @@ async fn read_made(
     name: AttemptName,
     spans: Vec<Span>,
 ) -> Result<Fetched, Fault> {
-    let fetch_from = |holder| fetch::outputs(run.worker, holder, run.attempt.job, name, &spans);
+    let fetch_from = |holder| {
+        fetch::outputs(run.worker, holder, run.attempt.job, name, &spans)
+            .inspect_ok(|_| run.attempt.note_move())
+    };
     match source {
         Source::Worker(holder) => fetch_from(holder).await,
         Source::Checkpoint(holder) => match OptionFuture::from(holder.map(fetch_from)).await {

@@ -13,7 +13,7 @@ mod settled;
 mod sharing;
 mod stripes;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -34,7 +34,7 @@ use trefoil_wire::mesh::Mesh;
 use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
 use trefoil_wire::{Endpoint, Sender, Service, WireError, vital};
 
-use self::attempt::Attempt;
+use self::attempt::{Attempt, Report, Reports};
 use self::cache::StoredPlanes;
 use self::fetch::Siblings;
 use self::links::Links;
@@ -64,8 +64,7 @@ struct Worker {
     stopwatch: Stopwatch,
     holdings: Mutex<Holdings>,
     resources: Arc<Resources>,
-    /// Attempts' threads have a low priority. One that lost its processor while it held a lock would hold up all.
-    reports: mpsc::UnboundedSender<(Arc<Attempt>, AttemptState)>,
+    reports: Reports,
     /// Notified whenever an attempt is added.
     started: Notify,
 }
@@ -81,6 +80,8 @@ struct Holdings {
     /// A job's may come before its plan.
     priorities: Vec<Priority>,
     attempts: HashMap<(JobId, AttemptName), Arc<Attempt>>,
+    /// The failed proofs that no coordinator has stored yet.
+    alarms: HashMap<JobId, String>,
 }
 
 /// A job that the worker has been told of. Its plan is unpacked by whoever needs it first.
@@ -125,7 +126,7 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
         stopwatch: Stopwatch::new(),
         holdings: Mutex::default(),
         resources: Resources::new(own.cores, own.link_mbit),
-        reports,
+        reports: Reports(reports),
         started: Notify::new(),
         endpoint,
     });
@@ -134,8 +135,11 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
     let _watching = worker.start_watching_links().map_err(WireError::from)?;
     let fetches = trefoil_node::asynchronous(fetches)?;
     let record = async {
-        while let Some((attempt, state)) = reported.recv().await {
-            worker.record(&attempt, state);
+        while let Some(report) = reported.recv().await {
+            match report {
+                Report::State(attempt, state) => worker.record(&attempt, state),
+                Report::NoGuess(account) => worker.holdings.lock().tell(&WorkerEvent::NoGuess(account)),
+            }
         }
     };
     let commands = async {
@@ -212,8 +216,16 @@ impl Worker {
     async fn keep_reporting(&self) {
         loop {
             self.report_condition();
+            self.report_moves();
             tokio::time::sleep(monitor::PERIOD).await;
         }
+    }
+
+    fn report_moves(&self) {
+        let holdings = self.holdings.lock();
+        let moving = holdings.attempts.values().filter(|attempt| attempt.is_moving());
+        let jobs: HashSet<JobId> = moving.map(|attempt| attempt.job).collect();
+        jobs.into_iter().for_each(|job| holdings.tell(&WorkerEvent::Moving(job)));
     }
 
     fn report_condition(&self) {
@@ -260,6 +272,10 @@ impl Worker {
             attempts: attempts.collect(),
         }));
         coordinator.post(&WorkerEvent::Links(self.links.impaired()));
+        holdings
+            .alarms
+            .iter()
+            .for_each(|(&job, why)| coordinator.post(&WorkerEvent::Alarm(job, why.clone())));
         holdings.coordinator = Some(coordinator);
     }
 
@@ -308,13 +324,9 @@ impl Worker {
                 all.retain(|other| other.party == self.endpoint.party());
                 holdings.siblings = all;
             }
+            Command::AlarmStored(job) => _ = holdings.alarms.remove(&job),
             Command::End(job) => holdings.end(|other| *other == job),
         }
-    }
-
-    fn report(&self, attempt: &Arc<Attempt>, state: AttemptState) {
-        // It fails only when the worker has stopped.
-        _ = self.reports.send((attempt.clone(), state));
     }
 
     /// Records an attempt's new state, and tells the coordinator.
@@ -323,7 +335,11 @@ impl Worker {
         let key = (attempt.job, attempt.placement.name);
         let held = holdings.attempts.get(&key).is_some_and(|held| std::ptr::eq(&**held, attempt));
         // A failed proof counts even if the scheduler has dropped the attempt, which a cheat would do.
-        if held || matches!(state, AttemptState::Failed(Fault::Tampered(_))) {
+        if let AttemptState::Failed(Fault::Tampered(why)) = &state {
+            tracing::error!(job = ?attempt.job, why, "ALARM: tampering detected");
+            holdings.alarms.insert(attempt.job, why.clone());
+            holdings.tell(&WorkerEvent::Alarm(attempt.job, why.clone()));
+        } else if held {
             holdings.tell(&attempt.event(state.clone()));
         }
         if held && !attempt.placement.stays_in_memory() && matches!(state, AttemptState::Settled(_)) {

@@ -1,13 +1,15 @@
 //! The protocol's link, on the mesh.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use trefoil_mpc::{Link, LinkError, Party, Peer};
+use trefoil_mpc::{Link, LinkError, Party, Peer, Tampering};
+use trefoil_protocol::work::{AttemptState, Fault};
 use trefoil_wire::mesh::{self, Line};
 
+use crate::attempt::{Attempt, Reports};
 use crate::pace::waiting;
 use crate::sharing::JobShare;
 
@@ -20,8 +22,8 @@ const _: () =
 pub struct MeshLink {
     pub party: Party,
     pub line: Line,
-    /// Grows by all that is sent.
-    pub sent_bytes: Arc<AtomicU64>,
+    pub attempt: Arc<Attempt>,
+    pub reports: Reports,
     pub share: Arc<JobShare>,
     /// Whether the attempt's threads wait for their turn at the processors. It is set when the gates begin.
     pub takes_turns: AtomicBool,
@@ -30,7 +32,11 @@ pub struct MeshLink {
 impl Link for MeshLink {
     fn send(&self, to: Peer, lane: u8, message: Bytes) -> Result<(), LinkError> {
         let to = self.party.peer(to);
-        self.sent_bytes.fetch_add(message.len() as u64, Ordering::Relaxed);
+        self.attempt.note_sending(message.len());
+        // All lanes but the first are for proofs.
+        if lane > 0 {
+            self.attempt.note_challenge();
+        }
         let sent = waiting(|| {
             self.share.take_link(to.index(), message.len(), || self.line.is_closed());
             self.line.send(to.index(), lane, &message)
@@ -44,7 +50,12 @@ impl Link for MeshLink {
         self.pause();
         let received = waiting(|| self.line.recv(from.index(), lane, TIMEOUT));
         self.resume();
+        self.attempt.note_move();
         received.map_err(|error| LinkError(format!("waiting for {from}: {error}")))
+    }
+
+    fn alarm(&self, tampering: Tampering) {
+        self.reports.send(&self.attempt, AttemptState::Failed(Fault::Tampered(tampering.to_string())));
     }
 
     fn pause(&self) {

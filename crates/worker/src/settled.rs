@@ -103,6 +103,6 @@ impl Settled {
 
 fn store(run: &Run, folder: Folder, object: Object) -> Result<Commitment, Fault> {
     let worker = run.worker.clone();
-    let put = async move { worker.stored.shares().put(folder, &object).await.map_err(Fault::broken) };
+    let put = async move { worker.stored.shares().put(folder, &object).await.map_err(Fault::store) };
     Ok(run.wait(run.spawn(put))?.commitment)
 }

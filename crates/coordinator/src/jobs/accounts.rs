@@ -1,8 +1,9 @@
-//! The attempts that did not settle, counted across all the jobs that are opened for one purpose.
+//! The attempts that may have been failed guesses at a proof, counted across all the jobs that are opened for one purpose.
 //!
 //! A cheat who sees that its proof will fail can pose as a crash, and can then have the job opened again under
-//! another name. But each such try is an attempt that never settles here. So at most 2^18 of them are allowed for one
-//! query, one batch's check or one snapshot, however many jobs that takes.
+//! another name. So each attempt is counted before it starts, and at most 2^18 are allowed for one query, one batch's
+//! check or one snapshot, however many jobs that takes. One is taken off only on the word of this party's own worker:
+//! that all its proofs have passed, or that it ended before it could show a challenge. `docs/security.md` has the argument.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,6 +16,9 @@ use super::Jobs;
 use crate::audit::{DAY_S, now_s};
 
 const KEY: &str = "tries";
+/// When each was last tried, rounded up to the hour.
+const TIMES_KEY: &str = "times-of-tries";
+const HOUR_S: u64 = 3600;
 const WRITE_PERIOD: Duration = Duration::from_secs(1);
 /// Accounts are written down rounded up to a multiple of this, once they have reached it. Few ever do.
 const STEP: u64 = 1 << 12;
@@ -24,6 +28,9 @@ struct Account {
     unsettled: u64,
     last_try_s: u64,
 }
+
+/// The counts, and the times of their last tries.
+type Written = [BTreeMap<Digest, u64>; 2];
 
 #[derive(Default)]
 pub struct Accounts(BTreeMap<Digest, Account>);
@@ -39,35 +46,48 @@ impl Accounts {
         has_room
     }
 
-    /// An attempt has settled, so it was no failed try.
+    /// An attempt was no failed guess.
     pub fn refund(&mut self, account: Digest) {
         self.0.entry(account).and_modify(|account| account.unsettled = account.unsettled.saturating_sub(1));
     }
 
     /// Forgets what has not been tried for a day, so that a store which was broken bars no merge for ever.
     /// Returns what must outlast this coordinator.
-    fn review(&mut self, now_s: u64) -> BTreeMap<Digest, u64> {
+    fn review(&mut self, now_s: u64) -> Written {
         self.0.retain(|_, account| account.unsettled > 0 && account.last_try_s + DAY_S > now_s);
         let large = self.0.iter().filter(|(_, account)| account.unsettled >= STEP);
-        large.map(|(&name, account)| (name, account.unsettled.next_multiple_of(STEP))).collect()
+        let counts = large.clone().map(|(&name, account)| (name, account.unsettled.next_multiple_of(STEP)));
+        let times = large.map(|(&name, account)| (name, account.last_try_s.next_multiple_of(HOUR_S)));
+        [counts.collect(), times.collect()]
     }
 
-    fn resume(&mut self, written: &BTreeMap<Digest, u64>) {
-        self.0.extend(
-            written.iter().map(|(&name, &unsettled)| (name, Account { unsettled, last_try_s: now_s() })),
-        );
+    fn resume(&mut self, [counts, times]: &Written) {
+        for (&name, &unsettled) in counts {
+            let last_try_s = times.get(&name).map_or(now_s(), |&time_s| time_s.min(now_s()));
+            self.0.insert(name, Account { unsettled, last_try_s });
+        }
     }
 }
 
 impl Jobs {
     /// Takes over the last coordinator's accounts, and then keeps the catalog's copy true for ever.
     pub(super) async fn keep_accounts(&self, term: &Term) {
-        let stored = term.catalog().get(KEY).await.ok().flatten();
-        let mut written = stored.and_then(|bytes| decode(&bytes)).unwrap_or_default();
+        let read = async |key| {
+            loop {
+                match term.catalog().get(key).await {
+                    Ok(stored) => break stored.and_then(|bytes| decode(&bytes)).unwrap_or_default(),
+                    Err(_) => tokio::time::sleep(WRITE_PERIOD).await,
+                }
+            }
+        };
+        let mut written = [read(KEY).await, read(TIMES_KEY).await];
         self.job_table.lock().accounts.resume(&written);
         loop {
             let large = self.job_table.lock().accounts.review(now_s());
-            if large != written && term.write(&[(KEY, Some(&encode(&large)))]).await.is_ok() {
+            let [counts, times] = large.each_ref().map(encode);
+            if large != written
+                && term.write(&[(KEY, Some(&counts)), (TIMES_KEY, Some(&times))]).await.is_ok()
+            {
                 written = large;
             }
             tokio::time::sleep(WRITE_PERIOD).await;
@@ -91,5 +111,17 @@ mod tests {
         assert!(successor.charge(honest) && !successor.charge(cheated));
         successor.review(now_s() + DAY_S);
         assert!(successor.charge(cheated));
+    }
+
+    #[test]
+    fn a_restart_does_not_begin_the_day_afresh() {
+        let (name, last_try_s) = (Digest([1; 32]), now_s() - DAY_S + 60);
+        let mut accounts =
+            Accounts([(name, Account { unsettled: trefoil_mpc::MAX_ATTEMPTS, last_try_s })].into());
+        let mut successor = Accounts::default();
+        successor.resume(&accounts.review(now_s()));
+        assert!(!successor.charge(name));
+        successor.review(now_s() + 2 * HOUR_S);
+        assert!(successor.charge(name));
     }
 }

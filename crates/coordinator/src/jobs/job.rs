@@ -15,11 +15,16 @@ use trefoil_protocol::work::{Assignment, AttemptState, Settlement, Source};
 use trefoil_store::Digest;
 
 use super::Prepared;
+use super::stagnation::{Stagnation, Stake};
 
 /// The most attempts at one task. A cheat can pose as a crash, so each party counts for itself.
 const MAX_TRIES: u8 = 32;
 /// How long a query, and a background job, waits for all three parties to be ready for it, unless it has checkpoints.
 const TIMEOUT: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(60)];
+/// How long a query waits while all three parties are there. One may take far longer than another to plan it.
+const PLANNING_TIMEOUT: Duration = Duration::from_secs(75);
+/// While the store is down, a job whose attempts have not moved on for this long is taken to wait for it.
+const STARVING_AFTER: Duration = Duration::from_secs(1);
 /// How long a background job stays open with nobody watching it.
 pub const LINGER: Duration = Duration::from_secs(60);
 const TASKS_PER_LOG_LINE: usize = 1000;
@@ -57,7 +62,12 @@ pub struct Job {
     /// Since when it has not been open and manned at all three parties.
     pub stalled_since: Option<Instant>,
     /// When any of its attempts last moved on.
-    pub last_progress: Instant,
+    last_progress: Instant,
+    pub stagnation: Stagnation,
+    /// Whether an attempt has failed on the store since that was last known to answer.
+    pub has_missed_store: bool,
+    /// What the scheduler was last told.
+    pub is_starving: bool,
     pub is_detached: bool,
     pub has_scratch: bool,
     pub last_fault: Option<String>,
@@ -84,6 +94,9 @@ impl Job {
             view: watch::Sender::new(View { tasks: (0, needed), ..View::default() }),
             stalled_since: Some(Instant::now()),
             last_progress: Instant::now(),
+            stagnation: Stagnation::default(),
+            has_missed_store: false,
+            is_starving: false,
             is_detached: false,
             last_fault: None,
             sent_bytes: 0,
@@ -114,7 +127,8 @@ impl Job {
 
     /// A detached query's time begins only when the `last_outage` has ended.
     pub fn has_waited_too_long(&self, now: Instant, last_outage: Instant) -> bool {
-        let timeout = TIMEOUT[usize::from(self.is_background())];
+        let is_ready = last_outage < now && !self.is_background();
+        let timeout = if is_ready { PLANNING_TIMEOUT } else { TIMEOUT[usize::from(self.is_background())] };
         let start = |since: Instant| {
             if self.is_detached { last_outage.clamp(since, since + MAX_OUTAGE) } else { since }
         };
@@ -129,6 +143,46 @@ impl Job {
             |entry: &Entry| entry.placement.checkpoint && matches!(entry.state, AttemptState::Settled(_));
         self.stalled_since.is_some_and(|since| now - since < MAX_OUTAGE)
             && self.attempts.values().any(is_stored)
+    }
+
+    fn has_running_attempts(&self) -> bool {
+        self.attempts.values().any(|entry| matches!(entry.state, AttemptState::Going(_)))
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.view.borrow().ended.is_none()
+    }
+
+    /// Whether it waits for a store that is down. Otherwise it may get all that it needs from the workers' caches.
+    pub fn needs_store(&self, now: Instant) -> bool {
+        self.has_missed_store || now - self.last_progress > STARVING_AFTER && self.has_running_attempts()
+    }
+
+    /// Lets `time` pass, and returns whether the job has now got nowhere for too long.
+    pub fn stagnates(&mut self, time: Duration) -> bool {
+        if self.stalled_since.is_some() || !self.is_running() {
+            return false;
+        }
+        let has_attempts = self.has_running_attempts();
+        self.stagnation.pass(time, has_attempts);
+        self.stagnation.is_too_long(match (self.view.borrow().has_checkpoints, self.is_detached) {
+            (false, _) => Stake::Seconds,
+            (true, false) => Stake::Checkpoints,
+            (true, true) => Stake::DetachedCheckpoints,
+        })
+    }
+
+    /// What is in its way, for `status` and for hospitals.
+    pub fn obstacle(&self) -> String {
+        let what = if self.is_background() { "a check or a merge" } else { "a query" };
+        format!("{what} has made no progress: {}", self.stagnation.cause())
+    }
+
+    /// What its checkpoints take in the store.
+    pub fn checkpoint_bytes(&self) -> u64 {
+        let settled = self.attempts.values().filter(|entry| matches!(entry.state, AttemptState::Settled(_)));
+        let stored = settled.filter(|entry| entry.placement.checkpoint);
+        stored.map(|entry| self.plan.summary.stage_of(entry.placement.name.task).cost.output_bytes).sum()
     }
 
     pub fn set_active(&mut self, is_active: bool, now: Instant) {
@@ -166,6 +220,7 @@ impl Job {
         Some(Assignment {
             sources: inputs.iter().map(source).collect::<Option<_>>()?,
             placed_late: inputs.iter().all(|input| input.state.progress() >= Some(Progress::Computed)),
+            account: self.plan.spec.account,
             placement,
         })
     }
@@ -174,6 +229,7 @@ impl Job {
     pub fn count_try(&mut self, name: AttemptName) -> Result<(), JobError> {
         self.tries[name.task] += 1;
         self.names.insert(name);
+        self.stagnation.note_try(name.task, self.tries[name.task]);
         if self.tries[name.task] > MAX_TRIES || self.names.len() as u64 > trefoil_mpc::MAX_ATTEMPTS {
             let why = self.last_fault.as_deref().unwrap_or("it failed at another party");
             return Err(JobError::Unavailable(format!("task {} was tried too often: {why}", name.task)));
@@ -191,6 +247,7 @@ impl Job {
         }
         let before = self.attempts.insert(name, Entry { placement, state });
         if settled && !before.is_some_and(|before| matches!(before.state, AttemptState::Settled(_))) {
+            self.stagnation.note_settled(name.task);
             let first = !std::mem::replace(&mut self.settled[name.task], true);
             let (candidate, is_background) = (self.outcome(&[name]), self.is_background());
             self.view.send_if_modified(|view| {

@@ -22,6 +22,7 @@ use trefoil_worker::checkpoint::Record;
 
 use super::Prepared;
 use super::accounts::Accounts;
+use super::alarms::Alarms;
 use super::job::{Job, LINGER, View};
 use super::suspicion::Suspicion;
 
@@ -30,13 +31,18 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 /// A longer gap between two ticks means that this process stood still, and silence proves nothing.
 const OWN_STALL: Duration = Duration::from_millis(60);
 const SCHEDULER_SILENCE: Duration = Duration::from_secs(1);
-/// While the store is down, a job in which nothing has moved for this long is taken to wait for it.
-const STARVING_AFTER: Duration = Duration::from_secs(1);
+/// How often it is looked whether jobs get on.
+const REVIEW_PERIOD: Duration = Duration::from_millis(250);
+/// A worker that has failed so many attempts by itself gets no work that another can do, until it has failed none for
+/// [`PROBATION`].
+const FAILING_AFTER: u32 = 3;
+const PROBATION: Duration = Duration::from_secs(30);
+/// For how long it is told why a job was given up, unless another of its kind has finished.
+const OBSTACLE_STANDS: Duration = Duration::from_secs(60);
 /// A status names a worker that has gone for this long, unless another has come from its machine.
 const MISSED_FOR: Duration = Duration::from_secs(3600);
 /// More than there can be jobs.
 const MAX_PRIORITIES: usize = 4096;
-const MAX_ALARMS: usize = 4096;
 
 struct Session {
     number: u64,
@@ -46,6 +52,19 @@ struct Session {
     last_heard: Instant,
     pace: Pace,
     impaired_links: Vec<ImpairedLink>,
+    /// How many attempts it has lately failed by itself, and when it last did.
+    failures: Option<(u32, Instant)>,
+}
+
+impl Session {
+    fn is_failing(&self) -> bool {
+        self.failures.is_some_and(|(count, _)| count >= FAILING_AFTER)
+    }
+
+    /// As the scheduler is to see it.
+    fn offer(&self) -> Member {
+        Member { draining: self.member.draining || self.is_failing(), ..self.member }
+    }
 }
 
 /// What workers have of a job that this coordinator has not been asked to run, or not yet.
@@ -63,8 +82,11 @@ pub struct JobTable {
     suspicion: Suspicion,
     jobs: HashMap<JobId, Job>,
     orphans: HashMap<JobId, Orphan>,
-    /// The jobs in which a proof has failed, and how.
-    alarms: VecDeque<(JobId, String)>,
+    pub(super) alarms: Alarms,
+    /// Why the last query, and the last background job, was given up for making no progress; and when.
+    given_up: [Option<(String, Instant)>; 2],
+    /// The most that one task may need, on any worker that this coordinator has known.
+    max_task_bytes: Option<u64>,
     scheduler: Option<Sender>,
     /// As the workers were last told.
     priorities: Vec<Priority>,
@@ -72,6 +94,7 @@ pub struct JobTable {
     /// When the scheduler last said that all three parties are there.
     last_ready: Option<Instant>,
     last_tick: Instant,
+    last_review: Instant,
     last_heartbeat: Instant,
     /// What the workers were last told of each other, and of the other parties' workers.
     neighbours: Vec<Neighbour>,
@@ -98,6 +121,9 @@ impl JobTable {
             jobs,
             orphans,
             alarms,
+            given_up: [None, None],
+            max_task_bytes: None,
+            last_review: last_tick,
             scheduler,
             priorities: Vec::new(),
             store_room: StoreRoom::default(),
@@ -118,14 +144,15 @@ impl JobTable {
         records: Vec<Record>,
     ) -> Result<watch::Receiver<View>, JobError> {
         let id = prepared.id;
-        if let Some((_, why)) = self.alarms.iter().find(|(job, _)| *job == id) {
-            return Err(JobError::Tampered(why.clone()));
+        if let Some(why) = self.alarms.bar_on(id) {
+            return Err(JobError::Tampered(why));
         }
         if let Some(job) = self.jobs.get(&id) {
             return Ok(job.view.subscribe());
         }
         let memories = self.workers.values().map(|session| session.member.capacity.memory_bytes);
-        prepared.check_size(memories.clone().max().unwrap_or(u64::MAX))?;
+        // A large worker that is away may come back, so that is no reason to refuse the job for good.
+        prepared.check_size(self.max_task_bytes.unwrap_or(u64::MAX))?;
         if records.is_empty() && !self.workers.is_empty() {
             prepared.check_room(memories.sum(), self.store_room)?;
         }
@@ -160,18 +187,12 @@ impl JobTable {
     }
 
     fn raise_alarm(&mut self, id: JobId, why: String) {
-        self.note_alarm(id, &why);
+        self.alarms.raise(id, &why);
         self.close(id, Some(JobError::Tampered(why)));
     }
 
-    fn note_alarm(&mut self, id: JobId, why: &str) {
-        if self.alarms.iter().all(|(job, _)| *job != id) {
-            tracing::error!(job = ?id, why, "ALARM: tampering detected");
-            if self.alarms.len() == MAX_ALARMS {
-                self.alarms.pop_front();
-            }
-            self.alarms.push_back((id, why.into()));
-        }
+    pub(super) fn confirm_alarm(&self, id: JobId) {
+        self.command_all(&Command::AlarmStored(id));
     }
 
     pub fn end_merges(&mut self, is_over: impl Fn(Folder) -> bool) {
@@ -183,11 +204,13 @@ impl JobTable {
         }
     }
 
-    /// Takes note of the room for checkpoints. Free space that open jobs may be using is still theirs.
-    pub fn set_store_room(&mut self, mut room: StoreRoom) {
-        if self.store_room != StoreRoom::default() && self.jobs.values().any(|job| job.has_scratch) {
-            room.bytes = room.bytes.max(self.store_room.bytes);
-        }
+    /// What the checkpoints of running jobs take in the store.
+    pub fn checkpoint_bytes(&self) -> u64 {
+        self.jobs.values().filter(|job| job.is_running()).map(Job::checkpoint_bytes).sum()
+    }
+
+    /// Takes note of the room for checkpoints.
+    pub fn set_store_room(&mut self, room: StoreRoom) {
         if std::mem::replace(&mut self.store_room, room) != room {
             self.report(Report::Store(room));
         }
@@ -211,19 +234,20 @@ impl JobTable {
 
     pub fn status(&self) -> Status {
         let asked_for = || self.jobs.values().filter(|job| job.plan.spec.class != Class::SELF_TEST);
-        let running = || asked_for().filter(|job| job.view.borrow().ended.is_none());
+        let running = || asked_for().filter(|job| job.is_running());
         let going = running()
             .flat_map(|job| job.attempts.values())
             .filter(|e| matches!(e.state, AttemptState::Going(_)));
         let mut attempts = HashMap::<WorkerId, usize>::new();
         going.for_each(|entry| *attempts.entry(entry.placement.workers[self.party]).or_default() += 1);
-        let worker = |Session { member, pace, impaired_links, .. }: &Session| WorkerStatus {
+        let worker = |session @ Session { member, pace, impaired_links, .. }: &Session| WorkerStatus {
             address: member.id.socket,
             run: member.id.run,
             impaired_links: impaired_links.clone(),
             cores: member.capacity.cores as usize,
             suspected: member.suspected,
             draining: member.draining,
+            failing: session.is_failing(),
             pace: *pace,
             attempts: attempts.get(&member.id).copied().unwrap_or(0),
         };
@@ -235,9 +259,45 @@ impl JobTable {
             lost_workers: self.lost_workers.iter().map(|(address, _)| *address).collect(),
             queries: running().filter(|job| !job.is_background()).count(),
             background_jobs: running().filter(|job| job.is_background()).count(),
-            alarms: self.alarms.iter().map(|(job, why)| format!("job {job:?}: {why}")).collect(),
+            obstacles: [false, true]
+                .into_iter()
+                .filter_map(|is_background| self.obstacle(is_background))
+                .collect(),
+            alarms: self.alarms.standing(),
             ..Status::default()
         }
+    }
+
+    /// Why a query, or a background job, does not get on or has lately been given up.
+    pub fn obstacle(&self, is_background: bool) -> Option<String> {
+        let mut of_kind =
+            self.jobs.values().filter(|job| job.is_background() == is_background && job.is_running());
+        let given_up = self.given_up[usize::from(is_background)].as_ref();
+        let given_up =
+            given_up.filter(|(_, when)| when.elapsed() < OBSTACLE_STANDS).map(|(why, _)| why.clone());
+        of_kind.find(|job| job.stagnation.is_notable()).map(Job::obstacle).or(given_up)
+    }
+
+    /// Tells the scheduler which jobs wait for the store, and gives up those that get nowhere.
+    fn review_jobs(&mut self, now: Instant) {
+        // After a pause of this process, only a little of it counts.
+        let time = (now - std::mem::replace(&mut self.last_review, now)).min(4 * REVIEW_PERIOD);
+        let (mut reports, mut stagnant) = (Vec::new(), Vec::new());
+        for (&id, job) in &mut self.jobs {
+            job.has_missed_store &= self.lacks_store;
+            let is_starving = self.lacks_store && job.needs_store(now);
+            if std::mem::replace(&mut job.is_starving, is_starving) != is_starving {
+                reports.push(Report::Starving(id, is_starving));
+            }
+            if job.stagnates(time) {
+                let detail =
+                    job.last_fault.as_ref().map_or(String::new(), |fault| format!(" (last: {fault})"));
+                stagnant.push((id, JobError::Unavailable(job.obstacle() + &detail)));
+                self.given_up[usize::from(job.is_background())] = Some((job.obstacle(), now));
+            }
+        }
+        reports.into_iter().for_each(|report| self.report(report));
+        stagnant.into_iter().for_each(|(id, error)| self.close(id, Some(error)));
     }
 
     /// Sends heartbeats, and acts on all that has taken too long.
@@ -257,6 +317,9 @@ impl JobTable {
             self.mark_active(None);
         }
 
+        if now - self.last_review >= REVIEW_PERIOD {
+            self.review_jobs(now);
+        }
         let abandoned = self.jobs.iter_mut().filter_map(|(&id, job)| job.is_abandoned(now).then_some(id));
         abandoned.collect::<Vec<_>>().into_iter().for_each(|id| self.close(id, None));
         if self.last_ready.is_none() || self.lacks_store {
@@ -269,7 +332,7 @@ impl JobTable {
                 (true, _) => "it has no worker",
                 _ if self.lacks_store => "its store does not answer",
                 (false, None) => "a party is down, cut off or without workers; `trefoil status` says which",
-                (false, Some(_)) => "the other parties were not given the same job",
+                (false, Some(_)) => "another party was not given the same job, or lacks its store",
             };
             self.close(id, Some(JobError::Unavailable(why.into())));
         }
@@ -282,13 +345,16 @@ impl JobTable {
 /// The scheduler, which may belong to a corrupt party.
 impl JobTable {
     pub fn introduce(&mut self, scheduler: Sender) {
-        let members = self.workers.values().map(|session| session.member).collect();
+        let members = self.workers.values().map(Session::offer).collect();
         scheduler.post(&Report::Hello {
             members,
             jobs: self.jobs.iter().map(|(&id, job)| job.opened(id)).collect(),
         });
         for (&id, session) in &self.workers {
             scheduler.post(&Report::Links(id, session.impaired_links.clone()));
+        }
+        for (&id, _) in self.jobs.iter().filter(|(_, job)| job.is_starving) {
+            scheduler.post(&Report::Starving(id, true));
         }
         scheduler.post(&Report::Store(self.store_room));
         self.scheduler = Some(scheduler);
@@ -315,6 +381,9 @@ impl JobTable {
                     let Some(outcome) = job.outcome(&winners) else { continue };
                     tracing::info!(job = ?id, traffic = ?outcome.traffic, "finished");
                     job.view.send_modify(|view| view.ended = Some(Ok(outcome)));
+                    if job.plan.spec.class != Class::SELF_TEST {
+                        self.given_up[usize::from(job.is_background())] = None;
+                    }
                 }
             }
         }
@@ -339,9 +408,7 @@ impl JobTable {
         self.last_ready = active.is_some().then_some(now);
         let active: HashSet<_> = active.into_iter().flatten().collect();
         for (id, job) in &mut self.jobs {
-            // With no store, a job may still get all that it needs from the workers' caches.
-            let starves = self.lacks_store && now - job.last_progress > STARVING_AFTER;
-            job.set_active(active.contains(id) && !starves, now);
+            job.set_active(active.contains(id) && !job.is_starving, now);
         }
     }
 
@@ -353,11 +420,16 @@ impl JobTable {
         let (Some(session), Some(assignment)) = (own_worker(&placement), job.check(placement, holder)) else {
             return self.report(Report::Failed(id, name));
         };
+        if job.plan.summary.stage_of(name.task).cost.working_bytes > session.member.capacity.max_task_bytes()
+        {
+            return self
+                .close(id, Some(JobError::Unavailable("it has no worker that is large enough".into())));
+        }
         if let Err(error) = job.count_try(name) {
             return self.close(id, Some(error));
         }
         if !self.accounts.charge(job.plan.spec.account) {
-            self.note_alarm(id, "so many attempts have failed that a party may be guessing at proofs");
+            self.alarms.raise(id, "so many attempts have failed that a party may be guessing at proofs");
             return self.close(id, Some(JobError::TooLarge("too many of its attempts have failed".into())));
         }
         job.record(assignment.placement.clone(), AttemptState::Going(Progress::Placed));
@@ -435,7 +507,9 @@ impl JobTable {
             last_heard: now,
             pace: Pace::default(),
             impaired_links: Vec::new(),
+            failures: None,
         };
+        self.max_task_bytes = self.max_task_bytes.max(Some(hello.capacity.max_task_bytes()));
         session.sender.post(&Command::Neighbours(self.neighbours.clone()));
         self.workers.insert(member.id, session);
         self.report(Report::Member(member));
@@ -470,7 +544,15 @@ impl JobTable {
             return;
         };
         session.last_heard = Instant::now();
-        let before = session.member;
+        let before = session.offer();
+        if let WorkerEvent::Attempt {
+            state: AttemptState::Failed(Fault::Store(_) | Fault::Worker(_)), ..
+        } = event
+        {
+            let count = session.failures.map_or(0, |(count, _)| count);
+            session.failures = Some((count.saturating_add(1), session.last_heard));
+        }
+        session.failures.take_if(|(_, last)| last.elapsed() > PROBATION);
         if let WorkerEvent::Condition { draining, pace } = event {
             (session.member.draining, session.pace) = (draining, pace);
         }
@@ -482,13 +564,22 @@ impl JobTable {
             tracing::info!(worker = %worker.socket, "a suspected worker is back");
             self.suspicion.was_false(Instant::now());
         }
-        let member = session.member;
+        let member = session.offer();
         if before.suspected || member.draining != before.draining {
             self.report(Report::Member(member));
         }
-        if let WorkerEvent::Attempt { job: id, name, state, sent_bytes } = event {
-            self.jobs.entry(id).and_modify(|job| job.sent_bytes += sent_bytes);
-            self.update(id, name, state);
+        match event {
+            WorkerEvent::Attempt { job: id, name, state, sent_bytes } => {
+                self.jobs.entry(id).and_modify(|job| job.sent_bytes += sent_bytes);
+                self.update(id, name, state);
+            }
+            WorkerEvent::Moving(id) => _ = self.jobs.entry(id).and_modify(|job| job.stagnation.note_move()),
+            WorkerEvent::NoGuess(account) => self.accounts.refund(account),
+            WorkerEvent::Alarm(id, why) => self.raise_alarm(id, why),
+            WorkerEvent::Hello(_)
+            | WorkerEvent::Heartbeat
+            | WorkerEvent::Condition { .. }
+            | WorkerEvent::Links(_) => {}
         }
     }
 
@@ -507,14 +598,13 @@ impl JobTable {
         let Some(entry) = job.attempts.get(&name) else { return false };
         if let Some(progress) = state.progress() {
             tracing::trace!(job = ?id, task = ?job.plan.summary.task(name.task), ?progress);
-            if progress == Progress::Settled && entry.state.progress() != Some(progress) {
-                self.accounts.refund(job.plan.spec.account);
-            }
             job.record(entry.placement.clone(), state);
             self.report(Report::Progress(id, name, progress));
         } else if let AttemptState::Failed(fault) = state {
             tracing::info!(job = ?id, task = name.task, %fault, "an attempt failed");
             job.last_fault = Some(fault.to_string());
+            job.stagnation.note_fault(&fault);
+            job.has_missed_store |= matches!(fault, Fault::Store(_));
             if let Fault::InputLost(input, _) = fault {
                 self.fail_attempt(id, input);
             }
@@ -541,12 +631,14 @@ impl JobTable {
     fn watch_workers(&mut self, now: Instant) {
         let (timeout, mut suspects) = (self.suspicion.timeout(now), Vec::new());
         for session in self.workers.values_mut() {
+            // A result may be long on its way, and the heartbeats wait behind it.
+            session.last_heard = session.last_heard.max(session.sender.last_heard().min(now));
             if now - session.last_heard > GIVE_UP_AFTER {
                 session.sender.close();
             } else if now - session.last_heard > timeout && !session.member.suspected {
                 tracing::warn!(worker = %session.member.id.socket, "a worker is suspected");
                 session.member.suspected = true;
-                suspects.push(session.member);
+                suspects.push(session.offer());
             }
         }
         suspects.into_iter().for_each(|member| self.report(Report::Member(member)));

@@ -5,9 +5,11 @@
 //! Outputs come only from this party's own workers, never on the scheduler's word.
 
 mod accounts;
+pub mod alarms;
 mod job;
 pub(crate) mod job_table;
 mod membership;
+mod stagnation;
 mod suspicion;
 #[cfg(test)]
 mod tests;
@@ -45,8 +47,6 @@ const FREE_SPACE_SHARE: f64 = 0.3;
 const STORE_ROOM_PERIOD: Duration = Duration::from_secs(2);
 /// The largest plan, and the largest result. Each travels as one message.
 const MAX_MESSAGE_BYTES: u64 = 128 << 20;
-/// A task of this size runs, alone, even on a worker that was given less.
-const ANY_WORKER_BYTES: u64 = 2 << 30;
 
 /// A job that is ready to be opened. Making one takes time in proportion to its circuit.
 pub(crate) struct Prepared {
@@ -86,12 +86,7 @@ impl Prepared {
         let limits = [
             ("the padded result", result_bytes, MAX_MESSAGE_BYTES, "aggregate it further, or add a LIMIT"),
             ("the plan", plan_bytes as u64, MAX_MESSAGE_BYTES, "split the query"),
-            (
-                "one task",
-                task_bytes,
-                worker_bytes.max(ANY_WORKER_BYTES),
-                "split the query, or give workers more memory",
-            ),
+            ("one task", task_bytes, worker_bytes, "split the query, or give workers more memory"),
         ];
         match limits.into_iter().find(|(_, bytes, most, _)| bytes > most) {
             Some((what, bytes, most, help)) => Err(JobError::TooLarge(format!(
@@ -193,6 +188,11 @@ impl Jobs {
         self.job_table.lock().lacks_store
     }
 
+    /// Why a check or a merge does not get on, or has just been given up.
+    pub(crate) fn obstacle_to_uploads(&self) -> Option<String> {
+        self.job_table.lock().obstacle(true)
+    }
+
     /// Nobody waits at a terminal for this job, so it may wait out an outage.
     pub(crate) fn detach(&self, job: JobId) {
         self.job_table.lock().detach(job);
@@ -241,8 +241,11 @@ impl Jobs {
     /// Keeps track of the room for checkpoints, for ever. It is `limit_mib`, if the operator has set that.
     pub(crate) async fn watch_store_room(&self, limit_mib: Option<u64>) {
         loop {
+            // Free space that running jobs have taken is still theirs.
+            let free_bytes = self.scratch.free_bytes().await;
+            let held_bytes = self.job_table.lock().checkpoint_bytes();
             let of_free_space =
-                self.scratch.free_bytes().await.map(|free| (FREE_SPACE_SHARE * free as f64) as u64);
+                free_bytes.map(|free| (FREE_SPACE_SHARE * free.saturating_add(held_bytes) as f64) as u64);
             let bytes =
                 limit_mib.map(|mib| mib.saturating_mul(1 << 20)).or(of_free_space).unwrap_or(u64::MAX);
             self.job_table.lock().set_store_room(StoreRoom { bytes, is_remote: self.scratch.is_remote() });

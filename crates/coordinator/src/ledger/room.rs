@@ -1,6 +1,7 @@
 //! Telling hospitals that the store or the catalog is full or down, where they would otherwise wait for a merge that cannot end.
 
 use std::convert::Infallible;
+use std::time::Duration;
 
 use trefoil_store::upload::Failure;
 use trefoil_store::{Batch, Dataset};
@@ -8,6 +9,7 @@ use trefoil_store::{Batch, Dataset};
 use super::{Ledger, POLL};
 
 const MIB: u64 = 1 << 20;
+const OBSTACLE_AFTER: Duration = Duration::from_secs(30);
 
 impl Ledger {
     /// Refuses a new batch if the store is known not to have room for it and for the timelines that it would replace.
@@ -35,7 +37,10 @@ impl Ledger {
             (*self.refuses_writes.borrow(), "its store refuses writes, and may be full"),
         ];
         let fault = faults.into_iter().find(|(is_present, _)| *is_present);
-        fault.map_or(Ok(()), |(_, why)| Err(Failure::Unavailable(why.into())))
+        // A new upload gets a try of its own: the cause may have gone.
+        let obstacle = || self.parts.jobs.obstacle_to_uploads().filter(|_| self.backlog().1 > OBSTACLE_AFTER);
+        let why = fault.map(|(_, why)| why.to_owned()).or_else(obstacle);
+        why.map_or(Ok(()), |why| Err(Failure::Unavailable(why)))
     }
 
     /// Tries a write now and again while uploads wait. A store that is only slow does not fail it.

@@ -110,6 +110,7 @@ impl Proofs {
                 let verdict = lane
                     .resumed(|| catch_unwind(prove))
                     .unwrap_or_else(|_| Err(LinkError("a proof's thread panicked".into()).into()));
+                lane.heed(&verdict);
                 let is_accepted = verdict.is_ok();
                 if report.send(verdict.map(|()| pages)).is_err() || !is_accepted {
                     break;

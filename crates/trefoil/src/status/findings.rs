@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_protocol::links::{Impairment, Target};
 use trefoil_protocol::schema::SchemaChange;
-use trefoil_protocol::status::{Standby, Status};
+use trefoil_protocol::status::{Standby, Status, WorkerStatus};
 use trefoil_schema::Packing;
 use trefoil_wire::PARTIES;
 
@@ -51,6 +51,12 @@ fn within(party: usize, status: &Status) -> Vec<String> {
     for worker in status.workers.iter().filter(|worker| worker.suspected || worker.draining) {
         found.push(format!("Party {party}'s worker {} is {}.", worker.address, worker.state()));
     }
+    for WorkerStatus { address, .. } in status.workers.iter().filter(|worker| worker.failing) {
+        found.push(format!(
+            "Party {party}'s worker {address} keeps failing its tasks; its coordinator's log says why."
+        ));
+    }
+    found.extend(status.obstacles.iter().map(|obstacle| format!("Party {party}: {obstacle}.")));
     let paces: Vec<_> = status.workers.iter().map(|worker| worker.pace.ratio()).collect();
     for (worker, times) in outliers(&paces) {
         let address = status.workers[worker].address;
@@ -173,7 +179,7 @@ fn slow_links(statuses: &[Option<&Status>]) -> Vec<String> {
 
 #[cfg(test)]
 mod tests {
-    use trefoil_protocol::status::{Pace, WorkerStatus};
+    use trefoil_protocol::status::Pace;
 
     use super::*;
 
@@ -185,6 +191,7 @@ mod tests {
             cores: 4,
             suspected: false,
             draining: false,
+            failing: false,
             attempts: 0,
             pace: Pace { taken_s: 12.0, planned_s: 10.0 },
         };
