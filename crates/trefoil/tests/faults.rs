@@ -18,8 +18,8 @@ fn every_promise_is_kept_when_the_faults_aim_at_commits() {
 fn run(burst: Option<NonZero<usize>>) {
     let dir = tempfile::Builder::new().prefix("chaos-").tempdir().unwrap().keep();
     println!("The record and the logs stay in {} if this fails.", dir.display());
-    // The patience tells a hang from a slow, shared machine. It does not judge speed.
-    let load = load::Options { seed: 1, hospitals: 3, researchers: 1, rows: 1500, calm_s: 1, timeout_s: 300 };
+    // No call may take longer than is promised.
+    let load = load::Options { seed: 1, hospitals: 3, researchers: 1, rows: 1500, calm_s: 1, timeout_s: 120 };
     let faults = nemesis::Options {
         faults: nemesis::KINDS,
         burst,

@@ -175,4 +175,27 @@ mod tests {
         client.last_heard.roots.lock()[2] = Some(roots);
         assert!(client.check_root(1, &own).is_err() && client.check_root(1, &untraceable).is_err());
     }
+
+    #[tokio::test]
+    async fn a_root_that_is_retired_ends_an_open_connection_for_shares() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let world = World::new(vec![listener.local_addr().unwrap().to_string()]);
+        let server = world.node(0, Role::Coordinator);
+        let echo = |_, channel| crate::rpc::serve(channel, async |(): ()| ());
+        tokio::spawn(async move { server.listen(listener, echo).await });
+        let client = Endpoint::client(&world.profile(Role::Hospital(1))).unwrap();
+        // Only party 0 runs, so the others' word is put in their place.
+        for heard in &client.last_heard.at {
+            *heard.lock().await = Some(Instant::now());
+        }
+        let mut channel = client.connect_coordinator(0, Service::Storage).await.unwrap();
+        channel.sender.post(&(0u64, ()));
+        channel.receiver.recv::<(u64, ())>().await.unwrap();
+
+        let mut roots = client.report().roots;
+        roots[0].clear();
+        client.last_heard.roots.lock()[2] = Some(roots);
+        let ended = channel.receiver.recv_within::<()>(Duration::from_secs(60)).await;
+        assert!(matches!(ended, Err(WireError::Revoked(_))));
+    }
 }

@@ -25,6 +25,8 @@ mod revocation;
 mod room;
 pub mod rpc;
 mod shaping;
+#[cfg(test)]
+mod slow_links;
 #[cfg(feature = "testing")]
 pub mod tap;
 #[cfg(test)]

@@ -25,3 +25,28 @@ pub async fn task<T>(work: impl Future<Output = T>) -> T {
 pub fn exit(code: i32) -> ! {
     signal_hook::low_level::exit(code)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    const CHILD: &str = "TREFOIL_TEST_PANICS_IN";
+
+    #[test]
+    fn a_panic_in_vital_work_ends_the_process() {
+        if let Ok(place) = std::env::var(CHILD) {
+            let runtime = tokio::runtime::Runtime::new().unwrap();
+            let task = match place.as_str() {
+                "thread" => runtime.spawn_blocking(|| super::run(|| panic!())),
+                _ => runtime.spawn(super::task(async { panic!() })),
+            };
+            return drop(runtime.block_on(task));
+        }
+        for place in ["thread", "task"] {
+            let mut again = Command::new(std::env::current_exe().unwrap());
+            let ended =
+                again.arg("a_panic_in_vital_work_ends_the_process").env(CHILD, place).output().unwrap();
+            assert_eq!(ended.status.code(), Some(super::PANICKED));
+        }
+    }
+}
