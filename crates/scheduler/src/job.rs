@@ -26,7 +26,7 @@ const VERY_LATE_FACTOR: u32 = 3;
 /// each wait is about a third of all before it. So the tries that a party allows last a quarter of an hour.
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const QUICK_BACKOFFS: u32 = 5;
-const BACKOFF_GROWTH: f64 = 1.32;
+const BACKOFF_GROWTH: f64 = 1.35;
 const MAX_BACKOFF: Duration = Duration::from_secs(120);
 /// After this many attempts a task is no longer placed early: each new attempt at any input would need another.
 const EARLY_TRIES: u32 = 3;

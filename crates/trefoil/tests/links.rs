@@ -4,7 +4,8 @@
 
 mod support;
 
-use std::net::SocketAddr;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
 use std::process::Command;
 
 use serde_json::Value;
@@ -24,10 +25,9 @@ fn is_inside() -> bool {
         command.args(["--map-root-user", "--net", "--mount"]);
         command
     };
-    if !unshare().args(["nft", "add table ip cuts"]).output().is_ok_and(|output| output.status.success()) {
-        eprintln!("skipped: this machine allows no packet filter in a namespace");
-        return false;
-    }
+    let can_filter =
+        unshare().args(["nft", "add table ip cuts"]).output().is_ok_and(|it| it.status.success());
+    assert!(can_filter, "this machine allows no packet filter in a namespace, so this test cannot be made");
     let name = std::thread::current().name().unwrap().to_owned();
     let mut again = unshare();
     Ended::of(again.arg(std::env::current_exe().unwrap()).args(["--exact", &name]).env(INSIDE, "1"))
@@ -76,6 +76,17 @@ fn ports(network: &Network, party: usize, role: &str) -> Vec<u16> {
     nodes.iter().filter(|node| node["party"] == party && node["role"] == role).flat_map(of_node).collect()
 }
 
+/// Those of a party's only coordinator.
+fn metrics(network: &Network, party: usize) -> String {
+    let log = std::fs::read_to_string(network.path().join(format!("party-{party}/logs/coordinator-0.log")))
+        .unwrap();
+    let address = log.rsplit_once("serving health and metrics address=").unwrap().1.lines().next().unwrap();
+    let (mut stream, mut page) = (TcpStream::connect(address).unwrap(), String::new());
+    stream.write_all(b"GET /metrics HTTP/1.1\r\n\r\n").unwrap();
+    stream.read_to_string(&mut page).unwrap();
+    page
+}
+
 /// A call that hangs is ended, and so fails the test.
 fn count(network: &Network) -> Ended {
     let query = network.client("query", "researcher");
@@ -102,7 +113,9 @@ fn work_goes_round_dead_links_between_workers_and_status_names_them() {
     if !is_inside() {
         return;
     }
-    let network = two_workers(&[]);
+    let network = Network::loaded(&[]);
+    Ended::of(&mut network.dev("down")).succeeds();
+    Ended::of(network.dev("up").args(["--workers", "2"]).env("TREFOIL_MONITOR", "127.0.0.1:0")).succeeds();
     let gates = gate_ports(&network, 1);
     cut(ports(&network, 1, "worker").into_iter().filter(|port| !gates.contains(port)));
     assert_works(&network, "with no fetches");
@@ -111,6 +124,9 @@ fn work_goes_round_dead_links_between_workers_and_status_names_them() {
         |line: &str| [format!(":{a}"), format!(":{b}"), "is dead".into()].iter().all(|it| line.contains(it));
     eventually(|| status(&network).stdout.lines().any(names_both));
     status(&network).succeeds();
+    let is_dead_link =
+        |line: &str| line.starts_with("trefoil_impaired_link{") && line.contains(r#"impairment="dead""#);
+    eventually(|| metrics(&network, 1).lines().any(is_dead_link));
 
     for port in gates {
         heal();

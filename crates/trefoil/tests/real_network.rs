@@ -52,7 +52,8 @@ fn a_party_replaces_its_root_while_queries_go_on(site: &mut Site) {
         for &party in parties {
             for role in ["coordinator", "worker"] {
                 site.start(party, role);
-                site.ok(&format!("{COUNT} {asker}"));
+                // Once, and with no second try after exit 3.
+                support::Ended::of(&mut site.command(&format!("{COUNT} {asker}"))).succeeds();
             }
         }
     };

@@ -51,6 +51,11 @@ impl Accounts {
         self.0.entry(account).and_modify(|account| account.unsettled = account.unsettled.saturating_sub(1));
     }
 
+    #[cfg(test)]
+    pub fn count(&self, account: Digest) -> u64 {
+        self.0.get(&account).map_or(0, |account| account.unsettled)
+    }
+
     /// Forgets what has not been tried for a day, so that a store which was broken bars no merge for ever.
     /// Returns what must outlast this coordinator.
     fn review(&mut self, now_s: u64) -> Written {

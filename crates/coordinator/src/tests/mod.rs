@@ -7,6 +7,7 @@ mod floods;
 mod formats;
 mod independence;
 mod message;
+mod restarts;
 mod stolen_keys;
 mod tapped;
 mod traffic;

@@ -22,7 +22,8 @@ struct Theft {
     cluster: Cluster,
     stolen: Config,
     address: String,
-    /// How many connections have reached the thief, of the kinds on which shares pass.
+    /// How many connections have reached the thief, but for questions about revocations and the schema. Those
+    /// must be answered with a party down, so they do not wait for all three.
     connections: Arc<AtomicUsize>,
     _thief: AbortOnDropHandle<()>,
 }
@@ -44,8 +45,7 @@ impl Theft {
             (listener.local_addr().unwrap().to_string(), Arc::new(AtomicUsize::new(0)));
         let (endpoint, counted) = (stolen.endpoint().unwrap(), connections.clone());
         let listen_in = move |service, channel: Channel| {
-            let carries_shares = matches!(service, Service::Storage | Service::Query | Service::Keep);
-            counted.fetch_add(usize::from(carries_shares), Ordering::SeqCst);
+            counted.fetch_add(usize::from(service != Service::Schema), Ordering::SeqCst);
             async move {
                 let _open = channel;
                 std::future::pending().await

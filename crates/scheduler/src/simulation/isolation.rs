@@ -77,10 +77,19 @@ fn sorts_wait_for_room_in_the_store_and_are_told_so() {
     let room = StoreRoom { bytes: sort.peak_output_bytes() * 11 / 10, is_remote: false };
     world.report_all(Report::Store(room));
     let jobs = ["ada", "bo", "cy"].map(|name| world.submit(&sort, researcher(name)));
-    world.run_for(Duration::from_secs(8));
-    assert_eq!(jobs.iter().filter(|job| world.priorities[job].is_queued).count(), 2);
-    ask(&mut world, &scan(8, 5));
-    jobs.into_iter().for_each(|job| _ = world.finish(job));
+    let mut cheap = None;
+    while jobs.iter().any(|job| world.jobs[job].took.is_none()) {
+        world.step();
+        let open: Vec<_> = jobs.iter().filter(|job| world.jobs[job].took.is_none()).collect();
+        let is_told = |job: &&&JobId| world.priorities.get(job).is_some_and(|priority| priority.is_queued);
+        let has_begun = open.iter().filter(|job| !world.jobs[job].placements.is_empty()).count();
+        assert!(has_begun <= 1 && (has_begun == 0 || open.iter().filter(is_told).count() == open.len() - 1));
+        assert!(world.now < Duration::from_secs(600), "a job is stuck");
+        if world.now >= Duration::from_secs(8) {
+            cheap = cheap.or_else(|| Some(world.submit(&scan(8, 5), researcher("ada"))));
+        }
+    }
+    assert!(world.jobs[&cheap.unwrap()].took.is_some());
     assert!(world.peak_stored_bytes <= room.bytes);
 }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use trefoil_protocol::job::{Class, JobId};
-use trefoil_protocol::schedule::{Report, StoreRoom, WorkerId};
+use trefoil_protocol::schedule::{Capacity, Member, Report, StoreRoom, WorkerId};
 use trefoil_protocol::summary::{GraphSummary, TaskCost};
 use trefoil_wire::PARTIES;
 
@@ -135,6 +135,39 @@ fn a_slow_worker_is_passed_and_then_given_less() {
     assert!(runs[0].1 < 3 * usual, "{runs:?} against {usual:?}");
     assert!(runs[7].1 < 3 * usual / 2, "{runs:?} against {usual:?}");
     assert!(shares(&world, runs[7].0).get(&slow).is_none_or(|&attempts| attempts < 18));
+}
+
+#[test]
+fn a_task_finds_the_sound_worker_among_those_that_fail_it() {
+    for sound in 0..4 {
+        let (mut world, summary) = (World::new([4; PARTIES]), scan(1, 5));
+        world.machines[1].values_mut().enumerate().for_each(|(place, it)| it.is_broken = place != sound);
+        assert!(ask(&mut world, &summary).1 < Duration::from_secs(10));
+    }
+}
+
+#[test]
+fn the_tries_of_a_task_that_keeps_failing_last_a_quarter_of_an_hour() {
+    let mut world = World::new([1; PARTIES]);
+    world.machines[1].values_mut().for_each(|machine| machine.is_broken = true);
+    let job = world.submit(&scan(1, 5), researcher("ada"));
+    world.run_for(Duration::from_secs(15 * 60));
+    assert!(world.jobs[&job].placements.iter().filter(|placed| placed.name.task == 0).count() <= 32);
+    world.machines[1].values_mut().for_each(|machine| machine.is_broken = false);
+    world.finish(job);
+}
+
+#[test]
+fn a_large_task_passes_a_small_worker_by() {
+    let mut world = World::new([2; PARTIES]);
+    let large = worker(&world, 1, 1);
+    let capacity = Capacity { memory_bytes: 16 << 30, ..CAPACITY };
+    world.report(1, Report::Member(Member { id: large, capacity, suspected: false, draining: false }));
+    let mut summary = GraphSummary::default();
+    summary.add_stage(TaskCost { working_bytes: 3 << 30, ..cost(5, 1, 0) }, vec![vec![]; 4]);
+    summary.set_outputs([0].into_iter());
+    let (job, _) = ask(&mut world, &Arc::new(summary));
+    assert!(shares(&world, job).into_keys().eq([large]));
 }
 
 #[test]

@@ -31,6 +31,8 @@ pub struct Machine {
     pub paused: Option<u32>,
     /// How many times slower than the others it is, less one.
     pub handicap: u64,
+    /// Whether every attempt fails on it.
+    pub is_broken: bool,
 }
 
 /// An attempt as it really is, whatever the scheduler believes.
@@ -97,7 +99,7 @@ impl World {
         world
     }
 
-    fn report(&mut self, party: Party, report: Report) {
+    pub fn report(&mut self, party: Party, report: Report) {
         if !self.away.contains(&party) {
             self.reports.push((party, report));
         }
@@ -368,6 +370,9 @@ impl World {
     fn advance(&mut self, (job, name): Key, busy: &Busy) {
         let real = &self.attempts[&(job, name)];
         let Some(machines) = self.running(real) else { return };
+        if machines.iter().any(|machine| machine.is_broken) {
+            return self.fail(job, name);
+        }
         match if self.cuts.is_empty() { None } else { self.cut_for(job, real) } {
             Some(PROBE_STEPS..) => return self.fail(job, name),
             Some(_) => return,

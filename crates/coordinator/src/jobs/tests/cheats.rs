@@ -39,6 +39,19 @@ async fn a_false_gate_in_an_earlier_task_ends_the_job_for_good_and_releases_noth
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_worker_tells_the_next_coordinator_of_an_alarm_that_was_not_stored() {
+    let mut rig = Rig::new(TWO_CHUNKS).await.start([1; PARTIES], AMPLE_MIB);
+    let honest = prepare(&rig, false, 0);
+    let crooked = Prepared { id: honest.id, ..prepare(&rig, true, 0) };
+    let open = rig.jobs.iter().map(|(&party, jobs)| jobs.open(if party == 0 { &crooked } else { &honest }));
+    let _views = try_join_all(open).await.unwrap();
+    let alarmed = |rig: &Rig| rig.jobs.values().position(|jobs| !jobs.status().alarms.is_empty());
+    eventually(async || alarmed(&rig).is_some()).await;
+    (0..PARTIES).for_each(|party| rig.start_coordinator(party));
+    eventually(async || alarmed(&rig).is_some()).await;
+}
+
 async fn puppeteer() -> (Puppeteer, JobId, Vec<watch::Receiver<View>>) {
     let cheat = Puppeteer::new(TWO_CHUNKS).await;
     let job = prepare(&cheat.rig, false, 0);

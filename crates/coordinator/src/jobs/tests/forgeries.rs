@@ -205,6 +205,29 @@ async fn an_earlier_attempts_verdict_does_not_count_for_a_later_one() {
     assert_eq!(second.play(duel.rogues[cheat].stored.clone(), timeout / 4).await.released, 0);
 }
 
+/// The cheat has all the challenges, sees that its proof will fail, and has the attempt dropped.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_proof_that_is_broken_off_stays_counted_as_a_guess() {
+    let (duel, cheat, verifier) = (Duel::new().await, 1, 0);
+    let (knows, known) = tokio::sync::watch::channel(false);
+    let withholding = Box::new(move |slot, message| match slot {
+        (Previous, 1, 3..) => (knows.send_replace(true), Vec::new()).1,
+        _ => vec![message],
+    });
+    let trial = duel.begin(0, cheat, LONG, withholding).await;
+    let (jobs, account) = (&duel.scheduler.rig.jobs[&verifier], trial.job.plan.spec.account);
+    let break_off = async {
+        eventually(async || *known.borrow()).await;
+        duel.scheduler.order(verifier, SchedulerCommand::Drop(trial.job.id, name(0, 0)));
+        eventually(async || jobs.status().workers.iter().all(|worker| worker.attempts == 0)).await;
+        trial.link.hang_up();
+    };
+    tokio::join!(trial.link.clone().play(&trial.job, duel.rogues[cheat].stored.clone()), break_off);
+    // A later attempt in the same account is taken off again, after any word about the first.
+    assert_eq!(duel.flipping(&mut (1..), cheat, None).await, ANSWERED);
+    assert!(jobs.job_table.lock().accounts.count(account) >= 1);
+}
+
 const WAYS: [&str; 6] = ["altered", "cut short", "dropped", "sent twice", "replayed", "reordered"];
 
 /// Forges one message in one of the [`WAYS`]. `seen` has each message of an earlier attempt.

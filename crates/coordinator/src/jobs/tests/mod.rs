@@ -1,6 +1,7 @@
 //! Jobs on real workers: in calm, with crashes, and with a party that cheats.
 
 mod cheats;
+mod faults;
 mod forgeries;
 mod puppeteer;
 mod rig;

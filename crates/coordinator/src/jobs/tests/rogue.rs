@@ -89,6 +89,10 @@ impl ForgingLink {
         tokio::task::spawn_blocking(play).await.unwrap()
     }
 
+    pub fn hang_up(&self) {
+        self.line.close();
+    }
+
     pub fn send_as_it_is(&self, to: Peer, lane: u8, message: &[u8]) {
         _ = self.line.send(self.party.peer(to).index(), lane, message);
     }

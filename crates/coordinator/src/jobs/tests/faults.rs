@@ -1,0 +1,117 @@
+//! Jobs whose stores, workers or peers fail, hang or are slow.
+
+use std::fs;
+use std::path::PathBuf;
+
+use trefoil_protocol::schedule::Placement;
+
+use super::puppeteer::{Puppeteer, name};
+use super::*;
+
+const ROWS: Shape = Shape { chunks: 1, len: 128 };
+
+/// One gate, in one task.
+fn product(rig: &Rig, label: u8) -> Prepared {
+    let mut c = Circuit::new();
+    let [a, b] = [0, 1].map(|plane| c.stored(0, plane, ROWS));
+    let product = c.and(a, b);
+    Prepared::new(rig.spec(&c.finish(&[(ROWS, vec![product])]), label, Class::Query("ada".into())))
+}
+
+async fn open_everywhere(rig: &Rig, job: &Prepared) -> Vec<watch::Receiver<View>> {
+    try_join_all(rig.jobs.values().map(|jobs| jobs.open(job))).await.unwrap()
+}
+
+fn place(scheduler: &Puppeteer, parties: &[usize], job: JobId, serial: u64, checkpoint: bool) {
+    let (name, workers) = (name(0, serial), scheduler.workers);
+    let placement = Placement { name, workers, inputs: vec![], checkpoint, cached: false };
+    parties.iter().for_each(|&party| scheduler.order(party, SchedulerCommand::Place(job, placement.clone())));
+}
+
+/// Nothing can be written below the file that it returns.
+fn block_checkpoints(rig: &Rig, party: usize) -> PathBuf {
+    let scratch = rig.party_dir(party).join("store/scratch");
+    fs::write(&scratch, "no folder").unwrap();
+    scratch
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_whose_attempts_hang_is_named_and_then_given_up() {
+    let scheduler = Puppeteer::new(ROWS).await;
+    let job = product(&scheduler.rig, 0);
+    let (jobs, views) = (&scheduler.rig.jobs[&1], open_everywhere(&scheduler.rig, &job).await);
+    let serials = Mutex::new(0..);
+    // Its peers never come, as if they were reading from a dead disk.
+    let keep_one_attempt = async || {
+        if jobs.status().workers.iter().all(|worker| worker.attempts == 0) {
+            place(&scheduler, &[1], job.id, serials.lock().next().unwrap(), false);
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    };
+    eventually(async || (keep_one_attempt().await, !jobs.status().obstacles.is_empty()).1).await;
+    eventually(async || (keep_one_attempt().await, views[1].borrow().ended.is_some()).1).await;
+    assert!(
+        matches!(&views[1].borrow().ended, Some(Err(JobError::Unavailable(why))) if why.contains("no progress"))
+    );
+    assert!(!jobs.status().obstacles.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_attempt_that_could_show_no_challenge_or_has_passed_its_proofs_is_no_guess() {
+    let scheduler = Puppeteer::new(ROWS).await;
+    let (rig, job) = (&scheduler.rig, product(&scheduler.rig, 0));
+    let _views = open_everywhere(rig, &job).await;
+    let guesses = |party| rig.jobs[&party].job_table.lock().accounts.count(job.plan.spec.account);
+    let has_attempt = |party| rig.jobs[&party].status().workers.iter().any(|worker| worker.attempts > 0);
+
+    place(&scheduler, &[0], job.id, 0, false);
+    eventually(async || has_attempt(0)).await;
+    assert_eq!(guesses(0), 1);
+    scheduler.order(0, SchedulerCommand::Drop(job.id, name(0, 0)));
+    eventually(async || guesses(0) == 0).await;
+
+    // As on a full disk.
+    block_checkpoints(rig, 1);
+    (1..=3).for_each(|serial| place(&scheduler, &[0, 1, 2], job.id, serial, true));
+    eventually(async || rig.jobs[&1].status().workers.iter().any(|worker| worker.failing)).await;
+    eventually(async || guesses(1) == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_waits_at_all_three_parties_for_a_store_that_is_down() {
+    let (graph, rig) = (stirring(2), Rig::new(SHAPE).await.start([1; PARTIES], SCANT_MIB));
+    let blocked = block_checkpoints(&rig, 1);
+    eventually(async || rig.jobs.values().all(|jobs| jobs.status().ready)).await;
+    rig.jobs[&1].set_neighbours(Vec::new(), true);
+    let views = open_everywhere(&rig, &Prepared::new(rig.spec(&graph, 0, Class::Background))).await;
+    let has_begun = |view: &View| view.tasks.0 > 0;
+    eventually(async || has_begun(&views[0].borrow()) && views.iter().all(|view| view.borrow().is_stalled))
+        .await;
+    assert!(views.iter().all(|view| view.borrow().ended.is_none()));
+    fs::remove_file(blocked).unwrap();
+    rig.jobs[&1].set_neighbours(Vec::new(), false);
+    run(&rig, &graph, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_room_for_checkpoints_falls_while_an_earlier_job_is_open() {
+    let (graph, rig) = (stirring(2), Rig::new(SHAPE).await.start([1; PARTIES], SCANT_MIB));
+    let set_room =
+        |bytes| rig.jobs[&0].job_table.lock().set_store_room(StoreRoom { bytes, is_remote: false });
+    set_room(1 << 30);
+    run(&rig, &graph, 0).await;
+    set_room(1 << 10);
+    let refusal = rig.jobs[&0].open(&Prepared::new(rig.spec(&graph, 1, Class::Query("ada".into())))).await;
+    assert!(matches!(refusal, Err(JobError::Unavailable(why)) if why.contains("make room")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_waits_for_a_party_that_is_slow_to_plan_it() {
+    let waiting = job::Job::new(&product(&Rig::new(ROWS).await, 0), Parcel::Stored([0; 32]));
+    let opened = std::time::Instant::now();
+    let has_ended = |after_s, is_outage: bool| {
+        let now = opened + Duration::from_secs(after_s);
+        waiting.has_waited_too_long(now, if is_outage { now } else { opened })
+    };
+    assert_eq!([has_ended(40, false), has_ended(40, true), has_ended(100, false)], [false, true, true]);
+}

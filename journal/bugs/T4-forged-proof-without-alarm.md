@@ -1,0 +1,16 @@
+# T4: a forged proof raised no alarm in one run
+
+**How it showed.** `an_altered_gate_or_proof_message_releases_nothing_wrong` once ended with nothing released and no alarm, on a very busy machine.
+
+**Cause.** The test's own scheduler. After 0.6 s without its heartbeat a coordinator dials again, and the test dropped the new connection and
+kept ordering on the old. The attempt was then never placed, and the cheat waited out one minute. A pause of 0.8 s that was put into that
+heartbeat gave the same ending, in 62 s. The first failure left no log, so that it had this cause is likely and not proved.
+
+Looking for it also found two ways in which the product could lose an alarm: X50 and X51.
+
+**Fix.** The test's scheduler follows each new connection, and says that open jobs are active. A trial with nothing released is made again only
+if an honest coordinator reported a new connection or a lost worker during it. Every trial still checks that nothing wrong is released.
+
+**Test.** That test.
+
+**Cost.** None.
