@@ -8,7 +8,8 @@ heartbeat gave the same ending, in 62 s. The first failure left no log, so that 
 
 Looking for it also found two ways in which the product could lose an alarm: X50 and X51.
 
-**Fix.** The test's scheduler follows each new connection, and says that open jobs are active. A trial with nothing released is made again only
+**Fix.** The test's scheduler beats from the start, on the runtime that accepts its connections. It follows each new one, and says that open jobs are
+active. A trial with nothing released is made again only
 if an honest coordinator reported a new connection or a lost worker during it. Every trial still checks that nothing wrong is released.
 
 **Test.** That test.

@@ -224,6 +224,11 @@ impl JobTable {
         self.jobs.get(&id).map(|job| job.plan.clone())
     }
 
+    #[cfg(test)]
+    pub fn has_starving_job(&self) -> bool {
+        self.jobs.values().any(|job| job.is_starving)
+    }
+
     pub fn worker_ids(&self) -> BTreeSet<WorkerId> {
         self.workers.keys().copied().collect()
     }

@@ -84,9 +84,8 @@ async fn a_job_waits_at_all_three_parties_for_a_store_that_is_down() {
     eventually(async || rig.jobs.values().all(|jobs| jobs.status().ready)).await;
     rig.jobs[&1].set_neighbours(Vec::new(), true);
     let views = open_everywhere(&rig, &Prepared::new(rig.spec(&graph, 0, Class::Background))).await;
-    let has_begun = |view: &View| view.tasks.0 > 0;
-    eventually(async || has_begun(&views[0].borrow()) && views.iter().all(|view| view.borrow().is_stalled))
-        .await;
+    eventually(async || rig.jobs[&1].job_table.lock().has_starving_job()).await;
+    eventually(async || views.iter().all(|view| view.borrow().is_stalled)).await;
     assert!(views.iter().all(|view| view.borrow().ended.is_none()));
     fs::remove_file(blocked).unwrap();
     rig.jobs[&1].set_neighbours(Vec::new(), false);

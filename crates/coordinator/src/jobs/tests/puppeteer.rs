@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::FutureExt;
 use tokio::sync::mpsc;
-use tokio::task::JoinSet;
-use tokio_util::task::AbortOnDropHandle;
 use trefoil_protocol::schedule::{AttemptName, Placement, Progress, Report, WorkerId};
-use trefoil_wire::{Channel, Party, Sender};
+use trefoil_wire::reconnecting::REDIAL;
+use trefoil_wire::{Channel, Party, Receiver, Sender};
 
 use super::*;
 
@@ -14,7 +14,6 @@ use super::*;
 pub struct Puppeteer {
     parties: Arc<Mutex<Parties>>,
     endings: mpsc::UnboundedReceiver<Ending>,
-    _serving: AbortOnDropHandle<()>,
     pub workers: [WorkerId; PARTIES],
     pub rig: Rig,
 }
@@ -35,13 +34,34 @@ pub fn name(task: usize, serial: u64) -> AttemptName {
     AttemptName { task, serial }
 }
 
-async fn serve(mut channel: Channel, parties: Arc<Mutex<Parties>>, endings: mpsc::UnboundedSender<Ending>) {
-    let party = channel.peer.party;
-    while let Ok(report) = channel.receiver.recv().await {
+/// It runs where the connections are accepted, as a real scheduler does. So whenever a dial gets through, so do the
+/// heartbeats, and a busy machine seldom makes a coordinator leave its connection.
+async fn serve(channel: Channel, parties: Arc<Mutex<Parties>>, endings: mpsc::UnboundedSender<Ending>) {
+    let Channel { peer, sender, receiver, .. } = channel;
+    let beat = async {
+        loop {
+            let active = Some(parties.lock().jobs.iter().copied().collect());
+            sender.post(&vec![SchedulerCommand::Heartbeat { active, sent_at: Duration::ZERO }]);
+            tokio::time::sleep(REDIAL).await;
+        }
+    };
+    tokio::select! {
+        () = beat => {}
+        () = listen(peer.party, (receiver, &sender), &parties, endings) => {}
+    }
+}
+
+async fn listen(
+    party: Party,
+    (mut receiver, sender): (Receiver, &Sender),
+    parties: &Mutex<Parties>,
+    endings: mpsc::UnboundedSender<Ending>,
+) {
+    while let Ok(report) = receiver.recv().await {
         let mut parties = parties.lock();
         match report {
             Report::Hello { members, jobs } => {
-                parties.senders.insert(party, channel.sender.clone());
+                parties.senders.insert(party, sender.clone());
                 parties.workers.extend(members.iter().map(|member| (party, member.id)));
                 parties.jobs.extend(jobs.iter().map(|opened| opened.job));
                 parties.accidents += 1;
@@ -51,10 +71,6 @@ async fn serve(mut channel: Channel, parties: Arc<Mutex<Parties>>, endings: mpsc
                 parties.accidents += 1;
             }
             Report::Gone(_) => parties.accidents += 1,
-            Report::Heartbeat => {
-                let active = Some(parties.jobs.iter().copied().collect());
-                channel.sender.post(&vec![SchedulerCommand::Heartbeat { active, sent_at: Duration::ZERO }]);
-            }
             Report::Opened(opened) => _ = parties.jobs.insert(opened.job),
             Report::Closed(job) => _ = parties.jobs.remove(&job),
             Report::Progress(_, name, Progress::Settled) => _ = endings.send((party, name, true)),
@@ -66,21 +82,14 @@ async fn serve(mut channel: Channel, parties: Arc<Mutex<Parties>>, endings: mpsc
 
 impl Puppeteer {
     pub async fn new(shape: Shape) -> Self {
-        let (inbox, mut connections) = mpsc::unbounded_channel();
-        let mut rig = Rig::new(shape).await;
-        rig.false_scheduler = Some(inbox);
-        let rig = rig.start([1; PARTIES], AMPLE_MIB);
         let (parties, (ended, endings)) = (Arc::<Mutex<Parties>>::default(), mpsc::unbounded_channel());
-        let shared = parties.clone();
-        let _serving = AbortOnDropHandle::new(tokio::spawn(async move {
-            let mut served = JoinSet::new();
-            while let Some(channel) = connections.recv().await {
-                served.spawn(serve(channel, shared.clone(), ended.clone()));
-            }
-        }));
+        let (mut rig, shared) = (Rig::new(shape).await, parties.clone());
+        rig.false_scheduler =
+            Some(Arc::new(move |channel| serve(channel, shared.clone(), ended.clone()).boxed()));
+        let rig = rig.start([1; PARTIES], AMPLE_MIB);
         eventually(async || parties.lock().workers.len() == PARTIES).await;
         let workers = [0, 1, 2].map(|party| parties.lock().workers[&party]);
-        Self { parties, endings, _serving, workers, rig }
+        Self { parties, endings, workers, rig }
     }
 
     pub fn order(&self, party: Party, order: SchedulerCommand) {

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use tempfile::TempDir;
-use tokio::sync::mpsc;
 use trefoil_bits::{Plane, Prg};
 use trefoil_gates::plain::evaluate_on;
 use trefoil_gates::{Graph, Plain, Shape};
@@ -21,13 +21,15 @@ use crate::testing::Node;
 
 pub const PLANES: usize = 8;
 
+pub type FalseScheduler = Arc<dyn Fn(Channel) -> BoxFuture<'static, ()> + Send + Sync>;
+
 pub struct Rig {
     pub shape: Shape,
     pub jobs: BTreeMap<Party, Jobs>,
     pub coordinators: BTreeMap<Party, Node>,
     pub workers: BTreeMap<(Party, usize), Node>,
     /// If set, the coordinators' connections to the scheduler come here, and the test plays its part.
-    pub false_scheduler: Option<mpsc::UnboundedSender<Channel>>,
+    pub false_scheduler: Option<FalseScheduler>,
     pub dataset: Dataset,
     pub keys: DevNetwork,
     pub folder: TempDir,
@@ -104,7 +106,7 @@ impl Rig {
             async move {
                 match (service, &*shared) {
                     (Service::Work, (jobs, ..)) => jobs.serve_worker(channel).await,
-                    (_, (_, _, Some(test))) => _ = test.send(channel),
+                    (_, (_, _, Some(test))) => test(channel).await,
                     (_, (_, inbox, None)) => inbox.serve(channel).await,
                 }
             }
