@@ -4,9 +4,9 @@
 
 **Cause.** Each connection could queue 256 MiB, and a message was encoded before it had room.
 
-**Fix.** All of a client's connections share one bound in each direction. A message is encoded once it has room, and two stored results are read for a
-client at a time.
+**Fix.** All of a client's connections share one bound in each direction. A message is encoded once it has room, and two stored results or pages of the audit log
+are read for a client at a time. Eight share objects of one hospital arrive at a time, where 128 could.
 
 **Test.** `all_of_a_clients_connections_share_one_bound_on_what_waits_for_it`.
 
-**Cost.** A client's large results may wait for each other.
+**Cost.** A client's large results, or a hospital's large uploads, may wait for each other.

@@ -82,7 +82,7 @@ impl Channel {
                 _ = write_frames(write_half, to_write, to_signal) => {}
             }
         });
-        let (activity, own) = (Activity::new(), Allowance::new(MAX_FRAME_BYTES, MAX_FRAME_BYTES));
+        let (activity, own) = (Activity::new(), Allowance::of_node());
         let allowance = accepted_with.unwrap_or(&own);
         let frames = FrameReader {
             stream: Box::pin(BufReader::new(read_half)),
@@ -104,7 +104,7 @@ impl Channel {
             outgoing,
             signals,
             room: Room::new(&allowance.outgoing, MAX_FRAME_BYTES),
-            large_answers: allowance.large_answers.clone(),
+            turns: allowance.turns.clone(),
             activity: activity.clone(),
             reader: reader.clone(),
         };
@@ -136,7 +136,7 @@ pub struct Sender {
     outgoing: mpsc::UnboundedSender<Frame>,
     signals: mpsc::Sender<u32>,
     room: Room,
-    large_answers: Arc<Semaphore>,
+    turns: Arc<Semaphore>,
     pub(crate) activity: Activity,
     reader: AbortHandle,
 }
@@ -169,10 +169,10 @@ impl Sender {
         self.reader.abort();
     }
 
-    /// Waits for one of the few turns that a client has, on all its connections together, to have a large answer made.
-    /// It is to be held until the answer has been sent.
+    /// Waits for one of the few turns that a client has, on all its connections together, to have something large in
+    /// this node's memory: an answer until it is sent, or a share object until it is stored.
     pub async fn turn(&self) -> OwnedSemaphorePermit {
-        self.large_answers.clone().acquire_owned().await.expect("it is never closed")
+        self.turns.clone().acquire_owned().await.expect("it is never closed")
     }
 
     /// When the last byte came from the other end.

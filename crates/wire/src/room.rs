@@ -5,25 +5,30 @@ use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::WireError;
+use crate::channel::MAX_FRAME_BYTES;
 
 /// What a waiting frame costs beside its bytes, so that empty ones are bounded too.
 const FRAME_OVERHEAD_BYTES: usize = 64;
 /// What a connection has for itself in each direction, so that short messages never wait for another's long ones.
 const OWN_BYTES: usize = 64 << 10;
-const LARGE_ANSWERS_AT_ONCE: usize = 2;
 
 /// What all the connections of one client have together. A node's connection has one for itself.
 pub(crate) struct Allowance {
     pub incoming: Arc<Semaphore>,
     pub outgoing: Arc<Semaphore>,
-    pub large_answers: Arc<Semaphore>,
+    /// See [`crate::Sender::turn`].
+    pub turns: Arc<Semaphore>,
 }
 
 impl Allowance {
-    pub fn new(incoming_bytes: usize, outgoing_bytes: usize) -> Self {
+    pub fn of_node() -> Self {
+        Self::new(MAX_FRAME_BYTES, MAX_FRAME_BYTES, Semaphore::MAX_PERMITS)
+    }
+
+    pub fn new(incoming_bytes: usize, outgoing_bytes: usize, turns: usize) -> Self {
         let [incoming, outgoing] = [incoming_bytes, outgoing_bytes]
             .map(|bytes| Arc::new(Semaphore::new(bytes + FRAME_OVERHEAD_BYTES)));
-        Self { incoming, outgoing, large_answers: Arc::new(Semaphore::new(LARGE_ANSWERS_AT_ONCE)) }
+        Self { incoming, outgoing, turns: Arc::new(Semaphore::new(turns)) }
     }
 }
 

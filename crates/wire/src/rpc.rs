@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
-use crate::{Channel, Endpoint, Party, Peer, Receiver, Sender, Service, WireError};
+use crate::{Channel, Endpoint, Party, Peer, Receiver, Role, Sender, Service, WireError};
 
 /// The most calls that one connection of a node, and of a client, has in progress. Further ones wait.
 const MAX_NODE_CALLS: usize = 1 << 16;
@@ -34,13 +34,18 @@ where
 {
     let Channel { sender, mut receiver, peer, .. } = channel;
     let most = if peer.role.is_node() { MAX_NODE_CALLS } else { MAX_CLIENT_CALLS };
+    // A page of the audit log can be very large.
+    let takes_turns = matches!(peer.role, Role::Auditor(_));
     let mut calls = JoinSet::new();
     loop {
         tokio::select! {
             message = receiver.recv::<(u64, Request)>(), if calls.len() < most => {
                 let Ok((id, request)) = message else { return };
                 let (response, sender) = (handle(request), sender.clone());
-                calls.spawn(async move { sender.send(&(id, response.await)).await });
+                calls.spawn(async move {
+                    let _turn = if takes_turns { Some(sender.turn().await) } else { None };
+                    sender.send(&(id, response.await)).await
+                });
             }
             Some(done) = calls.join_next() => {
                 // The caller of a handler that panicked, or whose answer cannot be sent, must not wait for ever.
@@ -194,7 +199,6 @@ async fn dispatch<Response: DeserializeOwned>(mut receiver: Receiver, waiting: W
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Role;
     use crate::testing::World;
 
     #[tokio::test]

@@ -130,4 +130,9 @@ async fn all_of_a_clients_connections_share_one_bound_on_what_waits_for_it() {
     };
     assert_eq!(is_queued(&result), [true, true, false, true]);
     assert_eq!(is_queued(&result.slice(..100)), [true; 4]);
+    let turns = connections
+        .iter()
+        .map(|(_, far)| futures::FutureExt::now_or_never(far.sender.turn()))
+        .collect::<Vec<_>>();
+    assert!(turns.iter().map(Option::is_some).eq([true, true, false, true]));
 }
