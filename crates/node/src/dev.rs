@@ -160,6 +160,11 @@ impl DevNetwork {
     }
 }
 
+/// A port that no other local network has been given, and that no outgoing connection takes while its node is down.
+pub fn free_port() -> Result<u16, WireError> {
+    Ok(free_address(&mut Vec::new())?.port())
+}
+
 /// Finds a free port, and holds it in `taken` so that it is not found twice.
 fn free_address(taken: &mut Vec<TcpListener>) -> Result<SocketAddr, WireError> {
     let draw = || PORTS.start + u16::from_le_bytes(random_bytes()) % (PORTS.end - PORTS.start);

@@ -225,6 +225,11 @@ impl JobTable {
     }
 
     #[cfg(test)]
+    pub fn sessions_begun_and_open(&self) -> (u64, usize) {
+        (self.sessions, self.workers.len())
+    }
+
+    #[cfg(test)]
     pub fn has_starving_job(&self) -> bool {
         self.jobs.values().any(|job| job.is_starving)
     }

@@ -190,13 +190,21 @@ impl UploadSession {
     }
 
     /// Adds a part to its object, and returns the object's bytes if it was the last. The first brings a `turn`.
-    fn assemble(&self, part: Part, turn: Option<OwnedSemaphorePermit>) -> Result<Option<(Digest, Bytes, OwnedSemaphorePermit)>, Failure> {
+    fn assemble(
+        &self,
+        part: Part,
+        turn: Option<OwnedSemaphorePermit>,
+    ) -> Result<Option<(Digest, Bytes, OwnedSemaphorePermit)>, Failure> {
         let unexpected = || Failure::Unavailable("that part was not expected; submit the batch again".into());
         let mut transfer = self.transfer.lock();
         let transfer =
             transfer.as_mut().filter(|it| it.wanted.contains(&part.object)).ok_or_else(unexpected)?;
         self.ledger.intake.touch(&transfer.pending).ok_or_else(unexpected)?;
-        let (mut bytes, turn) = transfer.begun.remove(&part.object).or(turn.map(|turn| (Vec::new(), turn))).ok_or_else(unexpected)?;
+        let (mut bytes, turn) = transfer
+            .begun
+            .remove(&part.object)
+            .or(turn.map(|turn| (Vec::new(), turn)))
+            .ok_or_else(unexpected)?;
         let fits =
             part.offset == bytes.len() && bytes.len() + part.bytes.len() <= part.object.size.object_bytes();
         if !fits || transfer.begun.len() >= OBJECTS_IN_FLIGHT {

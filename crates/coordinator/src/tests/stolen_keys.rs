@@ -37,6 +37,7 @@ impl Theft {
         cluster.start_with(1, "coordinator", Config { revoked: Some(cluster.path(1, "revoked")), ..real });
         cluster.start_node(1, "worker");
         [0, 2].into_iter().for_each(|party| cluster.start_party(party));
+        cluster.await_first_coordinators();
         cluster.upload(1, "first", &[1]).await.unwrap();
 
         let stolen = cluster.keys.coordinator(1, 0, Path::new("")).unwrap();

@@ -58,23 +58,25 @@ async fn a_job_whose_attempts_hang_is_named_and_then_given_up() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_attempt_that_could_show_no_challenge_or_has_passed_its_proofs_is_no_guess() {
-    let scheduler = Puppeteer::new(ROWS).await;
-    let (rig, job) = (&scheduler.rig, product(&scheduler.rig, 0));
-    let _views = open_everywhere(rig, &job).await;
-    let guesses = |party| rig.jobs[&party].job_table.lock().accounts.count(job.plan.spec.account);
-    let has_attempt = |party| rig.jobs[&party].status().workers.iter().any(|worker| worker.attempts > 0);
+    Puppeteer::undisturbed(ROWS, async |scheduler| {
+        let (rig, job) = (&scheduler.rig, product(&scheduler.rig, 0));
+        let _views = open_everywhere(rig, &job).await;
+        let guesses = |party| rig.jobs[&party].job_table.lock().accounts.count(job.plan.spec.account);
+        let has_attempt = |party| rig.jobs[&party].status().workers.iter().any(|worker| worker.attempts > 0);
 
-    place(&scheduler, &[0], job.id, 0, false);
-    eventually(async || has_attempt(0)).await;
-    assert_eq!(guesses(0), 1);
-    scheduler.order(0, SchedulerCommand::Drop(job.id, name(0, 0)));
-    eventually(async || guesses(0) == 0).await;
+        place(scheduler, &[0], job.id, 0, false);
+        eventually(async || has_attempt(0)).await;
+        assert_eq!(guesses(0), 1);
+        scheduler.order(0, SchedulerCommand::Drop(job.id, name(0, 0)));
+        eventually(async || guesses(0) == 0).await;
 
-    // As on a full disk.
-    block_checkpoints(rig, 1);
-    (1..=3).for_each(|serial| place(&scheduler, &[0, 1, 2], job.id, serial, true));
-    eventually(async || rig.jobs[&1].status().workers.iter().any(|worker| worker.failing)).await;
-    eventually(async || guesses(1) == 0).await;
+        // As on a full disk.
+        block_checkpoints(rig, 1);
+        (1..=3).for_each(|serial| place(scheduler, &[0, 1, 2], job.id, serial, true));
+        eventually(async || rig.jobs[&1].status().workers.iter().any(|worker| worker.failing)).await;
+        eventually(async || guesses(1) == 0).await;
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

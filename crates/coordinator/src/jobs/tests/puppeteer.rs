@@ -1,6 +1,7 @@
 //! A corrupt scheduler.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::panic::{AssertUnwindSafe, resume_unwind};
 
 use futures::FutureExt;
 use tokio::sync::mpsc;
@@ -9,6 +10,8 @@ use trefoil_wire::reconnecting::REDIAL;
 use trefoil_wire::{Channel, Party, Receiver, Sender};
 
 use super::*;
+
+const MAX_VOID_RUNS: usize = 8;
 
 /// Three real parties of one worker each, whose scheduler is the test.
 pub struct Puppeteer {
@@ -27,7 +30,7 @@ struct Parties {
     senders: BTreeMap<Party, Sender>,
     workers: BTreeMap<Party, WorkerId>,
     jobs: BTreeSet<JobId>,
-    accidents: usize,
+    hellos: usize,
 }
 
 pub fn name(task: usize, serial: u64) -> AttemptName {
@@ -64,13 +67,9 @@ async fn listen(
                 parties.senders.insert(party, sender.clone());
                 parties.workers.extend(members.iter().map(|member| (party, member.id)));
                 parties.jobs.extend(jobs.iter().map(|opened| opened.job));
-                parties.accidents += 1;
+                parties.hellos += 1;
             }
-            Report::Member(member) => {
-                parties.workers.insert(party, member.id);
-                parties.accidents += 1;
-            }
-            Report::Gone(_) => parties.accidents += 1,
+            Report::Member(member) => _ = parties.workers.insert(party, member.id),
             Report::Opened(opened) => _ = parties.jobs.insert(opened.job),
             Report::Closed(job) => _ = parties.jobs.remove(&job),
             Report::Progress(_, name, Progress::Settled) => _ = endings.send((party, name, true)),
@@ -96,10 +95,33 @@ impl Puppeteer {
         self.parties.lock().senders[&party].post(&vec![order]);
     }
 
-    /// How often a coordinator has dialled afresh, or has lost or regained its worker. An order may be lost then, and
-    /// a real scheduler would place the task again.
-    pub fn accidents(&self) -> usize {
-        self.parties.lock().accidents
+    /// Runs `trial` on parties of its own. If the machine stands still for so long that one of their connections is
+    /// given up, orders are lost with it, which a real scheduler would give again. That run shows nothing, so another
+    /// begins. Any other failure is the test's.
+    pub async fn undisturbed(shape: Shape, trial: impl AsyncFn(&mut Self)) {
+        for _ in 0..MAX_VOID_RUNS {
+            let mut this = Self::new(shape).await;
+            let (parties, jobs) = (this.parties.clone(), this.rig.jobs.clone());
+            let connections = || {
+                let of_workers = jobs.values().map(|jobs| jobs.job_table.lock().sessions_begun_and_open());
+                (parties.lock().hellos, of_workers.collect::<Vec<_>>())
+            };
+            let before = connections();
+            let disturbance = async {
+                while connections() == before {
+                    tokio::time::sleep(REDIAL).await;
+                }
+            };
+            tokio::select! {
+                ended = AssertUnwindSafe(trial(&mut this)).catch_unwind() => match ended {
+                    Ok(()) => return,
+                    Err(panic) if connections() == before => resume_unwind(panic),
+                    Err(_) => {}
+                },
+                () = disturbance => {}
+            }
+        }
+        panic!("every run lost a connection");
     }
 
     /// Places an attempt with the inputs that `inputs` gives for each party. Returns where it settled.
