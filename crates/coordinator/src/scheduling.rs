@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
-use trefoil_protocol::schedule::Report;
+use trefoil_protocol::schedule::{Report, SchedulerCommand};
 use trefoil_scheduler::{SCHEDULING_PARTY, Scheduler};
 use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{Channel, PARTIES, Party, Sender, random_bytes, vital};
@@ -80,6 +80,7 @@ impl Service {
             let mut commands = self.scheduler.commands(self.started.elapsed());
             if last_heartbeat.elapsed() >= COORDINATOR_HEARTBEAT {
                 commands.push(self.scheduler.heartbeat(self.started.elapsed()));
+                commands.extend(self.scheduler.awaits_store().then_some(SchedulerCommand::StoreIsDown));
                 last_heartbeat = Instant::now();
             }
             // The far parties first.

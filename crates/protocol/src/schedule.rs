@@ -168,4 +168,6 @@ pub enum SchedulerCommand {
     Drop(JobId, AttemptName),
     /// These attempts, one for each final task, are settled at all three parties.
     Finish(JobId, Vec<AttemptName>),
+    /// With each heartbeat, while some job waits for a party's store.
+    StoreIsDown,
 }

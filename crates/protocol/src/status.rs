@@ -62,12 +62,10 @@ pub struct Status {
     pub self_test: Option<SelfTest>,
     /// Why the party's store may lose writes that it has acknowledged.
     pub store_warnings: Vec<String>,
-    /// What keeps the party or one of its workers from working, and what its operator can do.
+    /// What keeps the party, one of its workers or a job from working, and what its operator can do.
     pub obstacles: Vec<String>,
     /// What it should hold, and neither it nor the other holder has.
     pub losses: Losses,
-    /// Why jobs do not get on, or have lately been given up.
-    pub obstacles: Vec<String>,
     /// The failed proofs that the party has seen and its operator has not acknowledged, newest last.
     pub alarms: Vec<String>,
 }

@@ -12,6 +12,7 @@ mod hospital;
 mod keeping;
 mod log;
 mod output;
+mod planner;
 mod progress;
 mod proxy;
 mod query;
@@ -25,6 +26,7 @@ mod synth;
 mod tune;
 
 use std::io::Write;
+use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
 use failure::{Blame, Failure};
@@ -160,11 +162,15 @@ impl Command {
     }
 }
 
-fn main() -> ! {
+fn main() -> ExitCode {
     // Scripts search messages, so they are never broken into lines.
     _ = miette::set_hook(Box::new(|_| Box::new(miette::MietteHandlerOpts::new().wrap_lines(false).build())));
+    if let Some(code) = planner::serve_if_child() {
+        return code;
+    }
     let command = Command::parse();
     let outcome = command.runtime().and_then(|runtime| {
+        planner::enable().or_unavailable("finding this program")?;
         let outcome = vital::run(|| runtime.block_on(command.run()));
         runtime.shutdown_background();
         outcome

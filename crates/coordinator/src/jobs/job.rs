@@ -21,8 +21,6 @@ use super::stagnation::{Stagnation, Stake};
 const MAX_TRIES: u8 = 32;
 /// How long a query, and a background job, waits for all three parties to be ready for it, unless it has checkpoints.
 const TIMEOUT: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(60)];
-/// How long a query waits while all three parties are there. One may take far longer than another to plan it.
-const PLANNING_TIMEOUT: Duration = Duration::from_secs(75);
 /// While the store is down, a job whose attempts have not moved on for this long is taken to wait for it.
 const STARVING_AFTER: Duration = Duration::from_secs(1);
 /// How long a background job stays open with nobody watching it.
@@ -73,6 +71,8 @@ pub struct Job {
     pub last_fault: Option<String>,
     /// By all attempts.
     pub sent_bytes: u64,
+    /// How much longer it waits for parties that are there, and may still be planning it. None once it has begun.
+    planning_skew: Duration,
     last_watched: Instant,
     tries: Vec<u8>,
     /// Of all attempts that were started. None is used twice, or one's late messages could reach another.
@@ -93,6 +93,7 @@ impl Job {
             attempts: HashMap::new(),
             view: watch::Sender::new(View { tasks: (0, needed), ..View::default() }),
             stalled_since: Some(Instant::now()),
+            planning_skew: prepared.planning_skew,
             last_progress: Instant::now(),
             stagnation: Stagnation::default(),
             has_missed_store: false,
@@ -127,8 +128,8 @@ impl Job {
 
     /// A detached query's time begins only when the `last_outage` has ended.
     pub fn has_waited_too_long(&self, now: Instant, last_outage: Instant) -> bool {
-        let is_ready = last_outage < now && !self.is_background();
-        let timeout = if is_ready { PLANNING_TIMEOUT } else { TIMEOUT[usize::from(self.is_background())] };
+        let skew = if last_outage < now { self.planning_skew } else { Duration::ZERO };
+        let timeout = TIMEOUT[usize::from(self.is_background())] + skew;
         let start = |since: Instant| {
             if self.is_detached { last_outage.clamp(since, since + MAX_OUTAGE) } else { since }
         };
@@ -187,6 +188,9 @@ impl Job {
 
     pub fn set_active(&mut self, is_active: bool, now: Instant) {
         self.stalled_since = (!is_active).then(|| self.stalled_since.unwrap_or(now));
+        if is_active {
+            self.planning_skew = Duration::ZERO;
+        }
         self.note(|view| view.is_stalled = !is_active);
     }
 

@@ -102,7 +102,7 @@ pub struct JobTable {
     lost_workers: VecDeque<(SocketAddr, Instant)>,
     /// Whether the coordinator, or every worker, gets no answer from the store.
     pub(super) lacks_store: bool,
-    /// When no job could run, or the store was down, for the last time.
+    /// When no job could run, or a store was down, for the last time.
     last_outage: Instant,
 }
 
@@ -163,8 +163,9 @@ impl JobTable {
         brought.chain(recovered).for_each(|(placement, state)| job.record(placement, state));
         tracing::info!(job = ?id, class = ?job.plan.spec.class, tasks = job.plan.summary.tasks.len(), plan_bytes = prepared.compressed.len(), resumed = job.attempts.len(), "opened");
         self.report(Report::Opened(job.opened(id)));
-        // A query's plan is unpacked while the parties agree to start. Others go only to the workers that get a task.
-        if !job.is_background() {
+        // A small query's plan is unpacked while the parties agree to start. Others go only to the workers that get
+        // a task, which the scheduler puts off until there is room for the plan.
+        if !job.is_background() && job.plan.summary.has_small_plan() {
             job.told = self.workers.keys().copied().collect();
             self.command_all(&Command::Job(id, job.parcel.clone()));
         }
@@ -383,6 +384,7 @@ impl JobTable {
                     self.report(Report::Echo(sent_at));
                     self.mark_active(active);
                 }
+                SchedulerCommand::StoreIsDown => self.last_outage = Instant::now(),
                 SchedulerCommand::Prioritise(priorities) => self.prioritise(priorities),
                 SchedulerCommand::Place(id, placement) => self.place(id, placement),
                 SchedulerCommand::Drop(id, name) => self.drop_attempt(id, name),

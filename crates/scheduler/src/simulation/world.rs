@@ -264,6 +264,7 @@ impl World {
             SchedulerCommand::Prioritise(priorities) => {
                 self.priorities = priorities.into_iter().map(|priority| (priority.job, priority)).collect();
             }
+            SchedulerCommand::StoreIsDown => {}
             SchedulerCommand::Drop(id, name) => _ = self.attempts.remove(&(id, name)),
             SchedulerCommand::Place(id, placement) => {
                 let job = self.jobs.get_mut(&id).unwrap();

@@ -56,10 +56,9 @@ fn within(party: usize, status: &Status) -> Vec<String> {
     }
     for WorkerStatus { address, .. } in status.workers.iter().filter(|worker| worker.failing) {
         found.push(format!(
-            "Party {party}'s worker {address} keeps failing its tasks; its coordinator's log says why."
+            "Party {party}'s worker {address} keeps failing its tasks, on its store or by itself; its coordinator's log says why."
         ));
     }
-    found.extend(status.obstacles.iter().map(|obstacle| format!("Party {party}: {obstacle}.")));
     let paces: Vec<_> = status.workers.iter().map(|worker| worker.pace.ratio()).collect();
     for (worker, times) in outliers(&paces) {
         let address = status.workers[worker].address;

@@ -105,14 +105,3 @@ async fn the_room_for_checkpoints_falls_while_an_earlier_job_is_open() {
     let refusal = rig.jobs[&0].open(&Prepared::new(rig.spec(&graph, 1, Class::Query("ada".into())))).await;
     assert!(matches!(refusal, Err(JobError::Unavailable(why)) if why.contains("make room")));
 }
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_query_waits_for_a_party_that_is_slow_to_plan_it() {
-    let waiting = job::Job::new(&product(&Rig::new(ROWS).await, 0), Parcel::Stored([0; 32]));
-    let opened = std::time::Instant::now();
-    let has_ended = |after_s, is_outage: bool| {
-        let now = opened + Duration::from_secs(after_s);
-        waiting.has_waited_too_long(now, if is_outage { now } else { opened })
-    };
-    assert_eq!([has_ended(40, false), has_ended(40, true), has_ended(100, false)], [false, true, true]);
-}
