@@ -5,7 +5,7 @@ use std::time::Duration;
 use trefoil_protocol::schedule::{Capacity, WorkerId};
 use trefoil_protocol::status::Status;
 use trefoil_protocol::work::{Command, Hello, WorkerEvent};
-use trefoil_store::{Digest, catalog};
+use trefoil_store::{Digest, Scratch, catalog};
 use trefoil_wire::{Endpoint, Service};
 
 use crate::jobs::alarms;
@@ -17,6 +17,7 @@ const LONG: Duration = Duration::from_secs(60);
 /// Says as a worker of party 1 that a proof has failed, until the coordinator has stored that.
 async fn raise_alarm(cluster: &Cluster, job: Digest) {
     let endpoint = cluster.keys.worker(1, 1, 64, &cluster.path(1, "")).unwrap().endpoint().unwrap();
+    let scratch = Scratch::open(cluster.path(1, "store").to_str().unwrap()).unwrap();
     let is_stored = async || {
         let Ok(mut channel) = endpoint.connect_coordinator(1, Service::Work).await else { return false };
         let (id, capacity) = (
@@ -31,6 +32,7 @@ async fn raise_alarm(cluster: &Cluster, job: Digest) {
             draining: true,
             jobs,
             attempts,
+            store: scratch.token().await.unwrap(),
         }));
         channel.sender.post(&WorkerEvent::Alarm(job, "a false proof".into()));
         while let Ok(command) = channel.receiver.recv().await {
