@@ -1,5 +1,6 @@
 //! The `trefoil` command. Results go to standard output; progress and errors go to standard error.
 
+mod acknowledge;
 mod audit;
 mod console;
 mod demo;
@@ -24,11 +25,13 @@ mod steward;
 mod synth;
 mod tune;
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
 use failure::{Blame, Failure};
 use files::ProfileOption;
+use trefoil_wire::vital;
 
 /// Planes are made and dropped by the million, and the system's allocator returns each to the kernel.
 #[global_allocator]
@@ -91,6 +94,8 @@ enum Command {
     Log(log::Command),
     /// Show each party's nodes, queue, snapshot and alarms, and what is slow
     Status(status::Arguments),
+    /// End this party's alarms about failed proofs, as its operator
+    Acknowledge(acknowledge::Arguments),
     /// Make the timelines anew from the raw batches, with an auditor's profile
     Remerge(ProfileOption),
     /// Run one coordinator or worker
@@ -132,6 +137,7 @@ impl Command {
             Command::Tune(arguments) => tune::run(arguments).await,
             Command::Log(command) => log::run(command).await,
             Command::Status(arguments) => status::run(arguments).await,
+            Command::Acknowledge(arguments) => acknowledge::run(arguments).await,
             Command::Remerge(profile) => remerge::run(profile).await,
             Command::Node(arguments) => serve::run(arguments).await,
             Command::Drain(arguments) => serve::drain::run(arguments).await,
@@ -165,9 +171,11 @@ fn main() -> ExitCode {
     let command = Command::parse();
     let outcome = command.runtime().and_then(|runtime| {
         planner::enable().or_unavailable("finding this program")?;
-        let outcome = runtime.block_on(command.run());
+        let outcome = vital::run(|| runtime.block_on(command.run()));
         runtime.shutdown_background();
         outcome
     });
-    outcome.map_or_else(Failure::report, |()| ExitCode::SUCCESS)
+    let code = outcome.map_or_else(Failure::report, |()| 0);
+    _ = std::io::stdout().flush();
+    vital::exit(code)
 }
