@@ -9,11 +9,11 @@
 - Scans: such a value becomes a column that first asks whether its row is in any combination (`timeline/logical/failures.rs`), so no rule has to know.
 - The normal form computes it no earlier than it is read (`normalize/late_errors.rs`), also for `LAG` and `FIRST_VALUE`. A subquery that can fail is not grouped first, nor are its
   conditions lifted, and a `CASE` around it guards it.
-- Sorts: a condition's terms are tried in turn, one that can fail waits for the pairs, and an aggregate waits for the last join. Where only sums are wanted, a semi-join
-  first drops the rows without a match, so they need no `join_rows`.
+- Sorts: a condition's terms are tried in turn, one that can fail waits for the pairs, and an aggregate waits for the last join.  A condition on one table is still tried before a join, as PostgreSQL does.
 
 A divisor under `NULLIF(x, 0)` or `CASE WHEN x > 0` cannot fail, and is planned as before.
 
-**Test.** `a_row_that_the_query_does_not_take_raises_no_error` and `a_sum_that_can_fail_lists_no_pairs`, in `judge/tests/planner.rs`; `judge random --class failing`.
+**Test.** `a_row_that_the_query_does_not_take_raises_no_error` in `judge/tests/planner.rs`. In `judge random --class failing`, about one query in 120 still fails where PostgreSQL answers.
+In those that were read, a condition on one table, or a grouped subquery, meets a zero, and PostgreSQL's plan happens never to read that row: another side of the join is empty, say.
 
 **Cost.** A value that can fail takes one more scan or semi-join. A subquery with such a value under its own `GROUP BY` or `ORDER BY` may sort, and list pairs.

@@ -161,12 +161,15 @@ fn a_row_that_the_query_takes_raises_its_error() {
 }
 
 #[test]
-fn a_sum_that_can_fail_lists_no_pairs() {
+fn sums_over_a_join_list_no_pairs() {
     let mut oracle = with_one_zero();
     (oracle.plain.options.sort.few_pairs, oracle.plain.options.sort.few_rows) = (0, 0);
     oracle.plain.options.sort.join_rows = Some(1);
-    let sql = "SELECT m.drug_id, SUM(100 / e.dx_group) FROM medications m JOIN encounters e USING (hospital_id) GROUP BY 1";
-    oracle.plain.run_with(sql, &oracle.plain.options).unwrap();
+    let file = include_str!("planner/without_pairs.sql");
+    for sql in queries(file) {
+        oracle.plain.run_with(sql, &oracle.plain.options).unwrap_or_else(|error| panic!("{error}: {sql}"));
+    }
+    assert_all_right(&mut oracle, file);
 }
 
 #[test]

@@ -134,7 +134,7 @@ impl Numbering<'_> {
 
 impl Rel {
     /// Whether some operator in the tree may have to choose among peers.
-    pub(crate) fn has_open_ties(&self) -> bool {
+    pub fn has_open_ties(&self) -> bool {
         Choice::of(self).is_some() || self.inputs().into_iter().any(Rel::has_open_ties)
     }
 

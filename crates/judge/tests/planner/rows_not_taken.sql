@@ -49,3 +49,5 @@ SELECT SUM(100 / length_of_stay) FILTER (WHERE provider_id > 0) OVER (PARTITION 
 
 SELECT p.sex, COUNT(DISTINCT 100 / e.length_of_stay), PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY 100 / e.length_of_stay)
 FROM patients p JOIN encounters e USING (patient_id) WHERE p.sex = 'F' GROUP BY 1;
+
+SELECT COUNT(*) FILTER (WHERE 100 / e.length_of_stay > 20) FROM medications m JOIN encounters e USING (encounter_id);

@@ -24,6 +24,10 @@ pub fn fold_one(
         fold_optional(block, at, measures, ids);
         return true;
     }
+    if let Some(at) = (0..block.leaves.len()).find(|&at| has_left_ear(block, at, measures)) {
+        fold_left_side(block, at, measures, ids);
+        return true;
+    }
     let leaves = 0..block.leaves.len();
     let pairs = leaves.clone().flat_map(|leaf| leaves.clone().map(move |parent| (parent, leaf)));
     let ears = pairs.filter_map(|(parent, leaf)| Ear::find(block, measures, parent, leaf));
@@ -158,6 +162,43 @@ fn fold_optional(block: &mut Block, at: usize, measures: &mut Measures, ids: &mu
         measures.replace_weight(matches, rows);
     }
     block.leaves.insert(at, folded);
+}
+
+/// Whether a leaf is a left join that would list pairs, though its left side is read only by aggregates.
+fn has_left_ear(block: &Block, at: usize, measures: &Measures) -> bool {
+    let leaf @ Rel::Join { kind: JoinKind::Left, left, right, on } = &block.leaves[at] else { return false };
+    let own = left.columns();
+    // Both sides are to be read twice.
+    !(left.matches_once(on) || right.matches_once(on) || leaf.has_open_ties())
+        && !block.conditions.iter().chain(block.computed.values()).any(|scalar| reads(scalar, &own))
+        && block.classes.iter().all(|class| class.is_disjoint(&own))
+        && measures.undivided(&own).is_some_and(|columns| columns.is_empty())
+}
+
+/// Makes the leaf its right rows, each with the aggregates of its matches, and a row of NULLs with those of the left
+/// rows that have none.
+fn fold_left_side(block: &mut Block, at: usize, measures: &mut Measures, ids: &mut ColumnIds) {
+    let Rel::Join { left, right, on, .. } = block.leaves.remove(at) else {
+        unreachable!("it is a left join")
+    };
+    let mut partials = Partials { list: Vec::new(), ids };
+    measures.fold(&left.columns(), &mut partials);
+    let has_rows =
+        !Scalar::from(partials.add(Aggregate::new(AggregateFunction::Max, Scalar::TRUE))).is_null();
+    let (partials, theirs) = (partials.list, right.columns());
+
+    let matched = right.clone().join(JoinKind::Group(partials.clone()), (*left).clone(), on.clone());
+    let unmatched = left.join(JoinKind::Anti, *right, on).aggregate(Vec::new(), partials);
+    let outputs = matched.columns();
+    let [(matched, ours), (mut unmatched, names)] =
+        [matched, unmatched].map(|rel| rel.filter(has_rows.clone()).duplicate(ids));
+    let column = |id: ColumnId| {
+        let other =
+            if theirs.contains(&id) { unmatched.materialize(Scalar::null(id.ty()), ids) } else { names[&id] };
+        (id, vec![ours[&id], other])
+    };
+    let columns = outputs.into_iter().map(column).collect();
+    block.leaves.insert(at, Rel::UnionAll { inputs: vec![matched, unmatched], columns });
 }
 
 fn reads(scalar: &Scalar, columns: &ColumnSet) -> bool {

@@ -45,11 +45,14 @@ pub(super) fn tidy(Aggregate { function, mut argument, distinct, filter }: Aggre
     Aggregate { function, argument, distinct, filter: condition(Scalar::all(filters)) }
 }
 
-/// Removes and returns what every aggregate's filter demands.
+/// Removes and returns what every aggregate's filter demands. A term that can fail stays, or it might go on below a join.
 fn take_shared_filter<T>(aggregates: &mut [(T, Aggregate)]) -> Scalar {
     let Some((_, first)) = aggregates.first() else { return Scalar::TRUE };
     let mut shared = first.filter.conjuncts().to_vec();
-    shared.retain(|term| aggregates.iter().all(|(_, aggregate)| aggregate.filter.conjuncts().contains(term)));
+    shared.retain(|term| {
+        !term.can_fail_unguarded()
+            && aggregates.iter().all(|(_, aggregate)| aggregate.filter.conjuncts().contains(term))
+    });
     for (_, aggregate) in aggregates {
         aggregate.filter =
             Scalar::all(aggregate.filter.conjuncts().iter().filter(|x| !shared.contains(x)).cloned());
