@@ -18,3 +18,6 @@ SELECT SUM(m.days_supply / NULLIF(e.length_of_stay, 0)) FROM encounters e JOIN m
 
 SELECT e.length_of_stay + m.drug_id, SUM(m.days_supply / (e.length_of_stay - 1)) FROM encounters e JOIN medications m USING (patient_id)
 WHERE e.length_of_stay <= 7 GROUP BY 1;
+
+SELECT SUM(e.length_of_stay / (m.days_supply + 1)), COUNT(*) FILTER (WHERE m.days_supply / NULLIF(e.length_of_stay, 0) > 3)
+FROM encounters e JOIN medications m USING (patient_id) WHERE m.days_supply IN (7, 30, 90);

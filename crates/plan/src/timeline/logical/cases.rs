@@ -40,13 +40,13 @@ impl Case {
         }
     }
 
-    /// What `scalar` is in this case. An operator that can fail keeps its operands, since no row may be of the case.
+    /// What `scalar` is in this case. No row may be of the case, so an operator that could then fail keeps its operands.
     pub fn apply(&self, scalar: &Scalar) -> Scalar {
-        match self.0.iter().find(|(piece, _)| piece == scalar) {
-            Some((_, value)) => value.clone(),
-            None if scalar.can_fail_itself() => scalar.clone(),
-            None => scalar.clone().map_children(&mut |child| self.apply(&child)),
+        if let Some((_, value)) = self.0.iter().find(|(piece, _)| piece == scalar) {
+            return value.clone();
         }
+        let applied = scalar.clone().map_children(&mut |child| self.apply(&child));
+        if applied.can_fail_itself() && applied.can_fail_unguarded() { scalar.clone() } else { applied }
     }
 
     fn with(&self, piece: &Scalar, value: &Constant) -> Case {
@@ -75,10 +75,6 @@ fn cases_of(
     filter: &[Scalar],
     row: Row,
 ) -> Option<Vec<Case>> {
-    // A case may have no rows, and an operator that fails on its values would fail all the same.
-    if scalars.iter().any(|scalar| can_fail_by(form, scalar, row)) {
-        return None;
-    }
     let mut pieces = Vec::new();
     scalars.iter().try_for_each(|scalar| find_pieces(form, scalar, row, &mut pieces))?;
     let is_own = |term: &&Scalar| form.free(term) == [row].into() && !term.can_fail();
@@ -91,13 +87,8 @@ fn cases_of(
         let values = domains.values(form, row, &own, &piece)?;
         cases = cases.iter().flat_map(|case| values.iter().map(|value| case.with(&piece, value))).collect();
     }
-    Some(cases)
-}
-
-/// Whether an operator that can fail reads `row`.
-fn can_fail_by(form: &Form, scalar: &Scalar, row: Row) -> bool {
-    scalar.can_fail_itself() && form.reads(scalar, row)
-        || scalar.children().into_iter().any(|child| can_fail_by(form, child, row))
+    let is_rid_of_row = |scalar: &Scalar| cases.iter().all(|case| !form.reads(&case.apply(scalar), row));
+    scalars.iter().filter(|scalar| scalar.can_fail()).all(is_rid_of_row).then_some(cases)
 }
 
 /// Adds the largest parts of `scalar` that read `row` and no other. `None` if a column reads both.
