@@ -34,7 +34,9 @@ const LULL_PER_ROW: Duration = Duration::from_nanos(50);
 const LONGEST_LULL: Duration = Duration::from_secs(10);
 /// An upload whose hospital has been silent for this long is not waited for.
 const SILENCE: Duration = Duration::from_secs(5);
-/// Keeps a log entry well under etcd's limit on a value.
+/// No further batch is gathered once their descriptions take this much, so that all three parties will sign the entry.
+const BATCH_BYTES_PER_MERGE: usize = 1 << 20;
+/// Keeps a merge's plan small.
 const PENDING_CHANGES_PER_MERGE: usize = 128;
 /// A withdrawal takes only a name there, and those of lost batches have to go together.
 const WITHDRAWALS_PER_MERGE: usize = 1024;
@@ -271,11 +273,12 @@ impl Ledger {
             let admitted = self.mergeable(admitted).await;
             let ready_rows: usize = admitted.iter().map(|(.., pending)| pending.rows()).sum();
             let longest_wait = GATHERING_PER_ROW.mul_f64(ready_rows as f64).max(LONGEST_GATHERING);
-            let mut by_name = BTreeMap::new();
+            let (mut by_name, mut bytes) = (BTreeMap::new(), 0);
             for (since, digest, pending) in admitted {
                 let most =
                     if pending.batch().is_some() { PENDING_CHANGES_PER_MERGE } else { WITHDRAWALS_PER_MERGE };
-                if by_name.len() < most {
+                if by_name.len() < most && (pending.batch().is_none() || bytes < BATCH_BYTES_PER_MERGE) {
+                    bytes += encode(&pending).len();
                     by_name.entry(pending.name().clone()).or_insert((since, digest));
                 }
             }
