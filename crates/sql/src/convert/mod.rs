@@ -57,7 +57,7 @@ pub(crate) fn convert(
         rel = Rel::Sort { input: Box::new(rel), keys: order, offset: 0, limit: None };
     }
     let rel = shared::copied_if_small(rel, &mut converter.ids);
-    if rel.depth() > MAX_DEPTH {
+    if rel.depth() > MAX_DEPTH || rel.copied_size() > shared::MAX_TABLE_USES {
         return Err(SqlError::too_complex());
     }
     Ok(Statement { rel: quotients::exact_where_alike(rel), fields, ids: converter.ids })

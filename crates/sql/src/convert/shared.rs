@@ -7,6 +7,10 @@ use super::*;
 /// A query keeps its shared relations if copies of them would read more tables than this.
 const MAX_COPIED_TABLES: usize = 64;
 
+/// The most tables that such copies may read. A shared relation is planned once, but each union of it with itself has
+/// twice its rows.
+pub(super) const MAX_TABLE_USES: usize = 1 << 16;
+
 /// A CTE that has been converted.
 pub(super) struct Converted {
     source: Arc<SharedRel>,
