@@ -32,7 +32,7 @@ impl Answer {
         }
         let mut pairs = columns.iter().zip(self.names.iter().zip(&self.types));
         let (ours, (name, ty)) =
-            pairs.find(|(ours, (name, ty))| ours.name != *name || !is_of_type(ours.kind, ty))?;
+            pairs.find(|(ours, (name, ty))| ours.name != **name || !is_of_type(ours.kind, ty))?;
         Some(format!("has the column {} ({:?}) for {name} ({ty})", ours.name, ours.kind))
     }
 
