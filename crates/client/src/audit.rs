@@ -1,14 +1,28 @@
 //! What an auditor does: fetch the parties' audit logs, check each, and compare them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
 pub use trefoil_protocol::audit::Ending;
 use trefoil_protocol::audit::{Entries, Entry, Event, Output, PAGE_RECORDS, Record, RemoteLog};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position, decode};
 use trefoil_wire::{Endpoint, PARTIES, Party, Profile};
+
+/// Honest logs are about as long as each other. One that is this many times longer or slower than both others, and
+/// more than the slack, is not read to its end.
+const MAX_RATIO: u32 = 4;
+const SLACK: Duration = Duration::from_secs(20);
+const SLACK_BYTES: usize = 256 << 20;
+/// What a page counts for at the least.
+const PAGE_BYTES: usize = 4096;
+/// Times of one query that are further apart are pointed out.
+const MAX_SKEW_S: u64 = 3600;
 
 /// The three logs, side by side.
 #[derive(Debug, Default, Serialize)]
@@ -36,8 +50,10 @@ pub struct Seen {
 /// One query, by all three parties' accounts.
 #[derive(Debug, Serialize)]
 pub struct AuditedQuery {
-    /// The earliest time that a party gives, in seconds since 1970.
+    /// In seconds since 1970: the middle one of the parties' first times, which no one party sets, or the later of two.
     pub time_s: u64,
+    /// All the times that each party gives.
+    pub times_s: [BTreeSet<u64>; PARTIES],
     /// Who asked.
     pub researcher: String,
     /// What was asked.
@@ -48,6 +64,8 @@ pub struct AuditedQuery {
     pub studies: BTreeSet<String>,
     /// The padded size of its result: the largest that a party gives.
     pub output_bits: Option<u64>,
+    /// The stewards who are said to have released its result.
+    pub released_by: BTreeSet<String>,
     /// What each party says of it.
     pub accounts: [Account; PARTIES],
 }
@@ -77,6 +95,17 @@ impl Account {
     pub fn is_answered(&self) -> bool {
         matches!(self, Self::Ended(Ending::Answered) | Self::Restored { ending: Some(Ending::Answered), .. })
     }
+
+    /// Of a party's accounts of one query, that with the highest rank is shown.
+    fn rank(&self) -> (u8, bool) {
+        let (ending, is_own) = match self {
+            Self::Unknown | Self::Missing => return (0, false),
+            Self::Asked => (None, true),
+            Self::Ended(ending) => (Some(ending), true),
+            Self::Restored { ending, .. } => (ending.as_ref(), false),
+        };
+        (1 + u8::from(ending.is_some_and(Ending::has_result)) + u8::from(self.is_answered()), is_own)
+    }
 }
 
 /// One party's records, by page.
@@ -91,11 +120,10 @@ struct Log {
 pub async fn audit(profile: &Profile, earlier: &Seen) -> Result<Report, Failure> {
     let endpoint = Endpoint::client(profile)?;
     let mut logs: [Result<Log, Failure>; PARTIES] = std::array::from_fn(|_| Ok(Log::default()));
+    let sizes = Default::default();
     // Twice, so that a query which one party has ended meanwhile is not missed at one that was read earlier.
     for _ in 0..2 {
-        let endpoint = &endpoint;
-        let refresh = |(party, log)| async move { refresh(&RemoteLog::new(endpoint, party), log).await };
-        join_all(logs.iter_mut().enumerate().map(refresh)).await;
+        refresh_all(&endpoint, &mut logs, &sizes).await;
     }
     match logs.iter().filter_map(|log| log.as_ref().err()).nth(1) {
         Some(failure) => Err(failure.clone()),
@@ -103,20 +131,44 @@ pub async fn audit(profile: &Profile, earlier: &Seen) -> Result<Report, Failure>
     }
 }
 
-async fn refresh(remote: &RemoteLog, slot: &mut Result<Log, Failure>) {
-    let Ok(log) = slot else { return };
+/// Reads what is new in each log. `sizes` has the bytes that have been read of each.
+async fn refresh_all(
+    endpoint: &Endpoint,
+    logs: &mut [Result<Log, Failure>; PARTIES],
+    sizes: &[AtomicUsize; PARTIES],
+) {
+    let (began, mut reading) = (Instant::now(), FuturesUnordered::new());
+    for (party, slot) in logs.iter_mut().enumerate() {
+        let too_slow = Failure::Unavailable("it is far longer or slower than the other two".into());
+        let log = std::mem::replace(slot, Err(too_slow));
+        reading.push(async move { *slot = async { refresh(endpoint, party, log?, sizes).await }.await });
+    }
+    reading.next().await;
+    reading.next().await;
+    _ = timeout(SLACK + MAX_RATIO * began.elapsed(), reading.next()).await;
+}
+
+async fn refresh(
+    endpoint: &Endpoint,
+    party: Party,
+    mut log: Log,
+    sizes: &[AtomicUsize; PARTIES],
+) -> Result<Log, Failure> {
+    let (remote, size) = (RemoteLog::new(endpoint, party), |step: usize| {
+        sizes[(party + step) % PARTIES].load(Ordering::Relaxed)
+    });
     log.settled = log.pages.iter().map(Vec::len).sum();
     log.pages.pop_if(|last| (last.len() as u64) < PAGE_RECORDS);
     loop {
+        while size(0) > SLACK_BYTES + MAX_RATIO as usize * size(1).max(size(2)) {
+            sleep(SLACK / 200).await;
+        }
         let number = log.pages.len() as u64;
-        match remote.page(number).await {
-            Ok(page) => {
-                log.pages.push(page.records);
-                if number >= page.newest {
-                    return;
-                }
-            }
-            Err(failure) => return *slot = Err(failure),
+        let page = remote.page(number).await?;
+        sizes[party].fetch_add(PAGE_BYTES.max(page.records.iter().map(Vec::len).sum()), Ordering::Relaxed);
+        log.pages.push(page.records);
+        if number >= page.newest {
+            return Ok(log);
         }
     }
 }
@@ -124,8 +176,8 @@ async fn refresh(remote: &RemoteLog, slot: &mut Result<Log, Failure>) {
 fn compare(logs: &[Result<Log, Failure>; PARTIES], earlier: &Seen) -> Report {
     let mut report = Report { seen: earlier.clone(), ..Report::default() };
     let silence = logs.each_ref().map(|log| if log.is_ok() { Account::Missing } else { Account::Unknown });
-    let mut queries = BTreeMap::<Digest, AuditedQuery>::new();
-    // For each query that must be in every log, a party that answered it.
+    let mut entries = Vec::new();
+    // For each query that must be in every log, a party that has had its result.
     let mut witnesses = BTreeMap::<Digest, Party>::new();
     for (party, log) in logs.iter().enumerate() {
         let log = match log {
@@ -140,20 +192,18 @@ fn compare(logs: &[Result<Log, Failure>; PARTIES], earlier: &Seen) -> Report {
         let records: Vec<Record> = log.pages.iter().flatten().filter_map(|bytes| decode(bytes)).collect();
         report.check_chain(party, &records);
         for entry in entries_of(&records[..log.settled.min(records.len())]) {
-            if entry.ending == Some(Ending::Answered) && entry.restored_from.is_empty() {
+            if entry.ending.as_ref().is_some_and(Ending::has_result) && entry.restored_from.is_empty() {
                 witnesses.entry(entry.question.identity()).or_insert(party);
             }
         }
-        for entry in entries_of(&records) {
-            if !entry.question.is_genuine() {
-                let time_s = entry.time_s;
-                report
-                    .findings
-                    .push(format!("party {party}'s query of time {time_s} lacks the researcher's signature"));
-            }
-            let query = queries.entry(entry.question.identity());
-            query.or_insert_with(|| AuditedQuery::new(&entry, silence.clone())).add(party, entry);
-        }
+        entries.extend(entries_of(&records).into_iter().map(|entry| (party, entry)));
+    }
+    let mut queries = BTreeMap::new();
+    for (identity, entries) in by_query(entries) {
+        report.check_signatures(&entries);
+        let query = AuditedQuery::new(entries, silence.clone());
+        report.notes.extend(skew(&query));
+        queries.insert(identity, query);
     }
     report
         .findings
@@ -166,6 +216,31 @@ fn compare(logs: &[Result<Log, Failure>; PARTIES], earlier: &Seen) -> Report {
     report.queries = queries.into_values().collect();
     report.queries.sort_by_key(|query| query.time_s);
     report
+}
+
+/// The parties' entries of each query. A submission that met a commit was asked on several snapshots, and is one query:
+/// that which ran, or if none did, that on the newest.
+fn by_query(entries: Vec<(Party, Entry)>) -> BTreeMap<Digest, Vec<(Party, Entry)>> {
+    let has_run =
+        |entry: &Entry| entry.output.is_some() || entry.ending.as_ref().is_some_and(Ending::has_result);
+    let ran: BTreeSet<Digest> =
+        entries.iter().filter(|it| has_run(&it.1)).map(|it| it.1.question.identity()).collect();
+    let mut last_tries = BTreeMap::new();
+    for (_, Entry { question, .. }) in &entries {
+        let this = (ran.contains(&question.identity()), question.snapshot.number, question.identity());
+        last_tries.entry(question.submission()).and_modify(|last| *last = this.max(*last)).or_insert(this);
+    }
+    let mut queries = BTreeMap::<_, Vec<_>>::new();
+    for (party, entry) in entries {
+        let (identity, (last_has_run, _, last)) =
+            (entry.question.identity(), last_tries[&entry.question.submission()]);
+        if ran.contains(&identity) {
+            queries.entry(identity).or_default().push((party, entry));
+        } else if !last_has_run {
+            queries.entry(last).or_default().push((party, entry));
+        }
+    }
+    queries
 }
 
 /// Oldest first.
@@ -181,7 +256,8 @@ impl Report {
     /// restoring queries afterwards. It gains nothing by pretending to: no answered query may be missing either way.
     fn check_chain(&mut self, party: Party, records: &[Record]) {
         let (known, mut head) = (self.seen.heads[party], Position::default());
-        let last_restored = records.iter().rposition(|record| matches!(record.event, Event::Restored(_)));
+        let last_restored =
+            records.iter().rposition(|record| matches!(record.event, Event::Restored(_) | Event::Copied(..)));
         let mut extends_known = known == head;
         for (place, record) in records.iter().enumerate() {
             if record.previous != head {
@@ -201,6 +277,21 @@ impl Report {
         self.seen.heads[party] = head;
     }
 
+    /// Checks that the researcher has signed what the parties say of one query.
+    fn check_signatures(&mut self, entries: &[(Party, Entry)]) {
+        let signed: Vec<&Output> = entries.iter().filter_map(|(_, entry)| signed_output(entry)).collect();
+        for (party, entry) in entries {
+            // An earlier release had only the request signed.
+            let is_forged =
+                |output| !signed.contains(&output) && (!signed.is_empty() || entry.evidence.proof.is_some());
+            if !entry.question.is_genuine() || entry.output.as_ref().is_some_and(is_forged) {
+                let time_s = entry.time_s;
+                self.findings
+                    .push(format!("party {party}'s query of time {time_s} lacks the researcher's signature"));
+            }
+        }
+    }
+
     fn add_gap(&mut self, gap: String, is_restored: bool) {
         if is_restored {
             self.notes.push(format!("{gap}; it has restored queries from the other parties since"));
@@ -210,34 +301,61 @@ impl Report {
     }
 }
 
+fn signed_output(Entry { question, output, evidence, .. }: &Entry) -> Option<&Output> {
+    output
+        .as_ref()
+        .filter(|output| evidence.proof.as_ref().is_some_and(|proof| proof.is_signed(question, output)))
+}
+
 impl AuditedQuery {
-    fn new(Entry { question, time_s, .. }: &Entry, accounts: [Account; PARTIES]) -> Self {
-        Self {
-            time_s: *time_s,
-            researcher: question.researcher.clone(),
-            sql: question.request.sql.clone(),
-            snapshot: question.snapshot.number,
-            studies: BTreeSet::new(),
-            output_bits: None,
-            accounts,
-        }
+    /// There must be an entry.
+    fn new(entries: Vec<(Party, Entry)>, accounts: [Account; PARTIES]) -> Self {
+        let questions = entries.iter().map(|(_, entry)| &entry.question);
+        let question = questions.max_by_key(|question| question.snapshot.number).expect("there is an entry");
+        let (researcher, sql, snapshot) =
+            (question.researcher.clone(), question.request.sql.clone(), question.snapshot.number);
+        let (time_s, times_s, studies, output_bits, released_by) = Default::default();
+        let mut query =
+            Self { time_s, times_s, researcher, sql, snapshot, studies, output_bits, released_by, accounts };
+        entries.into_iter().for_each(|(party, entry)| query.add(party, entry));
+        let first_times = query.first_times();
+        Self { time_s: first_times[first_times.len() / 2], ..query }
     }
 
-    fn add(&mut self, party: Party, Entry { time_s, output, ending, restored_from, .. }: Entry) {
-        self.time_s = self.time_s.min(time_s);
+    fn add(&mut self, party: Party, Entry { time_s, output, ending, restored_from, evidence, .. }: Entry) {
+        self.times_s[party].insert(time_s);
+        self.released_by.extend(evidence.released_by);
         if let Some(Output { study, bits }) = output {
             self.studies.extend(study);
             self.output_bits = self.output_bits.max(Some(bits));
         }
+        let account = if restored_from.is_empty() {
+            ending.map_or(Account::Asked, Account::Ended)
+        } else {
+            Account::Restored { from: restored_from, ending }
+        };
         // A client that attaches again is recorded again, and that takes no answer back.
-        if !self.accounts[party].is_answered() {
-            self.accounts[party] = if restored_from.is_empty() {
-                ending.map_or(Account::Asked, Account::Ended)
-            } else {
-                Account::Restored { from: restored_from, ending }
-            };
+        if account.rank() >= self.accounts[party].rank() {
+            self.accounts[party] = account;
         }
     }
+
+    /// The first time that each party gives, in ascending order.
+    fn first_times(&self) -> Vec<u64> {
+        let mut times: Vec<u64> = self.times_s.iter().filter_map(BTreeSet::first).copied().collect();
+        times.sort_unstable();
+        times
+    }
+}
+
+/// A wrong clock does this too, so it is no finding.
+fn skew(query: &AuditedQuery) -> Option<String> {
+    let AuditedQuery { researcher, time_s, times_s, .. } = query;
+    let first_times = times_s.iter().enumerate().filter_map(|(party, times)| Some((party, *times.first()?)));
+    let (party, other_s) = first_times.max_by_key(|(_, other_s)| other_s.abs_diff(*time_s))?;
+    (other_s.abs_diff(*time_s) > MAX_SKEW_S).then(|| {
+        format!("party {party} gives the time {other_s} for a query of {researcher} at time {time_s}")
+    })
 }
 
 /// No party has shares of a result unless all three ran the query.
@@ -291,11 +409,32 @@ mod tests {
         let questions = [asked(&key, "SELECT 1"), asked(&key, "SELECT 2")];
         let earlier = compare(&[(); PARTIES].map(|()| whole(log_of(&questions))), &Seen::default()).seen;
         let (question, ending) = (questions[0].clone(), Some(Ending::Answered));
-        let entry = Entry { question, time_s: 1, output: None, ending, restored_from: vec![0] };
+        let entry = Entry {
+            question,
+            time_s: 1,
+            output: None,
+            ending,
+            restored_from: vec![0],
+            evidence: Default::default(),
+        };
         let record =
             Record { previous: Position::default(), time_s: 2, event: Event::Restored(entry.into()) };
         let report = compare(&[(); PARTIES].map(|()| whole(vec![encode(&record)])), &earlier);
         assert_eq!(report.findings, ["1 answered queries that an earlier audit saw are in no log"]);
+    }
+
+    #[test]
+    fn one_party_does_not_set_a_query_s_time() {
+        let question = asked(&PrivateKey::generate(), "SELECT 1");
+        let log_at = |time_s| {
+            let event = Event::Asked(question.clone().into());
+            whole(vec![encode(&Record { previous: Position::default(), time_s, event })])
+        };
+        for false_s in [0, u64::MAX] {
+            let report = compare(&[false_s, 9000, 9000].map(log_at), &Seen::default());
+            assert_eq!(report.queries[0].time_s, 9000);
+            assert!(report.notes[0].starts_with("party 0 gives the time"));
+        }
     }
 
     #[test]

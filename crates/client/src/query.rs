@@ -1,5 +1,6 @@
 //! Asks all three parties a query, and puts the result together. It exists in the clear nowhere else.
 
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
@@ -9,21 +10,22 @@ use trefoil_bits::Plane;
 use trefoil_mpc::Shared;
 use trefoil_operators::{DataError, Rows};
 use trefoil_protocol::approval::Basis;
+use trefoil_protocol::audit::{Proof, Question};
 use trefoil_protocol::job::{Delivery, Outcome};
 pub use trefoil_protocol::query::Progress;
-use trefoil_protocol::query::{Admission, Ask, MAX_OUTAGE, Reading, Refusal, Reply, Request};
+use trefoil_protocol::query::{
+    Admission, Ask, Confirmation, MAX_OUTAGE, Offer, Reading, Refusal, Reply, Request, odd_one_out,
+};
 use trefoil_protocol::retention::{RetentionRequest, Ticket};
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
 use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
-use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Sender, Service, WireError, random_bytes};
+use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Role, Sender, Service, WireError, random_bytes};
 
 use crate::retention::{RetentionClient, TIMEOUT};
 
 /// How often a query is sent afresh because a snapshot had reached some parties and not others.
 const MAX_SUBMISSIONS: usize = 20;
-/// A coordinator that takes over between a query's admission and its detaching has never heard of it.
-const DETACH_TRIES: usize = 3;
 /// A party has one result for each attempt at the last task that it has verified.
 const MAX_OUTCOMES: usize = 64;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -75,7 +77,7 @@ impl QueryError {
     pub(crate) fn at(refusal: Refusal, party: Party) -> QueryError {
         match refusal {
             Refusal::Failed(failure) => failure.at(party).into(),
-            sql => sql.into(),
+            other => other.into(),
         }
     }
 }
@@ -85,6 +87,7 @@ impl From<Refusal> for QueryError {
         match refusal {
             Refusal::Sql { message, span, help } => QueryError::Sql { message, span, help },
             Refusal::Failed(failure) => QueryError::Failed(failure),
+            Refusal::SnapshotGone(_) => Failure::Unavailable(refusal.to_string()).into(),
         }
     }
 }
@@ -97,13 +100,13 @@ pub async fn run(
     pinned: Option<u64>,
     mut progress: impl FnMut(Progress),
 ) -> Result<Answer, QueryError> {
-    let mut submissions =
-        Submissions::new(profile, sql, Basis::of(profile, sql), pinned, random_bytes()).await?;
+    let (mut submission, admission) =
+        submit(profile, sql, Basis::of(profile, sql), pinned, &mut progress).await?;
     loop {
-        let (submission, admission) = submissions.next_admitted(&mut progress).await?;
         if let Some(outcomes) = submission.outcomes() {
             return Answer::of(&admission, outcomes);
         }
+        submission.hear(&mut progress).await?;
     }
 }
 
@@ -126,108 +129,95 @@ async fn detach_on(
     sql: &str,
     pinned: Option<u64>,
 ) -> Result<Ticket, QueryError> {
-    // All tries are one series, so that together they stay within one query's bound on failed attempts.
-    let (retention, series, mut tries) = (RetentionClient::new(profile)?, random_bytes(), 0);
-    loop {
-        let mut submissions = Submissions::new(profile, sql, basis.clone(), pinned, series).await?;
-        let ticket = submissions.next_admitted(&mut |_| ()).await?.0.ticket;
-        let Err(failure) = retention.all::<()>(&RetentionRequest::Detach(ticket)).await else {
-            return Ok(ticket);
-        };
-        // What cannot be taken back now fails for want of the third party, and expires.
-        _ = retention.discard(ticket).await;
-        tries += 1;
-        if tries == DETACH_TRIES || !matches!(failure, Failure::Unavailable(_)) {
-            return Err(failure.into());
-        }
-    }
-}
-
-/// One query, which is sent afresh until all three parties have admitted it on the same snapshot.
-struct Submissions<'a> {
-    profile: &'a Profile,
-    endpoint: Endpoint,
-    sql: &'a str,
-    basis: Basis,
-    reading: Reading,
-    sent: usize,
-    /// See [`Request::series`].
-    series: [u8; 16],
-    current: Option<Submission>,
-}
-
-impl<'a> Submissions<'a> {
-    async fn new(
-        profile: &'a Profile,
-        sql: &'a str,
-        basis: Basis,
-        pinned: Option<u64>,
-        series: [u8; 16],
-    ) -> Result<Self, Failure> {
-        let endpoint = Endpoint::client(profile)?;
-        endpoint.await_revocations(TIMEOUT).await.map_err(|(party, error)| unanswered(error).at(party))?;
-        let reading = pinned.map_or(Reading::Newest { at_least: 0 }, Reading::Retained);
-        Ok(Self { profile, endpoint, sql, basis, reading, sent: 0, series, current: None })
-    }
-
-    /// Listens until there is news after which all three parties agree on the query.
-    async fn next_admitted(
-        &mut self,
-        progress: &mut impl FnMut(Progress),
-    ) -> Result<(&Submission, Admission), QueryError> {
+    let retention = RetentionClient::new(profile)?;
+    let (mut submission, _) = submit(profile, sql, basis, pinned, &mut drop).await?;
+    let ticket = submission.question.request.ticket();
+    // A coordinator that takes over now has never heard of the query, until it has been sent again.
+    let stay_attached = async {
         loop {
-            let mut submission = self.current.take().map_or_else(|| self.submit(), Ok)?;
-            submission.hear(progress).await?;
-            let [Some(a), Some(b), Some(c)] = submission.said.each_ref().map(|said| said.admission.as_ref())
-            else {
-                self.current = Some(submission);
-                continue;
-            };
-            let numbers = [a, b, c].map(|admission| admission.snapshot.number);
-            match &mut self.reading {
-                Reading::Retained(number) if numbers != [*number; PARTIES] => {
-                    return Err(Failure::Tampered("a party read another snapshot".into()).into());
+            if let Err(error) = submission.hear(&mut drop).await {
+                return error;
+            }
+        }
+    };
+    let detach = async {
+        let deadline = Instant::now() + 2 * TIMEOUT;
+        loop {
+            match retention.all::<()>(&RetentionRequest::Detach(ticket)).await {
+                Err(Failure::Unavailable(_)) if Instant::now() < deadline => {
+                    tokio::time::sleep(RETRY_PAUSE).await
                 }
-                Reading::Newest { at_least } if numbers != [numbers[0]; PARTIES] => {
-                    *at_least = numbers.into_iter().fold(0, u64::max);
+                detached => return detached,
+            }
+        }
+    };
+    let error = tokio::select! {
+        detached = detach => match detached {
+            Ok(_) => return Ok(ticket),
+            Err(failure) => failure.into(),
+        },
+        error = stay_attached => error,
+    };
+    // What cannot be taken back now fails for want of the third party, and expires.
+    _ = retention.discard(ticket).await;
+    Err(error)
+}
+
+/// Sends a query afresh until all three parties make the same offer, confirms that, and waits until they have admitted
+/// it. It confirms only once, so no party can have the researcher charged twice.
+async fn submit(
+    profile: &Profile,
+    sql: &str,
+    basis: Basis,
+    pinned: Option<u64>,
+    progress: &mut impl FnMut(Progress),
+) -> Result<(Submission, Admission), QueryError> {
+    let endpoint = Endpoint::client(profile).map_err(Failure::from)?;
+    endpoint.await_revocations(TIMEOUT).await.map_err(|(party, error)| unanswered(error).at(party))?;
+    let reading = pinned.map_or(Reading::Newest { at_least: 0 }, Reading::Retained);
+    let mut request = Request { nonce: Digest(random_bytes()), sql: sql.into(), reading };
+    for _ in 0..MAX_SUBMISSIONS {
+        let mut submission = Submission::new(profile, &endpoint, request.clone(), &basis);
+        let offers = submission.offers(progress).await?;
+        let numbers = offers.each_ref().map(|offer| offer.admission.snapshot.number);
+        match &mut request.reading {
+            Reading::Retained(number) if numbers != [*number; PARTIES] => {
+                return Err(Failure::Tampered("a party read another snapshot".into()).into());
+            }
+            Reading::Newest { at_least } if numbers != [numbers[0]; PARTIES] => {
+                *at_least = numbers.into_iter().fold(0, u64::max);
+            }
+            _ => {
+                let offer = agreed(offers)?;
+                submission.confirm(profile, &offer);
+                while !submission.said.iter().all(|said| said.has_admitted) {
+                    submission.hear(progress).await?;
                 }
-                _ => {
-                    let admission = alike([a, b, c])?.clone();
-                    return Ok((self.current.insert(submission), admission));
-                }
+                return Ok((submission, offer.admission));
             }
         }
     }
+    Err(Failure::Unavailable("the parties do not agree on the newest snapshot".into()).into())
+}
 
-    fn submit(&mut self) -> Result<Submission, Failure> {
-        self.sent += 1;
-        if self.sent > MAX_SUBMISSIONS {
-            return Err(Failure::Unavailable("the parties do not agree on the newest snapshot".into()));
+/// The offer that all three parties have made on one snapshot.
+fn agreed(offers: [Offer; PARTIES]) -> Result<Offer, Failure> {
+    let are_alike = odd_one_out(offers.each_ref().map(|offer| (&offer.admission, &offer.output))).is_none();
+    let [snapshots, terms] = [|it: &Offer| it.admission.snapshot.digest, |it: &Offer| it.terms]
+        .map(|of| odd_one_out(offers.each_ref().map(of)));
+    let [offer, ..] = offers;
+    match (snapshots, terms) {
+        _ if are_alike => Ok(offer),
+        (None, Some(party)) => {
+            let why = "its network file differs from another party's; try again when all three have installed the same";
+            Err(Failure::Unavailable(why.into()).at(party))
         }
-        let nonce = Digest([random_bytes(), self.series].as_flattened().try_into().expect("two halves"));
-        let request = Request { nonce, sql: self.sql.into(), reading: self.reading };
-        let (ticket, signature) = (request.ticket(), request.sign(&self.profile.key));
-        let replies_of = |party| {
-            let reconnecting = ReconnectingClient::new(&self.endpoint, party, Service::Query);
-            let submit = Ask::Submit(request.clone(), signature.clone(), self.basis.clone());
-            let next = move |mut attachment: Attachment| async move {
-                Some(((party, attachment.next().await), attachment))
-            };
-            futures::stream::unfold(
-                Attachment {
-                    reconnecting,
-                    party,
-                    submit,
-                    sender: None,
-                    has_checkpoints: false,
-                    away_since: None,
-                },
-                next,
-            )
-            .boxed()
-        };
-        Ok(Submission { ticket, replies: select_all((0..PARTIES).map(replies_of)), said: Default::default() })
+        _ => Err(compiled_differently()),
     }
+}
+
+fn compiled_differently() -> Failure {
+    Failure::Tampered("the parties compiled the query differently".into())
 }
 
 fn unanswered(error: WireError) -> Failure {
@@ -239,7 +229,10 @@ fn unanswered(error: WireError) -> Failure {
 
 /// One request, on its way at the three parties. Dropping it cancels it, unless it is detached.
 struct Submission {
-    ticket: Ticket,
+    /// Its snapshot is set when it is confirmed.
+    question: Question,
+    confirmed: Option<Admission>,
+    outbox: Outbox,
     replies: SelectAll<BoxStream<'static, (Party, Result<Reply, Failure>)>>,
     said: [Said; PARTIES],
 }
@@ -248,11 +241,87 @@ struct Submission {
 #[derive(Default)]
 struct Said {
     progress: Progress,
-    admission: Option<Admission>,
+    offer: Option<Offer>,
+    has_admitted: bool,
     outcomes: Vec<Outcome>,
 }
 
+/// All that the parties have been told. It is told again on each new connection.
+#[derive(Clone, Default)]
+struct Outbox(Arc<Mutex<Told>>);
+
+#[derive(Default)]
+struct Told {
+    asks: Vec<Ask>,
+    senders: [Option<Sender>; PARTIES],
+}
+
+impl Outbox {
+    fn told(&self) -> MutexGuard<'_, Told> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn tell(&self, ask: Ask) {
+        let mut told = self.told();
+        told.senders.iter().flatten().for_each(|sender| sender.post(&ask));
+        told.asks.push(ask);
+    }
+
+    fn connect(&self, party: Party, sender: Sender) {
+        let mut told = self.told();
+        told.asks.iter().for_each(|ask| sender.post(ask));
+        told.senders[party] = Some(sender);
+    }
+}
+
+impl Drop for Submission {
+    fn drop(&mut self) {
+        self.outbox.tell(Ask::Leave);
+    }
+}
+
 impl Submission {
+    fn new(profile: &Profile, endpoint: &Endpoint, request: Request, basis: &Basis) -> Self {
+        let (outbox, signature) = (Outbox::default(), request.sign(&profile.key));
+        outbox.tell(Ask::Submit(request.clone(), signature.clone(), basis.clone()));
+        let replies_of = |party| {
+            let next = move |mut attachment: Attachment| async move {
+                Some(((party, attachment.next().await), attachment))
+            };
+            futures::stream::unfold(Attachment::new(endpoint, party, outbox.clone()), next).boxed()
+        };
+        let replies = select_all((0..PARTIES).map(replies_of));
+        // The parties turn any other role away.
+        let researcher =
+            if let Role::Researcher(name) = &profile.role { name.clone() } else { String::new() };
+        let question = Question {
+            researcher,
+            key: profile.key.public(),
+            request,
+            signature,
+            snapshot: Default::default(),
+        };
+        Self { question, confirmed: None, outbox, replies, said: Default::default() }
+    }
+
+    async fn offers(&mut self, progress: &mut impl FnMut(Progress)) -> Result<[Offer; PARTIES], QueryError> {
+        loop {
+            if let [Some(a), Some(b), Some(c)] = self.said.each_ref().map(|said| said.offer.as_ref()) {
+                return Ok([a, b, c].map(Offer::clone));
+            }
+            self.hear(progress).await?;
+        }
+    }
+
+    fn confirm(&mut self, profile: &Profile, Offer { admission, output, .. }: &Offer) {
+        self.question.snapshot = admission.snapshot;
+        let proof = Proof::new(profile, &self.question, output);
+        self.outbox.tell(Ask::Confirm(
+            Confirmation { snapshot: admission.snapshot, job: admission.job, proof }.into(),
+        ));
+        self.confirmed = Some(admission.clone());
+    }
+
     /// Takes in the next reply of any party.
     async fn hear(&mut self, progress: &mut impl FnMut(Progress)) -> Result<(), QueryError> {
         let (party, reply) = self.replies.next().await.expect("the streams never end");
@@ -264,9 +333,13 @@ impl Submission {
                     said.iter().map(|said| said.progress).max_by_key(|at| (at.done, at.total)).unwrap_or(now),
                 );
             }
-            // After a restart a party admits the query again, perhaps on a newer snapshot.
-            Reply::Admitted(admission) => {
-                said[party] = Said { admission: Some(admission), ..Said::default() }
+            Reply::Offered(offer) => said[party].offer = Some(offer),
+            // After a restart a party admits the query again.
+            Reply::Admitted(admission) if self.confirmed.as_ref() == Some(&admission) => {
+                said[party] = Said { has_admitted: true, ..Said::default() }
+            }
+            Reply::Admitted(_) => {
+                return Err(Failure::Tampered("it runs what was not agreed".into()).at(party).into());
             }
             Reply::Shares(outcome) if said[party].outcomes.len() < MAX_OUTCOMES => {
                 said[party].outcomes.push(outcome)
@@ -292,8 +365,7 @@ impl Submission {
 
 /// The admission that all three parties gave.
 pub(crate) fn alike([a, b, c]: [&Admission; PARTIES]) -> Result<&Admission, Failure> {
-    let different = || Failure::Tampered("the parties compiled the query differently".into());
-    (a == b && a == c).then_some(a).ok_or_else(different)
+    (a == b && a == c).then_some(a).ok_or_else(compiled_differently)
 }
 
 impl Answer {
@@ -336,8 +408,7 @@ fn shares(outcome: &Outcome) -> Option<Vec<Shared>> {
 struct Attachment {
     reconnecting: ReconnectingClient,
     party: Party,
-    submit: Ask,
-    sender: Option<Sender>,
+    outbox: Outbox,
     /// Whether the party has said that the query can go on after an outage.
     has_checkpoints: bool,
     /// Since when the party has not had the query running, though it had before.
@@ -345,6 +416,11 @@ struct Attachment {
 }
 
 impl Attachment {
+    fn new(endpoint: &Endpoint, party: Party, outbox: Outbox) -> Self {
+        let reconnecting = ReconnectingClient::new(endpoint, party, Service::Query);
+        Self { reconnecting, party, outbox, has_checkpoints: false, away_since: None }
+    }
+
     /// The party's next reply. A query with checkpoints waits for a party that is away, or is still starting.
     async fn next(&mut self) -> Result<Reply, Failure> {
         loop {
@@ -374,7 +450,7 @@ impl Attachment {
                 match self.reconnecting.next().await? {
                     ConnectionEvent::Connected(sender) => {
                         self.away_since.get_or_insert_with(Instant::now);
-                        self.sender.insert(sender).post(&self.submit);
+                        self.outbox.connect(self.party, sender);
                     }
                     ConnectionEvent::Message(reply) => return Ok(reply),
                 }
@@ -385,14 +461,6 @@ impl Attachment {
             .await
             .unwrap_or_else(silent)
             .map_err(|failure| failure.at(self.party))
-    }
-}
-
-impl Drop for Attachment {
-    fn drop(&mut self) {
-        if let Some(sender) = &self.sender {
-            sender.post(&Ask::Leave);
-        }
     }
 }
 

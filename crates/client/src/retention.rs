@@ -19,6 +19,8 @@ use crate::query::{Answer, QueryError, alike};
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
 /// Enough for the largest result on a slow link.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(600);
+/// How often a snapshot may be replaced just before it is kept.
+const MAX_KEEP_TRIES: usize = 20;
 const POLL: Duration = Duration::from_millis(200);
 
 /// A researcher's connections to the three parties.
@@ -37,13 +39,34 @@ impl RetentionClient {
 
     /// The number of the newest snapshot. It is the middle one of the three parties', so no one party sets it.
     pub async fn newest(&self) -> Result<u64, Failure> {
+        Ok(self.newest_of_each().await?[1])
+    }
+
+    /// In ascending order.
+    async fn newest_of_each(&self) -> Result<[u64; PARTIES], Failure> {
         let ask = async |party| {
             let status = Status::ask(&self.endpoint, party, TIMEOUT).await;
             status.map(|status| status.snapshot).map_err(|error| Failure::from(error).at(party))
         };
         let mut numbers = each_party(ask).await?;
         numbers.sort_unstable();
-        Ok(numbers[1])
+        Ok(numbers)
+    }
+
+    /// Keeps the snapshot that was the newest a moment ago, or if that has been replaced a later one. Returns its number.
+    pub async fn keep_or_later(&self, mut number: u64, days: u32, researcher: &str) -> Result<u64, Failure> {
+        for _ in 0..MAX_KEEP_TRIES {
+            let refusal = match self.keep(number, days, researcher).await {
+                Err(refusal @ Failure::Refused(_)) => refusal,
+                kept => return kept.map(|()| number),
+            };
+            let [_, middle, highest] = self.newest_of_each().await?;
+            if highest == number {
+                return Err(refusal);
+            }
+            number = highest.min(middle.saturating_add(1));
+        }
+        Err(Failure::Unavailable("the parties do not agree on the newest snapshot".into()))
     }
 
     /// Has all three parties keep a snapshot for `days` from now.
@@ -66,12 +89,31 @@ impl RetentionClient {
 
     /// The holds that at least two parties have, which is what it takes for a snapshot to be read.
     pub async fn leases(&self) -> Result<Vec<Lease>, Failure> {
-        let lists = self.all::<Vec<Lease>>(&RetentionRequest::Leases).await?;
+        Ok(self
+            .copies_of_leases()
+            .await?
+            .into_iter()
+            .filter_map(|copies| copies.into_iter().nth(1))
+            .collect())
+    }
+
+    /// The holds that only one party has. They save a snapshot's files, and take room until they are released.
+    pub async fn lone_leases(&self) -> Result<Vec<Lease>, Failure> {
+        Ok(self.copies_of_leases().await?.into_iter().filter(|copies| copies.len() == 1).flatten().collect())
+    }
+
+    /// The parties' copies of each hold, the longest first. No party counts twice.
+    async fn copies_of_leases(&self) -> Result<Vec<Vec<Lease>>, Failure> {
+        let mut lists = self.all::<Vec<Lease>>(&RetentionRequest::Leases).await?;
         let name = |lease: &Lease| (lease.snapshot, lease.researcher.clone());
+        for list in &mut lists {
+            list.sort_by_key(name);
+            list.dedup_by_key(|lease| name(lease));
+        }
         let mut leases = lists.concat();
         leases.sort_by_key(|lease| (name(lease), std::cmp::Reverse(lease.until_s)));
         let copies = leases.chunk_by(|one, other| name(one) == name(other));
-        Ok(copies.filter_map(|copies| copies.get(1).cloned()).collect())
+        Ok(copies.map(<[Lease]>::to_vec).collect())
     }
 
     /// This researcher's detached queries, oldest first, each as far as the party that is furthest behind.

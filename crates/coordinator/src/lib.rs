@@ -112,7 +112,7 @@ async fn stand_and_serve(
             tokio::time::sleep(ELECTION_TIMEOUT / 3).await;
         }
         let audit = Audit::open(term.clone(), &config.store, own.quota.clone()).await?;
-        let withdrawn = query::WithdrawnStudies::open(term.clone()).await?;
+        let withdrawn = query::WithdrawnStudies::open(term.clone(), &config.store).await?;
         let detached = Detached::open(term.clone(), &config.store, own.retention.clone()).await?;
         let (endpoint, term, signing_key) = (endpoint.clone(), term.clone(), own.signing_key.clone());
         let parts = Parts {
@@ -133,7 +133,7 @@ async fn stand_and_serve(
         let scheduler = (endpoint.party() == SCHEDULING_PARTY).then_some(inbox);
         let queries =
             Queries::new(jobs.clone(), ledger.clone(), audit.clone(), detached, withdrawn, &config.network);
-        queries.resume_detached().await;
+        queries.resume_detached();
         queries.inherit_resumable(&term).await?;
         let coordinator = Arc::new(Coordinator {
             name: own.name.clone(),
@@ -186,6 +186,7 @@ impl Coordinator {
             self.audit.keep_archiving(),
             audit::keep_restoring(&self.audit, endpoint),
             self.queries.sweep_detached(),
+            self.queries.keep_mending(),
             self.queries.keep_learning_withdrawals(endpoint),
             self.queries.record_resumable(&self.term),
             monitor.keep_noting(|| self.condition()),
@@ -272,6 +273,7 @@ impl Coordinator {
             schema_version: manifest.schema.version,
             schema_change: self.ledger.schema_change(manifest.schema),
             uploads,
+            planning_terms: self.queries.planning_terms(),
             revoked_keys: self.ledger.endpoint().revocations().counts(),
             lent_objects: self.ledger.lent_objects(),
             upload_wait_s: upload_wait.as_secs(),

@@ -5,13 +5,16 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trefoil_store::upload::Failure;
-use trefoil_store::{Digest, Position};
-use trefoil_wire::{Endpoint, Party, PublicKey, Service, Signature, rpc};
+use trefoil_store::{Digest, Position, encode};
+use trefoil_wire::{Endpoint, Network, PARTIES, Party, Profile, PublicKey, Role, Service, Signature, rpc};
 
 use crate::query::Request;
 
 /// How many records an auditor gets at once.
 pub const PAGE_RECORDS: u64 = 64;
+const PROOF_CONTEXT: &str = "trefoil query's snapshot and output";
+/// Several times what a party issues.
+const MAX_CERTIFICATE_BYTES: usize = 2048;
 
 /// One link of the chain.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,7 +49,7 @@ pub enum Event {
         /// What it gives out.
         output: Output,
     },
-    /// A query that this party's log had lost, copied from the other parties' logs.
+    /// As [`Event::Copied`], from a release that had no [`Evidence`].
     Restored(Box<Entry>),
     /// It is missing if the coordinator crashed first.
     Ended {
@@ -55,6 +58,71 @@ pub enum Event {
         /// How.
         ending: Ending,
     },
+    /// The researcher has agreed to what the next record says that it gives out.
+    Confirmed {
+        /// The number of the record of its asking.
+        asked: u64,
+        /// Their word for it.
+        proof: Box<Proof>,
+    },
+    /// A query that this party's log had lost, copied from the other parties' logs or from a stray copy of its own.
+    Copied(Box<Entry>, Box<Evidence>),
+    /// What became of a detached query, perhaps under a later coordinator.
+    DetachedEnded {
+        /// Its [`Question::identity`].
+        identity: Digest,
+        /// How.
+        ending: Ending,
+    },
+    /// A steward has let a result be fetched.
+    Released {
+        /// Its [`Question::identity`].
+        identity: Digest,
+        /// The steward's name.
+        steward: String,
+    },
+}
+
+/// A researcher's signature on their name, the request, the snapshot, the study and the size of the result. With it,
+/// one party's copy of an entry is as good as two.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Proof {
+    signature: Signature,
+    /// They say whose the key is.
+    certificates: [String; PARTIES],
+}
+
+impl Proof {
+    /// Signs as the holder of `profile`.
+    pub fn new(profile: &Profile, question: &Question, output: &Output) -> Self {
+        let signature = profile.key.sign(PROOF_CONTEXT, &encode(&(question.identity(), output)));
+        Self { signature, certificates: profile.certificates.clone() }
+    }
+
+    /// Whether the holder of the question's key has signed this.
+    pub fn is_signed(&self, question: &Question, output: &Output) -> bool {
+        question.key.verifies(PROOF_CONTEXT, &encode(&(question.identity(), output)), &self.signature)
+    }
+
+    /// Whether, besides, an honest party has certified that key for the researcher who is named.
+    pub fn holds(&self, question: &Question, output: &Output, network: &Network) -> bool {
+        self.certificates.iter().all(|certificate| certificate.len() <= MAX_CERTIFICATE_BYTES)
+            && self.is_signed(question, output)
+            && network.certifies(
+                &self.certificates,
+                &Role::Researcher(question.researcher.clone()),
+                question.key,
+            )
+    }
+}
+
+/// On whose word a query ran, and its result left.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Evidence {
+    /// `None` if it never ran, or ran under a release that asked for none.
+    pub proof: Option<Proof>,
+    /// The steward who released its result.
+    pub released_by: Option<String>,
 }
 
 /// Who asked what, on which snapshot.
@@ -94,29 +162,84 @@ pub struct Entry {
     pub ending: Option<Ending>,
     /// The parties from whose logs it was restored. Empty if this party recorded it.
     pub restored_from: Vec<Party>,
+    /// It is encoded beside the entry, which so keeps the bytes that old chains have hashed.
+    #[serde(skip)]
+    pub evidence: Evidence,
+}
+
+impl From<Entry> for Event {
+    fn from(mut entry: Entry) -> Self {
+        let evidence = std::mem::take(&mut entry.evidence);
+        Self::Copied(entry.into(), evidence.into())
+    }
 }
 
 /// Joins records into entries. It takes them newest first, so that a reader can stop at any date.
 #[derive(Default)]
 pub struct Entries {
-    later: BTreeMap<u64, (Option<Output>, Option<Ending>)>,
+    /// By the number of the record of the asking.
+    by_number: BTreeMap<u64, Later>,
+    by_identity: BTreeMap<Digest, Later>,
+}
+
+/// What has been taken of an entry whose beginning has not.
+#[derive(Default)]
+struct Later {
+    output: Option<Output>,
+    ending: Option<Ending>,
+    evidence: Evidence,
 }
 
 impl Entries {
     /// Takes the next older record, and gives the entry that begins with it, if one does.
     pub fn take(&mut self, record: Record) -> Option<Entry> {
+        let (by_number, by_identity) = (&mut self.by_number, &mut self.by_identity);
         match record.event {
-            Event::Planned { asked, output } => self.later.entry(asked).or_default().0 = Some(output),
-            Event::Ended { asked, ending } => self.later.entry(asked).or_default().1 = Some(ending),
-            Event::Restored(entry) => return Some(*entry),
+            Event::Planned { asked, output } => by_number.entry(asked).or_default().output = Some(output),
+            Event::Confirmed { asked, proof } => {
+                by_number.entry(asked).or_default().evidence.proof = Some(*proof)
+            }
+            Event::Ended { asked, ending } => ending.add_to(&mut by_number.entry(asked).or_default().ending),
+            Event::DetachedEnded { identity, ending } => {
+                ending.add_to(&mut by_identity.entry(identity).or_default().ending)
+            }
+            Event::Released { identity, steward } => {
+                by_identity.entry(identity).or_default().evidence.released_by = Some(steward)
+            }
+            Event::Restored(entry) => return Some(self.complete(*entry)),
+            Event::Copied(entry, evidence) => {
+                return Some(self.complete(Entry { evidence: *evidence, ..*entry }));
+            }
             Event::Asked(question) => {
                 let number = record.previous.number.saturating_add(1);
-                let (output, ending) = self.later.remove(&number).unwrap_or_default();
-                let (question, time_s) = (*question, record.time_s);
-                return Some(Entry { question, time_s, output, ending, restored_from: Vec::new() });
+                let Later { output, ending, evidence } = by_number.remove(&number).unwrap_or_default();
+                let (question, time_s, restored_from) = (*question, record.time_s, Vec::new());
+                return Some(self.complete(Entry {
+                    question,
+                    time_s,
+                    output,
+                    ending,
+                    restored_from,
+                    evidence,
+                }));
             }
         }
         None
+    }
+
+    /// How many entries wait for their beginning.
+    pub fn incomplete(&self) -> usize {
+        self.by_number.len() + self.by_identity.len()
+    }
+
+    fn complete(&mut self, mut entry: Entry) -> Entry {
+        if entry.output.is_some()
+            && let Some(Later { ending, evidence, .. }) = self.by_identity.remove(&entry.question.identity())
+        {
+            entry.evidence.released_by = evidence.released_by.or(entry.evidence.released_by);
+            ending.into_iter().for_each(|ending| ending.add_to(&mut entry.ending));
+        }
+        entry
     }
 }
 
@@ -124,6 +247,14 @@ impl Question {
     /// The same in all three logs.
     pub fn identity(&self) -> Digest {
         Digest::of("trefoil audited query", &(&self.researcher, &self.key, &self.request, self.snapshot))
+    }
+
+    /// The same when a client has to send it afresh, until the parties offer one snapshot.
+    pub fn submission(&self) -> Digest {
+        Digest::of(
+            "trefoil submission",
+            &(&self.researcher, &self.key, self.request.nonce, &self.request.sql),
+        )
     }
 
     /// Whether the holder of `key` really asked it.
@@ -141,6 +272,28 @@ pub enum Ending {
     NotAnswered(String),
     /// The researcher went away first.
     Abandoned,
+    /// The party has stored its shares of the result, and has not sent them.
+    Stored,
+}
+
+impl Ending {
+    /// Whether there was a result, for which all three parties must have run the query.
+    pub fn has_result(&self) -> bool {
+        matches!(self, Self::Answered | Self::Stored)
+    }
+
+    /// Of two accounts of one query, keeps that by which it came further.
+    pub fn add_to(self, known: &mut Option<Ending>) {
+        let reach = |ending: &Self| match ending {
+            Self::Abandoned => 0,
+            Self::NotAnswered(_) => 1,
+            Self::Stored => 2,
+            Self::Answered => 3,
+        };
+        if known.as_ref().is_none_or(|known| reach(known) < reach(&self)) {
+            *known = Some(self);
+        }
+    }
 }
 
 /// A stretch of a party's log. Page `n` has the records from number `n * PAGE_RECORDS` on.

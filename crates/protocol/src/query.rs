@@ -1,4 +1,7 @@
 //! What a researcher's client and a coordinator say to each other.
+//!
+//! Each party compiles a request and makes an offer. If the three are alike, the client confirms them, and only then is
+//! the query charged and run. So a request that must be sent afresh, for whatever reason, has cost nothing.
 
 use std::ops::Range;
 
@@ -8,9 +11,10 @@ use serde::{Deserialize, Serialize};
 use trefoil_operators::ResultLayout;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position};
-use trefoil_wire::{PrivateKey, PublicKey, Signature};
+use trefoil_wire::{PARTIES, Party, PrivateKey, PublicKey, Signature};
 
 use crate::approval::Basis;
+use crate::audit::{Output, Proof};
 use crate::job::{JobId, Outcome};
 
 const SIGNING_CONTEXT: &str = "trefoil query";
@@ -39,7 +43,7 @@ pub enum Reading {
 }
 
 impl Request {
-    /// The second half of the nonce. A client that has to send its query afresh keeps it, so that all tries count.
+    /// The second half of the nonce. All tries of the requests that share it count together.
     pub fn series(&self) -> &[u8] {
         &self.nonce.0[16..]
     }
@@ -61,6 +65,35 @@ pub enum Ask {
     Submit(Request, Signature, Basis),
     /// The client has its answer, or wants none, and will not attach again.
     Leave,
+    /// All three parties have made this offer. It follows the request on each later connection too.
+    Confirm(Box<Confirmation>),
+}
+
+/// What a party would run.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Offer {
+    /// What it will say when it does.
+    pub admission: Admission,
+    /// What it will charge.
+    pub output: Output,
+    /// Covers all in its network file that a plan depends on. Honest parties' offers can differ only if this does.
+    pub terms: Digest,
+}
+
+/// A researcher's agreement to an offer.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Confirmation {
+    /// As offered.
+    pub snapshot: Position,
+    /// As offered.
+    pub job: JobId,
+    /// For the audit log.
+    pub proof: Proof,
+}
+
+/// The first party whose value is not that of another, unless all are alike.
+pub fn odd_one_out<T: PartialEq>([a, b, c]: [T; PARTIES]) -> Option<Party> {
+    [a != b && a != c, b != a && b != c, c != a && c != b].iter().position(|&is_odd| is_odd)
 }
 
 /// From a coordinator.
@@ -68,13 +101,15 @@ pub enum Ask {
 pub enum Reply {
     /// Sent ten times a second, as a sign of life too.
     Progress(Progress),
-    /// The query runs once all three parties have admitted it alike.
+    /// The query is charged, and runs once all three parties have admitted it alike.
     Admitted(Admission),
     /// This party's shares of the result. If attempts raced there may be several, of which the client needs the
     /// one that all three parties have.
     Shares(Outcome),
     /// There will be no result.
     Refused(Refusal),
+    /// It comes before [`Reply::Admitted`], unless the query has been confirmed already.
+    Offered(Offer),
 }
 
 /// How long a job that has checkpoints waits for a party that is away. Any other ends within seconds.
@@ -120,4 +155,7 @@ pub enum Refusal {
     /// Anything else.
     #[error(transparent)]
     Failed(#[from] Failure),
+    /// The query can be asked anew, but it is no use to wait.
+    #[error("snapshot {0}, on which the query began, is gone")]
+    SnapshotGone(u64),
 }

@@ -80,6 +80,19 @@ pub enum RetentionRequest {
     WithdrawStudy(Withdrawal),
     /// For a steward or another party: gives every [`Withdrawal`].
     Withdrawals,
+    /// For another party: gives the [`Standing`] of the detached query with this label.
+    Standing(Digest),
+}
+
+/// What a party tells the others of a detached query. The default is that of one which it does not have.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Standing {
+    /// Of the outcomes whose shares it has stored, oldest first.
+    pub lineages: Vec<Digest>,
+    /// Whether it may yet store more.
+    pub is_running: bool,
+    /// Whether the ticket has time left, by its clock.
+    pub is_current: bool,
 }
 
 /// The encoding of what a retention request gives.

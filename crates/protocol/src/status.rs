@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trefoil_schema::Packing;
+use trefoil_store::Digest;
 use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError};
 
 use crate::links::ImpairedLink;
@@ -35,6 +36,8 @@ pub struct Status {
     pub schema_change: SchemaChange,
     /// Whether its timelines are in blocks as far as that is declared.
     pub packing: Packing,
+    /// Covers the policy and the links by which it plans. While the parties' differ, so may their plans.
+    pub planning_terms: Digest,
     /// The party's workers.
     pub workers: Vec<WorkerStatus>,
     /// Workers that have died or been cut off within the last hour, and have not come back.

@@ -15,6 +15,7 @@ use crate::StoreError;
 
 /// After this long without an answer from S3 the caller is told, and decides whether to go on.
 const S3_TIMEOUT: Duration = Duration::from_secs(20);
+const READS_AT_ONCE: usize = 16;
 
 #[derive(Clone)]
 pub(crate) struct Bucket {
@@ -58,6 +59,21 @@ impl Bucket {
         };
         let sound = file.split_last_chunk().filter(|(bytes, sum)| blake3::hash(bytes) == **sum);
         Ok(sound.map(|(bytes, _)| bytes.to_vec()))
+    }
+
+    /// The same for each file in `folder`. A bad sector costs only its own file.
+    pub(crate) async fn get_all_checked(&self, folder: &str) -> Result<Vec<(Path, Vec<u8>)>, StoreError> {
+        let read = |file: Path| async move {
+            match self.get_checked(&file).await {
+                Err(error) if self.local_root.is_some() => {
+                    tracing::warn!(%file, %error, "cannot read a file");
+                    Ok(None)
+                }
+                bytes => bytes.map(|bytes| bytes.map(|bytes| (file, bytes))),
+            }
+        };
+        let files = futures::stream::iter(self.files_in(folder).await?).map(read).buffered(READS_AT_ONCE);
+        Ok(files.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
 
     pub(crate) async fn delete(&self, files: Vec<Path>) -> Result<(), StoreError> {

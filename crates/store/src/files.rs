@@ -5,37 +5,44 @@ use object_store::path::Path;
 
 use crate::StoreError;
 use crate::bucket::Bucket;
+use crate::reserve::Reserve;
 
 /// Files that are written durably, each with a checksum, so that a bad disk is not taken for a cheat.
 #[derive(Clone)]
 pub struct Files {
     bucket: Bucket,
     root: &'static str,
+    /// For those without which no query is answered.
+    reserve: Option<Reserve>,
 }
 
 impl Files {
     /// The stored results of the store at `location`, as given to [`crate::Shares::open`].
     pub fn results(location: &str) -> Result<Self, StoreError> {
-        Ok(Self { bucket: Bucket::open(location, true)?, root: "results" })
+        Ok(Self { bucket: Bucket::open(location, true)?, root: "results", reserve: None })
     }
 
     /// Its archive of the audit log.
     pub fn audit_archive(location: &str) -> Result<Self, StoreError> {
-        Ok(Self { bucket: Bucket::open(location, true)?, root: "audit" })
+        let bucket = Bucket::open(location, true)?;
+        Ok(Self { reserve: Some(Reserve::of(&bucket)), bucket, root: "audit" })
     }
 
     /// Its archive of the snapshot log.
     pub fn log_archive(location: &str) -> Result<Self, StoreError> {
-        Ok(Self { bucket: Bucket::open(location, true)?, root: "log-pages" })
+        Ok(Self { bucket: Bucket::open(location, true)?, root: "log-pages", reserve: None })
     }
 
     /// Its records of the schema's versions.
     pub fn schemas(location: &str) -> Result<Self, StoreError> {
-        Ok(Self { bucket: Bucket::open(location, true)?, root: "schemas" })
+        Ok(Self { bucket: Bucket::open(location, true)?, root: "schemas", reserve: None })
     }
 
     /// Writes a file, or replaces it.
     pub async fn put(&self, name: &str, mut bytes: Vec<u8>) -> Result<(), StoreError> {
+        if let Some(reserve) = &self.reserve {
+            return reserve.put_checked(&self.path(name), bytes).await;
+        }
         // It may be a digest of shares, and never leaves the file.
         bytes.extend(blake3::hash(&bytes).as_bytes());
         self.bucket.objects.put(&self.path(name), bytes.into()).await?;

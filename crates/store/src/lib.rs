@@ -1,5 +1,6 @@
 //! What a party keeps: share objects in an object store, and the signed snapshot log in a catalog.
 
+mod audit_tail;
 mod bucket;
 pub mod catalog;
 pub mod commit;
@@ -26,6 +27,7 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 
+pub use audit_tail::AuditTail;
 pub use dataset::{ChunkSize, Commitment, Dataset, Digest, Folder, ObjectId, holders_of, shares_of};
 pub use error::StoreError;
 pub use files::Files;

@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -21,7 +20,6 @@ use crate::reserve::Reserve;
 use crate::{StoreError, decode, encode};
 
 const ROOT: &str = "records";
-const READS_AT_ONCE: usize = 16;
 
 /// A value of which two copies make one, that says all that either does.
 pub trait Merge: Clone + PartialEq + Serialize + DeserializeOwned {
@@ -175,12 +173,8 @@ impl<T: Merge> Mirrored<T> {
             copies.entry(key[self.prefix.len()..].to_owned()).or_insert_with(none).in_catalog =
                 decode(&bytes);
         }
-        let read =
-            |file: Path| async move { Ok::<_, StoreError>((self.bucket.get_checked(&file).await?, file)) };
-        let files = futures::stream::iter(self.bucket.files_in(&self.folder()).await?);
-        let files: Vec<_> = files.map(read).buffered(READS_AT_ONCE).try_collect().await?;
-        for (bytes, file) in files {
-            let Some((name, value)) = bytes.as_deref().and_then(decode::<(String, T)>) else { continue };
+        for (file, bytes) in self.bucket.get_all_checked(&self.folder()).await? {
+            let Some((name, value)) = decode::<(String, T)>(&bytes) else { continue };
             let copies = copies.entry(name).or_insert_with(none);
             copies.in_store = Some(merged(copies.in_store.take(), value));
             copies.files.push(file);

@@ -13,7 +13,7 @@ use crate::StoreError;
 use crate::bucket::Bucket;
 
 const FILE: &str = "reserve";
-const RESERVE_BYTES: u64 = 4 << 20;
+const RESERVE_BYTES: u64 = 8 << 20;
 /// What a file and its folders may take beyond its bytes.
 const OVERHEAD_BYTES: u64 = 16 << 10;
 

@@ -7,7 +7,7 @@ use trefoil_schema::calendar::parse_date;
 
 use crate::failure::{Exit, Failure};
 use crate::files::{self, ProfileOption};
-use crate::output::{excerpt, moment, print_bytes};
+use crate::output::{excerpt, lines_of, moment, print_bytes};
 
 const DAY_S: u64 = 24 * 3600;
 
@@ -44,9 +44,11 @@ struct Filter {
 
 impl Filter {
     fn shows(&self, query: &AuditedQuery) -> bool {
+        let days = self.since.unwrap_or(0)..=self.until.unwrap_or(u64::MAX);
+        // Any party's word is enough to show a query, so that none can hide one.
         self.researcher.as_ref().is_none_or(|name| *name == query.researcher)
             && self.study.as_ref().is_none_or(|name| query.studies.contains(name))
-            && (self.since.unwrap_or(0)..=self.until.unwrap_or(u64::MAX)).contains(&(query.time_s / DAY_S))
+            && query.times_s.iter().flatten().any(|time_s| days.contains(&(time_s / DAY_S)))
     }
 }
 
@@ -79,9 +81,10 @@ fn describe(query: &AuditedQuery) -> String {
     let mut facts = vec![excerpt(&query.researcher), format!("snapshot {}", query.snapshot)];
     facts.extend(query.studies.iter().map(|study| format!("study {}", excerpt(study))));
     facts.extend(query.output_bits.map(|bits| format!("{bits} bits of output")));
+    facts.extend(query.released_by.iter().map(|steward| format!("released by {}", excerpt(steward))));
     let accounts =
         query.accounts.iter().enumerate().map(|(party, it)| format!("party {party}: {}", in_words(it)));
-    let text: String = printable(&query.sql).lines().map(|line| format!("    | {line}\n")).collect();
+    let text: String = lines_of(&query.sql).map(|line| format!("    | {line}\n")).collect();
     format!(
         "{} UTC, {}\n{}\n{text}\n",
         moment(query.time_s),
@@ -98,6 +101,7 @@ fn in_words(account: &Account) -> String {
         Account::Ended(Ending::Answered) => "answered".into(),
         Account::Ended(Ending::NotAnswered(reason)) => format!("not answered ({})", excerpt(reason)),
         Account::Ended(Ending::Abandoned) => "abandoned".into(),
+        Account::Ended(Ending::Stored) => "stored, not fetched".into(),
         Account::Restored { from, ending } => {
             let witnesses: Vec<_> = from.iter().map(|party| format!("party {party}")).collect();
             let ending = in_words(&ending.clone().map_or(Account::Asked, Account::Ended));
@@ -106,7 +110,31 @@ fn in_words(account: &Account) -> String {
     }
 }
 
-/// The text comes from others, and must not steer the terminal.
 fn printable(text: &str) -> String {
-    text.replace(|c: char| c.is_control() && c != '\n', " ")
+    lines_of(text).collect::<Vec<_>>().join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_party_hides_a_query_by_the_time_that_it_gives() {
+        let (researcher, sql, snapshot, studies, output_bits, released_by) = Default::default();
+        let (time_s, accounts) = (0, [Account::Asked, Account::Asked, Account::Unknown]);
+        let times_s = [[0].into(), [9 * DAY_S].into(), [].into()];
+        let query = AuditedQuery {
+            time_s,
+            times_s,
+            researcher,
+            sql,
+            snapshot,
+            studies,
+            output_bits,
+            released_by,
+            accounts,
+        };
+        let on = |day| Filter { researcher: None, study: None, since: Some(day), until: Some(day) };
+        assert!(on(9).shows(&query) && !on(8).shows(&query));
+    }
 }

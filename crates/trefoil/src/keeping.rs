@@ -40,6 +40,13 @@ pub async fn snapshots(command: Snapshots) -> Result<(), Failure> {
             let leases = retention.leases().await?.into_iter().map(row);
             println!("{}", grid(["snapshot", "made (UTC)", "kept for", "until (UTC)"], leases).trim_fmt());
             println!("The newest snapshot is {}.", retention.newest().await?);
+            for Lease { snapshot, researcher, .. } in retention.lone_leases().await? {
+                eprintln!(
+                    "Note: only one party has the hold of {} on snapshot {snapshot}. `snapshots keep {snapshot}` renews \
+                     it, and `snapshots release {snapshot}` ends it.",
+                    excerpt(&researcher)
+                );
+            }
         }
         Snapshots::Keep { profile, number, days } => {
             let profile = profile.load()?;
@@ -47,8 +54,10 @@ pub async fn snapshots(command: Snapshots) -> Result<(), Failure> {
                 return Err(Failure::bad_input("only a researcher can keep a snapshot"));
             };
             let retention = RetentionClient::new(&profile)?;
-            let number = if let Some(number) = number { number } else { retention.newest().await? };
-            retention.keep(number, days, researcher).await?;
+            let number = match number {
+                Some(number) => retention.keep(number, days, researcher).await.map(|()| number)?,
+                None => retention.keep_or_later(retention.newest().await?, days, researcher).await?,
+            };
             println!("{number}");
             eprintln!("It is kept for {days} days. `trefoil query --snapshot {number}` reads it.");
         }

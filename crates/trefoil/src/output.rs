@@ -62,7 +62,18 @@ pub fn grid(headings: impl Into<Row>, rows: impl IntoIterator<Item = Vec<String>
 /// The beginning of a text, on one line. It may come from others, and must not steer the terminal.
 pub fn excerpt(text: &str) -> String {
     let words = text.split(|c: char| c.is_whitespace() || c.is_control()).filter(|word| !word.is_empty());
-    words.collect::<Vec<_>>().join(" ").chars().take(EXCERPT_CHARS).collect()
+    let start: String = words.collect::<Vec<_>>().join(" ").chars().take(EXCERPT_CHARS).collect();
+    // Such as a change of writing direction.
+    let is_hidden = |c: char| !c.is_ascii() && c.escape_debug().len() > 1;
+    start.chars().map(|c| if is_hidden(c) { c.escape_default().to_string() } else { c.into() }).collect()
+}
+
+/// A text that comes from others, line by line as the SQL parser reads it, with all but plain ASCII escaped. So it
+/// neither steers the terminal nor looks like another text.
+pub fn lines_of(text: &str) -> impl Iterator<Item = String> {
+    let shown =
+        |c: char| if c == ' ' || c.is_ascii_graphic() { c.into() } else { c.escape_default().to_string() };
+    text.lines().flat_map(|line| line.split('\r')).map(move |line| line.chars().map(shown).collect())
 }
 
 /// Seconds since 1970 as a date and a time, in UTC.

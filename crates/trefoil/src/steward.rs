@@ -8,7 +8,7 @@ use trefoil_wire::{Approval, Budget, Profile, Role, Terms, Withdrawal};
 
 use crate::failure::{Blame, Failure};
 use crate::files::{self, ProfileOption};
-use crate::output::{excerpt, grid, moment};
+use crate::output::{excerpt, grid, lines_of, moment};
 
 const DAY_S: u64 = 24 * 60 * 60;
 /// TOML holds no larger number.
@@ -115,12 +115,7 @@ fn show(waiting: &Waiting) {
     let Waiting { question, since_s, output_bits } = waiting;
     let (name, researcher) = (question.release_name(), excerpt(&question.researcher));
     println!("{name}  {researcher}, {} UTC, at most {output_bits} bits", moment(*since_s));
-    for line in question.request.sql.split(['\n', '\r']) {
-        let shown = |c: char| {
-            if c == ' ' || c.is_ascii_graphic() { c.to_string() } else { c.escape_default().to_string() }
-        };
-        println!("    {}", line.chars().map(shown).collect::<String>());
-    }
+    lines_of(&question.request.sql).for_each(|line| println!("    {line}"));
 }
 
 #[derive(clap::Subcommand)]

@@ -8,7 +8,9 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use trefoil_schema::Capacity;
 
-use crate::{Approval, Authority, PARTIES, Policy, PrivateKey, PublicKey, Role, Signature, WireError, tls};
+use crate::{
+    Approval, Authority, PARTIES, Peer, Policy, PrivateKey, PublicKey, Role, Signature, WireError, tls,
+};
 
 /// All that is public about a network. Every node and client holds a copy.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,6 +104,18 @@ impl SigningKeys {
 }
 
 impl Network {
+    /// Whether two parties, and so an honest one, have certified `key` for `role`. The certificates are a profile's.
+    pub fn certifies(&self, certificates: &[String; PARTIES], role: &Role, key: PublicKey) -> bool {
+        let vouches = |&party: &usize| {
+            tls::certificate(&certificates[party]).is_ok_and(|certificate| {
+                Peer::claimed_by(&certificate) == Some(Peer { party, role: role.clone() })
+                    && tls::key_in(&certificate) == Some(key)
+                    && tls::is_issued_by(&self.parties[party].roots(), &certificate)
+            })
+        };
+        (0..PARTIES).filter(vouches).nth(1).is_some()
+    }
+
     /// Those of parties 0, 1 and 2.
     pub fn signing_keys(&self) -> [SigningKeys; PARTIES] {
         self.parties.each_ref().map(PartyInfo::signing_keys)

@@ -13,10 +13,12 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use trefoil_node::Quota;
-use trefoil_protocol::audit::{Ending, Entries, Entry, Event, Output, PAGE_RECORDS, Page, Question, Record};
+use trefoil_protocol::audit::{
+    Ending, Entries, Entry, Event, Output, PAGE_RECORDS, Page, Proof, Question, Record,
+};
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Position, StoreError, decode, encode};
+use trefoil_store::{Digest, Position, StoreError, decode, encode};
 
 use self::pages::Pages;
 pub(crate) use self::restore::keep_restoring;
@@ -25,6 +27,10 @@ use self::usage::Usage;
 pub(crate) const DAY_S: u64 = 24 * 3600;
 /// A record is one value in etcd, and a write one transaction. Both must stay under 1.5 MiB.
 const MAX_SQL_BYTES: usize = 1_000_000;
+/// Room in a record for all but the text.
+const MAX_OTHER_BYTES: usize = 16 << 10;
+/// Far more entries than are ever open at once. A log that has so many without a beginning is made up.
+const MAX_INCOMPLETE: usize = 50_000;
 const BYTES_PER_WRITE: usize = 1_100_000;
 const RECORDS_PER_WRITE: usize = 100;
 const MAX_REASON_CHARS: usize = 500;
@@ -44,11 +50,27 @@ struct State {
 
 impl State {
     /// Holds an entry of the log against its researcher's quota, unless it rests on one other party's word.
-    fn count(&mut self, number: u64, entry: &Entry) {
-        if entry.restored_from.len() != 1 && entry.time_s.saturating_add(DAY_S) > now_s() {
-            self.usage.entry(entry.question.researcher.clone()).or_default().add_entry(number, entry);
+    fn count(&mut self, Begun { number, time_s }: Begun, entry: &Entry) {
+        let usage = self.usage.entry(entry.question.researcher.clone()).or_default();
+        let is_lone = entry.restored_from.len() == 1;
+        if is_lone {
+            usage.add_lone_copy(time_s, size_of(entry));
+        }
+        if (!is_lone || entry.evidence.proof.is_some()) && entry.time_s.saturating_add(DAY_S) > now_s() {
+            usage.add_entry(number, entry);
         }
     }
+}
+
+/// The record with which an entry begins.
+#[derive(Clone, Copy)]
+struct Begun {
+    number: u64,
+    time_s: u64,
+}
+
+fn size_of(entry: &Entry) -> usize {
+    encode(&(entry, &entry.evidence)).len()
 }
 
 pub(crate) struct Audit {
@@ -56,7 +78,9 @@ pub(crate) struct Audit {
     quota: Quota,
     state: Mutex<State>,
     appended: Notify,
-    /// The number of the last record that is on the disk.
+    /// The number of the last record that earlier coordinators wrote.
+    inherited: u64,
+    /// The number of the last record that is in both the catalog and the store.
     written: watch::Sender<u64>,
 }
 
@@ -64,12 +88,16 @@ impl Audit {
     /// Finds the end of the chain, and counts the last day's queries.
     pub async fn open(term: Arc<Term>, store: &str, quota: Quota) -> Result<Arc<Self>, StoreError> {
         let pages = Pages::open(term, store)?;
-        let head = pages.head().await?;
+        let (head, strays) = pages.recover().await?;
         let (state, written) =
             (Mutex::new(State { head, ..State::default() }), watch::Sender::new(head.number));
-        let audit = Self { pages, quota, state, appended: Notify::new(), written };
-        let count = |number, entry| audit.state.lock().count(number, &entry);
+        let audit = Self { pages, quota, state, appended: Notify::new(), inherited: head.number, written };
+        let count = |begun, entry| audit.state.lock().count(begun, &entry);
         read_since(now_s().saturating_sub(DAY_S), |page| audit.stored_page(page), count).await?;
+        let mut entries = Entries::default();
+        for entry in strays.into_iter().rev().filter_map(|record| entries.take(record)) {
+            audit.add_copy(&mut audit.state.lock(), entry);
+        }
         Ok(Arc::new(audit))
     }
 
@@ -83,25 +111,62 @@ impl Audit {
             return Err(cannot_write());
         }
         let max_queries = self.quota.exceptions.get(name).copied().or(self.quota.queries_per_day);
-        let (asked, researcher) = (state.head.number + 1, name.clone());
+        let asked = state.head.number + 1;
         let usage = state.usage.entry(name.clone()).or_default();
         usage.check_asking(&question, max_queries, now)?;
         usage.add(asked, &question, now);
-        self.append(&mut state, Event::Asked(Box::new(question)));
-        let (last_record, ending) = (Mutex::new(asked), Mutex::new(Ending::Abandoned));
-        Ok(Trail { audit: self.clone(), researcher, asked, last_record, ending })
+        self.append(&mut state, Event::Asked(Box::new(question.clone())));
+        let progress =
+            Mutex::new(Progress { last_record: asked, ending: Some(Ending::Abandoned), is_answered: false });
+        Ok(Trail { audit: self.clone(), question, asked, progress })
     }
 
-    /// Appends the entries a few at a time, so that new queries find room between them.
-    async fn add_restored(&self, entries: Vec<Entry>) {
+    /// Whether an earlier coordinator has charged for this question, within the last day.
+    pub fn has_inherited(&self, question: &Question) -> bool {
+        let has_charged = |usage: &Usage| usage.has_charged(question.identity(), self.inherited);
+        self.state.lock().usage.get(&question.researcher).is_some_and(has_charged)
+    }
+
+    /// Records what became of a detached query, and waits until that is durable.
+    pub async fn end_detached(&self, identity: Digest, ending: Ending) -> Result<(), Failure> {
+        self.record(Event::DetachedEnded { identity, ending: shortened(ending) }).await
+    }
+
+    /// Appends a record, and waits until it is durable. While the log cannot be written, tries do not pile up.
+    pub async fn record(&self, event: Event) -> Result<(), Failure> {
+        let newest = self.state.lock().head.number;
+        self.await_written(newest).await?;
+        let number = self.append(&mut self.state.lock(), event);
+        self.await_written(number).await
+    }
+
+    async fn await_written(&self, number: u64) -> Result<(), Failure> {
+        let mut written = self.written.subscribe();
+        let is_durable = tokio::time::timeout(WRITE_TIMEOUT, written.wait_for(|&last| last >= number));
+        is_durable.await.map(drop).map_err(|_| cannot_write())
+    }
+
+    /// Appends the entries a few at a time, so that new queries find room between them. Returns whether all had room.
+    async fn add_restored(&self, entries: Vec<Entry>) -> bool {
+        let mut has_room = true;
         for some in entries.chunks(RECORDS_PER_WRITE) {
             for entry in some {
                 let mut state = self.state.lock();
-                let number = self.append(&mut state, Event::Restored(Box::new(entry.clone())));
-                state.count(number, entry);
+                let usage = state.usage.entry(entry.question.researcher.clone()).or_default();
+                if entry.restored_from.len() > 1 || usage.has_room_for_lone_copy(now_s()) {
+                    self.add_copy(&mut state, entry.clone());
+                } else {
+                    has_room = false;
+                }
             }
             self.flush().await;
         }
+        has_room
+    }
+
+    fn add_copy(&self, state: &mut State, entry: Entry) {
+        state.count(Begun { number: state.head.number + 1, time_s: now_s() }, &entry);
+        self.append(state, entry.into());
     }
 
     fn append(&self, state: &mut State, event: Event) -> u64 {
@@ -135,6 +200,8 @@ impl Audit {
 
     /// Moves each page to the store when it is full. It is apart from the writing, which a slow store must not hold up.
     pub async fn keep_archiving(&self) -> Infallible {
+        // Stray records are deleted with their pages, and must have been copied first.
+        self.flush().await;
         let mut written = self.written.subscribe();
         loop {
             let newest = self.newest_page();
@@ -157,11 +224,19 @@ impl Audit {
 
     fn next_group(&self) -> Vec<(Position, Vec<u8>)> {
         let (state, mut bytes) = (self.state.lock(), 0);
-        let fits = |(_, record): &&(Position, Vec<u8>)| {
+        // The first is taken whatever its size, or all later ones would wait behind it for ever.
+        let fits = |(place, (_, record)): &(usize, &(Position, Vec<u8>))| {
             bytes += record.len();
-            bytes <= BYTES_PER_WRITE
+            bytes <= BYTES_PER_WRITE || *place == 0
         };
-        state.unwritten.iter().take(RECORDS_PER_WRITE).take_while(fits).cloned().collect()
+        state
+            .unwritten
+            .iter()
+            .take(RECORDS_PER_WRITE)
+            .enumerate()
+            .take_while(fits)
+            .map(|(_, it)| it.clone())
+            .collect()
     }
 
     /// One page of what is on the disk.
@@ -178,84 +253,130 @@ impl Audit {
     }
 }
 
-/// Gives `take` the entries of a log, newest first and with their records' numbers, back to `since_s` at least.
+/// Gives `take` the entries of a log, newest first, back to `since_s` at least.
 async fn read_since<E, Read: Future<Output = Result<Page, E>>>(
     since_s: u64,
     read: impl Fn(u64) -> Read,
-    mut take: impl FnMut(u64, Entry),
+    mut take: impl FnMut(Begun, Entry),
 ) -> Result<(), E> {
     let mut entries = Entries::default();
     // A takeover waits for a day's pages.
     let mut pages =
         futures::stream::iter((0..=read(0).await?.newest).rev()).map(&read).buffered(PAGES_AT_ONCE);
     while let Some(page) = pages.next().await {
-        let records: Vec<Record> = page?.records.iter().filter_map(|bytes| decode(bytes)).collect();
+        let records: Vec<Record> = page?.records.iter().filter_map(|bytes| decode_bounded(bytes)).collect();
         let is_far_enough = records.first().is_some_and(|oldest| oldest.time_s < since_s);
         for record in records.into_iter().rev() {
-            let number = record.previous.number.saturating_add(1);
+            let begun = Begun { number: record.previous.number.saturating_add(1), time_s: record.time_s };
             if let Some(entry) = entries.take(record) {
-                take(number, entry);
+                take(begun, entry);
             }
         }
-        if is_far_enough {
+        if is_far_enough || entries.incomplete() > MAX_INCOMPLETE {
             break;
         }
     }
     Ok(())
 }
 
-/// A query's place in the audit log. Dropping it records how the query ended.
+/// A record, unless it is larger than any that an honest party writes.
+fn decode_bounded(bytes: &[u8]) -> Option<Record> {
+    let record: Record = decode(bytes)?;
+    let text_bytes = match &record.event {
+        Event::Asked(question) => question.request.sql.len(),
+        Event::Restored(entry) | Event::Copied(entry, _) => entry.question.request.sql.len(),
+        _ => 0,
+    };
+    (bytes.len() <= text_bytes.min(MAX_SQL_BYTES) + MAX_OTHER_BYTES).then_some(record)
+}
+
+/// A query's place in the audit log. Dropping it records how the query ended, unless that has been done.
 pub(crate) struct Trail {
     audit: Arc<Audit>,
-    researcher: String,
+    question: Question,
     asked: u64,
-    /// The number of the newest record that must be on the disk before an answer.
-    last_record: Mutex<u64>,
-    ending: Mutex<Ending>,
+    progress: Mutex<Progress>,
+}
+
+struct Progress {
+    /// The number of the newest record that must be durable before the client is told more.
+    last_record: u64,
+    /// What is still to be recorded.
+    ending: Option<Ending>,
+    is_answered: bool,
 }
 
 impl Trail {
-    /// Records what the query gives out, if that is within its researcher's `budget_bits` for any 24 hours.
-    pub fn note_output(&self, output: Output, budget_bits: Option<u64>) -> Result<(), Failure> {
-        let mut state = self.audit.state.lock();
-        let usage = state.usage.entry(self.researcher.clone()).or_default();
-        let left = budget_bits
-            .map(|budget| budget.saturating_sub(usage.output_bits_besides(self.asked, &output.study)));
-        if let Some(left) = left.filter(|&left| output.bits > left) {
-            return Err(Failure::Refused(format!(
-                "the result takes {} bits, and {} has {left} left of the budget for 24 hours; \
-                 ask for less, wait, or ask a steward for a study with a larger budget",
-                output.bits, self.researcher
-            )));
-        }
-        usage.set_output(self.asked, &output);
-        *self.last_record.lock() =
-            self.audit.append(&mut state, Event::Planned { asked: self.asked, output });
+    pub fn question(&self) -> &Question {
+        &self.question
+    }
+
+    /// Checks that `output` is within its researcher's `budget_bits` for any 24 hours.
+    pub fn check_budget(&self, output: &Output, budget_bits: Option<u64>) -> Result<(), Failure> {
+        self.usage(&mut self.audit.state.lock()).check_output(&self.question, output, budget_bits)
+    }
+
+    /// Records what the query gives out, if that is still within the budget.
+    pub fn charge(&self, output: Output, proof: Proof, budget_bits: Option<u64>) -> Result<(), Failure> {
+        let (mut progress, mut state, asked) = (self.progress.lock(), self.audit.state.lock(), self.asked);
+        let usage = self.usage(&mut state);
+        usage.check_output(&self.question, &output, budget_bits)?;
+        usage.set_output(asked, &output);
+        self.audit.append(&mut state, Event::Confirmed { asked, proof: proof.into() });
+        progress.last_record = self.audit.append(&mut state, Event::Planned { asked, output });
         Ok(())
+    }
+
+    fn usage<'a>(&self, state: &'a mut State) -> &'a mut Usage {
+        state.usage.entry(self.question.researcher.clone()).or_default()
     }
 
     /// Must return `Ok` before any share of the result is sent.
     pub async fn clear_for_answer(&self) -> Result<(), Failure> {
-        let (mut written, last_record) = (self.audit.written.subscribe(), *self.last_record.lock());
-        let on_disk = tokio::time::timeout(WRITE_TIMEOUT, written.wait_for(|&number| number >= last_record));
-        on_disk.await.map(drop).map_err(|_| cannot_write())?;
-        *self.ending.lock() = Ending::Answered;
-        Ok(())
+        // While the log cannot be written no share leaves, and it must not come to say that one did.
+        self.await_written().await?;
+        {
+            let mut progress = self.progress.lock();
+            if !progress.is_answered {
+                let ended = Event::Ended { asked: self.asked, ending: Ending::Answered };
+                let last_record = self.audit.append(&mut self.audit.state.lock(), ended);
+                *progress = Progress { last_record, ending: None, is_answered: true };
+            }
+        }
+        self.await_written().await
+    }
+
+    /// Must return `Ok` before a ticket is given.
+    pub async fn await_written(&self) -> Result<(), Failure> {
+        let last_record = self.progress.lock().last_record;
+        self.audit.await_written(last_record).await
+    }
+
+    /// Leaves the ending to [`Audit::end_detached`].
+    pub fn detach(&self) {
+        self.progress.lock().ending = None;
     }
 
     /// Notes why there is no answer, unless shares have gone out already.
     pub fn note_refusal(&self, reason: &str) {
-        let mut ending = self.ending.lock();
-        if *ending != Ending::Answered {
-            *ending = Ending::NotAnswered(reason.chars().take(MAX_REASON_CHARS).collect());
+        if let Some(ending) = &mut self.progress.lock().ending {
+            *ending = shortened(Ending::NotAnswered(reason.to_owned()));
         }
     }
 }
 
 impl Drop for Trail {
     fn drop(&mut self) {
-        let (mut state, ending) = (self.audit.state.lock(), self.ending.get_mut().clone());
-        self.audit.append(&mut state, Event::Ended { asked: self.asked, ending });
+        if let Some(ending) = self.progress.get_mut().ending.take() {
+            self.audit.append(&mut self.audit.state.lock(), Event::Ended { asked: self.asked, ending });
+        }
+    }
+}
+
+fn shortened(ending: Ending) -> Ending {
+    match ending {
+        Ending::NotAnswered(reason) => Ending::NotAnswered(reason.chars().take(MAX_REASON_CHARS).collect()),
+        other => other,
     }
 }
 

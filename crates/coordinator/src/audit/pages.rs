@@ -1,39 +1,86 @@
-//! Where the audit log lies: its newest pages in the catalog, and the full ones in the store, which has room for years.
+//! Where the audit log lies: the full pages in the store, which has room for years, and the records after them in both
+//! the catalog and the store.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trefoil_protocol::audit::{PAGE_RECORDS, Record};
 use trefoil_store::catalog::Term;
-use trefoil_store::{Files, Position, StoreError, decode, encode};
+use trefoil_store::{AuditTail, Files, Position, StoreError, decode, encode};
 
 const HEAD_KEY: &str = "audit/head";
 const RECORDS_PREFIX: &str = "audit/records/";
-/// The time up to which the log is known to have all that the other parties' logs have.
-const COMPARED_KEY: &str = "audit/compared";
+
+/// A record's position, and its encoding.
+pub(super) type Placed = (Position, Vec<u8>);
 
 pub(super) struct Pages {
     term: Arc<Term>,
     archive: Files,
+    tail: AuditTail,
 }
 
 impl Pages {
     pub fn open(term: Arc<Term>, store: &str) -> Result<Self, StoreError> {
-        Ok(Self { term, archive: Files::audit_archive(store)? })
+        Ok(Self { term, archive: Files::audit_archive(store)?, tail: AuditTail::open(store)? })
     }
 
-    /// The end of the chain. The archive is further than a catalog that is old or empty.
-    pub async fn head(&self) -> Result<Position, StoreError> {
-        let head: Position =
-            self.term.catalog().get(HEAD_KEY).await?.as_deref().and_then(decode).unwrap_or_default();
-        let archived = self.archive.list().await?.iter().filter_map(|name| name.parse::<u64>().ok()).max();
-        let Some(page) = archived.filter(|&page| last_record_of(page) > head.number) else { return Ok(head) };
+    /// Gives the catalog what only the store has, and returns the end of the chain. If the two come from different
+    /// backups, they may have records of rival chains. Those that have no place in this one are returned too.
+    pub async fn recover(&self) -> Result<(Position, Vec<Record>), StoreError> {
+        let (mut head, in_catalog) = (self.end_of_archive().await?, self.in_catalog().await?);
+        let archived = head.number;
+        let mut loose: BTreeMap<Position, Vec<u8>> = self.tail.read().await?.into_iter().collect();
+        loose.extend(in_catalog.iter().cloned());
+        for (at, _) in in_catalog.iter().filter(|(at, _)| at.number > archived) {
+            head = *at;
+            loose.remove(at);
+        }
+        let (known, mut strays) = (head, Vec::new());
+        for (at, bytes) in loose {
+            let Some(record) = decode::<Record>(&bytes) else { continue };
+            // After a gap there is nothing to link to.
+            if at.number > head.number && (record.previous == head || record.previous.number > head.number) {
+                self.write_to_catalog(&[(at, bytes)]).await?;
+                head = at;
+            } else if !self.read(at.number / PAGE_RECORDS).await?.contains(&bytes) {
+                strays.push(record);
+            }
+        }
+        if head != known {
+            tracing::warn!(
+                records = head.number - known.number,
+                "the audit log's end has come back from the store"
+            );
+        }
+        // The catalog knows how far the chain went, even if the pages of its last records are lost.
+        let noted = self.term.catalog().get(HEAD_KEY).await?.as_deref().and_then(decode::<Position>);
+        Ok((noted.filter(|noted| noted.number > head.number).unwrap_or(head), strays))
+    }
+
+    async fn end_of_archive(&self) -> Result<Position, StoreError> {
+        let Some(page) = self.archived().await?.pop_last() else { return Ok(Position::default()) };
         let last = self.read(page).await?.last().and_then(|bytes| decode::<Record>(bytes));
         let digest = last.map(|record| record.position().digest).unwrap_or_default();
         Ok(Position { number: last_record_of(page), digest })
     }
 
-    /// Adds consecutive records, all or none.
-    pub async fn append(&self, records: &[(Position, Vec<u8>)]) -> Result<(), StoreError> {
+    async fn archived(&self) -> Result<BTreeSet<u64>, StoreError> {
+        Ok(self.archive.list().await?.iter().filter_map(|name| name.parse().ok()).collect())
+    }
+
+    async fn in_catalog(&self) -> Result<Vec<Placed>, StoreError> {
+        let cells = self.term.catalog().list(RECORDS_PREFIX).await?.into_iter();
+        Ok(cells.filter_map(|(_, bytes)| Some((decode::<Record>(&bytes)?.position(), bytes))).collect())
+    }
+
+    /// Adds consecutive records, to the catalog and then to the store.
+    pub async fn append(&self, records: &[Placed]) -> Result<(), StoreError> {
+        self.write_to_catalog(records).await?;
+        self.tail.append(records).await
+    }
+
+    async fn write_to_catalog(&self, records: &[Placed]) -> Result<(), StoreError> {
         let Some((last, _)) = records.last() else { return Ok(()) };
         let key_of = |number: u64| format!("{}{number:020}", prefix_of(number / PAGE_RECORDS));
         let (keys, head): (Vec<_>, _) =
@@ -64,30 +111,28 @@ impl Pages {
             let cells = self.term.catalog().list(&prefix_of(page)).await?;
             self.term.write(&cells.iter().map(|(key, _)| (&key[..], None)).collect::<Vec<_>>()).await?;
         }
-        Ok(())
+        self.tail.delete_before(newest * PAGE_RECORDS).await
     }
 
-    /// Looks for lost pages before `newest`. Their queries are then looked for in all of the other parties' logs.
-    pub async fn scrub(&self, newest: u64) -> Result<(), StoreError> {
-        for page in 0..newest {
-            if self.read(page).await?.is_empty() && self.archive.get(&name_of(page)).await?.is_none() {
+    /// Gives the store the records that only the catalog has. Returns whether a page before `newest` has been lost.
+    pub async fn scrub(&self, newest: u64) -> Result<bool, StoreError> {
+        let mut lacking = self.in_catalog().await?;
+        let in_store: BTreeSet<Position> = self.tail.read().await?.into_iter().map(|(at, _)| at).collect();
+        lacking.retain(|(at, _)| !in_store.contains(at));
+        self.tail.append(&lacking).await?;
+
+        let (archived, mut has_lost) = (self.archived().await?, false);
+        for page in (0..newest).filter(|page| !archived.contains(page)) {
+            if self.read(page).await?.is_empty() {
                 tracing::warn!(
                     page,
                     "a page of the audit log is lost, and will be restored from the other parties"
                 );
-                self.set_compared_s(0).await?;
                 self.archive.put(&name_of(page), encode(&Vec::<Vec<u8>>::new())).await?;
+                has_lost = true;
             }
         }
-        Ok(())
-    }
-
-    pub async fn compared_s(&self) -> Result<u64, StoreError> {
-        Ok(self.term.catalog().get(COMPARED_KEY).await?.as_deref().and_then(decode).unwrap_or(0))
-    }
-
-    pub async fn set_compared_s(&self, time_s: u64) -> Result<(), StoreError> {
-        self.term.write(&[(COMPARED_KEY, Some(&encode(&time_s)))]).await
+        Ok(has_lost)
     }
 }
 
@@ -101,4 +146,37 @@ fn prefix_of(page: u64) -> String {
 
 fn name_of(page: u64) -> String {
     format!("{page:020}")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use trefoil_protocol::audit::{Ending, Event};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn what_the_store_loses_under_a_running_coordinator_is_noticed_or_written_again() {
+        let [catalog, store, new_catalog] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let open = async |folder: &tempfile::TempDir| {
+            let catalog = trefoil_store::catalog::open(folder.path().to_str().unwrap()).await.unwrap();
+            let term = Term::win(catalog, "a", Duration::from_secs(1)).await;
+            Pages::open(term.into(), store.path().to_str().unwrap()).unwrap()
+        };
+        let (pages, mut head) = (open(&catalog).await, Position::default());
+        let link = |asked| {
+            let record =
+                Record { previous: head, time_s: 0, event: Event::Ended { asked, ending: Ending::Answered } };
+            head = record.position();
+            (head, encode(&record))
+        };
+        pages.append(&Vec::from_iter((0..PAGE_RECORDS + 2).map(link))).await.unwrap();
+        pages.archive_before(1).await.unwrap();
+        assert!(!pages.scrub(1).await.unwrap());
+
+        std::fs::remove_dir_all(store.path().join("audit")).unwrap();
+        assert!(pages.scrub(1).await.unwrap());
+        assert_eq!(open(&new_catalog).await.recover().await.unwrap().0, head);
+    }
 }

@@ -1,53 +1,63 @@
 //! Copies into this party's audit log the queries that it has lost, and that the other parties' logs still have.
 //!
-//! Usually a query is copied only if both others have it, since one of them may make things up. A party that may have
-//! lost part of its log also takes the word of one, or two losses in quick succession would lose a query for good. That
-//! is so whenever a coordinator takes charge, since an old catalog looks like any other.
+//! One party may make things up. So a query is copied if both others give the same account of what it gave out, or if
+//! one has the researcher's [`Proof`](trefoil_protocol::audit::Proof) of that. Each copy names its witnesses.
 //!
-//! Each copy names its witnesses, and one with a single witness is not held against its researcher's quota. Nor
-//! does it make its holder a second witness.
+//! An old disk looks like any other, so the whole logs are compared whenever a coordinator takes charge, and daily.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use trefoil_protocol::audit::{Ending, Entry, RemoteLog};
+use futures::future::join;
+use parking_lot::Mutex;
+use trefoil_protocol::audit::{Entry, RemoteLog};
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
-use trefoil_wire::{Endpoint, PARTIES, Party};
+use trefoil_wire::{Endpoint, PARTIES, Party, Role};
 
-use super::{Audit, DAY_S, MAX_SQL_BYTES, now_s, read_since};
+use super::{Audit, Begun, DAY_S, now_s, read_since, shortened, size_of};
 
 const PERIOD: Duration = Duration::from_secs(300);
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// How long one party's log is read at first, so that it cannot keep the other's from being used. It doubles whenever
 /// it runs out, since the log may really be that long.
-const FIRST_PATIENCE: Duration = Duration::from_secs(60);
+const FIRST_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_TIMEOUT: Duration = Duration::from_secs(3600);
 /// How far the parties' clocks, and the times at which they record one query, may be apart.
 const SLACK_S: u64 = 3600;
 /// A query that is younger than this, and has not ended, may be on its way to this party.
 const ARRIVAL_S: u64 = 60;
-/// The most text that one pass takes from one party. What is left waits for the next pass.
+/// The most that one pass takes from one party. What is left waits for the next pass.
 const MAX_PASS_BYTES: usize = 256 << 20;
 
-/// Room in an entry for all but the text.
-const MAX_OTHER_BYTES: usize = 8 << 10;
+/// How far the comparing has come since it last began from nothing.
+struct Comparison {
+    began: Instant,
+    /// Up to this time, the log has all that the others' have.
+    compared_s: u64,
+    timeout: Duration,
+}
+
+impl Comparison {
+    fn new() -> Self {
+        Self { began: Instant::now(), compared_s: 0, timeout: FIRST_TIMEOUT }
+    }
+}
 
 /// Keeps the log whole, for ever.
 pub(crate) async fn keep_restoring(audit: &Audit, endpoint: &Endpoint) -> Infallible {
-    let mut scrubbed: Option<Instant> = None;
-    let (mut pause, mut patience, mut is_first) = (RETRY_PAUSE, FIRST_PATIENCE, true);
+    let (mut pause, mut comparison) = (RETRY_PAUSE, Comparison::new());
     loop {
         let pass = async {
-            if scrubbed.is_none_or(|then| then.elapsed().as_secs() > DAY_S) {
-                audit.pages.scrub(audit.newest_page()).await?;
-                scrubbed = Some(Instant::now());
+            if audit.pages.scrub(audit.newest_page()).await? || comparison.began.elapsed().as_secs() > DAY_S {
+                comparison = Comparison::new();
             }
-            restore(audit, endpoint, is_first, &mut patience).await
+            restore(audit, endpoint, &mut comparison).await
         };
         match pass.await {
             Ok(()) => {
-                (pause, is_first) = (RETRY_PAUSE, false);
+                pause = RETRY_PAUSE;
                 tokio::time::sleep(PERIOD).await;
             }
             Err(failure) => {
@@ -59,137 +69,149 @@ pub(crate) async fn keep_restoring(audit: &Audit, endpoint: &Endpoint) -> Infall
     }
 }
 
-async fn restore(
-    audit: &Audit,
-    endpoint: &Endpoint,
-    is_first: bool,
-    patience: &mut Duration,
-) -> Result<(), Failure> {
-    let (began_s, compared_s) = (now_s(), audit.pages.compared_s().await?);
-    let (since_s, is_after_loss) = (compared_s.saturating_sub(SLACK_S), is_first || compared_s == 0);
-    let mut missing = Missing::default();
+async fn restore(audit: &Audit, endpoint: &Endpoint, comparison: &mut Comparison) -> Result<(), Failure> {
+    let (began_s, since_s) = (now_s(), comparison.compared_s.saturating_sub(SLACK_S));
+    let (mut missing, own_since_s) = (Missing::default(), since_s.saturating_sub(SLACK_S));
     audit.flush().await;
-    let note_own = |_, entry: Entry| _ = missing.own.insert(entry.question.identity());
-    read_since(since_s.saturating_sub(SLACK_S), |page| audit.page(page), note_own).await?;
+    let note_own = |begun: Begun, entry| missing.note_own(&entry, begun.number <= audit.inherited);
+    read_since(own_since_s, |page| audit.page(page), note_own).await?;
 
-    let mut failure = None;
-    for peer in (0..PARTIES).filter(|&party| party != endpoint.party()) {
+    let (missing, timeout) = (Mutex::new(missing), comparison.timeout);
+    let read = async |step: usize| {
+        let peer = (endpoint.party() + step) % PARTIES;
         let (log, mut bytes) = (RemoteLog::new(endpoint, peer), 0);
         let note = |_, entry: Entry| {
             let has_arrived = entry.ending.is_some() || entry.time_s.saturating_add(ARRIVAL_S) < began_s;
             // After a loss nothing is put off, since the witness may be the next to lose its log.
-            if (has_arrived || is_after_loss) && entry.time_s >= since_s && bytes < MAX_PASS_BYTES {
-                bytes += missing.note(peer, entry);
+            if (has_arrived || since_s == 0) && entry.time_s >= since_s && bytes < MAX_PASS_BYTES {
+                bytes += missing.lock().note(peer, entry);
             }
         };
-        let read = tokio::time::timeout(*patience, read_since(since_s, |page| log.page(page), note)).await;
-        if read.is_err() {
-            *patience = patience.saturating_mul(2);
-        }
-        let is_too_long = read.is_err() || bytes >= MAX_PASS_BYTES;
-        failure = read.ok().and_then(Result::err).or(failure);
-        if is_too_long {
-            failure = Some(Failure::Unavailable(format!("party {peer} has more than one pass can take")));
-        }
+        let read = tokio::time::timeout(timeout, read_since(since_s, |page| log.page(page), note)).await;
+        read.ok().filter(|_| bytes < MAX_PASS_BYTES)
+    };
+    let (one, other) = join(read(1), read(2)).await;
+    if one.is_none() || other.is_none() {
+        comparison.timeout = MAX_TIMEOUT.min(2 * timeout);
     }
 
-    let entries = missing.with_witnesses(if is_after_loss { 1 } else { 2 }, began_s);
+    // Queries have gone on meanwhile.
+    let mut missing = missing.into_inner();
+    audit.flush().await;
+    let note_own = |begun: Begun, entry| missing.note_own(&entry, begun.number <= audit.inherited);
+    read_since(began_s.saturating_sub(ARRIVAL_S), |page| audit.page(page), note_own).await?;
+    let entries = missing.into_copies(|entry| is_proved(entry, endpoint), began_s);
     if !entries.is_empty() {
         tracing::warn!(queries = entries.len(), "restoring the audit log from the other parties");
     }
-    audit.add_restored(entries).await;
-    match failure {
-        Some(failure) => Err(failure),
-        None => Ok(audit.pages.set_compared_s(began_s).await?),
+    let has_room = audit.add_restored(entries).await;
+    let too_much = || Failure::Unavailable("a party has more than one pass can take".into());
+    one.ok_or_else(too_much)??;
+    other.ok_or_else(too_much)??;
+    if !has_room {
+        return Err(too_much());
+    }
+    comparison.compared_s = began_s;
+    Ok(())
+}
+
+/// The thief of a key proves nothing once it is revoked.
+fn is_proved(Entry { question, output, evidence, .. }: &Entry, endpoint: &Endpoint) -> bool {
+    let (Some(output), Some(proof)) = (output, &evidence.proof) else { return false };
+    !endpoint.revocations().is_revoked(endpoint.party(), &question.key)
+        && proof.holds(question, output, endpoint.network())
+}
+
+/// Accounts are of the same thing if they agree on all that is charged. A submission that never ran has no snapshot.
+fn subject_of(entry: &Entry) -> Digest {
+    match &entry.output {
+        Some(output) => Digest::of("trefoil charge", &(entry.question.identity(), output)),
+        None => entry.question.submission(),
     }
 }
 
-/// The queries that others have and this party lacks.
+/// The queries that others have and this party lacks. All is by [`subject_of`].
 #[derive(Default)]
 struct Missing {
-    own: BTreeSet<Digest>,
-    copies: BTreeMap<Digest, Accounts>,
+    own: BTreeMap<Digest, Own>,
+    accounts: BTreeMap<Digest, BTreeMap<Party, Entry>>,
 }
 
-/// What the other parties say of one query.
-struct Accounts {
-    /// Its `restored_from` is the first party that had it.
-    entry: Entry,
-    /// Those that recorded it themselves, or had it from two others.
-    witnesses: BTreeSet<Party>,
+/// How much of an entry this party has.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Own {
+    /// A copy from one party, which may have given it a false time or ending.
+    LoneCopy,
+    /// An earlier coordinator's, whose ending may have been lost.
+    Unended,
+    Whole,
 }
 
 impl Missing {
-    /// Takes one party's entry, and returns roughly how much memory that took.
-    fn note(&mut self, party: Party, entry: Entry) -> usize {
-        let identity = entry.question.identity();
-        let bytes = trefoil_store::encode(&entry).len();
-        if self.own.contains(&identity)
-            || bytes > MAX_SQL_BYTES + MAX_OTHER_BYTES
-            || !entry.question.is_genuine()
-        {
-            return 0;
-        }
-        let witness = (entry.restored_from.len() != 1).then_some(party);
-        let Some(Accounts { entry: known, witnesses }) = self.copies.get_mut(&identity) else {
-            let entry = Entry { restored_from: vec![party], ..entry };
-            self.copies.insert(identity, Accounts { entry, witnesses: witness.into_iter().collect() });
-            return bytes;
+    fn note_own(&mut self, entry: &Entry, is_inherited: bool) {
+        let own = match (entry.restored_from.len(), &entry.ending) {
+            (1, _) => Own::LoneCopy,
+            (0, None) if is_inherited => Own::Unended,
+            _ => Own::Whole,
         };
-        // Where they differ, the copy takes the account by which more has left the network, and more lately.
-        known.time_s = known.time_s.max(entry.time_s);
-        if entry.ending == Some(Ending::Answered) {
-            known.ending = entry.ending;
+        self.own.entry(subject_of(entry)).and_modify(|known| *known = own.max(*known)).or_insert(own);
+        if entry.output.is_some() {
+            self.own.insert(entry.question.submission(), Own::Whole);
         }
-        known.output = known.output.take().into_iter().chain(entry.output).max_by_key(|output| output.bits);
-        witnesses.extend(witness);
-        0
     }
 
-    /// The copies that have so many witnesses, oldest first. Any party that has a query will do for one.
-    fn with_witnesses(self, at_least: usize, now_s: u64) -> Vec<Entry> {
-        let copy = |Accounts { mut entry, witnesses }| {
-            if !witnesses.is_empty() {
-                entry.restored_from = Vec::from_iter(witnesses);
-            }
-            entry.time_s = entry.time_s.min(now_s);
-            (entry.restored_from.len() >= at_least).then_some(entry)
-        };
-        let mut entries: Vec<Entry> = self.copies.into_values().filter_map(copy).collect();
-        entries.sort_by_key(|entry| entry.time_s);
-        entries
+    /// Takes one party's entry, and returns roughly how much memory that took.
+    fn note(&mut self, party: Party, mut entry: Entry) -> usize {
+        let subject = subject_of(&entry);
+        let is_hearsay = entry.restored_from.len() == 1 && entry.evidence.proof.is_none();
+        if self.own.get(&subject) == Some(&Own::Whole) || is_hearsay || !entry.question.is_genuine() {
+            return 0;
+        }
+        entry.ending = entry.ending.map(shortened);
+        entry.evidence.released_by.take_if(|name| Role::Steward(name.clone()).check_name().is_err());
+        let accounts = self.accounts.entry(subject).or_default();
+        if let Some(known) = accounts.get_mut(&party) {
+            combine(known, entry);
+            return 0;
+        }
+        size_of(accounts.entry(party).or_insert(entry))
     }
+
+    /// What there is reason to copy, oldest first.
+    fn into_copies(self, is_proved: impl Fn(&Entry) -> bool, now_s: u64) -> Vec<Entry> {
+        let mut copies = Vec::new();
+        for (subject, accounts) in self.accounts {
+            let restored_from: Vec<Party> = accounts.keys().copied().collect();
+            let (has_two, have_ended) = (accounts.len() > 1, accounts.values().all(|it| it.ending.is_some()));
+            let mut accounts: Vec<Entry> = accounts.into_values().collect();
+            let proved = accounts.iter().position(&is_proved);
+            let is_wanted = match self.own.get(&subject) {
+                None => has_two || proved.is_some(),
+                Some(Own::LoneCopy) => has_two,
+                Some(Own::Unended) => has_two && have_ended,
+                Some(Own::Whole) => false,
+            };
+            if is_wanted {
+                let mut copy = accounts.swap_remove(proved.unwrap_or(0));
+                copy.evidence.proof.take_if(|_| proved.is_none());
+                accounts.into_iter().for_each(|other| combine(&mut copy, other));
+                copies.push(Entry { time_s: copy.time_s.min(now_s), restored_from, ..copy });
+            }
+        }
+        let ran: BTreeSet<_> =
+            copies.iter().filter(|it| it.output.is_some()).map(|it| it.question.submission()).collect();
+        copies.retain(|copy| copy.output.is_some() || !ran.contains(&copy.question.submission()));
+        copies.sort_by_key(|copy| copy.time_s);
+        copies
+    }
+}
+
+/// Where two accounts differ, takes that by which more has left the network, and more lately.
+fn combine(known: &mut Entry, other: Entry) {
+    known.time_s = known.time_s.max(other.time_s);
+    other.ending.into_iter().for_each(|ending| ending.add_to(&mut known.ending));
+    known.evidence.released_by = known.evidence.released_by.take().or(other.evidence.released_by);
 }
 
 #[cfg(test)]
-mod tests {
-    use trefoil_protocol::audit::Question;
-    use trefoil_protocol::query::{Reading, Request};
-    use trefoil_store::Position;
-    use trefoil_wire::PrivateKey;
-
-    use super::*;
-
-    /// The witnesses of what party 0 copies, if the others have one query from these parties.
-    fn witnesses(accounts: &[(Party, &[Party])], at_least: usize) -> Vec<Vec<Party>> {
-        let (key, reading) = (PrivateKey::generate(), Reading::Newest { at_least: 0 });
-        let request = Request { nonce: Digest([0; 32]), sql: "SELECT 1".into(), reading };
-        let (researcher, signature, snapshot) = ("Ada".into(), request.sign(&key), Position::default());
-        let question = Question { researcher, key: key.public(), request, signature, snapshot };
-        let mut missing = Missing::default();
-        for &(party, from) in accounts {
-            let (question, restored_from) = (question.clone(), from.to_vec());
-            missing.note(party, Entry { question, time_s: 0, output: None, ending: None, restored_from });
-        }
-        missing.with_witnesses(at_least, 0).into_iter().map(|entry| entry.restored_from).collect()
-    }
-
-    #[test]
-    fn one_party_cannot_make_two_witnesses() {
-        assert_eq!(witnesses(&[(1, &[]), (2, &[0, 1])], 2), [[1, 2]]);
-        assert!(witnesses(&[(1, &[2]), (2, &[])], 2).is_empty());
-        assert!(witnesses(&[(2, &[]), (2, &[1]), (2, &[0, 1])], 2).is_empty());
-        assert_eq!(witnesses(&[(1, &[2]), (2, &[])], 1), [[2]]);
-        assert_eq!(witnesses(&[(1, &[2])], 1), [[1]]);
-    }
-}
+mod tests;

@@ -1,6 +1,6 @@
 //! What one researcher has used in the last 24 hours, and the limits on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_protocol::audit::{Entry, Output, Question};
 use trefoil_store::Digest;
@@ -10,26 +10,30 @@ use super::DAY_S;
 
 /// Texts are logged before they are compiled, so without a bound one researcher could fill the log.
 const MAX_TEXT_BYTES_PER_DAY: usize = 32 << 20;
+/// How often one submission is compiled for one count: on each snapshot that it meets, and after each takeover.
+const MAX_STARTS: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Usage {
     /// By the number of the record that holds each asking.
     askings: BTreeMap<u64, Asking>,
+    /// When an entry was copied from one party alone, and its size.
+    lone_copies: Vec<(u64, usize)>,
 }
 
 struct Asking {
+    submission: Digest,
     identity: Digest,
     time_s: u64,
     text_bytes: usize,
-    output_bits: u64,
-    /// Whose budget the bits are taken from; without one, that of self-service.
-    study: Option<String>,
+    output: Option<Output>,
 }
 
 impl Usage {
     pub fn add(&mut self, number: u64, question: &Question, time_s: u64) {
-        let (identity, text_bytes) = (question.identity(), question.request.sql.len());
-        self.askings.insert(number, Asking { identity, time_s, text_bytes, output_bits: 0, study: None });
+        let (submission, identity) = (question.submission(), question.identity());
+        let text_bytes = question.request.sql.len();
+        self.askings.insert(number, Asking { submission, identity, time_s, text_bytes, output: None });
     }
 
     /// Adds what the log says was used. A query that failed here counts too, since any two parties can answer it.
@@ -41,45 +45,94 @@ impl Usage {
     }
 
     pub fn set_output(&mut self, number: u64, output: &Output) {
-        if let Some(asking) = self.askings.get_mut(&number) {
-            (asking.output_bits, asking.study) = (output.bits, output.study.clone());
-        }
+        self.askings.entry(number).and_modify(|asking| asking.output = Some(output.clone()));
     }
 
-    /// Checks that one more question is within the quota.
+    pub fn add_lone_copy(&mut self, time_s: u64, bytes: usize) {
+        self.lone_copies.push((time_s, bytes));
+    }
+
+    /// A researcher who signs whatever a corrupt party likes can put no more into the log than by asking.
+    pub fn has_room_for_lone_copy(&mut self, now_s: u64) -> bool {
+        self.lone_copies.retain(|(time_s, _)| time_s.saturating_add(DAY_S) > now_s);
+        self.lone_copies.iter().map(|(_, bytes)| bytes).sum::<usize>() < MAX_TEXT_BYTES_PER_DAY
+    }
+
+    /// Checks that one more question is within the quota. One that has been counted is not counted again.
     pub fn check_asking(
         &mut self,
         question: &Question,
         max_queries: Option<usize>,
         now_s: u64,
     ) -> Result<(), Failure> {
-        self.askings.retain(|_, asking| asking.time_s.saturating_add(DAY_S) > now_s);
-        let text_bytes: usize = self.askings.values().map(|asking| asking.text_bytes).sum();
+        self.askings.retain(|_, asking| {
+            // What was asked while the clock was ahead would otherwise count until that time has come.
+            asking.time_s = asking.time_s.min(now_s);
+            asking.time_s + DAY_S > now_s
+        });
+        let (submission, askings) = (question.submission(), || self.askings.values());
+        match askings().filter(|asking| asking.submission == submission).count() {
+            0 => {}
+            1..MAX_STARTS if self.text_bytes() < 2 * MAX_TEXT_BYTES_PER_DAY => return Ok(()),
+            _ => return Err(Failure::Unavailable("the query has been begun too often".into())),
+        }
+        let queries = askings().map(|asking| asking.submission).collect::<BTreeSet<_>>().len();
         let quota = match max_queries {
-            Some(max) if self.askings.len() >= max => format!("{max} queries"),
-            _ if text_bytes + question.request.sql.len() > MAX_TEXT_BYTES_PER_DAY => {
+            Some(max) if queries >= max => format!("{max} queries"),
+            _ if self.text_bytes() + question.request.sql.len() > MAX_TEXT_BYTES_PER_DAY => {
                 format!("{} MiB of query text", MAX_TEXT_BYTES_PER_DAY >> 20)
             }
             _ => return Ok(()),
         };
-        let oldest_s = self.askings.values().map(|asking| asking.time_s).min().unwrap_or(now_s);
-        let (name, minutes) = (&question.researcher, (oldest_s.saturating_add(DAY_S) - now_s).div_ceil(60));
+        let oldest_s = askings().map(|asking| asking.time_s).min().unwrap_or(now_s);
+        let (name, minutes) = (&question.researcher, (oldest_s + DAY_S - now_s).div_ceil(60));
         Err(Failure::Refused(format!(
             "{name} has used up a quota of {quota} a day; wait {minutes} minutes, or ask for more"
         )))
     }
 
-    /// The output bits of a study's askings but this one. A request that is sent again after a failover has the same
-    /// answer, and counts once.
-    pub fn output_bits_besides(&self, number: u64, study: &Option<String>) -> u64 {
-        let mut bits = BTreeMap::<Digest, u64>::new();
-        for asking in self.askings.values().filter(|asking| asking.output_bits > 0 && asking.study == *study)
-        {
-            bits.insert(asking.identity, asking.output_bits);
+    fn text_bytes(&self) -> usize {
+        self.askings.values().map(|asking| asking.text_bytes).sum()
+    }
+
+    /// Checks that `output` is within `budget_bits`. A request that is sent again after a failover has the same answer,
+    /// and is charged once. On another snapshot it would be another query, which the quota has not counted.
+    pub fn check_output(
+        &self,
+        question: &Question,
+        output: &Output,
+        budget_bits: Option<u64>,
+    ) -> Result<(), Failure> {
+        let (submission, identity, mut spent) = (question.submission(), question.identity(), BTreeMap::new());
+        for (asking, charged) in self.askings.values().filter_map(|it| Some((it, it.output.as_ref()?))) {
+            if asking.submission == submission
+                && (asking.identity != identity || charged.study != output.study)
+            {
+                return Err(Failure::Unavailable("the request has been run on other terms".into()));
+            }
+            if charged.study == output.study {
+                spent.insert(
+                    asking.identity,
+                    charged.bits.max(spent.get(&asking.identity).copied().unwrap_or(0)),
+                );
+            }
         }
-        if let Some(asking) = self.askings.get(&number) {
-            bits.remove(&asking.identity);
+        if spent.remove(&identity).is_some_and(|paid| paid >= output.bits) {
+            return Ok(());
         }
-        bits.into_values().fold(0, u64::saturating_add)
+        let left = budget_bits.map(|budget| spent.into_values().fold(budget, u64::saturating_sub));
+        match left.filter(|&left| output.bits > left) {
+            Some(left) => Err(Failure::Refused(format!(
+                "the result takes {} bits, and {} has {left} left of the budget for 24 hours; \
+                 ask for less, wait, or ask a steward for a study with a larger budget",
+                output.bits, question.researcher
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Whether a record up to the one with this number has charged for it.
+    pub fn has_charged(&self, identity: Digest, up_to: u64) -> bool {
+        self.askings.range(..=up_to).any(|(_, asking)| asking.identity == identity && asking.output.is_some())
     }
 }

@@ -119,7 +119,7 @@ impl Ledger {
             parties: Parties::new(&parts.endpoint),
             log: Log::open(LogParts { term, copy: LogCopy::open(store)?, party, key, keys }).await?,
             pins: Pins::default(),
-            retained: Retained::open(&parts.term).await?,
+            retained: Retained::open(parts.term.clone(), store).await?,
             intake: Intake::open(parts.term.clone()).await?,
             checks: Running::default(),
             verdicts: Running::default(),

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use trefoil_protocol::query::{MAX_OUTAGE, Refusal};
 use trefoil_store::upload::Failure;
 use trefoil_store::{History, Manifest, Position};
 
 use super::Ledger;
+use crate::audit::now_s;
 
 /// A snapshot. No party deletes it, or any later one, while this lives.
 #[derive(Clone)]
@@ -57,12 +59,40 @@ impl Ledger {
         Ok(self.pin_in(&history, position))
     }
 
-    /// Pins the snapshot on which an earlier coordinator admitted a query, unless this catalog lacks it or a
-    /// batch of it has been withdrawn.
+    /// Pins the snapshot on which an earlier coordinator admitted a query, unless this log lacks it. The query goes on
+    /// after a withdrawal, as it would have without the takeover.
     pub(crate) fn pin_again(&self, position: Position) -> Option<Pinned> {
         let history = self.log.history();
-        let is_readable = history.contains(position) && history.withdrawn_from(position.number).is_none();
-        is_readable.then(|| self.pin_in(&history, position))
+        history.contains(position).then(|| self.pin_in(&history, position))
+    }
+
+    /// Pins the snapshot that a client says all three parties offered. An old one must still be whole on the disk.
+    /// Unless this party knows that it `was_admitted`, it must also have been the newest of late, and have no batch
+    /// that is withdrawn.
+    pub(crate) async fn pin_offered(
+        self: &Arc<Self>,
+        position: Position,
+        was_admitted: bool,
+    ) -> Result<Pinned, Refusal> {
+        let pinned = self.pin(position.number).await?;
+        let (replaced_s, is_withdrawn) = {
+            let history = self.log.history();
+            let successor = history.snapshot(position.number.saturating_add(1));
+            (successor.map(|snapshot| snapshot.time_s), history.withdrawn_from(position.number).is_some())
+        };
+        let is_readable = match replaced_s {
+            None => true,
+            Some(replaced_s) => {
+                let is_recent = now_s().saturating_sub(replaced_s) < MAX_OUTAGE.as_secs();
+                (was_admitted || is_recent && !is_withdrawn)
+                    && self.missing(&pinned.manifest.datasets).await?.is_empty()
+            }
+        };
+        if is_readable && pinned.position == position {
+            Ok(pinned)
+        } else {
+            Err(Refusal::SnapshotGone(position.number))
+        }
     }
 
     /// The oldest snapshot that a query at this party reads, or can still come to read.

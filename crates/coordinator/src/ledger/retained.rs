@@ -1,12 +1,13 @@
 //! Snapshots that researchers have asked to keep, so that a paper's figures can be made again.
 //!
-//! Each party grants or refuses a hold for itself, within its own limits, and writes it in its catalog. A
-//! catalog may be old or empty, so the parties also tell each other what they hold: nothing is deleted that any
+//! Each party grants or refuses a hold for itself, within its own limits, and writes it in its catalog and its
+//! store. Both may be old or empty, so the parties also tell each other what they hold: nothing is deleted that any
 //! of them holds, and a party answers for a snapshot that both others hold. One of those two is honest. A party that
 //! has missed or forgotten a change takes it from the other two, before it answers anybody.
 //!
 //! A withdrawal outranks a hold. A snapshot that has a withdrawn batch is no longer read, and is erased.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -16,13 +17,15 @@ use trefoil_node::Retention;
 use trefoil_protocol::retention::Lease;
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Dataset, StoreError, decode, encode};
+use trefoil_store::{Dataset, Merge, Mirrored, StoreError};
 use trefoil_wire::{PARTIES, Party};
 
 use super::{Ledger, Pinned};
 use crate::audit::{DAY_S, now_s};
 
 const KEY: &str = "kept/holds";
+/// A hold stays on record for so long after its end, in case it was only the clock that had jumped.
+const REMEMBERED_S: u64 = 3650 * DAY_S;
 
 /// One party's holds, and how recent they are.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -74,8 +77,27 @@ impl Holdings {
     }
 }
 
+/// Each researcher's holds are those of the copy that has their latest change.
+impl Merge for Holdings {
+    fn merge(&mut self, other: Self) {
+        let is_later = |one: &Self, other: &Self, lease: &Lease| {
+            one.stamp(&lease.researcher) > other.stamp(&lease.researcher)
+        };
+        let own = self.leases.iter().filter(|lease| !is_later(&other, self, lease));
+        let theirs = other.leases.iter().filter(|lease| !is_later(self, &other, lease));
+        let mut leases: Vec<Lease> = own.chain(theirs).cloned().collect();
+        leases.sort_by_key(|lease| (lease.snapshot, lease.researcher.clone(), Reverse(lease.until_s)));
+        leases.dedup_by_key(|lease| (lease.snapshot, lease.researcher.clone()));
+        self.leases = leases;
+        for (researcher, stamp) in other.stamps {
+            let stamp = stamp.max(self.stamp(&researcher));
+            self.stamps.insert(researcher, stamp);
+        }
+    }
+}
+
 pub(super) struct Retained {
-    own: Mutex<Holdings>,
+    own: Mirrored<Holdings>,
     /// Held from the reading of `own` to the end of its writing.
     changing: tokio::sync::Mutex<()>,
     /// What each of the other parties last said that it holds.
@@ -83,9 +105,9 @@ pub(super) struct Retained {
 }
 
 impl Retained {
-    pub(super) async fn open(term: &Term) -> Result<Self, StoreError> {
-        let own = term.catalog().get(KEY).await?.as_deref().and_then(decode).unwrap_or_default();
-        Ok(Self { own: Mutex::new(own), changing: Default::default(), elsewhere: Mutex::default() })
+    pub(super) async fn open(term: Arc<Term>, store: &str) -> Result<Self, StoreError> {
+        let own = Mirrored::open(term, store, KEY).await?;
+        Ok(Self { own, changing: Default::default(), elsewhere: Mutex::default() })
     }
 
     pub(super) fn on_event(&self, peer: Party, holdings: Holdings) {
@@ -100,10 +122,18 @@ impl Ledger {
     }
 
     pub(super) fn holdings(&self) -> Holdings {
-        let (mut own, now) = (self.retained.own.lock().clone(), now_s());
-        let history = self.log.history();
-        own.leases.retain(|lease| lease.until_s > now && history.withdrawn_from(lease.snapshot).is_none());
+        self.holdings_at(now_s())
+    }
+
+    fn holdings_at(&self, time_s: u64) -> Holdings {
+        let (mut own, history) = (self.retained.own.get("").unwrap_or_default(), self.log.history());
+        own.leases.retain(|lease| lease.until_s > time_s && history.withdrawn_from(lease.snapshot).is_none());
         own
+    }
+
+    /// Writes the holds again where the catalog or the store has lost them.
+    pub(crate) async fn mend_leases(&self) -> Result<(), StoreError> {
+        self.retained.own.mend().await
     }
 
     /// Makes good what this party's catalog has missed or lost, by what the others last said.
@@ -130,7 +160,10 @@ impl Ledger {
             return Err(Failure::Refused(format!("a snapshot is kept for at most {most} days at a time")));
         }
         // The pin outlasts the write, so there is no moment at which neither protects the snapshot.
-        let _pinned = self.pin_retained(number).await?;
+        let _pinned = match self.pin_retained(number).await {
+            Err(Failure::Refused(_)) if self.can_be_kept_again(number).await? => self.pin(number).await?,
+            pinned => pinned?,
+        };
         let made_s = self.log.history().snapshot(number).map(|snapshot| snapshot.time_s);
         let made_s = made_s.ok_or_else(|| Failure::Refused("nothing has been uploaded yet".into()))?;
         let until_s = now_s() + u64::from(days) * DAY_S;
@@ -141,6 +174,12 @@ impl Ledger {
             Ok(())
         })
         .await
+    }
+
+    /// If two parties have lost a hold, the third's has saved the snapshot's files, and a researcher can renew it.
+    async fn can_be_kept_again(&self, number: u64) -> Result<bool, Failure> {
+        let timelines = self.timelines_of(self.holders().into_keys().filter(|&held| held == number));
+        Ok(!timelines.is_empty() && self.missing(&timelines).await?.is_empty())
     }
 
     /// Ends the researcher's lease on a snapshot, if they have one.
@@ -169,6 +208,11 @@ impl Ledger {
             None if number > head => format!("there is no snapshot {number}; the newest is {head}"),
             None if number >= newest.position.number || self.is_retained(number) => {
                 return self.pin(number).await;
+            }
+            None if self.holders().contains_key(&number) => {
+                format!(
+                    "snapshot {number} is not kept, but by one party; `trefoil snapshots keep {number}` renews it"
+                )
             }
             None => format!("snapshot {number} is not kept; `trefoil snapshots list` shows those that are"),
         };
@@ -214,12 +258,11 @@ impl Ledger {
         change: impl FnOnce(&mut Holdings) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
         let _turn = self.retained.changing.lock().await;
-        let before = self.holdings();
+        let before = self.holdings_at(now_s().saturating_sub(REMEMBERED_S));
         let mut own = before.clone();
         change(&mut own)?;
         if own != before {
-            self.parts.term.write(&[(KEY, Some(&encode(&own)))]).await?;
-            *self.retained.own.lock() = own;
+            self.retained.own.put("", own).await?;
         }
         Ok(())
     }
@@ -227,9 +270,9 @@ impl Ledger {
 
 /// Each retained snapshot costs a whole copy of the timelines. A second hold on the same one costs nothing.
 fn check_room(leases: &[Lease], researcher: &str, number: u64, limits: &Retention) -> Result<(), Failure> {
-    let others: BTreeSet<u64> =
-        leases.iter().map(|lease| lease.snapshot).filter(|&it| it != number).collect();
-    let own = leases.iter().filter(|lease| lease.researcher == researcher).count();
+    let in_force = || leases.iter().filter(|lease| lease.until_s > now_s());
+    let others: BTreeSet<u64> = in_force().map(|lease| lease.snapshot).filter(|&it| it != number).collect();
+    let own = in_force().filter(|lease| lease.researcher == researcher).count();
     if own >= limits.snapshots_each {
         Err(Failure::Refused(format!("you keep {own} snapshots, which is the most; release one first")))
     } else if others.len() >= limits.snapshots {
@@ -265,6 +308,16 @@ mod tests {
     fn a_change_that_comes_here_first_stands_as_do_holds_that_both_others_have_lost() {
         assert_eq!(followed(holdings(6, &[]), holdings(5, &[2]), holdings(5, &[2])), holdings(6, &[]));
         assert_eq!(followed(holdings(6, &[2]), Holdings::default(), holdings(5, &[])), holdings(6, &[2]));
+    }
+
+    #[test]
+    fn of_a_party_s_two_copies_the_later_holds() {
+        for [mut one, other] in
+            [[holdings(3, &[1, 2]), holdings(5, &[2])], [holdings(5, &[2]), holdings(3, &[1])]]
+        {
+            one.merge(other);
+            assert_eq!(one, holdings(5, &[2]));
+        }
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! A researcher's query at one coordinator: pin a snapshot, compile, run the job, and hand over the shares.
 
+mod admission;
 mod compile;
 mod detached;
 mod resumable;
@@ -8,6 +9,7 @@ mod stewards;
 mod turns;
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -17,13 +19,15 @@ use tokio_util::task::AbortOnDropHandle;
 use trefoil_node::Retention;
 use trefoil_node::monitor::metrics::{EVENTS, count};
 use trefoil_protocol::approval::Basis;
-use trefoil_protocol::audit::{Output, Question};
-use trefoil_protocol::query::{Admission, Ask, Progress, Reading, Refusal, Reply, Request};
+use trefoil_protocol::audit::Question;
+use trefoil_protocol::query::{Admission, Ask, Confirmation, Offer, Progress, Refusal, Reply, Request};
 use trefoil_protocol::retention::Ticket;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position};
 use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
-use trefoil_wire::{Channel, Links, Network, Policy, PublicKey, Role, Sender, Signature};
+use trefoil_wire::{
+    Channel, Links, Network, Policy, PublicKey, Receiver, Role, Sender, Signature, WireError,
+};
 
 pub(crate) use self::detached::Detached;
 pub(crate) use self::stewards::WithdrawnStudies;
@@ -38,7 +42,7 @@ const MAX_QUERIES_EACH: usize = 128;
 const LINGER: Duration = Duration::from_secs(2);
 /// How much longer one with checkpoints does. It is time enough to notice that this whole party is cut off.
 const LONG_LINGER: Duration = Duration::from_secs(10);
-/// Time to store a detached result. A coordinator that falls before that runs the job again, on the same snapshot.
+/// Time to detach a short query, which then has a pin of its own.
 const PIN_AFTER_END: Duration = Duration::from_secs(5);
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -55,6 +59,7 @@ pub(crate) struct Queries {
     by_label: Mutex<HashMap<Digest, Weak<Query>>>,
     /// Of the last coordinator's long queries whose clients have not come back yet.
     inherited: Mutex<resumable::Snapshots>,
+    in_charge_since: Instant,
 }
 
 /// It is cancelled when the last connection that is attached to it lets go.
@@ -68,8 +73,8 @@ struct Query {
     signed: (PublicKey, Signature),
     /// Set before anything else is done for it.
     trail: Mutex<Option<Arc<Trail>>>,
-    /// The snapshot that it began on, if it was detached under an earlier coordinator.
-    resumed_on: Mutex<Option<Pinned>>,
+    offer: watch::Sender<Option<Offer>>,
+    confirmation: watch::Sender<Option<Confirmation>>,
     started: OnceCell<Result<Started, Refusal>>,
 }
 
@@ -110,6 +115,7 @@ impl Queries {
             compilers,
             by_label: Mutex::default(),
             inherited: Mutex::default(),
+            in_charge_since: Instant::now(),
         })
     }
 
@@ -143,8 +149,8 @@ impl Queries {
         let refusal = tokio::select! {
             refusal = self.answer(&query, &channel.sender) => refusal,
             never = heartbeat => never,
-            asked = channel.receiver.recv::<Ask>() => {
-                if asked.is_err() {
+            left = query.listen(&mut channel.receiver) => {
+                if left.is_err() {
                     query.await_client().await;
                 }
                 return;
@@ -173,7 +179,7 @@ impl Queries {
         basis: Basis,
         signed: (PublicKey, Signature),
     ) -> Result<Arc<Query>, Failure> {
-        let label = Digest::of("trefoil query", &(&researcher, &request, &basis));
+        let label = label_of(&researcher, &request, &basis);
         let mut by_label = self.by_label.lock();
         by_label.retain(|_, query| query.strong_count() > 0);
         if let Some(query) = by_label.get(&label).and_then(Weak::upgrade) {
@@ -188,30 +194,26 @@ impl Queries {
                 open.len()
             )));
         }
-        tracing::info!(researcher, query = ?label, sql = request.sql, "asked");
-        let query = Arc::new(Query {
-            label,
-            arrived: Instant::now(),
-            researcher,
-            request,
-            basis,
-            signed,
-            trail: Mutex::new(None),
-            resumed_on: Mutex::new(None),
-            started: OnceCell::new(),
-        });
+        // The text is in the audit log, where it counts against a quota.
+        tracing::info!(researcher, query = ?label, text_bytes = request.sql.len(), "asked");
+        let query = Arc::new(Query::new(researcher, request, basis, signed));
         by_label.insert(label, Arc::downgrade(&query));
         Ok(query)
     }
 
     fn find(&self, researcher: &str, ticket: Ticket) -> Option<Arc<Query>> {
         let queries: Vec<_> = self.by_label.lock().values().filter_map(Weak::upgrade).collect();
-        queries.into_iter().find(|query| query.researcher == researcher && query.request.ticket() == ticket)
+        let is_it = |query: &Arc<Query>| query.researcher == researcher && query.request.ticket() == ticket;
+        queries.into_iter().filter(is_it).find(|query| query.admission().is_some())
     }
 
     /// Tells the client all that there is to tell. Returns only if there will be no result.
     async fn answer(&self, query: &Query, client: &Sender) -> Refusal {
-        let started = match query.started.get_or_init(|| self.start(query)).await {
+        let started = tokio::select! {
+            started = query.started.get_or_init(|| self.start(query)) => started,
+            never = query.keep_offering(client) => match never {},
+        };
+        let started = match started {
             Ok(started) => started,
             Err(refusal) => return refusal.clone(),
         };
@@ -232,7 +234,7 @@ impl Queries {
             sent += new.len();
             // A result that is for release leaves only from the store, when a steward has said so.
             for outcome in new.into_iter().filter(|_| !matches!(query.basis, Basis::Release)) {
-                if let Err(failure) = query.trail().expect("it has started").clear_for_answer().await {
+                if let Err(failure) = self.clear_for_answer(query).await {
                     return failure.into();
                 }
                 if let Err(error) = client.send(&Reply::Shares(outcome)).await {
@@ -245,39 +247,53 @@ impl Queries {
         }
     }
 
-    async fn snapshot_for(&self, query: &Query) -> Result<Pinned, Failure> {
-        let newest = self.ledger.pin_newest().await?;
-        let inherited = self.inherited.lock().get(&query.label).copied();
-        let resumed_on = query.resumed_on.lock().clone().or_else(|| self.ledger.pin_again(inherited?));
-        match (resumed_on, query.request.reading) {
-            (Some(snapshot), _) => Ok(snapshot),
-            (None, Reading::Newest { at_least }) if newest.position.number >= at_least => Ok(newest),
-            (None, Reading::Newest { at_least }) => self.ledger.pin(at_least).await,
-            (None, Reading::Retained(number)) => self.ledger.pin_retained(number).await,
-        }
-    }
-
-    async fn start(&self, query: &Query) -> Result<Started, Refusal> {
-        let snapshot = self.snapshot_for(query).await?;
-        // A start that was cut short with its connection is begun again, perhaps on a newer snapshot.
-        let trail = Arc::new(self.audit.admit(query.question(snapshot.position))?);
-        *query.trail.lock() = Some(trail.clone());
-        let permit = query.basis.permit(&self.policy_in_force(), &query.researcher, &query.request.sql)?;
-        self.withdrawn.check(permit.study.as_ref())?;
-        let (job, layout) = self.compile(query, &snapshot, permit.clone()).await?;
-        let output = Output { study: permit.study, bits: layout.output_bits() };
-        trail.note_output(output, permit.budget.map(|budget| budget.day_bits))?;
-        let view = self.jobs.open(&job).await.map_err(Failure::from)?;
-        query.resumed_on.lock().take();
-        Ok(Started {
-            admission: Admission { snapshot: snapshot.position, job: job.id, layout },
-            _pin: pin_until_ended(snapshot, view.clone()),
-            view,
-        })
+    async fn clear_for_answer(&self, query: &Query) -> Result<(), Failure> {
+        self.check_still_allowed(&query.basis, None)?;
+        query.trail().expect("it has started").clear_for_answer().await
     }
 }
 
+fn progress_of(view: &View) -> Progress {
+    let ((done, total), View { queued_behind, has_checkpoints, .. }) = (view.tasks, view);
+    Progress { done, total, queued_behind: *queued_behind, has_checkpoints: *has_checkpoints }
+}
+
+fn label_of(researcher: &str, request: &Request, basis: &Basis) -> Digest {
+    Digest::of("trefoil query", &(researcher, request, basis))
+}
+
 impl Query {
+    fn new(researcher: String, request: Request, basis: Basis, signed: (PublicKey, Signature)) -> Self {
+        Self {
+            label: label_of(&researcher, &request, &basis),
+            arrived: Instant::now(),
+            researcher,
+            request,
+            basis,
+            signed,
+            trail: Mutex::new(None),
+            offer: watch::Sender::new(None),
+            confirmation: watch::Sender::new(None),
+            started: OnceCell::new(),
+        }
+    }
+
+    /// Takes the client's confirmation. Returns when it leaves, or with an error when its connection breaks.
+    async fn listen(&self, client: &mut Receiver) -> Result<(), WireError> {
+        while let Ask::Confirm(confirmation) = client.recv().await? {
+            self.confirmation.send_modify(|first| _ = first.get_or_insert(*confirmation));
+        }
+        Ok(())
+    }
+
+    async fn keep_offering(&self, client: &Sender) -> Infallible {
+        let mut offers = self.offer.subscribe();
+        loop {
+            offers.borrow_and_update().iter().for_each(|offer| client.post(&Reply::Offered(offer.clone())));
+            offers.changed().await.expect("the sender is ours");
+        }
+    }
+
     fn trail(&self) -> Option<Arc<Trail>> {
         self.trail.lock().clone()
     }
@@ -307,13 +323,7 @@ impl Query {
     }
 
     fn progress(&self) -> Progress {
-        let Some(view) = self.view() else { return Progress::default() };
-        Progress {
-            done: view.tasks.0,
-            total: view.tasks.1,
-            queued_behind: view.queued_behind,
-            has_checkpoints: view.has_checkpoints,
-        }
+        self.view().map(|view| progress_of(&view)).unwrap_or_default()
     }
 
     /// Gives a client whose connection has broken the time to attach again.

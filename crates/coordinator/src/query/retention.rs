@@ -1,6 +1,8 @@
 //! Serves researchers' requests to retain snapshots and to store the results of detached queries.
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
 use trefoil_store::encode;
@@ -8,6 +10,8 @@ use trefoil_store::upload::Failure;
 use trefoil_wire::{Channel, Role};
 
 use super::{Queries, SUBMIT_TIMEOUT};
+
+const MENDING_PERIOD: Duration = Duration::from_secs(300);
 
 impl Queries {
     /// Runs one researcher's or steward's requests until they hang up.
@@ -19,13 +23,27 @@ impl Queries {
             let reply = match &peer.role {
                 Role::Researcher(researcher) => self.run_retention_request(researcher, request).await,
                 Role::Steward(steward) => self.run_steward_request(steward, peer_key, request).await,
-                Role::Coordinator if matches!(request, RetentionRequest::Withdrawals) => {
-                    Ok(encode(&self.withdrawn.all()).into())
-                }
+                Role::Coordinator => match request {
+                    RetentionRequest::Withdrawals => Ok(encode(&self.withdrawn.all()).into()),
+                    RetentionRequest::Standing(label) => Ok(encode(&self.detached.standing(label)).into()),
+                    _ => return,
+                },
                 _ => return,
             };
             if sender.send(&(call, reply)).await.is_err() {
                 return;
+            }
+        }
+    }
+
+    /// Writes holds, withdrawals and tickets again where the catalog or the store has lost them, for ever.
+    pub async fn keep_mending(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(MENDING_PERIOD).await;
+            let mended =
+                [self.ledger.mend_leases().await, self.withdrawn.mend().await, self.detached.mend().await];
+            for error in mended.into_iter().filter_map(Result::err) {
+                tracing::warn!(%error, "cannot check the second copy of what is kept for researchers");
             }
         }
     }
@@ -45,14 +63,15 @@ impl Queries {
             }
             RetentionRequest::Leases => encode(&ledger.leases()),
             RetentionRequest::Detach(ticket) => encode(&self.detach(researcher, ticket).await?),
-            RetentionRequest::StoredResult => encode(&detached.list(researcher).await),
-            RetentionRequest::Look(ticket) => encode(&detached.look(researcher, ticket).await?),
-            RetentionRequest::Fetch(ticket) => encode(&detached.fetch(researcher, ticket).await?),
+            RetentionRequest::StoredResult => encode(&detached.list(researcher)),
+            RetentionRequest::Look(ticket) => encode(&detached.look(researcher, ticket)?),
+            RetentionRequest::Fetch(ticket) => encode(&self.fetch(researcher, ticket).await?),
             RetentionRequest::Discard(ticket) => encode(&detached.discard(researcher, ticket).await?),
             RetentionRequest::Waiting
             | RetentionRequest::ReleaseResult(_)
             | RetentionRequest::WithdrawStudy(_)
-            | RetentionRequest::Withdrawals => {
+            | RetentionRequest::Withdrawals
+            | RetentionRequest::Standing(_) => {
                 return Err(Failure::Refused("only a steward can ask that".into()));
             }
         };

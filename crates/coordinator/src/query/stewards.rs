@@ -3,16 +3,16 @@
 //! A query runs only if all three parties admit it, so one party that remembers a withdrawal is enough. The parties
 //! also learn withdrawals from each other, so that none is lost with their catalogs, one after another.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use trefoil_protocol::approval::Basis;
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
-use trefoil_store::{StoreError, decode, encode};
+use trefoil_store::{Merge, Mirrored, StoreError, decode, encode};
 use trefoil_wire::{Endpoint, PARTIES, Party, Policy, PublicKey, Service, Withdrawal, rpc};
 
 use super::Queries;
@@ -24,25 +24,28 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const MAX_LEARNED: usize = 1000;
 const ASK_TIMEOUT: Duration = Duration::from_secs(8);
 
-/// The studies whose approvals no longer hold.
-pub(crate) struct WithdrawnStudies {
-    term: Arc<Term>,
-    by_study: Mutex<BTreeMap<String, Withdrawal>>,
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Withdrawn(Withdrawal);
+
+/// Two stewards may have withdrawn one study. Either will do.
+impl Merge for Withdrawn {
+    fn merge(&mut self, other: Self) {
+        if encode(&other) < encode(self) {
+            *self = other;
+        }
+    }
 }
 
+/// The studies whose approvals no longer hold.
+pub(crate) struct WithdrawnStudies(Mirrored<Withdrawn>);
+
 impl WithdrawnStudies {
-    pub async fn open(term: Arc<Term>) -> Result<Self, StoreError> {
-        let stored = term
-            .catalog()
-            .list(PREFIX)
-            .await?
-            .into_iter()
-            .filter_map(|(_, bytes)| decode::<Withdrawal>(&bytes));
-        Ok(Self { by_study: Mutex::new(stored.map(|it| (it.study.clone(), it)).collect()), term })
+    pub async fn open(term: Arc<Term>, store: &str) -> Result<Self, StoreError> {
+        Ok(Self(Mirrored::open(term, store, PREFIX).await?))
     }
 
     pub fn check(&self, study: Option<&String>) -> Result<(), Failure> {
-        match study.filter(|&study| self.by_study.lock().contains_key(study)) {
+        match study.filter(|study| self.0.get(study).is_some()) {
             Some(study) => Err(Failure::Refused(format!(
                 "a steward has withdrawn the study {study}; `trefoil approvals remove {study}` returns you to self-service"
             ))),
@@ -51,16 +54,17 @@ impl WithdrawnStudies {
     }
 
     pub fn all(&self) -> Vec<Withdrawal> {
-        self.by_study.lock().values().cloned().collect()
+        self.0.all().into_values().map(|withdrawn| withdrawn.0).collect()
+    }
+
+    pub async fn mend(&self) -> Result<(), StoreError> {
+        self.0.mend().await
     }
 
     async fn add(&self, withdrawal: Withdrawal) -> Result<(), StoreError> {
         let study = withdrawal.study.clone();
-        if !self.by_study.lock().contains_key(&study) {
-            self.term.write(&[(&format!("{PREFIX}{study}"), Some(&encode(&withdrawal)))]).await?;
-            tracing::info!(study, "a study is withdrawn");
-            self.by_study.lock().insert(study, withdrawal);
-        }
+        self.0.put(&study, Withdrawn(withdrawal)).await?;
+        tracing::info!(study, "a study is withdrawn");
         Ok(())
     }
 }
@@ -77,6 +81,29 @@ impl Queries {
         policy
     }
 
+    /// Must pass before any share leaves. What was allowed when it was asked may have been taken back since.
+    pub(super) fn check_still_allowed(
+        &self,
+        basis: &Basis,
+        released_by: Option<&str>,
+    ) -> Result<(), Failure> {
+        let policy = self.policy_in_force();
+        let Some(rules) = policy.rules() else { return Ok(()) };
+        let has_steward = match basis {
+            Basis::SelfService => true,
+            Basis::Approval(approval) => {
+                self.withdrawn.check(Some(&approval.terms.study))?;
+                rules.has_signer_of(approval)
+            }
+            Basis::Release => rules.stewards.iter().any(|steward| Some(&*steward.name) == released_by),
+        };
+        if has_steward {
+            Ok(())
+        } else {
+            Err(Failure::Refused("the steward who allowed it is no longer one of this network's".into()))
+        }
+    }
+
     /// A certificate alone makes no steward: all three parties must have listed the key in the network file.
     pub(super) async fn run_steward_request(
         &self,
@@ -88,8 +115,8 @@ impl Queries {
             return Err(Failure::Refused(format!("the network file does not list {steward} as a steward")));
         }
         let encoded = match request {
-            RetentionRequest::Waiting => encode(&self.detached.waiting().await),
-            RetentionRequest::ReleaseResult(name) => encode(&self.detached.release(&name, steward).await?),
+            RetentionRequest::Waiting => encode(&self.detached.waiting()),
+            RetentionRequest::ReleaseResult(name) => encode(&self.release(&name, steward).await?),
             RetentionRequest::WithdrawStudy(withdrawal) if self.is_signed(&withdrawal) => {
                 encode(&self.withdrawn.add(withdrawal).await?)
             }

@@ -1,5 +1,7 @@
 //! Whole networks of real nodes, seen and attacked from outside. `docs/security.md` says what each test shows.
 
+mod admission;
+mod audit_logs;
 mod blocks;
 mod cheating;
 #[cfg(target_os = "linux")]

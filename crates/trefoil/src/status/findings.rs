@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_protocol::links::{Impairment, Target};
+use trefoil_protocol::query::odd_one_out;
 use trefoil_protocol::schema::SchemaChange;
 use trefoil_protocol::status::{Standby, Status};
 use trefoil_schema::Packing;
@@ -34,10 +35,21 @@ pub fn findings(statuses: &[Option<&Status>]) -> Vec<String> {
     if statuses.iter().flatten().any(|status| status.packing == Packing::Lapsed) {
         found.push(LAPSED.to_owned());
     }
+    found.extend(other_terms(statuses));
     found.extend(slow_links(statuses));
     found.extend(workers_links(statuses));
     found.extend(standbys_links(statuses));
     found
+}
+
+/// Which party plans queries otherwise than the rest, if one does.
+pub fn other_terms(statuses: &[Option<&Status>]) -> Option<String> {
+    let [Some(a), Some(b), Some(c)] = statuses else { return None };
+    let party = odd_one_out([a, b, c].map(|status| status.planning_terms))?;
+    Some(format!(
+        "Party {party}'s network file has another policy or other links than another party's. Queries fail until all \
+         three have installed the same."
+    ))
 }
 
 fn within(party: usize, status: &Status) -> Vec<String> {

@@ -50,7 +50,9 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     if !alarms.is_empty() {
         return Err(Failure::new(Exit::Tampered, format!("tampering was detected:\n{}", alarms.join("\n"))));
     }
-    if !statuses.iter().all(|status| status.is_some_and(|status| status.ready)) {
+    if !statuses.iter().all(|status| status.is_some_and(|status| status.ready))
+        || findings::other_terms(&statuses).is_some()
+    {
         return Err(Failure::new(Exit::Unavailable, "the network cannot take work"));
     }
     Ok(())

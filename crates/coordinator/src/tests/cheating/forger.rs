@@ -42,7 +42,7 @@ impl Way {
     pub fn all_for(kind: &str) -> Vec<Self> {
         let schemes: &[Self] = match kind {
             "order: Place" => &[Self::MixedAttempts, Self::SkippedChunk, Self::RepeatedChunk],
-            "to researcher: Admitted" | "request: Merge" => &[Self::OldSnapshot],
+            "to researcher: Offered" | "to researcher: Admitted" | "request: Merge" => &[Self::OldSnapshot],
             "request: Fetch" => &[Self::ThirdShare],
             _ => &[],
         };
@@ -188,6 +188,10 @@ impl Forger {
     }
 
     fn on_old_snapshot(&self, message: &Message) -> Option<Message> {
+        if let Some(Reply::Offered(mut offer)) = message.read("to researcher") {
+            offer.admission.snapshot = self.old_snapshot;
+            return Some(message.saying(&Reply::Offered(offer)));
+        }
         if let Some(Reply::Admitted(mut admission)) = message.read("to researcher") {
             admission.snapshot = self.old_snapshot;
             return Some(message.saying(&Reply::Admitted(admission)));

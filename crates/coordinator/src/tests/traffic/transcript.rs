@@ -97,6 +97,8 @@ fn blanked(field: &str, value: Value) -> Value {
     let is_digest = |text: &str| text.len() == 64 && text.chars().all(|c| c.is_ascii_hexdigit());
     match value {
         _ if UNTIMED_FIELDS.contains(&field) => Value::Null,
+        // The researcher's own, which each network issues anew.
+        Value::String(text) if text.starts_with("-----BEGIN CERTIFICATE") => "a certificate".into(),
         Value::String(text) if is_digest(&text) => "a digest".into(),
         Value::Array(items)
             if (["bytes", "Ok"].contains(&field) || items.len() == 64) && items.iter().all(is_byte) =>

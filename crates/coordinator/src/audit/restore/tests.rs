@@ -1,0 +1,85 @@
+use trefoil_node::dev::DevNetwork;
+use trefoil_protocol::audit::{Ending, Evidence, Output, Proof, Question};
+use trefoil_protocol::query::{Reading, Request};
+use trefoil_store::Position;
+use trefoil_wire::{Policy, Profile};
+
+use super::*;
+
+fn network() -> DevNetwork {
+    DevNetwork::generate("CREATE TABLE t (a INT)".into(), 1, Policy::Open, 1).unwrap()
+}
+
+fn ada(keys: &DevNetwork) -> Profile {
+    keys.profile(Role::Researcher("ada".into())).unwrap()
+}
+
+/// A query that the holder of `profile` has confirmed under the name of `researcher`.
+fn confirmed(profile: &Profile, researcher: &str) -> Entry {
+    let request = Request { nonce: Digest([0; 32]), sql: "SELECT 1".into(), reading: Reading::Retained(0) };
+    let (key, signature, snapshot) = (profile.key.public(), request.sign(&profile.key), Position::default());
+    let question = Question { researcher: researcher.into(), key, request, signature, snapshot };
+    let output = Output { study: None, bits: 9 };
+    let evidence = Evidence { proof: Some(Proof::new(profile, &question, &output)), released_by: None };
+    Entry { question, time_s: 5, output: Some(output), ending: None, restored_from: Vec::new(), evidence }
+}
+
+/// What party 0 copies, if it has `own` and the others give these accounts.
+fn copies(keys: &DevNetwork, own: &[Entry], accounts: &[(Party, Entry)]) -> Vec<Entry> {
+    let endpoint = keys.coordinator(0, 0, std::path::Path::new("")).unwrap().endpoint().unwrap();
+    let mut missing = Missing::default();
+    own.iter().for_each(|entry| missing.note_own(entry, true));
+    accounts.iter().for_each(|(party, entry)| _ = missing.note(*party, entry.clone()));
+    missing.into_copies(|entry| is_proved(entry, &endpoint), 99)
+}
+
+#[test]
+fn one_party_cannot_make_two_witnesses() {
+    let keys = network();
+    let unproved = Entry { evidence: Evidence::default(), ..confirmed(&ada(&keys), "ada") };
+    let witnesses = |accounts: &[(Party, &[Party])]| {
+        let account =
+            |&(party, from): &(_, &[_])| (party, Entry { restored_from: from.to_vec(), ..unproved.clone() });
+        let copies = copies(&keys, &[], &Vec::from_iter(accounts.iter().map(account)));
+        Vec::from_iter(copies.into_iter().map(|entry| entry.restored_from))
+    };
+    assert_eq!(witnesses(&[(1, &[]), (2, &[0, 1])]), [[1, 2]]);
+    assert!(witnesses(&[(1, &[2]), (2, &[])]).is_empty());
+    assert!(witnesses(&[(2, &[]), (2, &[1]), (2, &[0, 1])]).is_empty());
+}
+
+#[test]
+fn one_party_s_copy_is_taken_only_as_the_researcher_signed_it() {
+    let keys = network();
+    let honest = confirmed(&ada(&keys), "ada");
+    let forgeries: [&dyn Fn(&mut Entry); _] = [
+        &|entry| entry.question.researcher = "innocent".into(),
+        &|entry| entry.question.snapshot.number = 7,
+        &|entry| entry.output = Some(Output { study: Some("other".into()), bits: 10 }),
+        &|entry| entry.output = Some(Output { study: None, bits: u64::MAX }),
+        &|entry| *entry = confirmed(&ada(&keys), "innocent"),
+        &|entry| *entry = confirmed(&ada(&network()), "ada"),
+    ];
+    for forge in forgeries {
+        let mut forged = honest.clone();
+        forge(&mut forged);
+        let copies =
+            copies(&keys, &[], &[(2, forged), (1, Entry { restored_from: vec![2], ..honest.clone() })]);
+        let [copy] = &copies[..] else { panic!("{copies:?}") };
+        assert_eq!((subject_of(copy), &copy.restored_from[..]), (subject_of(&honest), &[1][..]));
+    }
+}
+
+#[test]
+fn a_second_witness_corrects_the_first_once_and_a_lost_ending_comes_back() {
+    let keys = network();
+    let asked = confirmed(&ada(&keys), "ada");
+    let answered = Entry { ending: Some(Ending::Answered), ..asked.clone() };
+    let accounts = [(1, answered.clone()), (2, Entry { time_s: 0, ..answered })];
+    for own in [copies(&keys, &[], &accounts[1..]), vec![asked]] {
+        assert!(copies(&keys, &own, &accounts[1..]).is_empty());
+        let second = copies(&keys, &own, &accounts);
+        assert_eq!((second[0].time_s, &second[0].ending), (5, &Some(Ending::Answered)));
+        assert!(copies(&keys, &[own, second].concat(), &accounts).is_empty());
+    }
+}

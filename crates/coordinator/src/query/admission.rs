@@ -1,0 +1,115 @@
+//! From a request to a running job: record it, plan it, offer it, and charge for it once the researcher has confirmed.
+//!
+//! The charge comes before the job is opened, since any two parties can answer a query that has run.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use trefoil_protocol::audit::Output;
+use trefoil_protocol::query::{Admission, Confirmation, MAX_OUTAGE, Offer, Reading, Refusal};
+use trefoil_store::upload::Failure;
+use trefoil_store::{Digest, Position};
+
+use super::{Queries, Query, Started, pin_until_ended};
+use crate::jobs::Prepared;
+use crate::ledger::Pinned;
+
+/// How long an offer keeps its snapshot and its plan. The other parties may be that much slower at planning.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// A query that is ready to be charged and run.
+pub(super) struct Planned {
+    pub offer: Offer,
+    pub job: Prepared,
+    snapshot: Pinned,
+    budget_bits: Option<u64>,
+}
+
+impl Queries {
+    /// Covers what a plan depends on in the policy and the links.
+    pub fn planning_terms(&self) -> Digest {
+        let disclosure = self.policy.rules().map(|rules| (rules.min_cell, rules.zeros));
+        Digest::of("trefoil planning terms", &(disclosure, self.links))
+    }
+
+    /// A start that was cut short with its connection is begun again, perhaps on a newer snapshot.
+    pub(super) async fn start(&self, query: &Query) -> Result<Started, Refusal> {
+        let mut planned = self.record_and_plan(query).await?;
+        query.offer.send_replace(Some(planned.offer.clone()));
+        let Confirmation { snapshot, job, proof } = query.await_confirmation().await?;
+        if snapshot != planned.snapshot.position {
+            // It is an earlier coordinator's offer that was confirmed.
+            planned = self.record_and_plan(query).await?;
+        }
+        let (Planned { offer, budget_bits, .. }, trail) = (&planned, query.trail().expect("it is recorded"));
+        if job != planned.job.id {
+            return Err(
+                Failure::Unavailable("its network file has changed since the query began".into()).into()
+            );
+        }
+        if !proof.holds(trail.question(), &offer.output, self.ledger.endpoint().network()) {
+            let why = "the confirmation lacks the signature of a key that two parties have certified";
+            return Err(Failure::Refused(why.into()).into());
+        }
+        trail.charge(offer.output.clone(), proof, *budget_bits)?;
+        let view = self.jobs.open(&planned.job).await.map_err(Failure::from)?;
+        Ok(Started {
+            admission: planned.offer.admission,
+            _pin: pin_until_ended(planned.snapshot, view.clone()),
+            view,
+        })
+    }
+
+    async fn record_and_plan(&self, query: &Query) -> Result<Planned, Refusal> {
+        let snapshot = self.snapshot_for(query).await?;
+        let trail = Arc::new(self.audit.admit(query.question(snapshot.position))?);
+        *query.trail.lock() = Some(trail.clone());
+        let planned = self.plan(query, snapshot).await?;
+        // One party's refusal then costs nothing at the others.
+        trail.check_budget(&planned.offer.output, planned.budget_bits)?;
+        Ok(planned)
+    }
+
+    pub(super) async fn plan(&self, query: &Query, snapshot: Pinned) -> Result<Planned, Refusal> {
+        let permit = query.basis.permit(&self.policy_in_force(), &query.researcher, &query.request.sql)?;
+        self.withdrawn.check(permit.study.as_ref())?;
+        let (job, layout) = self.compile(query, &snapshot, permit.clone()).await?;
+        let output = Output { study: permit.study, bits: layout.output_bits() };
+        // The schema of snapshot 0 is the network file's.
+        let terms = Digest::of("trefoil offer's terms", &(self.planning_terms(), snapshot.manifest.schema));
+        let offer = Offer {
+            admission: Admission { snapshot: snapshot.position, job: job.id, layout },
+            output,
+            terms,
+        };
+        Ok(Planned { offer, job, snapshot, budget_bits: permit.budget.map(|budget| budget.day_bits) })
+    }
+
+    async fn snapshot_for(&self, query: &Query) -> Result<Pinned, Refusal> {
+        let newest = self.ledger.pin_newest().await?;
+        let confirmed = query.confirmation.borrow().as_ref().map(|confirmation| confirmation.snapshot);
+        let inherited = self.inherited.lock().get(&query.label).copied();
+        let is_new_in_charge = self.in_charge_since.elapsed() < MAX_OUTAGE;
+        let has_charged =
+            |&position: &Position| is_new_in_charge && self.audit.has_inherited(&query.question(position));
+        if let Some(position) = inherited.or(confirmed.filter(has_charged)) {
+            return self.ledger.pin_offered(position, true).await;
+        }
+        match (query.request.reading, confirmed) {
+            (Reading::Retained(number), _) => Ok(self.ledger.pin_retained(number).await?),
+            (Reading::Newest { .. }, Some(position)) => self.ledger.pin_offered(position, false).await,
+            (Reading::Newest { at_least }, None) if newest.position.number >= at_least => Ok(newest),
+            (Reading::Newest { at_least }, None) => Ok(self.ledger.pin(at_least).await?),
+        }
+    }
+}
+
+impl Query {
+    async fn await_confirmation(&self) -> Result<Confirmation, Failure> {
+        let mut confirmations = self.confirmation.subscribe();
+        let confirmed = tokio::time::timeout(OFFER_TIMEOUT, confirmations.wait_for(Option::is_some)).await;
+        let confirmation = confirmed.ok().and_then(|confirmed| confirmed.ok()?.clone());
+        confirmation
+            .ok_or_else(|| Failure::Unavailable("the parties have not agreed on the query in time".into()))
+    }
+}

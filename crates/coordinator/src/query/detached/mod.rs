@@ -1,0 +1,354 @@
+//! Queries that run on without their client, and their results, which stay shares until they are fetched.
+//!
+//! The catalog and the store both have a record of each, before its ticket is given. `run` sees them through.
+
+mod run;
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use trefoil_node::Retention;
+use trefoil_protocol::approval::Basis;
+use trefoil_protocol::audit::{Ending, Event, Question};
+use trefoil_protocol::job::Outcome;
+use trefoil_protocol::query::{Admission, Refusal};
+use trefoil_protocol::retention::{Stage, Standing, StoredResult, Ticket, Waiting};
+use trefoil_store::catalog::Term;
+use trefoil_store::upload::Failure;
+use trefoil_store::{Digest, Files, Merge, Mirrored, StoreError, decode};
+
+use self::run::{Peers, Running};
+use super::Queries;
+use crate::audit::{DAY_S, now_s};
+
+const PREFIX: &str = "ticket/";
+/// Where earlier releases kept a [`Record`] for each, in the catalog alone.
+const OLD_PREFIX: &str = "detached/";
+const SWEEP_PERIOD: Duration = Duration::from_secs(60);
+const SWEEP_RETRY_PAUSE: Duration = Duration::from_secs(2);
+
+/// A detached query, and how it stands.
+#[derive(Clone, Serialize, Deserialize)]
+struct Record {
+    /// The query's label, which its stored shares have too. A ticket can be used again for another query.
+    label: Digest,
+    question: Question,
+    basis: Basis,
+    output_bits: u64,
+    /// The steward who has released it, if it needed one.
+    released_by: Option<String>,
+    since_s: u64,
+    until_s: u64,
+    /// `Ok` once this party's shares are stored, and the other parties no longer need it.
+    ending: Option<Result<(), Refusal>>,
+}
+
+impl Record {
+    fn needs_release(&self) -> bool {
+        matches!(self.basis, Basis::Release) && self.released_by.is_none()
+    }
+}
+
+/// What is kept under a ticket. It stays when its query is discarded, or an old copy would bring that back.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Slot {
+    /// Grows with each change.
+    version: u64,
+    until_s: u64,
+    record: Option<Arc<Record>>,
+    /// Of the outcomes whose shares are stored, oldest first. The first is the one that is fetched.
+    lineages: Vec<Digest>,
+    /// Whether the audit log says that shares have left.
+    is_fetched: bool,
+}
+
+impl PartialEq for Slot {
+    fn eq(&self, other: &Self) -> bool {
+        self.version == other.version
+    }
+}
+
+impl Merge for Slot {
+    fn merge(&mut self, other: Self) {
+        if other.version > self.version {
+            *self = other;
+        }
+    }
+}
+
+impl Slot {
+    fn of(record: Record) -> Self {
+        Self { until_s: record.until_s, record: Some(record.into()), ..Self::default() }
+    }
+
+    fn edit(&mut self, change: impl FnOnce(&mut Record)) {
+        self.record.as_mut().map(Arc::make_mut).map(change);
+    }
+}
+
+/// The detached queries of one party.
+pub(crate) struct Detached {
+    result_store: Files,
+    pub(super) limits: Retention,
+    slots: Mirrored<Slot>,
+    /// Held from the reading of a slot to the end of its writing.
+    changing: tokio::sync::Mutex<()>,
+    running: Mutex<BTreeMap<String, Running>>,
+}
+
+/// A ticket opens nothing for another researcher, since the name covers both.
+fn name_of(researcher: &str, ticket: Ticket) -> String {
+    Digest::of("trefoil detached query", &(researcher, ticket)).to_string()
+}
+
+/// Earlier releases stored one outcome, and did not note its lineage.
+fn file_of(name: &str, lineage: Option<&Digest>) -> String {
+    lineage.map_or_else(|| name.to_owned(), |lineage| format!("{name}-{lineage}"))
+}
+
+impl Detached {
+    pub async fn open(term: Arc<Term>, store: &str, limits: Retention) -> Result<Self, StoreError> {
+        let slots = Mirrored::open(term.clone(), store, PREFIX).await?;
+        for (key, bytes) in term.catalog().list(OLD_PREFIX).await? {
+            if let Some(record) = decode(&bytes) {
+                slots.put(&key[OLD_PREFIX.len()..], Slot::of(record)).await?;
+                term.write(&[(&key, None)]).await?;
+            }
+        }
+        let (changing, running) = Default::default();
+        Ok(Self { result_store: Files::results(store)?, limits, slots, changing, running })
+    }
+
+    pub async fn mend(&self) -> Result<(), StoreError> {
+        self.slots.mend().await
+    }
+
+    fn records(&self) -> impl Iterator<Item = (String, Arc<Record>)> {
+        self.slots.all().into_iter().filter_map(|(name, slot)| Some((name, slot.record?)))
+    }
+
+    /// Changes the slot of the query with this label, unless that has been discarded.
+    async fn update(
+        &self,
+        name: &str,
+        label: Digest,
+        change: impl FnOnce(&mut Slot),
+    ) -> Result<(), StoreError> {
+        let _turn = self.changing.lock().await;
+        let is_its = |slot: &Slot| slot.record.as_ref().is_some_and(|record| record.label == label);
+        let Some(mut slot) = self.slots.get(name).filter(is_its) else { return Ok(()) };
+        change(&mut slot);
+        self.write(name, slot).await
+    }
+
+    /// The clock orders it after a write that failed halfway, and after any that only a lost backup knows.
+    async fn write(&self, name: &str, slot: Slot) -> Result<(), StoreError> {
+        let now_us = std::time::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as u64);
+        let version = self.slots.get(name).map_or(0, |earlier| earlier.version + 1).max(now_us);
+        self.slots.put(name, Slot { version, ..slot }).await
+    }
+
+    /// Deletes the shares that no record names.
+    async fn delete_unclaimed(&self) -> Result<(), StoreError> {
+        for file in self.result_store.list().await? {
+            let name = file.split('-').next().unwrap_or_default();
+            let is_claimed = self.slots.get(name).is_some_and(|Slot { record, lineages, .. }| {
+                record
+                    .is_some_and(|record| record.ending.is_none() || file == file_of(name, lineages.first()))
+            });
+            if !is_claimed {
+                self.result_store.delete(&file).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Forgets what has expired here and at a second party, so that one wrong clock loses nothing. Returns whether
+    /// all could be decided.
+    async fn sweep(&self, peers: &Peers) -> Result<bool, StoreError> {
+        let mut is_decided = true;
+        for (name, slot) in self.slots.all().into_iter().filter(|(_, slot)| slot.until_s <= now_s()) {
+            if let Some(record) = &slot.record {
+                let standings = peers.ask(record.label).await;
+                if standings.iter().flatten().all(|standing| standing.is_current) {
+                    is_decided &= standings.iter().all(Option::is_some);
+                    continue;
+                }
+            }
+            let _turn = self.changing.lock().await;
+            if self.slots.get(&name) == Some(slot) {
+                self.slots.remove(&name).await?;
+                self.running.lock().remove(&name);
+            }
+        }
+        self.delete_unclaimed().await.map(|()| is_decided)
+    }
+
+    fn stage(&self, name: &str, record: &Record) -> Stage {
+        match &record.ending {
+            Some(Ok(())) if record.needs_release() => Stage::Waiting,
+            Some(Ok(())) => Stage::Ready,
+            Some(Err(refusal)) => Stage::Failed(refusal.clone()),
+            None => Stage::Running(self.running.lock().get(name).map(Running::progress).unwrap_or_default()),
+        }
+    }
+
+    /// A researcher's detached queries.
+    pub fn list(&self, researcher: &str) -> Vec<StoredResult> {
+        let stored = |(name, record): (String, Arc<Record>)| StoredResult {
+            ticket: record.question.request.ticket(),
+            sql: record.question.request.sql.clone(),
+            since_s: record.since_s,
+            until_s: record.until_s,
+            stage: self.stage(&name, &record),
+        };
+        self.records().filter(|(_, record)| record.question.researcher == researcher).map(stored).collect()
+    }
+
+    /// How far one of them is.
+    pub fn look(&self, researcher: &str, ticket: Ticket) -> Result<Stage, Failure> {
+        let name = name_of(researcher, ticket);
+        let unknown = || format!("you have no query with the ticket {ticket}; it may have expired");
+        let record = self.slots.get(&name).and_then(|slot| slot.record);
+        Ok(self.stage(&name, record.as_ref().ok_or_else(|| Failure::Refused(unknown()))?))
+    }
+
+    /// What the other parties may know of the query with this label.
+    pub fn standing(&self, label: Digest) -> Standing {
+        let of_slot = |Slot { record, lineages, until_s, .. }| {
+            let record: Arc<Record> = record.filter(|record: &Arc<Record>| record.label == label)?;
+            Some(Standing { lineages, is_running: record.ending.is_none(), is_current: until_s > now_s() })
+        };
+        self.slots.all().into_values().find_map(of_slot).unwrap_or_default()
+    }
+
+    /// The results that are ready but for a steward.
+    pub fn waiting(&self) -> Vec<Waiting> {
+        let waiting = |(_, it): (_, Arc<Record>)| Waiting {
+            question: it.question.clone(),
+            since_s: it.since_s,
+            output_bits: it.output_bits,
+        };
+        self.records()
+            .filter(|(name, it)| matches!(self.stage(name, it), Stage::Waiting))
+            .map(waiting)
+            .collect()
+    }
+
+    /// Cancels a query, or deletes its result.
+    pub async fn discard(&self, researcher: &str, ticket: Ticket) -> Result<(), Failure> {
+        let (name, _turn) = (name_of(researcher, ticket), self.changing.lock().await);
+        if let Some(Slot { until_s, record: Some(_), .. }) = self.slots.get(&name) {
+            self.write(&name, Slot { until_s, ..Slot::default() }).await?;
+        }
+        self.running.lock().remove(&name);
+        Ok(self.delete_unclaimed().await?)
+    }
+}
+
+impl Queries {
+    /// Lets a query that has been admitted run on without its client.
+    pub async fn detach(self: &Arc<Self>, researcher: &str, ticket: Ticket) -> Result<(), Failure> {
+        let (name, detached) = (name_of(researcher, ticket), &self.detached);
+        if detached.look(researcher, ticket).is_ok() {
+            return Ok(());
+        }
+        let not_running = || Failure::Unavailable("the query is not running".into());
+        let query = self.find(researcher, ticket).ok_or_else(not_running)?;
+        let (admission, trail) = query.admission().zip(query.trail()).ok_or_else(not_running)?;
+        // It is never charged or recorded again.
+        trail.await_written().await?;
+        let _turn = detached.changing.lock().await;
+        if detached.look(researcher, ticket).is_ok() {
+            return Ok(());
+        }
+        let own = detached.records().filter(|(_, record)| record.question.researcher == researcher).count();
+        if own >= detached.limits.results_each {
+            return Err(Failure::Refused(format!(
+                "you have {own} detached queries, which is the most; `trefoil discard` makes room"
+            )));
+        }
+        let since_s = now_s();
+        let record = Record {
+            label: query.label,
+            question: query.question(admission.snapshot),
+            basis: query.basis.clone(),
+            output_bits: admission.layout.output_bits(),
+            released_by: None,
+            since_s,
+            until_s: since_s + u64::from(detached.limits.result_days) * DAY_S,
+            ending: None,
+        };
+        detached.write(&name, Slot::of(record.clone())).await?;
+        trail.detach();
+        self.run_detached(name, record.into(), Some(&query));
+        Ok(())
+    }
+
+    /// Takes up the last coordinator's unfinished queries. It must be done before the ledger runs, or their
+    /// snapshots could be deleted first.
+    pub fn resume_detached(self: &Arc<Self>) {
+        for (name, record) in self.detached.records().filter(|(_, record)| record.ending.is_none()) {
+            self.run_detached(name, record, None);
+        }
+    }
+
+    /// This party's shares of a result that is ready.
+    pub async fn fetch(&self, researcher: &str, ticket: Ticket) -> Result<(Admission, Outcome), Failure> {
+        let (name, detached) = (name_of(researcher, ticket), &self.detached);
+        let slot = detached.slots.get(&name).unwrap_or_default();
+        let Some(record) = slot.record.filter(|record| matches!(detached.stage(&name, record), Stage::Ready))
+        else {
+            return Err(Failure::Refused(format!("you have no released result with the ticket {ticket}")));
+        };
+        self.check_still_allowed(&record.basis, record.released_by.as_deref())?;
+        let file = detached.result_store.get(&file_of(&name, slot.lineages.first())).await?;
+        let Some((_, shares)) =
+            file.as_deref().and_then(decode::<(Digest, _)>).filter(|it| it.0 == record.label)
+        else {
+            return Err(Failure::Refused("its shares of the result are lost; ask the query again".into()));
+        };
+        if !slot.is_fetched {
+            self.audit.end_detached(record.question.identity(), Ending::Answered).await?;
+            detached.update(&name, record.label, |slot| slot.is_fetched = true).await?;
+        }
+        Ok(shares)
+    }
+
+    /// Lets a result be fetched.
+    pub async fn release(&self, release_name: &str, steward: &str) -> Result<(), Failure> {
+        let found =
+            self.detached.records().find(|(_, record)| record.question.release_name() == release_name);
+        let (name, record) =
+            found.ok_or_else(|| Failure::Refused(format!("no result has the name {release_name}")))?;
+        if record.released_by.as_deref() != Some(steward) {
+            let identity = record.question.identity();
+            self.audit.record(Event::Released { identity, steward: steward.to_owned() }).await?;
+            let release = |slot: &mut Slot| slot.edit(|record| record.released_by = Some(steward.to_owned()));
+            self.detached.update(&name, record.label, release).await?;
+            tracing::info!(
+                steward,
+                researcher = record.question.researcher,
+                release_name,
+                "released a result"
+            );
+        }
+        Ok(())
+    }
+
+    /// Deletes results as they expire, for ever.
+    pub async fn sweep_detached(&self) -> Infallible {
+        let peers = Peers::new(self.ledger.endpoint());
+        loop {
+            let swept = self.detached.sweep(&peers).await;
+            if let Err(error) = &swept {
+                tracing::warn!(%error, "cannot delete expired results");
+            }
+            tokio::time::sleep(if swept.unwrap_or(true) { SWEEP_PERIOD } else { SWEEP_RETRY_PAUSE }).await;
+        }
+    }
+}

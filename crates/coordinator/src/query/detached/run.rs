@@ -1,0 +1,249 @@
+//! Sees a detached query through, until all three parties have stored their shares of one outcome.
+//!
+//! A party that falls before it has done so cannot run the job again without the other two, so they keep it open. It may
+//! then end a second time, with other shares. Each outcome is stored, and the first that all three have is the result.
+//!
+//! A new coordinator opens the job again on the snapshot that it began on. It then has the same name as before, and
+//! carries on from what the workers have. A failure that may pass is waited out for [`MAX_OUTAGE`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+use trefoil_protocol::audit::{Ending, Question};
+use trefoil_protocol::job::Outcome;
+use trefoil_protocol::query::{Admission, MAX_OUTAGE, Progress, Refusal};
+use trefoil_protocol::retention::{RetentionReply, RetentionRequest, Standing};
+use trefoil_store::upload::Failure;
+use trefoil_store::{Digest, decode, encode};
+use trefoil_wire::{Endpoint, PARTIES, Service, rpc};
+
+use super::{Record, Slot, file_of};
+use crate::jobs::View;
+use crate::ledger::Pinned;
+use crate::query::{Queries, Query, progress_of};
+
+/// How long a party that knows nothing of a query may yet be told to detach it.
+const DETACH_TIMEOUT: Duration = Duration::from_secs(45);
+const ASK_TIMEOUT: Duration = Duration::from_secs(5);
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// It bounds what a corrupt scheduler can have stored.
+const MAX_LINEAGES: usize = 8;
+
+/// Dropping it cancels the query, unless a client is attached.
+pub(super) struct Running {
+    run: Arc<Run>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Running {
+    pub fn progress(&self) -> Progress {
+        self.run.progress()
+    }
+}
+
+struct Run {
+    name: String,
+    record: Arc<Record>,
+    /// The job, while it is open.
+    job: parking_lot::Mutex<Option<(Admission, watch::Receiver<View>)>>,
+    has_stored: Notify,
+}
+
+impl Run {
+    fn progress(&self) -> Progress {
+        self.job.lock().as_ref().map(|(_, view)| progress_of(&view.borrow())).unwrap_or_default()
+    }
+}
+
+/// The other two parties.
+pub(super) struct Peers([rpc::Client<RetentionRequest, RetentionReply>; 2]);
+
+impl Peers {
+    pub fn new(endpoint: &Endpoint) -> Self {
+        let client =
+            |step| rpc::Client::coordinator(endpoint, (endpoint.party() + step) % PARTIES, Service::Keep);
+        Self([1, 2].map(client))
+    }
+
+    /// How a query stands at those that answer.
+    pub async fn ask(&self, label: Digest) -> [Option<Standing>; 2] {
+        let request = RetentionRequest::Standing(label);
+        let (one, other) =
+            join(self.0[0].call(&request, ASK_TIMEOUT), self.0[1].call(&request, ASK_TIMEOUT)).await;
+        [one, other].map(|reply| decode(&reply.ok()?.ok()?))
+    }
+}
+
+impl Queries {
+    /// Takes over the job of a query that is `attached`, or else opens it anew.
+    pub(super) fn run_detached(
+        self: &Arc<Self>,
+        name: String,
+        record: Arc<Record>,
+        attached: Option<&Query>,
+    ) {
+        let started = attached.and_then(|query| query.started.get()?.as_ref().ok());
+        let job = started.map(|started| (started.admission.clone(), started.view.clone())).into();
+        let snapshot = self.ledger.pin_again(record.question.snapshot);
+        let run = Arc::new(Run { name: name.clone(), record, job, has_stored: Notify::new() });
+        let mut running = self.detached.running.lock();
+        let task = tokio::spawn(self.clone().see_through(run.clone(), snapshot));
+        running.insert(name, Running { run, _task: AbortOnDropHandle::new(task) });
+    }
+
+    async fn see_through(self: Arc<Self>, run: Arc<Run>, mut snapshot: Option<Pinned>) {
+        let ending = tokio::select! {
+            refusal = self.keep_running(&run, &mut snapshot) => Err(refusal),
+            agreed = self.await_others(&run) => agreed,
+        };
+        let ending = match (ending, self.lineages(&run).first()) {
+            // The others may have stored the same, though they could not be asked.
+            (Err(refusal), Some(&first)) if !matches!(refusal, Refusal::Failed(Failure::Tampered(_))) => {
+                Ok(first)
+            }
+            (ending, _) => ending,
+        };
+        drop((snapshot, run.job.lock().take_if(|_| ending.is_err())));
+        while let Err(failure) = self.end(&run, &ending).await {
+            tracing::warn!(%failure, "cannot record a detached query's end");
+            sleep(RETRY_PAUSE).await;
+        }
+        self.detached.running.lock().remove(&run.name);
+    }
+
+    async fn end(&self, run: &Run, ending: &Result<Digest, Refusal>) -> Result<(), Failure> {
+        if let Err(refusal) = ending {
+            self.audit
+                .end_detached(run.record.question.identity(), Ending::NotAnswered(refusal.to_string()))
+                .await?;
+        }
+        let end = |slot: &mut Slot| {
+            slot.lineages = ending.iter().copied().collect();
+            slot.edit(|record| record.ending = Some(ending.clone().map(drop)));
+        };
+        Ok(self.detached.update(&run.name, run.record.label, end).await?)
+    }
+
+    fn lineages(&self, run: &Run) -> Vec<Digest> {
+        self.detached.slots.get(&run.name).unwrap_or_default().lineages
+    }
+
+    /// Returns the first lineage that all three parties have stored, or fails if there can be none.
+    async fn await_others(&self, run: &Run) -> Result<Digest, Refusal> {
+        let (peers, mut pause, mut last_hope) =
+            (Peers::new(self.ledger.endpoint()), RETRY_PAUSE, Instant::now());
+        loop {
+            let (own, standings) = (self.lineages(run), peers.ask(run.record.label).await);
+            let has = |standing: &Option<Standing>, lineage| {
+                standing.iter().any(|it| it.lineages.contains(lineage))
+            };
+            if let Some(&common) = own.iter().find(|lineage| standings.iter().all(|it| has(it, lineage))) {
+                return Ok(common);
+            }
+            let has_left = |it: &Standing| !it.is_running && !own.iter().any(|own| it.lineages.contains(own));
+            if !standings.iter().flatten().any(has_left) {
+                last_hope = Instant::now();
+            } else if last_hope.elapsed() > DETACH_TIMEOUT {
+                return Err(Failure::Unavailable("another party has lost it, or given it up".into()).into());
+            }
+            let has_stored = timeout(pause, run.has_stored.notified()).await.is_ok();
+            pause = if has_stored { FIRST_PAUSE } else { RETRY_PAUSE.min(2 * pause) };
+        }
+    }
+
+    /// Opens the job as often as it takes. Returns only why it has been given up.
+    async fn keep_running(&self, run: &Run, snapshot: &mut Option<Pinned>) -> Refusal {
+        let (mut furthest, mut deadline, mut pause) = (0, None, RETRY_PAUSE / 4);
+        loop {
+            let refusal = match self.open_job(run, snapshot).await {
+                Ok((admission, view)) => self.keep_storing(run, &admission, view).await.into(),
+                Err(refusal) => refusal,
+            };
+            let done = run.progress().done;
+            run.job.lock().take();
+            if done > furthest {
+                (furthest, deadline) = (done, None);
+            }
+            let is_late = *deadline.get_or_insert_with(|| Instant::now() + MAX_OUTAGE) < Instant::now();
+            if is_late || !matches!(refusal, Refusal::Failed(Failure::Unavailable(_))) {
+                return refusal;
+            }
+            tracing::info!(query = ?run.record.label, %refusal, "a detached query is begun again");
+            sleep(pause).await;
+            // Less than a job waits for the other parties, so that their tries meet.
+            pause = (8 * RETRY_PAUSE).min(2 * pause);
+        }
+    }
+
+    async fn open_job(
+        &self,
+        run: &Run,
+        snapshot: &mut Option<Pinned>,
+    ) -> Result<(Admission, watch::Receiver<View>), Refusal> {
+        if let Some(job) = run.job.lock().clone() {
+            return Ok(job);
+        }
+        let Question { researcher, key, request, signature, snapshot: position } =
+            run.record.question.clone();
+        self.ledger.pin_newest().await?;
+        *snapshot = snapshot.take().or_else(|| self.ledger.pin_again(position));
+        let pinned =
+            snapshot.clone().ok_or_else(|| Failure::Unavailable("its snapshot is not in the log".into()))?;
+        let planned = self
+            .plan(&Query::new(researcher, request, run.record.basis.clone(), (key, signature)), pinned)
+            .await?;
+        if planned.offer.output.bits > run.record.output_bits {
+            let why = "under the present policy its result is larger than what was charged; ask it again";
+            return Err(Failure::Refused(why.into()).into());
+        }
+        let view = self.jobs.open(&planned.job).await.map_err(Failure::from)?;
+        Ok(run.job.lock().insert((planned.offer.admission, view)).clone())
+    }
+
+    /// Stores each outcome of the job, until it fails or the other parties have been waited for long enough.
+    async fn keep_storing(
+        &self,
+        run: &Run,
+        admission: &Admission,
+        mut view: watch::Receiver<View>,
+    ) -> Failure {
+        self.jobs.detach(admission.job);
+        loop {
+            let stored = self.lineages(run);
+            let is_stored = |outcome: &Outcome| stored.contains(&outcome.lineage);
+            let is_news =
+                |view: &View| view.ended.as_ref().is_some_and(|ended| !ended.as_ref().is_ok_and(is_stored));
+            let next = async { view.wait_for(is_news).await.ok().and_then(|view| view.ended.clone()) };
+            let outcome =
+                match timeout(if stored.is_empty() { Duration::MAX } else { MAX_OUTAGE }, next).await {
+                    Ok(Some(Ok(outcome))) if stored.len() < MAX_LINEAGES => outcome,
+                    Ok(Some(Err(error))) => return error.into(),
+                    _ => return Failure::Refused("the parties have stored no result in common".into()),
+                };
+            let deadline = Instant::now() + MAX_OUTAGE;
+            while let Err(failure) = self.store(run, admission, &outcome).await {
+                tracing::warn!(%failure, "cannot store a detached query's result");
+                if Instant::now() > deadline {
+                    return Failure::Refused(format!(
+                        "its result could not be stored; ask it again: {failure}"
+                    ));
+                }
+                sleep(RETRY_PAUSE).await;
+            }
+            run.has_stored.notify_one();
+        }
+    }
+
+    async fn store(&self, run: &Run, admission: &Admission, outcome: &Outcome) -> Result<(), Failure> {
+        let (Run { name, record, .. }, lineage) = (run, outcome.lineage);
+        let shares = encode(&(record.label, (admission, outcome)));
+        self.detached.result_store.put(&file_of(name, Some(&lineage)), shares).await?;
+        self.audit.end_detached(record.question.identity(), Ending::Stored).await?;
+        Ok(self.detached.update(name, record.label, |slot| slot.lineages.push(lineage)).await?)
+    }
+}

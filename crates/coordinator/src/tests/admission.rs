@@ -1,0 +1,138 @@
+//! A query is counted once and is not lost, though the parties are not in step.
+
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use tokio::net::TcpListener;
+use trefoil_client::audit::{Seen, audit};
+use trefoil_client::query::{QueryError, detach, run};
+use trefoil_client::retention::RetentionClient;
+use trefoil_node::{Config, CoordinatorConfig, Duty};
+use trefoil_protocol::query::{Ask, Reply};
+use trefoil_protocol::status::Status;
+use trefoil_schema::Datum;
+use trefoil_store::upload::Failure;
+use trefoil_wire::{Channel, Endpoint, PARTIES, Party, Policy, Profile, Role};
+
+use crate::ledger::tests::cluster::{Cluster, SCHEMA};
+use crate::testing::eventually;
+
+const WAIT: Duration = Duration::from_secs(60);
+const COUNT: &str = "SELECT COUNT(*) FROM visits";
+
+fn ada(cluster: &Cluster) -> Profile {
+    cluster.keys.profile(Role::Researcher("ada".into())).unwrap()
+}
+
+fn restart_with(cluster: &Cluster, party: Party, change: impl FnOnce(&mut Config)) {
+    let mut config = cluster.keys.coordinator(party, 0, &cluster.path(party, "")).unwrap();
+    change(&mut config);
+    cluster.kill_node(party, "coordinator");
+    cluster.start_with(party, "coordinator", config);
+}
+
+fn own(config: &mut Config) -> &mut CoordinatorConfig {
+    let Duty::Coordinator(own) = &mut config.duty else { panic!("it is a worker's") };
+    own
+}
+
+fn allow_one_query(config: &mut Config) {
+    own(config).quota.queries_per_day = Some(1);
+}
+
+/// A profile that reaches party 0 through a front, whose first few offers are of an older snapshot.
+async fn through_lagging_front(cluster: &Cluster) -> Profile {
+    let mut profile = ada(cluster);
+    let front = cluster.keys.coordinator(0, 0, &cluster.path(0, "")).unwrap().endpoint().unwrap();
+    let (back, listener) =
+        (Endpoint::client(&profile).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    profile.network.parties[0].coordinators = vec![listener.local_addr().unwrap().to_string()];
+    let offers = Arc::new(AtomicUsize::new(0));
+    let relay = move |service, mut client: Channel| {
+        let (back, offers) = (back.clone(), offers.clone());
+        async move {
+            let Ok(mut real) = back.connect_coordinator(0, service).await else { return };
+            let up = async {
+                while let Ok(ask) = client.receiver.recv::<Ask>().await {
+                    real.sender.post(&ask);
+                }
+            };
+            let down = async {
+                while let Ok(mut reply) = real.receiver.recv::<Reply>().await {
+                    if let Reply::Offered(offer) = &mut reply {
+                        offer.admission.snapshot.number -=
+                            u64::from(offers.fetch_add(1, Ordering::Relaxed) < 5);
+                    }
+                    client.sender.post(&reply);
+                }
+            };
+            tokio::select! { () = up => {}, () = down => {} }
+        }
+    };
+    tokio::spawn(async move { front.listen(listener, relay).await });
+    profile
+}
+
+#[tokio::test]
+async fn a_query_that_is_sent_afresh_is_counted_and_listed_once() {
+    let cluster = Cluster::start();
+    restart_with(&cluster, 1, allow_one_query);
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    run(&through_lagging_front(&cluster).await, COUNT, None, drop).await.unwrap();
+    let auditor = cluster.keys.profile(Role::Auditor("eve".into())).unwrap();
+    let report = audit(&auditor, &Seen::default()).await.unwrap();
+    assert_eq!((report.queries.len(), report.findings), (1, vec![]));
+    let refusal = run(&ada(&cluster), COUNT, None, drop).await.err().unwrap();
+    assert!(refusal.to_string().contains("quota of 1"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_detached_query_outlasts_a_late_party_a_spent_quota_and_an_early_expiry_at_one_party() {
+    let cluster = Cluster::start();
+    // For this party every ticket has expired, as if its clock were ahead.
+    let limit = |config: &mut Config| {
+        allow_one_query(config);
+        own(config).retention.result_days = 0;
+    };
+    restart_with(&cluster, 1, limit);
+    cluster.upload(1, "first", &[1, 2]).await.unwrap();
+    cluster.kill_node(0, "worker");
+    let ticket = detach(&ada(&cluster), COUNT, None).await.unwrap();
+    cluster.kill_node(2, "coordinator");
+    restart_with(&cluster, 1, limit);
+    // Longer than a coordinator waits to catch up. This is the fault, and nothing is waited for.
+    tokio::time::sleep(Duration::from_secs(9)).await;
+    cluster.start_node(2, "coordinator");
+    cluster.start_node(0, "worker");
+    let answer = RetentionClient::new(&ada(&cluster)).unwrap().fetch(ticket, drop).await.unwrap();
+    assert_eq!(answer.rows.rows, [[Datum::Integer(2)]]);
+}
+
+#[tokio::test]
+async fn a_new_network_file_at_one_party_is_no_tampering() {
+    let cluster = Cluster::stopped(SCHEMA, Policy::guarded(2));
+    (0..PARTIES).for_each(|party| cluster.start_party(party));
+    cluster.upload(1, "first", &[1, 2, 3]).await.unwrap();
+    restart_with(&cluster, 2, |config| config.network.policy = Policy::guarded(3));
+    let error = run(&ada(&cluster), COUNT, None, drop).await.err().unwrap();
+    let is_named = |why: &str| why.contains("party 2") && why.contains("network file");
+    assert!(matches!(&error, QueryError::Failed(Failure::Unavailable(why)) if is_named(why)), "{error}");
+
+    restart_with(&cluster, 2, |config| config.network.links.mbit_s = NonZeroU32::new(10));
+    let endpoint = Endpoint::client(&ada(&cluster)).unwrap();
+    let terms = async |party| Some(Status::ask(&endpoint, party, WAIT).await.ok()?.planning_terms);
+    eventually(async || terms(2).await.is_some()).await;
+    assert!(terms(0).await == terms(1).await && terms(1).await != terms(2).await);
+}
+
+#[tokio::test]
+async fn a_snapshot_that_is_replaced_as_it_is_kept_gives_way_to_the_next() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let retention = RetentionClient::new(&ada(&cluster)).unwrap();
+    let newest = retention.newest().await.unwrap();
+    cluster.upload(1, "second", &[2]).await.unwrap();
+    assert_eq!(retention.keep_or_later(newest, 1, "ada").await.unwrap(), newest + 1);
+}

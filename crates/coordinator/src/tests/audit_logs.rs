@@ -1,0 +1,175 @@
+//! A party's audit log is made whole from the others', and a corrupt party can neither spoil it nor hide it.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use trefoil_client::audit::{Account, Report, Seen, audit};
+use trefoil_protocol::audit::{Ending, Entry, Evidence, Output, Page, Proof, Question, Record, RemoteLog};
+use trefoil_protocol::query::{Reading, Request};
+use trefoil_store::upload::Failure;
+use trefoil_store::{Digest, Files, Position, encode};
+use trefoil_wire::{Channel, Endpoint, Party, Policy, PrivateKey, Profile, Role, Service, random_bytes, rpc};
+
+use crate::audit::{DAY_S, now_s};
+use crate::ledger::tests::cluster::{Cluster, SCHEMA};
+use crate::testing::eventually;
+
+const COUNT: &str = "SELECT COUNT(*) FROM visits";
+
+fn ada(cluster: &Cluster) -> Profile {
+    cluster.keys.profile(Role::Researcher("ada".into())).unwrap()
+}
+
+fn auditor(cluster: &Cluster) -> Profile {
+    cluster.keys.profile(Role::Auditor("eve".into())).unwrap()
+}
+
+/// An answered query of ada's as an earlier release recorded it, or as anybody can make one up.
+fn unproved(key: &PrivateKey, sql: String, time_s: u64) -> Entry {
+    let request = Request { nonce: Digest(random_bytes()), sql, reading: Reading::Retained(0) };
+    let (signature, snapshot) = (request.sign(key), Position::default());
+    let question = Question { researcher: "ada".into(), key: key.public(), request, signature, snapshot };
+    let (output, ending) = (Some(Output { study: None, bits: 1 }), Some(Ending::Answered));
+    Entry { question, time_s, output, ending, restored_from: Vec::new(), evidence: Evidence::default() }
+}
+
+fn chain_of(entries: &[Entry]) -> Vec<Vec<u8>> {
+    let mut previous = Position::default();
+    let link = |entry: &Entry| {
+        let record = Record { previous, time_s: entry.time_s, event: entry.clone().into() };
+        previous = record.position();
+        encode(&record)
+    };
+    entries.iter().map(link).collect()
+}
+
+/// Serves party 0's audit log with `page`, until parties 1 and 2 have each begun to read it `passes` times.
+async fn cheat(cluster: &Cluster, passes: usize, page: impl Fn() -> Page + Send + Sync + 'static) {
+    let endpoint = cluster.keys.coordinator(0, 0, Path::new("")).unwrap().endpoint().unwrap();
+    let listener = TcpListener::bind(&cluster.network.parties[0].coordinators[0]).await.unwrap();
+    let (page, (begun, mut readers)) = (Arc::new(page), watch::channel([0; 3]));
+    let serve = move |service, channel: Channel| {
+        let (page, begun, reader) = (page.clone(), begun.clone(), channel.peer.party);
+        async move {
+            if service == Service::Audit {
+                begun.send_modify(|passes| passes[reader] += 1);
+                // A pass that fails at its last page is soon made again.
+                let first_pages = Arc::new(std::sync::atomic::AtomicUsize::new(0));
+                let answer = move |number: u64| {
+                    let is_last =
+                        number == 0 && first_pages.fetch_add(1, std::sync::atomic::Ordering::Relaxed) > 0;
+                    std::future::ready(if is_last {
+                        Err(Failure::Unavailable("later".into()))
+                    } else {
+                        Ok(page())
+                    })
+                };
+                rpc::serve(channel, answer).await;
+            }
+        }
+    };
+    [1, 2].into_iter().for_each(|party| cluster.start_party(party));
+    tokio::select! {
+        () = endpoint.listen(listener, serve) => {}
+        _ = readers.wait_for(|begun| begun[1] >= passes && begun[2] >= passes) => {}
+    }
+}
+
+async fn bytes_in_log(cluster: &Cluster, party: Party) -> usize {
+    let log = RemoteLog::new(&Endpoint::client(&auditor(cluster)).unwrap(), party);
+    let mut bytes = 0;
+    for page in 0..=log.page(0).await.unwrap().newest {
+        bytes += log.page(page).await.unwrap().records.concat().len();
+    }
+    bytes
+}
+
+#[tokio::test]
+async fn a_false_audit_log_adds_nothing_to_the_honest_ones_and_does_not_stop_them() {
+    let cluster = Cluster::stopped(SCHEMA, Policy::Open);
+    let (key, long) = (PrivateKey::generate(), "x".repeat(900_000));
+    let plain = unproved(&key, "SELECT 1".into(), now_s());
+    // Joined, the first two would make a record that is too large to be written.
+    let records = chain_of(&[
+        Entry { output: Some(Output { study: Some(long.clone()), bits: 1 }), ..plain.clone() },
+        Entry { ending: Some(Ending::NotAnswered(long.clone())), ..plain },
+        unproved(&key, long, now_s()),
+    ]);
+    cheat(&cluster, 2, move || Page { newest: 1, records: records.clone() }).await;
+
+    cluster.start_party(0);
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    assert_eq!([bytes_in_log(&cluster, 1).await, bytes_in_log(&cluster, 2).await], [0, 0]);
+    trefoil_client::query::run(&ada(&cluster), COUNT, None, drop).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_party_and_a_researcher_together_add_no_more_than_the_researcher_s_quota_of_text() {
+    let cluster = Cluster::stopped(SCHEMA, Policy::Open);
+    let profile = ada(&cluster);
+    let signed = move || {
+        let mut entry = unproved(&profile.key, "x".repeat(900_000), now_s() - 9 * DAY_S);
+        entry.evidence.proof = Some(Proof::new(&profile, &entry.question, entry.output.as_ref().unwrap()));
+        Page { newest: 25, records: chain_of(&[entry]) }
+    };
+    cheat(&cluster, 3, signed).await;
+    let bytes = bytes_in_log(&cluster, 1).await;
+    assert!((1..34 << 20).contains(&bytes), "{bytes}");
+}
+
+#[tokio::test]
+async fn a_party_whose_log_has_no_end_does_not_keep_the_honest_logs_from_the_auditor() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    trefoil_client::query::run(&ada(&cluster), COUNT, None, drop).await.unwrap();
+
+    let mut auditor = auditor(&cluster);
+    let front = cluster.keys.coordinator(0, 0, Path::new("")).unwrap().endpoint().unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    auditor.network.parties[0].coordinators = vec![listener.local_addr().unwrap().to_string()];
+    // Four million empty pages, each within its time limit, take two years.
+    let slowly = |_: u64| async {
+        tokio::time::sleep(Duration::from_secs(15)).await;
+        Ok::<_, Failure>(Page { newest: 1 << 22, records: Vec::new() })
+    };
+    tokio::spawn(async move {
+        front.listen(listener, move |_, channel: Channel| rpc::serve(channel, slowly)).await
+    });
+
+    let report = tokio::time::timeout(Duration::from_secs(150), audit(&auditor, &Seen::default())).await;
+    let Report { queries, notes, .. } = report.expect("the audit does not end").unwrap();
+    assert!(queries.len() == 1 && notes[0].contains("party 0's log cannot be read"), "{notes:?}");
+}
+
+/// Waits until all three logs have so many queries.
+async fn await_queries(cluster: &Cluster, count: usize) {
+    let has_all = |report: Report| {
+        let mut accounts = report.queries.iter().flat_map(|query| &query.accounts);
+        report.queries.len() == count && accounts.all(Account::is_answered)
+    };
+    eventually(async || audit(&auditor(cluster), &Seen::default()).await.is_ok_and(has_all)).await;
+}
+
+#[tokio::test]
+async fn old_stores_at_all_three_parties_hide_no_query_however_old() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    trefoil_client::query::run(&ada(&cluster), COUNT, None, drop).await.unwrap();
+
+    // Each store comes back with a full page of another chain, in place of the one that the catalog is on. Only two
+    // have the last of its queries.
+    let old: Vec<_> =
+        (0..63).map(|_| unproved(&ada(&cluster).key, COUNT.into(), now_s() - 9 * DAY_S)).collect();
+    for party in 0..3 {
+        cluster.kill_node(party, "coordinator");
+        let mut entries = old.clone();
+        entries[62] = old[if party == 0 { 61 } else { 62 }].clone();
+        let archive = Files::audit_archive(cluster.path(party, "store").to_str().unwrap()).unwrap();
+        archive.put(&format!("{:020}", 0), encode(&chain_of(&entries))).await.unwrap();
+    }
+    (0..3).for_each(|party| cluster.start_node(party, "coordinator"));
+    await_queries(&cluster, 64).await;
+}

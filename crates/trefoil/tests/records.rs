@@ -1,0 +1,152 @@
+//! What a researcher or a steward has been told outlasts lost disks and restarts, and the audit tells it truly.
+
+mod support;
+
+use std::fs;
+
+use support::{Ended, Network, eventually};
+
+const COUNT: &str = "SELECT COUNT(*) AS n FROM visits";
+const MOST: &str = "SELECT MAX(cost) AS most FROM visits";
+
+/// Thirty people, under the default policy.
+fn guarded() -> Network {
+    let network = Network::guarded();
+    let rows: String = (1..=30).map(|person| format!("{person},1,2021-03-01,a,{person}\n")).collect();
+    network.upload(1, "first", &rows).succeeds();
+    network
+}
+
+fn run(network: &Network, profile: &str, verb: &str, arguments: &[&str]) -> Ended {
+    Ended::of(network.client(verb, profile).current_dir(network.path()).args(arguments))
+}
+
+fn ask(network: &Network, verb: &str, arguments: &[&str]) -> Ended {
+    run(network, "researcher", verb, &[&["--format", "csv"], arguments].concat())
+}
+
+fn detach(network: &Network, arguments: &[&str]) -> String {
+    run(network, "researcher", "query", arguments).succeeds().trim().to_owned()
+}
+
+fn audit(network: &Network) -> Ended {
+    run(network, "auditor", "audit", &["--heads", "heads.toml"])
+}
+
+fn approve(network: &Network, study: &str, more: &[&str]) {
+    let terms = ["--study", study, "--researcher", "researcher", "--out", "approval.toml"];
+    run(network, "steward", "steward approve", &[&terms, more].concat()).succeeds();
+    run(network, "researcher", "approvals add", &["approval.toml"]).succeeds();
+}
+
+/// Approves a study with the budget for one query, and spends that.
+fn spend_a_budget(network: &Network) {
+    run(network, "approved", "query", &[MOST]).succeeds();
+    let report = run(network, "auditor", "audit", &["--json"]).succeeds();
+    let report: serde_json::Value = serde_json::from_str(&report).unwrap();
+    let is_it = |query: &&serde_json::Value| query["sql"] == MOST;
+    let bits = report["queries"].as_array().unwrap().iter().find(is_it).unwrap()["output_bits"].to_string();
+    approve(network, "small", &["--query-bits", &bits, "--day-bits", &bits]);
+    ask(network, "query", &[MOST]).succeeds();
+}
+
+fn restart_without(network: &Network, parties: &[usize], folders: &[&str]) {
+    network.kill(|node| parties.iter().any(|&party| node["party"] == party));
+    for (party, folder) in parties.iter().flat_map(|party| folders.iter().map(move |folder| (party, folder)))
+    {
+        _ = fs::remove_dir_all(network.path().join(format!("party-{party}/{folder}")));
+    }
+    Ended::of(&mut network.dev("up")).succeeds();
+}
+
+#[test]
+fn nothing_that_a_client_was_told_is_lost_with_all_three_catalogs() {
+    let network = guarded();
+    let kept = run(&network, "researcher", "snapshots keep", &[]).succeeds();
+    network.upload(1, "second", "31,1,2021-03-01,a,1\n").succeeds();
+    let [ticket, discarded] = [(); 2].map(|()| detach(&network, &["--detach", COUNT]));
+    run(&network, "researcher", "discard", &[&discarded]).succeeds();
+    run(&network, "steward", "steward withdraw", &["ended"]).succeeds();
+    spend_a_budget(&network);
+    audit(&network).succeeds();
+
+    restart_without(&network, &[0, 1, 2], &["catalog"]);
+    assert!(audit(&network).succeeds().contains("study small"));
+    ask(&network, "query", &[MOST]).fails(2, &["left of the budget"]);
+    run(&network, "researcher", "approvals remove", &["small"]).succeeds();
+    assert_eq!(ask(&network, "query", &["--snapshot", kept.trim(), COUNT]).succeeds(), "n\n30\n");
+    assert_eq!(ask(&network, "fetch", &[&ticket]).succeeds(), "n\n31\n");
+    ask(&network, "fetch", &[&discarded]).fails(2, &["no query with the ticket"]);
+    approve(&network, "ended", &[]);
+    ask(&network, "query", &[MOST]).fails(2, &["withdrawn the study ended"]);
+}
+
+#[test]
+fn a_hold_that_two_parties_have_lost_twice_over_is_shown_and_can_be_renewed() {
+    let network = Network::loaded(&[]);
+    run(&network, "researcher", "snapshots keep", &["2"]).succeeds();
+    network.upload(1, "second", "4,1,2022-01-01,a,1\n").succeeds();
+    restart_without(&network, &[0, 1], &["catalog", "store/records/kept-holds"]);
+    assert!(run(&network, "researcher", "snapshots list", &[]).stderr.contains("snapshots keep 2"));
+    run(&network, "researcher", "snapshots keep", &["2"]).succeeds();
+    assert_eq!(ask(&network, "query", &["--snapshot", "2", COUNT]).succeeds(), "n\n4\n");
+}
+
+#[test]
+fn one_party_s_log_is_enough_to_keep_a_budget_spent() {
+    let network = guarded();
+    spend_a_budget(&network);
+    for parties in [&[0, 1][..], &[2]] {
+        restart_without(&network, parties, &["catalog", "store/audit"]);
+        eventually(|| run(&network, "auditor", "audit", &[]).code == Some(0));
+    }
+    ask(&network, "query", &[MOST]).fails(2, &["left of the budget"]);
+}
+
+#[test]
+fn a_result_stays_in_shares_once_its_study_is_withdrawn_and_the_audit_says_what_has_left() {
+    let network = guarded();
+    let for_release = detach(&network, &["--for-release", MOST]);
+    let shown = || run(&network, "auditor", "audit", &["--study", "for release"]).succeeds();
+    let waiting = || run(&network, "steward", "steward waiting", &[]).succeeds();
+    eventually(|| run(&network, "researcher", "tickets", &[]).succeeds().contains("waits"));
+    assert_eq!(shown().matches("stored, not fetched").count(), 3);
+    run(&network, "steward", "steward release", &[waiting().split(' ').next().unwrap()]).succeeds();
+    restart_without(&network, &[0, 1, 2], &[]);
+    ask(&network, "fetch", &[&for_release]).succeeds();
+    assert!(shown().contains("released by steward") && shown().matches(": answered").count() == 3);
+
+    approve(&network, "costs", &[]);
+    let ticket = detach(&network, &["--detach", MOST]);
+    eventually(|| run(&network, "researcher", "tickets", &[]).succeeds().matches("ready").count() == 2);
+    run(&network, "steward", "steward withdraw", &["costs"]).succeeds();
+    ask(&network, "fetch", &[&ticket]).fails(2, &["withdrawn the study costs"]);
+}
+
+#[test]
+fn a_detached_query_that_two_parties_have_stored_outlasts_a_withdrawal_and_a_power_cut() {
+    let network = Network::loaded(&[]);
+    let results = |party: usize| network.path().join(format!("party-{party}/store/results"));
+    // No file can be made below a file.
+    fs::write(results(1), "").unwrap();
+    let ticket = detach(&network, &["--detach", COUNT]);
+    eventually(|| [0, 2].iter().all(|&party| results(party).exists()));
+    run(&network, "hospital-2", "withdraw", &["--batch", "first"]).succeeds();
+
+    network.kill(|_| true);
+    fs::remove_file(results(1)).unwrap();
+    Ended::of(&mut network.dev("up")).succeeds();
+    assert_eq!(ask(&network, "fetch", &[&ticket]).succeeds(), "n\n4\n");
+    assert_eq!(audit(&network).succeeds().matches(COUNT).count(), 1);
+}
+
+#[test]
+fn texts_stay_out_of_the_nodes_logs_and_are_audited_as_they_are_parsed() {
+    let network = Network::loaded(&[]);
+    let sql = format!("{COUNT} -- no longer:\rWHERE person = 1 -- \u{202e}");
+    assert_eq!(ask(&network, "query", &[&sql]).succeeds(), "n\n2\n");
+    let shown = audit(&network).succeeds();
+    assert!(shown.contains("no longer:\n    | WHERE person = 1 -- \\u{202e}\n"), "{shown}");
+    let log = fs::read_to_string(network.path().join("party-0/logs/coordinator-0.log")).unwrap();
+    assert!(log.contains("asked") && !log.contains("no longer:"));
+}
