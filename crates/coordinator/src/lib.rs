@@ -275,6 +275,7 @@ impl Coordinator {
             uploads,
             planning_terms: self.queries.planning_terms(),
             revoked_keys: self.ledger.endpoint().revocations().counts(),
+            revocation_faults: self.ledger.endpoint().revocations().faults(),
             lent_objects: self.ledger.lent_objects(),
             upload_wait_s: upload_wait.as_secs(),
             probes,
