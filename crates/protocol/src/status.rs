@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trefoil_schema::Packing;
-use trefoil_store::Digest;
-use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError};
+use trefoil_wire::{Endpoint, Links, PARTIES, Party, Service, WireError, Zeros};
 
 use crate::links::ImpairedLink;
 use crate::schedule::WorkerId;
@@ -36,8 +35,8 @@ pub struct Status {
     pub schema_change: SchemaChange,
     /// Whether its timelines are in blocks as far as that is declared.
     pub packing: Packing,
-    /// Covers the policy and the links by which it plans. While the parties' differ, so may their plans.
-    pub planning_terms: Digest,
+    /// What it plans by. While the parties' differ, so may their plans.
+    pub planning_terms: PlanningTerms,
     /// The party's workers.
     pub workers: Vec<WorkerStatus>,
     /// Workers that have died or been cut off within the last hour, and have not come back.
@@ -66,6 +65,15 @@ pub struct Status {
     pub store_warnings: Vec<String>,
     /// The failed proofs that this coordinator has seen, newest last.
     pub alarms: Vec<String>,
+}
+
+/// What a query's plan depends on in a party's network file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlanningTerms {
+    /// The least cell and who is shown zeros, unless the network is open.
+    pub disclosure: Option<(u32, Zeros)>,
+    /// The links between the parties.
+    pub links: Links,
 }
 
 /// The milliseconds that a small question takes, as the median of the last few; or why the last one failed.

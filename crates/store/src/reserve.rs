@@ -13,7 +13,7 @@ use crate::StoreError;
 use crate::bucket::Bucket;
 
 const FILE: &str = "reserve";
-const RESERVE_BYTES: u64 = 8 << 20;
+const RESERVE_BYTES: u64 = 4 << 20;
 /// What a file and its folders may take beyond its bytes.
 const OVERHEAD_BYTES: u64 = 16 << 10;
 
@@ -57,14 +57,14 @@ impl Reserve {
         Ok(left > 0)
     }
 
-    /// Takes the room back, unless that would be most of what the disk has.
+    /// Takes the room back, but no more than half of what the disk has.
     fn fill(&self) -> io::Result<()> {
         let Some(path) = &self.file else { return Ok(()) };
         let file = File::options().write(true).create(true).truncate(false).open(path)?;
-        let lacking = RESERVE_BYTES.saturating_sub(file.metadata()?.len());
-        let disk = rustix::fs::fstatvfs(&file)?;
-        if lacking > 0 && disk.f_bavail.saturating_mul(disk.f_frsize) >= lacking + RESERVE_BYTES {
-            rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, RESERVE_BYTES)?;
+        let (taken, disk) = (file.metadata()?.len(), rustix::fs::fstatvfs(&file)?);
+        let wanted = RESERVE_BYTES.min(taken.saturating_add(disk.f_bavail.saturating_mul(disk.f_frsize)) / 2);
+        if wanted > taken {
+            rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, wanted)?;
         }
         Ok(())
     }

@@ -85,7 +85,7 @@ impl Ledger {
             Some(replaced_s) => {
                 let is_recent = now_s().saturating_sub(replaced_s) < MAX_OUTAGE.as_secs();
                 (was_admitted || is_recent && !is_withdrawn)
-                    && self.missing(&pinned.manifest.datasets).await?.is_empty()
+                    && self.missing(&pinned.manifest.datasets).await.map_err(Failure::from)?.is_empty()
             }
         };
         if is_readable && pinned.position == position {

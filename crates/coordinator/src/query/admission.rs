@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use trefoil_protocol::audit::Output;
 use trefoil_protocol::query::{Admission, Confirmation, MAX_OUTAGE, Offer, Reading, Refusal};
+use trefoil_protocol::status::PlanningTerms;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position};
 
@@ -26,10 +27,9 @@ pub(super) struct Planned {
 }
 
 impl Queries {
-    /// Covers what a plan depends on in the policy and the links.
-    pub fn planning_terms(&self) -> Digest {
+    pub fn planning_terms(&self) -> PlanningTerms {
         let disclosure = self.policy.rules().map(|rules| (rules.min_cell, rules.zeros));
-        Digest::of("trefoil planning terms", &(disclosure, self.links))
+        PlanningTerms { disclosure, links: self.links }
     }
 
     /// A start that was cut short with its connection is begun again, perhaps on a newer snapshot.
