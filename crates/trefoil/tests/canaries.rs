@@ -80,10 +80,13 @@ impl Secrets {
     }
 
     /// Salts, seeds, planes and the hashes of planes. A checkpoint's record also holds the salted commitments
-    /// that objects are named by. Those are in the signed log, and public. So is the schema's text.
+    /// that objects are named by. Those are in the signed log, and public. So are the schema's text, the second
+    /// copies of what the catalog has, and the zeros that are kept in reserve.
     fn add_shares(&mut self, network: &Network) {
-        let (mut files, schemas) = (files_in(network, "store"), files_in(network, "store/schemas"));
-        files.retain(|file| !schemas.contains(file));
+        let not_shares =
+            ["schemas", "audit", "records", "reserve"].map(|it| files_in(network, &format!("store/{it}")));
+        let mut files = files_in(network, "store");
+        files.retain(|file| !not_shares.iter().any(|files| files.contains(file)));
         let name = |file: &PathBuf| from_hex(file.file_name()?.to_str()?, 0).try_into().ok();
         let public: HashSet<[u8; 32]> = files.iter().filter_map(name).collect();
         for object in files.iter().filter_map(|file| fs::read(file).ok()) {
