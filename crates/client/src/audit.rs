@@ -198,16 +198,19 @@ fn compare(logs: &[Result<Log, Failure>; PARTIES], earlier: &Seen) -> Report {
         }
         entries.extend(entries_of(&records).into_iter().map(|entry| (party, entry)));
     }
-    let mut queries = BTreeMap::new();
+    let (mut queries, mut omissions) = (BTreeMap::new(), Vec::new());
     for (identity, entries) in by_query(entries) {
         report.check_signatures(&entries);
-        let query = AuditedQuery::new(entries, silence.clone());
+        let has_it = |party| entries.iter().any(|it| it.0 == party && it.1.question.identity() == identity);
+        let silent = (0..PARTIES).find(|&party| logs[party].is_ok() && !has_it(party));
+        let query = AuditedQuery::new(identity, entries, silence.clone());
+        omissions.extend(
+            witnesses.get(&identity).zip(silent).map(|(&witness, silent)| omission(&query, witness, silent)),
+        );
         report.notes.extend(skew(&query));
         queries.insert(identity, query);
     }
-    report
-        .findings
-        .extend(witnesses.iter().filter_map(|(identity, &party)| omission(&queries[identity], party)));
+    report.findings.extend(omissions);
     let lost = earlier.answered.iter().filter(|identity| !queries.contains_key(identity)).count();
     if lost > 0 {
         report.findings.push(format!("{lost} answered queries that an earlier audit saw are in no log"));
@@ -232,13 +235,11 @@ fn by_query(entries: Vec<(Party, Entry)>) -> BTreeMap<Digest, Vec<(Party, Entry)
     }
     let mut queries = BTreeMap::<_, Vec<_>>::new();
     for (party, entry) in entries {
-        let (identity, (last_has_run, _, last)) =
-            (entry.question.identity(), last_tries[&entry.question.submission()]);
-        if ran.contains(&identity) {
-            queries.entry(identity).or_default().push((party, entry));
-        } else if !last_has_run {
-            queries.entry(last).or_default().push((party, entry));
-        }
+        let (identity, (.., last)) = (entry.question.identity(), last_tries[&entry.question.submission()]);
+        queries
+            .entry(if ran.contains(&identity) { identity } else { last })
+            .or_default()
+            .push((party, entry));
     }
     queries
 }
@@ -308,10 +309,10 @@ fn signed_output(Entry { question, output, evidence, .. }: &Entry) -> Option<&Ou
 }
 
 impl AuditedQuery {
-    /// There must be an entry.
-    fn new(entries: Vec<(Party, Entry)>, accounts: [Account; PARTIES]) -> Self {
-        let questions = entries.iter().map(|(_, entry)| &entry.question);
-        let question = questions.max_by_key(|question| question.snapshot.number).expect("there is an entry");
+    /// One of the entries must have this identity.
+    fn new(identity: Digest, entries: Vec<(Party, Entry)>, accounts: [Account; PARTIES]) -> Self {
+        let mut questions = entries.iter().map(|(_, entry)| &entry.question);
+        let question = questions.find(|question| question.identity() == identity).expect("one entry has it");
         let (researcher, sql, snapshot) =
             (question.researcher.clone(), question.request.sql.clone(), question.snapshot.number);
         let (time_s, times_s, studies, output_bits, released_by) = Default::default();
@@ -359,12 +360,10 @@ fn skew(query: &AuditedQuery) -> Option<String> {
 }
 
 /// No party has shares of a result unless all three ran the query.
-fn omission(query: &AuditedQuery, witness: Party) -> Option<String> {
-    let silent = query.accounts.iter().position(|account| *account == Account::Missing)?;
-    let AuditedQuery { researcher, time_s, .. } = query;
-    Some(format!(
+fn omission(AuditedQuery { researcher, time_s, .. }: &AuditedQuery, witness: Party, silent: Party) -> String {
+    format!(
         "party {witness} answered a query of {researcher} at time {time_s} that party {silent}'s log lacks"
-    ))
+    )
 }
 
 #[cfg(test)]

@@ -20,7 +20,9 @@ use trefoil_protocol::retention::{RetentionRequest, Ticket};
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
 use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
-use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Role, Sender, Service, WireError, random_bytes};
+use trefoil_wire::{
+    Endpoint, PARTIES, Party, Profile, Role, Sender, Service, WireError, printable, random_bytes,
+};
 
 use crate::retention::{RetentionClient, TIMEOUT};
 
@@ -28,6 +30,8 @@ use crate::retention::{RetentionClient, TIMEOUT};
 const MAX_SUBMISSIONS: usize = 20;
 /// A party has one result for each attempt at the last task that it has verified.
 const MAX_OUTCOMES: usize = 64;
+/// Of a party's words on a text.
+const MAX_LINES: usize = 40;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// A query's result.
@@ -77,6 +81,12 @@ impl QueryError {
     pub(crate) fn at(refusal: Refusal, party: Party) -> QueryError {
         match refusal {
             Refusal::Failed(failure) => failure.at(party).into(),
+            Refusal::Sql { message, span, help } => {
+                let escaped = |text: String| {
+                    text.lines().take(MAX_LINES).map(printable::escaped).collect::<Vec<_>>().join("\n")
+                };
+                QueryError::Sql { message: escaped(message), span, help: help.map(escaped) }
+            }
             other => other.into(),
         }
     }

@@ -70,13 +70,13 @@ pub enum Reply {
 pub enum Failure {
     /// The request is at fault, and would be refused again.
     #[error("{0}")]
-    Refused(String),
+    Refused(#[serde(deserialize_with = "trefoil_wire::printable::deserialize")] String),
     /// Nothing was lost, and the same request may be tried again.
     #[error("{0}")]
-    Unavailable(String),
+    Unavailable(#[serde(deserialize_with = "trefoil_wire::printable::deserialize")] String),
     /// A party has cheated.
     #[error("tampering detected: {0}")]
-    Tampered(String),
+    Tampered(#[serde(deserialize_with = "trefoil_wire::printable::deserialize")] String),
 }
 
 impl Failure {
@@ -151,5 +151,17 @@ impl SignedReceipt {
     pub fn is_signed_by(&self, keys: &SigningKeys) -> bool {
         let signer = keys.signer_of(RECEIPT_CONTEXT, &encode(&self.receipt), &self.signature);
         signer.is_some_and(|signer| signer.may_sign(self.receipt.fate.latest().number))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_party_s_message_is_one_short_and_plain_line() {
+        let sent = Failure::Refused(format!("é\n\x1b[2J\u{202e}{}", "x".repeat(1 << 20)));
+        let shown = crate::decode::<Failure>(&crate::encode(&sent)).unwrap().to_string();
+        assert!(shown.starts_with(r"é\n\u{1b}[2J\u{202e}x") && shown.len() < 5000);
     }
 }

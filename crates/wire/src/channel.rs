@@ -218,7 +218,9 @@ impl Receiver {
         shaping::sleep_until(self.next.as_ref().ok_or(WireError::Closed)?.0).await;
         let frame = self.next.take().ok_or(WireError::Closed)?.1?;
         if frame.refusal {
-            return Err(WireError::Refused(String::from_utf8_lossy(&frame.bytes).into_owned()));
+            return Err(WireError::Refused(crate::printable::escaped(&String::from_utf8_lossy(
+                &frame.bytes,
+            ))));
         }
         Ok(postcard::from_bytes(&frame.bytes)?)
     }

@@ -19,6 +19,7 @@ pub mod mesh;
 mod network;
 mod network_file;
 mod policy;
+pub mod printable;
 pub mod reconnecting;
 mod revocation;
 pub mod rpc;

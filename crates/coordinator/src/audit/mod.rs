@@ -27,10 +27,6 @@ use self::usage::Usage;
 pub(crate) const DAY_S: u64 = 24 * 3600;
 /// A record is one value in etcd, and a write one transaction. Both must stay under 1.5 MiB.
 const MAX_SQL_BYTES: usize = 1_000_000;
-/// Room in a record for all but the text.
-const MAX_OTHER_BYTES: usize = 16 << 10;
-/// Far more entries than are ever open at once. A log that has so many without a beginning is made up.
-const MAX_INCOMPLETE: usize = 50_000;
 const BYTES_PER_WRITE: usize = 1_100_000;
 const RECORDS_PER_WRITE: usize = 100;
 const MAX_REASON_CHARS: usize = 500;
@@ -93,7 +89,7 @@ impl Audit {
             (Mutex::new(State { head, ..State::default() }), watch::Sender::new(head.number));
         let audit = Self { pages, quota, state, appended: Notify::new(), inherited: head.number, written };
         let count = |begun, entry| audit.state.lock().count(begun, &entry);
-        read_since(now_s().saturating_sub(DAY_S), |page| audit.stored_page(page), count).await?;
+        read_since(now_s().saturating_sub(DAY_S), usize::MAX, |page| audit.stored_page(page), count).await?;
         let mut entries = Entries::default();
         for entry in strays.into_iter().rev().filter_map(|record| entries.take(record)) {
             audit.add_copy(&mut audit.state.lock(), entry);
@@ -253,9 +249,11 @@ impl Audit {
     }
 }
 
-/// Gives `take` the entries of a log, newest first, back to `since_s` at least.
+/// Gives `take` the entries of a log, newest first, back to `since_s` at least, unless more than
+/// `max_incomplete` of them wait for their beginning.
 async fn read_since<E, Read: Future<Output = Result<Page, E>>>(
     since_s: u64,
+    max_incomplete: usize,
     read: impl Fn(u64) -> Read,
     mut take: impl FnMut(Begun, Entry),
 ) -> Result<(), E> {
@@ -264,7 +262,7 @@ async fn read_since<E, Read: Future<Output = Result<Page, E>>>(
     let mut pages =
         futures::stream::iter((0..=read(0).await?.newest).rev()).map(&read).buffered(PAGES_AT_ONCE);
     while let Some(page) = pages.next().await {
-        let records: Vec<Record> = page?.records.iter().filter_map(|bytes| decode_bounded(bytes)).collect();
+        let records: Vec<Record> = page?.records.iter().filter_map(|bytes| decode(bytes)).collect();
         let is_far_enough = records.first().is_some_and(|oldest| oldest.time_s < since_s);
         for record in records.into_iter().rev() {
             let begun = Begun { number: record.previous.number.saturating_add(1), time_s: record.time_s };
@@ -272,22 +270,11 @@ async fn read_since<E, Read: Future<Output = Result<Page, E>>>(
                 take(begun, entry);
             }
         }
-        if is_far_enough || entries.incomplete() > MAX_INCOMPLETE {
+        if is_far_enough || entries.incomplete() > max_incomplete {
             break;
         }
     }
     Ok(())
-}
-
-/// A record, unless it is larger than any that an honest party writes.
-fn decode_bounded(bytes: &[u8]) -> Option<Record> {
-    let record: Record = decode(bytes)?;
-    let text_bytes = match &record.event {
-        Event::Asked(question) => question.request.sql.len(),
-        Event::Restored(entry) | Event::Copied(entry, _) => entry.question.request.sql.len(),
-        _ => 0,
-    };
-    (bytes.len() <= text_bytes.min(MAX_SQL_BYTES) + MAX_OTHER_BYTES).then_some(record)
 }
 
 /// A query's place in the audit log. Dropping it records how the query ended, unless that has been done.

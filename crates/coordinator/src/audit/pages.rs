@@ -99,11 +99,11 @@ impl Pages {
 
     /// Moves the pages before `newest` from the catalog to the archive.
     pub async fn archive_before(&self, newest: u64) -> Result<(), StoreError> {
-        let mut first = newest;
-        while first > 0 && !self.term.catalog().list(&prefix_of(first - 1)).await?.is_empty() {
-            first -= 1;
-        }
-        for page in first..newest {
+        let page_of =
+            |(key, _): (String, _)| key[RECORDS_PREFIX.len()..].split_once('/')?.0.parse::<u64>().ok();
+        let pages: BTreeSet<u64> =
+            self.term.catalog().list(RECORDS_PREFIX).await?.into_iter().filter_map(page_of).collect();
+        for page in pages.into_iter().filter(|&page| page < newest) {
             // A coordinator that has been replaced must not write a page from a catalog that has moved on.
             let records = self.read(page).await?;
             self.term.confirm().await?;

@@ -11,12 +11,12 @@ use std::time::{Duration, Instant};
 
 use futures::future::join;
 use parking_lot::Mutex;
-use trefoil_protocol::audit::{Entry, RemoteLog};
-use trefoil_store::Digest;
+use trefoil_protocol::audit::{Entry, Event, Page, Record, RemoteLog};
 use trefoil_store::upload::Failure;
+use trefoil_store::{Digest, decode};
 use trefoil_wire::{Endpoint, PARTIES, Party, Role};
 
-use super::{Audit, Begun, DAY_S, now_s, read_since, shortened, size_of};
+use super::{Audit, Begun, DAY_S, MAX_SQL_BYTES, now_s, read_since, shortened, size_of};
 
 const PERIOD: Duration = Duration::from_secs(300);
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
@@ -30,6 +30,10 @@ const SLACK_S: u64 = 3600;
 const ARRIVAL_S: u64 = 60;
 /// The most that one pass takes from one party. What is left waits for the next pass.
 const MAX_PASS_BYTES: usize = 256 << 20;
+/// Room in a record for all but the text.
+const MAX_OTHER_BYTES: usize = 12 << 10;
+/// Far more entries than are ever open at once. A log that has so many without a beginning is made up.
+const MAX_INCOMPLETE: usize = 10_000;
 
 /// How far the comparing has come since it last began from nothing.
 struct Comparison {
@@ -74,7 +78,7 @@ async fn restore(audit: &Audit, endpoint: &Endpoint, comparison: &mut Comparison
     let (mut missing, own_since_s) = (Missing::default(), since_s.saturating_sub(SLACK_S));
     audit.flush().await;
     let note_own = |begun: Begun, entry| missing.note_own(&entry, begun.number <= audit.inherited);
-    read_since(own_since_s, |page| audit.page(page), note_own).await?;
+    read_since(own_since_s, usize::MAX, |page| audit.page(page), note_own).await?;
 
     let (missing, timeout) = (Mutex::new(missing), comparison.timeout);
     let read = async |step: usize| {
@@ -87,7 +91,11 @@ async fn restore(audit: &Audit, endpoint: &Endpoint, comparison: &mut Comparison
                 bytes += missing.lock().note(peer, entry);
             }
         };
-        let read = tokio::time::timeout(timeout, read_since(since_s, |page| log.page(page), note)).await;
+        let read = tokio::time::timeout(
+            timeout,
+            read_since(since_s, MAX_INCOMPLETE, |page| bounded_page(&log, page), note),
+        )
+        .await;
         read.ok().filter(|_| bytes < MAX_PASS_BYTES)
     };
     let (one, other) = join(read(1), read(2)).await;
@@ -99,7 +107,7 @@ async fn restore(audit: &Audit, endpoint: &Endpoint, comparison: &mut Comparison
     let mut missing = missing.into_inner();
     audit.flush().await;
     let note_own = |begun: Begun, entry| missing.note_own(&entry, begun.number <= audit.inherited);
-    read_since(began_s.saturating_sub(ARRIVAL_S), |page| audit.page(page), note_own).await?;
+    read_since(began_s.saturating_sub(ARRIVAL_S), usize::MAX, |page| audit.page(page), note_own).await?;
     let entries = missing.into_copies(|entry| is_proved(entry, endpoint), began_s);
     if !entries.is_empty() {
         tracing::warn!(queries = entries.len(), "restoring the audit log from the other parties");
@@ -113,6 +121,20 @@ async fn restore(audit: &Audit, endpoint: &Endpoint, comparison: &mut Comparison
     }
     comparison.compared_s = began_s;
     Ok(())
+}
+
+/// Another party's page, without the records that are larger than any that an honest party writes.
+async fn bounded_page(log: &RemoteLog, number: u64) -> Result<Page, Failure> {
+    let text_bytes = |record: Record| match record.event {
+        Event::Asked(question) => question.request.sql.len(),
+        Event::Restored(entry) | Event::Copied(entry, _) => entry.question.request.sql.len(),
+        _ => 0,
+    };
+    let mut page = log.page(number).await?;
+    page.records.retain(|bytes| {
+        bytes.len() <= decode(bytes).map_or(0, text_bytes).min(MAX_SQL_BYTES) + MAX_OTHER_BYTES
+    });
+    Ok(page)
 }
 
 /// The thief of a key proves nothing once it is revoked.

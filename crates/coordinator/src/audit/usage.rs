@@ -76,9 +76,9 @@ impl Usage {
             1..MAX_STARTS if self.text_bytes() < 2 * MAX_TEXT_BYTES_PER_DAY => return Ok(()),
             _ => return Err(Failure::Unavailable("the query has been begun too often".into())),
         }
-        let queries = askings().map(|asking| asking.submission).collect::<BTreeSet<_>>().len();
+        let queries = || askings().map(|asking| asking.submission).collect::<BTreeSet<_>>().len();
         let quota = match max_queries {
-            Some(max) if queries >= max => format!("{max} queries"),
+            Some(max) if self.askings.len() >= max && queries() >= max => format!("{max} queries"),
             _ if self.text_bytes() + question.request.sql.len() > MAX_TEXT_BYTES_PER_DAY => {
                 format!("{} MiB of query text", MAX_TEXT_BYTES_PER_DAY >> 20)
             }
@@ -110,7 +110,7 @@ impl Usage {
             {
                 return Err(Failure::Unavailable("the request has been run on other terms".into()));
             }
-            if charged.study == output.study {
+            if budget_bits.is_some() && charged.study == output.study {
                 spent.insert(
                     asking.identity,
                     charged.bits.max(spent.get(&asking.identity).copied().unwrap_or(0)),

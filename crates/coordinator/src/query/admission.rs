@@ -63,6 +63,8 @@ impl Queries {
     async fn record_and_plan(&self, query: &Query) -> Result<Planned, Refusal> {
         let snapshot = self.snapshot_for(query).await?;
         let trail = Arc::new(self.audit.admit(query.question(snapshot.position))?);
+        // Only what the quota has let through is logged. The text is in the audit log.
+        tracing::info!(researcher = query.researcher, query = ?query.label, text_bytes = query.request.sql.len(), "asked");
         *query.trail.lock() = Some(trail.clone());
         let planned = self.plan(query, snapshot).await?;
         // One party's refusal then costs nothing at the others.

@@ -165,7 +165,9 @@ impl Queries {
     /// Waits until the queries that are open now have ended, and a moment more for their shares to leave.
     pub async fn see_out(&self) {
         let mut open: Vec<_> = self.by_label.lock().values().cloned().collect();
-        while !open.is_empty() {
+        let mut detached = self.detached.under_way();
+        while !open.is_empty() || !detached.is_empty() {
+            detached = &detached & &self.detached.under_way();
             open.retain(|query| query.upgrade().is_some_and(|query| !query.has_ended()));
             tokio::time::sleep(COORDINATOR_HEARTBEAT).await;
         }
@@ -194,8 +196,6 @@ impl Queries {
                 open.len()
             )));
         }
-        // The text is in the audit log, where it counts against a quota.
-        tracing::info!(researcher, query = ?label, text_bytes = request.sql.len(), "asked");
         let query = Arc::new(Query::new(researcher, request, basis, signed));
         by_label.insert(label, Arc::downgrade(&query));
         Ok(query)

@@ -37,7 +37,7 @@ impl Queries {
     }
 
     /// Writes holds, withdrawals and tickets again where the catalog or the store has lost them, for ever.
-    pub async fn keep_mending(&self) -> Infallible {
+    pub async fn keep_mending(self: &Arc<Self>) -> Infallible {
         loop {
             tokio::time::sleep(MENDING_PERIOD).await;
             let mended =
@@ -45,6 +45,8 @@ impl Queries {
             for error in mended.into_iter().filter_map(Result::err) {
                 tracing::warn!(%error, "cannot check the second copy of what is kept for researchers");
             }
+            // A ticket whose writing failed halfway has only now come to light.
+            self.resume_detached();
         }
     }
 

@@ -4,7 +4,7 @@
 
 mod run;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -115,7 +115,10 @@ impl Detached {
         let slots = Mirrored::open(term.clone(), store, PREFIX).await?;
         for (key, bytes) in term.catalog().list(OLD_PREFIX).await? {
             if let Some(record) = decode(&bytes) {
-                slots.put(&key[OLD_PREFIX.len()..], Slot::of(record)).await?;
+                let name = &key[OLD_PREFIX.len()..];
+                if slots.get(name).is_none() {
+                    slots.put(name, Slot::of(record)).await?;
+                }
                 term.write(&[(&key, None)]).await?;
             }
         }
@@ -186,6 +189,16 @@ impl Detached {
             }
         }
         self.delete_unclaimed().await.map(|()| is_decided)
+    }
+
+    /// The queries whose jobs are open and have not ended.
+    pub fn under_way(&self) -> BTreeSet<String> {
+        self.running
+            .lock()
+            .iter()
+            .filter(|(_, running)| running.is_under_way())
+            .map(|(name, _)| name.clone())
+            .collect()
     }
 
     fn stage(&self, name: &str, record: &Record) -> Stage {
@@ -289,11 +302,13 @@ impl Queries {
         Ok(())
     }
 
-    /// Takes up the last coordinator's unfinished queries. It must be done before the ledger runs, or their
-    /// snapshots could be deleted first.
+    /// Takes up the unfinished queries that are not running. At a start it must be done before the ledger runs, or
+    /// their snapshots could be deleted first.
     pub fn resume_detached(self: &Arc<Self>) {
         for (name, record) in self.detached.records().filter(|(_, record)| record.ending.is_none()) {
-            self.run_detached(name, record, None);
+            if !self.detached.running.lock().contains_key(&name) {
+                self.run_detached(name, record, None);
+            }
         }
     }
 

@@ -44,6 +44,10 @@ impl Running {
     pub fn progress(&self) -> Progress {
         self.run.progress()
     }
+
+    pub fn is_under_way(&self) -> bool {
+        self.run.job.lock().as_ref().is_some_and(|(_, view)| view.borrow().ended.is_none())
+    }
 }
 
 struct Run {
