@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trefoil_schema::Packing;
+use trefoil_store::BatchName;
 use trefoil_wire::{Endpoint, Links, PARTIES, Party, Service, WireError, Zeros};
 
 use crate::links::ImpairedLink;
@@ -63,6 +64,8 @@ pub struct Status {
     pub self_test: Option<SelfTest>,
     /// Why the party's store may lose writes that it has acknowledged.
     pub store_warnings: Vec<String>,
+    /// What it should hold, and neither it nor the other holder has.
+    pub losses: Losses,
     /// The failed proofs that this coordinator has seen, newest last.
     pub alarms: Vec<String>,
 }
@@ -74,6 +77,15 @@ pub struct PlanningTerms {
     pub disclosure: Option<(u32, Zeros)>,
     /// The links between the parties.
     pub links: Links,
+}
+
+/// What both holders of some share have lost.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Losses {
+    /// Batches whose raw shares are incomplete.
+    pub batches: Vec<BatchName>,
+    /// The newest snapshot and kept ones, if their timelines are incomplete.
+    pub snapshots: Vec<u64>,
 }
 
 /// The milliseconds that a small question takes, as the median of the last few; or why the last one failed.

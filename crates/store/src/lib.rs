@@ -4,6 +4,7 @@ mod audit_tail;
 mod bucket;
 pub mod catalog;
 pub mod commit;
+pub mod custody;
 mod dataset;
 mod error;
 mod files;
