@@ -72,17 +72,10 @@ impl Bucket {
         Ok(sound.map(|(bytes, _)| bytes.to_vec()))
     }
 
-    /// The same for each file in `folder`. A bad sector costs only its own file.
+    /// The same for each file in `folder`.
     pub(crate) async fn get_all_checked(&self, folder: &str) -> Result<Vec<(Path, Vec<u8>)>, StoreError> {
-        let read = |file: Path| async move {
-            match self.get_checked(&file).await {
-                Err(error) if self.local_root.is_some() => {
-                    tracing::warn!(%file, %error, "cannot read a file");
-                    Ok(None)
-                }
-                bytes => bytes.map(|bytes| bytes.map(|bytes| (file, bytes))),
-            }
-        };
+        let read =
+            |file: Path| async move { self.get_checked(&file).await.map(|bytes| Some((file, bytes?))) };
         let files = futures::stream::iter(self.files_in(folder).await?).map(read).buffered(READS_AT_ONCE);
         Ok(files.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }

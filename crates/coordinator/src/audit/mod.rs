@@ -4,7 +4,7 @@ mod pages;
 mod restore;
 mod usage;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -16,6 +16,7 @@ use trefoil_node::Quota;
 use trefoil_protocol::audit::{
     Ending, Entries, Entry, Event, Output, PAGE_RECORDS, Page, Proof, Question, Record,
 };
+use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position, StoreError, decode, encode};
@@ -42,6 +43,8 @@ struct State {
     unwritten: VecDeque<(Position, Vec<u8>)>,
     /// By researcher.
     usage: BTreeMap<String, Usage>,
+    /// The snapshots of recent queries that were running when the last coordinator ended.
+    interrupted: BTreeSet<Position>,
 }
 
 impl State {
@@ -88,7 +91,15 @@ impl Audit {
         let (state, written) =
             (Mutex::new(State { head, ..State::default() }), watch::Sender::new(head.number));
         let audit = Self { pages, quota, state, appended: Notify::new(), inherited: head.number, written };
-        let count = |begun, entry| audit.state.lock().count(begun, &entry);
+        let count = |begun: Begun, entry: Entry| {
+            let mut state = audit.state.lock();
+            state.count(begun, &entry);
+            let is_recent = now_s().saturating_sub(entry.time_s) < MAX_OUTAGE.as_secs();
+            if is_recent && entry.restored_from.is_empty() && entry.output.is_some() && entry.ending.is_none()
+            {
+                state.interrupted.insert(entry.question.snapshot);
+            }
+        };
         read_since(now_s().saturating_sub(DAY_S), usize::MAX, |page| audit.stored_page(page), count).await?;
         let mut entries = Entries::default();
         for entry in strays.into_iter().rev().filter_map(|record| entries.take(record)) {
@@ -115,6 +126,11 @@ impl Audit {
         let progress =
             Mutex::new(Progress { last_record: asked, ending: Some(Ending::Abandoned), is_answered: false });
         Ok(Trail { audit: self.clone(), question, asked, progress })
+    }
+
+    /// The snapshots of recent queries that an earlier coordinator did not see to their end.
+    pub fn interrupted(&self) -> BTreeSet<Position> {
+        self.state.lock().interrupted.clone()
     }
 
     /// Whether an earlier coordinator has charged for this question, within the last day.

@@ -78,7 +78,10 @@ impl Ledger {
         position: Position,
         was_admitted: bool,
     ) -> Result<Pinned, Refusal> {
-        let pinned = self.pin(position.number).await?;
+        if self.log.history().head().number < position.number {
+            self.level_with_peers().await?;
+        }
+        let pinned = self.pin_again(position).ok_or(Refusal::SnapshotGone(position.number))?;
         let (replaced_s, is_withdrawn) = {
             let history = self.log.history();
             let successor = history.snapshot(position.number.saturating_add(1));
@@ -92,11 +95,7 @@ impl Ledger {
                     && self.missing(&pinned.manifest.datasets).await.map_err(Failure::from)?.is_empty()
             }
         };
-        if is_readable && pinned.position == position {
-            Ok(pinned)
-        } else {
-            Err(Refusal::SnapshotGone(position.number))
-        }
+        if is_readable { Ok(pinned) } else { Err(Refusal::SnapshotGone(position.number)) }
     }
 
     /// The oldest snapshot that a query at this party reads, or can still come to read.

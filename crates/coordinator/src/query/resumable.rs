@@ -1,10 +1,10 @@
 //! The snapshots that long queries read, kept in the catalog for the next coordinator.
 //!
-//! A client submits its query again after a failover. On a newer snapshot that would be another job, and all its
-//! checkpoints would be of no use. Only this party's own record lets a request have an older snapshot.
+//! A client submits its query again after a failover, and names the snapshot that it has confirmed. Only this party's own
+//! record lets that be one which was replaced long ago, or has a batch that is withdrawn.
 
 use std::collections::BTreeMap;
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use trefoil_protocol::query::MAX_OUTAGE;
@@ -15,15 +15,30 @@ use super::Queries;
 
 const KEY: &str = "resumable";
 const WRITE_PERIOD: Duration = Duration::from_secs(1);
+/// A client that is still there dials again several times a second.
+const RETURN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// By the queries' labels.
 pub(super) type Snapshots = BTreeMap<Digest, Position>;
 
 impl Queries {
-    /// Reads what the last coordinator left. It must be done before any query is served.
+    /// Reads what the last coordinator left, and pins the snapshots of its queries until their clients have had time to
+    /// come back. It must be done before any query is served, and before the ledger runs.
     pub async fn inherit_resumable(&self, term: &Term) -> Result<(), StoreError> {
         *self.inherited.lock() =
             term.catalog().get(KEY).await?.and_then(|it| decode(&it)).unwrap_or_default();
+        let mut positions = self.audit.interrupted();
+        positions.extend(self.inherited.lock().values());
+        let pins: Vec<_> =
+            positions.into_iter().filter_map(|position| self.ledger.pin_again(position)).collect();
+        let ledger = Arc::downgrade(&self.ledger);
+        tokio::spawn(async move {
+            while ledger.upgrade().is_some_and(|ledger| !ledger.is_caught_up()) {
+                tokio::time::sleep(WRITE_PERIOD).await;
+            }
+            tokio::time::sleep(RETURN_TIMEOUT).await;
+            drop(pins);
+        });
         Ok(())
     }
 
