@@ -34,7 +34,7 @@ impl Scalar {
     }
 
     /// The columns in which a NULL makes the whole expression NULL.
-    fn strict_columns(&self) -> ColumnSet {
+    pub(crate) fn strict_columns(&self) -> ColumnSet {
         match self {
             Scalar::Column(id) => ColumnSet::from([*id]),
             _ if self.is_strict() => self.children().into_iter().flat_map(Scalar::strict_columns).collect(),
@@ -75,6 +75,57 @@ impl Scalar {
         }
     }
 
+    /// [`Scalar::can_fail`], in spite of the guards that the expression has within it, such as `NULLIF(x, 0)`.
+    /// If not, it may be evaluated whole on rows that the query does not take.
+    pub fn can_fail_unguarded(&self) -> bool {
+        self.can_fail_given(&[])
+    }
+
+    /// The same, where the values `nonzero` are not zero.
+    fn can_fail_given(&self, nonzero: &[&Scalar]) -> bool {
+        if let Scalar::Case { branches, otherwise } = self {
+            let branch_can_fail = |(when, then): &(Scalar, Scalar)| {
+                let known = when.conjuncts().iter().filter_map(Scalar::tested_not_zero);
+                when.can_fail_given(nonzero)
+                    || then.can_fail_given(&Vec::from_iter(known.chain(nonzero.iter().copied())))
+            };
+            return branches.iter().any(branch_can_fail) || otherwise.can_fail_given(nonzero);
+        }
+        let is_guarded = match self {
+            Scalar::Arithmetic(_, _, divisor) => divisor.is_never_zero(nonzero),
+            Scalar::Call(Function::Quotient | Function::QuotientText, operands) => {
+                operands[1].is_never_zero(nonzero)
+            }
+            _ => false,
+        };
+        self.can_fail_itself() && !is_guarded
+            || self.children().into_iter().any(|child| child.can_fail_given(nonzero))
+    }
+
+    /// `x`, if this is `x > 0` or `x <> 0`.
+    fn tested_not_zero(&self) -> Option<&Scalar> {
+        let Scalar::Compare(Comparison::Gt | Comparison::Ne, tested, zero) = self else { return None };
+        (zero.as_number() == Some(0)).then_some(tested)
+    }
+
+    fn is_never_zero(&self, nonzero: &[&Scalar]) -> bool {
+        match self {
+            _ if nonzero.contains(&self) => true,
+            Scalar::Literal(..) => self.as_number() != Some(0),
+            Scalar::Cast(from, to) => {
+                from.ty() == Type::Integer && to.is_number() && from.is_never_zero(nonzero)
+            }
+            Scalar::Call(Function::Greatest, choices) => {
+                choices.iter().any(|choice| choice.as_number() > Some(0))
+            }
+            // NULLIF(x, 0)
+            Scalar::Case { branches, otherwise } => matches!(&branches[..],
+                [(Scalar::Compare(Comparison::Eq, tested, zero), then)]
+                    if tested == otherwise && zero.as_number() == Some(0) && then.is_never_zero(nonzero)),
+            _ => false,
+        }
+    }
+
     /// If this is `a = b`, where `b` reads some of `columns` and nothing else, and `a` none of them: `(a, b)`.
     pub fn as_equality_with(&self, columns: &ColumnSet) -> Option<(&Scalar, &Scalar)> {
         let Scalar::Compare(Comparison::Eq, left, right) = self else { return None };
@@ -98,7 +149,7 @@ impl Rel {
                 (0..columns.len()).filter(filled).map(|place| columns[place]).collect()
             }
             Rel::Shared { source, columns } => {
-                let known = source.rel.not_null(schema);
+                let known = source.not_null(schema);
                 chosen(columns, |own| known.contains(own)).into_iter().collect()
             }
             Rel::Join { kind: JoinKind::Full, .. } => ColumnSet::new(),
@@ -157,8 +208,7 @@ impl Rel {
             }
             Rel::Values { rows, .. } => rows.len() <= 1,
             Rel::Shared { source, columns: read } => source
-                .rel
-                .is_unique_on(&read.iter().filter(|(id, _)| columns.contains(id)).map(|it| it.1).collect()),
+                .is_unique_on(read.iter().filter(|(id, _)| columns.contains(id)).map(|it| it.1).collect()),
             Rel::Scan { .. } | Rel::UnionAll { .. } | Rel::Join { kind: JoinKind::Full, .. } => false,
             Rel::Join { kind: JoinKind::Inner | JoinKind::Left, left, right, on } => {
                 let is_inner = matches!(self, Rel::Join { kind: JoinKind::Inner, .. });
@@ -181,6 +231,12 @@ impl Rel {
         let columns = self.columns();
         let pinned = on.conjuncts().iter().filter_map(|term| term.as_equality_with(&columns)?.1.as_column());
         self.is_unique_on(&pinned.collect())
+    }
+
+    /// Whether some row of its inputs could make this node raise an error.
+    pub fn can_fail_itself(&self) -> bool {
+        matches!(self, Rel::Join { kind: JoinKind::Single, right, on, .. } if !right.matches_once(on))
+            || self.scalars().into_iter().any(Scalar::can_fail_unguarded)
     }
 
     /// The columns that the tree reads but does not make: those of an enclosing query.

@@ -227,6 +227,7 @@ impl Ledger {
     }
 
     async fn scrub_all(self: &Arc<Self>) -> Vec<ObjectId> {
+        self.log_scrub_due.notify_one();
         if let Err(error) = self.custodian.mend_record().await {
             tracing::warn!(%error, "cannot check the record of this party's signatures");
         }

@@ -53,7 +53,7 @@ pub fn other_terms(statuses: &[Option<&Status>]) -> Option<String> {
 }
 
 fn within(party: usize, status: &Status) -> Vec<String> {
-    let mut found = Vec::new();
+    let mut found: Vec<_> = status.obstacles.iter().map(|why| format!("At party {party}, {why}.")).collect();
     if status.workers.is_empty() {
         found.push(format!("Party {party} has no worker."));
     }
