@@ -177,7 +177,7 @@ impl Ledger {
     pub async fn serve(self: Arc<Self>, channel: Channel) {
         match channel.peer.role {
             Role::Hospital(number) if self.parts.endpoint.network().hospitals.contains(&number) => {
-                let session = Arc::new(hospital::UploadSession::new(self, number));
+                let session = Arc::new(hospital::UploadSession::new(self, number, channel.sender.clone()));
                 rpc::serve(channel, |request| session.clone().answer(request)).await;
             }
             Role::Coordinator => {

@@ -5,6 +5,7 @@ mod compile;
 mod detached;
 mod resumable;
 mod retention;
+mod room;
 mod stewards;
 mod turns;
 
@@ -29,6 +30,7 @@ use trefoil_wire::{
     Channel, Links, Network, Policy, PublicKey, Receiver, Role, Sender, Signature, WireError,
 };
 
+pub use self::compile::Compile;
 pub(crate) use self::detached::Detached;
 pub(crate) use self::stewards::WithdrawnStudies;
 use crate::audit::{Audit, Trail};
@@ -44,6 +46,8 @@ const LINGER: Duration = Duration::from_secs(2);
 const LONG_LINGER: Duration = Duration::from_secs(10);
 /// Time to detach a short query, which then has a pin of its own.
 const PIN_AFTER_END: Duration = Duration::from_secs(5);
+/// Time for the largest result to reach a client from all three parties at 1 Mbit/s.
+const MAX_STAY_AFTER_END: Duration = Duration::from_secs(3600);
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The queries at one coordinator.
@@ -55,7 +59,8 @@ pub(crate) struct Queries {
     withdrawn: WithdrawnStudies,
     policy: Policy,
     links: Links,
-    compilers: turns::Turns,
+    planners: turns::Planners,
+    room: room::Room,
     by_label: Mutex<HashMap<Digest, Weak<Query>>>,
     /// Of the last coordinator's long queries whose clients have not come back yet.
     inherited: Mutex<resumable::Snapshots>,
@@ -82,6 +87,7 @@ struct Started {
     admission: Admission,
     view: watch::Receiver<View>,
     _pin: AbortOnDropHandle<()>,
+    room: Arc<room::Reservation>,
 }
 
 /// Keeps a snapshot only while the job may read it. A client can stay connected for ever, and must not put off
@@ -103,7 +109,7 @@ impl Queries {
         withdrawn: WithdrawnStudies,
         network: &Network,
     ) -> Arc<Self> {
-        let compilers = turns::Turns::new(std::thread::available_parallelism().map_or(1, usize::from));
+        let planners = turns::Planners::new(std::thread::available_parallelism().map_or(1, usize::from));
         Arc::new(Self {
             jobs,
             ledger,
@@ -112,7 +118,8 @@ impl Queries {
             withdrawn,
             policy: network.policy.clone(),
             links: network.links,
-            compilers,
+            planners,
+            room: room::Room::default(),
             by_label: Mutex::default(),
             inherited: Mutex::default(),
             in_charge_since: Instant::now(),
@@ -149,6 +156,7 @@ impl Queries {
         let refusal = tokio::select! {
             refusal = self.answer(&query, &channel.sender) => refusal,
             never = heartbeat => never,
+            () = query.outstayed() => Failure::Unavailable("the result was not collected in time".into()).into(),
             left = query.listen(&mut channel.receiver) => {
                 if left.is_err() {
                     query.await_client().await;
@@ -335,6 +343,14 @@ impl Query {
             }
         }
         tokio::time::sleep(LINGER).await;
+    }
+
+    /// Returns when the query has been over for so long that its client must give up the memory of its result.
+    async fn outstayed(&self) {
+        while !self.has_ended() {
+            tokio::time::sleep(LONG_LINGER).await;
+        }
+        tokio::time::sleep(MAX_STAY_AFTER_END).await;
     }
 
     fn has_ended(&self) -> bool {

@@ -70,56 +70,61 @@ async fn a_pass_follows_from_the_job_and_from_the_salt_of_its_share() {
 #[tokio::test(flavor = "multi_thread")]
 async fn nothing_is_opened_before_the_tasks_upstream_are_verified() {
     const ROWS: Shape = Shape::single(64);
-    let (mut c, scheduler) = (Circuit::new(), Puppeteer::new(ROWS).await);
-    let [x, y] = [0, 1].map(|plane| c.stored(0, plane, ROWS));
-    let product = c.and(x, y);
-    let product = c.cut(product);
-    let opened = c.open(ROWS, product);
-    let graph = c.finish(&[(ROWS, vec![opened])]);
+    Puppeteer::undisturbed(ROWS, async |scheduler| {
+        let mut c = Circuit::new();
+        let [x, y] = [0, 1].map(|plane| c.stored(0, plane, ROWS));
+        let product = c.and(x, y);
+        let product = c.cut(product);
+        let opened = c.open(ROWS, product);
+        let graph = c.finish(&[(ROWS, vec![opened])]);
 
-    for (label, (cheat, proves)) in (0..PARTIES).flat_map(|cheat| [(cheat, true), (cheat, false)]).enumerate()
-    {
-        let (rogue, mut workers) = (Rogue::new(&scheduler.rig, cheat).await, scheduler.workers);
-        workers[cheat] = rogue.id();
-        let job = Prepared::new(scheduler.rig.spec(&graph, label as u8, Class::Query("ada".into())));
-        let placements = [vec![], vec![name(0, 0)]].map(|inputs| Placement {
-            name: name(inputs.len(), 0),
-            workers,
-            inputs,
-            checkpoint: false,
-            cached: false,
-        });
-        let timeout = if proves { Duration::from_secs(60) } else { Duration::from_secs(1) };
-        let links = placements.each_ref().map(|placement| {
-            let withhold: Forge = Box::new(move |(_, lane, _), message| {
-                Vec::from_iter((proves || lane == 0).then_some(message))
+        for (label, (cheat, proves)) in
+            (0..PARTIES).flat_map(|cheat| [(cheat, true), (cheat, false)]).enumerate()
+        {
+            let (rogue, mut workers) = (Rogue::new(&scheduler.rig, cheat).await, scheduler.workers);
+            workers[cheat] = rogue.id();
+            let job = Prepared::new(scheduler.rig.spec(&graph, label as u8, Class::Query("ada".into())));
+            let placements = [vec![], vec![name(0, 0)]].map(|inputs| Placement {
+                name: name(inputs.len(), 0),
+                workers,
+                inputs,
+                checkpoint: false,
+                cached: false,
             });
-            rogue.join(job.id, placement, timeout, withhold)
-        });
-        let mut views = Vec::new();
-        for party in (0..PARTIES).filter(|&party| party != cheat) {
-            views.push(scheduler.rig.jobs[&party].open(&job).await.unwrap());
-            placements.iter().for_each(|placement| {
-                scheduler.order(party, SchedulerCommand::Place(job.id, placement.clone()))
+            let timeout = if proves { Duration::from_secs(60) } else { Duration::from_secs(1) };
+            let links = placements.each_ref().map(|placement| {
+                let withhold: Forge = Box::new(move |(_, lane, _), message| {
+                    Vec::from_iter((proves || lane == 0).then_some(message))
+                });
+                rogue.join(job.id, placement, timeout, withhold)
             });
-        }
-        let (id, program, stored) = (job.id, graph.stages[0].program.clone(), rogue.stored.clone());
-        let play = move || {
-            let start = |task: usize, inputs: &[_]| {
-                let context = Digest::of("trefoil attempt", &(id, task, inputs));
-                Handshake::exchange(trefoil_mpc::Party::ALL[cheat], links[task].clone())?.start(&context.0)
+            let mut views = Vec::new();
+            for party in (0..PARTIES).filter(|&party| party != cheat) {
+                views.push(scheduler.rig.jobs[&party].open(&job).await.unwrap());
+                placements.iter().for_each(|placement| {
+                    scheduler.order(party, SchedulerCommand::Place(job.id, placement.clone()))
+                });
+            }
+            let (id, program, stored) = (job.id, graph.stages[0].program.clone(), rogue.stored.clone());
+            let play = move || {
+                let start = |task: usize, inputs: &[_]| {
+                    let context = Digest::of("trefoil attempt", &(id, task, inputs));
+                    Handshake::exchange(trefoil_mpc::Party::ALL[cheat], links[task].clone())?
+                        .start(&context.0)
+                };
+                let first = start(0, &[])?;
+                let made_by = first.id();
+                let (_, proving) = first.run(&program, 0, |plane| Ok::<_, Error>(stored[plane].clone()))?;
+                let proof = std::thread::spawn(|| proving.finish().is_ok());
+                let _second = start(1, &[made_by])?;
+                // The peer's id, and then the share that the cheat lacks.
+                let heard = [(); 2].map(|()| trefoil_mpc::Link::recv(&*links[1], Peer::Previous, 0).is_ok());
+                Ok::<_, Error>((proof.join().unwrap(), heard[1]))
             };
-            let first = start(0, &[])?;
-            let made_by = first.id();
-            let (_, proving) = first.run(&program, 0, |plane| Ok::<_, Error>(stored[plane].clone()))?;
-            let proof = std::thread::spawn(|| proving.finish().is_ok());
-            let _second = start(1, &[made_by])?;
-            // The peer's id, and then the share that the cheat lacks.
-            let heard = [(); 2].map(|()| trefoil_mpc::Link::recv(&*links[1], Peer::Previous, 0).is_ok());
-            Ok::<_, Error>((proof.join().unwrap(), heard[1]))
-        };
-        let outcome = tokio::task::spawn_blocking(play).await.unwrap();
-        // On a busy machine the impatient cheat may give up even sooner.
-        assert_eq!(outcome.unwrap_or_default(), (proves, proves), "party {cheat}");
-    }
+            let outcome = tokio::task::spawn_blocking(play).await.unwrap();
+            // On a busy machine the impatient cheat may give up even sooner.
+            assert_eq!(outcome.unwrap_or_default(), (proves, proves), "party {cheat}");
+        }
+    })
+    .await;
 }
