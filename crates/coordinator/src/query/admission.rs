@@ -11,6 +11,8 @@ use trefoil_protocol::status::PlanningTerms;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position};
 
+use super::room::Reservation;
+use super::turns::MAX_WAIT;
 use super::{Queries, Query, Started, pin_until_ended};
 use crate::jobs::Prepared;
 use crate::ledger::Pinned;
@@ -22,6 +24,7 @@ const OFFER_TIMEOUT: Duration = Duration::from_secs(300);
 pub(super) struct Planned {
     pub offer: Offer,
     pub job: Prepared,
+    pub room: Arc<Reservation>,
     snapshot: Pinned,
     budget_bits: Option<u64>,
 }
@@ -39,6 +42,7 @@ impl Queries {
         let Confirmation { snapshot, job, proof } = query.await_confirmation().await?;
         if snapshot != planned.snapshot.position {
             // It is an earlier coordinator's offer that was confirmed.
+            drop(planned);
             planned = self.record_and_plan(query).await?;
         }
         let (Planned { offer, budget_bits, .. }, trail) = (&planned, query.trail().expect("it is recorded"));
@@ -56,6 +60,7 @@ impl Queries {
         Ok(Started {
             admission: planned.offer.admission,
             _pin: pin_until_ended(planned.snapshot, view.clone()),
+            room: planned.room,
             view,
         })
     }
@@ -66,16 +71,21 @@ impl Queries {
         // Only what the quota has let through is logged. The text is in the audit log.
         tracing::info!(researcher = query.researcher, query = ?query.label, text_bytes = query.request.sql.len(), "asked");
         *query.trail.lock() = Some(trail.clone());
-        let planned = self.plan(query, snapshot).await?;
+        let planned = self.plan(query, snapshot, MAX_WAIT).await?;
         // One party's refusal then costs nothing at the others.
         trail.check_budget(&planned.offer.output, planned.budget_bits)?;
         Ok(planned)
     }
 
-    pub(super) async fn plan(&self, query: &Query, snapshot: Pinned) -> Result<Planned, Refusal> {
+    pub(super) async fn plan(
+        &self,
+        query: &Query,
+        snapshot: Pinned,
+        max_wait: Duration,
+    ) -> Result<Planned, Refusal> {
         let permit = query.basis.permit(&self.policy_in_force(), &query.researcher, &query.request.sql)?;
         self.withdrawn.check(permit.study.as_ref())?;
-        let (job, layout) = self.compile(query, &snapshot, permit.clone()).await?;
+        let (job, layout, room) = self.compile(query, &snapshot, permit.clone(), max_wait).await?;
         let output = Output { study: permit.study, bits: layout.output_bits() };
         // The schema of snapshot 0 is the network file's.
         let terms = Digest::of("trefoil offer's terms", &(self.planning_terms(), snapshot.manifest.schema));
@@ -84,7 +94,13 @@ impl Queries {
             output,
             terms,
         };
-        Ok(Planned { offer, job, snapshot, budget_bits: permit.budget.map(|budget| budget.day_bits) })
+        Ok(Planned {
+            offer,
+            job,
+            room: room.into(),
+            snapshot,
+            budget_bits: permit.budget.map(|budget| budget.day_bits),
+        })
     }
 
     async fn snapshot_for(&self, query: &Query) -> Result<Pinned, Refusal> {

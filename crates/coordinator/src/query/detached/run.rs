@@ -24,6 +24,7 @@ use trefoil_wire::{Endpoint, PARTIES, Service, rpc};
 use super::{Record, Slot, file_of};
 use crate::jobs::View;
 use crate::ledger::Pinned;
+use crate::query::room::Reservation;
 use crate::query::{Queries, Query, progress_of};
 
 /// How long a party that knows nothing of a query may yet be told to detach it.
@@ -46,7 +47,7 @@ impl Running {
     }
 
     pub fn is_under_way(&self) -> bool {
-        self.run.job.lock().as_ref().is_some_and(|(_, view)| view.borrow().ended.is_none())
+        self.run.job.lock().as_ref().is_some_and(|job| job.view.borrow().ended.is_none())
     }
 }
 
@@ -54,13 +55,20 @@ struct Run {
     name: String,
     record: Arc<Record>,
     /// The job, while it is open.
-    job: parking_lot::Mutex<Option<(Admission, watch::Receiver<View>)>>,
+    job: parking_lot::Mutex<Option<OpenJob>>,
     has_stored: Notify,
+}
+
+#[derive(Clone)]
+struct OpenJob {
+    admission: Admission,
+    view: watch::Receiver<View>,
+    _room: Arc<Reservation>,
 }
 
 impl Run {
     fn progress(&self) -> Progress {
-        self.job.lock().as_ref().map(|(_, view)| progress_of(&view.borrow())).unwrap_or_default()
+        self.job.lock().as_ref().map(|job| progress_of(&job.view.borrow())).unwrap_or_default()
     }
 }
 
@@ -92,7 +100,13 @@ impl Queries {
         attached: Option<&Query>,
     ) {
         let started = attached.and_then(|query| query.started.get()?.as_ref().ok());
-        let job = started.map(|started| (started.admission.clone(), started.view.clone())).into();
+        let job = started
+            .map(|it| OpenJob {
+                admission: it.admission.clone(),
+                view: it.view.clone(),
+                _room: it.room.clone(),
+            })
+            .into();
         let snapshot = self.ledger.pin_again(record.question.snapshot);
         let run = Arc::new(Run { name: name.clone(), record, job, has_stored: Notify::new() });
         let mut running = self.detached.running.lock();
@@ -165,7 +179,7 @@ impl Queries {
         let (mut furthest, mut deadline, mut pause) = (0, None, RETRY_PAUSE / 4);
         loop {
             let refusal = match self.open_job(run, snapshot).await {
-                Ok((admission, view)) => self.keep_storing(run, &admission, view).await.into(),
+                Ok(job) => self.keep_storing(run, &job.admission, job.view).await.into(),
                 Err(refusal) => refusal,
             };
             let done = run.progress().done;
@@ -184,11 +198,7 @@ impl Queries {
         }
     }
 
-    async fn open_job(
-        &self,
-        run: &Run,
-        snapshot: &mut Option<Pinned>,
-    ) -> Result<(Admission, watch::Receiver<View>), Refusal> {
+    async fn open_job(&self, run: &Run, snapshot: &mut Option<Pinned>) -> Result<OpenJob, Refusal> {
         if let Some(job) = run.job.lock().clone() {
             return Ok(job);
         }
@@ -198,15 +208,19 @@ impl Queries {
         *snapshot = snapshot.take().or_else(|| self.ledger.pin_again(position));
         let pinned =
             snapshot.clone().ok_or_else(|| Failure::Unavailable("its snapshot is not in the log".into()))?;
-        let planned = self
-            .plan(&Query::new(researcher, request, run.record.basis.clone(), (key, signature)), pinned)
-            .await?;
+        let query = Query::new(researcher, request, run.record.basis.clone(), (key, signature));
+        // Nobody is there to ask it again, so it waits its turn for as long as that takes.
+        let planned = self.plan(&query, pinned, Duration::MAX).await?;
         if planned.offer.output.bits > run.record.output_bits {
             let why = "under the present policy its result is larger than what was charged; ask it again";
             return Err(Failure::Refused(why.into()).into());
         }
         let view = self.jobs.open(&planned.job).await.map_err(Failure::from)?;
-        Ok(run.job.lock().insert((planned.offer.admission, view)).clone())
+        Ok(run
+            .job
+            .lock()
+            .insert(OpenJob { admission: planned.offer.admission, view, _room: planned.room })
+            .clone())
     }
 
     /// Stores each outcome of the job, until it fails or the other parties have been waited for long enough.
