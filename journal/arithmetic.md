@@ -3,7 +3,15 @@
 Counts are the compiled graph's, for 72 chunks of 2^20 rows
 (`cargo test --release -p trefoil-operators --test values costs -- --nocapture`), and are for the whole query named.
 
-## Doubles are fractions
+## A number has one value
+
+The design of the next section gave wrong answers ([W3](bugs/W3-fraction-differs-from-its-own-maximum.md) to W8): a fraction that is rounded only when it
+has to be has two values, and neither is PostgreSQL's. Each repair for one use missed another. Now the tree's arithmetic is exact, and the front end writes a rounding
+wherever PostgreSQL has one: `Function::Numeric` or `Function::Float`. What comes out is a secret numerator over a public power of ten or of two, as wide as the public
+range needs. So sums, keys and comparisons are those of integers, and no operator knows of floats. The figures below are from before that;
+[W6](bugs/W6-averages-and-quotients-stay-exact.md) has its cost.
+
+## Doubles were fractions
 
 **Problem.** `AVG` and `/` have to match a floating-point answer to 12 digits. A division on every row takes thousands of
 gates and over a thousand rounds, and `HAVING AVG(x) > 3` on per-patient groups is a division on every row.

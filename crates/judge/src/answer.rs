@@ -5,17 +5,12 @@ use trefoil_operators::{Heading, Kind};
 
 use crate::Rows;
 
-/// How far apart two fractions that have been rounded may be: so much of their size.
+/// How far apart two floats that are not whole may be: so much of their size. PostgreSQL's own sums differ with the
+/// order of their terms.
 const TOLERANCE: f64 = 1e-12;
 
-/// A fraction is shown to this place.
-const LAST_PLACE: f64 = 1e-15;
-
-/// PostgreSQL gives a quotient or a root at least 16 digits. A number with fewer than this is taken as exact.
-const DIGITS_OF_A_ROUNDED_NUMBER: usize = 15;
-
-/// A number with no more digits after the point may differ only by one in its last.
-const MAX_PLACES_OF_A_SUM: usize = 6;
+/// The digits that are compared of a `numeric` fraction. An answer holds no more.
+const SIGNIFICANT_DIGITS: usize = 38;
 
 /// The right answer to a query.
 pub struct Answer {
@@ -81,32 +76,23 @@ fn same(got: &Option<String>, wanted: &Option<String>, ty: &Type) -> bool {
     let (Some(got), Some(wanted)) = (got, wanted) else { return got == wanted };
     match *ty {
         Type::FLOAT8 => is_close(got, wanted),
-        Type::NUMERIC if is_rounded(wanted) => is_close(got, wanted) && agrees_to_last_place(got, wanted),
-        Type::NUMERIC => without_trailing_zeros(got) == without_trailing_zeros(wanted),
+        Type::NUMERIC => first_digits(got) == first_digits(wanted),
         // DATE_TRUNC of a date has a time zone, which here is UTC.
         Type::TIMESTAMPTZ => format!("{got}+00") == *wanted,
         _ => got == wanted,
     }
 }
 
-fn is_rounded(number: &str) -> bool {
-    number.contains('.') && number.bytes().filter(u8::is_ascii_digit).count() >= DIGITS_OF_A_ROUNDED_NUMBER
-}
-
-/// A large sum has many digits without having been rounded, and must not pass for close.
-fn agrees_to_last_place(got: &str, wanted: &str) -> bool {
-    let places = wanted.split_once('.').map_or(0, |(_, fraction)| fraction.len());
-    let (Ok(got), Ok(wanted)) = (got.parse::<f64>(), wanted.parse::<f64>()) else { return false };
-    let allowed = 1.5 * 0.1_f64.powi(places as i32) + 4.0 * f64::EPSILON * wanted.abs();
-    places > MAX_PLACES_OF_A_SUM || (got - wanted).abs() <= allowed
+/// A number without the zeros at its end, and without the digits after its point that are not significant.
+fn first_digits(number: &str) -> &str {
+    let Some(point) = number.find('.') else { return number };
+    let first = number.find(|digit| ('1'..='9').contains(&digit)).unwrap_or(0);
+    let end = (first + SIGNIFICANT_DIGITS).clamp(point + 1, number.len());
+    number[..end].trim_end_matches('0').trim_end_matches('.')
 }
 
 fn is_close(got: &str, wanted: &str) -> bool {
     let (Ok(got), Ok(wanted)) = (got.parse::<f64>(), wanted.parse::<f64>()) else { return false };
     let are_whole = got.fract() == 0.0 && wanted.fract() == 0.0 && wanted.abs() < 1e15;
-    got == wanted || !are_whole && (got - wanted).abs() <= TOLERANCE * wanted.abs() + LAST_PLACE
-}
-
-fn without_trailing_zeros(number: &str) -> &str {
-    if number.contains('.') { number.trim_end_matches('0').trim_end_matches('.') } else { number }
+    got == wanted || !are_whole && (got - wanted).abs() <= TOLERANCE * wanted.abs()
 }

@@ -84,8 +84,6 @@ fn with_hostile_codes(sql: &str) -> String {
         other => other,
     };
     let is_boundary = |letter: char| !letter.is_ascii_alphanumeric();
-    // A quotient of this quotient can be an exact half, where the last digit that PostgreSQL keeps of it decides.
-    let sql = sql.replace("/ 365.25, 0)", "/ 365.2425, 0)");
     let words = sql.split_inclusive(is_boundary).flat_map(|piece| {
         let (word, boundary) = piece.split_at(piece.trim_end_matches(is_boundary).len());
         [hostile(word), boundary]

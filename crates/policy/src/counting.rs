@@ -57,7 +57,8 @@ impl Guard<'_> {
         let of_left = cells.supports_of(&node.columns_read());
         for (id, aggregate) in &asked {
             let mut supports = of_left.clone();
-            for &who in &everyone {
+            // A scale is never read without the aggregate that it rounds, which has the supports.
+            for &who in everyone.iter().filter(|_| !aggregate.is_scale()) {
                 supports.insert(self.support(&mut counts, who, *id, aggregate));
                 if self.is_self_service {
                     supports.extend(self.complement(&mut counts, who, *id, aggregate));

@@ -63,13 +63,19 @@ impl Scalar {
     pub fn can_fail_itself(&self) -> bool {
         match self {
             Scalar::Arithmetic(Arithmetic::Divide | Arithmetic::Remainder, _, divisor) => {
-                divisor.as_number().is_none_or(|divisor| divisor == 0)
+                divisor.unconverted().as_number().is_none_or(|divisor| divisor == 0)
             }
-            Scalar::Call(Function::Quotient | Function::QuotientText, operands) => {
+            Scalar::Call(Function::Numeric(Numeric::Quotient) | Function::QuotientText, operands) => {
                 operands[1].as_number().is_none_or(|divisor| divisor == 0)
             }
-            Scalar::Call(Function::Ln, of) => of[0].as_number().is_none_or(|number| number <= 0),
+            Scalar::Call(Function::Ln | Function::Numeric(Numeric::Ln), of) => {
+                of[0].unconverted().as_number().is_none_or(|number| number <= 0)
+            }
             Scalar::Call(Function::Sqrt | Function::Exp | Function::Power, _) => true,
+            Scalar::Call(
+                Function::Numeric(Numeric::Root | Numeric::Exp | Numeric::Power | Numeric::Log),
+                _,
+            ) => true,
             Scalar::Call(Function::MakeDate | Function::ReadInteger, _) => true,
             _ => false,
         }

@@ -8,6 +8,9 @@ impl Generator<'_> {
         if self.choices.chance(8) {
             return self.whole_of_aggregate(columns);
         }
+        if self.choices.chance(6) {
+            return self.fraction_of_aggregate(columns);
+        }
         let count = |sql| Value::new(sql, Kind::Integer);
         let value = match self.choices.weighted(&[6, 1, 2, 3, 5, 1, self.if_general(1)]) {
             0 => count("COUNT(*)".to_owned()),
@@ -60,9 +63,8 @@ impl Generator<'_> {
             5 => inexact(format!("100.0 * COUNT({}) / NULLIF(COUNT(*), 0)", self.attribute(&columns).sql)),
             6 => inexact(format!("ROUND(AVG({} % 4), 1)", self.number(&columns).sql)),
             7 => {
-                // PostgreSQL gives the deviation of large numbers only a few digits after the point.
                 let function = self.choices.pick(&["VAR_SAMP", "VAR_POP", "STDDEV", "STDDEV_POP"]);
-                inexact(format!("{function}({} % 100)", self.number(&columns).sql))
+                inexact(format!("{function}({})", self.number(&columns).sql))
             }
             8 => inexact(self.percentile("CONT", &columns).sql),
             _ => self.shown_formula(&columns),

@@ -18,11 +18,41 @@ enum Outcome {
 
 use Outcome::{Exact, ExactFloat};
 
+const FRACTIONS: &[&str] = &["1", "2", "0.33333333333333333333", "(2 / 3.0)", "1.5", "7"];
+
 impl Generator<'_> {
     /// An integer made from a function of one row.
     pub(super) fn whole_formula(&mut self, columns: &[Value]) -> Value {
         let call = self.exact_function(columns);
         self.made_whole(&call)
+    }
+
+    /// A `numeric` of one row that has been rounded on its way. It may be a key, be compared, or be divided again.
+    pub(super) fn fraction(&mut self, columns: &[Value]) -> Value {
+        let (x, y) = (self.small(columns), self.small(columns));
+        let sql = self.choices.pick(&[
+            format!("({x} / 3.0)"),
+            format!("({x} / 3.0 * 3)"),
+            format!("({x} * 1.0 / NULLIF({y}, 0))"),
+            format!("({x} / 7.0 / 0.3)"),
+            format!("SQRT(ABS({x}) * 1.0)"),
+            format!("CAST(CAST({x} AS DOUBLE PRECISION) / 3 AS NUMERIC)"),
+            format!("CAST(FLOOR(CAST({x} AS DOUBLE PRECISION) / 49 * 49) AS NUMERIC)"),
+        ]);
+        Value { sql, kind: Kind::Decimal, pool: FRACTIONS }
+    }
+
+    /// The same, of a group.
+    pub(super) fn fraction_of_aggregate(&mut self, columns: &[Value]) -> Value {
+        let x = self.small(columns);
+        let sql = self.choices.pick(&[
+            format!("AVG({x})"),
+            format!("(AVG({x}) * COUNT({x}))"),
+            format!("AVG({x} / 3.0)"),
+            format!("(SUM({x}) * 1.0 / NULLIF(COUNT(*), 0))"),
+            format!("VAR_POP({x})"),
+        ]);
+        Value { sql, kind: Kind::Decimal, pool: FRACTIONS }
     }
 
     /// An integer made from an aggregate.

@@ -71,7 +71,7 @@ impl Generator<'_> {
 
     fn vary(&mut self, value: Value, columns: &[Value]) -> Value {
         let (x, other) = (&value.sql, self.column(columns, &[value.kind]).unwrap_or(value.clone()).sql);
-        match self.choices.weighted(&[14, 6, 1, 1, 1, 1, 2]) {
+        match self.choices.weighted(&[14, 6, 1, 1, 1, 1, 2, 1]) {
             1 => match value.kind {
                 Kind::Integer => self.of_integer(x, &other),
                 Kind::Decimal => self.of_decimal(&value),
@@ -86,6 +86,7 @@ impl Generator<'_> {
             }
             5 => value.with(format!("CASE WHEN {} THEN {x} END", self.simple_condition(columns))),
             6 => self.whole_formula(columns),
+            7 => self.fraction(columns),
             _ => value,
         }
     }

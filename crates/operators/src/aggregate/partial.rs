@@ -77,7 +77,7 @@ impl Partial {
                 };
                 (argument, [tally(Fold::Max)].into_iter().chain(numbers.map(part)).collect())
             }
-            Sum | Avg | Variance { .. } | Stddev { .. } => {
+            Sum | Avg | Variance { .. } => {
                 let addend = addend(c, argument, function == Sum);
                 let Number { bits, low, .. } = addend.ratio(c).numerator;
                 let wires = argument.without_derived_columns().wires();
@@ -121,12 +121,10 @@ impl Partial {
                 self.argument.with_wires(&bits.chain([is_empty]).collect::<Vec<_>>())
             }
             Sum | Avg => self.total(c, &count, &Number::unsigned(&totals[1])).with_null(is_empty),
-            Variance { sample } | Stddev { sample } => {
+            Variance { sample } => {
                 let variance =
                     self.variance(c, &count, [1, 2].map(|part| Number::unsigned(&totals[part])), sample);
-                let ratio =
-                    if matches!(self.function, Stddev { .. }) { variance.square_root(c) } else { variance };
-                Value::double(ratio).with_null(count.is_below(c, &(1 + u8::from(sample)).into()))
+                Value::double(variance).with_null(count.is_below(c, &(1 + u8::from(sample)).into()))
             }
             PercentileDisc { .. } | PercentileCont { .. } => {
                 unreachable!("a percentile has no partial state")
@@ -137,12 +135,15 @@ impl Partial {
     /// The sum or the mean. `excess` is the sum of what the rows have over their least value.
     fn total(&self, c: &mut Circuit, count: &Number, excess: &Number) -> Value {
         let one = self.argument.ratio(c);
-        let sum = Sum::of(excess).plus(count, one.numerator.low).finish(c);
+        let sum = Sum::of(excess).plus(count, one.numerator.low.clone()).finish(c);
+        // Terms of one sign cannot cancel.
+        let least = if one.low.is_negative() { i64::MIN } else { one.least };
+        let total = Ratio::new(sum.clone(), one.unit).no_smaller_than(least);
         match (self.function, self.argument.ty()) {
             (AggregateFunction::Avg, _) => {
-                Value::double(Ratio::new(sum, count.times(c, &one.denominator)).bounded(one.low, one.high))
+                Value::double(total.over(count.clone()).bounded(one.low, one.high))
             }
-            (_, Type::Double) => Value::double(Ratio::new(sum, one.denominator)),
+            (_, Type::Double) => Value::double(total),
             (_, ty) => Value::exact(ty, sum),
         }
     }
@@ -152,10 +153,11 @@ impl Partial {
         let one = self.argument.ratio(c);
         let spread = Sum::default().plus_product(c, count, &squares, 1).plus_product(c, &sum, &sum, -1);
         let spread = spread.finish_within(c, BigInt::zero(), &count.high * &squares.high);
-        let unit = one.denominator.positive_range().0.pow(2);
+        let unit = one.unit.pow(2);
         let pairs = Sum::default().plus_product(c, count, count, 1).plus(count, -i8::from(sample));
-        let pairs = pairs.finish_within(c, BigInt::zero(), count.high.pow(2)).scaled(c, unit.clone());
-        Ratio::new(spread, pairs).bounded(BigInt::zero(), one.numerator.span().pow(2).div_ceil(&unit))
+        let pairs = pairs.finish_within(c, BigInt::zero(), count.high.pow(2));
+        let most = one.numerator.span().pow(2).div_ceil(&unit);
+        Ratio::new(spread, unit).over(pairs).bounded(BigInt::zero(), most)
     }
 }
 

@@ -12,7 +12,7 @@ use trefoil_sql::{AggregateFunction, Fraction};
 
 use super::Grouping;
 use crate::Value;
-use crate::number::{Digits, Number, Ratio, Sum};
+use crate::number::{Digits, Number, Ratio};
 
 /// About what one pass takes: to count, to add up, to pick, and to tell the rows.
 const ROUNDS_PER_PASS: u64 = 65;
@@ -59,18 +59,20 @@ impl Sample<'_> {
         value.with_null(!total.is_nonzero)
     }
 
+    /// As [`Fraction::position`] and [`Fraction::interpolated`] say.
     fn interpolated(&self, c: &mut Circuit, argument: &Value, count: &Number, fraction: Fraction) -> Value {
-        let place = count.offset(-1).scaled(c, fraction.numerator);
-        let [below, above] = [0, fraction.denominator - 1].map(|rounding| {
-            let rank = place.offset(rounding).over(c, fraction.denominator);
-            self.ranked(c, argument, &rank, false).ratio(c)
-        });
-        let (part, step) =
-            (place.modulo(c, fraction.denominator), above.numerator.minus(c, &below.numerator));
-        let sum =
-            Sum::default().plus(&below.numerator, fraction.denominator).plus_product(c, &step, &part, 1);
-        let whole = below.denominator.scaled(c, BigInt::from(fraction.denominator));
-        Value::double(Ratio::new(sum.finish(c), whole).bounded(below.low, below.high))
+        let share = Ratio::new(Number::constant(fraction.numerator), fraction.denominator.into()).to_float(c);
+        let last = count.offset(-1).within(c, 0, count.high.clone());
+        let position = share.times(c, &Ratio::decimal(last, 0)).to_float(c);
+        let first = position.floor(c);
+        let part = position.plus(c, &Ratio::decimal(first.clone(), 0), -1);
+        let part = Ratio::new(part.numerator.within(c, 0, &part.unit - 1), part.unit);
+        let is_between = Number::unsigned(&[!part.numerator.is_below(c, &BigInt::from(1))]);
+        let second = first.plus(c, &is_between);
+        let [low, high] =
+            [first, second].map(|rank| self.ranked(c, argument, &rank, false).ratio(c).to_float(c));
+        let rise = high.plus(c, &low, -1).to_float(c).times(c, &part).to_float(c);
+        Value::double(low.plus(c, &rise, 1).bounded(low.low, low.high).to_float(c))
     }
 
     /// In each group, the value that has `rank` rows before it.

@@ -13,6 +13,9 @@ use crate::value::Set;
 /// Repeated squaring doubles a range's width each time. Past this it is cut, and checked instead.
 const MAX_BITS: usize = 384;
 
+/// The same for the unit of a fraction, which cannot be cut. A longer one is an error in every row.
+const MAX_UNIT_BITS: u64 = 1000;
+
 /// The longest list that a product becomes.
 const MAX_MULTIPLES: u8 = 64;
 
@@ -22,9 +25,7 @@ impl Evaluator<'_> {
         if ty == Type::Double {
             let (left, right) = (left.ratio(self.c), right.ratio(self.c));
             let ratio = self.on_ratios(operator, &left, &right);
-            return Value::double(
-                Ratio::new(self.limited(ratio.numerator), ratio.denominator).bounded(ratio.low, ratio.high),
-            );
+            return Value::double(self.limited_ratio(ratio));
         }
         let (a, b) = (left.number(self.c), right.number(self.c));
         if let (Arithmetic::Add | Arithmetic::Subtract, Some(step)) = (operator, b.as_constant()) {
@@ -52,8 +53,7 @@ impl Evaluator<'_> {
             Arithmetic::Multiply => left.times(self.c, right),
             Arithmetic::Divide => {
                 self.check_divisor(&right.numerator);
-                let inverse = right.inverse(self.c);
-                left.times(self.c, &inverse)
+                left.divided_by(self.c, right)
             }
             Arithmetic::Remainder => unreachable!("only exact numbers have a remainder"),
         }
@@ -77,11 +77,24 @@ impl Evaluator<'_> {
         self.raise("division by zero", is_zero);
     }
 
-    pub(super) fn square_root(&mut self, value: &Value) -> Value {
-        let ratio = value.ratio(self.c);
-        let negative = ratio.numerator.is_below(self.c, &BigInt::zero());
+    pub(super) fn check_square(&mut self, square: &Ratio) {
+        let negative = square.numerator.is_below(self.c, &BigInt::zero());
         self.raise("cannot take square root of a negative number", negative);
-        Value::double(ratio.square_root(self.c))
+    }
+
+    fn limited_ratio(&mut self, ratio: Ratio) -> Ratio {
+        if ratio.unit.bits() > MAX_UNIT_BITS {
+            self.raise("a number is out of range", Wire::ONE);
+            return Ratio::constant(0, 0);
+        }
+        let most = BigInt::one() << MAX_BITS;
+        let most_units = &most * &ratio.unit * ratio.divisor.positive_range().1;
+        let (numerator, is_inside) = clamped(self.c, &ratio.numerator, -&most_units, most_units);
+        self.raise("a number is out of range", !is_inside);
+        if is_inside == Wire::ONE {
+            return ratio;
+        }
+        Ratio::new(numerator, ratio.unit).over(ratio.divisor).no_smaller_than(ratio.least)
     }
 
     fn limited(&mut self, number: Number) -> Number {
@@ -113,10 +126,18 @@ pub(super) fn absolute(c: &mut Circuit, value: &Value) -> Value {
     if value.ty() != Type::Double {
         return Value::exact(value.ty(), value.number(c).sign_and_size(c).1);
     }
-    let Ratio { numerator, denominator, low, high, .. } = value.ratio(c);
-    Value::double(
-        Ratio::new(numerator.sign_and_size(c).1, denominator).bounded(BigInt::zero(), high.max(-low)),
-    )
+    Value::double(value.ratio(c).sign_and_size(c).1)
+}
+
+/// The nearest float. That of an integer is an integer.
+pub(super) fn nearest_float(c: &mut Circuit, value: &Value) -> Value {
+    let exact = value.ratio(c);
+    let float = exact.to_float(c);
+    match value.ty() {
+        Type::Integer if float == exact => value.clone(),
+        Type::Integer => Value::exact(Type::Integer, float.floor(c)),
+        _ => Value::double(float),
+    }
 }
 
 /// To any type but text.

@@ -3,8 +3,8 @@
 mod arithmetic;
 mod calendar;
 mod like;
+mod numeric;
 mod powers;
-mod quotient;
 mod search;
 mod sets;
 mod spell;
@@ -15,9 +15,10 @@ use std::collections::BTreeMap;
 
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
-use trefoil_sql::{ColumnId, Comparison, Function, Scalar, Type};
+use trefoil_sql::{Arithmetic, ColumnId, Comparison, Function, Numeric, Scalar, Type};
 
 use crate::Value;
+use crate::number::Ratio;
 pub(crate) use sets::restrictions;
 use text::Text;
 
@@ -31,15 +32,41 @@ pub(crate) struct Evaluator<'a> {
     raised: Raised,
     /// Set while an expression is worked out for every possibility of its operands.
     is_tabulating: bool,
+    /// The fractions that have been worked out, with their faults. A formula repeats them, and so does its scale.
+    fractions: BTreeMap<Scalar, (Value, Raised)>,
+    unrounded: Vec<numeric::Remembered>,
+    /// Set once a table of logarithms or powers has been made in vain. Each takes long.
+    shuns_tables_of_powers: bool,
+}
+
+impl<'a> Evaluator<'a> {
+    fn new(c: &'a mut Circuit, columns: &'a BTreeMap<ColumnId, Value>, is_tabulating: bool) -> Evaluator<'a> {
+        let (raised, fractions, unrounded) = Default::default();
+        Evaluator { c, columns, raised, is_tabulating, fractions, unrounded, shuns_tables_of_powers: false }
+    }
 }
 
 impl Evaluator<'_> {
     pub fn run(c: &mut Circuit, columns: &BTreeMap<ColumnId, Value>, scalar: &Scalar) -> (Value, Raised) {
-        let mut evaluator = Evaluator { c, columns, raised: Vec::new(), is_tabulating: false };
+        let mut evaluator = Evaluator::new(c, columns, false);
         (evaluator.value(scalar), evaluator.raised)
     }
 
     fn value(&mut self, scalar: &Scalar) -> Value {
+        if !matches!(scalar, Scalar::Call(..) | Scalar::Arithmetic(..)) || scalar.ty() != Type::Double {
+            return self.new_value(scalar);
+        }
+        if let Some((value, raised)) = self.fractions.get(scalar) {
+            self.raised.extend(raised);
+            return value.clone();
+        }
+        let before = self.raised.len();
+        let value = self.new_value(scalar);
+        self.fractions.insert(scalar.clone(), (value.clone(), self.raised[before..].to_vec()));
+        value
+    }
+
+    fn new_value(&mut self, scalar: &Scalar) -> Value {
         if let Some((operand, set)) = sets::test(scalar) {
             let operand = self.value(operand);
             return Value::boolean(operand.is_in(self.c, &set)).or_null(self.c, operand.null);
@@ -56,10 +83,31 @@ impl Evaluator<'_> {
             Scalar::Call(Function::Coalesce, arguments) => self.coalesce(arguments),
             Scalar::IsNull(operand) => Value::boolean(self.value(operand).null),
             _ => {
+                let cut = digits_that_matter(scalar);
                 let operands: Vec<Value> =
-                    scalar.children().into_iter().map(|child| self.value(child)).collect();
+                    scalar.children().into_iter().map(|child| self.operand(child, cut)).collect();
                 self.tabulated_text(scalar, &operands).unwrap_or_else(|| self.apply(scalar, &operands))
             }
+        }
+    }
+
+    /// The value of `scalar`; or, if `cut` is given, one that compares alike with all numbers of so many digits.
+    fn operand(&mut self, scalar: &Scalar, cut: Option<u8>) -> Value {
+        match scalar {
+            Scalar::Call(
+                Function::Numeric(operation @ (Numeric::Quotient | Numeric::Mean | Numeric::Exp)),
+                operands,
+            ) if cut.is_some() => {
+                let operands: Vec<Value> = operands.iter().map(|operand| self.value(operand)).collect();
+                let null =
+                    word::any(self.c, &operands.iter().map(|operand| operand.null).collect::<Vec<_>>());
+                self.only_where(!null, |this| this.numeric(*operation, &operands, cut)).with_null(null)
+            }
+            Scalar::Arithmetic(Arithmetic::Subtract, zero, negated) if cut.is_some() && is_zero(zero) => {
+                let operands = [self.value(zero), self.operand(negated, cut)];
+                self.apply(scalar, &operands)
+            }
+            _ => self.value(scalar),
         }
     }
 
@@ -89,15 +137,22 @@ impl Evaluator<'_> {
         let (c, first) = (&mut *self.c, &operands[0]);
         match function {
             Function::Abs => arithmetic::absolute(c, first),
-            Function::Floor => Value::exact(Type::Integer, first.ratio(c).floor(c, 0)),
+            Function::Floor => Value::exact(Type::Integer, first.ratio(c).floor(c)),
             Function::RoundHalfToEven => Value::exact(Type::Integer, first.ratio(c).round_half_to_even(c)),
-            Function::Quotient => self.quotient(first, &operands[1]).value(self.c),
-            Function::QuotientText => self.quotient(first, &operands[1]).text(self.c),
-            Function::Sqrt => self.square_root(first),
+            Function::Float => arithmetic::nearest_float(c, first),
+            Function::Mean => Value::double(first.ratio(c).over(operands[1].number(c))),
+            Function::Numeric(operation) => self.numeric(operation, operands, None),
+            Function::Scale(operation) => self.scale(operation, operands),
+            Function::QuotientText => self.quotient_text(operands),
+            Function::WithScale => first.clone(),
+            Function::RowScale => operands[1].clone(),
+            Function::ScaleOf => unreachable!("the front end has answered it"),
+            Function::Tagged => self.tagged(first, &operands[1]),
+            Function::Tag => numeric::tag(c, first),
+            Function::Sqrt | Function::Ln | Function::Exp | Function::Power => {
+                Value::double(self.real_function(function, operands))
+            }
             Function::Bucket => bucket(c, first),
-            Function::Ln => self.logarithm(first),
-            Function::Exp => self.exponential(first),
-            Function::Power => self.power(first, &operands[1]),
             Function::Extract(part) => calendar::extract(c, first, part),
             Function::DateTrunc(part) => calendar::truncate(c, first, part),
             Function::AddMonths(months) => calendar::add_months(c, first, months),
@@ -113,6 +168,19 @@ impl Evaluator<'_> {
                 self.call_on_text(function, operands).as_prefix_of(first, count as usize)
             }
             _ => self.call_on_text(function, operands),
+        }
+    }
+
+    fn real_function(&mut self, function: Function, operands: &[Value]) -> Ratio {
+        let operands: Vec<Ratio> = operands.iter().map(|operand| operand.ratio(self.c)).collect();
+        match function {
+            Function::Ln => self.logarithm(&operands[0]),
+            Function::Exp => self.exponential(&operands[0]),
+            Function::Power => self.power(&operands[0], &operands[1]),
+            _ => {
+                self.check_square(&operands[0]);
+                operands[0].float_root(self.c)
+            }
         }
     }
 
@@ -230,6 +298,23 @@ impl Evaluator<'_> {
         }
         Value::exact(Type::Integer, number.within(self.c, low, high))
     }
+}
+
+/// If the top of `scalar` only compares an operand with numbers of so many digits after the point, that many.
+fn digits_that_matter(scalar: &Scalar) -> Option<u8> {
+    let digits =
+        |side: &Scalar| if let Scalar::Cast(from, Type::Double) = side { from.ty().scale() } else { None };
+    match scalar {
+        Scalar::Call(Function::Floor, _) => Some(0),
+        // The next digit has the halves.
+        Scalar::Cast(_, ty) => Some(ty.scale()? + 1),
+        Scalar::Compare(_, left, right) => digits(left).or(digits(right)),
+        _ => None,
+    }
+}
+
+fn is_zero(scalar: &Scalar) -> bool {
+    matches!(scalar, Scalar::Cast(from, _) if from.as_number() == Some(0))
 }
 
 /// The AND of `next` and all wires given before, in logarithmic depth. `blocks` holds the ANDs of

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use num_bigint::BigInt;
 use trefoil_gates::{Circuit, Wire};
-use trefoil_sql::{Arithmetic, Constant, DatePart, Function, Scalar, Type};
+use trefoil_sql::{Arithmetic, Constant, DatePart, Function, Numeric, Scalar, Type};
 
 use super::Evaluator;
 use crate::value::numbers_of;
@@ -34,15 +34,22 @@ impl Evaluator<'_> {
             Scalar::Arithmetic(Arithmetic::Add | Arithmetic::Subtract, _, right) => {
                 right.as_number().is_some()
             }
-            _ => false,
+            _ => is_scale(scalar),
         };
         let columns = scalar.columns();
         let id = *columns.first().filter(|_| !is_free && columns.len() == 1)?;
-        self.look_up(scalar.ty(), &[self.columns[&id].clone()], |c, operands| {
+        let (has_powers, mut is_tried) = (has_powers(scalar), false);
+        if has_powers && self.shuns_tables_of_powers {
+            return None;
+        }
+        let table = self.look_up(scalar.ty(), &[self.columns[&id].clone()], |c, operands| {
+            is_tried = true;
             let columns = BTreeMap::from([(id, operands[0].clone())]);
-            let mut evaluator = Evaluator { c, columns: &columns, raised: Vec::new(), is_tabulating: true };
+            let mut evaluator = Evaluator::new(c, &columns, true);
             (evaluator.value(scalar), evaluator.raised)
-        })
+        });
+        self.shuns_tables_of_powers |= has_powers && is_tried && table.is_none();
+        table
     }
 
     /// The top operation of `scalar`, if it takes or makes a text and its operands have few possibilities.
@@ -54,7 +61,7 @@ impl Evaluator<'_> {
         }
         let columns = self.columns;
         self.look_up(scalar.ty(), operands, |c, operands| {
-            let mut evaluator = Evaluator { c, columns, raised: Vec::new(), is_tabulating: true };
+            let mut evaluator = Evaluator::new(c, columns, true);
             (evaluator.apply(scalar, operands), evaluator.raised)
         })
     }
@@ -81,6 +88,25 @@ impl Evaluator<'_> {
         Some(Value::from_constants(ty, &results, |outputs, width| {
             lookup::list(self.c, grouping.code(), outputs.iter().cloned(), width)
         }))
+    }
+}
+
+/// Whether this is the scale of a number. That comes nearly free with the number, and is often not needed.
+fn is_scale(scalar: &Scalar) -> bool {
+    match scalar {
+        Scalar::Call(Function::Scale(_) | Function::RowScale, _) => true,
+        Scalar::Call(Function::Numeric(_) | Function::QuotientText, _) => false,
+        _ => scalar.ty() == Type::Integer && scalar.children().into_iter().any(is_scale),
+    }
+}
+
+fn has_powers(scalar: &Scalar) -> bool {
+    match scalar {
+        Scalar::Call(Function::Ln | Function::Exp | Function::Power, _) => true,
+        Scalar::Call(Function::Numeric(Numeric::Ln | Numeric::Log | Numeric::Exp | Numeric::Power), _) => {
+            true
+        }
+        _ => scalar.children().into_iter().any(has_powers),
     }
 }
 

@@ -12,40 +12,43 @@ use trefoil_gates::{Circuit, Wire};
 use super::{Number, Ratio, Sum, all_ones};
 use crate::lookup;
 
-/// `e` to this power is the most that an answer can show. To its opposite, it is taken as zero.
+/// `e` to this power is the most that an answer can show.
 pub(crate) const MAX_EXPONENT: i32 = 87;
 
+/// `e` to this power is the least whose digits are kept.
+pub(crate) const MIN_EXPONENT: i32 = -200;
+
 /// The bits after the point. The last three or so are noise.
-const POINT: usize = 72;
+const POINT: usize = 144;
 
 /// The public tables are worked out with so many more.
 const GUARD_BITS: usize = 24;
 
 /// The bits that the tables take care of. The cube of what is left is below the last bit.
-const TABLED_BITS: usize = 24;
+const TABLED_BITS: usize = 48;
 
 /// The bits that one table takes care of.
 const DIGIT_BITS: usize = 8;
 
-/// An exponential is rounded to so many bits, as a float is, so that `EXP(LN(5))` is exactly 5.
-const SIGNIFICANT_BITS: usize = 58;
-
-/// The bits after the point that are kept of a small exponential.
-const MAX_FRACTION_BITS: i64 = 128;
+/// An exponential is rounded up to so many bits. An exact power that is a half, such as `0.5^17` at its 17th place,
+/// then goes away from zero.
+const SIGNIFICANT_BITS: usize = 134;
 
 impl Ratio {
-    /// The natural logarithm, where the fraction is positive. That of `2^k` is exactly `k` times that of 2.
+    /// The natural logarithm, where the fraction is positive. That of 1 is exactly zero.
     pub fn ln(&self, c: &mut Circuit) -> Ratio {
-        let difference = Sum::of(&ln(c, &self.numerator)).plus(&ln(c, &self.denominator), -1);
-        Ratio::new(difference.finish(c).narrowed(), Number::constant(BigInt::one() << POINT))
+        let denominator = self.denominator(c);
+        let difference = Sum::of(&ln(c, &self.numerator)).plus(&ln(c, &denominator), -1).finish(c);
+        let is_one = self.numerator.equals(c, &denominator);
+        Ratio::new(difference.zero_if(c, is_one).narrowed(), BigInt::one() << POINT)
     }
 
-    /// `e` to the power of the fraction, where that lies within [`MAX_EXPONENT`] of zero.
+    /// `e` to the power of the fraction, where that lies from [`MIN_EXPONENT`] to [`MAX_EXPONENT`].
     pub fn exp(&self, c: &mut Circuit) -> Ratio {
-        let end = |end: &BigInt| end.clone().clamp((-MAX_EXPONENT).into(), MAX_EXPONENT.into()) << POINT;
+        let end = |end: &BigInt| end.clone().clamp(MIN_EXPONENT.into(), MAX_EXPONENT.into());
         let (low, high) = (end(&self.low), end(&self.high));
-        let scaled = Sum::default().plus(&self.numerator, BigInt::one() << POINT);
-        let fixed = scaled.over(c, &self.denominator, low.clone(), high.clone()).within(c, low, high);
+        let fixed = self.clone().bounded(low.clone(), high.clone()).floor_times(c, &(BigInt::one() << POINT));
+        let fixed = fixed.within(c, low << POINT, high << POINT);
 
         // e^x is 2^(x / ln 2). The whole part of that exponent is a shift.
         let log2_e = (BigInt::one() << (2 * POINT + GUARD_BITS + 8)) / public_ln(2.into(), 1.into());
@@ -59,12 +62,9 @@ impl Ratio {
         let [first, last] = [first, last].map(|end| end.to_i64().expect("the exponent has been clamped"));
         let shifted = word::resize(&shifted, SIGNIFICANT_BITS + 2 + (last - first) as usize);
         let fraction_bits = SIGNIFICANT_BITS as i64 - first;
-        let kept = fraction_bits.clamp(0, MAX_FRACTION_BITS);
-        let numerator = match fraction_bits - kept {
-            dropped @ 0.. => shifted[dropped as usize..].to_vec(),
-            missing => [vec![Wire::ZERO; -missing as usize], shifted].concat(),
-        };
-        Ratio::new(Number::unsigned(&numerator).narrowed(), Number::constant(BigInt::one() << kept))
+        let numerator = [vec![Wire::ZERO; (-fraction_bits).max(0) as usize], shifted].concat();
+        Ratio::new(Number::unsigned(&numerator).narrowed(), BigInt::one() << fraction_bits.max(0))
+            .no_smaller_than(first)
     }
 }
 
@@ -137,10 +137,12 @@ fn power_of_two(c: &mut Circuit, fraction: &[Wire]) -> Vec<Wire> {
         factors.push(tabled(c, digit, powers.collect()));
     }
     while factors.len() > 1 {
-        factors = factors.chunks(2).map(|pair| fixed_product(c, &pair[0], &pair[1])).collect();
+        let product =
+            |pair: &[Number]| pair.get(1).map_or(pair[0].clone(), |b| fixed_product(c, &pair[0], b));
+        factors = factors.chunks(2).map(product).collect();
     }
     let dropped = POINT - SIGNIFICANT_BITS;
-    let rounded = factors[0].offset(BigInt::one() << (dropped - 1));
+    let rounded = factors[0].offset(BigInt::from(3) << (dropped - 1));
     rounded.within(c, 0, all_ones(POINT + 2)).bits[dropped..].to_vec()
 }
 

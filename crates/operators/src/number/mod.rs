@@ -4,8 +4,10 @@
 //! bits than it needs. A row that breaks the range (padding, another table's row, a NULL) gives a
 //! meaningless result in that row alone.
 
+mod cases;
 mod divide;
 mod exponential;
+mod float;
 mod ratio;
 mod sum;
 
@@ -14,8 +16,9 @@ use num_traits::{One, Signed, Zero};
 use trefoil_circuits::{compare, word};
 use trefoil_gates::{Circuit, Wire};
 
+pub(crate) use cases::Cases;
 pub(crate) use divide::Digits;
-pub(crate) use exponential::MAX_EXPONENT;
+pub(crate) use exponential::{MAX_EXPONENT, MIN_EXPONENT};
 pub(crate) use ratio::Ratio;
 pub use sum::Sum;
 
@@ -120,6 +123,15 @@ impl Number {
             Some(negate) => self.scaled(c, if negate { -1 } else { 1 }),
             None => self.signed(c, negate).finish_within(c, -self.magnitude(), self.magnitude()),
         }
+    }
+
+    /// Zero in `rows`, and `self` elsewhere.
+    pub fn zero_if(&self, c: &mut Circuit, rows: Wire) -> Number {
+        if rows == Wire::ZERO {
+            return self.clone();
+        }
+        let both = Number::unify(c, &[Number::constant(0), self.clone()]);
+        Number { bits: word::mux(c, rows, &both[0].bits, &both[1].bits), ..both[1].clone() }
     }
 
     /// Whether the number is negative, and its absolute value.

@@ -1,7 +1,7 @@
-//! SQL's inexact numbers, as exact fractions.
+//! Exact fractions. Nothing here rounds unless it is asked to.
 //!
-//! A division costs ten times a multiplication, so it is put off: comparing an average with a
-//! constant never divides, and a whole formula divides once, to as many digits as its user wants.
+//! Each of SQL's numbers is a secret numerator over a public unit: a power of ten for a `numeric`, and of two for a
+//! float. A secret divisor appears only between a division and the rounding that SQL prescribes for it.
 
 use num_bigint::BigInt;
 use num_integer::Integer;
@@ -10,38 +10,46 @@ use trefoil_gates::{Circuit, Wire};
 
 use super::{Number, Sum, power_of_ten};
 
-/// The digits after the point of a fraction that has to be divided before the end of the query.
-const WORKING_DIGITS: u8 = 18;
-
-/// The digits after the point of a fraction in a result.
-const SHOWN_DIGITS: u8 = 15;
-
-/// A longer denominator is divided out, or a chain of operations would double it at each step.
-const MAX_DENOMINATOR_BITS: u64 = 160;
-
-/// A fraction from `low` to `high`.
+/// The fraction `numerator / unit / divisor`, which lies from `low` to `high`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Ratio {
     pub numerator: Number,
-    /// Positive in every row that counts, whatever its range says.
-    pub denominator: Number,
+    /// Positive.
+    pub unit: BigInt,
+    /// Positive in every row that counts, whatever its range says. That of a mean is its count, since the digits
+    /// that a mean keeps depend on its sum and its count apart.
+    pub divisor: Number,
     pub low: BigInt,
     pub high: BigInt,
-    /// Whether this may be another fraction divided out, which it then still has to equal.
-    is_rounded: bool,
+    /// A value other than zero is at least 2 to this power in size. That bounds the digits that its rounding keeps.
+    pub least: i64,
 }
 
 impl Ratio {
-    pub fn new(numerator: Number, denominator: Number) -> Ratio {
-        let (least, most) = denominator.positive_range();
-        let low = numerator.low.div_floor(&least).min(numerator.low.div_floor(&most));
-        let high = numerator.high.div_ceil(&least).max(numerator.high.div_ceil(&most));
-        Ratio { numerator, denominator, low, high, is_rounded: false }
+    /// `numerator / unit`.
+    pub fn new(numerator: Number, unit: BigInt) -> Ratio {
+        let least = (numerator.low.clone().max(-&numerator.high).max(BigInt::one()).bits() - 1) as i64;
+        let (low, high) = (numerator.low.div_floor(&unit), numerator.high.div_ceil(&unit));
+        Ratio { least: least - log_above(&unit), numerator, unit, divisor: Number::constant(1), low, high }
     }
 
     /// `units / 10^scale`.
     pub fn decimal(units: Number, scale: u8) -> Ratio {
-        Ratio::new(units, Number::constant(power_of_ten(scale)))
+        Ratio::new(units, power_of_ten(scale))
+    }
+
+    /// The constant `digits * 10^exponent`.
+    pub fn constant(digits: impl Into<BigInt>, exponent: i32) -> Ratio {
+        let [over, under] = [exponent, -exponent].map(|power| BigInt::from(10).pow(power.max(0) as u32));
+        Ratio::new(Number::constant(digits.into() * over), under)
+    }
+
+    /// This fraction, which has no divisor yet, over `divisor`.
+    pub fn over(self, divisor: Number) -> Ratio {
+        let (least, most) = divisor.positive_range();
+        let low = self.low.div_floor(&least).min(self.low.div_floor(&most));
+        let high = self.high.div_ceil(&least).max(self.high.div_ceil(&most));
+        Ratio { divisor, low, high, least: self.least - log_above(&most), ..self }
     }
 
     /// The same fraction, known to lie from `low` to `high`. Its quotient then has fewer digits.
@@ -50,54 +58,79 @@ impl Ratio {
         Ratio { high: high.clamp(low.clone(), self.high.clone()), low, ..self }
     }
 
-    /// The same fractions in one encoding. Public denominators stay public.
+    /// The same fraction, known to be zero or at least `2^least` in size.
+    pub fn no_smaller_than(self, least: i64) -> Ratio {
+        Ratio { least: least.max(self.least), ..self }
+    }
+
+    /// The greatest absolute value in the range.
+    pub fn magnitude(&self) -> BigInt {
+        self.low.abs().max(self.high.abs())
+    }
+
+    /// Whether the numerator alone says which value a row has.
+    pub fn has_public_denominator(&self) -> bool {
+        self.divisor.as_constant().is_some()
+    }
+
+    /// `unit * divisor`.
+    pub fn denominator(&self, c: &mut Circuit) -> Number {
+        self.divisor.scaled(c, self.unit.clone())
+    }
+
+    /// The same fractions in one encoding.
     pub fn unify(c: &mut Circuit, ratios: &[Ratio]) -> Vec<Ratio> {
-        let public =
-            |ratio: &Ratio| ratio.denominator.as_constant().map(|whole| whole.max(&BigInt::one()).clone());
-        let common = ratios.iter().try_fold(BigInt::one(), |common, ratio| Some(common.lcm(&public(ratio)?)));
-        let parts = |ratio: &Ratio| match common.as_ref().zip(public(ratio)) {
-            Some((common, own)) => {
-                (ratio.numerator.scaled(c, common / own), Number::constant(common.clone()))
-            }
-            None => (ratio.numerator.clone(), ratio.denominator.clone()),
-        };
-        let (numerators, denominators): (Vec<Number>, Vec<Number>) = ratios.iter().map(parts).unzip();
+        let unit = ratios.iter().fold(BigInt::one(), |common, ratio| common.lcm(&ratio.unit));
+        let parts = |ratio: &Ratio| (ratio.numerator.scaled(c, &unit / &ratio.unit), ratio.divisor.clone());
+        let (numerators, divisors): (Vec<Number>, Vec<Number>) = ratios.iter().map(parts).unzip();
         let low = ratios.iter().map(|ratio| &ratio.low).min().cloned().unwrap_or_default();
         let high = ratios.iter().map(|ratio| &ratio.high).max().cloned().unwrap_or_default();
-        let is_rounded = ratios.iter().any(|ratio| ratio.is_rounded);
-        let ratio = |(numerator, denominator)| Ratio {
+        let least = ratios.iter().map(|ratio| ratio.least).min().unwrap_or_default();
+        let ratio = |(numerator, divisor)| Ratio {
             numerator,
-            denominator,
+            unit: unit.clone(),
+            divisor,
             low: low.clone(),
             high: high.clone(),
-            is_rounded,
+            least,
         };
-        Number::unify(c, &numerators).into_iter().zip(Number::unify(c, &denominators)).map(ratio).collect()
+        Number::unify(c, &numerators).into_iter().zip(Number::unify(c, &divisors)).map(ratio).collect()
     }
 
     /// `self + other * sign`.
     pub fn plus(&self, c: &mut Circuit, other: &Ratio, sign: i8) -> Ratio {
-        self.sum(c, other, sign).shortened(c)
-    }
-
-    fn sum(&self, c: &mut Circuit, other: &Ratio, sign: i8) -> Ratio {
-        let (numerator, [ours, _]) = self.over_common_denominator(c, other, sign);
-        let ends = [&other.low * sign, &other.high * sign];
-        let (low, high) = (&self.low + (&ends[0]).min(&ends[1]), &self.high + (&ends[0]).max(&ends[1]));
-        Ratio::new(numerator.finish(c), self.denominator.times(c, &ours)).bounded(low, high)
-    }
-
-    /// A numerator of `self + other * sign`, and what each side was multiplied by.
-    fn over_common_denominator(&self, c: &mut Circuit, other: &Ratio, sign: i8) -> (Sum, [Number; 2]) {
-        let factors = match (self.denominator.as_constant(), other.denominator.as_constant()) {
-            (Some(ours), Some(theirs)) if !ours.is_zero() && !theirs.is_zero() => {
-                [theirs, ours].map(|factor| Number::constant(factor / ours.gcd(theirs)))
-            }
-            _ if self.denominator == other.denominator => [1, 1].map(Number::constant),
-            _ => [other.denominator.clone(), self.denominator.clone()],
+        let numerator = self.common_numerator(c, other, sign).finish(c);
+        let divisor = if self.divisor == other.divisor {
+            self.divisor.clone()
+        } else {
+            self.divisor.times(c, &other.divisor)
         };
-        let sum = Sum::default().plus_product(c, &self.numerator, &factors[0], 1);
-        (sum.plus_product(c, &other.numerator, &factors[1], sign), factors)
+        let ends = [&other.low * sign, &other.high * sign];
+        let [low, high] = [(&ends[0]).min(&ends[1]), (&ends[0]).max(&ends[1])];
+        let sum = Ratio::new(numerator, self.unit.lcm(&other.unit)).over(divisor);
+        let sum = sum.bounded(&self.low + low, &self.high + high);
+        let is_zero = |ratio: &Ratio| ratio.low.is_zero() && ratio.high.is_zero();
+        let cannot_cancel = !self.low.is_negative() && !low.is_negative();
+        match (is_zero(self), cannot_cancel) {
+            (true, _) => sum.no_smaller_than(other.least),
+            (_, true) => sum.no_smaller_than(self.least.min(other.least)),
+            _ => sum,
+        }
+    }
+
+    /// The numerator of `self + other * sign`.
+    fn common_numerator(&self, c: &mut Circuit, other: &Ratio, sign: i8) -> Sum {
+        let (unit, one) = (self.unit.lcm(&other.unit), Number::constant(1));
+        let [ours, theirs] = [(self, other), (other, self)].map(|(own, opposite)| {
+            if own.divisor == opposite.divisor { &one } else { &opposite.divisor }
+                .scaled(c, &unit / &own.unit)
+        });
+        Sum::default().plus_product(c, &self.numerator, &ours, 1).plus_product(
+            c,
+            &other.numerator,
+            &theirs,
+            sign,
+        )
     }
 
     pub fn times(&self, c: &mut Circuit, other: &Ratio) -> Ratio {
@@ -109,115 +142,108 @@ impl Ratio {
         ];
         corners.sort();
         let [low, _, _, high] = corners;
-        let (ours, under_theirs) = cancelled(&self.numerator, &other.denominator);
-        let (theirs, under_ours) = cancelled(&other.numerator, &self.denominator);
-        let (theirs, under_theirs) = cancelled(&theirs, &under_theirs);
-        Ratio::new(ours.times(c, &theirs), under_ours.times(c, &under_theirs)).bounded(low, high).shortened(c)
+        let (ours, unit) = cancelled(&self.numerator, &self.unit * &other.unit);
+        let (theirs, unit) = cancelled(&other.numerator, unit);
+        let product = Ratio::new(ours.times(c, &theirs), unit).over(self.divisor.times(c, &other.divisor));
+        product.bounded(low, high).no_smaller_than(self.least + other.least)
     }
 
-    /// `1 / self`, where `self` is not zero.
-    pub fn inverse(&self, c: &mut Circuit) -> Ratio {
-        let (negative, size) = self.numerator.sign_and_size(c);
-        Ratio::new(self.denominator.negated_if(c, negative), size)
+    /// `self / other`, where `other` is not zero.
+    pub fn divided_by(&self, c: &mut Circuit, other: &Ratio) -> Ratio {
+        let (negative, size) = other.numerator.sign_and_size(c);
+        let numerator = other.denominator(c).negated_if(c, negative);
+        let inverse = match size.as_constant() {
+            Some(size) => Ratio::new(numerator, size.max(&BigInt::one()).clone()),
+            None => Ratio::new(numerator, BigInt::one()).over(size),
+        };
+        let most = BigInt::one() << (-other.least).max(0);
+        self.times(c, &inverse.bounded(-&most, most).no_smaller_than(-log_above(&other.magnitude())))
+    }
+
+    /// Whether the fraction is negative, and its absolute value.
+    pub fn sign_and_size(&self, c: &mut Circuit) -> (Wire, Ratio) {
+        let (negative, numerator) = self.numerator.sign_and_size(c);
+        let low = self.low.clone().max(-&self.high).max(BigInt::zero());
+        (negative, Ratio { numerator, low, high: self.magnitude(), ..self.clone() })
     }
 
     pub fn is_less(&self, c: &mut Circuit, other: &Ratio) -> Wire {
-        if !self.is_rounded && !other.is_rounded {
-            if let Some(bound) = other.in_units_of(self) {
-                return self.numerator.is_below(c, &bound.0.div_ceil(&bound.1));
-            }
-            if let Some(bound) = self.in_units_of(other) {
-                return !other.numerator.is_below(c, &(bound.0.div_floor(&bound.1) + 1));
-            }
+        if let Some(bound) = other.in_units_of(self) {
+            return self.numerator.is_below(c, &bound.0.div_ceil(&bound.1));
         }
-        let last_digit = Ratio::decimal(Number::constant(1), WORKING_DIGITS);
-        let ours = if self.is_rounded || other.is_rounded { &self.sum(c, &last_digit, 1) } else { self };
-        ours.over_common_denominator(c, other, -1).0.is_negative(c)
+        if let Some(bound) = self.in_units_of(other) {
+            return !other.numerator.is_below(c, &(bound.0.div_floor(&bound.1) + 1));
+        }
+        self.common_numerator(c, other, -1).is_negative(c)
     }
 
     /// If this is a constant, and so is the denominator of `other`: the numerator that `other` has
     /// where the two are equal, as a fraction.
     fn in_units_of(&self, other: &Ratio) -> Option<(BigInt, BigInt)> {
-        let whole = self.denominator.as_constant().filter(|whole| whole.is_positive())?;
-        Some((self.numerator.as_constant()? * other.denominator.as_constant()?, whole.clone()))
+        let divisor = self.divisor.as_constant().filter(|divisor| divisor.is_positive())?;
+        Some((
+            self.numerator.as_constant()? * other.divisor.as_constant()? * &other.unit,
+            divisor * &self.unit,
+        ))
     }
 
     pub fn equals(&self, c: &mut Circuit, other: &Ratio) -> Wire {
-        if self.is_rounded || other.is_rounded {
-            let (is_less, is_greater) = (self.is_less(c, other), other.is_less(c, self));
-            return !c.xor(is_less, is_greater);
-        }
-        self.over_common_denominator(c, other, -1).0.finish(c).equals(c, &Number::constant(0))
+        self.common_numerator(c, other, -1).finish(c).equals(c, &Number::constant(0))
     }
 
-    /// `floor(self * 10^digits)`.
-    pub fn floor(&self, c: &mut Circuit, digits: u8) -> Number {
-        let unit = power_of_ten(digits);
-        let scaled = Sum::default().plus(&self.numerator, unit.clone());
-        scaled.over(c, &self.denominator, &self.low * &unit, &self.high * unit)
+    /// `floor(self * factor)`.
+    pub fn floor_times(&self, c: &mut Circuit, factor: &BigInt) -> Number {
+        let common = factor.gcd(&self.unit);
+        let denominator = self.divisor.scaled(c, &self.unit / &common);
+        let scaled = Sum::default().plus(&self.numerator, factor / common);
+        let (low, high) = (&self.low * factor, &self.high * factor);
+        scaled.over(c, &denominator, low, high)
+    }
+
+    /// The greatest whole number that is no more than the fraction.
+    pub fn floor(&self, c: &mut Circuit) -> Number {
+        self.floor_times(c, &BigInt::one())
     }
 
     /// `self * 10^digits` to the nearest whole number, with halves going away from zero.
     pub fn round(&self, c: &mut Circuit, digits: u8) -> Number {
-        let unit = power_of_ten(digits);
-        let (least, most) = self.denominator.positive_range();
-        let common = if least == most { unit.gcd(&most) } else { BigInt::one() };
-        if least == most && common == most {
-            return self.numerator.scaled(c, unit / common);
+        let factor = power_of_ten(digits);
+        let common = factor.gcd(&self.unit);
+        let denominator = self.divisor.scaled(c, &self.unit / &common);
+        if denominator.as_constant().is_some_and(BigInt::is_one) {
+            return self.numerator.scaled(c, factor / common);
         }
-        let denominator =
-            if least == most { Number::constant(most / &common) } else { self.denominator.clone() };
         let negative = Number::unsigned(&[self.numerator.is_below(c, &BigInt::zero())]);
-        let doubled = Sum::of(&denominator).plus(&self.numerator, &unit / common * 2).plus(&negative, -1);
+        let doubled = Sum::of(&denominator).plus(&self.numerator, &factor / common * 2).plus(&negative, -1);
         let twice = denominator.scaled(c, 2);
-        doubled.over(c, &twice, &self.low * &unit, &self.high * unit)
+        doubled.over(c, &twice, &self.low * &factor, &self.high * factor)
     }
 
     /// The nearest whole number, with halves going to the even one.
     pub fn round_half_to_even(&self, c: &mut Circuit) -> Number {
-        let raised = self.sum(c, &Ratio::new(Number::constant(1), Number::constant(2)), 1);
-        let above = raised.floor(c, 0);
+        let raised = self.plus(c, &Ratio::new(Number::constant(1), 2.into()), 1);
+        let above = raised.floor(c);
         let (is_half, is_odd) = (raised.equals(c, &Ratio::decimal(above.clone(), 0)), above.is_odd());
         let down = Number::unsigned(&[c.and(is_half, is_odd)]);
         Sum::of(&above).plus(&down, -1).finish_within(c, self.low.clone(), self.high.clone())
     }
 
-    /// Nearly the same fraction over a public denominator, so that numerators add and compare.
-    pub fn settled(&self, c: &mut Circuit) -> Ratio {
-        if self.denominator.as_constant().is_some() { self.clone() } else { self.divided_out(c) }
-    }
-
-    /// The fraction as it is shown: units, and the digits after their point.
-    pub fn shown(&self, c: &mut Circuit) -> (Number, u8) {
-        let is_exact = |digits: &u8| {
-            self.denominator.as_constant().is_some_and(|whole| power_of_ten(*digits).is_multiple_of(whole))
-        };
-        let digits = (0..SHOWN_DIGITS).find(is_exact).unwrap_or(SHOWN_DIGITS);
-        (self.round(c, digits), digits)
-    }
-
-    /// The root, to the digits that are shown, where the fraction is not negative.
-    pub fn square_root(&self, c: &mut Circuit) -> Ratio {
-        Ratio::decimal(self.floor(c, 2 * SHOWN_DIGITS).square_root(c), SHOWN_DIGITS)
-    }
-
-    fn shortened(self, c: &mut Circuit) -> Ratio {
-        if self.denominator.high.bits() > MAX_DENOMINATOR_BITS { self.divided_out(c) } else { self }
-    }
-
-    fn divided_out(&self, c: &mut Circuit) -> Ratio {
-        let unit = power_of_ten(WORKING_DIGITS);
-        let units = self.round(c, WORKING_DIGITS).within(c, &self.low * &unit, &self.high * unit);
-        Ratio { is_rounded: true, ..Ratio::decimal(units, WORKING_DIGITS) }
+    /// The root, cut to a multiple of `1 / unit`, where the fraction is not negative.
+    pub fn square_root(&self, c: &mut Circuit, unit: BigInt) -> Ratio {
+        let root = self.floor_times(c, &(&unit * &unit)).square_root(c).narrowed();
+        Ratio::new(root, unit).no_smaller_than(self.least.div_euclid(2) - 1)
     }
 }
 
-/// A numerator and a denominator, without their common factor if both are constants.
-fn cancelled(numerator: &Number, denominator: &Number) -> (Number, Number) {
-    match (numerator.as_constant(), denominator.as_constant()) {
-        (Some(over), Some(under)) if !under.is_zero() => {
-            [over, under].map(|constant| Number::constant(constant / over.gcd(under))).into()
-        }
-        _ => (numerator.clone(), denominator.clone()),
+/// The least `k` for which `2^k` is at least `number`, or 0.
+pub(super) fn log_above(number: &BigInt) -> i64 {
+    if number.is_positive() { (number - 1_u8).bits() as i64 } else { 0 }
+}
+
+/// A numerator and a unit, without their common factor if the numerator is a constant.
+fn cancelled(numerator: &Number, unit: BigInt) -> (Number, BigInt) {
+    match numerator.as_constant() {
+        Some(constant) => (Number::constant(constant / constant.gcd(&unit)), &unit / constant.gcd(&unit)),
+        None => (numerator.clone(), unit),
     }
 }

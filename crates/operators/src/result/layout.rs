@@ -33,8 +33,8 @@ pub(super) struct ColumnLayout {
     pub heading: Heading,
     pub width: usize,
     pub encoding: Encoding,
-    /// The digits after a double's point.
-    pub digits: u8,
+    /// What a number is divided by.
+    pub unit: BigInt,
     pub has_mask: bool,
     /// Whether a timestamp is counted in days, and not in microseconds.
     pub counts_days: bool,
@@ -63,7 +63,7 @@ pub enum Kind {
     Decimal {
         scale: u8,
     },
-    /// A [`Datum::Decimal`] with at most 15 digits after the point, and no zero at their end.
+    /// A float: the [`Datum::Decimal`] with the fewest digits to which it is the nearest.
     Double,
     Date,
     Timestamp,
@@ -227,24 +227,41 @@ impl ColumnLayout {
         }
     }
 
-    fn number(&self, mut units: BigInt) -> Option<Datum> {
+    fn number(&self, units: BigInt) -> Option<Datum> {
         Some(match self.heading.kind {
             Kind::Boolean => Datum::Boolean(!units.is_zero()),
             Kind::Integer => {
                 units.to_i64().map_or(Datum::Decimal { units: units.to_i128()?, scale: 0 }, Datum::Integer)
             }
             Kind::Decimal { scale } => Datum::Decimal { units: units.to_i128()?, scale },
-            Kind::Double | Kind::Numeric => {
-                let (mut scale, ten) = (self.digits, BigInt::from(10));
-                while scale > 0 && (units.is_multiple_of(&ten) || units.to_i128().is_none()) {
-                    (units, scale) = (units / &ten, scale - 1);
-                }
-                Datum::Decimal { units: units.to_i128()?, scale }
-            }
+            Kind::Numeric => decimal(&units, &self.unit)?,
+            Kind::Double => float(&units, &self.unit)?,
             Kind::Date => Datum::Date(units.to_i32()?),
             Kind::Timestamp if self.counts_days => Datum::Timestamp((units * MICROS_PER_DAY).to_i64()?),
             Kind::Timestamp => Datum::Timestamp(units.to_i64()?),
             Kind::Text => return None,
         })
     }
+}
+
+/// `units / unit`, with as many of its digits as a [`Datum`] holds, and no zero at their end.
+fn decimal(units: &BigInt, unit: &BigInt) -> Option<Datum> {
+    let (mut scale, ten) = (u8::try_from(unit.bits()).unwrap_or(u8::MAX), BigInt::from(10));
+    let mut units = (units * ten.pow(scale.into())).checked_div(unit)?;
+    while scale > 0 && (units.is_multiple_of(&ten) || units.to_i128().is_none()) {
+        (units, scale) = (units / &ten, scale - 1);
+    }
+    Some(Datum::Decimal { units: units.to_i128()?, scale })
+}
+
+/// The float `units / unit`, with the digits that PostgreSQL writes of it.
+fn float(units: &BigInt, unit: &BigInt) -> Option<Datum> {
+    let places = u32::try_from(unit.bits()).ok()?;
+    let exact = (units * BigInt::from(10).pow(places)).checked_div(unit)?;
+    let shortest = format!("{exact}e-{places}").parse::<f64>().ok()?.to_string();
+    let (whole, fraction) = shortest.split_once('.').unwrap_or((&shortest, ""));
+    Some(Datum::Decimal {
+        units: format!("{whole}{fraction}").parse().ok()?,
+        scale: fraction.len().try_into().ok()?,
+    })
 }

@@ -1,21 +1,20 @@
 //! The end of a query: planes that hold its answer and nothing else.
 //!
-//! Padding rows are zero, and so is whatever lies under a NULL. A fraction is divided out. The place
+//! Padding rows are zero, and so is whatever lies under a NULL. A fraction has a public unit. The place
 //! of a row follows from what the researcher may see. A fault zeroes everything but its own flag.
 
 mod checks;
 mod layout;
 mod order;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_sql::{ColumnId, Field, SortKey, Type};
 
-use crate::number::Ratio;
 use crate::value::{Encoding, numbers_of};
-use crate::{Faults, Table, Value};
+use crate::{Faults, Table};
 pub use checks::{CellChecks, OnSmall};
 use layout::{ColumnLayout, Direction};
 pub use layout::{DataError, Heading, Kind, ResultLayout, Rows, Suppression};
@@ -42,7 +41,7 @@ pub fn finish(
     let shown: BTreeSet<ColumnId> =
         fields.iter().map(|field| field.column).chain(masks.values().copied()).collect();
     let small_row = checks.and_then(|checks| checks.small_row).map(|id| (id, table.columns[&id].clone()));
-    let (mut table, digits) = divided_out(c, table, &shown, page.keys);
+    let mut table = needed_columns(table, &shown, page.keys);
     table.columns.extend(small_row);
     // Before the rows are ordered, or ties would be broken by what is masked.
     for (id, mask) in &masks {
@@ -88,7 +87,7 @@ pub fn finish(
             heading: Heading::of(field),
             width: bits.len(),
             encoding: Encoding::of(&value),
-            digits: digits.get(&field.column).copied().or(value.ty().scale()).unwrap_or(0),
+            unit: value.unit(),
             has_mask: mask.is_some(),
             counts_days: value.ty() == Type::Date,
         });
@@ -98,25 +97,10 @@ pub fn finish(
     Finished { shape, wires, layout }
 }
 
-/// The columns that are shown or sorted by, with doubles cut to the digits that are shown, and
-/// the number of those digits.
-fn divided_out(
-    c: &mut Circuit,
-    table: &Table,
-    shown: &BTreeSet<ColumnId>,
-    keys: &[SortKey],
-) -> (Table, BTreeMap<ColumnId, u8>) {
-    let (mut columns, mut all_digits) = (BTreeMap::new(), BTreeMap::new());
-    for id in shown.iter().copied().chain(keys.iter().map(|key| key.column)) {
-        let mut value = table.columns[&id].without_derived_columns();
-        if id.ty() == Type::Double {
-            let (units, digits) = value.ratio(c).shown(c);
-            value = Value::double(Ratio::decimal(units, digits)).with_null(value.null);
-            all_digits.insert(id, digits);
-        }
-        columns.insert(id, value);
-    }
-    (Table { columns, ..*table }, all_digits)
+/// The columns that are shown or sorted by.
+fn needed_columns(table: &Table, shown: &BTreeSet<ColumnId>, keys: &[SortKey]) -> Table {
+    let ids = shown.iter().copied().chain(keys.iter().map(|key| key.column));
+    Table { columns: ids.map(|id| (id, table.columns[&id].without_derived_columns())).collect(), ..*table }
 }
 
 /// The shown columns that are public, if they tell every row from every other, as the keys of small

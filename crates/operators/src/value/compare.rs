@@ -8,7 +8,7 @@ use trefoil_sql::{Comparison, Type};
 
 use super::{Form, Set, Value};
 use crate::lookup;
-use crate::number::{Number, Ratio};
+use crate::number::Number;
 
 impl Value {
     /// `self <comparison> other`, for two values of one type.
@@ -77,11 +77,14 @@ impl Value {
 
     /// An unsigned number in the order of the values that are not NULL, and a value like this one
     /// whose only wires, but for the NULL flag, are that number.
-    pub(crate) fn ordered(&self, c: &mut Circuit) -> (Vec<Wire>, Value) {
-        let value = match &self.form {
-            Form::Ratio(ratio) => Value { null: self.null, ..Value::double(Ratio::settled(ratio, c)) },
-            _ => self.without_derived_columns(),
-        };
+    pub(crate) fn ordered(&self, _: &mut Circuit) -> (Vec<Wire>, Value) {
+        if let Form::Ratio(ratio) = &self.form {
+            assert!(
+                ratio.has_public_denominator(),
+                "a quotient is rounded before it is a key or is aggregated"
+            );
+        }
+        let value = self.without_derived_columns();
         let mut bits = value.wires();
         bits.pop();
         (bits, value)

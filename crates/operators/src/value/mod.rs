@@ -15,7 +15,7 @@ use trefoil_schema::{Column, Domain, Field};
 use trefoil_sql::{Constant, Type};
 
 use crate::lookup;
-use crate::number::{Number, Ratio};
+use crate::number::{Number, Ratio, power_of_ten};
 pub use domain::Listing;
 pub(crate) use encoding::{Clear, Encoding, numbers_of};
 pub(crate) use set::Set;
@@ -141,7 +141,7 @@ impl Value {
         let mut value = self.clone();
         let (first, second) = match &mut value.form {
             Form::Exact { number, year } => (&mut number.bits, year.as_mut().map(|year| &mut year.bits)),
-            Form::Ratio(ratio) => (&mut ratio.numerator.bits, Some(&mut ratio.denominator.bits)),
+            Form::Ratio(ratio) => (&mut ratio.numerator.bits, Some(&mut ratio.divisor.bits)),
             Form::Dictionary { code: bits, .. } | Form::Bytes(bits) => (bits, None),
         };
         for wire in first.iter_mut().chain(second.into_iter().flatten()).chain([&mut value.null]) {
@@ -216,6 +216,14 @@ impl Value {
         match &self.form {
             Form::Ratio(ratio) => ratio.clone(),
             _ => Ratio::decimal(self.number(c), self.ty.scale().unwrap_or(0)),
+        }
+    }
+
+    /// What the bits of a number that is [`Value::ordered`] are divided by.
+    pub(crate) fn unit(&self) -> BigInt {
+        match &self.form {
+            Form::Ratio(ratio) => &ratio.unit * ratio.divisor.positive_range().0,
+            _ => power_of_ten(self.ty.scale().unwrap_or(0)),
         }
     }
 

@@ -11,7 +11,7 @@ use trefoil_sql::{
 };
 
 use crate::expressions::{compare, select};
-use crate::plain::{Cell, Row, Stop, evaluate, holds, square_root};
+use crate::plain::{Cell, Row, Stop, evaluate, holds};
 use crate::random::{NUMBERS, TYPES};
 use crate::world::{World, for_each_world};
 
@@ -19,7 +19,7 @@ fn random_aggregate(world: &mut World) -> Aggregate {
     use AggregateFunction::*;
     let (sample, denominator) = (world.random.random(), world.pick(&[2, 4, 100]));
     let fraction = Fraction { numerator: world.random.random_range(0..=denominator), denominator };
-    let rare = world.pick(&[Variance { sample }, Stddev { sample }, PercentileCont { fraction }]);
+    let rare = world.pick(&[Variance { sample }, Variance { sample: !sample }, PercentileCont { fraction }]);
     let function = world.pick(&[
         Count,
         Count,
@@ -65,30 +65,25 @@ fn plain_aggregate(aggregate: &Aggregate, rows: &[&Row]) -> Result<Cell, Stop> {
     let (count, sum) = (values.len(), || values.iter().map(Cell::number).sum::<BigRational>());
     Ok(match aggregate.function {
         Count => Cell::whole(count),
-        Variance { sample: true } | Stddev { sample: true } if count == 1 => Cell::Null,
+        Variance { sample: true } if count == 1 => Cell::Null,
         _ if count == 0 => Cell::Null,
         Min => values[0].clone(),
         Max => values[count - 1].clone(),
         Sum => Cell::Number(sum()),
         Avg => Cell::Number(sum() / whole(count)),
-        Variance { sample } | Stddev { sample } => {
+        Variance { sample } => {
             let squares = values.iter().map(|value| (value.number() - sum() / whole(count)).pow(2));
-            let variance = squares.sum::<BigRational>() / whole(count - usize::from(sample));
-            Cell::Number(if matches!(aggregate.function, Stddev { .. }) {
-                square_root(&variance)
-            } else {
-                variance
-            })
+            Cell::Number(squares.sum::<BigRational>() / whole(count - usize::from(sample)))
         }
         PercentileDisc { fraction, descending } => {
             let rank = share(fraction, count).ceil().to_usize().unwrap().max(1);
             values[if descending { count - rank } else { rank - 1 }].clone()
         }
         PercentileCont { fraction } => {
-            let place = share(fraction, count - 1);
+            let place = fraction.numerator as f64 / fraction.denominator as f64 * (count - 1) as f64;
             let [below, above] =
-                [place.floor(), place.ceil()].map(|at| values[at.to_usize().unwrap()].number());
-            Cell::Number(below + (above - below) * place.fract())
+                [place.floor(), place.ceil()].map(|at| values[at as usize].number().to_f64().unwrap());
+            Cell::Number(BigRational::from_float(below + (above - below) * place.fract()).unwrap())
         }
     })
 }
@@ -111,6 +106,14 @@ fn plain_groups(
             .collect()
     };
     groups.into_iter().map(row).collect()
+}
+
+/// A mean and a variance are exact, and have to be rounded to be shown.
+pub fn rounded(aggregates: &[(ColumnId, Aggregate)]) -> Vec<(ColumnId, Scalar)> {
+    use AggregateFunction::{Avg, Variance};
+    let exact =
+        aggregates.iter().filter(|(_, aggregate)| matches!(aggregate.function, Avg | Variance { .. }));
+    exact.map(|&(id, _)| (id, Scalar::from(id).nearest_float())).collect()
 }
 
 /// Whether the keys had few enough possibilities.
@@ -136,7 +139,9 @@ fn check_random_query(world: &mut World) -> bool {
         keys.iter().map(|&column| SortKey { column, descending: false, nulls_first: false }).collect();
     let answer = world.answer(&shown, Page { keys: &order, ..Page::default() }, |c, faults, table| {
         let table = table.filter(c, faults, &filter).project(c, faults, &columns);
-        aggregate_small(c, faults, &table, &keys, &aggregates, &[])
+        let mut groups = aggregate_small(c, faults, &table, &keys, &aggregates, &[])?;
+        groups.columns.extend(groups.project(c, faults, &rounded(&aggregates)).columns);
+        Some(groups)
     });
     let Some(answer) = answer else { return false };
     let expected = select(world, &filter, &columns).and_then(|rows| plain_groups(&rows, &keys, &aggregates));
@@ -154,7 +159,7 @@ fn random_aggregates_have_their_plain_values() {
     assert!(2 * answered.into_inner() >= tried.into_inner(), "most of these need no sort");
 }
 
-/// `WHERE x = (SELECT MAX(x) ..)` has to find its row, though the maximum has been divided out.
+/// `WHERE x = (SELECT MAX(x) ..)` has to find its row.
 #[test]
 fn a_fraction_equals_itself_as_a_maximum() {
     let mut world = World::new(3);
@@ -162,7 +167,7 @@ fn a_fraction_equals_itself_as_a_maximum() {
     let (id, last) = (world.columns[0], Scalar::integer(world.rows.len() as i128 - 1));
     let fraction = |of: Scalar| {
         let divisor = of.clone().arithmetic(Arithmetic::Add, Scalar::integer(8));
-        of.cast(Type::Double).arithmetic(Arithmetic::Divide, divisor)
+        of.cast(Type::Double).arithmetic(Arithmetic::Divide, divisor).nearest_float()
     };
     let aggregates = [(most, Aggregate::new(AggregateFunction::Max, fraction(id.into())))];
     for (comparison, holds) in [(Comparison::Eq, true), (Comparison::Lt, false), (Comparison::Gt, false)] {

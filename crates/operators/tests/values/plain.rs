@@ -94,7 +94,11 @@ impl Cell {
     }
 }
 
-pub fn square_root(number: &BigRational) -> BigRational {
+pub fn nearest_float(number: &BigRational) -> BigRational {
+    BigRational::from_float(number.to_f64().unwrap()).unwrap()
+}
+
+fn square_root(number: &BigRational) -> BigRational {
     BigRational::from((number * unit(40)).to_integer().sqrt()) / unit(20)
 }
 
@@ -200,6 +204,7 @@ fn on_number(function: Function, operands: &[Cell]) -> Result<Cell, Stop> {
     Ok(match function {
         Function::Abs => Cell::Number(number.abs()),
         Function::Floor => Cell::Number(number.floor()),
+        Function::Float => Cell::Number(nearest_float(number)),
         Function::Sqrt if number.is_negative() => return Err(Stop::Fault),
         Function::Sqrt => Cell::Number(square_root(number)),
         Function::MakeDate => {

@@ -157,7 +157,8 @@ impl World {
             (10, _) if ty != Type::Double => (Remainder, ty),
             _ => (self.pick(&[Add, Subtract]), ty),
         };
-        self.expression(ty, depth).arithmetic(operator, self.expression(right, depth))
+        let result = self.expression(ty, depth).arithmetic(operator, self.expression(right, depth));
+        if (operator, ty) == (Divide, Type::Double) { result.nearest_float() } else { result }
     }
 
     fn date(&mut self, depth: usize) -> Scalar {

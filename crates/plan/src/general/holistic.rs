@@ -100,18 +100,11 @@ impl Place {
 
     /// The point between the two values whose places, from 0, are nearest to `fraction` of the last.
     fn interpolated(&self, fraction: Fraction, add: Add<'_>) -> Scalar {
-        let (wanted, own) =
-            (times(self.others(), fraction.numerator), times(self.below.clone(), fraction.denominator));
-        let denominator = Scalar::integer(fraction.denominator.into());
-        let [low, high] =
-            [(AggregateFunction::Max, Comparison::Le), (AggregateFunction::Min, Comparison::Ge)]
-                .map(|(function, how)| add(function, &self.value, own.clone().compare(how, wanted.clone())));
-        let excess = wanted.arithmetic(Arithmetic::Remainder, denominator.clone());
-        let excess = add(AggregateFunction::Max, &excess, !self.value.clone().is_null());
-        let rise =
-            high.arithmetic(Arithmetic::Subtract, low.clone()).arithmetic(Arithmetic::Multiply, excess);
-        low.cast(Type::Double)
-            .arithmetic(Arithmetic::Add, rise.cast(Type::Double).arithmetic(Arithmetic::Divide, denominator))
+        let (wanted, own) = (fraction.position(self.others()), self.below.clone().cast(Type::Double));
+        let sides = [(AggregateFunction::Max, Comparison::Le), (AggregateFunction::Min, Comparison::Ge)]
+            .map(|(function, how)| add(function, &self.value, own.clone().compare(how, wanted.clone())));
+        fraction
+            .interpolated(add(AggregateFunction::Max, &self.others(), !self.value.clone().is_null()), sides)
     }
 
     fn others(&self) -> Scalar {

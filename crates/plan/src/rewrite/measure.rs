@@ -2,7 +2,7 @@
 
 use trefoil_sql::{
     Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnIds, ColumnSet, Comparison, Function, Rel,
-    Scalar, Type,
+    Scalar,
 };
 
 use super::block::Block;
@@ -65,8 +65,7 @@ impl Measures {
             let result = match aggregate.function {
                 // It may become a sum of counts, which is NULL over no rows.
                 Count => Scalar::Call(Function::Coalesce, vec![part(Count), Scalar::integer(0)]),
-                // Two integers would divide to an integer.
-                Avg => part(Sum).arithmetic(Arithmetic::Divide, part(Count).cast(Type::Decimal { scale: 0 })),
+                Avg => Scalar::Call(Function::Mean, vec![part(Sum), part(Count)]),
                 other => part(other),
             };
             results.push((id, result));

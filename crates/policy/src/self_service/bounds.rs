@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use trefoil_schema::{Column, Domain, Schema};
 use trefoil_sql::{
     Aggregate, AggregateFunction, Arithmetic, ColumnId, Comparison, Constant, DatePart, Function, JoinKind,
-    Rel, Scalar, Type, WindowFunction,
+    Numeric, Rel, Scalar, Type, WindowFunction,
 };
 
 /// The most values that a stored measure may have.
@@ -117,6 +117,7 @@ impl Bounds {
     pub fn is_plain_measure(&self, value: &Scalar) -> bool {
         match value {
             Scalar::Cast(from, _) => self.is_plain_measure(from),
+            Scalar::Call(Function::Float, of) => self.is_plain_measure(&of[0]),
             Scalar::Arithmetic(Arithmetic::Multiply, a, b) if is_constant(a) => self.is_plain_measure(b),
             Scalar::Arithmetic(Arithmetic::Multiply, a, b) if is_constant(b) => self.is_plain_measure(a),
             _ => self.of(value).terms.is_some_and(|terms| terms <= MAX_TERMS),
@@ -130,7 +131,13 @@ impl Bounds {
             Scalar::Column(id) => self.0.get(id).copied().unwrap_or(Bound::UNKNOWN),
             Scalar::Cast(from, _) => self.of(from),
             Scalar::Arithmetic(operator, a, b) => self.arithmetic(*operator, a, b),
-            Scalar::Call(Function::Quotient, of) => self.arithmetic(Arithmetic::Divide, &of[0], &of[1]),
+            Scalar::Call(Function::Float | Function::Numeric(Numeric::Mean | Numeric::OfFloat), of) => {
+                self.of(&of[0])
+            }
+            Scalar::Call(Function::Numeric(Numeric::WholePower), of) => self.of(&of[0]),
+            Scalar::Call(Function::Numeric(Numeric::Quotient), of) => {
+                self.arithmetic(Arithmetic::Divide, &of[0], &of[1])
+            }
             Scalar::Case { branches, otherwise } => {
                 self.chosen(branches.iter().map(|(_, then)| then).chain([&**otherwise]))
             }
@@ -193,6 +200,12 @@ impl Bounds {
     }
 
     fn call(&self, function: Function, arguments: &[Scalar]) -> Bound {
+        // Scales make no more values than the numbers that have them.
+        let arguments = if let Function::Numeric(operation) = function {
+            &arguments[..operation.arguments()]
+        } else {
+            arguments
+        };
         let bounds: Vec<Bound> = arguments.iter().map(|argument| self.of(argument)).collect();
         let (first, any) = (bounds[0], bounds.iter().copied().fold(Bound::NULL, Bound::either));
         // A constant caps the others, which may be NULL.

@@ -4,7 +4,7 @@
 
 use trefoil_schema::{Column, Domain, Schema};
 use trefoil_sql::{
-    Aggregate, Arithmetic, ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel, Scalar, Type,
+    Aggregate, Arithmetic, ColumnId, ColumnSet, Comparison, Function, JoinKind, Numeric, Rel, Scalar, Type,
 };
 
 use super::needs_steward;
@@ -44,22 +44,28 @@ impl Failures {
 
     /// How the operator at the top of `scalar` could fail, and what to write instead.
     fn failure(&self, scalar: &Scalar) -> Option<(&'static str, &'static str)> {
+        const LOGARITHM: (&str, &str) =
+            ("a logarithm", "write LN(GREATEST(x, 0.01)) or LN(NULLIF(ABS(x), 0))");
         let (is_safe, failure) = match scalar {
             Scalar::Arithmetic(_, _, divisor) => {
                 (self.is_never_zero(divisor), ("a division", "divide by NULLIF(x, 0)"))
             }
-            Scalar::Call(Function::Quotient | Function::QuotientText, operands) => {
+            Scalar::Call(Function::Numeric(Numeric::Quotient) | Function::QuotientText, operands) => {
                 (self.is_never_zero(&operands[1]), ("a division", "divide by NULLIF(x, 0)"))
             }
-            Scalar::Call(Function::Ln, of) => (
-                self.is_never_negative(&of[0]) && self.is_never_zero(&of[0]),
-                ("a logarithm", "write LN(GREATEST(x, 0.01)) or LN(NULLIF(ABS(x), 0))"),
-            ),
-            Scalar::Call(Function::Exp, of) => {
-                (is_small_exponent(&of[0]), ("EXP", "write EXP(LEAST(x, 80))"))
+            Scalar::Call(Function::Ln | Function::Numeric(Numeric::Ln), of) => {
+                (self.is_positive(&of[0]), LOGARITHM)
             }
-            Scalar::Call(Function::Power, _) => (false, ("a power", "write it with EXP and LN")),
-            Scalar::Call(Function::Sqrt, of) => {
+            Scalar::Call(Function::Numeric(Numeric::Log), of) => {
+                (is_base(&of[0]) && self.is_positive(&of[1]), LOGARITHM)
+            }
+            Scalar::Call(Function::Exp | Function::Numeric(Numeric::Exp), of) => {
+                (is_small_exponent(&of[0]), ("EXP", "write EXP(LEAST(GREATEST(x, -20), 20))"))
+            }
+            Scalar::Call(Function::Power | Function::Numeric(Numeric::Power), _) => {
+                (false, ("a power", "write it with EXP and LN"))
+            }
+            Scalar::Call(Function::Sqrt | Function::Numeric(Numeric::Root), of) => {
                 (self.is_never_negative(&of[0]), ("a square root", "write SQRT(ABS(x))"))
             }
             Scalar::Call(Function::MakeDate, parts) => (
@@ -71,8 +77,13 @@ impl Failures {
         (scalar.can_fail_itself() && !is_safe).then_some(failure)
     }
 
+    fn is_positive(&self, value: &Scalar) -> bool {
+        self.is_never_negative(value) && self.is_never_zero(value)
+    }
+
     fn is_never_zero(&self, value: &Scalar) -> bool {
-        let is_positive = |value: &Scalar| value.as_number().is_some_and(|number| number > 0);
+        let is_positive = |value: &Scalar| value.unconverted().as_number().is_some_and(|number| number > 0);
+        let value = value.unconverted();
         match value {
             Scalar::Literal(..) => value.as_number() != Some(0),
             Scalar::Column(id) => self.never_zero.contains(id),
@@ -81,23 +92,21 @@ impl Failures {
             {
                 self.is_never_zero(from)
             }
-            // A tiny product of doubles may be rounded to zero.
-            Scalar::Arithmetic(Arithmetic::Multiply, a, b) if value.ty() != Type::Double => {
-                self.is_never_zero(a) && self.is_never_zero(b)
-            }
+            Scalar::Arithmetic(Arithmetic::Multiply, a, b) => self.is_never_zero(a) && self.is_never_zero(b),
             Scalar::Arithmetic(Arithmetic::Add, a, b) => self.is_never_negative(a) && is_positive(b),
             Scalar::Call(Function::Greatest, choices) => choices.iter().any(is_positive),
             // The divisor of LOG.
-            Scalar::Call(Function::Ln, of) => of[0].ty() == Type::Integer && of[0].as_number() > Some(1),
+            Scalar::Call(Function::Ln, of) => is_base(&of[0]),
             // NULLIF(x, 0)
             Scalar::Case { branches, otherwise } => matches!(branches.as_slice(),
                 [(Scalar::Compare(Comparison::Eq, tested, zero), then)]
-                    if tested == otherwise && zero.as_number() == Some(0) && self.is_never_zero(then)),
+                    if tested == otherwise && zero.unconverted().as_number() == Some(0) && self.is_never_zero(then)),
             _ => false,
         }
     }
 
     fn is_never_negative(&self, value: &Scalar) -> bool {
+        let value = value.unconverted();
         match value {
             Scalar::Literal(..) => value.as_number().is_none_or(|number| number >= 0),
             Scalar::Column(id) => self.never_negative.contains(id),
@@ -108,7 +117,7 @@ impl Failures {
             Scalar::Call(Function::Abs, _) => true,
             // Only a constant is sure not to be skipped for being NULL.
             Scalar::Call(Function::Greatest, choices) => {
-                choices.iter().any(|choice| choice.as_number() >= Some(0))
+                choices.iter().any(|choice| choice.unconverted().as_number() >= Some(0))
             }
             Scalar::Case { branches, otherwise } => {
                 branches.iter().all(|(_, then)| self.is_never_negative(then))
@@ -158,7 +167,13 @@ fn is_small_exponent(value: &Scalar) -> bool {
     matches!(value, Scalar::Call(Function::Least, choices) if choices.iter().any(is_small))
 }
 
+/// A constant whose logarithm is not zero.
+fn is_base(value: &Scalar) -> bool {
+    value.ty() == Type::Integer && value.as_number() > Some(1)
+}
+
 fn uncast(value: &Scalar) -> &Scalar {
+    let value = value.unconverted();
     if let Scalar::Cast(from, _) = value { from } else { value }
 }
 

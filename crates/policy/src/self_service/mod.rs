@@ -143,8 +143,9 @@ impl AllowList<'_> {
         use AggregateFunction::*;
         match aggregate.function {
             Count => Ok(()),
+            Max if aggregate.is_scale() => Ok(()),
             Min | Max if aggregate.argument.ty() == Type::Boolean => Ok(()),
-            Sum | Avg | Variance { .. } | Stddev { .. } => {
+            Sum | Avg | Variance { .. } => {
                 if aggregate.distinct || !self.bounds.is_plain_measure(&aggregate.argument) {
                     let instead = "take a stored amount, a count, the days between two dates, or 0 and 1, with no weights";
                     return Err(needs_steward(

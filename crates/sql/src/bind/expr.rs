@@ -272,7 +272,9 @@ impl Binder<'_> {
                 ExactNumberInfo::Precision(_) => ("as numeric", Some(number(0))),
                 ExactNumberInfo::PrecisionAndScale(_, scale) => ("as numeric", Some(number(scale))),
             },
-            Double(_) | DoublePrecision | Float(_) | Float4 | Float8 | Real => ("as double", None),
+            // Not `real`, nor the `float(p)` that means it: each operation on those rounds at the seventh digit.
+            Double(_) | DoublePrecision | Float8 => ("as double", None),
+            Float(ExactNumberInfo::None | ExactNumberInfo::Precision(25..=53)) => ("as double", None),
             Varchar(Some(CharacterLength::IntegerLength { length, .. }))
             | CharacterVarying(Some(CharacterLength::IntegerLength { length, .. })) => {
                 ("as text", Some(number(length)))

@@ -39,10 +39,13 @@ pub(super) fn call(name: &str, arguments: Vec<Typed>) -> Result<Typed> {
 
 /// The result has the type that the first argument is compared as.
 fn null_if(value: Typed, other: Typed) -> Result<Typed> {
-    let Typed { scalar, kind } = value.like(&other)?;
+    let mut value = value.like(&other)?;
+    if let (Kind::Number(_), Kind::Number(NumberType::Float)) = (value.kind, other.kind) {
+        value = value.number()?.float().into();
+    }
+    let Typed { scalar, kind } = value;
     let kind = match (kind, other.kind) {
         (Kind::Literal, _) => Kind::Plain,
-        (Kind::Number(_), Kind::Number(NumberType::Float)) => other.kind,
         (Kind::Number(ours), Kind::Number(theirs)) if !theirs.is_integer() => {
             Kind::Number(ours.max(NumberType::Numeric))
         }

@@ -59,12 +59,8 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
             let (unit, rest) = (unit.strip_suffix('s').unwrap_or(&unit), arguments.split_off(1));
             match name {
                 "date_part" | "extract" => {
-                    let ty = match (name, unit) {
-                        ("date_part", _) => NumberType::Float,
-                        (_, "epoch" | "second") => NumberType::VaryingNumeric,
-                        _ => NumberType::Numeric,
-                    };
-                    Number { scalar: exactly(rest).and_then(|[value]| extract(unit, value))?, ty }.into()
+                    let [value] = exactly(rest)?;
+                    extracted(unit, value, name == "date_part")?.into()
                 }
                 "date_trunc" => timestamp(exactly(rest).and_then(|[value]| truncate(unit, date(value)?))?),
                 _ => {
@@ -94,12 +90,12 @@ pub(super) fn days(count: Scalar, is_justified: bool) -> Typed {
 }
 
 /// So many microseconds, in days.
-fn in_days(micros: Scalar) -> Scalar {
+pub(super) fn in_days(micros: Scalar) -> Scalar {
     fraction(micros, Scalar::integer(MICROS_PER_DAY.into()))
 }
 
 /// So many days, to the nearest microsecond.
-fn in_micros(days: Scalar) -> Scalar {
+pub(super) fn in_micros(days: Scalar) -> Scalar {
     with(days, Multiply, MICROS_PER_DAY).cast(Type::Integer)
 }
 
@@ -266,6 +262,23 @@ fn difference(end: Typed, start: Typed) -> Result<Typed> {
     let of_dates = end.kind != Kind::Timestamp && start.kind != Kind::Timestamp;
     let count = date(end)?.arithmetic(Subtract, date(start)?);
     Ok(if of_dates { count.into() } else { days(count, true) })
+}
+
+/// What `EXTRACT` gives, or `DATE_PART`. Seconds have six digits after their point, but for those of a date.
+fn extracted(unit: &str, value: Typed, is_float: bool) -> Result<Number> {
+    let has_micros = matches!(unit, "epoch" | "second") && value.kind != Kind::Plain;
+    let scalar = extract(unit, value)?;
+    let is_whole = scalar.ty() == Type::Integer;
+    let scalar = if is_whole { scalar } else { scalar.cast(Type::Decimal { scale: 6 }) };
+    Ok(match (is_float, has_micros) {
+        (true, _) => {
+            Number { scalar: if is_whole { scalar } else { scalar.nearest_float() }, ty: NumberType::Float }
+        }
+        (_, true) => {
+            Number { scalar: scales::with_scale(scalar, Scalar::integer(6)), ty: NumberType::VaryingNumeric }
+        }
+        _ => Number { scalar, ty: NumberType::Numeric },
+    })
 }
 
 fn extract(unit: &str, value: Typed) -> Result<Scalar> {

@@ -158,12 +158,40 @@ impl Converter<'_> {
             }
             return statistics::call(name, exactly(arguments)?, filter, &mut self.ids);
         }
-        let (function, Typed { scalar: argument, kind }) = function(name, arguments)?;
+        let is_descending =
+            name == "percentile_cont" && arguments.last().is_some_and(|it| it.scalar == Scalar::TRUE);
+        let (function, Typed { scalar: mut argument, kind }) = function(name, arguments)?;
         let distinct = distinct && !matches!(function, AggregateFunction::Min | AggregateFunction::Max);
         let kind = if matches!(kind, Kind::Null | Kind::Literal) { Kind::Plain } else { kind };
+        // Floats round alike on either side of zero.
+        if is_descending {
+            argument = numbers::negate(argument);
+        }
         let aggregate = Aggregate { function, argument, distinct, filter };
         let id = self.ids.fresh(aggregate.ty());
-        Ok(Formula { aggregates: vec![(id, aggregate)], value: Typed { scalar: id.into(), kind } })
+        let scalar =
+            if is_descending { numbers::negate(id.into()) } else { rounded(name, function, id, kind) };
+        Ok(Formula { aggregates: vec![(id, aggregate)], value: Typed { scalar, kind } })
+    }
+}
+
+/// What SQL makes of the exact aggregate in the column `id`.
+fn rounded(name: &str, function: AggregateFunction, id: ColumnId, kind: Kind) -> Scalar {
+    use AggregateFunction::*;
+    let (exact, is_root) = (Scalar::from(id), name.starts_with("stddev"));
+    let numeric = |operation, scale| Scalar::Call(Function::Numeric(operation), vec![exact.clone(), scale]);
+    match (function, kind) {
+        (Avg, Kind::Interval { .. }) => dates::in_days(dates::in_micros(exact)),
+        (Variance { .. }, Kind::Number(NumberType::Float)) if is_root => {
+            Scalar::Call(Function::Sqrt, vec![exact.nearest_float()])
+        }
+        (Sum | Avg | Variance { .. }, Kind::Number(NumberType::Float)) => exact.nearest_float(),
+        (Avg, _) => numeric(Numeric::Mean, scales::of(&exact)),
+        (Variance { .. }, _) => {
+            let of_squares = scales::of(&exact).arithmetic(Arithmetic::Multiply, Scalar::integer(2));
+            numeric(if is_root { Numeric::Deviation } else { Numeric::Variance }, of_squares)
+        }
+        _ => exact,
     }
 }
 
@@ -177,10 +205,7 @@ fn function(name: &str, arguments: Vec<Typed>) -> Result<(AggregateFunction, Typ
             refuse_if_rounded_up(fraction)?;
             return Ok((PercentileDisc { fraction, descending }, value));
         }
-        let numerator =
-            if descending { fraction.denominator - fraction.numerator } else { fraction.numerator };
-        let value = Number { ty: NumberType::Float, ..value.number()? };
-        return Ok((PercentileCont { fraction: Fraction { numerator, ..fraction } }, value.into()));
+        return Ok((PercentileCont { fraction }, ordered_as_float(value.number()?)));
     }
     let [value] = exactly(arguments)?;
     let function = match name {
@@ -191,9 +216,12 @@ fn function(name: &str, arguments: Vec<Typed>) -> Result<(AggregateFunction, Typ
         "bool_or" => return Ok((Max, value.expect(Type::Boolean)?.into())),
         "sum" => Sum,
         "avg" => Avg,
-        "median" => PercentileCont { fraction: Fraction { numerator: 1, denominator: 2 } },
+        "median" => {
+            let fraction = Fraction { numerator: 1, denominator: 2 };
+            return Ok((PercentileCont { fraction }, ordered_as_float(value.number()?)));
+        }
         "var_pop" | "var_samp" | "variance" => Variance { sample: name != "var_pop" },
-        "stddev_pop" | "stddev_samp" | "stddev" => Stddev { sample: name != "stddev_pop" },
+        "stddev_pop" | "stddev_samp" | "stddev" => Variance { sample: name != "stddev_pop" },
         _ => return Err(SqlError::unsupported(format!("{name} here"))),
     };
     if let (Sum | Avg, Kind::Interval { months: 0, .. }) = (function, value.kind) {
@@ -204,10 +232,18 @@ fn function(name: &str, arguments: Vec<Typed>) -> Result<(AggregateFunction, Typ
         Sum if ty == NumberType::Integer => NumberType::BigInt,
         Sum if ty == NumberType::Merged => ty,
         Sum => ty.max(NumberType::Numeric),
-        PercentileCont { .. } => NumberType::Float,
         _ => ty.of_quotient(),
     };
     Ok((function, Number { scalar, ty }.into()))
+}
+
+/// A continuous percentile makes floats of the two values that it takes. Rounding keeps their order, so it can wait.
+fn ordered_as_float(value: Number) -> Typed {
+    let scalar = match value.scalar {
+        Scalar::Call(Function::Float, mut of) if of[0].ty() != Type::Double => of.remove(0),
+        other => other,
+    };
+    Number { scalar, ty: NumberType::Float }.into()
 }
 
 /// PostgreSQL multiplies the number of rows by the nearest float. That of 0.55 is so far above it that, of 100

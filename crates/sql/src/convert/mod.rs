@@ -5,7 +5,7 @@ mod dates;
 mod expr;
 mod grouping;
 mod numbers;
-mod quotients;
+mod scales;
 mod sets;
 mod shared;
 mod statistics;
@@ -60,7 +60,8 @@ pub(crate) fn convert(
     if depth(&rel) > MAX_DEPTH {
         return Err(SqlError::too_complex());
     }
-    Ok(Statement { rel: quotients::exact_where_alike(rel), fields, ids: converter.ids })
+    let rel = scales::provide(rel, &ColumnSet::new(), &mut converter.ids).0;
+    Ok(Statement { rel, fields, ids: converter.ids })
 }
 
 struct Converter<'a> {
@@ -145,7 +146,8 @@ impl Converter<'_> {
             let present = rel.columns();
             order.truncate(order.iter().take_while(|key| present.contains(&key.column)).count());
         }
-        if let (Rel::Values { columns, rows }, []) = (&rel, &plan.inputs()[..]) {
+        let listed = if let Rel::Project { input, .. } = &rel { input } else { &rel };
+        if let (Rel::Values { columns, rows }, []) = (listed, &plan.inputs()[..]) {
             let texts = columns.iter().enumerate().filter(|(_, id)| id.ty() == Type::Text);
             self.texts
                 .extend(texts.map(|(place, &id)| (id, rows.iter().map(|row| row[place].clone()).collect())));

@@ -2,6 +2,9 @@
 //!
 //! What SQL calls a number's type is kept apart from how the tree holds it. `EXTRACT(YEAR ...)` is a `numeric`,
 //! so dividing it keeps the fraction, but it is held as an integer and costs no more than one.
+//!
+//! The tree's arithmetic is exact. Wherever PostgreSQL rounds, so does the expression that is made here, once: a number
+//! then has one value, wherever it is used.
 
 use super::typed::{MAX_SCALE, compare, exactly, unify};
 use super::*;
@@ -9,9 +12,6 @@ use Arithmetic::{Add, Divide, Multiply, Remainder, Subtract};
 
 /// A power up to this one is written out as a product.
 const MAX_MULTIPLIED_POWER: i128 = 8;
-
-/// A quotient of two logarithms is rounded to these digits, so that `LOG(1000)` is exactly 3.
-const LOG_DIGITS: u8 = 17;
 
 /// PostgreSQL's type of a number. Two numbers have the later of their types in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,7 +26,7 @@ pub(super) enum NumberType {
     Numeric,
     /// A `numeric` whose digits after the point PostgreSQL decides row by row.
     VaryingNumeric,
-    /// `double precision`, and `real`.
+    /// `double precision`. The tree holds the very value of the float: as an integer if it is whole, or as a double.
     Float,
 }
 
@@ -74,7 +74,7 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Number> {
     if matches!(name, "round" | "trunc" | "as numeric") && arguments.len() == 2 {
         let digits = arguments.remove(1).constant()?;
         let [value] = exactly(arguments)?;
-        return with_digits(value.number()?.scalar, digits, name == "trunc");
+        return with_digits(value.number()?.numeric().scalar, digits, name == "trunc");
     }
     if arguments.len() == 2 {
         let [left, right] = exactly(arguments)?;
@@ -89,7 +89,7 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Number> {
         ("as integer" | "as bigint", Kind::Plain, Type::Text) => {
             Scalar::Call(Function::ReadInteger, vec![value.scalar])
         }
-        ("as integer" | "as bigint", ..) => value.number()?.nearest_integer(),
+        ("as integer" | "as bigint", ..) => whole(value.number()?.nearest_integer()),
         _ => return unary(name, value.number()?),
     };
     Ok(Number { scalar, ty: integer })
@@ -103,44 +103,78 @@ fn binary(name: &str, left: Number, right: Number) -> Result<Number> {
         "/" => left.arithmetic(Divide, right),
         "%" | "mod" => left.arithmetic(Remainder, right),
         "power" | "pow" => power(left, right),
-        "log" => Ok(Number { scalar: logarithm(left.scalar, right.scalar), ty: NumberType::VaryingNumeric }),
+        "log" => Ok(numeric(Numeric::Log, vec![left.numeric(), right.numeric()])),
         _ => Err(SqlError::unsupported(format!("{name} of two numbers"))),
     }
 }
 
 fn unary(name: &str, number: Number) -> Result<Number> {
     let Number { scalar: value, ty } = number.clone();
-    let (whole, inexact) = (ty.of_result(NumberType::Numeric), ty.of_result(NumberType::VaryingNumeric));
-    let (scalar, ty) = match name {
-        "negate" => (negate(value), ty),
-        "abs" => (Scalar::Call(Function::Abs, vec![value]), ty),
-        "sign" => (sign(value)?, whole),
-        "floor" => (floor(value), whole),
-        "ceil" | "ceiling" => (negate(floor(negate(value))), whole),
-        "trunc" => (truncate(value)?, whole),
-        "round" => (number.nearest_integer(), whole),
-        "sqrt" => (square_root(value), inexact),
-        "ln" => (Scalar::Call(Function::Ln, vec![value]), inexact),
-        "exp" => (Scalar::Call(Function::Exp, vec![value]), inexact),
-        "log" | "log10" => (logarithm(Scalar::integer(10), value), inexact),
-        "as double" => (value, NumberType::Float),
-        "as numeric" if value.ty() == Type::Integer => (value, NumberType::Numeric),
-        "as numeric" => (value, ty.min(NumberType::VaryingNumeric)),
-        _ => return Err(SqlError::unsupported(format!("{name} of one number"))),
+    let scalar = match name {
+        "negate" => negate(value),
+        "abs" => Scalar::Call(Function::Abs, vec![value]),
+        "as double" => return Ok(number.float()),
+        "as numeric" => return Ok(number.numeric()),
+        _ if ty.is_integer() => return unary(name, number.float()),
+        "sqrt" | "ln" | "exp" | "log" | "log10" => return Ok(inexact(name, number)),
+        _ => {
+            let scalar = match name {
+                "sign" => sign(value)?,
+                "floor" => floor(value),
+                "ceil" | "ceiling" => negate(floor(negate(value))),
+                "trunc" => truncate(value)?,
+                "round" => number.nearest_integer(),
+                _ => return Err(SqlError::unsupported(format!("{name} of one number"))),
+            };
+            return Ok(Number { scalar: whole(scalar), ty: ty.of_result(NumberType::Numeric) });
+        }
     };
     Ok(Number { scalar, ty })
+}
+
+/// A root, a logarithm or an exponential of a `numeric` or a float.
+fn inexact(name: &str, number: Number) -> Number {
+    if number.ty != NumberType::Float {
+        let ten = Number { scalar: Scalar::integer(10), ty: NumberType::Numeric };
+        return match name {
+            "sqrt" => numeric(Numeric::Root, vec![number]),
+            "ln" => numeric(Numeric::Ln, vec![number]),
+            "exp" => numeric(Numeric::Exp, vec![number]),
+            _ => numeric(Numeric::Log, vec![ten, number]),
+        };
+    }
+    let call = |function, value| Scalar::Call(function, vec![value]);
+    let scalar = match name {
+        "sqrt" => call(Function::Sqrt, number.scalar),
+        "ln" => call(Function::Ln, number.scalar).nearest_float(),
+        "exp" => call(Function::Exp, number.scalar).nearest_float(),
+        _ => fraction(call(Function::Ln, number.scalar), call(Function::Ln, Scalar::integer(10)))
+            .nearest_float(),
+    };
+    Number { scalar, ty: NumberType::Float }
+}
+
+/// `operation` of some `numeric`s.
+fn numeric(operation: Numeric, arguments: Vec<Number>) -> Number {
+    let scales: Vec<Scalar> = arguments.iter().map(Number::scale).collect();
+    let operands = arguments.into_iter().map(|argument| argument.scalar).chain(scales).collect();
+    Number { scalar: Scalar::Call(Function::Numeric(operation), operands), ty: NumberType::VaryingNumeric }
+}
+
+/// An integer that has no digits after its point, whatever it was made from.
+fn whole(integer: Scalar) -> Scalar {
+    scales::with_scale(integer, Scalar::integer(0))
 }
 
 impl Number {
     /// `self <operator> other`.
     pub(super) fn arithmetic(self, operator: Arithmetic, other: Number) -> Result<Number> {
         let ty = self.ty.max(other.ty);
-        // `x / 10 * 10` is then as cheap to group by as `x`.
-        if let (Multiply, Scalar::Call(Function::Quotient, operands)) = (operator, &self.scalar)
-            && operands[1] == other.scalar
-            && quotients::divides_a_power_of_ten(&other.scalar)
-        {
-            return Ok(Number { scalar: operands[0].clone(), ty });
+        if ty == NumberType::Float {
+            let (left, right) = (self.float().scalar, other.float().scalar);
+            let exact =
+                if operator == Divide { fraction(left, right) } else { arithmetic(operator, left, right)? };
+            return Ok(Number { scalar: exact.nearest_float(), ty });
         }
         if operator == Divide && ty == NumberType::Merged {
             let error = SqlError::unsupported(
@@ -148,15 +182,56 @@ impl Number {
             );
             return Err(error.help("cast it to INTEGER or to NUMERIC"));
         }
-        if operator != Divide || ty.is_integer() {
-            return Ok(Number { scalar: arithmetic(operator, self.scalar, other.scalar)?, ty });
+        if operator == Divide && !ty.is_integer() {
+            return Ok(numeric(Numeric::Quotient, vec![self, other]));
         }
-        let are_exact = self.scalar.ty() != Type::Double && other.scalar.ty() != Type::Double;
-        let scalar = match are_exact && ty != NumberType::Float {
-            true => Scalar::Call(Function::Quotient, vec![self.scalar, other.scalar]),
-            false => fraction(self.scalar, other.scalar),
+        let exact_type = self.restored_by(&other.scalar).filter(|_| operator == Multiply);
+        let mut scalar = arithmetic(operator, self.scalar, other.scalar)?;
+        if let Some(exact_type) = exact_type {
+            let scale = scales::of(&scalar);
+            scalar = scales::with_scale(scalar.cast(exact_type), scale);
+        }
+        Ok(Number { scalar, ty })
+    }
+
+    /// If this is `x / factor`, and the factor is 2, 5 or a power of ten: the type of `x`. `x / 10 * 10` is then as
+    /// cheap to group by as `x`. The type holds the product: that is `x` if the quotient is exact, and if not, the
+    /// factor takes away as many digits as the quotient has more than `x`.
+    fn restored_by(&self, factor: &Scalar) -> Option<Type> {
+        let Scalar::Call(Function::Numeric(Numeric::Quotient), operands) = &self.scalar else { return None };
+        let whole = factor
+            .as_number()
+            .filter(|&it| it > 1 && factor.ty() == Type::Integer && operands[1] == *factor)?;
+        let is_round = whole == 2 || whole == 5 || whole == 10_i128.pow(whole.ilog10());
+        Some(operands[0].ty()).filter(|&ty| is_round && ty != Type::Double)
+    }
+
+    /// The digits after the point, in each row.
+    fn scale(&self) -> Scalar {
+        match self.scalar.ty().scale() {
+            Some(scale) if self.ty <= NumberType::Numeric => Scalar::integer(scale.into()),
+            _ => scales::of(&self.scalar),
+        }
+    }
+
+    /// As a `double precision`, which holds every `integer`.
+    pub(super) fn float(self) -> Number {
+        let scalar = match (self.ty, self.scalar.ty().scale()) {
+            (NumberType::Integer | NumberType::Float, _) => self.scalar,
+            (_, Some(0)) => self.scalar.cast(Type::Integer).nearest_float(),
+            _ => self.scalar.nearest_float(),
         };
-        Ok(Number { scalar, ty: ty.of_quotient() })
+        Number { scalar, ty: NumberType::Float }
+    }
+
+    /// As a `numeric`.
+    fn numeric(self) -> Number {
+        if self.ty != NumberType::Float {
+            return Number { ty: self.ty.max(NumberType::Numeric), ..self };
+        }
+        let ty =
+            if self.scalar.ty() == Type::Integer { NumberType::Numeric } else { NumberType::VaryingNumeric };
+        Number { scalar: Scalar::Call(Function::Numeric(Numeric::OfFloat), vec![self.scalar]), ty }
     }
 
     /// A half goes away from zero, but that of a float goes to the even side.
@@ -198,11 +273,7 @@ pub(super) fn negate(value: Scalar) -> Scalar {
     Scalar::integer(0).cast(value.ty()).arithmetic(Subtract, value)
 }
 
-pub(super) fn square_root(value: Scalar) -> Scalar {
-    Scalar::Call(Function::Sqrt, vec![value.cast(Type::Double)])
-}
-
-fn sign(value: Scalar) -> Result<Scalar> {
+pub(super) fn sign(value: Scalar) -> Result<Scalar> {
     let flag = |how| compare(how, value.clone().into(), Scalar::integer(0).into());
     Ok(flag(Comparison::Gt)?
         .cast(Type::Integer)
@@ -244,26 +315,31 @@ fn with_digits(value: Scalar, digits: i8, is_cut: bool) -> Result<Number> {
         }
         _ => value.cast(Type::Decimal { scale: places }),
     };
+    let scalar = scales::with_scale(scalar, Scalar::integer(digits.max(0).into()));
     Ok(Number { scalar, ty: NumberType::Numeric })
-}
-
-fn logarithm(base: Scalar, value: Scalar) -> Scalar {
-    let ln = |value| Scalar::Call(Function::Ln, vec![value]);
-    ln(value).arithmetic(Divide, ln(base)).cast(Type::Decimal { scale: LOG_DIGITS }).cast(Type::Double)
 }
 
 fn power(base: Number, exponent: Number) -> Result<Number> {
     let ty = base.ty.max(exponent.ty).of_result(NumberType::VaryingNumeric);
-    let (base, exponent) = (base.scalar, simplify(exponent.scalar));
-    let product =
-        |count: i128| (1..count).try_fold(base.clone(), |x, _| arithmetic(Multiply, x, base.clone()));
-    let scalar = match halves(&exponent) {
-        Some(1) => square_root(base),
+    let halves = halves(simplify(exponent.scalar.clone()).unconverted());
+    let (base, exponent) =
+        if ty == NumberType::Float { (base.float(), exponent.float()) } else { (base, exponent) };
+    let exact = match halves {
         Some(halves) if halves % 2 == 0 && (1..=MAX_MULTIPLIED_POWER).contains(&(halves / 2).abs()) => {
-            let product = product((halves / 2).abs())?;
-            if halves > 0 { product } else { fraction(Scalar::integer(1), product) }
+            let times_base = |so_far, _| arithmetic(Multiply, so_far, base.scalar.clone());
+            let product = (1..(halves / 2).abs()).try_fold(base.scalar.clone(), times_base)?;
+            Some(if halves > 0 { product } else { fraction(Scalar::integer(1), product) })
         }
-        _ => Scalar::Call(Function::Power, vec![base, exponent]),
+        _ => None,
+    };
+    let scalar = match (ty, exact) {
+        (NumberType::Float, Some(exact)) => exact.nearest_float(),
+        (NumberType::Float, None) if halves == Some(1) => Scalar::Call(Function::Sqrt, vec![base.scalar]),
+        (NumberType::Float, None) => {
+            Scalar::Call(Function::Power, vec![base.scalar, exponent.scalar]).nearest_float()
+        }
+        (_, Some(exact)) => Scalar::Call(Function::Numeric(Numeric::WholePower), vec![exact, base.scale()]),
+        (_, None) => numeric(Numeric::Power, vec![base, exponent]).scalar,
     };
     Ok(Number { scalar, ty })
 }

@@ -13,17 +13,35 @@ impl Converter<'_> {
         for place in 0..rows.first().map_or(0, Vec::len) {
             let cells = rows.iter().map(|row| self.expr(&row[place], &mut nothing)).collect::<Result<_>>()?;
             let (cells, kind) = unify(cells)?;
-            let column = self.ids.fresh(cells[0].ty());
-            for (row, cell) in constants.iter_mut().zip(cells) {
-                let Scalar::Literal(value, _) = simplify(cell) else {
-                    return Err(SqlError::unsupported("anything but exact constants in VALUES"));
-                };
-                row.push(value);
+            // A float that is not whole is no constant of the tree, so it is made from the number that is written.
+            let are_floats = kind == Kind::Number(NumberType::Float);
+            let cells = if are_floats { written(cells)? } else { cells };
+            let mut list = |cells: Vec<Scalar>| {
+                let column = self.ids.fresh(cells[0].ty());
+                columns.push(column);
+                constants.iter_mut().zip(cells).try_for_each(|(row, cell)| match simplify(cell) {
+                    Scalar::Literal(value, _) => {
+                        row.push(value);
+                        Ok(())
+                    }
+                    _ => Err(SqlError::unsupported("anything but exact constants in VALUES")),
+                })?;
+                Ok::<_, SqlError>(column)
+            };
+            let varies = kind == Kind::Number(NumberType::VaryingNumeric);
+            let scale = varies.then(|| list(cells.iter().map(scales::of).collect())).transpose()?;
+            let mut value = column_of(list(cells)?, kind);
+            if let Some(scale) = scale {
+                value.scalar = scales::with_scale(value.scalar, scale.into());
             }
-            columns.push(column);
-            values.push(column_of(column, kind));
+            if are_floats {
+                value.scalar = value.scalar.nearest_float();
+            }
+            values.push(value);
         }
-        Ok((Rel::Values { columns, rows: constants }, values))
+        let mut rel = Rel::Values { columns, rows: constants };
+        self.materialize(&mut rel, &mut values);
+        Ok((rel, values))
     }
 
     pub(super) fn union(&mut self, inputs: &[Arc<LogicalPlan>]) -> Result<(Rel, Vec<Typed>)> {
@@ -97,6 +115,15 @@ impl Converter<'_> {
         let rel = sides[0].take().join(kind, sides[1].take(), Scalar::all(same));
         Ok((if distinct { rel.aggregate(keys[0].clone(), Vec::new()) } else { rel }, values))
     }
+}
+
+/// The numbers from which these floats are made, as one type.
+fn written(floats: Vec<Scalar>) -> Result<Vec<Scalar>> {
+    let number = |float: Scalar| match simplify(float) {
+        Scalar::Literal(Constant::Null, _) => Scalar::null(Type::Integer).into(),
+        float => float.unconverted().clone().into(),
+    };
+    Ok(unify(floats.into_iter().map(number).collect())?.0)
 }
 
 /// One column of each input, and their common kind.

@@ -19,8 +19,16 @@ impl Converter<'_> {
     pub(super) fn shared(&mut self, name: &str, plan: &LogicalPlan) -> Result<Output> {
         if !self.shared.contains_key(name) {
             let guards = std::mem::take(&mut self.guards);
-            let Input { rel, row, order } = self.plan(plan)?;
+            let Input { rel, mut row, order } = self.plan(plan)?;
             self.guards = guards;
+            let varies = |value: &&mut Typed| value.kind == Kind::Number(NumberType::VaryingNumeric);
+            let varying: Vec<&mut Typed> = row.values.iter_mut().filter(varies).collect();
+            let wanted = varying.iter().flat_map(|value| value.scalar.columns()).collect();
+            let (rel, found) = scales::provide(rel, &wanted, &mut self.ids);
+            for value in varying {
+                let Some(scale) = value.scalar.as_column().map(|id| found[&id].clone()) else { continue };
+                value.scalar = scales::with_scale(value.scalar.clone(), scale);
+            }
             let read = row.values.iter().flat_map(|value| value.scalar.columns());
             let outputs = read.chain(order.iter().map(|key| key.column)).collect();
             let source = SharedRel::new(self.shared.len(), rel, outputs);
@@ -31,11 +39,13 @@ impl Converter<'_> {
             source.outputs.iter().map(|&own| (own, self.ids.fresh(own.ty()))).collect();
         let columns = names.iter().map(|(&own, &id)| (id, own)).collect();
         let renamed = |value: &Typed| Typed { scalar: value.scalar.clone().rename(&names), kind: value.kind };
-        Ok(Output {
+        let mut output = Output {
             rel: Rel::Shared { source: source.clone(), columns },
             values: values.iter().map(renamed).collect(),
             order: order.iter().map(|key| SortKey { column: names[&key.column], ..*key }).collect(),
-        })
+        };
+        self.materialize(&mut output.rel, &mut output.values);
+        Ok(output)
     }
 }
 

@@ -1,12 +1,8 @@
 //! `CORR`, `COVAR_*` and `REGR_*`, as formulas of exact sums. Every planner that can sum can then compute them.
 
-use super::numbers::{arithmetic, fraction, square_root};
+use super::numbers::{arithmetic, fraction};
 use super::*;
 use Arithmetic::{Multiply, Subtract};
-
-/// A fraction is first rounded to these digits. The sums are then exact, and a column that does not vary has
-/// a spread of exactly zero.
-const DIGITS: u8 = 15;
 
 /// Whether this is an aggregate of pairs.
 pub(super) fn handles(name: &str) -> bool {
@@ -15,17 +11,15 @@ pub(super) fn handles(name: &str) -> bool {
 
 /// `name(y, x)` over the rows that pass `filter`.
 pub(super) fn call(name: &str, [y, x]: [Typed; 2], filter: Scalar, ids: &mut ColumnIds) -> Result<Formula> {
-    let exact = |value: Typed| {
-        let value = value.number()?.scalar;
-        let is_short = value.ty().scale().is_some_and(|scale| scale <= DIGITS);
-        Ok::<_, SqlError>(if is_short { value } else { value.cast(Type::Decimal { scale: DIGITS }) })
-    };
-    let (y, x) = (exact(y)?, exact(x)?);
+    let (y, x) = (y.number()?.scalar, x.number()?.scalar);
     let filter = Scalar::all([filter, !y.clone().is_null(), !x.clone().is_null()]);
     let mut pairs = Pairs { filter, aggregates: Vec::new(), ids };
     let scalar = pairs.statistic(name, &y, &x)?;
-    let ty = if name == "regr_count" { NumberType::BigInt } else { NumberType::Float };
-    Ok(Formula { aggregates: pairs.aggregates, value: Number { scalar, ty }.into() })
+    let value = match name {
+        "regr_count" => Number { scalar, ty: NumberType::BigInt },
+        _ => Number { scalar: scalar.nearest_float(), ty: NumberType::Float },
+    };
+    Ok(Formula { aggregates: pairs.aggregates, value: value.into() })
 }
 
 /// The rows in which neither argument is NULL, and the aggregates that have been asked of them.
@@ -66,19 +60,16 @@ impl Pairs<'_> {
     fn determination(&mut self, y: &Scalar, x: &Scalar) -> Result<Scalar> {
         let (xx, yy, xy) = (self.spread(x, x)?, self.spread(y, y)?, self.spread(x, y)?);
         let is_flat = Scalar::all([is(Comparison::Eq, &yy, 0)?, is(Comparison::Ne, &xx, 0)?]);
-        let square = times(quotient(xy.clone(), xx)?, quotient(xy, yy)?)?;
+        let square = quotient(times(xy.clone(), xy)?, times(xx, yy)?)?.nearest_float();
         Ok(is_flat.choose(Scalar::integer(1).cast(Type::Double), square))
     }
 
-    /// Roots are cut after so many digits, which could take a perfect correlation just past 1.
+    /// The root of an exact square, so that a perfect correlation is 1 and none is more.
     fn correlation(&mut self, y: &Scalar, x: &Scalar) -> Result<Scalar> {
-        let root = |spread| square_root(Scalar::Call(Function::Abs, vec![spread]));
-        let roots = times(root(self.spread(x, x)?), root(self.spread(y, y)?))?;
-        let value = quotient(self.spread(x, y)?, roots)?;
-        let end = |number| Scalar::integer(number).cast(Type::Double);
-        let branches =
-            vec![(is(Comparison::Gt, &value, 1)?, end(1)), (is(Comparison::Lt, &value, -1)?, end(-1))];
-        Ok(Scalar::Case { branches, otherwise: Box::new(value) })
+        let (xx, yy, xy) = (self.spread(x, x)?, self.spread(y, y)?, self.spread(x, y)?);
+        let square = quotient(times(xy.clone(), xy.clone())?, times(xx, yy)?)?.nearest_float();
+        let size = Scalar::Call(Function::Sqrt, vec![Scalar::Call(Function::Abs, vec![square])]);
+        times(size, numbers::sign(xy)?)
     }
 
     /// `n sum(ab) - sum(a) sum(b)`, which is `n^2` times the covariance of the population.

@@ -199,9 +199,10 @@ fn to_text(value: Typed) -> Result<Scalar> {
     let name = value.type_name();
     match (value.kind, value.scalar) {
         (Kind::Plain | Kind::Null | Kind::Literal, scalar) => Ok(scalar.cast(Type::Text)),
-        (Kind::Number(NumberType::VaryingNumeric), Scalar::Call(Function::Quotient, operands)) => {
-            Ok(Scalar::Call(Function::QuotientText, operands))
-        }
+        (
+            Kind::Number(NumberType::VaryingNumeric),
+            Scalar::Call(Function::Numeric(Numeric::Quotient), operands),
+        ) => Ok(Scalar::Call(Function::QuotientText, operands)),
         (Kind::Number(NumberType::Float), scalar) if scalar.ty().scale() == Some(0) => {
             Ok(scalar.cast(Type::Text))
         }

@@ -135,6 +135,7 @@ impl Typed {
         };
         let literal = |value: i128, ty| Scalar::Literal(Constant::Number(value), ty);
         let number = |scalar, own: NumberType| match model.kind {
+            Kind::Number(NumberType::Float) => Number { scalar, ty: own }.float().into(),
             Kind::Number(ty) => Number { scalar, ty: ty.max(own) }.into(),
             _ => Typed::from(scalar),
         };
@@ -172,6 +173,12 @@ pub(super) fn unify(values: Vec<Typed>) -> Result<(Vec<Scalar>, Kind)> {
     }
     let model = model.unwrap_or(&text).clone();
     let values: Vec<Typed> = values.into_iter().map(|value| value.like(&model)).collect::<Result<_>>()?;
+    let has_float = values.iter().any(|value| value.kind == Kind::Number(NumberType::Float));
+    let as_float = |value: Typed| match value.kind {
+        Kind::Number(ty) if has_float => Number { scalar: value.scalar, ty }.float().into(),
+        _ => value,
+    };
+    let (model, values): (Typed, Vec<Typed>) = (as_float(model), values.into_iter().map(as_float).collect());
     let (mut ty, mut kind) = (model.scalar.ty(), model.kind);
     for value in &values {
         let other = value.scalar.ty();

@@ -143,8 +143,7 @@ fn ranking(
     let count = |frame| WindowFunction::Aggregate(Aggregate::count_rows(), frame);
     let plus = |value: Scalar, more| value.arithmetic(Add, Scalar::integer(more));
     let at_least_one = |value| Scalar::Call(Function::Greatest, vec![value, Scalar::integer(1)]);
-    let ratio =
-        |part: Scalar, whole| part.cast(Type::Decimal { scale: 0 }).arithmetic(Divide, at_least_one(whole));
+    let ratio = |part: Scalar, whole| numbers::fraction(part, at_least_one(whole)).nearest_float();
     if name == "ntile" {
         let [tiles] = exactly(arguments)?;
         let tiles = Some(tiles.constant::<u32>()?).filter(|&tiles| tiles > 0);

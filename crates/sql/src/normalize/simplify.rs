@@ -36,6 +36,9 @@ fn step(node: Scalar) -> Scalar {
     if matches!(node, Scalar::Column(_) | Scalar::Literal(..)) {
         return node;
     }
+    if let Scalar::Call(Function::WithScale, mut operands) = node {
+        return operands.swap_remove(0);
+    }
     if node.is_strict() && node.children().into_iter().any(is_null_literal) {
         return Scalar::null(node.ty());
     }

@@ -1,6 +1,6 @@
 //! Functions of many rows: aggregates and window functions.
 
-use super::{Scalar, Type};
+use super::{Arithmetic, Function, Scalar, Type};
 
 /// One aggregate of a group. It skips the rows whose argument is NULL. Over no rows a count is 0,
 /// and any other aggregate is NULL.
@@ -20,15 +20,12 @@ pub struct Aggregate {
 pub enum AggregateFunction {
     Count,
     Sum,
+    /// The exact sum over the count. Like a quotient, it must be rounded before any other use.
     Avg,
     Min,
     Max,
-    /// The variance of a sample (NULL for one row), or of the population.
+    /// The variance of a sample (NULL for one row), or of the population. It too is exact, and must be rounded.
     Variance {
-        sample: bool,
-    },
-    /// The square root of the variance.
-    Stddev {
         sample: bool,
     },
     /// Of `n` values in order, number `max(1, ceil(fraction * n))`, counting from 1.
@@ -36,7 +33,8 @@ pub enum AggregateFunction {
         fraction: Fraction,
         descending: bool,
     },
-    /// Of `n` values in ascending order, the point `fraction * (n - 1)`, counting from 0 and interpolating.
+    /// Of `n` values in ascending order, the point `fraction * (n - 1)`, counting from 0 and interpolating
+    /// in floats: see [`Fraction::position`] and [`Fraction::interpolated`].
     PercentileCont {
         fraction: Fraction,
     },
@@ -47,6 +45,27 @@ pub enum AggregateFunction {
 pub struct Fraction {
     pub numerator: u64,
     pub denominator: u64,
+}
+
+impl Fraction {
+    /// The place of a continuous percentile among values whose places go from 0 to `last`, as a float.
+    pub fn position(self, last: Scalar) -> Scalar {
+        let [numerator, denominator] =
+            [self.numerator, self.denominator].map(|it| Scalar::integer(it.into()));
+        let share = numerator.cast(Type::Double).arithmetic(Arithmetic::Divide, denominator).nearest_float();
+        share.arithmetic(Arithmetic::Multiply, last).nearest_float()
+    }
+
+    /// That percentile, given the values at the whole places on either side of it. Each step is rounded to a float.
+    pub fn interpolated(self, last: Scalar, sides: [Scalar; 2]) -> Scalar {
+        let position = self.position(last);
+        let floor = Scalar::Call(Function::Floor, vec![position.clone()]).cast(Type::Double);
+        let part = position.arithmetic(Arithmetic::Subtract, floor);
+        let [low, high] = sides.map(|side| side.nearest_float().cast(Type::Double));
+        let step = high.arithmetic(Arithmetic::Subtract, low.clone()).nearest_float();
+        low.arithmetic(Arithmetic::Add, step.arithmetic(Arithmetic::Multiply, part).nearest_float())
+            .nearest_float()
+    }
 }
 
 impl Aggregate {
@@ -60,13 +79,23 @@ impl Aggregate {
         Aggregate::new(AggregateFunction::Count, Scalar::TRUE)
     }
 
+    /// The greatest `scale` in the rows that have a `value`, which is the scale of their sum.
+    pub fn greatest_scale(value: Scalar, scale: Scalar) -> Aggregate {
+        Aggregate::new(AggregateFunction::Max, Scalar::Call(Function::RowScale, vec![value, scale]))
+    }
+
+    /// Whether this is a [`Aggregate::greatest_scale`]. It only ever serves to round another aggregate of its rows.
+    pub fn is_scale(&self) -> bool {
+        matches!(self.argument, Scalar::Call(Function::RowScale, _))
+    }
+
     /// The type of the result.
     pub fn ty(&self) -> Type {
         use AggregateFunction::*;
         match self.function {
             Count => Type::Integer,
             Sum | Min | Max | PercentileDisc { .. } => self.argument.ty(),
-            Avg | Variance { .. } | Stddev { .. } | PercentileCont { .. } => Type::Double,
+            Avg | Variance { .. } | PercentileCont { .. } => Type::Double,
         }
     }
 

@@ -11,6 +11,6 @@ mod types;
 
 pub use aggregate::{Aggregate, AggregateFunction, Bound, Fraction, Frame, FrameUnit, WindowFunction};
 pub use rel::{JoinKind, Rel, SortKey};
-pub use scalar::{Arithmetic, Comparison, DatePart, Function, Pattern, Scalar};
+pub use scalar::{Arithmetic, Comparison, DatePart, Function, Numeric, Pattern, Scalar};
 pub use shared::SharedRel;
 pub use types::{ColumnId, ColumnIds, ColumnSet, Constant, Type};

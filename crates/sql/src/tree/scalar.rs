@@ -80,7 +80,8 @@ pub enum Arithmetic {
     Subtract,
     /// Any two numbers. Scales add up; a double makes the product a double.
     Multiply,
-    /// Any two numbers. Two integers give an integer, cut toward zero; all others give a double.
+    /// Any two numbers. Two integers give an integer, cut toward zero; all others give the exact fraction, as a
+    /// double. Unless the divisor is a constant, that must be rounded before it is a key, is aggregated or is shown.
     /// Dividing by zero is an error.
     Divide,
     /// Two exact numbers of one type. The sign is the dividend's. Dividing by zero is an error.
@@ -125,18 +126,34 @@ pub enum Function {
     Floor,
     /// The integer nearest to a decimal or a double. A half goes to the even side.
     RoundHalfToEven,
-    /// Of two exact numbers, as a double that is rounded where PostgreSQL rounds a `numeric` quotient.
-    /// Dividing by zero is an error.
-    Quotient,
-    /// The text of a [`Function::Quotient`], with all its digits.
+    /// The `double precision` nearest to any number. That of an integer is an integer, and any other a double.
+    Float,
+    /// A total over a count that is positive, as [`AggregateFunction::Avg`](super::AggregateFunction::Avg) gives it.
+    Mean,
+    /// An operation on `numeric`s, as a double that is rounded where PostgreSQL rounds it. The arguments are followed by
+    /// their scales: the digits that each has after its point in this row.
+    Numeric(Numeric),
+    /// The scale of what [`Function::Numeric`] makes of the same operands. It raises no error.
+    Scale(Numeric),
+    /// The text of a [`Numeric::Quotient`], with all its digits.
     QuotientText,
-    /// Of a double. A negative argument is an error.
+    /// The first argument, whose scale is the second. Simplifying takes it away.
+    WithScale,
+    /// The scale of a column. No finished tree has it.
+    ScaleOf,
+    /// The second argument, which is the scale of the first. See [`Aggregate::greatest_scale`](super::Aggregate).
+    RowScale,
+    /// A number and its scale in one double, which is ordered as the number is.
+    Tagged,
+    /// The scale in what [`Function::Tagged`] has made.
+    Tag,
+    /// The float nearest to the root of a float, as a double. A negative argument is an error.
     Sqrt,
-    /// The natural logarithm of any number, as a double. An argument that is not positive is an error.
+    /// The natural logarithm of any number, to 40 places, as a double. An argument that is not positive is an error.
     Ln,
-    /// Of any number, as a double. An argument above 87 is an error.
+    /// Of any number, to 40 digits, as a double. An argument above 87 or below -200 is an error.
     Exp,
-    /// Any number to the power of any other, as a double. A result that is too large, or not real, is an error.
+    /// Any number to the power of any other, as [`Function::Exp`] gives it. A result that is not real is an error.
     Power,
     /// A part of a date, as an integer.
     Extract(DatePart),
@@ -176,6 +193,37 @@ pub enum Function {
     /// An integer that is equal for equal arguments, and seldom otherwise. The planner chooses which, so a count
     /// of distinct buckets is a cheap lower bound on the count of distinct arguments. SQL has no name for it.
     Bucket,
+}
+
+/// An operation of which PostgreSQL rounds the result to a scale that it chooses row by row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Numeric {
+    /// Of a dividend and a divisor. Dividing by zero is an error.
+    Quotient,
+    /// Of what `Avg` gives. The scale that follows is that of its sum.
+    Mean,
+    /// Of what `Variance` gives. The scale that follows is that of its sum of squares.
+    Variance,
+    /// The root of [`Numeric::Variance`].
+    Deviation,
+    /// These four raise the errors of the functions on floats.
+    Root,
+    Ln,
+    Exp,
+    Power,
+    /// Of a base and a number.
+    Log,
+    /// Of an exact power with a whole exponent. The scale that follows is that of its base.
+    WholePower,
+    /// The first 15 digits of a float. No scale follows it. That of an integer is an integer.
+    OfFloat,
+}
+
+impl Numeric {
+    /// How many operands come before the scales.
+    pub fn arguments(self) -> usize {
+        if matches!(self, Numeric::Quotient | Numeric::Power | Numeric::Log) { 2 } else { 1 }
+    }
 }
 
 impl Scalar {
@@ -234,6 +282,20 @@ impl Scalar {
         if self.ty() == ty { self } else { Scalar::Cast(Box::new(self), ty) }
     }
 
+    /// The `double precision` nearest to this number.
+    pub fn nearest_float(self) -> Scalar {
+        Scalar::Call(Function::Float, vec![self])
+    }
+
+    /// The number under any casts to a double or a float. Those change neither its sign nor whether it is zero.
+    pub fn unconverted(&self) -> &Scalar {
+        match self {
+            Scalar::Cast(from, Type::Double) => from.unconverted(),
+            Scalar::Call(Function::Float, of) => of[0].unconverted(),
+            _ => self,
+        }
+    }
+
     /// The column, if the expression is nothing more.
     pub fn as_column(&self) -> Option<ColumnId> {
         if let Scalar::Column(id) = self { Some(*id) } else { None }
@@ -281,9 +343,17 @@ impl Scalar {
             Scalar::Call(Function::Floor | Function::Extract(_) | Function::Length, _) => Type::Integer,
             Scalar::Call(Function::Position | Function::ReadInteger | Function::Bucket, _) => Type::Integer,
             Scalar::Call(Function::RoundHalfToEven, _) => Type::Integer,
-            Scalar::Call(Function::Quotient | Function::Ln | Function::Exp | Function::Power, _) => {
+            Scalar::Call(Function::Scale(_) | Function::ScaleOf | Function::RowScale | Function::Tag, _) => {
+                Type::Integer
+            }
+            Scalar::Call(Function::Float | Function::Numeric(Numeric::OfFloat), of) => match of[0].ty() {
+                Type::Integer => Type::Integer,
+                _ => Type::Double,
+            },
+            Scalar::Call(Function::Numeric(_) | Function::Mean | Function::Tagged | Function::Sqrt, _) => {
                 Type::Double
             }
+            Scalar::Call(Function::Ln | Function::Exp | Function::Power, _) => Type::Double,
             Scalar::Call(Function::QuotientText, _) => Type::Text,
             Scalar::Call(Function::MakeDate, _) => Type::Date,
             Scalar::Call(_, arguments) => arguments[0].ty(),

@@ -14,7 +14,7 @@ pub enum Type {
     Decimal {
         scale: u8,
     },
-    /// A number that need not be exact, such as an average or a quotient.
+    /// An exact fraction whose unit follows from public ranges: a float, or a `numeric` that has been rounded row by row.
     Double,
     /// Days since 1970-01-01.
     Date,

@@ -1,7 +1,7 @@
 //! Aggregates in terms of totals and extremes, which can be taken piece by piece.
 
 use trefoil_sql::{
-    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnIds, Comparison, Function, Scalar, Type,
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnIds, Comparison, Function, Scalar,
 };
 
 use super::form::Kind;
@@ -33,7 +33,7 @@ impl Parts {
         use AggregateFunction::*;
         let is_exact = aggregate.argument.ty().scale().is_some();
         if matches!(aggregate.function, PercentileDisc { .. } | PercentileCont { .. })
-            || matches!(aggregate.function, Variance { .. } | Stddev { .. } if !is_exact)
+            || matches!(aggregate.function, Variance { .. } if !is_exact)
         {
             return false;
         }
@@ -70,13 +70,11 @@ struct Maker<'a> {
 impl Maker<'_> {
     fn result(&mut self, function: AggregateFunction) -> Scalar {
         let value = self.value.clone();
-        // A quotient of integers would be cut to an integer.
-        let exact = |x: Scalar| if x.ty() == Type::Integer { x.cast(Type::Decimal { scale: 0 }) } else { x };
         let product = |a: &Scalar, b: &Scalar| a.clone().arithmetic(Arithmetic::Multiply, b.clone());
         let quotient = |a: Scalar, b: Scalar| {
             guarded(
                 vec![b.clone().compare(Comparison::Gt, Scalar::integer(0))],
-                exact(a).arithmetic(Arithmetic::Divide, b),
+                Scalar::Call(Function::Mean, vec![a, b]),
             )
         };
         match function {
@@ -94,9 +92,6 @@ impl Maker<'_> {
                 let spread = product(&squares, &count).arithmetic(Arithmetic::Subtract, product(&sum, &sum));
                 let freedom = count.clone().arithmetic(Arithmetic::Subtract, Scalar::integer(sample.into()));
                 quotient(spread, product(&count, &freedom))
-            }
-            AggregateFunction::Stddev { sample } => {
-                Scalar::Call(Function::Sqrt, vec![self.result(AggregateFunction::Variance { sample })])
             }
             AggregateFunction::PercentileDisc { .. } | AggregateFunction::PercentileCont { .. } => {
                 unreachable!("a percentile has no parts")

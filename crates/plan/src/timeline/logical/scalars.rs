@@ -125,7 +125,7 @@ pub fn rises_with(scalar: &Scalar) -> &Scalar {
         Scalar::Arithmetic(Arithmetic::Divide | Arithmetic::Multiply, of, by) if by.as_number() > Some(0) => {
             rises_with(of)
         }
-        Scalar::Call(Function::Floor, of) => rises_with(&of[0]),
+        Scalar::Call(Function::Floor | Function::Float, of) => rises_with(&of[0]),
         Scalar::Cast(of, ty) if ty.is_number() => rises_with(of),
         _ => scalar,
     }
