@@ -1,16 +1,17 @@
 //! Where rows become cells: counts the patients behind each aggregate.
 //!
 //! These counts are most of what the policy costs, so each is the cheapest that will do: one that the query has
-//! already; a count of rows, if each patient has one; or, with suppression, a count of [`Function::Bucket`]s.
+//! already; a count of rows, if each patient has one; or else a count of distinct patients.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_sql::{
-    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel,
-    Scalar, Type, simplify,
+    Aggregate, AggregateFunction, ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel, Scalar, Type,
+    simplify,
 };
 
 use crate::cells::{Cells, as_group_join};
+use crate::constants::Contributions;
 use crate::rows::Patient;
 use crate::{Guard, Known, Place, unless_zero};
 
@@ -23,13 +24,15 @@ pub(crate) struct Counts {
     supports: Vec<(ColumnId, Scalar)>,
     /// The supports that can be added up, because no patient is in two groups.
     additive: ColumnSet,
+    /// See [`Cells::witnesses`]. It is `None` unless an aggregate may read them.
+    witnesses: Option<BTreeMap<ColumnId, ColumnId>>,
     place: Place,
 }
 
 /// Who is counted.
 #[derive(Clone, Copy)]
 pub(crate) struct Counted<'a> {
-    /// Without one, each row counts as a patient.
+    /// Without one, as in a public table, each row counts as a patient.
     pub patient: Option<&'a Patient>,
     /// Whether each has at most one row.
     pub is_unique: bool,
@@ -41,8 +44,10 @@ impl Guard<'_> {
         let Some(Known::Rows(rows)) = inputs.pop() else { unreachable!("its last input is rows") };
         let (mut node, test) = as_group_join(node, self.ids);
         let source = node.inputs().pop().expect("it has an input");
-        let counted =
-            |patient| Counted { patient: Some(patient), is_unique: Patient::is_unique_in(patient, source) };
+        let counted = |patient| Counted {
+            patient: Some(patient),
+            is_unique: Patient::is_unique_in(patient, source, self.schema),
+        };
         let mut everyone: Vec<Counted<'_>> = rows.patients.iter().map(counted).collect();
         if everyone.is_empty() {
             everyone.push(Counted { patient: None, is_unique: true });
@@ -51,15 +56,21 @@ impl Guard<'_> {
         let keys = if let Rel::Aggregate { keys, .. } = &node { keys.clone() } else { Vec::new() };
         let asked = std::mem::take(aggregates_of(&mut node));
         let (supports, additive) = Default::default();
-        let mut counts = Counts { aggregates: asked.clone(), not_null, supports, additive, place };
+        let is_summed_up = place == Place::Aggregated && !keys.is_empty() && !self.is_self_service;
+        let witnesses = is_summed_up.then(BTreeMap::new);
+        let mut counts = Counts { aggregates: asked.clone(), not_null, supports, additive, witnesses, place };
 
         let mut cells = inputs.pop().map(Known::into_cells).unwrap_or_default();
         let of_left = cells.supports_of(&node.columns_read());
+        let chosen_by = match &node {
+            Rel::Join { on, .. } => on.columns(),
+            _ => keys.iter().copied().collect(),
+        };
         for (id, aggregate) in &asked {
-            let mut supports = of_left.clone();
+            let (mut supports, read) = (of_left.clone(), &chosen_by | &columns_read_by(aggregate));
             // A scale is never read without the aggregate that it rounds, which has the supports.
-            for &who in everyone.iter().filter(|_| !aggregate.is_scale()) {
-                supports.insert(self.support(&mut counts, who, *id, aggregate));
+            for &who in everyone.iter().filter(|who| who.bears_on_any(&read) && !aggregate.is_scale()) {
+                supports.extend(self.supports(&mut counts, who, *id, aggregate));
                 if self.is_self_service {
                     supports.extend(self.complement(&mut counts, who, *id, aggregate));
                 }
@@ -67,15 +78,15 @@ impl Guard<'_> {
             cells.columns.insert(*id, supports);
         }
         // The keys of a group tell about its patients too.
-        for &who in everyone.iter().filter(|_| !keys.is_empty()) {
+        for &who in everyone.iter().filter(|who| !keys.is_empty() && who.bears_on_any(&chosen_by)) {
             let count = self.count(&mut counts, who, Scalar::TRUE);
-            cells.row.insert(self.as_support(&mut counts, who, count.into()));
+            cells.row.insert(self.witnessed(&mut counts, who, count, Scalar::TRUE));
         }
         keys.iter().for_each(|&key| self.lineage.share(key));
 
         // A row on the right of a join can be in several groups.
         if matches!(node, Rel::Aggregate { .. }) {
-            cells.additive = counts.additive;
+            (cells.additive, cells.witnesses) = (counts.additive, counts.witnesses.unwrap_or_default());
         }
         *aggregates_of(&mut node) = counts.aggregates;
         let mut node = node.extend(counts.supports);
@@ -85,12 +96,51 @@ impl Guard<'_> {
         self.tested(node, cells, test)
     }
 
-    fn support(&mut self, counts: &mut Counts, who: Counted<'_>, id: ColumnId, of: &Aggregate) -> ColumnId {
-        let count = match who.is_counted_by(of) {
-            true => id,
-            false => self.count(counts, who, Scalar::all([of.filter.clone(), self.contributes(of)])),
-        };
-        self.as_support(counts, who, count.into())
+    fn supports(
+        &mut self,
+        counts: &mut Counts,
+        who: Counted<'_>,
+        id: ColumnId,
+        of: &Aggregate,
+    ) -> Vec<ColumnId> {
+        if who.is_counted_by(of) {
+            let is_counted = Scalar::all([of.filter.clone(), !of.argument.clone().is_null()]);
+            return vec![self.witnessed(counts, who, id.into(), is_counted)];
+        }
+        let Contributions { present, own } = self.contributions(of);
+        let all = self.count(counts, who, present.clone());
+        let mut supports = vec![self.witnessed(counts, who, all.clone(), present)];
+        let Some((own, varies)) = own else { return supports };
+        let count = self.count(counts, who, own.clone());
+        supports.push(if varies {
+            // Where nobody's own value is, the constants that were chosen would tell. That is no zero, but no patient either.
+            let at_least_one = Scalar::Call(Function::Greatest, vec![count, Scalar::integer(1)]);
+            let count =
+                all.compare(Comparison::Eq, Scalar::integer(0)).choose(Scalar::integer(0), at_least_one);
+            self.witnessed(counts, Counted { is_unique: false, ..who }, count, own)
+        } else {
+            self.witnessed(counts, who, count, own)
+        });
+        supports
+    }
+
+    /// The support from a `count` of the patients with a `condition`, with a witness if it will need one.
+    fn witnessed(
+        &mut self,
+        counts: &mut Counts,
+        who: Counted<'_>,
+        count: Scalar,
+        condition: Scalar,
+    ) -> ColumnId {
+        let support = self.as_support(counts, who, count);
+        if let (Some(witnesses), Some(patient), false) = (&mut counts.witnesses, who.patient, who.is_unique) {
+            let first = Aggregate {
+                filter: simplify(condition),
+                ..Aggregate::new(AggregateFunction::Min, patient.column.into())
+            };
+            witnesses.insert(support, self.find_or_add(&mut counts.aggregates, first, patient.column.ty()));
+        }
+        support
     }
 
     /// The support that a count of patients gives.
@@ -100,10 +150,8 @@ impl Guard<'_> {
         who: Counted<'_>,
         mut count: Scalar,
     ) -> ColumnId {
-        // Other operators will have to move it, and need only a few bits.
         if counts.place != Place::Shown {
-            count =
-                Scalar::Call(Function::Least, vec![count, Scalar::integer(self.disclosure.min_cell.into())]);
+            count = self.capped(count);
         }
         let support = if self.disclosure.shows_zeros { unless_zero(count) } else { count };
         let id = self.find_or_add(&mut counts.supports, support, Type::Integer);
@@ -111,19 +159,17 @@ impl Guard<'_> {
         id
     }
 
-    /// A lower bound on the patients who have a row with this condition. It is zero only if none has.
-    pub(crate) fn count(&mut self, counts: &mut Counts, who: Counted<'_>, condition: Scalar) -> ColumnId {
-        let is_exact = self.disclosure.counts_exactly || !self.disclosure.suppresses;
-        self.count_with(counts, who, condition, is_exact)
+    /// The number of patients who have a row with this condition.
+    pub(crate) fn count(&mut self, counts: &mut Counts, who: Counted<'_>, condition: Scalar) -> Scalar {
+        let named = self.count_named(counts, who, condition.clone()).into();
+        let Some(among) = who.patient.and_then(|patient| patient.among) else { return named };
+        let most = Aggregate { filter: condition, ..Aggregate::new(AggregateFunction::Max, among.into()) };
+        let most = self.find_or_add(&mut counts.aggregates, most, Type::Integer);
+        Scalar::Call(Function::Greatest, vec![named, most.into()])
     }
 
-    pub(crate) fn count_with(
-        &mut self,
-        counts: &mut Counts,
-        who: Counted<'_>,
-        condition: Scalar,
-        is_exact: bool,
-    ) -> ColumnId {
+    /// The same, of those whom the rows name.
+    fn count_named(&mut self, counts: &mut Counts, who: Counted<'_>, condition: Scalar) -> ColumnId {
         let patient = who.patient.map_or(Scalar::TRUE, |patient| patient.column.into());
         let terms = counts.terms(condition.clone());
         let is_the_same = |own: &Aggregate| {
@@ -143,10 +189,9 @@ impl Guard<'_> {
             let own = counts.aggregates.iter().map(|(_, own)| own).find(|own| is_the_same(own));
             own.cloned().unwrap_or(Aggregate { filter: Scalar::all(terms), ..Aggregate::count_rows() })
         } else {
-            let argument = if is_exact { patient } else { Scalar::Call(Function::Bucket, vec![patient]) };
             Aggregate {
                 function: AggregateFunction::Count,
-                argument,
+                argument: patient,
                 distinct: true,
                 filter: Scalar::all(terms),
             }
@@ -167,35 +212,13 @@ impl Guard<'_> {
         columns.push((id, wanted));
         id
     }
-
-    /// Whether a row that passes an aggregate's filter really bears on its value.
-    pub(crate) fn contributes(&self, aggregate: &Aggregate) -> Scalar {
-        let value = &aggregate.argument;
-        match (aggregate.function, value.ty()) {
-            (AggregateFunction::Count, _) => !value.clone().is_null(),
-            (AggregateFunction::Max, Type::Boolean) => value.clone(),
-            (AggregateFunction::Min, Type::Boolean) => !value.clone(),
-            _ => {
-                let value = without_offset(value);
-                Scalar::all([self.is_present(value), is_from_the_row(value)])
-            }
-        }
-    }
-
-    /// Zeros are how `SUM(CASE WHEN rare THEN 1 ELSE 0 END)` would hide a small count. In an amount, a zero is a value
-    /// like any other. Self-service trusts only a stored one, since arithmetic can make zeros too.
-    fn is_present(&self, value: &Scalar) -> Scalar {
-        let origin = self.lineage.of(value);
-        let is_amount = if self.is_self_service { origin.copy_of.is_some() } else { origin.is_amount };
-        if value.ty().is_number() && (origin.is_indicator || !is_amount) {
-            value.clone().compare(Comparison::Ne, Scalar::integer(0).cast(value.ty()))
-        } else {
-            !value.clone().is_null()
-        }
-    }
 }
 
 impl Counted<'_> {
+    fn bears_on_any(self, columns: &ColumnSet) -> bool {
+        self.patient.is_none_or(|patient| patient.bears_on_any(columns))
+    }
+
     /// Whether `aggregate` is itself a count of these patients.
     pub fn is_counted_by(self, aggregate: &Aggregate) -> bool {
         let is_patient = self.patient.is_some_and(|patient| patient.is(&aggregate.argument));
@@ -222,33 +245,6 @@ pub(crate) fn aggregates_of(node: &mut Rel) -> &mut Vec<(ColumnId, Aggregate)> {
     }
 }
 
-/// In `CASE WHEN rare THEN charge ELSE -1 END` or `COALESCE(rare, -1)`, the constant is no contribution.
-fn is_from_the_row(value: &Scalar) -> Scalar {
-    let is_own = |value: &&Scalar| !value.columns().is_empty();
-    let in_branch = |value: &Scalar| if is_own(&value) { is_from_the_row(value) } else { Scalar::FALSE };
-    match value {
-        Scalar::Case { branches, otherwise }
-            if is_own(&&**otherwise) || branches.iter().any(|it| is_own(&&it.1)) =>
-        {
-            let branches = branches.iter().map(|(when, then)| (when.clone(), in_branch(then))).collect();
-            Scalar::Case { branches, otherwise: Box::new(in_branch(otherwise)) }
-        }
-        Scalar::Call(Function::Coalesce, choices) if !choices.iter().all(|choice| is_own(&choice)) => {
-            let own = choices.iter().filter(is_own);
-            Scalar::any(own.map(|choice| Scalar::all([!choice.clone().is_null(), is_from_the_row(choice)])))
-        }
-        Scalar::Cast(from, _) => is_from_the_row(from),
-        _ => Scalar::TRUE,
-    }
-}
-
-/// In `1 + rare`, the constant is no contribution.
-fn without_offset(value: &Scalar) -> &Scalar {
-    match value {
-        Scalar::Arithmetic(Arithmetic::Add, a, b) if a.columns().is_empty() => without_offset(b),
-        Scalar::Arithmetic(Arithmetic::Add | Arithmetic::Subtract, a, b) if b.columns().is_empty() => {
-            without_offset(a)
-        }
-        _ => value,
-    }
+pub(crate) fn columns_read_by(aggregate: &Aggregate) -> ColumnSet {
+    aggregate.scalars().into_iter().flat_map(Scalar::columns).collect()
 }

@@ -7,23 +7,30 @@ mod sorting;
 mod spool;
 #[cfg(test)]
 mod tests;
+mod verdict;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::{try_join_all, try_join3};
-use party::Conversation;
+use futures::future::try_join_all;
+use party::{Conversation, Outcome};
 use serde::{Deserialize, Serialize};
 use sharing::{Input, SharedBatch};
 
 use crate::schema::SchemaClient;
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
 use trefoil_store::commit::PROPOSER;
 pub use trefoil_store::upload::{Failure, Receipt};
-use trefoil_store::upload::{SignedReceipt, check_name};
-use trefoil_store::{Batch, BatchName};
+use trefoil_store::upload::{LostSharing, SignedReceipt, Statement, check_name};
+use trefoil_store::{BatchName, Folder, SchemaId};
 use trefoil_wire::{Endpoint, Network, PARTIES, Profile, Role, Signature};
+
+/// How long the parties' lists may differ on a batch. They store a snapshot in turn.
+const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(15);
+const AGREEMENT_PAUSE: Duration = Duration::from_millis(100);
 
 /// How far an upload has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,7 +145,14 @@ pub async fn upload(
         never = hospital.parties[PROPOSER].keep_announcing() => match never {},
     };
 
-    let receipts = hospital.submit(&shared, &progress).await;
+    hospital.knock().await?;
+    let receipts = match hospital.submit(&shared, None, &progress).await {
+        Ok(outcomes) => match verdict::lost_sharing(&outcomes) {
+            Some(lost) => hospital.send_again(shared.clone(), lost, input.clone(), &progress).await,
+            None => verdict::receipts(outcomes),
+        },
+        Err(failure) => Err(failure),
+    };
     if !matches!(receipts, Err(Failure::Unavailable(_))) {
         shared.resume_token.spend();
     }
@@ -148,19 +162,25 @@ pub async fn upload(
             "{name} was withdrawn, and a name is used once; choose another"
         )));
     }
-    if !hospital.is_repeat(&acknowledgment.receipt, &shared.batch, input).await? {
-        return Err(Failure::Refused(format!(
-            "{name} was uploaded before with other rows; choose another name"
-        )));
+    if !hospital.is_repeat(&acknowledgment.receipt, shared, input).await? {
+        return Err(other_rows(&name));
     }
     Ok(acknowledgment)
+}
+
+fn other_rows(name: &BatchName) -> Failure {
+    Failure::Refused(format!(
+        "{name} was uploaded before with other rows, or with a key that this profile lacks, and that batch is in. \
+         Only if these rows are new, choose another name"
+    ))
 }
 
 /// Takes a batch out of all later snapshots, and has its shares erased. It is safe to repeat.
 pub async fn withdraw(profile: &Profile, name: &str) -> Result<Acknowledgment, Failure> {
     let hospital = Hospital::new(profile)?;
     let name = hospital.batch_name(name)?;
-    let receipts = try_join_all(hospital.parties.iter().map(|party| party.withdraw(&name.name))).await?;
+    hospital.knock().await?;
+    let receipts = verdict::of(|party| hospital.parties[party].withdraw(&name.name)).await?;
     let acknowledgment = agree_on(&name, receipts)?;
     match acknowledgment.receipt.fate.withdrawn {
         Some(_) => Ok(acknowledgment),
@@ -168,43 +188,91 @@ pub async fn withdraw(profile: &Profile, name: &str) -> Result<Acknowledgment, F
     }
 }
 
-/// The hospital's acknowledged batches, oldest first. One that is just being added or withdrawn, so
-/// that the parties do not yet agree on it, is left out.
-pub async fn list_batches(profile: &Profile) -> Result<Vec<Acknowledgment>, Failure> {
-    list_batches_against(profile, &[]).await
+/// A hospital's batches, oldest first.
+#[derive(Clone, Debug, Default)]
+pub struct Listing {
+    /// Those that all three parties hold, or have withdrawn.
+    pub acknowledged: Vec<Acknowledgment>,
+    /// Those of which both holders have lost some share. Nobody has signed these receipts.
+    pub lost: Vec<Receipt>,
 }
 
-/// As [`list_batches`], but it fails if a party has gone back on one of these `earlier` acknowledgments.
-pub async fn list_batches_against(
-    profile: &Profile,
-    earlier: &[Acknowledgment],
-) -> Result<Vec<Acknowledgment>, Failure> {
+impl Listing {
+    /// Fails, and names them, if any are lost.
+    pub fn check_none_is_lost(&self) -> Result<(), Failure> {
+        if self.lost.is_empty() {
+            return Ok(());
+        }
+        let names: Vec<_> = self.lost.iter().map(|receipt| format!("{:?}", receipt.name.name)).collect();
+        Err(Failure::Unavailable(format!(
+            "the parties have lost shares of {}. Upload each again, with the same name and rows, or withdraw it",
+            names.join(", ")
+        )))
+    }
+}
+
+/// The hospital's acknowledged batches, oldest first. It fails, and names them, if some are lost, or if the parties go
+/// on differing on some.
+pub async fn list_batches(profile: &Profile) -> Result<Vec<Acknowledgment>, Failure> {
+    let listing = list_batches_against(profile, &[]).await?;
+    listing.check_none_is_lost().map(|()| listing.acknowledged)
+}
+
+/// As [`list_batches`], but it lists the lost ones too, and fails if a party has gone back on one of these `earlier`
+/// acknowledgments.
+pub async fn list_batches_against(profile: &Profile, earlier: &[Acknowledgment]) -> Result<Listing, Failure> {
     let hospital = Hospital::new(profile)?;
-    let lists = try_join_all(hospital.parties.iter().map(Conversation::list)).await?;
-    let own = earlier.iter().filter(|it| it.receipt.name.hospital == hospital.number);
-    for Acknowledgment { receipt, .. } in own.filter(|it| it.is_signed_in(&profile.network)) {
-        if let Some(party) =
-            lists.iter().position(|list| !list.iter().any(|now| upholds(&now.receipt, receipt)))
-        {
-            let (name, number) = (&receipt.name, receipt.fate.latest().number);
-            return Err(Failure::Tampered(format!(
-                "party {party} no longer has snapshot {number}, in which it acknowledged {name}"
-            )));
+    let (deadline, mut agreed) = (Instant::now() + AGREEMENT_TIMEOUT, BTreeMap::new());
+    let is_own = |it: &&Acknowledgment| it.receipt.name.hospital == hospital.number;
+    let earlier: Vec<_> =
+        earlier.iter().filter(is_own).filter(|it| it.is_signed_in(&profile.network)).collect();
+    let mut listed = hospital.list(&earlier).await?;
+    // Batches that come later need not be shown, so a stream of uploads holds nothing up.
+    let mut open: Vec<BatchName> = listed.keys().cloned().collect();
+    loop {
+        for (name, statements) in &listed {
+            agreed.extend(agreement_in(statements).map(|it| (name.clone(), it)));
         }
-    }
-    let mut by_name = BTreeMap::<_, Vec<_>>::new();
-    for (party, receipts) in lists.into_iter().enumerate() {
-        for signed in receipts {
-            let so_far = by_name.entry(signed.receipt.name.clone()).or_default();
-            // One from each party, however often a party repeats itself.
-            if so_far.len() == party {
-                so_far.push(signed);
+        open.retain(|name| !agreed.contains_key(name));
+        if open.is_empty() {
+            let mut listing = Listing::default();
+            for batch in agreed.into_values() {
+                match batch {
+                    Agreed::Acknowledged(acknowledgment) => listing.acknowledged.push(acknowledgment),
+                    Agreed::Lost(receipt) => listing.lost.push(receipt),
+                }
             }
+            listing.acknowledged.sort_by_key(|batch| batch.receipt.fate.added);
+            listing.lost.sort_by_key(|receipt| receipt.fate.added);
+            return Ok(listing);
+        }
+        if Instant::now() > deadline {
+            return Err(verdict::disagreement(&open, &listed));
+        }
+        sleep(AGREEMENT_PAUSE).await;
+        listed = hospital.list(&earlier).await?;
+    }
+}
+
+/// For each batch, what each party that lists it says.
+type Listed = BTreeMap<BatchName, BTreeMap<usize, Statement>>;
+
+enum Agreed {
+    Acknowledged(Acknowledgment),
+    Lost(Receipt),
+}
+
+/// It takes all three parties to acknowledge a batch, and two to call it lost.
+fn agreement_in(statements: &BTreeMap<usize, Statement>) -> Option<Agreed> {
+    let (mut signed, mut lost) = (Vec::new(), Vec::new());
+    for statement in statements.values().cloned() {
+        match statement {
+            Statement::Signed(receipt) => signed.push(receipt),
+            Statement::Lost(receipt) if lost.contains(&receipt) => return Some(Agreed::Lost(receipt)),
+            Statement::Lost(receipt) => lost.push(receipt),
         }
     }
-    let mut batches: Vec<_> = by_name.into_values().filter_map(Acknowledgment::unanimous).collect();
-    batches.sort_by_key(|batch| batch.receipt.fate.added);
-    Ok(batches)
+    Acknowledgment::unanimous(signed).map(Agreed::Acknowledged)
 }
 
 /// Whether `now` says all that `earlier` did. The batch may have been withdrawn since.
@@ -230,24 +298,86 @@ impl Hospital {
         Ok(Self { number, parties, schemas: SchemaClient::new(&endpoint) })
     }
 
-    /// Whether the receipt is for the rows that were just sent. If the schema has changed since the batch was first
-    /// uploaded, the files are read once more, under the schema of that time.
-    async fn is_repeat(&self, receipt: &Receipt, sent: &Batch, input: Input) -> Result<bool, Failure> {
-        if receipt.schema == sent.manifest.schema {
-            return Ok(receipt.content == sent.content);
+    /// Hears from all three parties before any is asked for a change. A refusal here has changed nothing, whoever gives it.
+    async fn knock(&self) -> Result<(), Failure> {
+        let knocked = try_join_all(self.parties.iter().map(Conversation::knock)).await;
+        knocked.map(drop).map_err(verdict::turned_away)
+    }
+
+    /// Fails if a party has gone back on an `earlier` acknowledgment.
+    async fn list(&self, earlier: &[&Acknowledgment]) -> Result<Listed, Failure> {
+        let lists = try_join_all(self.parties.iter().map(Conversation::list)).await?;
+        for Acknowledgment { receipt, .. } in earlier {
+            if let Some(party) =
+                lists.iter().position(|list| !list.iter().any(|now| upholds(now.receipt(), receipt)))
+            {
+                let (name, number) = (&receipt.name, receipt.fate.latest().number);
+                return Err(Failure::Tampered(format!(
+                    "party {party} no longer has snapshot {number}, in which it acknowledged {name}"
+                )));
+            }
         }
-        let earlier = self.schemas.record(receipt.schema).await?;
-        let input = Input { schema_id: earlier.id, schema: earlier.version.schema, ..input };
-        let content = tokio::task::spawn_blocking(move || input.content()).await;
-        let content = content.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
-        Ok(content.is_ok_and(|content| content == receipt.content))
+        let mut listed = Listed::new();
+        for (party, receipts) in lists.into_iter().enumerate() {
+            for statement in receipts {
+                listed.entry(statement.receipt().name.clone()).or_default().insert(party, statement);
+            }
+        }
+        Ok(listed)
+    }
+
+    /// Whether the receipt is for the rows that were just sent. If the schema has changed since the batch was first
+    /// uploaded, they are encoded once more, under the schema of that time.
+    async fn is_repeat(
+        &self,
+        receipt: &Receipt,
+        sent: Arc<SharedBatch>,
+        input: Input,
+    ) -> Result<bool, Failure> {
+        let (content, earlier) = (receipt.content, self.under_schema(receipt.schema, &input).await?);
+        let compared = tokio::task::spawn_blocking(move || sent.has_content(content, &input, &earlier)).await;
+        let compared = compared.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+        compared.map_err(|error| {
+            Failure::Unavailable(format!("cannot compare the rows with those that are in: {error}"))
+        })
+    }
+
+    async fn under_schema(&self, id: SchemaId, input: &Input) -> Result<Input, Failure> {
+        let mut input = input.clone();
+        if id != input.schema_id {
+            let recorded = self.schemas.record(id).await?;
+            (input.schema_id, input.schema) = (recorded.id, recorded.version.schema);
+        }
+        Ok(input)
+    }
+
+    /// Replaces a `lost` sharing with a new one of the rows that were just `sent`, if they are the same.
+    async fn send_again(
+        &self,
+        sent: Arc<SharedBatch>,
+        lost: LostSharing,
+        input: Input,
+        progress: &(impl Fn(Progress) + Sync),
+    ) -> Result<Vec<SignedReceipt>, Failure> {
+        let (name, earlier) = (input.name.clone(), self.under_schema(lost.schema, &input).await?);
+        let shared = tokio::task::spawn_blocking(move || sent.share_again(lost, &input, &earlier)).await;
+        let shared = shared.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+        let shared =
+            shared.map_err(|error| Failure::Unavailable(format!("cannot share the rows again: {error}")))?;
+        let shared = Arc::new(shared.ok_or_else(|| other_rows(&name))?);
+        let receipts = self.submit(&shared, Some(lost.folder), progress).await.and_then(verdict::receipts);
+        if !matches!(receipts, Err(Failure::Unavailable(_))) {
+            shared.resume_token.spend();
+        }
+        receipts
     }
 
     async fn submit(
         &self,
         shared: &Arc<SharedBatch>,
+        lost: Option<Folder>,
         progress: &(impl Fn(Progress) + Sync),
-    ) -> Result<Vec<SignedReceipt>, Failure> {
+    ) -> Result<Vec<Outcome>, Failure> {
         let needed: [u64; PARTIES] = std::array::from_fn(|party| shared.bytes_for(party));
         let (total_bytes, left) = (needed.iter().sum(), &std::sync::Mutex::new(needed));
         let submit = async |conversation: &Conversation| {
@@ -261,10 +391,9 @@ impl Hospital {
                     }
                 });
             };
-            conversation.submit(shared, &on_left).await
+            conversation.submit(shared, lost, &on_left).await
         };
-        let [a, b, c] = &self.parties;
-        try_join3(submit(a), submit(b), submit(c)).await.map(|(a, b, c)| vec![a, b, c])
+        verdict::of(|party| submit(&self.parties[party])).await
     }
 
     fn batch_name(&self, name: &str) -> Result<BatchName, Failure> {

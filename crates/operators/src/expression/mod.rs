@@ -152,7 +152,6 @@ impl Evaluator<'_> {
             Function::Sqrt | Function::Ln | Function::Exp | Function::Power => {
                 Value::double(self.real_function(function, operands))
             }
-            Function::Bucket => bucket(c, first),
             Function::Extract(part) => calendar::extract(c, first, part),
             Function::DateTrunc(part) => calendar::truncate(c, first, part),
             Function::AddMonths(months) => calendar::add_months(c, first, months),
@@ -326,12 +325,4 @@ fn running_and(c: &mut Circuit, blocks: &mut Vec<(usize, Wire)>, next: Wire) -> 
     }
     blocks.push(block);
     blocks.iter().fold(Wire::ONE, |all, &(_, wire)| c.and(all, wire))
-}
-
-/// A value's bits, folded by XOR, which is free. Eleven patients fall into eleven buckets 99 times in 100.
-fn bucket(c: &mut Circuit, value: &Value) -> Value {
-    const BUCKET_BITS: usize = 12;
-    let bits = value.without_derived_columns().ordered(c).0;
-    let folded = bits.chunks(BUCKET_BITS).fold(Vec::new(), |folded, more| word::xor(c, &folded, more));
-    Value::exact(Type::Integer, crate::Number::unsigned(&folded))
 }

@@ -190,9 +190,6 @@ pub enum Function {
     },
     /// The integer that a text spells. Any other text is an error.
     ReadInteger,
-    /// An integer that is equal for equal arguments, and seldom otherwise. The planner chooses which, so a count
-    /// of distinct buckets is a cheap lower bound on the count of distinct arguments. SQL has no name for it.
-    Bucket,
 }
 
 /// An operation of which PostgreSQL rounds the result to a scale that it chooses row by row.
@@ -341,7 +338,7 @@ impl Scalar {
             Scalar::Arithmetic(operator, left, right) => operator.result(left.ty(), right.ty()),
             Scalar::Case { otherwise, .. } => otherwise.ty(),
             Scalar::Call(Function::Floor | Function::Extract(_) | Function::Length, _) => Type::Integer,
-            Scalar::Call(Function::Position | Function::ReadInteger | Function::Bucket, _) => Type::Integer,
+            Scalar::Call(Function::Position | Function::ReadInteger, _) => Type::Integer,
             Scalar::Call(Function::RoundHalfToEven, _) => Type::Integer,
             Scalar::Call(Function::Scale(_) | Function::ScaleOf | Function::RowScale | Function::Tag, _) => {
                 Type::Integer
