@@ -7,7 +7,7 @@ A flag made a direct comparison allow for that, and all arithmetic lost the flag
 
 **Fix.** One rule, for W3 to W8: the front end rounds wherever PostgreSQL does, once, and nothing else rounds
 ([arithmetic.md](../arithmetic.md)). The flag, the 18 places and the analysis of uses are gone. A fraction with a secret denominator
-cannot become a key or be aggregated: that stops the planner.
+cannot be aggregated or shown: that stops the planner.
 
 **Test.** `extremes` in `crates/judge/tests/numbers.rs`.
 

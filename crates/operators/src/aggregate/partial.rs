@@ -58,6 +58,7 @@ impl Partial {
         when: Wire,
     ) -> Option<Partial> {
         use AggregateFunction::*;
+        argument.assert_rounded();
         let present = c.and(when, !argument.null);
         let tally = |fold| Part { fold, bits: vec![Wire::ONE], when: present };
         let (argument, parts) = match function {

@@ -77,13 +77,9 @@ impl Value {
 
     /// An unsigned number in the order of the values that are not NULL, and a value like this one
     /// whose only wires, but for the NULL flag, are that number.
+    ///
+    /// A mean that has not been rounded yet is ordered by its count and then its sum, which serves only to break ties.
     pub(crate) fn ordered(&self, _: &mut Circuit) -> (Vec<Wire>, Value) {
-        if let Form::Ratio(ratio) = &self.form {
-            assert!(
-                ratio.has_public_denominator(),
-                "a quotient is rounded before it is a key or is aggregated"
-            );
-        }
         let value = self.without_derived_columns();
         let mut bits = value.wires();
         bits.pop();

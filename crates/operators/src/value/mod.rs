@@ -219,10 +219,19 @@ impl Value {
         }
     }
 
+    /// Stops the planner at a fraction whose bits are not its value.
+    pub(crate) fn assert_rounded(&self) {
+        let is_rounded = !matches!(&self.form, Form::Ratio(ratio) if !ratio.has_public_denominator());
+        assert!(is_rounded, "a quotient is rounded before it is aggregated or shown");
+    }
+
     /// What the bits of a number that is [`Value::ordered`] are divided by.
     pub(crate) fn unit(&self) -> BigInt {
         match &self.form {
-            Form::Ratio(ratio) => &ratio.unit * ratio.divisor.positive_range().0,
+            Form::Ratio(ratio) => {
+                self.assert_rounded();
+                &ratio.unit * ratio.divisor.positive_range().0
+            }
             _ => power_of_ten(self.ty.scale().unwrap_or(0)),
         }
     }
