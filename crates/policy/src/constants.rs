@@ -4,8 +4,8 @@
 //! any function, and at any earlier step, so each column that can hold one gets a flag that travels with it.
 
 use trefoil_sql::{
-    Aggregate, AggregateFunction, Arithmetic, ColumnId, Comparison, Constant, Function, JoinKind, Rel,
-    Scalar, Type, WindowFunction, simplify,
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, Comparison, Constant, Function, JoinKind, Numeric,
+    Rel, Scalar, Type, WindowFunction, simplify,
 };
 
 use crate::{Guard, coalesce};
@@ -176,7 +176,7 @@ impl Guard<'_> {
 
     /// Of a function that is NULL if any operand is. It is a constant where all of them are.
     fn in_function(&self, value: &Scalar) -> StandIn {
-        let operands = value.children();
+        let operands = value.arguments();
         let each: Vec<StandIn> = operands.iter().map(|operand| self.stand_in(operand)).collect();
         let is_zero = |operand: &StandIn| matches!(operand, StandIn::Zero);
         let stays_zero = match value {
@@ -201,7 +201,8 @@ impl Guard<'_> {
                 Function::Abs
                 | Function::Floor
                 | Function::RoundHalfToEven
-                | Function::Quotient
+                | Function::Float
+                | Function::Numeric(Numeric::Quotient | Numeric::Mean | Numeric::Root | Numeric::OfFloat)
                 | Function::Sqrt,
                 _,
             ) => is_zero(&each[0]) && value.ty().is_number(),
@@ -334,6 +335,7 @@ fn any_of(condition: Scalar) -> Aggregate {
 }
 
 fn is_zero(value: &Scalar) -> bool {
+    let value = value.unconverted();
     match value {
         Scalar::Cast(from, ty) => ty.is_number() && is_zero(from),
         _ => value.ty().is_number() && value.as_number() == Some(0),

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use trefoil_schema::{Column, Schema};
 use trefoil_sql::{
-    Aggregate, AggregateFunction, Arithmetic, ColumnId, Constant, Function, JoinKind, Rel, Scalar, Type,
-    WindowFunction,
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, Constant, Function, JoinKind, Numeric, Rel, Scalar,
+    Type, WindowFunction,
 };
 
 /// What is known of a value from the way that it is computed.
@@ -70,6 +70,9 @@ impl<'a> Lineage<'a> {
             _ if value.ty() == Type::Boolean => Origin { is_indicator: true, ..Origin::default() },
             Scalar::Column(id) => self.0.get(id).copied().unwrap_or_default(),
             Scalar::Cast(from, _) => self.of(from),
+            Scalar::Call(Function::Float | Function::Numeric(Numeric::OfFloat | Numeric::WholePower), of) => {
+                self.of(&of[0])
+            }
             Scalar::Case { branches, otherwise } => {
                 self.one_of(branches.iter().map(|(_, then)| then).chain([&**otherwise]))
             }
@@ -83,7 +86,7 @@ impl<'a> Lineage<'a> {
             Scalar::Arithmetic(Arithmetic::Remainder, ..) => {
                 Origin { reveals: self.one_of(value.children()).reveals, ..Origin::default() }
             }
-            _ => Origin { copy_of: None, is_indicator: false, ..self.one_of(value.children()) },
+            _ => Origin { copy_of: None, is_indicator: false, ..self.one_of(value.arguments()) },
         }
     }
 

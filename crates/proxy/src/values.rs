@@ -49,7 +49,8 @@ pub fn format_of(format: &Format, index: usize) -> FieldFormat {
 pub fn as_described(rows: Rows, described: &[Heading]) -> Result<Rows, Error> {
     let fits = |(told, is): (&Heading, &Heading)| {
         let holds_it = match (told.kind, is.kind) {
-            (Kind::Decimal { .. } | Kind::Numeric, Kind::Integer | Kind::Double) | (Kind::Text, Kind::Integer) => true,
+            (Kind::Decimal { .. } | Kind::Numeric, Kind::Integer | Kind::Double)
+            | (Kind::Text, Kind::Integer) => true,
             (told, is) => type_of(told) == type_of(is),
         };
         told.name == is.name && holds_it

@@ -119,7 +119,8 @@ impl Scalar {
             _ if nonzero.contains(&self) => true,
             Scalar::Literal(..) => self.as_number() != Some(0),
             Scalar::Cast(from, to) => {
-                (from.ty() == Type::Integer && to.is_number() || *to == Type::Double) && from.is_never_zero(nonzero)
+                (from.ty() == Type::Integer && to.is_number() || *to == Type::Double)
+                    && from.is_never_zero(nonzero)
             }
             Scalar::Call(Function::Float, of) => of[0].is_never_zero(nonzero),
             Scalar::Call(Function::Greatest, choices) => {

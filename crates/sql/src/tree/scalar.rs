@@ -373,6 +373,17 @@ impl Scalar {
         }
     }
 
+    /// The operands, without those that only give the scales of others.
+    pub fn arguments(&self) -> Vec<&Scalar> {
+        match self {
+            Scalar::Call(Function::Numeric(operation), operands) => {
+                operands[..operation.arguments()].iter().collect()
+            }
+            Scalar::Call(Function::QuotientText, operands) => operands[..2].iter().collect(),
+            _ => self.children(),
+        }
+    }
+
     /// The same node with `change` applied to each operand.
     pub fn map_children(self, change: &mut dyn FnMut(Scalar) -> Scalar) -> Scalar {
         trefoil_budget::spend(1);
