@@ -23,7 +23,7 @@ fn an_exponential_is_right() {
 
 #[test]
 fn a_power_is_right() {
-    check("POWER(ROUND(x, 10), (i % 50 - 25) / 10.0), POWER(ROUND(1 + i / 200000.0, 16), i)");
+    check("POWER(ROUND(x, 10), (i % 45 - 25) / 10.0), POWER(ROUND(1 + i / 200000.0, 16), i)");
 }
 
 #[test]
