@@ -25,6 +25,7 @@ pub mod template;
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
 use trefoil_schema::Schema;
 use trefoil_sql::{
     ColumnId, ColumnIds, ColumnSet, Comparison, Field, Function, JoinKind, Rel, Scalar, SqlError, Statement,
@@ -38,7 +39,7 @@ use lineage::Lineage;
 use rows::Rows;
 
 /// What the policy demands of one query.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Disclosure {
     /// The fewest patients behind any value in an answer.
     pub min_cell: u32,
@@ -50,7 +51,7 @@ pub struct Disclosure {
 }
 
 /// Which queries a researcher may ask.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Clearance {
     /// Those on the allow-list.
     SelfService,

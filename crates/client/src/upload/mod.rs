@@ -275,13 +275,6 @@ fn agreement_in(statements: &BTreeMap<usize, Statement>) -> Option<Agreed> {
     Acknowledgment::unanimous(signed).map(Agreed::Acknowledged)
 }
 
-/// Whether `now` says all that `earlier` did. The batch may have been withdrawn since.
-fn upholds(now: &Receipt, earlier: &Receipt) -> bool {
-    now.name == earlier.name
-        && now.fate.added == earlier.fate.added
-        && earlier.fate.withdrawn.is_none_or(|position| now.fate.withdrawn == Some(position))
-}
-
 struct Hospital {
     number: u32,
     parties: [Conversation; PARTIES],
@@ -309,7 +302,7 @@ impl Hospital {
         let lists = try_join_all(self.parties.iter().map(Conversation::list)).await?;
         for Acknowledgment { receipt, .. } in earlier {
             if let Some(party) =
-                lists.iter().position(|list| !list.iter().any(|now| upholds(now.receipt(), receipt)))
+                lists.iter().position(|list| !list.iter().any(|now| now.receipt().upholds(receipt)))
             {
                 let (name, number) = (&receipt.name, receipt.fate.latest().number);
                 return Err(Failure::Tampered(format!(

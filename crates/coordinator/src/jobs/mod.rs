@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use trefoil_gates::Outputs;
 use trefoil_protocol::job::{Class, JobError, JobId, JobSpec, Outcome, Plan, Sink};
@@ -36,6 +37,7 @@ use trefoil_worker::checkpoint;
 
 pub(crate) use self::job::View;
 use self::job_table::JobTable;
+use crate::ownership::WorkerCheck;
 
 /// Scratch files are deleted once their job has not been open for one to two such periods.
 const SWEEP_PERIOD: Duration = MAX_OUTAGE;
@@ -49,10 +51,14 @@ const MAX_MESSAGE_BYTES: u64 = 128 << 20;
 const ANY_WORKER_BYTES: u64 = 2 << 30;
 
 /// A job that is ready to be opened. Making one takes time in proportion to its circuit.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Prepared {
     pub id: JobId,
+    /// How much later the other parties may have planned it.
+    pub planning_skew: Duration,
     plan: Arc<Plan>,
     encoded_bytes: usize,
+    result_bytes: u64,
     compressed: bytes::Bytes,
 }
 
@@ -60,15 +66,8 @@ impl Prepared {
     pub fn new(spec: JobSpec) -> Self {
         let id = spec.id();
         let is_merge = matches!(spec.sink, Sink::Store(_));
-        let summary = Arc::new(GraphSummary { is_merge, ..GraphSummary::of(&spec.graph, &spec.class) });
-        let plan = Arc::new(Plan { summary, spec });
-        let encoded = trefoil_store::encode(&plan);
-        Self { id, encoded_bytes: encoded.len(), compressed: parcel::compress(&encoded), plan }
-    }
-
-    /// Refuses a job that would break a connection or kill a worker, and so harm other jobs.
-    fn check_size(&self, worker_bytes: u64) -> Result<(), JobError> {
-        let Plan { spec, summary } = &*self.plan;
+        let plan_bytes = spec.graph.memory_bytes();
+        let summary = GraphSummary { is_merge, plan_bytes, ..GraphSummary::of(&spec.graph, &spec.class) };
         let returned = |group: &Outputs| {
             let stage = &spec.graph.stages[group.stage];
             group
@@ -79,12 +78,42 @@ impl Prepared {
         };
         let result_bytes =
             spec.graph.outputs.iter().filter(|_| matches!(spec.sink, Sink::Return)).map(returned).sum();
+        let plan = Arc::new(Plan { summary: summary.into(), spec });
+        let encoded = trefoil_store::encode(&plan);
+        let (encoded_bytes, compressed) = (encoded.len(), parcel::compress(&encoded));
+        Self { id, planning_skew: Duration::ZERO, plan, encoded_bytes, result_bytes, compressed }
+    }
+
+    /// Drops the stages, which are nearly all of a plan's memory. Only workers run them, and unpack their own.
+    pub fn without_programs(mut self) -> Self {
+        if let Some(plan) = Arc::get_mut(&mut self.plan) {
+            plan.spec.graph.stages = Vec::new();
+        }
+        self
+    }
+
+    /// Roughly, the memory that the coordinator needs for it, without its programs, and for its result.
+    pub fn held_bytes(&self) -> u64 {
+        let tasks = self.plan.summary.tasks.iter();
+        let summary_bytes: usize = tasks.map(|task| size_of_val(task) + size_of_val(&task.inputs[..])).sum();
+        // The result is copied to be sent.
+        (self.compressed.len() + summary_bytes) as u64 + 2 * self.result_bytes
+    }
+
+    /// Refuses a job that would break a connection or kill a worker, and so harm other jobs.
+    pub fn check_size(&self, worker_bytes: u64) -> Result<(), JobError> {
+        let Plan { spec, summary } = &*self.plan;
         let task_bytes = summary.stages.iter().map(|stage| stage.cost.working_bytes).max().unwrap_or(0);
         // Every worker unpacks the plan. A merge's may be larger than a researcher's, since no one chooses it.
         let plan_bytes =
             if spec.class == Class::Background { self.compressed.len() } else { self.encoded_bytes };
         let limits = [
-            ("the padded result", result_bytes, MAX_MESSAGE_BYTES, "aggregate it further, or add a LIMIT"),
+            (
+                "the padded result",
+                self.result_bytes,
+                MAX_MESSAGE_BYTES,
+                "aggregate it further, or add a LIMIT",
+            ),
             ("the plan", plan_bytes as u64, MAX_MESSAGE_BYTES, "split the query"),
             (
                 "one task",
@@ -123,6 +152,7 @@ impl Prepared {
 pub struct Jobs {
     job_table: Arc<Mutex<JobTable>>,
     scratch: Scratch,
+    worker_check: Arc<WorkerCheck>,
     /// Whether the workers have had time to bring what they did for the last coordinator.
     workers_are_back: watch::Sender<bool>,
     /// The jobs that had files in the store when it was last swept. `None` before the first time.
@@ -138,6 +168,7 @@ impl Jobs {
         Ok(Self {
             job_table,
             scratch,
+            worker_check: Arc::default(),
             workers_are_back: watch::Sender::new(false),
             left_behind: Arc::default(),
             opening: Arc::default(),
@@ -184,7 +215,9 @@ impl Jobs {
     }
 
     pub(crate) fn status(&self) -> Status {
-        self.job_table.lock().status()
+        let mut status = self.job_table.lock().status();
+        status.obstacles.extend(self.worker_check.obstacles());
+        status
     }
 
     /// It is in the same store as the shares.
@@ -215,6 +248,9 @@ impl Jobs {
     /// Listens to one of the party's workers until it hangs up.
     pub(crate) async fn serve_worker(&self, mut channel: Channel) {
         let Ok(WorkerEvent::Hello(hello)) = channel.receiver.recv().await else { return };
+        if !self.worker_check.admits(&hello, &self.scratch).await {
+            return;
+        }
         let (worker, session) = (hello.id, self.job_table.lock().welcome(hello, channel.sender));
         while let Ok(event) = channel.receiver.recv().await {
             self.job_table.lock().on_event(worker, session, event);
