@@ -63,13 +63,19 @@ impl Scalar {
     pub fn can_fail_itself(&self) -> bool {
         match self {
             Scalar::Arithmetic(Arithmetic::Divide | Arithmetic::Remainder, _, divisor) => {
-                divisor.as_number().is_none_or(|divisor| divisor == 0)
+                divisor.unconverted().as_number().is_none_or(|divisor| divisor == 0)
             }
-            Scalar::Call(Function::Quotient | Function::QuotientText, operands) => {
+            Scalar::Call(Function::Numeric(Numeric::Quotient) | Function::QuotientText, operands) => {
                 operands[1].as_number().is_none_or(|divisor| divisor == 0)
             }
-            Scalar::Call(Function::Ln, of) => of[0].as_number().is_none_or(|number| number <= 0),
+            Scalar::Call(Function::Ln | Function::Numeric(Numeric::Ln), of) => {
+                of[0].unconverted().as_number().is_none_or(|number| number <= 0)
+            }
             Scalar::Call(Function::Sqrt | Function::Exp | Function::Power, _) => true,
+            Scalar::Call(
+                Function::Numeric(Numeric::Root | Numeric::Exp | Numeric::Power | Numeric::Log),
+                _,
+            ) => true,
             Scalar::Call(Function::MakeDate | Function::ReadInteger, _) => true,
             _ => false,
         }
@@ -93,7 +99,7 @@ impl Scalar {
         }
         let is_guarded = match self {
             Scalar::Arithmetic(_, _, divisor) => divisor.is_never_zero(nonzero),
-            Scalar::Call(Function::Quotient | Function::QuotientText, operands) => {
+            Scalar::Call(Function::Numeric(Numeric::Quotient) | Function::QuotientText, operands) => {
                 operands[1].is_never_zero(nonzero)
             }
             _ => false,
@@ -113,15 +119,17 @@ impl Scalar {
             _ if nonzero.contains(&self) => true,
             Scalar::Literal(..) => self.as_number() != Some(0),
             Scalar::Cast(from, to) => {
-                from.ty() == Type::Integer && to.is_number() && from.is_never_zero(nonzero)
+                (from.ty() == Type::Integer && to.is_number() || *to == Type::Double)
+                    && from.is_never_zero(nonzero)
             }
+            Scalar::Call(Function::Float, of) => of[0].is_never_zero(nonzero),
             Scalar::Call(Function::Greatest, choices) => {
                 choices.iter().any(|choice| choice.as_number() > Some(0))
             }
             // NULLIF(x, 0)
             Scalar::Case { branches, otherwise } => matches!(&branches[..],
                 [(Scalar::Compare(Comparison::Eq, tested, zero), then)]
-                    if tested == otherwise && zero.as_number() == Some(0) && then.is_never_zero(nonzero)),
+                    if tested == otherwise && zero.unconverted().as_number() == Some(0) && then.is_never_zero(nonzero)),
             _ => false,
         }
     }

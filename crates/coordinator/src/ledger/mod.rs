@@ -131,7 +131,7 @@ impl Ledger {
             parties: Parties::new(&parts.endpoint),
             log: log.with_page_entries(parts.timers.log_page_entries),
             pins: Pins::default(),
-            retained: Retained::open(&parts.term).await?,
+            retained: Retained::open(parts.term.clone(), store).await?,
             intake: Intake::open(parts.term.clone(), seconds(parts.timers.abandon_s)).await?,
             checks: Running::default(),
             verdicts: Running::default(),

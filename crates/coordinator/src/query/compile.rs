@@ -16,7 +16,6 @@ use trefoil_store::{Dataset, Digest, Manifest};
 use trefoil_wire::Links;
 
 use super::room::Reservation;
-use super::turns::MAX_WAIT;
 use super::{Queries, Query};
 use crate::jobs::Prepared;
 use crate::ledger::Pinned;
@@ -75,6 +74,7 @@ impl Queries {
         query: &Query,
         snapshot: &Pinned,
         permit: Permit,
+        max_wait: Duration,
     ) -> Result<(Prepared, ResultLayout, Reservation), Refusal> {
         let schema = self.ledger.schema_of(&snapshot.manifest).await?.version.schema.clone();
         let newest = self.ledger.pin_newest().await?.manifest.clone();
@@ -93,8 +93,6 @@ impl Queries {
         let work =
             Compile { sql, permit, schema, later_schemas, sizes, links, label, account, datasets, class };
 
-        // Nobody is there to ask a detached query again, so one that is resumed waits for as long as it takes.
-        let max_wait = if query.resumed_on.lock().is_some() { Duration::MAX } else { MAX_WAIT };
         let began = Instant::now();
         let (Compiled { mut job, layout }, _turn) =
             self.planners.run(&query.researcher, &work, max_wait).await?;
