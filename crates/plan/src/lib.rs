@@ -81,9 +81,6 @@ impl Query {
 /// The work of planning one query: three times what the most expensive in `workload/` takes, which is 6 s and 1 GB.
 const MAX_STEPS: u64 = 1 << 28;
 
-/// The list of more could not be sent to a worker.
-const MAX_EXCHANGING_PAIRS: u64 = 1 << 26;
-
 /// Compiles a query for a snapshot of these sizes.
 pub fn compile(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) -> Result<Query, PlanError> {
     // The rules for scans can spend all the steps on the cases of a query that is simple to sort.
@@ -93,9 +90,6 @@ pub fn compile(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) ->
     };
     let planned = budget::within(MAX_STEPS, || plan(schema, sizes, text, options)).or_else(by_sorting);
     let query = planned.unwrap_or_else(|budget::Exhausted| Err(too_large()))?;
-    if query.graph.exchanging_pairs() > MAX_EXCHANGING_PAIRS {
-        return Err(too_large());
-    }
     if let Some(name) = query.result.column_out_of_range() {
         let message = format!("{name}: a number of more than 38 digits in the answer is not supported");
         return Err(PlanError { message, span: None, help: None });

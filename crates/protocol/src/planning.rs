@@ -15,6 +15,9 @@ use crate::sandbox::Work;
 /// Planners recurse over the query. Only the pages that are touched take memory.
 pub const STACK_BYTES: usize = 256 << 20;
 
+/// The list of more could not be sent to a worker.
+const MAX_EXCHANGING_PAIRS: u64 = 1 << 26;
+
 /// Compiles `sql` as far as the `permit` allows, for a network with these `links`. It needs a stack of [`STACK_BYTES`].
 pub fn plan(
     schema: &Schema,
@@ -28,6 +31,10 @@ pub fn plan(
     let options = Options { disclosure: permit.disclosure, costs, ..Options::default() };
     let query = trefoil_plan::compile(schema, sizes, sql, &options)
         .map_err(|PlanError { message, span, help }| Refusal::Sql { message, span, help })?;
+    if query.graph.exchanging_pairs() > MAX_EXCHANGING_PAIRS {
+        let help = Some("split it into several queries, or lower join_rows".to_owned());
+        return Err(Refusal::Sql { message: "the query is too large to plan".to_owned(), span: None, help });
+    }
     let (bits, rows) = (query.result.output_bits(), query.result.padded_rows());
     match permit.budget.map(|budget| budget.query_bits).filter(|&budget| bits > budget) {
         None => Ok(query),

@@ -4,8 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use serde::{Deserialize, Serialize};
 use sqlparser::ast::{
-    ConflictTarget, Expr, Insert, OnConflict, OnConflictAction, OnInsert, Parens, Query, SetExpr, Value,
-    Values,
+    ConflictTarget, Expr, Insert, OnConflict, OnConflictAction, OnInsert, Query, SetExpr, Value, Values,
 };
 
 use crate::constant::spelling;
@@ -29,7 +28,7 @@ pub(crate) struct UniqueKey {
 impl Reference {
     /// Adds the rows of `INSERT INTO table VALUES ...`. The table has the `unique_keys`.
     pub(crate) fn insert(&mut self, insert: &Insert, unique_keys: &[UniqueKey]) -> Result<(), String> {
-        let (rows, on) = parts(insert).ok_or(
+        let (Values { rows, explicit_row: _, value_keyword: _ }, on) = parts(insert).ok_or(
             "write INSERT INTO table VALUES (...), with a value for every column, and no clause but ON CONFLICT DO NOTHING",
         )?;
         let arbiters = self.arbiters(on, unique_keys)?;
@@ -107,7 +106,7 @@ impl Reference {
 }
 
 /// The rows, and what is to be done on a conflict, unless the statement has anything else that changes its rows.
-fn parts(insert: &Insert) -> Option<(&[Parens<Vec<Expr>>], Option<&OnInsert>)> {
+fn parts(insert: &Insert) -> Option<(&Values, Option<&OnInsert>)> {
     #[rustfmt::skip]
     let Insert {
         // These change no row.
@@ -122,10 +121,10 @@ fn parts(insert: &Insert) -> Option<(&[Parens<Vec<Expr>>], Option<&OnInsert>)> {
         with: None, body, order_by: _, limit_clause: None, fetch: None, locks: _, for_clause: None, settings: None,
         format_clause: None, pipe_operators,
     } = &**source else { return None };
-    let SetExpr::Values(Values { rows, explicit_row: _, value_keyword: _ }) = &**body else { return None };
+    let SetExpr::Values(values) = &**body else { return None };
     let is_plain =
         columns.is_empty() && assignments.is_empty() && after_columns.is_empty() && pipe_operators.is_empty();
-    is_plain.then_some((rows, on.as_ref()))
+    is_plain.then_some((values, on.as_ref()))
 }
 
 fn cell(value: &Expr, column: &Column) -> Option<Datum> {
