@@ -6,6 +6,7 @@
 a gate connection's key was checked only when a message came, so the idle one that had carried a gate before stayed open.
 
 **Fix.** The reader checks the key every second while it waits. The test waits until the thief's connections are made, and sends once.
+The test of the other direction now sends past its line, which that check may already have broken.
 
 **Test.** That test, and `an_idle_connection_from_a_revoked_worker_is_closed`.
 

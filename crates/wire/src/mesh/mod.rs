@@ -302,7 +302,10 @@ mod tests {
     #[test]
     fn no_gate_is_sent_to_a_revoked_worker() {
         revoked_in_use(|honest, mut addresses, line, _| {
-            assert!(matches!(line.send(1, 0, b"on an open connection"), Err(WireError::Revoked(_))));
+            // Past the line, which breaks anyway as soon as the thief's own connections are closed.
+            let sent =
+                line.pools[1].as_ref().unwrap().choose(0).send(&[], b"on an open connection", || false);
+            assert!(matches!(sent, Err(WireError::Revoked(_))));
             // The scheduler names the thief as another run of party 1's worker.
             addresses[1].run += 1;
             assert!(honest.open([2; 16], addresses, 1000).send(1, 0, b"on a new connection").is_err());

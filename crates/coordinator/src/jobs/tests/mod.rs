@@ -58,11 +58,15 @@ async fn answers_and_bytes_are_the_same_in_memory_and_through_checkpoints() {
         needed.map(|task| trefoil_mpc::cost(&graph.stages[summary.tasks[task].stage].program).bytes).sum();
     for memory_mib in [AMPLE_MIB, SCANT_MIB] {
         let rig = Rig::new(SHAPE).await.start([2, 1, 3], memory_mib);
+        let began = std::time::Instant::now();
         for outcome in run(&rig, &graph, 0).await {
             assert_eq!(outcome.traffic.bytes_sent, bytes);
             assert!(outcome.traffic.rounds > graph.cost().rounds);
         }
-        assert_eq!(rig.party_dir(0).join("store/scratch").exists(), memory_mib == SCANT_MIB);
+        // Any job checkpoints once it has run for ten seconds, as this one may on a busy machine.
+        if memory_mib == SCANT_MIB || began.elapsed() < Duration::from_secs(10) {
+            assert_eq!(rig.party_dir(0).join("store/scratch").exists(), memory_mib == SCANT_MIB);
+        }
     }
 }
 
