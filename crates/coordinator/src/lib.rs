@@ -30,7 +30,7 @@ use trefoil_scheduler::SCHEDULING_PARTY;
 use trefoil_schema::SchemaVersion;
 use trefoil_store::catalog::{self, Catalog, Term};
 use trefoil_store::{ObjectId, Owner, RecordedSchema, Scratch, Shares, StoreError};
-use trefoil_wire::{Channel, Endpoint, PARTIES, Service, rpc};
+use trefoil_wire::{Channel, Endpoint, PARTIES, Service, rpc, vital};
 
 use crate::audit::Audit;
 use crate::jobs::Jobs;
@@ -120,6 +120,7 @@ async fn stand_and_serve(
             tracing::warn!(%error, "the store keeps its old token for workers");
         }
         let revocations = StoredRevocations::load(&term, endpoint).await?;
+        let keep_alarms = jobs.open_alarms(&term, &config.store).await?;
         let audit = Audit::open(term.clone(), &config.store, own.quota.clone()).await?;
         let withdrawn = query::WithdrawnStudies::open(term.clone()).await?;
         let detached = Detached::open(term.clone(), &config.store, own.retention.clone()).await?;
@@ -160,6 +161,7 @@ async fn stand_and_serve(
         tokio::select! {
             () = coordinator.work(&endpoint, listener, schedule, &shares, monitor) => {}
             foreign = ownership::keep_marking(&owner, &scratch) => return Err(foreign.into()),
+            () = keep_alarms => unreachable!("it keeps them for ever"),
             never = revocations.keep_storing(&term, &endpoint) => match never {},
             () = monitor.drain_by(coordinator.finish()) => {}
         }
@@ -217,7 +219,7 @@ impl Coordinator {
             (Service::Query, _) => self.queries.serve(channel).await,
             (Service::Keep, _) => self.queries.serve_retention(channel).await,
             (Service::Storage, _) => self.ledger.clone().serve(channel).await,
-            (Service::Work, _) => self.jobs.serve_worker(channel).await,
+            (Service::Work, _) => vital::task(self.jobs.serve_worker(channel)).await,
             (Service::Repair, _) => {
                 let repair = |object: ObjectId| {
                     let ledger = self.ledger.clone();

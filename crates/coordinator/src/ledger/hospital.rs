@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::sync::OwnedSemaphorePermit;
 use trefoil_schema::Schema;
 use trefoil_store::upload::{
     Failure, LostSharing, OBJECTS_IN_FLIGHT, Part, Receipt, Reply, Request, SignedReceipt, Statement,
@@ -15,6 +16,7 @@ use trefoil_store::{
     Batch, BatchName, ChunkSize, Dataset, Digest, Fate, Folder, History, Object, ObjectId, RecordedSchema,
     StoreError,
 };
+use trefoil_wire::Sender;
 
 use super::intake::{PendingChange, Stage};
 use super::running::Running;
@@ -26,6 +28,7 @@ const RECEIPTS_PER_PAGE: usize = 1000;
 pub(super) struct UploadSession {
     ledger: Arc<Ledger>,
     hospital: u32,
+    sender: Sender,
     connection: u64,
     transfer: Mutex<Option<Transfer>>,
     /// The reading of raw shares before receipts, which can take longer than one request may.
@@ -36,7 +39,7 @@ pub(super) struct UploadSession {
 struct Transfer {
     pending: Digest,
     wanted: HashSet<ObjectId>,
-    begun: HashMap<ObjectId, Vec<u8>>,
+    begun: HashMap<ObjectId, (Vec<u8>, OwnedSemaphorePermit)>,
 }
 
 impl Drop for UploadSession {
@@ -46,11 +49,12 @@ impl Drop for UploadSession {
 }
 
 impl UploadSession {
-    pub(super) fn new(ledger: Arc<Ledger>, hospital: u32) -> Self {
+    pub(super) fn new(ledger: Arc<Ledger>, hospital: u32, sender: Sender) -> Self {
         static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
         Self {
             ledger,
             hospital,
+            sender,
             connection: CONNECTIONS.fetch_add(1, Ordering::Relaxed),
             transfer: Mutex::new(None),
             inspections: Running::default(),
@@ -169,7 +173,8 @@ impl UploadSession {
 
     async fn put(&self, part: Part) -> Result<(), Failure> {
         let id = part.object;
-        let Some((pending, bytes)) = self.assemble(part)? else { return Ok(()) };
+        let turn = if part.offset == 0 { Some(self.sender.turn().await) } else { None };
+        let Some((pending, bytes, _turn)) = self.assemble(part, turn)? else { return Ok(()) };
         let object = blocking(move || Object::verify(&id, bytes)).await?;
         let object = object.ok_or_else(|| Failure::Refused(format!("{id} does not match its commitment")))?;
         if let Err(error) = self.ledger.parts.shares.put(id.folder, &object).await {
@@ -184,14 +189,22 @@ impl UploadSession {
         Ok(())
     }
 
-    /// Adds a part to its object, and returns the object's bytes if it was the last.
-    fn assemble(&self, part: Part) -> Result<Option<(Digest, Bytes)>, Failure> {
+    /// Adds a part to its object, and returns the object's bytes if it was the last. The first brings a `turn`.
+    fn assemble(
+        &self,
+        part: Part,
+        turn: Option<OwnedSemaphorePermit>,
+    ) -> Result<Option<(Digest, Bytes, OwnedSemaphorePermit)>, Failure> {
         let unexpected = || Failure::Unavailable("that part was not expected; submit the batch again".into());
         let mut transfer = self.transfer.lock();
         let transfer =
             transfer.as_mut().filter(|it| it.wanted.contains(&part.object)).ok_or_else(unexpected)?;
         self.ledger.intake.touch(&transfer.pending).ok_or_else(unexpected)?;
-        let mut bytes = transfer.begun.remove(&part.object).unwrap_or_default();
+        let (mut bytes, turn) = transfer
+            .begun
+            .remove(&part.object)
+            .or(turn.map(|turn| (Vec::new(), turn)))
+            .ok_or_else(unexpected)?;
         let fits =
             part.offset == bytes.len() && bytes.len() + part.bytes.len() <= part.object.size.object_bytes();
         if !fits || transfer.begun.len() >= OBJECTS_IN_FLIGHT {
@@ -200,9 +213,9 @@ impl UploadSession {
         bytes.extend_from_slice(&part.bytes);
         if part.last {
             transfer.wanted.remove(&part.object);
-            return Ok(Some((transfer.pending, bytes.into())));
+            return Ok(Some((transfer.pending, bytes.into(), turn)));
         }
-        transfer.begun.insert(part.object, bytes);
+        transfer.begun.insert(part.object, (bytes, turn));
         Ok(None)
     }
 

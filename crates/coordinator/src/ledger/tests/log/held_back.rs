@@ -51,16 +51,10 @@ async fn sign_and_hold_back(cluster: &Cluster) -> (MergeCommand, Entry) {
         cluster.kill_node(0, "coordinator");
         (order, Entry { snapshot: snapshot.into(), signatures })
     };
-    let upload = async {
-        let endpoint = Endpoint::client(&cluster.hospitals[&4]).unwrap();
-        let proposer = rpc::Client::<_, Result<Reply, Failure>>::coordinator(&endpoint, 0, Service::Storage);
-        proposer.call(&upload::Request::Announce, LONG).await.unwrap().unwrap();
-        cluster.upload(2, "night", &[42; 3]).await
-    };
+    let _hold = hold_the_proposer(cluster).await;
     let held = tokio::select! {
         held = cheat => held,
-        ended = upload => panic!("{ended:?}"),
-        never = hold_the_proposer(cluster) => never,
+        ended = cluster.upload(2, "night", &[42; 3]) => panic!("{ended:?}"),
     };
     // Party 0's real proposer forgets the batch, so that it commits nothing by itself.
     forget(cluster, 0, "passed/").await;
