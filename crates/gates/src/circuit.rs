@@ -1,5 +1,6 @@
 //! Building a circuit: inputs and gates. Moves are in `moves.rs` and `route.rs`.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -109,6 +110,8 @@ pub struct Circuit {
     label: Label,
     /// For each label under which rows were sorted or merged, the most rows.
     sorted_rows: BTreeMap<Label, usize>,
+    /// At most one of each type.
+    notes: Vec<Box<dyn Any + Send + Sync>>,
 }
 
 impl Default for Circuit {
@@ -128,6 +131,7 @@ impl Circuit {
             products: FxHashMap::default(),
             label: Label::default(),
             sorted_rows: BTreeMap::new(),
+            notes: Vec::new(),
         };
         // Node 0 stands for the constants.
         circuit.add(Op::Public(Pattern::Filled(false)), smallvec![], Shape::new(0, 0));
@@ -341,6 +345,14 @@ impl Circuit {
     /// For each label under which there was a sort or a merge, the rows of the largest.
     pub fn sorted_rows(&self) -> BTreeMap<Label, usize> {
         self.sorted_rows.clone()
+    }
+
+    /// What an operator keeps about this circuit's wires, so as not to build the same thing twice.
+    pub fn notes<T: Any + Default + Send + Sync>(&mut self) -> &mut T {
+        if !self.notes.iter().any(|notes| notes.is::<T>()) {
+            self.notes.push(Box::new(T::default()));
+        }
+        self.notes.iter_mut().find_map(|notes| notes.downcast_mut()).expect("there is one of this type")
     }
 
     /// The present moment, for [`Circuit::cost_since`].

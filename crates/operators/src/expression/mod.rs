@@ -3,6 +3,7 @@
 mod arithmetic;
 mod calendar;
 mod like;
+mod memo;
 mod numeric;
 mod powers;
 mod search;
@@ -34,15 +35,14 @@ pub(crate) struct Evaluator<'a> {
     is_tabulating: bool,
     /// The fractions that have been worked out, with their faults. A formula repeats them, and so does its scale.
     fractions: BTreeMap<Scalar, (Value, Raised)>,
-    unrounded: Vec<numeric::Remembered>,
     /// Set once a table of logarithms or powers has been made in vain. Each takes long.
     shuns_tables_of_powers: bool,
 }
 
 impl<'a> Evaluator<'a> {
     fn new(c: &'a mut Circuit, columns: &'a BTreeMap<ColumnId, Value>, is_tabulating: bool) -> Evaluator<'a> {
-        let (raised, fractions, unrounded) = Default::default();
-        Evaluator { c, columns, raised, is_tabulating, fractions, unrounded, shuns_tables_of_powers: false }
+        let (raised, fractions) = Default::default();
+        Evaluator { c, columns, raised, is_tabulating, fractions, shuns_tables_of_powers: false }
     }
 }
 
@@ -101,7 +101,12 @@ impl Evaluator<'_> {
                 let operands: Vec<Value> = operands.iter().map(|operand| self.value(operand)).collect();
                 let null =
                     word::any(self.c, &operands.iter().map(|operand| operand.null).collect::<Vec<_>>());
-                self.only_where(!null, |this| this.numeric(*operation, &operands, cut)).with_null(null)
+                self.only_where(!null, |this| {
+                    this.once((Function::Numeric(*operation), cut), &operands, |this| {
+                        this.numeric(*operation, &operands, cut)
+                    })
+                })
+                .with_null(null)
             }
             Scalar::Arithmetic(Arithmetic::Subtract, zero, negated) if cut.is_some() && is_zero(zero) => {
                 let operands = [self.value(zero), self.operand(negated, cut)];
@@ -127,6 +132,9 @@ impl Evaluator<'_> {
             Scalar::Like(_, pattern) => Value::boolean(Text::of(this.c, first).is_like(this.c, pattern)),
             Scalar::Cast(_, Type::Text) => spell::as_text(this.c, first),
             Scalar::Cast(_, ty) => arithmetic::cast(this.c, first, *ty),
+            Scalar::Call(function, _) if scalar.ty() == Type::Double => {
+                this.once((*function, None), operands, |this| this.call(*function, operands))
+            }
             Scalar::Call(function, _) => this.call(*function, operands),
             _ => unreachable!("{scalar:?} is evaluated whole"),
         });

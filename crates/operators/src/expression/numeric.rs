@@ -8,9 +8,9 @@ use num_bigint::BigInt;
 use num_integer::Integer;
 use num_traits::One;
 use trefoil_gates::{Circuit, Wire};
-use trefoil_sql::{Numeric, Type};
+use trefoil_sql::{Function, Numeric, Type};
 
-use super::{Evaluator, Raised, spell};
+use super::{Evaluator, spell};
 use crate::Value;
 use crate::number::{Cases, Number, Ratio, Sum, power_of_ten};
 
@@ -40,14 +40,6 @@ struct Unrounded {
     scale: Cases,
     /// A bound on the size of the result in units of its last digit, if the range does not give the best.
     most_units: Option<BigInt>,
-}
-
-/// An operation that has been worked out, for its value or for its scale.
-pub(super) struct Remembered {
-    operation: Numeric,
-    operands: Vec<Value>,
-    result: Unrounded,
-    raised: Raised,
 }
 
 impl Evaluator<'_> {
@@ -155,21 +147,7 @@ impl Evaluator<'_> {
     }
 
     fn unrounded(&mut self, operation: Numeric, operands: &[Value]) -> Unrounded {
-        if let Some(known) =
-            self.unrounded.iter().find(|it| it.operation == operation && it.operands == operands)
-        {
-            self.raised.extend(&known.raised);
-            return known.result.clone();
-        }
-        let before = self.raised.len();
-        let (result, raised) = (self.with_scale(operation, operands), self.raised[before..].to_vec());
-        self.unrounded.push(Remembered {
-            operation,
-            operands: operands.to_vec(),
-            result: result.clone(),
-            raised,
-        });
-        result
+        self.once((Function::Numeric(operation), None), operands, |this| this.with_scale(operation, operands))
     }
 
     fn with_scale(&mut self, operation: Numeric, operands: &[Value]) -> Unrounded {

@@ -10,6 +10,7 @@ use trefoil_gates::{Circuit, Wire};
 use trefoil_sql::{Arithmetic, Constant, DatePart, Function, Numeric, Scalar, Type};
 
 use super::Evaluator;
+use super::memo::Clear;
 use crate::value::numbers_of;
 use crate::{Grouping, Value, lookup};
 
@@ -42,7 +43,7 @@ impl Evaluator<'_> {
         if has_powers && self.shuns_tables_of_powers {
             return None;
         }
-        let table = self.look_up(scalar.ty(), &[self.columns[&id].clone()], |c, operands| {
+        let table = self.look_up(scalar.ty(), &[self.columns[&id].clone()], has_powers, |c, operands| {
             is_tried = true;
             let columns = BTreeMap::from([(id, operands[0].clone())]);
             let mut evaluator = Evaluator::new(c, &columns, true);
@@ -60,7 +61,7 @@ impl Evaluator<'_> {
             return None;
         }
         let columns = self.columns;
-        self.look_up(scalar.ty(), operands, |c, operands| {
+        self.look_up(scalar.ty(), operands, false, |c, operands| {
             let mut evaluator = Evaluator::new(c, columns, true);
             (evaluator.apply(scalar, operands), evaluator.raised)
         })
@@ -70,13 +71,15 @@ impl Evaluator<'_> {
         &mut self,
         ty: Type,
         operands: &[Value],
+        has_powers: bool,
         work: impl FnOnce(&mut Circuit, &[Value]) -> (Value, super::Raised),
     ) -> Option<Value> {
         if self.is_tabulating || ty == Type::Double || Grouping::size_of(operands)? > MAX_ROWS {
             return None;
         }
         let grouping = Grouping::new(self.c, operands)?;
-        let Tabulation { results, faults } = tabulate(&grouping, work)?;
+        let clear = if has_powers { &mut self.c.notes::<Clear>().0 } else { &mut Circuit::new() };
+        let Tabulation { results, faults } = tabulate(clear, &grouping, work)?;
         let has_text = ty == Type::Text || operands[0].ty() == Type::Text;
         if !has_text && results.chunk_by(|a, b| a == b).count() > MAX_RUNS {
             return None;
@@ -111,15 +114,16 @@ fn has_powers(scalar: &Scalar) -> bool {
 }
 
 fn tabulate(
+    clear: &mut Circuit,
     grouping: &Grouping,
     work: impl FnOnce(&mut Circuit, &[Value]) -> (Value, super::Raised),
 ) -> Option<Tabulation> {
-    let (mut clear, rows) = (Circuit::new(), grouping.size());
-    let operands = grouping.keys(&mut clear);
-    let (result, raised) = work(&mut clear, &operands);
+    let rows = grouping.size();
+    let operands = grouping.keys(clear);
+    let (result, raised) = work(clear, &operands);
     let fault = |(message, wire): (&'static str, Wire)| {
         Some((message, numbers_of(&clear.public_planes(&[wire], rows)?, 0..rows)))
     };
     let faults = raised.into_iter().map(fault).collect::<Option<_>>()?;
-    Some(Tabulation { results: result.constants(&clear, rows)?, faults })
+    Some(Tabulation { results: result.constants(clear, rows)?, faults })
 }
