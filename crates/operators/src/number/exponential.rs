@@ -50,16 +50,13 @@ impl Ratio {
         let fixed = self.clone().bounded(low.clone(), high.clone()).floor_times(c, &(BigInt::one() << POINT));
         let fixed = fixed.within(c, low << POINT, high << POINT);
 
-        // e^x is 2^(x / ln 2). The whole part of that exponent is a shift.
-        let log2_e = (BigInt::one() << (2 * POINT + GUARD_BITS + 8)) / public_ln(2.into(), 1.into());
-        let point = 2 * POINT + 8;
-        let (first, last) = ((&fixed.low * &log2_e) >> point, (&fixed.high * &log2_e) >> point);
-        let product = Sum::default().plus(&fixed, log2_e);
-        let exponent = product.finish_within(c, &first << point, ((&last + 1) << point) - 1).bits;
-        let mantissa = power_of_two(c, &exponent[point - POINT..point]);
-        let shifted = shifted_left(c, mantissa, &exponent[point..]);
+        // e^x is e^rest times a power of two, which is a shift.
+        let (twos, rest) = twos_and_rest(c, &fixed);
+        let mantissa = small_exp(c, rest);
+        let shifted = shifted_left(c, mantissa, &twos.bits);
 
-        let [first, last] = [first, last].map(|end| end.to_i64().expect("the exponent has been clamped"));
+        let [first, last] =
+            [twos.low, twos.high].map(|end| end.to_i64().expect("the exponent has been clamped"));
         let shifted = word::resize(&shifted, SIGNIFICANT_BITS + 2 + (last - first) as usize);
         let fraction_bits = SIGNIFICANT_BITS as i64 - first;
         let numerator = [vec![Wire::ZERO; (-fraction_bits).max(0) as usize], shifted].concat();
@@ -122,37 +119,41 @@ fn reduced(c: &mut Circuit, excess: &[Wire], zeros: usize) -> (Number, Vec<Wire>
     (logarithm, product.bits[places..].to_vec())
 }
 
-/// `2^fraction`, from 1 to 2, with `SIGNIFICANT_BITS` after the point.
-fn power_of_two(c: &mut Circuit, fraction: &[Wire]) -> Vec<Wire> {
-    let ln_2 = public_ln(2.into(), 1.into());
-    let (rest, digits) = fraction.split_at(POINT - TABLED_BITS);
-    // e^x is 1 + x + x^2 / 2.
-    let rest = Number::unsigned(rest).scaled(c, unguarded(ln_2.clone())).binary(c);
-    let rest = rest.get(POINT..).unwrap_or_default();
-    let series = half_square(c, rest).plus(c, &Number::unsigned(rest));
-    let mut factors = vec![series.offset(BigInt::one() << POINT)];
-    for (digit, places) in digits.rchunks(DIGIT_BITS).zip((DIGIT_BITS..).step_by(DIGIT_BITS)) {
-        let powers =
-            (0..1 << DIGIT_BITS).map(|digit: usize| unguarded(public_exp((&ln_2 * digit) >> places)));
-        factors.push(tabled(c, digit, powers.collect()));
-    }
-    while factors.len() > 1 {
-        let product =
-            |pair: &[Number]| pair.get(1).map_or(pair[0].clone(), |b| fixed_product(c, &pair[0], b));
-        factors = factors.chunks(2).map(product).collect();
-    }
-    let dropped = POINT - SIGNIFICANT_BITS;
-    let rounded = factors[0].offset(BigInt::from(3) << (dropped - 1));
-    rounded.within(c, 0, all_ones(POINT + 2)).bits[dropped..].to_vec()
+/// `x` as a whole multiple of `ln 2`, and the `POINT` bits of a rest from 0 to 0.72.
+fn twos_and_rest(c: &mut Circuit, x: &Number) -> (Number, Vec<Wire>) {
+    /// `2^16 / ln 2`.
+    const LOG2_E: u32 = 94_548;
+    // From six bits after the point, the estimate is off by less than what is taken away to keep it low.
+    let estimate = x.over(c, BigInt::one() << (POINT - 6)).scaled(c, LOG2_E).offset(-(1 << 15));
+    let twos = estimate.over(c, 1 << 22);
+    let rest = Sum::default().plus(x, 1 << GUARD_BITS).plus(&twos, -public_ln(2.into(), 1.into()));
+    (twos, rest.finish_within(c, BigInt::zero(), all_ones(POINT + GUARD_BITS)).bits[GUARD_BITS..].to_vec())
 }
 
-/// The product of two numbers from 1 to 2, which is itself at most 2.
-fn fixed_product(c: &mut Circuit, a: &Number, b: &Number) -> Number {
-    let product = Sum::default().plus_product(c, a, b, 1);
-    let low = BigInt::one() << (2 * POINT);
-    let high = product.high.clone().min(&low * 3 - 1);
-    let bits = product.finish_within(c, low, high).bits;
-    Number::unsigned(bits.get(POINT..).unwrap_or_default()).offset(BigInt::one() << POINT)
+/// `e^x`, for an `x` from 0 to 1, with `SIGNIFICANT_BITS` after the point.
+fn small_exp(c: &mut Circuit, mut x: Vec<Wire>) -> Vec<Wire> {
+    // Each digit of x chooses a short factor just below its exponential. What is left has `DIGIT_BITS` more zeros.
+    let mut steps = Vec::new();
+    for zeros in (0..TABLED_BITS).step_by(DIGIT_BITS) {
+        let (digit, places) = (&x[x.len() - DIGIT_BITS - 1..], zeros + DIGIT_BITS + 1);
+        let (one, spare) = (BigInt::one() << places, POINT + GUARD_BITS - places);
+        let factor = |digit: usize| public_exp(BigInt::from(digit) << spare) >> spare;
+        let factors: Vec<BigInt> = (0..1 << digit.len()).map(factor).collect();
+        let logarithms = factors.iter().map(|factor| unguarded(public_ln(factor.clone(), one.clone())));
+        let logarithm = tabled(c, digit, logarithms.collect());
+        steps.push((tabled(c, digit, factors.iter().map(|factor| factor - &one).collect()), places));
+        let rest = Sum::of(&Number::unsigned(&x)).plus(&logarithm, -1);
+        x = rest.finish_within(c, BigInt::zero(), all_ones(x.len() - DIGIT_BITS)).bits;
+    }
+    // e^x is 1 + x + x^2 / 2.
+    let mut power = half_square(c, &x).plus(c, &Number::unsigned(&x)).offset(BigInt::one() << POINT);
+    for (step, places) in steps {
+        let product = Sum::default().plus(&power, BigInt::one() << places).plus_product(c, &step, &power, 1);
+        let product = product.finish_within(c, BigInt::zero(), all_ones(POINT + 2 + places));
+        power = Number::unsigned(&product.bits[places..]);
+    }
+    let dropped = POINT - SIGNIFICANT_BITS;
+    power.offset(BigInt::from(3) << (dropped - 1)).within(c, 0, all_ones(POINT + 2)).bits[dropped..].to_vec()
 }
 
 /// `x^2 / 2`, for an `x` below `2^-TABLED_BITS`. Its low bits cannot reach the result.
@@ -185,7 +186,7 @@ fn ln_of_integer(number: BigInt) -> BigInt {
         + unguarded(public_ln(number, BigInt::one() << exponent))
 }
 
-/// `ln(a / b)` for a quotient from 1 to 2, with the guard bits: twice the series of `artanh((a - b) / (a + b))`.
+/// `ln(a / b)` for a quotient from 1 to 3, with the guard bits: twice the series of `artanh((a - b) / (a + b))`.
 fn public_ln(a: BigInt, b: BigInt) -> BigInt {
     let z: BigInt = ((&a - &b) << (POINT + GUARD_BITS)) / (a + b);
     let square = (&z * &z) >> (POINT + GUARD_BITS);
