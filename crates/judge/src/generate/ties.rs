@@ -8,10 +8,11 @@ impl Generator<'_> {
     pub(super) fn read_twice(&mut self) -> String {
         let table = self.with_open_ties();
         let name = self.name("w");
-        let shown = [self.choices.pick(&table.columns), table.columns[table.columns.len() - 1].clone()];
+        let shown = [self.choices.pick(&table.columns[..4]), table.columns[table.columns.len() - 1].clone()];
         let (x, y) = (&shown[0].sql, &shown[1].sql);
         // Each reading also depends on other columns, and so may be planned in another way.
-        let [first, second] = [(); 2].map(|()| self.always_true(&table.columns));
+        let first = self.always_true(&table.columns[table.columns.len() - 2..][..1]);
+        let second = self.always_true(&table.columns[..4]);
         let sql = match self.choices.below(4) {
             0 => format!(
                 "SELECT COUNT(*) FROM (SELECT {x} AS x, {y} AS y FROM {name} WHERE {first} \
@@ -60,14 +61,21 @@ impl Generator<'_> {
                 let partition =
                     if self.choices.chance(25) { self.attribute(&columns).sql } else { patient.clone() };
                 let over = format!("PARTITION BY {partition} ORDER BY {order}");
-                values.extend([(); 2].map(|()| self.window_function(&columns, &over, true)));
+                // No scan of the timeline reaches so far, so a reading that has this sorts.
+                let far = format!("COUNT(*) OVER ({over} ROWS BETWEEN 20 PRECEDING AND CURRENT ROW)");
+                values.push(match self.choices.chance(60) {
+                    true => Value::new(far, Kind::Integer),
+                    false => self.window_function(&columns, &over, true),
+                });
+                values.push(self.window_function(&columns, &over, true));
                 self.select("", &values, &block.sql)
             }
         }
     }
 
+    /// The normal form does not see through the `ABS`, and so keeps the columns.
     fn always_true(&mut self, columns: &[Value]) -> String {
         let condition = self.simple_condition(columns);
-        format!("CASE WHEN {condition} THEN 1 ELSE 2 END > 0")
+        format!("ABS(CASE WHEN {condition} THEN 1 ELSE 2 END) > 0")
     }
 }
