@@ -19,6 +19,7 @@ use crate::StoreError;
 
 /// After this long without an answer from S3 the caller is told, and decides whether to go on.
 const S3_TIMEOUT: Duration = Duration::from_secs(20);
+const READS_AT_ONCE: usize = 16;
 /// A store that takes longer over one small file is not in order.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -74,6 +75,14 @@ impl Bucket {
         let Some(file) = file? else { return Ok(None) };
         let sound = file.split_last_chunk().filter(|(bytes, sum)| blake3::hash(bytes) == **sum);
         Ok(sound.map(|(bytes, _)| bytes.to_vec()))
+    }
+
+    /// The same for each file in `folder`.
+    pub(crate) async fn get_all_checked(&self, folder: &str) -> Result<Vec<(Path, Vec<u8>)>, StoreError> {
+        let read =
+            |file: Path| async move { self.get_checked(&file).await.map(|bytes| Some((file, bytes?))) };
+        let files = futures::stream::iter(self.files_in(folder).await?).map(read).buffered(READS_AT_ONCE);
+        Ok(files.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
 
     async fn get(&self, path: &Path) -> object_store::Result<Option<Bytes>> {

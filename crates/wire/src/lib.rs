@@ -20,6 +20,7 @@ pub mod mesh;
 mod network;
 mod network_file;
 mod policy;
+pub mod printable;
 pub mod reconnecting;
 mod revocation;
 mod room;
