@@ -48,7 +48,9 @@ pub fn judge(party: usize, logs: &[Vec<Position>; 3], acknowledged: &[Position])
     let own = &logs[party];
     let first_difference =
         |rival: usize| Some((own.iter().zip(&logs[rival]).position(|(a, b)| a != b)?, rival));
-    let Some((index, rival)) = (0..3).filter_map(first_difference).min() else { return Verdict::NoFork };
+    let Some((index, rival)) = (0..3).filter_map(first_difference).min() else {
+        return judge_lone_entries(party, logs, acknowledged);
+    };
     let number = own[index].number;
     // An entry's digest covers all before it, so a receipt speaks for those too.
     let has_receipt = |log: &[Position]| log.iter().skip(index).any(|it| acknowledged.contains(it));
@@ -66,6 +68,16 @@ pub fn judge(party: usize, logs: &[Vec<Position>; 3], acknowledged: &[Position])
         Verdict::Outvoted { number }
     } else {
         Verdict::Undecided { number, rival }
+    }
+}
+
+/// Where no log shows a rival of entries that this party alone has, a receipt may: the others have lost what came before.
+fn judge_lone_entries(party: usize, logs: &[Vec<Position>; 3], acknowledged: &[Position]) -> Verdict {
+    let shared = (0..3).filter(|&other| other != party).map(|other| logs[other].len()).max().unwrap_or(0);
+    let lone = logs[party].iter().skip(shared).rev().take_while(|own| !acknowledged.contains(own));
+    match lone.filter(|own| acknowledged.iter().any(|it| it.number == own.number)).last() {
+        Some(own) => Verdict::GiveWay { number: own.number },
+        None => Verdict::NoFork,
     }
 }
 
@@ -114,6 +126,13 @@ mod tests {
         assert_eq!([0, 1, 2].map(|party| judge(party, &logs, &both)), [verdict; 3]);
         assert_eq!(judge_strays(0, &logs[0], &logs[1][1..], &both), verdict);
         assert_eq!(judge_strays(0, &logs[0], &logs[1][1..], &both[1..]), Verdict::GiveWay { number: 2 });
+    }
+
+    #[test]
+    fn a_receipt_outweighs_an_entry_that_one_party_alone_has() {
+        let (rival, receipt) = (log(&[1, 9]), &log(&[1, 2])[1..]);
+        assert_eq!(judge(0, &[rival.clone(), log(&[]), log(&[])], receipt), Verdict::GiveWay { number: 2 });
+        assert_eq!(judge(0, &[rival.clone(), rival, log(&[])], receipt), Verdict::NoFork);
     }
 
     #[test]

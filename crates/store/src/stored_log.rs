@@ -179,8 +179,11 @@ impl StoredLog<'_> {
 fn take_in(history: &mut History, strays: &mut Strays, entries: Vec<Entry>, keys: &[SigningKeys; 3]) {
     let follows = |head, entry: &Entry| (entry.snapshot.parent == head).then(|| entry.snapshot.position());
     let is_chained = entries.iter().try_fold(history.head(), follows).is_some();
-    // The signatures of the last entry cover all entries before it, so they alone are checked.
-    if is_chained && entries.last().is_some_and(|last| last.check_signatures(keys).is_ok()) {
+    // The signatures of the last entry cover all before it. But a key that was retired too early shows right after.
+    let retirements = || keys.iter().flat_map(|keys| &keys.0).filter_map(|key| key.last_snapshot);
+    let after_retirement =
+        entries.iter().filter(|it| retirements().any(|last| last == it.snapshot.parent.number));
+    if is_chained && after_retirement.chain(entries.last()).all(|it| it.check_signatures(keys).is_ok()) {
         entries.into_iter().for_each(|entry| history.push(entry));
     } else {
         let unknown = entries.into_iter().filter(|entry| !history.contains(entry.snapshot.position()));

@@ -133,6 +133,22 @@ async fn a_key_that_is_retired_too_early_is_refused_wherever_the_entry_lies() {
 }
 
 #[tokio::test]
+async fn a_key_that_is_retired_too_early_is_refused_in_a_page_that_ends_with_the_next_key() {
+    let mut parties = Parties::with_entries(10).await;
+    parties.keys[1] = PrivateKey::generate();
+    parties.listed[1].0.insert(0, present(&parties.keys[1]));
+    assert!(parties.restart().await);
+    for _ in 10..LONG {
+        parties.commit(Change::default()).await.unwrap();
+    }
+    parties.acknowledge().await;
+    for (last_snapshot, starts) in [(9, false), (10, true)] {
+        parties.listed[1].0[1].last_snapshot = Some(last_snapshot);
+        assert_eq!(parties.open(0).await.is_ok(), starts);
+    }
+}
+
+#[tokio::test]
 async fn entries_under_an_unknown_key_stop_the_log_until_the_key_is_listed() {
     let mut parties = Parties::with_entries(1).await;
     let earlier = parties.listed.clone();

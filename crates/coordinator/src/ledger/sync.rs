@@ -179,12 +179,12 @@ impl Ledger {
     /// Reads all copies of the log after a start, and whenever the shares are scrubbed, as they are after any damage.
     pub(super) async fn keep_log_scrubbed(&self) -> Infallible {
         loop {
-            match self.log.scrub().await {
-                Ok(()) => self.log_scrub_due.notified().await,
-                Err(error) => {
-                    tracing::warn!(%error, "cannot repair the copies of the snapshot log");
-                    sleep(COPY_PERIOD).await;
-                }
+            let scrubbed = self.log.scrub().await;
+            let scrubbed =
+                scrubbed.inspect_err(|error| tracing::warn!(%error, "cannot repair the snapshot log"));
+            sleep(COPY_PERIOD).await;
+            if scrubbed.is_ok() {
+                self.log_scrub_due.notified().await;
             }
         }
     }
