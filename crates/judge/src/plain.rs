@@ -3,6 +3,7 @@
 use anyhow::{Result, anyhow};
 use trefoil_bits::Plane;
 use trefoil_ingest::Timeline;
+use trefoil_operators::Heading;
 use trefoil_plan::{Disclosure, Options, Purpose, Query, Shuffles, SortOptions};
 use trefoil_schema::{Datum, Schema};
 
@@ -18,6 +19,7 @@ pub struct Plain {
 
 /// What a query gave.
 pub struct Run {
+    pub columns: Vec<Heading>,
     pub rows: Rows,
     pub method: Method,
 }
@@ -95,6 +97,6 @@ impl Plain {
             Purpose::Group => Method::SortsToGroup,
             Purpose::Join | Purpose::Window => Method::SortsToJoin,
         });
-        Ok(Run { rows, method: methods.max().unwrap_or(Method::Scans) })
+        Ok(Run { columns: answer.columns, rows, method: methods.max().unwrap_or(Method::Scans) })
     }
 }

@@ -15,7 +15,7 @@ pub use trefoil_gates::CostModel;
 use trefoil_gates::Graph;
 use trefoil_operators::{CellChecks, Faults, Finished, OnSmall, Page, finish};
 use trefoil_schema::{Schema, Sizes};
-use trefoil_sql::{Field, Rel, Statement};
+use trefoil_sql::{Field, Rel, Statement, Ties, break_ties};
 
 pub use explain::{Operator, Purpose, Sort};
 pub use general::SortOptions;
@@ -81,6 +81,9 @@ impl Query {
 /// The work of planning one query: three times what the most expensive in `workload/` takes, which is 6 s and 1 GB.
 const MAX_STEPS: u64 = 1 << 28;
 
+/// The list of more could not be sent to a worker.
+const MAX_EXCHANGING_PAIRS: u64 = 1 << 26;
+
 /// Compiles a query for a snapshot of these sizes.
 pub fn compile(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) -> Result<Query, PlanError> {
     // The rules for scans can spend all the steps on the cases of a query that is simple to sort.
@@ -89,7 +92,15 @@ pub fn compile(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) ->
         budget::within(MAX_STEPS / 2, || plan(schema, sizes, text, &options))
     };
     let planned = budget::within(MAX_STEPS, || plan(schema, sizes, text, options)).or_else(by_sorting);
-    planned.unwrap_or_else(|budget::Exhausted| Err(too_large()))
+    let query = planned.unwrap_or_else(|budget::Exhausted| Err(too_large()))?;
+    if query.graph.exchanging_pairs() > MAX_EXCHANGING_PAIRS {
+        return Err(too_large());
+    }
+    if let Some(name) = query.result.column_out_of_range() {
+        let message = format!("{name}: a number of more than 38 digits in the answer is not supported");
+        return Err(PlanError { message, span: None, help: None });
+    }
+    Ok(query)
 }
 
 fn too_large() -> PlanError {
@@ -105,6 +116,12 @@ fn too_large() -> PlanError {
 /// The text that [`compile`] parses: without the settings before it, if those are valid.
 pub fn without_settings(text: &str) -> Option<String> {
     settings::take(text, &Options::default()).ok().map(|(query, _)| query)
+}
+
+/// The columns of a query's answer.
+pub fn fields(schema: &Schema, text: &str) -> Result<Vec<Field>, PlanError> {
+    let parse = || trefoil_sql::parse(schema, text).map(|statement| statement.fields);
+    budget::within(MAX_STEPS, parse).unwrap_or_else(|budget::Exhausted| Err(too_large()))
 }
 
 /// Refuses a query on a snapshot of `schema` that the declarations of a `later` one forbid, or would guard otherwise.
@@ -133,6 +150,13 @@ pub fn check_policy(
 fn plan(schema: &Schema, sizes: &Sizes, text: &str, options: &Options) -> Result<Query, PlanError> {
     let (text, options) = settings::take(text, options)?;
     let Statement { rel, fields, mut ids } = trefoil_sql::parse(schema, &text)?;
+    // The stored order of peers follows all their columns, those that self-service may not read among them.
+    let rel = match options.disclosure.map(|disclosure| disclosure.clearance) {
+        Some(Clearance::SelfService) => {
+            break_ties(rel, &fields.iter().map(|field| field.column).collect(), Ties::All, &mut ids)
+        }
+        Some(Clearance::Approved) | None => rel,
+    };
     let query = match options.disclosure {
         Some(disclosure) => disclosure.guard(rel, &fields, schema, &mut ids)?,
         None => Guarded::open(rel),

@@ -62,11 +62,11 @@ pub struct Status {
     pub self_test: Option<SelfTest>,
     /// Why the party's store may lose writes that it has acknowledged.
     pub store_warnings: Vec<String>,
-    /// What keeps the party or one of its workers from working, and what its operator can do.
+    /// What keeps the party, one of its workers or a job from working, and what its operator can do.
     pub obstacles: Vec<String>,
     /// What it should hold, and neither it nor the other holder has.
     pub losses: Losses,
-    /// The failed proofs that this coordinator has seen, newest last.
+    /// The failed proofs that the party has seen and its operator has not acknowledged, newest last.
     pub alarms: Vec<String>,
 }
 
@@ -172,6 +172,8 @@ pub struct WorkerStatus {
     pub suspected: bool,
     /// Whether it has been told to stop, and is finishing what it has.
     pub draining: bool,
+    /// Whether several of its attempts have lately failed on its store, or by its own fault.
+    pub failing: bool,
     /// The attempts that it runs now.
     pub attempts: usize,
     /// How fast it has been of late.

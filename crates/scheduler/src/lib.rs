@@ -115,6 +115,9 @@ impl Scheduler {
                 self.jobs.entry(id).and_modify(|job| job.advance(party, name, progress, now));
             }
             Report::Failed(id, name) => _ = self.jobs.entry(id).and_modify(|job| job.fail(name)),
+            Report::Starving(id, starves) => {
+                _ = self.jobs.entry(id).and_modify(|job| job.starving[party] = starves)
+            }
         }
     }
 
@@ -130,8 +133,17 @@ impl Scheduler {
 
     /// Tells the parties which jobs are worth waiting for.
     pub fn heartbeat(&self, now: Time) -> SchedulerCommand {
-        let active = self.jobs.iter().filter(|(_, job)| job.is_open_everywhere()).map(|(&id, _)| id);
+        let active = self
+            .jobs
+            .iter()
+            .filter(|(_, job)| job.is_open_everywhere() && !job.is_starving())
+            .map(|(&id, _)| id);
         SchedulerCommand::Heartbeat { active: self.is_ready().then(|| active.collect()), sent_at: now }
+    }
+
+    /// Whether some job waits for a party's store.
+    pub fn awaits_store(&self) -> bool {
+        self.jobs.values().any(|job| job.is_open_everywhere() && job.is_starving())
     }
 
     /// What all three parties should do now. Call it after each burst of reports, and now and then.
@@ -183,12 +195,16 @@ impl Scheduler {
         // Once a job has to wait for room, no later one of its kind, short or long, is admitted.
         let mut waiting = [false; 2];
         for &id in order {
-            if self.jobs[&id].is_protected && !self.admit(id, now) {
+            if self.jobs[&id].is_protected && self.has_room_for_plan(id) && !self.admit(id, now) {
                 waiting[usize::from(self.jobs[&id].is_long())] = true;
             }
         }
         let mut reserved_bytes = 0;
         for &id in order {
+            // It keeps no later job waiting, since it waits for nothing that a small plan could take from it.
+            if !self.has_room_for_plan(id) {
+                continue;
+            }
             let is_long = self.jobs[&id].is_long();
             let waiting = &mut waiting[usize::from(is_long)];
             // A job that has begun may hold the very memory that is waited for, so it may always go on.
@@ -203,6 +219,10 @@ impl Scheduler {
             *waiting |= self.jobs[&id].lacks_room;
             reserved_bytes += if is_long { self.jobs[&id].upcoming_bytes } else { 0 };
         }
+    }
+
+    fn has_room_for_plan(&self, id: JobId) -> bool {
+        admission::has_room_for_plan(&self.jobs[&id], self.jobs.values(), &self.fleet)
     }
 
     fn prioritise(&mut self, order: &[JobId], now: Time) {
@@ -247,6 +267,9 @@ impl Scheduler {
         let job = self.jobs.get_mut(&id).expect("the job was just reviewed");
         let summary = job.summary().clone();
         job.lacks_room = false;
+        if job.is_starving() {
+            return;
+        }
         for task in missing {
             let Some((inputs, ahead)) = job.inputs_for(task, now) else { continue };
             if ahead > STAGES_AHEAD {

@@ -1,5 +1,6 @@
 //! What the schema declares for the disclosure policy, as in `COMMENT ON COLUMN person.mrn IS 'trefoil: identifier'`.
 
+use serde::{Deserialize, Serialize};
 use sqlparser::ast::{CommentObject, ObjectName, Statement};
 
 use crate::{Column, Domain, Reference, Schema, SchemaError, Table, Type, ddl};
@@ -13,7 +14,7 @@ const MAX_AMOUNT_VALUES: u128 = 1 << 32;
 const MAX_CODE_BYTES: usize = 8;
 
 /// What a column could tell about a person.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Privacy {
     /// It says whom the row is about.
     Patient,
@@ -41,7 +42,7 @@ impl Privacy {
 }
 
 /// What the rows of a table that hospitals fill could tell. From the loosest to the strictest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum TablePrivacy {
     /// They list things and not people, as those of a table of clinics do, and may be shown beside aggregates.
     Public,

@@ -22,7 +22,8 @@ struct Theft {
     cluster: Cluster,
     stolen: Config,
     address: String,
-    /// How many connections have reached the thief, of the kinds on which shares pass.
+    /// How many connections have reached the thief, but for questions about revocations and the schema. Those
+    /// must be answered with a party down, so they do not wait for all three.
     connections: Arc<AtomicUsize>,
     _thief: AbortOnDropHandle<()>,
 }
@@ -36,6 +37,7 @@ impl Theft {
         cluster.start_with(1, "coordinator", Config { revoked: Some(cluster.path(1, "revoked")), ..real });
         cluster.start_node(1, "worker");
         [0, 2].into_iter().for_each(|party| cluster.start_party(party));
+        cluster.await_first_coordinators();
         cluster.upload(1, "first", &[1]).await.unwrap();
 
         let stolen = cluster.keys.coordinator(1, 0, Path::new("")).unwrap();
@@ -44,8 +46,7 @@ impl Theft {
             (listener.local_addr().unwrap().to_string(), Arc::new(AtomicUsize::new(0)));
         let (endpoint, counted) = (stolen.endpoint().unwrap(), connections.clone());
         let listen_in = move |service, channel: Channel| {
-            let carries_shares = matches!(service, Service::Storage | Service::Query | Service::Keep);
-            counted.fetch_add(usize::from(carries_shares), Ordering::SeqCst);
+            counted.fetch_add(usize::from(service != Service::Schema), Ordering::SeqCst);
             async move {
                 let _open = channel;
                 std::future::pending().await

@@ -68,6 +68,8 @@ pub enum Kind {
     Date,
     Timestamp,
     Text,
+    /// A `numeric` whose digits after the point vary: a [`Datum::Decimal`] with no zero at their end.
+    Numeric,
 }
 
 /// An answer in the clear.
@@ -123,7 +125,7 @@ impl Heading {
             Type::Boolean => Kind::Boolean,
             Type::Integer => Kind::Integer,
             Type::Decimal { scale } => Kind::Decimal { scale },
-            Type::Double => Kind::Double,
+            Type::Double => Kind::Numeric,
             Type::Date => Kind::Date,
             Type::Text => Kind::Text,
         };
@@ -149,6 +151,17 @@ impl ResultLayout {
     /// The columns of the answer.
     pub fn headings(&self) -> Vec<Heading> {
         self.columns.iter().map(|column| column.heading.clone()).collect()
+    }
+
+    /// The name of a column whose every value has too many digits to be shown, whatever the rows are.
+    pub fn column_out_of_range(&self) -> Option<&str> {
+        let is_out = |column: &&ColumnLayout| {
+            let Encoding::Offset(least) = &column.encoding else { return false };
+            let nearest_to_zero =
+                BigInt::ZERO.clamp(least.clone(), least + (BigInt::from(1) << column.width) - 1);
+            column.number(nearest_to_zero).is_none()
+        };
+        self.columns.iter().find(is_out).map(|column| column.heading.name.as_str())
     }
 
     /// The messages of the errors that the data could cause.
@@ -232,7 +245,7 @@ impl ColumnLayout {
                 units.to_i64().map_or(Datum::Decimal { units: units.to_i128()?, scale: 0 }, Datum::Integer)
             }
             Kind::Decimal { scale } => Datum::Decimal { units: units.to_i128()?, scale },
-            Kind::Double => {
+            Kind::Double | Kind::Numeric => {
                 let (mut scale, ten) = (self.digits, BigInt::from(10));
                 while scale > 0 && (units.is_multiple_of(&ten) || units.to_i128().is_none()) {
                     (units, scale) = (units / &ten, scale - 1);

@@ -77,11 +77,35 @@ fn sorts_wait_for_room_in_the_store_and_are_told_so() {
     let room = StoreRoom { bytes: sort.peak_output_bytes() * 11 / 10, is_remote: false };
     world.report_all(Report::Store(room));
     let jobs = ["ada", "bo", "cy"].map(|name| world.submit(&sort, researcher(name)));
-    world.run_for(Duration::from_secs(8));
-    assert_eq!(jobs.iter().filter(|job| world.priorities[job].is_queued).count(), 2);
-    ask(&mut world, &scan(8, 5));
-    jobs.into_iter().for_each(|job| _ = world.finish(job));
+    let mut cheap = None;
+    while jobs.iter().any(|job| world.jobs[job].took.is_none()) {
+        world.step();
+        let open: Vec<_> = jobs.iter().filter(|job| world.jobs[job].took.is_none()).collect();
+        let is_told = |job: &&&JobId| world.priorities.get(job).is_some_and(|priority| priority.is_queued);
+        let has_begun = open.iter().filter(|job| !world.jobs[job].placements.is_empty()).count();
+        assert!(has_begun <= 1 && (has_begun == 0 || open.iter().filter(is_told).count() == open.len() - 1));
+        assert!(world.now < Duration::from_secs(600), "a job is stuck");
+        if world.now >= Duration::from_secs(8) {
+            cheap = cheap.or_else(|| Some(world.submit(&scan(8, 5), researcher("ada"))));
+        }
+    }
+    assert!(world.jobs[&cheap.unwrap()].took.is_some());
     assert!(world.peak_stored_bytes <= room.bytes);
+}
+
+#[test]
+fn large_plans_wait_for_room_at_the_workers_and_keep_no_small_one_waiting() {
+    let mut world = World::new([1; PARTIES]);
+    let large = Arc::new(GraphSummary { plan_bytes: 1 << 40, ..Arc::into_inner(scan(8, 400)).unwrap() });
+    let jobs = ["ada", "bo", "cy"].map(|name| world.submit(&large, researcher(name)));
+    ask(&mut world, &scan(8, 5));
+    while jobs.iter().any(|job| world.jobs[job].took.is_none()) {
+        assert!(world.now < Duration::from_secs(400), "a large plan is starved");
+        world.step();
+        let is_running =
+            |job: &&JobId| !world.jobs[*job].placements.is_empty() && world.jobs[*job].took.is_none();
+        assert!(jobs.iter().filter(is_running).count() <= 1);
+    }
 }
 
 #[test]

@@ -30,8 +30,8 @@ const PROOFS: [Slot; 4] = [(Previous, 1, 1), (Previous, 1, 3), (Next, 1, 2), (Ne
 const COINS: [Slot; 4] = [(Previous, 1, 0), (Previous, 1, 2), (Next, 1, 0), (Next, 1, 1)];
 const VERDICTS: [Slot; 2] = [(Previous, 1, 4), (Next, 1, 4)];
 
-struct Duel {
-    scheduler: Puppeteer,
+struct Duel<'a> {
+    scheduler: &'a Puppeteer,
     rogues: Vec<Rogue>,
 }
 
@@ -43,9 +43,8 @@ struct Trial {
     link: Arc<ForgingLink>,
 }
 
-impl Duel {
-    async fn new() -> Self {
-        let scheduler = Puppeteer::new(ROWS).await;
+impl<'a> Duel<'a> {
+    async fn new(scheduler: &'a Puppeteer) -> Self {
         let rogues =
             futures::future::join_all((0..PARTIES).map(|party| Rogue::new(&scheduler.rig, party))).await;
         Self { scheduler, rogues }
@@ -132,27 +131,33 @@ fn flip(target: Slot, bit: usize) -> Forge {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_altered_gate_or_proof_message_releases_nothing_wrong() {
-    let (duel, mut numbers) = (Duel::new().await, 0..);
-    for cheat in 0..PARTIES {
-        let mut run = |forge| duel.run(numbers.next().unwrap(), cheat, LONG, forge);
-        assert_eq!(run(honest()).await, ANSWERED);
-        for slot in GATES.into_iter().chain(PROOFS).chain(COINS) {
-            assert_eq!(run(flip(slot, 77)).await, CAUGHT, "{slot:?} of party {cheat}");
+    Puppeteer::undisturbed(ROWS, async |scheduler| {
+        let (duel, mut numbers) = (Duel::new(scheduler).await, 0..);
+        for cheat in 0..PARTIES {
+            let mut run = |forge| duel.run(numbers.next().unwrap(), cheat, LONG, forge);
+            assert_eq!(run(honest()).await, ANSWERED);
+            for slot in GATES.into_iter().chain(PROOFS).chain(COINS) {
+                assert_eq!(run(flip(slot, 77)).await, CAUGHT, "{slot:?} of party {cheat}");
+            }
+            // These stop a party whose gates were right.
+            for slot in VERDICTS {
+                assert_eq!(run(flip(slot, 0)).await, Ending { released: 1, alarmed: 1 });
+            }
         }
-        // These stop a party whose gates were right.
-        for slot in VERDICTS {
-            assert_eq!(run(flip(slot, 0)).await, Ending { released: 1, alarmed: 1 });
-        }
-    }
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_altered_stored_share_releases_nothing() {
-    let duel = Duel::new().await;
-    for (number, (cheat, side)) in (0..PARTIES).flat_map(|party| [(party, 0), (party, 1)]).enumerate() {
-        let stored = duel.rogues[cheat].with_false_share(side);
-        assert_eq!(duel.begin(number, cheat, LONG, honest()).await.play(stored, LONG).await, CAUGHT);
-    }
+    Puppeteer::undisturbed(ROWS, async |scheduler| {
+        let duel = Duel::new(scheduler).await;
+        for (number, (cheat, side)) in (0..PARTIES).flat_map(|party| [(party, 0), (party, 1)]).enumerate() {
+            let stored = duel.rogues[cheat].with_false_share(side);
+            assert_eq!(duel.begin(number, cheat, LONG, honest()).await.play(stored, LONG).await, CAUGHT);
+        }
+    })
+    .await;
 }
 
 /// A researcher has a job opened twice, and the scheduler gives its attempt the same name both times. The first
@@ -161,28 +166,57 @@ async fn an_altered_stored_share_releases_nothing() {
 /// the third party's own check too, and this test would then pass whatever became of the old verdict.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_earlier_attempts_verdict_does_not_count_for_a_later_one() {
-    let (duel, timeout) = (Duel::new().await, Duration::from_millis(700));
-    let (cheat, third) = (0, 1);
-    let withheld = Arc::new(Mutex::new(Vec::new()));
-    let withholding = |mut forge: Forge| -> Forge {
-        let withheld = withheld.clone();
-        Box::new(move |slot, message| match slot {
-            (Previous, 1, 3..) => (withheld.lock().push(message), Vec::new()).1,
-            _ => forge(slot, message),
-        })
-    };
+    Puppeteer::undisturbed(ROWS, async |scheduler| {
+        let (duel, timeout) = (Duel::new(scheduler).await, Duration::from_millis(700));
+        let (cheat, third) = (0, 1);
+        let withheld = Arc::new(Mutex::new(Vec::new()));
+        let withholding = |mut forge: Forge| -> Forge {
+            let withheld = withheld.clone();
+            Box::new(move |slot, message| match slot {
+                (Previous, 1, 3..) => (withheld.lock().push(message), Vec::new()).1,
+                _ => forge(slot, message),
+            })
+        };
 
-    let mut first = duel.begin(0, cheat, timeout, withholding(honest())).await;
-    first.play(duel.rogues[cheat].stored.clone(), Duration::ZERO).await;
-    duel.scheduler.order(third, SchedulerCommand::Drop(first.job.id, name(0, 0)));
-    tokio::time::sleep(timeout / 4).await;
-    withheld.lock().drain(..).for_each(|message| first.link.send_as_it_is(Previous, 1, &message));
-    tokio::time::sleep(timeout / 4).await;
-    drop(first);
-    eventually(async || duel.scheduler.rig.jobs.values().all(|jobs| jobs.status().queries == 0)).await;
+        let mut first = duel.begin(0, cheat, timeout, withholding(honest())).await;
+        first.play(duel.rogues[cheat].stored.clone(), Duration::ZERO).await;
+        duel.scheduler.order(third, SchedulerCommand::Drop(first.job.id, name(0, 0)));
+        tokio::time::sleep(timeout / 4).await;
+        withheld.lock().drain(..).for_each(|message| first.link.send_as_it_is(Previous, 1, &message));
+        tokio::time::sleep(timeout / 4).await;
+        drop(first);
+        eventually(async || duel.scheduler.rig.jobs.values().all(|jobs| jobs.status().queries == 0)).await;
 
-    let mut second = duel.begin(0, cheat, timeout, withholding(flip(GATES[1], 77))).await;
-    assert_eq!(second.play(duel.rogues[cheat].stored.clone(), timeout / 4).await.released, 0);
+        let mut second = duel.begin(0, cheat, timeout, withholding(flip(GATES[1], 77))).await;
+        assert_eq!(second.play(duel.rogues[cheat].stored.clone(), timeout / 4).await.released, 0);
+    })
+    .await;
+}
+
+/// The cheat has all the challenges, sees that its proof will fail, and has the attempt dropped.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_proof_that_is_broken_off_stays_counted_as_a_guess() {
+    Puppeteer::undisturbed(ROWS, async |scheduler| {
+        let (duel, cheat, verifier) = (Duel::new(scheduler).await, 1, 0);
+        let (knows, known) = tokio::sync::watch::channel(false);
+        let withholding = Box::new(move |slot, message| match slot {
+            (Previous, 1, 3..) => (knows.send_replace(true), Vec::new()).1,
+            _ => vec![message],
+        });
+        let trial = duel.begin(0, cheat, LONG, withholding).await;
+        let (jobs, account) = (&duel.scheduler.rig.jobs[&verifier], trial.job.plan.spec.account);
+        let break_off = async {
+            eventually(async || *known.borrow()).await;
+            duel.scheduler.order(verifier, SchedulerCommand::Drop(trial.job.id, name(0, 0)));
+            eventually(async || jobs.status().workers.iter().all(|worker| worker.attempts == 0)).await;
+            trial.link.hang_up();
+        };
+        tokio::join!(trial.link.clone().play(&trial.job, duel.rogues[cheat].stored.clone()), break_off);
+        // A later attempt in the same account is taken off again, after any word about the first.
+        assert_eq!(duel.run(1, cheat, LONG, honest()).await, ANSWERED);
+        assert!(jobs.job_table.lock().accounts.count(account) >= 1);
+    })
+    .await;
 }
 
 const WAYS: [&str; 6] = ["altered", "cut short", "dropped", "sent twice", "replayed", "reordered"];
@@ -206,7 +240,8 @@ fn forgery(way: usize, target: Slot, bit: usize, seen: &[(Slot, Vec<u8>)]) -> Fo
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes minutes"]
 async fn ten_thousand_forgeries_release_nothing_wrong() {
-    let (duel, seen) = (Duel::new().await, Arc::new(Mutex::new(Vec::new())));
+    let scheduler = Puppeteer::new(ROWS).await;
+    let (duel, seen) = (Duel::new(&scheduler).await, Arc::new(Mutex::new(Vec::new())));
     let log = seen.clone();
     let recording =
         Box::new(move |slot, message: Vec<u8>| (log.lock().push((slot, message.clone())), vec![message]).1);

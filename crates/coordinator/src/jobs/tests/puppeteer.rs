@@ -1,59 +1,127 @@
 //! A corrupt scheduler.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::panic::{AssertUnwindSafe, resume_unwind};
 
+use futures::FutureExt;
 use tokio::sync::mpsc;
 use trefoil_protocol::schedule::{AttemptName, Placement, Progress, Report, WorkerId};
 use trefoil_wire::reconnecting::REDIAL;
-use trefoil_wire::{Channel, Party};
+use trefoil_wire::{Channel, Party, Receiver, Sender};
 
 use super::*;
 
+const MAX_VOID_RUNS: usize = 8;
+
 /// Three real parties of one worker each, whose scheduler is the test.
 pub struct Puppeteer {
-    channels: BTreeMap<Party, Channel>,
+    parties: Arc<Mutex<Parties>>,
+    endings: mpsc::UnboundedReceiver<Ending>,
     pub workers: [WorkerId; PARTIES],
     pub rig: Rig,
+}
+
+/// Whether an attempt has settled at a party, or has failed there.
+type Ending = (Party, AttemptName, bool);
+
+#[derive(Default)]
+struct Parties {
+    /// On each one's newest connection. A coordinator dials again whenever this process has stood still for a moment.
+    senders: BTreeMap<Party, Sender>,
+    workers: BTreeMap<Party, WorkerId>,
+    jobs: BTreeSet<JobId>,
+    hellos: usize,
 }
 
 pub fn name(task: usize, serial: u64) -> AttemptName {
     AttemptName { task, serial }
 }
 
+/// It runs where the connections are accepted, as a real scheduler does. So whenever a dial gets through, so do the
+/// heartbeats, and a busy machine seldom makes a coordinator leave its connection.
+async fn serve(channel: Channel, parties: Arc<Mutex<Parties>>, endings: mpsc::UnboundedSender<Ending>) {
+    let Channel { peer, sender, receiver, .. } = channel;
+    let beat = async {
+        loop {
+            let active = Some(parties.lock().jobs.iter().copied().collect());
+            sender.post(&vec![SchedulerCommand::Heartbeat { active, sent_at: Duration::ZERO }]);
+            tokio::time::sleep(REDIAL).await;
+        }
+    };
+    tokio::select! {
+        () = beat => {}
+        () = listen(peer.party, (receiver, &sender), &parties, endings) => {}
+    }
+}
+
+async fn listen(
+    party: Party,
+    (mut receiver, sender): (Receiver, &Sender),
+    parties: &Mutex<Parties>,
+    endings: mpsc::UnboundedSender<Ending>,
+) {
+    while let Ok(report) = receiver.recv().await {
+        let mut parties = parties.lock();
+        match report {
+            Report::Hello { members, jobs } => {
+                parties.senders.insert(party, sender.clone());
+                parties.workers.extend(members.iter().map(|member| (party, member.id)));
+                parties.jobs.extend(jobs.iter().map(|opened| opened.job));
+                parties.hellos += 1;
+            }
+            Report::Member(member) => _ = parties.workers.insert(party, member.id),
+            Report::Opened(opened) => _ = parties.jobs.insert(opened.job),
+            Report::Closed(job) => _ = parties.jobs.remove(&job),
+            Report::Progress(_, name, Progress::Settled) => _ = endings.send((party, name, true)),
+            Report::Failed(_, name) => _ = endings.send((party, name, false)),
+            _ => {}
+        }
+    }
+}
+
 impl Puppeteer {
     pub async fn new(shape: Shape) -> Self {
-        let (inbox, mut connections) = mpsc::unbounded_channel();
-        let mut rig = Rig::new(shape).await;
-        rig.false_scheduler = Some(inbox);
+        let (parties, (ended, endings)) = (Arc::<Mutex<Parties>>::default(), mpsc::unbounded_channel());
+        let (mut rig, shared) = (Rig::new(shape).await, parties.clone());
+        rig.false_scheduler =
+            Some(Arc::new(move |channel| serve(channel, shared.clone(), ended.clone()).boxed()));
         let rig = rig.start([1; PARTIES], AMPLE_MIB);
-        let (mut channels, mut workers) = (BTreeMap::new(), BTreeMap::new());
-        while channels.len() < PARTIES {
-            let mut channel: Channel = connections.recv().await.unwrap();
-            let sender = channel.sender.clone();
-            tokio::spawn(async move {
-                while sender
-                    .send(&vec![SchedulerCommand::Heartbeat { active: None, sent_at: Default::default() }])
-                    .await
-                    .is_ok()
-                {
-                    tokio::time::sleep(REDIAL).await;
-                }
-            });
-            let worker = loop {
-                match channel.receiver.recv().await.unwrap() {
-                    Report::Member(member) => break member.id,
-                    Report::Hello { members, .. } if !members.is_empty() => break members[0].id,
-                    _ => {}
-                }
-            };
-            workers.insert(channel.peer.party, worker);
-            channels.insert(channel.peer.party, channel);
-        }
-        Self { channels, workers: [0, 1, 2].map(|party| workers[&party]), rig }
+        eventually(async || parties.lock().workers.len() == PARTIES).await;
+        let workers = [0, 1, 2].map(|party| parties.lock().workers[&party]);
+        Self { parties, endings, workers, rig }
     }
 
     pub fn order(&self, party: Party, order: SchedulerCommand) {
-        self.channels[&party].sender.post(&vec![order]);
+        self.parties.lock().senders[&party].post(&vec![order]);
+    }
+
+    /// Runs `trial` on parties of its own. If the machine stands still for so long that one of their connections is
+    /// given up, orders are lost with it, which a real scheduler would give again. That run shows nothing, so another
+    /// begins. Any other failure is the test's.
+    pub async fn undisturbed(shape: Shape, trial: impl AsyncFn(&mut Self)) {
+        for _ in 0..MAX_VOID_RUNS {
+            let mut this = Self::new(shape).await;
+            let (parties, jobs) = (this.parties.clone(), this.rig.jobs.clone());
+            let connections = || {
+                let of_workers = jobs.values().map(|jobs| jobs.job_table.lock().sessions_begun_and_open());
+                (parties.lock().hellos, of_workers.collect::<Vec<_>>())
+            };
+            let before = connections();
+            let disturbance = async {
+                while connections() == before {
+                    tokio::time::sleep(REDIAL).await;
+                }
+            };
+            tokio::select! {
+                ended = AssertUnwindSafe(trial(&mut this)).catch_unwind() => match ended {
+                    Ok(()) => return,
+                    Err(panic) if connections() == before => resume_unwind(panic),
+                    Err(_) => {}
+                },
+                () = disturbance => {}
+            }
+        }
+        panic!("every run lost a connection");
     }
 
     /// Places an attempt with the inputs that `inputs` gives for each party. Returns where it settled.
@@ -74,24 +142,15 @@ impl Puppeteer {
             };
             self.order(party, SchedulerCommand::Place(job, placement));
         }
-        let mut endings = futures::stream::select_all(self.channels.iter_mut().map(|(&party, channel)| {
-            Box::pin(futures::stream::once(async move {
-                loop {
-                    match channel.receiver.recv().await.unwrap() {
-                        Report::Progress(_, which, Progress::Settled) if which == name => {
-                            return (party, true);
-                        }
-                        Report::Failed(_, which) if which == name => return (party, false),
-                        _ => {}
-                    }
+        let mut ended = BTreeSet::new();
+        while ended.len() < PARTIES {
+            let (party, which, outcome) = self.endings.recv().await.unwrap();
+            if which == name && ended.insert(party) {
+                settled[party] = outcome;
+                if !outcome {
+                    // The others may wait for it for ever.
+                    break;
                 }
-            }))
-        }));
-        while let Some((party, outcome)) = futures::StreamExt::next(&mut endings).await {
-            settled[party] = outcome;
-            if !outcome {
-                // The others may wait for it for ever.
-                break;
             }
         }
         settled

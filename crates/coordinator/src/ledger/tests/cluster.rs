@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::net::TcpStream;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use trefoil_bits::Plane;
@@ -49,7 +51,19 @@ impl Cluster {
     pub fn start_with_timers(timers: Timers) -> Self {
         let cluster = Self { timers, ..Self::stopped(SCHEMA, Policy::Open) };
         (0..PARTIES).for_each(|party| cluster.start_party(party));
+        cluster.await_first_coordinators();
         cluster
+    }
+
+    /// On a busy disk their start can take longer than a client waits.
+    pub fn await_first_coordinators(&self) {
+        let deadline = Instant::now() + Duration::from_secs(120);
+        for party in &self.network.parties {
+            while TcpStream::connect(&party.coordinators[0]).is_err() {
+                assert!(Instant::now() < deadline, "a coordinator never listened");
+                std::thread::sleep(Duration::from_millis(10));
+            }
+        }
     }
 
     pub fn stopped(ddl: &str, policy: Policy) -> Self {

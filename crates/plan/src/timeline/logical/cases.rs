@@ -40,9 +40,13 @@ impl Case {
         }
     }
 
-    /// What `scalar` is in this case.
+    /// What `scalar` is in this case. No row may be of the case, so an operator that could then fail keeps its operands.
     pub fn apply(&self, scalar: &Scalar) -> Scalar {
-        self.0.iter().fold(scalar.clone(), |scalar, (piece, value)| replaced(scalar, piece, value))
+        if let Some((_, value)) = self.0.iter().find(|(piece, _)| piece == scalar) {
+            return value.clone();
+        }
+        let applied = scalar.clone().map_children(&mut |child| self.apply(&child));
+        if applied.can_fail_itself() && applied.can_fail_unguarded() { scalar.clone() } else { applied }
     }
 
     fn with(&self, piece: &Scalar, value: &Constant) -> Case {
@@ -83,7 +87,8 @@ fn cases_of(
         let values = domains.values(form, row, &own, &piece)?;
         cases = cases.iter().flat_map(|case| values.iter().map(|value| case.with(&piece, value))).collect();
     }
-    Some(cases)
+    let is_rid_of_row = |scalar: &Scalar| cases.iter().all(|case| !form.reads(&case.apply(scalar), row));
+    scalars.iter().filter(|scalar| scalar.can_fail()).all(is_rid_of_row).then_some(cases)
 }
 
 /// Adds the largest parts of `scalar` that read `row` and no other. `None` if a column reads both.
