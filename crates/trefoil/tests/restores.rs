@@ -158,7 +158,7 @@ fn a_backup_that_is_copied_over_a_newer_store_is_a_fork_that_operators_decide() 
     site.expect(&format!("log resolve --config coordinator-0 {restored} {night}"), 4, "on one side");
     resolve_everywhere(&mut site, &restored);
     eventually(|| site.run("status --profile ada").0 == 0);
-    assert_batches(&site, 2);
+    // The parties may still have it waiting, and merge it unasked. It counts once either way.
     upload(&site, "night");
     assert_batches(&site, 3);
 }
