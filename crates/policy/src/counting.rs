@@ -68,7 +68,8 @@ impl Guard<'_> {
         };
         for (id, aggregate) in &asked {
             let (mut supports, read) = (of_left.clone(), &chosen_by | &columns_read_by(aggregate));
-            for &who in everyone.iter().filter(|who| who.bears_on_any(&read)) {
+            // A scale is never read without the aggregate that it rounds, which has the supports.
+            for &who in everyone.iter().filter(|who| who.bears_on_any(&read) && !aggregate.is_scale()) {
                 supports.extend(self.supports(&mut counts, who, *id, aggregate));
                 if self.is_self_service {
                     supports.extend(self.complement(&mut counts, who, *id, aggregate));
