@@ -53,6 +53,11 @@ impl History {
         self.0.values().filter(move |batch| is_in(&batch.receipt))
     }
 
+    /// The first snapshot after `number` that adds a batch. An entry before it may be empty.
+    pub fn next_addition(&self, number: u64) -> Option<u64> {
+        self.0.values().map(|batch| batch.receipt.added).filter(|&added| added > number).min()
+    }
+
     pub fn withdrawn_in(&self, name: &Name) -> Option<u64> {
         self.0.get(name)?.receipt.withdrawn
     }

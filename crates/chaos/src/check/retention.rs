@@ -69,7 +69,8 @@ impl Past<'_> {
 
     fn may_be_replaced(&self, number: u64) -> bool {
         let is_new = |added, sent_ms| added > number && sent_ms <= self.entry.ended_ms;
-        self.history.in_snapshot(number + 1).any(|batch| is_new(batch.receipt.added, batch.first_sent_ms))
+        let next = self.history.next_addition(number).unwrap_or(number + 1);
+        self.history.in_snapshot(next).any(|batch| is_new(batch.receipt.added, batch.first_sent_ms))
             || self.may_be_erased(number)
     }
 

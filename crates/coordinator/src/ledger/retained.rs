@@ -159,9 +159,12 @@ impl Ledger {
             let most = limits.snapshot_days;
             return Err(Failure::Refused(format!("a snapshot is kept for at most {most} days at a time")));
         }
+        let newest = self.pin_newest().await?;
         // The pin outlasts the write, so there is no moment at which neither protects the snapshot.
         let _pinned = match self.pin_retained(number).await {
-            Err(Failure::Refused(_)) if self.can_be_kept_again(number).await? => self.pin(number).await?,
+            Err(Failure::Refused(_)) if self.can_still_be_kept(number, &newest).await? => {
+                self.pin(number).await?
+            }
             pinned => pinned?,
         };
         let made_s = self.log.history().snapshot(number).map(|snapshot| snapshot.time_s);
@@ -176,10 +179,12 @@ impl Ledger {
         .await
     }
 
-    /// If two parties have lost a hold, the third's has saved the snapshot's files, and a researcher can renew it.
-    async fn can_be_kept_again(&self, number: u64) -> Result<bool, Failure> {
-        let timelines = self.timelines_of(self.holders().into_keys().filter(|&held| held == number));
-        Ok(!timelines.is_empty() && self.missing(&timelines).await?.is_empty())
+    /// A snapshot that only empty entries have followed is as good as the newest. And if two parties have lost a hold,
+    /// the third's has saved the snapshot's files, and a researcher can renew it.
+    async fn can_still_be_kept(&self, number: u64, newest: &Pinned) -> Result<bool, Failure> {
+        let timelines = self.timelines_of([number]);
+        let is_saved = timelines == newest.manifest.datasets || self.holders().contains_key(&number);
+        Ok(is_saved && !timelines.is_empty() && self.missing(&timelines).await?.is_empty())
     }
 
     /// Ends the researcher's lease on a snapshot, if they have one.

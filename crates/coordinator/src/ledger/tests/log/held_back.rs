@@ -204,6 +204,15 @@ async fn merges_that_fail_at_the_signing_do_not_pile_up() {
 }
 
 #[tokio::test]
+async fn a_snapshot_that_only_an_empty_entry_has_followed_can_be_kept() {
+    let cluster = start_with_base(Timers::DEFAULT).await;
+    posing_as(&cluster, 1, 0).call(&Request::EmptyEntry(2), LONG).await.unwrap().unwrap();
+    eventually(async || cluster.log(2).await.len() == 2).await;
+    let researcher = cluster.keys.profile(trefoil_wire::Role::Researcher("ada".into())).unwrap();
+    trefoil_client::retention::RetentionClient::new(&researcher).unwrap().keep(1, 1, "ada").await.unwrap();
+}
+
+#[tokio::test]
 async fn a_proposer_cannot_flood_the_log_with_empty_entries() {
     let cluster = start_with_base(Timers::DEFAULT).await;
     let follower = posing_as(&cluster, 0, 1);
