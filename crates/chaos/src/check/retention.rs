@@ -71,6 +71,13 @@ impl Past<'_> {
         let is_new = |added, sent_ms| added > number && sent_ms <= self.entry.ended_ms;
         self.history.in_snapshot(number + 1).any(|batch| is_new(batch.receipt.added, batch.first_sent_ms))
             || self.may_be_erased(number)
+            || self.is_empty_entry(number + 1)
+    }
+
+    /// Whether the parties made this snapshot by themselves, to free shares. No call tells when that was.
+    fn is_empty_entry(&self, number: u64) -> bool {
+        let batches = |number| self.history.in_snapshot(number).map(|batch| batch.receipt.added);
+        batches(number).eq(batches(number - 1)) && batches(u64::MAX).any(|added| added > number)
     }
 
     fn may_be_gone(&self, ticket: &str) -> bool {
