@@ -9,4 +9,4 @@ no other column. This does not look at the declarations, since a column can beco
 
 **Test.** `self_service_depends_on_no_column_that_it_does_not_read`, in `judge/tests/planner.rs`.
 
-**Cost.** As for W2, for each self-service query that can see its ties. The analysts' 26 cost what they did.
+**Cost.** As for W2, for each self-service query that can see its ties. The analysts' 26 cost what they did. Of the other queries in `workload/` with a window or a `LIMIT`, one went from 4,778 gates a row to 5,600.

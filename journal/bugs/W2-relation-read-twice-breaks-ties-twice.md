@@ -4,8 +4,8 @@
 
 **Cause.** CTEs, grouping sets and subqueries are copied. Each copy is pruned to its own columns and planned by itself, and the methods meet peers in different orders.
 
-**Fix.** `sql/src/ties.rs` runs before anything is pruned. It knows the copies of a `LIMIT` or a window by where their columns come from, and lengthens
-the order of each by every column that is read of any of them. Rows that still tie are alike, so all methods agree. Ranks and `RANGE` frames keep their peers.
+**Fix.** `sql/src/ties` runs before anything is pruned. It knows the copies of a `LIMIT` or a window by where their columns come from, and lengthens
+the order of each by every column that is read of any of them. Rows that still tie are alike, so all methods agree. Ranks and `RANGE` frames keep their peers, and a window that reads an earlier one meets peers in its order.
 The one rule that copies later, a count as an `EXISTS`, leaves a relation with open ties alone. To compute such a relation once was no way out: the policy needs a copy for each use.
 
 **Test.** `a_window_that_is_read_twice_breaks_its_ties_once`, `a_limit_that_is_read_twice_keeps_the_same_rows` (150,000 rows) and

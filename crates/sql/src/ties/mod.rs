@@ -11,12 +11,16 @@
 //! Each copy of a relation is read for other columns, and all must go by the same ones. Copies are known by where
 //! their columns come from, so it does not matter who made them. Taking two relations for copies costs only gates.
 
+mod numbering;
+mod origins;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use crate::normalize::prune;
 use crate::*;
+use numbering::{Numbering, numbers_of};
+use origins::{Kind, Origins};
 
 /// Which ties to break. It can take a sort, so others stay as they come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,10 +46,9 @@ fn with_longer_orders(rel: Rel, wanted: &ColumnSet, ties: Ties, ids: &mut Column
     if !rel.has_open_ties() && !rel.has_shared() {
         return rel;
     }
-    let mut numbering = Numbering { ids, numbers: Numbers::new(), shared: BTreeMap::new() };
+    let mut numbering = Numbering::new(ids);
     let rel = numbering.numbered(rel);
-    let mut origins = Origins { numbers: numbering.numbers, ..Origins::default() };
-    origins.follow(&rel);
+    let origins = Origins::new(&rel, numbering.numbers);
     let mut readers = Readers { origins: &origins, ties, seen: BTreeMap::new(), copies: BTreeMap::new() };
     // What breaks one operator's ties is read from those below it, and so must break theirs.
     let mut before = None;
@@ -61,75 +64,6 @@ fn with_longer_orders(rel: Rel, wanted: &ColumnSet, ties: Ties, ids: &mut Column
     };
     let rel = rel.map_shared(&mut |shared, outputs| prune(lengthen(shared), outputs));
     prune(lengthen(rel), wanted)
-}
-
-/// Gives each window with open ties a row number, which goes up the tree with the columns that depend on its order.
-struct Numbering<'i> {
-    ids: &'i mut ColumnIds,
-    /// For each such column, those numbers. A number is its own.
-    numbers: Numbers,
-    shared: BTreeMap<usize, Arc<SharedRel>>,
-}
-
-type Numbers = BTreeMap<ColumnId, ColumnSet>;
-
-fn numbers_of(numbers: &Numbers, columns: &ColumnSet) -> ColumnSet {
-    columns.iter().filter_map(|id| numbers.get(id)).flatten().copied().collect()
-}
-
-impl Numbering<'_> {
-    fn numbered(&mut self, rel: Rel) -> Rel {
-        rel.rewrite(&mut |mut node| {
-            let is_open = Choice::of(&node).is_some();
-            match &mut node {
-                Rel::Window { functions, .. } if is_open => self.number(functions),
-                Rel::Project { input, columns } => self.pass_on(input, columns),
-                Rel::Shared { source, columns } => self.read_shared(source, columns),
-                _ => {}
-            }
-            node
-        })
-    }
-
-    fn number(&mut self, functions: &mut Vec<(ColumnId, WindowFunction)>) {
-        let known = functions.iter().find(|(_, function)| *function == WindowFunction::RowNumber);
-        let number = known.map(|(id, _)| *id).unwrap_or_else(|| {
-            let id = self.ids.fresh(Type::Integer);
-            functions.push((id, WindowFunction::RowNumber));
-            id
-        });
-        let ordered = functions.iter().filter(|(_, function)| depends_on_ties(function));
-        self.numbers.extend(ordered.map(|(id, _)| (*id, ColumnSet::from([number]))));
-    }
-
-    fn pass_on(&mut self, input: &Rel, columns: &mut Vec<(ColumnId, Scalar)>) {
-        let (mut passed, at_hand) = (ColumnSet::new(), input.columns());
-        for (id, value) in columns.iter() {
-            let numbers = &numbers_of(&self.numbers, &value.columns()) & &at_hand;
-            passed.extend(&numbers);
-            self.numbers.insert(*id, numbers);
-        }
-        let missing = &passed - &columns.iter().map(|(id, _)| *id).collect();
-        columns.extend(missing.into_iter().map(|id| (id, id.into())));
-    }
-
-    fn read_shared(&mut self, source: &mut Arc<SharedRel>, columns: &mut Vec<(ColumnId, ColumnId)>) {
-        if !self.shared.contains_key(&source.number) {
-            let rel = self.numbered(source.rel.clone());
-            let outputs = &source.outputs | &(&numbers_of(&self.numbers, &source.outputs) & &rel.columns());
-            self.shared.insert(source.number, SharedRel::new(source.number, rel, outputs));
-        }
-        *source = self.shared[&source.number].clone();
-        let mut names: BTreeMap<ColumnId, ColumnId> = columns.iter().map(|&(id, own)| (own, id)).collect();
-        for own in &numbers_of(&self.numbers, &names.keys().copied().collect()) & &source.outputs {
-            names.entry(own).or_insert_with(|| self.ids.fresh(own.ty()));
-        }
-        *columns = names.iter().map(|(&own, &id)| (id, own)).collect();
-        for &(id, own) in columns.iter() {
-            let numbers = numbers_of(&self.numbers, &ColumnSet::from([own]));
-            self.numbers.insert(id, numbers.iter().filter_map(|number| names.get(number)).copied().collect());
-        }
-    }
 }
 
 impl Rel {
@@ -242,137 +176,6 @@ fn lengthened(node: Rel, more: Vec<SortKey>, ids: &mut ColumnIds) -> Rel {
         order,
         functions,
     })
-}
-
-/// What a column is made of, in terms of the origins of other columns.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Definition {
-    Stored { table: usize, column: usize },
-    Listed(Vec<Constant>),
-    Computed(Scalar),
-    Matched(Scalar),
-    Aggregate(Aggregate),
-    Window(WindowFunction, Vec<SortKey>),
-    Union(Vec<ColumnId>),
-}
-
-/// Gives each column an *origin*, which it has in common with its counterparts in all copies.
-#[derive(Default)]
-struct Origins {
-    /// Origins are numbered apart from the query's columns.
-    ids: ColumnIds,
-    defined: BTreeMap<(Definition, Type), ColumnId>,
-    of: BTreeMap<ColumnId, ColumnId>,
-    /// The order in which the columns were met. It tells apart those of one origin, as in a self-join.
-    places: BTreeMap<ColumnId, usize>,
-    formulas: BTreeMap<ColumnId, Scalar>,
-    numbers: Numbers,
-    shared: BTreeMap<usize, Arc<SharedRel>>,
-}
-
-/// What the copies of a [`Choice`] have in common: its order and functions, in terms of origins. A correlated
-/// subquery can give each another partition.
-type Kind = (Vec<SortKey>, Vec<WindowFunction>);
-
-impl Origins {
-    fn follow(&mut self, node: &Rel) {
-        node.inputs().into_iter().for_each(|input| self.follow(input));
-        match node {
-            Rel::Scan { table, columns } => {
-                columns
-                    .iter()
-                    .for_each(|&(id, column)| self.define(id, Definition::Stored { table: *table, column }));
-            }
-            Rel::Values { columns, rows } => {
-                for (place, &id) in columns.iter().enumerate() {
-                    self.define(id, Definition::Listed(rows.iter().map(|row| row[place].clone()).collect()));
-                }
-            }
-            Rel::Shared { source, columns } => {
-                if self.shared.insert(source.number, source.clone()).is_none() {
-                    self.follow(&source.rel);
-                }
-                columns.iter().for_each(|&(id, own)| self.note(id, self.of[&own]));
-            }
-            Rel::Project { columns, .. } => columns.iter().for_each(|(id, value)| self.compute(*id, value)),
-            Rel::Join { kind: JoinKind::Mark(mark), on, .. } => {
-                self.define(*mark, Definition::Matched(on.clone().rename(&self.of)));
-            }
-            Rel::Aggregate { aggregates, .. } | Rel::Join { kind: JoinKind::Group(aggregates), .. } => {
-                for (id, mut aggregate) in aggregates.iter().cloned() {
-                    self.rename(aggregate.scalars_mut());
-                    self.define(id, Definition::Aggregate(aggregate));
-                }
-            }
-            Rel::Window { order, functions, .. } => {
-                for (id, function) in functions {
-                    self.define(*id, Definition::Window(self.function(function), self.order(order)));
-                }
-            }
-            Rel::UnionAll { columns, .. } => {
-                for (id, sources) in columns {
-                    self.define(
-                        *id,
-                        Definition::Union(sources.iter().map(|source| self.of[source]).collect()),
-                    );
-                }
-            }
-            Rel::Filter { .. } | Rel::Join { .. } | Rel::Sort { .. } => {}
-        }
-    }
-
-    fn compute(&mut self, id: ColumnId, value: &Scalar) {
-        match value.as_column() {
-            Some(same) if same == id => return,
-            Some(other) => self.note(id, self.of[&other]),
-            None => self.define(id, Definition::Computed(value.clone().rename(&self.of))),
-        }
-        self.formulas.insert(id, value.clone());
-    }
-
-    fn define(&mut self, id: ColumnId, definition: Definition) {
-        let origin = *self.defined.entry((definition, id.ty())).or_insert_with(|| self.ids.fresh(id.ty()));
-        self.note(id, origin);
-    }
-
-    fn note(&mut self, id: ColumnId, origin: ColumnId) {
-        self.of.insert(id, origin);
-        self.places.insert(id, self.places.len());
-    }
-
-    fn rename(&self, scalars: Vec<&mut Scalar>) {
-        scalars.into_iter().for_each(|scalar| *scalar = scalar.clone().rename(&self.of));
-    }
-
-    fn function(&self, function: &WindowFunction) -> WindowFunction {
-        let mut function = function.clone();
-        self.rename(function.scalars_mut());
-        function
-    }
-
-    fn order(&self, keys: &[SortKey]) -> Vec<SortKey> {
-        keys.iter().map(|key| SortKey { column: self.of[&key.column], ..*key }).collect()
-    }
-
-    fn kind(&self, choice: &Choice<'_>) -> Kind {
-        (self.order(choice.order), choice.functions.iter().map(|function| self.function(function)).collect())
-    }
-
-    /// Columns among those `at_hand` that decide `columns`. Where there is a choice, none is a mere copy, a fraction,
-    /// or a value that can fail, which might then be computed for a row that nobody takes.
-    fn deciding(&self, columns: ColumnSet, at_hand: &ColumnSet) -> ColumnSet {
-        let (mut open, mut deciding) = (columns, ColumnSet::new());
-        while let Some(id) = open.pop_last() {
-            let is_unfit = |value: &Scalar| {
-                value.as_column().is_some() || value.ty() == Type::Double || value.can_fail()
-            };
-            match self.formulas.get(&id).filter(|value| is_unfit(value) && value.reads_only(at_hand)) {
-                Some(value) => open.extend(value.columns()),
-                None => deciding.extend([id]),
-            }
-        }
-        deciding
-    }
 }
 
 /// Finds what is read of the rows that each kind of choice has chosen.
