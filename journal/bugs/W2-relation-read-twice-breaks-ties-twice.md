@@ -12,4 +12,4 @@ The one rule that copies later, a count as an `EXISTS`, leaves a relation with o
 `random_relations_that_are_read_twice_have_one_value`, in `judge/tests/planner.rs`; `judge random --class ties`.
 
 **Cost.** Only for a relation with open ties that is read twice: 3 gates a row for each bit that is read of a first row, and for `LAG` and the like up to a sort within each key (1,500 or more).
-Two subqueries with the same order and functions are taken for copies.
+Two subqueries with the same order and first function are taken for copies.

@@ -26,3 +26,10 @@ SELECT episode, COUNT(*) FROM episodes GROUP BY 1 UNION ALL SELECT MIN(episode),
 WITH gaps AS (SELECT patient_id, admit_date, LAG(0, 1, 1) OVER (PARTITION BY patient_id ORDER BY admit_date) AS is_new FROM encounters),
 episodes AS (SELECT SUM(is_new) OVER (PARTITION BY patient_id ORDER BY admit_date ROWS UNBOUNDED PRECEDING) AS episode FROM gaps)
 SELECT episode, COUNT(*) FROM episodes GROUP BY 1 UNION ALL SELECT MIN(episode), COUNT(*) FROM episodes;
+
+-- Only one reading asks how many digits the earlier mean has.
+WITH v AS (
+  SELECT encounter_id, ROW_NUMBER() OVER w AS n, LAG(charge / length_of_stay) OVER w AS mean,
+         SUM(length_of_stay) OVER (w ROWS BETWEEN 20 PRECEDING AND CURRENT ROW) AS days
+  FROM encounters WINDOW w AS (PARTITION BY patient_id ORDER BY admit_date DESC))
+SELECT COUNT(*), COUNT(b.days), COUNT(b.mean / 3) FROM v a JOIN v b USING (n, encounter_id);

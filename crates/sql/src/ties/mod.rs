@@ -90,27 +90,27 @@ struct Choice<'r> {
     /// The columns in which peers agree.
     fixed: ColumnSet,
     order: &'r [SortKey],
+    /// The first function that tells them apart. Only some copies may have later ones, such as for a number's scale.
     /// A LIMIT numbers its rows, as it does once it has been taken out of a subquery.
-    functions: Vec<&'r WindowFunction>,
+    function: &'r WindowFunction,
 }
 
 impl Choice<'_> {
     fn of(node: &Rel) -> Option<Choice<'_>> {
-        let (input, partition, order, functions) = match node {
+        let (input, partition, order, function) = match node {
             Rel::Sort { offset: 0, limit: None, .. } => return None,
-            Rel::Sort { input, keys, .. } => (input, &[][..], keys, vec![&WindowFunction::RowNumber]),
+            Rel::Sort { input, keys, .. } => (input, &[][..], keys, &WindowFunction::RowNumber),
             Rel::Window { input, partition, order, functions } => {
-                let functions =
-                    functions.iter().map(|(_, function)| function).filter(|it| depends_on_ties(it));
-                (input, &partition[..], order, functions.collect())
+                let first = functions.iter().map(|(_, function)| function).find(|it| depends_on_ties(it))?;
+                (input, &partition[..], order, first)
             }
             _ => return None,
         };
         let fixed: ColumnSet = partition.iter().copied().chain(order.iter().map(|key| key.column)).collect();
         // Public rows that nothing sorts stay as they are listed.
         let is_listed = fixed.is_empty() && is_public(input);
-        let is_open = !functions.is_empty() && !is_listed && !input.is_unique_on(&fixed);
-        is_open.then_some(Choice { input, fixed, order, functions })
+        let is_open = !is_listed && !input.is_unique_on(&fixed);
+        is_open.then_some(Choice { input, fixed, order, function })
     }
 }
 

@@ -33,9 +33,9 @@ pub(super) struct Origins {
     pub(super) shared: BTreeMap<usize, Arc<SharedRel>>,
 }
 
-/// What the copies of a [`Choice`] have in common: its order and functions, in terms of origins. A correlated
+/// What the copies of a [`Choice`] have in common: its order and function, in terms of origins. A correlated
 /// subquery can give each another partition.
-pub(super) type Kind = (Vec<SortKey>, Vec<WindowFunction>);
+pub(super) type Kind = (Vec<SortKey>, WindowFunction);
 
 impl Origins {
     pub(super) fn new(rel: &Rel, numbers: Numbers) -> Origins {
@@ -124,7 +124,7 @@ impl Origins {
     }
 
     pub(super) fn kind(&self, choice: &Choice<'_>) -> Kind {
-        (self.order(choice.order), choice.functions.iter().map(|function| self.function(function)).collect())
+        (self.order(choice.order), self.function(choice.function))
     }
 
     /// Columns among those `at_hand` that decide `columns`. Where there is a choice, none is a mere copy, a fraction,
