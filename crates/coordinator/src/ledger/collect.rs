@@ -217,6 +217,8 @@ impl Ledger {
     }
 
     async fn delete(&self, folder: Folder, keep: &BTreeSet<Commitment>) -> Result<(), StoreError> {
+        #[cfg(test)]
+        super::tests::cluster::delay_deletion(self).await;
         // This coordinator may have been paused, and replaced, since it made up its mind.
         self.parts.term.confirm().await?;
         self.parts.shares.retain(folder, keep).await

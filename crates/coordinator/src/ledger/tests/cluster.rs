@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use tempfile::TempDir;
 use trefoil_bits::Plane;
@@ -13,7 +14,7 @@ use trefoil_node::{Config, Duty, Timers};
 use trefoil_protocol::schema::definition_of;
 use trefoil_schema::{Schema, SchemaVersion};
 use trefoil_store::{Dataset, Entry, Folder, RecordedSchema, SchemaId, Shares, Snapshot, catalog, decode};
-use trefoil_wire::{Network, PARTIES, Party, Policy, Profile, Role};
+use trefoil_wire::{Network, PARTIES, Party, Policy, Profile, PublicKey, Role};
 
 use crate::ledger::Ledger;
 use crate::testing::{Node, eventually};
@@ -26,6 +27,15 @@ pub const SCHEMA: &str = "
 
 /// Every ledger that runs in this process.
 pub static LEDGERS: parking_lot::Mutex<Vec<Weak<Ledger>>> = parking_lot::Mutex::new(Vec::new());
+
+/// The signing keys of the parties whose deletions are slow, as on a busy S3.
+pub static SLOW_TO_DELETE: parking_lot::Mutex<Vec<PublicKey>> = parking_lot::Mutex::new(Vec::new());
+
+pub async fn delay_deletion(ledger: &Ledger) {
+    if SLOW_TO_DELETE.lock().contains(&ledger.parts.signing_key.public()) {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
 
 pub struct Cluster {
     nodes: parking_lot::Mutex<BTreeMap<(Party, &'static str), Node>>,

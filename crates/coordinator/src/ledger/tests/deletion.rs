@@ -5,6 +5,7 @@ use trefoil_node::Timers;
 use trefoil_store::Snapshot;
 use trefoil_wire::Role;
 
+use super::cluster::SLOW_TO_DELETE;
 use super::*;
 use crate::ledger::test_query::TestCommand;
 
@@ -28,12 +29,15 @@ async fn a_batch_that_is_acknowledged_during_a_sweep_keeps_its_shares() {
     // They stand for other interrupted uploads, and keep the sweep busy before it comes to this one.
     let other = |party, number: usize| cluster.path(party, &format!("store/uploads/{number:064x}"));
     let others: Vec<Vec<_>> =
-        (0..PARTIES).map(|party| (0..3000).map(|it| other(party, it)).collect()).collect();
+        (0..PARTIES).map(|party| (0..600).map(|it| other(party, it)).collect()).collect();
     others.iter().flatten().for_each(|folder| fs::create_dir(folder).unwrap());
+    let keys = cluster.network.parties.each_ref().map(|party| party.signing_key);
+    SLOW_TO_DELETE.lock().extend(keys);
     cluster.timers = Timers { grace_s: 1, sweep_s: 1, ..Timers::DEFAULT };
     (0..PARTIES).for_each(|party| cluster.start_party(party));
-    eventually(async || others.iter().any(|folders| !folders[0].exists())).await;
+    eventually(async || others.iter().all(|folders| !folders[0].exists())).await;
     cluster.upload(2, "night", &[2]).await.unwrap();
+    SLOW_TO_DELETE.lock().retain(|key| !keys.contains(key));
 
     let log = cluster.log(0).await;
     let raw = log.iter().flat_map(|snapshot| &snapshot.change.added).map(Batch::folder);
