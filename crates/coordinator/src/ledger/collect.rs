@@ -305,7 +305,7 @@ fn timelines_needed(
     in_use: u64,
 ) -> impl Iterator<Item = &Dataset> {
     let numbers = first.max(evidence.oldest_needed.min(in_use))..=history.head().number;
-    // No query begins or resumes on a snapshot with a withdrawn batch, so only one that runs here can need it.
+    // No query begins on a snapshot with a withdrawn batch, so only one that runs here can need it.
     let needed = numbers.filter(move |&number| number >= in_use || !is_erasable(history, number, evidence));
     needed.filter_map(|number| history.snapshot(number)).flat_map(|snapshot| &snapshot.manifest.datasets)
 }
