@@ -39,71 +39,94 @@ async fn a_false_gate_in_an_earlier_task_ends_the_job_for_good_and_releases_noth
     }
 }
 
-async fn puppeteer() -> (Puppeteer, JobId, Vec<watch::Receiver<View>>) {
-    let cheat = Puppeteer::new(TWO_CHUNKS).await;
+#[tokio::test(flavor = "multi_thread")]
+async fn a_worker_tells_the_next_coordinator_of_an_alarm_that_was_not_stored() {
+    let mut rig = Rig::new(TWO_CHUNKS).await.start([1; PARTIES], AMPLE_MIB);
+    let honest = prepare(&rig, false, 0);
+    let crooked = Prepared { id: honest.id, ..prepare(&rig, true, 0) };
+    let open = rig.jobs.iter().map(|(&party, jobs)| jobs.open(if party == 0 { &crooked } else { &honest }));
+    let _views = try_join_all(open).await.unwrap();
+    let alarmed = |rig: &Rig| rig.jobs.values().position(|jobs| !jobs.status().alarms.is_empty());
+    eventually(async || alarmed(&rig).is_some()).await;
+    (0..PARTIES).for_each(|party| rig.start_coordinator(party));
+    eventually(async || alarmed(&rig).is_some()).await;
+}
+
+async fn open(cheat: &Puppeteer) -> (JobId, Vec<watch::Receiver<View>>) {
     let job = prepare(&cheat.rig, false, 0);
     let views = try_join_all(cheat.rig.jobs.values().map(|jobs| jobs.open(&job))).await.unwrap();
-    (cheat, job.id, views)
+    (job.id, views)
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_scheduler_cannot_mix_attempts_skip_or_repeat_a_chunk_or_declare_a_job_done() {
-    let (mut cheat, job, views) = puppeteer().await;
-    let (first, again, second) = (name(0, 0), name(0, 1), name(1, 2));
-    for attempt in [first, again, second] {
-        assert_eq!(cheat.place(job, attempt, |_| vec![]).await, [true; PARTIES]);
-    }
-    let mixed = |party| vec![if party == 2 { again } else { first }, second];
-    assert_eq!(cheat.place(job, name(2, 3), mixed).await, [false; PARTIES]);
-    assert_eq!(cheat.place(job, name(2, 4), |_| vec![first]).await, [false; PARTIES]);
-    assert_eq!(cheat.place(job, name(2, 5), |_| vec![first, again]).await, [false; PARTIES]);
-    assert_eq!(cheat.place(job, name(9, 6), |_| vec![]).await, [false; PARTIES]);
-    for winners in [vec![], vec![first], vec![name(2, 3)]] {
-        (0..PARTIES).for_each(|party| cheat.order(party, SchedulerCommand::Finish(job, winners.clone())));
-    }
-    assert_eq!(cheat.place(job, name(2, 7), |_| vec![again, second]).await, [true; PARTIES]);
-    assert!(views.iter().all(|view| view.borrow().candidates.len() == 1 && view.borrow().ended.is_none()));
+    Puppeteer::undisturbed(TWO_CHUNKS, async |cheat| {
+        let (job, views) = open(cheat).await;
+        let (first, again, second) = (name(0, 0), name(0, 1), name(1, 2));
+        for attempt in [first, again, second] {
+            assert_eq!(cheat.place(job, attempt, |_| vec![]).await, [true; PARTIES]);
+        }
+        let mixed = |party| vec![if party == 2 { again } else { first }, second];
+        assert_eq!(cheat.place(job, name(2, 3), mixed).await, [false; PARTIES]);
+        assert_eq!(cheat.place(job, name(2, 4), |_| vec![first]).await, [false; PARTIES]);
+        assert_eq!(cheat.place(job, name(2, 5), |_| vec![first, again]).await, [false; PARTIES]);
+        assert_eq!(cheat.place(job, name(9, 6), |_| vec![]).await, [false; PARTIES]);
+        for winners in [vec![], vec![first], vec![name(2, 3)]] {
+            (0..PARTIES).for_each(|party| cheat.order(party, SchedulerCommand::Finish(job, winners.clone())));
+        }
+        assert_eq!(cheat.place(job, name(2, 7), |_| vec![again, second]).await, [true; PARTIES]);
+        assert!(
+            views.iter().all(|view| view.borrow().candidates.len() == 1 && view.borrow().ended.is_none())
+        );
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_party_counts_tries_itself() {
-    let (cheat, job, mut views) = puppeteer().await;
-    for serial in 0..40 {
-        let placement = Placement {
-            name: name(0, serial),
-            workers: cheat.workers,
-            inputs: vec![],
-            checkpoint: false,
-            cached: false,
-        };
-        cheat.order(1, SchedulerCommand::Place(job, placement));
-        cheat.order(1, SchedulerCommand::Drop(job, name(0, serial)));
-    }
-    let view = views[1].wait_for(|view| view.ended.is_some()).await.unwrap();
-    assert!(matches!(&view.ended, Some(Err(JobError::Unavailable(why))) if why.contains("too often")));
+    Puppeteer::undisturbed(TWO_CHUNKS, async |cheat| {
+        let (job, mut views) = open(cheat).await;
+        for serial in 0..40 {
+            let placement = Placement {
+                name: name(0, serial),
+                workers: cheat.workers,
+                inputs: vec![],
+                checkpoint: false,
+                cached: false,
+            };
+            cheat.order(1, SchedulerCommand::Place(job, placement));
+            cheat.order(1, SchedulerCommand::Drop(job, name(0, serial)));
+        }
+        let view = views[1].wait_for(|view| view.ended.is_some()).await.unwrap();
+        assert!(matches!(&view.ended, Some(Err(JobError::Unavailable(why))) if why.contains("too often")));
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn tries_count_on_when_a_job_is_opened_again_under_another_name() {
-    let (cheat, job, _views) = puppeteer().await;
-    let (jobs, first) = (&cheat.rig.jobs[&1], prepare(&cheat.rig, false, 0));
-    let account = first.plan.spec.account;
-    (1..trefoil_mpc::MAX_ATTEMPTS).for_each(|_| assert!(jobs.job_table.lock().accounts.charge(account)));
-    let again = cheat.rig.spec(&gathered_products(false), 1, Class::Query("ada".into()));
-    let again = Prepared::new(JobSpec { account, ..again });
-    let mut view = jobs.open(&again).await.unwrap();
-    for job in [job, again.id] {
-        let placement = Placement {
-            name: name(0, 0),
-            workers: cheat.workers,
-            inputs: vec![],
-            checkpoint: false,
-            cached: false,
-        };
-        cheat.order(1, SchedulerCommand::Place(job, placement));
-    }
-    let view = view.wait_for(|view| view.ended.is_some()).await.unwrap();
-    assert!(matches!(&view.ended, Some(Err(JobError::TooLarge(why))) if why.contains("too many")));
-    drop(view);
-    assert!(jobs.status().alarms.iter().any(|alarm| alarm.contains("guessing at proofs")));
+    Puppeteer::undisturbed(TWO_CHUNKS, async |cheat| {
+        let (job, _views) = open(cheat).await;
+        let (jobs, first) = (&cheat.rig.jobs[&1], prepare(&cheat.rig, false, 0));
+        let account = first.plan.spec.account;
+        (1..trefoil_mpc::MAX_ATTEMPTS).for_each(|_| assert!(jobs.job_table.lock().accounts.charge(account)));
+        let again = cheat.rig.spec(&gathered_products(false), 1, Class::Query("ada".into()));
+        let again = Prepared::new(JobSpec { account, ..again });
+        let mut view = jobs.open(&again).await.unwrap();
+        for job in [job, again.id] {
+            let placement = Placement {
+                name: name(0, 0),
+                workers: cheat.workers,
+                inputs: vec![],
+                checkpoint: false,
+                cached: false,
+            };
+            cheat.order(1, SchedulerCommand::Place(job, placement));
+        }
+        let view = view.wait_for(|view| view.ended.is_some()).await.unwrap();
+        assert!(matches!(&view.ended, Some(Err(JobError::TooLarge(why))) if why.contains("too many")));
+        drop(view);
+        assert!(jobs.status().alarms.iter().any(|alarm| alarm.contains("guessing at proofs")));
+    })
+    .await;
 }
