@@ -6,6 +6,6 @@
 
 **Fix.** A party reads a batch's raw shares before each receipt, in lists too. `batches` and `status` name lost batches. A repeated upload of one sends a new sharing, which is checked like any other and committed by an entry that reads no timeline, so hospitals need not wait for each other. Sound shares are never replaced.
 
-**Test.** The first three tests of `coordinator/src/ledger/tests/losses.rs`.
+**Test.** The first three tests and the last of `coordinator/src/ledger/tests/losses.rs`.
 
 **Cost.** An upload reads its shares once more, and `trefoil batches` reads all of the hospital's. `batches` exits 3 while one is lost. New messages. An entry may list a name again, which earlier releases would misread. The parties cannot tell whether the rows are the same (weakness 3 of docs/security.md).

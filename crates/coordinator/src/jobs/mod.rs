@@ -46,6 +46,7 @@ const SWEEP_PERIOD: Duration = MAX_OUTAGE;
 /// The share of a folder's free space that checkpoints may take. Uploads and merges need the rest, and on one machine
 /// the other two parties do.
 const FREE_SPACE_SHARE: f64 = 0.3;
+const OPENING_TIMEOUT: Duration = Duration::from_secs(5);
 const STORE_ROOM_PERIOD: Duration = Duration::from_secs(2);
 /// The largest plan, and the largest result. Each travels as one message.
 const MAX_MESSAGE_BYTES: u64 = 128 << 20;
@@ -297,7 +298,8 @@ impl Jobs {
     /// that is resumed after all computes them again.
     pub(crate) async fn delete_idle_scratch(&self) -> Result<(), StoreError> {
         for job in self.scratch.jobs().await? {
-            let _none_is_opening = self.opening.write().await;
+            // A job that is stuck in the store must hold up neither the erasure nor the jobs after it.
+            let _none_is_opening = tokio::time::timeout(OPENING_TIMEOUT, self.opening.write()).await;
             if !self.job_table.lock().job_names().contains(&job) {
                 self.scratch.delete_job(&job).await?;
             }

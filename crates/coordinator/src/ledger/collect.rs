@@ -73,10 +73,12 @@ impl Delayed {
     }
 }
 
+/// With the oldest snapshot in use here, and the timelines that are held for researchers.
+type Grounds = (Evidence, u64, Vec<Folder>);
+
 #[derive(Default)]
 pub(super) struct Collector {
-    /// With the oldest snapshot in use here, and the timelines that were held for researchers.
-    last_sweep: Option<((Evidence, u64, Vec<Folder>), Instant)>,
+    last_sweep: Option<(Grounds, Instant)>,
     /// All three parties have had the timelines of the snapshot with this number, and have seen that they were sound.
     held_by_all: u64,
     earlier_head: Delayed,
@@ -188,9 +190,11 @@ impl Ledger {
         let verdict = self.verdict_on(folder, evidence, &mut rules);
         match &verdict {
             Verdict::KeepOnly(keep) => {
-                if let Folder::Upload(_) = folder {
-                    // First, so that a crash cannot leave them behind.
-                    self.parts.jobs.delete_idle_scratch().await?;
+                // First, so that a crash cannot leave them behind.
+                if let Folder::Upload(_) = folder
+                    && let Err(error) = self.parts.jobs.delete_idle_scratch().await
+                {
+                    tracing::warn!(%error, "cannot delete scratch files");
                 }
                 self.delete(folder, keep).await?;
             }
@@ -261,6 +265,10 @@ impl Ledger {
     }
 
     fn has_long_been_unclaimed(&self, folder: Folder) -> bool {
+        if self.is_merging_into(folder) {
+            self.custodian.unclaimed.lock().remove(&folder);
+            return false;
+        }
         let since = *self.custodian.unclaimed.lock().entry(folder).or_insert_with(Instant::now);
         since.elapsed() > seconds(self.parts.timers.grace_s)
     }

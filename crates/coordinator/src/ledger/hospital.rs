@@ -33,6 +33,8 @@ pub(super) struct UploadSession {
     transfer: Mutex<Option<Transfer>>,
     /// The reading of raw shares before receipts, which can take longer than one request may.
     inspections: Running<BTreeSet<Folder>>,
+    /// Why the last one failed. It stands while the next runs, or slow failures would keep the hospital waiting for ever.
+    inspection_failure: Mutex<Option<Failure>>,
 }
 
 /// The objects that this party has asked the hospital for.
@@ -58,6 +60,7 @@ impl UploadSession {
             connection: CONNECTIONS.fetch_add(1, Ordering::Relaxed),
             transfer: Mutex::new(None),
             inspections: Running::default(),
+            inspection_failure: Mutex::new(None),
         }
     }
 
@@ -148,9 +151,12 @@ impl UploadSession {
         let name = Digest::of("trefoil inspection", &datasets);
         self.inspections.stop_neglected();
         let ending = self.inspections.poll(name, 0, self.ledger.clone().inspect(datasets)).await;
-        if ending != Ok(None) {
-            self.inspections.stop(&name);
+        let mut failure = self.inspection_failure.lock();
+        if ending == Ok(None) {
+            return failure.clone().map_or(ending, Err);
         }
+        self.inspections.stop(&name);
+        *failure = ending.clone().err();
         ending
     }
 

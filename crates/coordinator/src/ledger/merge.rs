@@ -46,9 +46,12 @@ impl MergeCommand {
     pub(super) fn folder(&self) -> Folder {
         // From the label, so that orders have folders of their own. A cheating proposer could search for two
         // that collide in 64 bits, which is why custody goes by folder and not by label.
-        let nonce = u64::from_le_bytes(*self.label().0.first_chunk().expect("a digest is long enough"));
-        Folder::Timelines { snapshot: self.parent.number.saturating_add(1), nonce }
+        Folder::Timelines { snapshot: self.parent.number.saturating_add(1), nonce: nonce_of(&self.label()) }
     }
+}
+
+fn nonce_of(label: &Digest) -> u64 {
+    u64::from_le_bytes(*label.0.first_chunk().expect("a digest is long enough"))
 }
 
 /// For each new timeline and each of its chunks, the commitments to one party's two shares.
@@ -128,9 +131,13 @@ impl Ledger {
         order: MergeCommand,
         round: u64,
     ) -> Result<Option<OwnCommitments>, Failure> {
-        self.custodian.unclaimed.lock().remove(&order.folder());
         let draft = self.merges.poll(order.label(), round, self.clone().merge(order, round)).await?;
         Ok(draft.map(|draft| draft.own.clone()))
+    }
+
+    /// Whether a merge that the proposer has lately asked about writes to `folder`, or has written to it.
+    pub(super) fn is_merging_into(&self, folder: Folder) -> bool {
+        matches!(folder, Folder::Timelines { nonce, .. } if self.merges.any(|label| nonce_of(label) == nonce))
     }
 
     async fn merge(self: Arc<Self>, order: MergeCommand, round: u64) -> Result<Arc<Draft>, Failure> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use trefoil_node::monitor::metrics::{EVENTS, count};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Dataset, Digest, Folder, Object, ObjectId, StoreError, holders_of, shares_of};
@@ -20,6 +20,8 @@ use super::{Ledger, POLL, blocking, seconds};
 /// Each is held in memory whole.
 pub(super) const OBJECTS_AT_ONCE: usize = 4;
 const PART_BYTES: usize = 64 << 20;
+/// Somebody waits for an inspection, so it fails if it gets through no object for this long.
+const INSPECTION_STALL: Duration = Duration::from_secs(60);
 /// Slow enough that queries do not notice; a terabyte takes four hours.
 const SCRUB_BYTES_PER_S: f64 = 70e6;
 
@@ -180,8 +182,14 @@ impl Ledger {
         let folder_if_lost = |id: ObjectId| async move {
             Ok::<_, Failure>(matches!(ledger.examine(id).await?, Condition::Lost).then_some(id.folder))
         };
-        let examined = futures::stream::iter(objects).map(folder_if_lost).buffer_unordered(OBJECTS_AT_ONCE);
-        Ok(examined.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+        let mut examined =
+            futures::stream::iter(objects).map(folder_if_lost).buffer_unordered(OBJECTS_AT_ONCE);
+        let stalled = |_| Failure::Unavailable("the reading of its shares has stalled".into());
+        let mut lost = BTreeSet::new();
+        while let Some(folder) = timeout(INSPECTION_STALL, examined.try_next()).await.map_err(stalled)?? {
+            lost.extend(folder);
+        }
+        Ok(lost)
     }
 
     /// The number of the newest snapshot, once this party has read its timelines and still has all of them.

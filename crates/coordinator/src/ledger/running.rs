@@ -92,6 +92,11 @@ impl<T: Clone + Send + Sync + 'static> Running<T> {
         self.0.lock().get(name)?.ending.borrow().clone()?.ok()
     }
 
+    /// Whether any work that is under way, or has ended, has such a name.
+    pub(super) fn any(&self, is_wanted: impl Fn(&Digest) -> bool) -> bool {
+        self.0.lock().keys().any(is_wanted)
+    }
+
     /// Stops and forgets one piece of work. Returns whether there was one.
     pub(super) fn stop(&self, name: &Digest) -> bool {
         self.0.lock().remove(name).is_some()

@@ -187,3 +187,18 @@ async fn a_timeline_that_is_lost_at_every_try_ends_the_upload() {
     let ended = tokio::time::timeout(2 * LONG, cluster.upload(1, "night", &[1])).await.expect("it hangs");
     assert!(matches!(ended, Err(Failure::Unavailable(_))), "{ended:?}");
 }
+
+#[tokio::test]
+async fn a_list_that_waits_for_a_silent_holder_ends() {
+    let cluster = Cluster::start();
+    let raw = upload_raw(&cluster, 1, 1).await.manifest.datasets[0].object(0, 1);
+    let (ledger, endpoint) = (cluster.ledger(1), Endpoint::client(&cluster.hospitals[&1]).unwrap());
+    let client = rpc::Client::<_, Result<Reply, Failure>>::coordinator(&endpoint, 1, Service::Storage);
+    let list = async || client.call(&upload::Request::List(None), LONG).await.unwrap();
+    cluster.kill_party(0);
+    fs::write(file_of(&cluster, 1, &raw), "").unwrap();
+    eventually(async || list().await.is_err()).await;
+    // The next try takes its time, as one does that waits for a timeout. The hospital must not take that for progress.
+    let _slow = ledger.custodian.lock().await;
+    assert!(matches!(list().await, Err(Failure::Unavailable(_))));
+}
