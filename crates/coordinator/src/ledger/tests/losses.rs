@@ -195,6 +195,8 @@ async fn a_list_that_waits_for_a_silent_holder_ends() {
     let (ledger, endpoint) = (cluster.ledger(1), Endpoint::client(&cluster.hospitals[&1]).unwrap());
     let client = rpc::Client::<_, Result<Reply, Failure>>::coordinator(&endpoint, 1, Service::Storage);
     let list = async || client.call(&upload::Request::List(None), LONG).await.unwrap();
+    // A client connects only while all three parties answer.
+    eventually(async || matches!(list().await, Ok(Reply::Receipts(_)))).await;
     cluster.kill_party(0);
     fs::write(file_of(&cluster, 1, &raw), "").unwrap();
     eventually(async || list().await.is_err()).await;
