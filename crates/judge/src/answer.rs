@@ -9,6 +9,9 @@ use crate::Rows;
 /// order of their terms.
 const TOLERANCE: f64 = 1e-12;
 
+/// What PostgreSQL's rounding of each step may leave of a sum of floats whose terms cancel.
+const RESIDUE: f64 = 1e-12;
+
 /// The digits that are compared of a `numeric` fraction. An answer holds no more.
 const SIGNIFICANT_DIGITS: usize = 38;
 
@@ -17,6 +20,8 @@ pub struct Answer {
     pub rows: Rows,
     pub(crate) names: Vec<String>,
     pub(crate) types: Vec<Type>,
+    /// Whether its floats may come from sums, which PostgreSQL rounds in the order of its plan.
+    pub(crate) has_sums: bool,
 }
 
 impl Answer {
@@ -37,7 +42,8 @@ impl Answer {
         for wanted in &self.rows {
             let fits = |row: &&Vec<Option<String>>| {
                 let mut cells = row.iter().zip(wanted).zip(&self.types);
-                row.len() == wanted.len() && cells.all(|((got, wanted), ty)| same(got, wanted, ty))
+                row.len() == wanted.len()
+                    && cells.all(|((got, wanted), ty)| same(got, wanted, ty, self.has_sums))
             };
             match unmatched.iter().position(fits) {
                 None => return Some(format!("lacks the row {}", show(wanted))),
@@ -67,10 +73,10 @@ fn is_of_type(kind: Kind, ty: &Type) -> bool {
     }
 }
 
-fn same(got: &Option<String>, wanted: &Option<String>, ty: &Type) -> bool {
+fn same(got: &Option<String>, wanted: &Option<String>, ty: &Type, has_sums: bool) -> bool {
     let (Some(got), Some(wanted)) = (got, wanted) else { return got == wanted };
     match *ty {
-        Type::FLOAT8 => is_close(got, wanted),
+        Type::FLOAT8 => is_close(got, wanted, if has_sums { RESIDUE } else { 0.0 }),
         Type::NUMERIC => first_digits(got) == first_digits(wanted),
         // DATE_TRUNC of a date has a time zone, which here is UTC.
         Type::TIMESTAMPTZ => format!("{got}+00") == *wanted,
@@ -86,8 +92,8 @@ fn first_digits(number: &str) -> &str {
     number[..end].trim_end_matches('0').trim_end_matches('.')
 }
 
-fn is_close(got: &str, wanted: &str) -> bool {
+fn is_close(got: &str, wanted: &str, residue: f64) -> bool {
     let (Ok(got), Ok(wanted)) = (got.parse::<f64>(), wanted.parse::<f64>()) else { return false };
     let are_whole = got.fract() == 0.0 && wanted.fract() == 0.0 && wanted.abs() < 1e15;
-    got == wanted || !are_whole && (got - wanted).abs() <= TOLERANCE * wanted.abs()
+    got == wanted || !are_whole && (got - wanted).abs() <= TOLERANCE * wanted.abs() + residue
 }

@@ -90,7 +90,9 @@ impl Postgres {
                 rows.push((0..row.len()).map(|place| row.get(place).map(str::to_owned)).collect());
             }
         }
-        Ok(Answer { rows, names, types })
+        let text = sql.to_uppercase();
+        let has_sums = ["SUM(", "AVG(", "CORR(", "COVAR_", "REGR_"].iter().any(|name| text.contains(name));
+        Ok(Answer { rows, names, types, has_sums })
     }
 }
 
