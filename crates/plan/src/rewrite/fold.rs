@@ -169,7 +169,8 @@ fn has_left_ear(block: &Block, at: usize, measures: &Measures) -> bool {
     let leaf @ Rel::Join { kind: JoinKind::Left, left, right, on } = &block.leaves[at] else { return false };
     let own = left.columns();
     // Both sides are to be read twice.
-    !(left.matches_once(on) || right.matches_once(on) || leaf.has_open_ties())
+    let can_split = !(left.matches_once(on) || right.matches_once(on) || leaf.has_open_ties());
+    can_split
         && !block.conditions.iter().chain(block.computed.values()).any(|scalar| reads(scalar, &own))
         && block.classes.iter().all(|class| class.is_disjoint(&own))
         && measures.undivided(&own).is_some_and(|columns| columns.is_empty())

@@ -182,6 +182,7 @@ impl Binder<'_> {
         if let Some(cte) = self.ctes.iter().rfind(|cte| may_be_common && cte.name == name) {
             let found = (cte.bound.clone(), cte.columns.clone());
 
+            self.shared_uses += usize::from(cte.is_shared);
             return self.add_weight(cte.weight).map(|()| found);
         }
         let Some(table) = self.schema.all_tables().find(|table| shortened(&table.name) == name) else {

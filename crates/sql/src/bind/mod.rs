@@ -63,8 +63,18 @@ pub(crate) fn bind(
     widened: &BTreeSet<usize>,
 ) -> Result<BoundQuery> {
     let (scopes, ctes, levels_read) = Default::default();
-    let mut binder =
-        Binder { schema, text, widened, merges: 0, levels_read, scopes, ctes, depth: 0, weight: 0 };
+    let mut binder = Binder {
+        schema,
+        text,
+        widened,
+        merges: 0,
+        levels_read,
+        scopes,
+        ctes,
+        shared_uses: 0,
+        depth: 0,
+        weight: 0,
+    };
     Ok(BoundQuery { headings: binder.query(query)? })
 }
 
@@ -79,6 +89,8 @@ struct Binder<'a> {
     /// One for each enclosing SELECT, the innermost last.
     scopes: Vec<Scope>,
     ctes: Vec<CommonTable>,
+    /// How often a shared CTE has been named so far.
+    shared_uses: usize,
     depth: usize,
     weight: usize,
 }
@@ -87,6 +99,7 @@ struct CommonTable {
     name: String,
     bound: String,
     columns: Vec<String>,
+    is_shared: bool,
     /// What each use of it adds to the query.
     weight: usize,
 }
@@ -245,14 +258,17 @@ impl Binder<'_> {
         let Cte { alias: _, query: _, from, materialized: _, closing_paren_token: _ } = cte;
         self.refuse_any(&[(from.is_some(), "FROM after a CTE")], &cte.alias)?;
         self.check_alias(&cte.alias)?;
-        let weight_before = self.weight;
+        let (weight_before, uses_before) = (self.weight, self.shared_uses);
         let columns = self.nested(|this| this.query(&mut cte.query))?;
         let columns = self.renamed(columns, &std::mem::take(&mut cte.alias.columns))?;
         // DataFusion does not let one CTE hide another.
         let (name, bound) = (fold(&cte.alias.name), format!("with {}", self.ctes.len()));
         let weight = self.weight - weight_before;
+        // Copies of one that joins shared CTEs would double the joins at each step of a chain.
+        let is_large =
+            weight >= MAX_COPIED_WEIGHT || self.weight >= LONG_WEIGHT || self.shared_uses > uses_before + 1;
         // One inside a SELECT may read its row.
-        let is_shared = (weight >= MAX_COPIED_WEIGHT || self.weight >= LONG_WEIGHT) && self.scopes.is_empty();
+        let is_shared = is_large && self.scopes.is_empty();
         // Each use of it is then a leaf of DataFusion's plan.
         cte.materialized = is_shared.then_some(CteAsMaterialized::Materialized);
         cte.alias.name = quoted(&bound, cte.alias.name.span);
@@ -260,6 +276,7 @@ impl Binder<'_> {
             name,
             bound,
             columns,
+            is_shared,
             weight: if is_shared { TABLE_WEIGHT } else { weight },
         });
         Ok(())

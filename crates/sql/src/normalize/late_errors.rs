@@ -29,9 +29,8 @@ pub(super) fn postpone(node: Rel, ids: &mut ColumnIds) -> Rel {
         let gets_nulls = sides.next() == Some(true);
         let can_wait = |definition @ (id, value): &(ColumnId, Scalar)| {
             let definition = std::slice::from_ref(definition);
-            !keys.contains(id)
-                && !(gets_nulls && value.strict_columns().is_empty())
-                && readers.iter().all(|reader| reader.inlines_cheaply(definition))
+            let must_stay = keys.contains(id) || gets_nulls && value.strict_columns().is_empty();
+            !must_stay && readers.iter().all(|reader| reader.inlines_cheaply(definition))
         };
         if !is_plain_and_can_fail(&input) {
             return input;
