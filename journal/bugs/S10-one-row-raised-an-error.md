@@ -9,5 +9,5 @@ allow-list has ruled out, so a new kind is refused until somebody proves it safe
 
 **Test.** `a_plan_is_judged_by_the_faults_that_its_circuit_has` in `judge/tests/policy/self_service.rs`.
 
-**Cost.** A join that lists its pairs under a bound needs a steward, whatever `join_rows` is. That is none of the analysts' 30 queries, and two of the
-90 in `workload/first-sight`: `new_drugs_after_discharge` and `overlapping_861_3335`.
+**Cost.** A join that lists its pairs under a bound needs a steward, whatever `join_rows` is. That is none of the analysts' 30 queries, and three of the
+222 others in `workload/`: `new_drugs_after_discharge`, `overlapping_861_3335` and `overlapping_pairs`.

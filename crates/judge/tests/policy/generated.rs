@@ -44,7 +44,9 @@ fn changing_only_a_sensitive_column_changes_no_bit_of_a_result_in_self_service()
         .replace("    patient_id ", "    head SMALLINT, patient_id ")
         .replace("\n);", ", tail SMALLINT);")
         + declared;
-    let [usual, schema] = [SCHEMA, &ddl].map(|ddl| Schema::parse(ddl, 18).unwrap());
+    // It may also be what an index orders each patient's rows by.
+    let indexed = ddl.replace("(patient_id, admit_date)", "(patient_id, head)");
+    let [usual, schemas @ ..] = [SCHEMA, &ddl, &ddl, &indexed].map(|ddl| Schema::parse(ddl, 18).unwrap());
     let mut compared = 0;
     for seed in seeds(120) {
         let choices = &mut Choices::random(seed);
@@ -56,7 +58,7 @@ fn changing_only_a_sensitive_column_changes_no_bit_of_a_result_in_self_service()
                 let [head, tail] = [(); 2].map(|()| Datum::Integer(choices.below(4) as i64));
                 *row = [&[head], &row[..], &[tail]].concat();
             }
-            let plain = Plain::new(&schema, &data).unwrap();
+            let plain = Plain::new(&schemas[seed as usize % 3], &data).unwrap();
             let options = Options { disclosure: Some(Disclosure::self_service(2)), ..plain.options.clone() };
             plain.open(&sql, &options).map(|(_, planes)| planes).map_err(|error| error.to_string())
         });
