@@ -30,7 +30,7 @@ use trefoil_scheduler::SCHEDULING_PARTY;
 use trefoil_schema::SchemaVersion;
 use trefoil_store::catalog::{self, Catalog, Term};
 use trefoil_store::{ObjectId, Owner, RecordedSchema, Scratch, Shares, StoreError};
-use trefoil_wire::{Channel, Endpoint, PARTIES, Service, rpc};
+use trefoil_wire::{Channel, Endpoint, PARTIES, Service, rpc, vital};
 
 use crate::audit::Audit;
 use crate::jobs::Jobs;
@@ -120,8 +120,9 @@ async fn stand_and_serve(
             tracing::warn!(%error, "the store keeps its old token for workers");
         }
         let revocations = StoredRevocations::load(&term, endpoint).await?;
+        let keep_alarms = jobs.open_alarms(&term, &config.store).await?;
         let audit = Audit::open(term.clone(), &config.store, own.quota.clone()).await?;
-        let withdrawn = query::WithdrawnStudies::open(term.clone()).await?;
+        let withdrawn = query::WithdrawnStudies::open(term.clone(), &config.store).await?;
         let detached = Detached::open(term.clone(), &config.store, own.retention.clone()).await?;
         let (endpoint, term, signing_key) = (endpoint.clone(), term.clone(), own.signing_key.clone());
         let parts = Parts {
@@ -143,7 +144,7 @@ async fn stand_and_serve(
         let scheduler = (endpoint.party() == SCHEDULING_PARTY).then_some(inbox);
         let queries =
             Queries::new(jobs.clone(), ledger.clone(), audit.clone(), detached, withdrawn, &config.network);
-        queries.resume_detached().await;
+        queries.resume_detached();
         queries.inherit_resumable(&term).await?;
         let coordinator = Arc::new(Coordinator {
             name: own.name.clone(),
@@ -160,6 +161,7 @@ async fn stand_and_serve(
         tokio::select! {
             () = coordinator.work(&endpoint, listener, schedule, &shares, monitor) => {}
             foreign = ownership::keep_marking(&owner, &scratch) => return Err(foreign.into()),
+            () = keep_alarms => unreachable!("it keeps them for ever"),
             never = revocations.keep_storing(&term, &endpoint) => match never {},
             () = monitor.drain_by(coordinator.finish()) => {}
         }
@@ -197,6 +199,7 @@ impl Coordinator {
             self.audit.keep_archiving(),
             audit::keep_restoring(&self.audit, endpoint),
             self.queries.sweep_detached(),
+            self.queries.keep_mending(),
             self.queries.keep_learning_withdrawals(endpoint),
             self.queries.record_resumable(&self.term),
             monitor.keep_noting(|| self.condition()),
@@ -217,7 +220,7 @@ impl Coordinator {
             (Service::Query, _) => self.queries.serve(channel).await,
             (Service::Keep, _) => self.queries.serve_retention(channel).await,
             (Service::Storage, _) => self.ledger.clone().serve(channel).await,
-            (Service::Work, _) => self.jobs.serve_worker(channel).await,
+            (Service::Work, _) => vital::task(self.jobs.serve_worker(channel)).await,
             (Service::Repair, _) => {
                 let repair = |object: ObjectId| {
                     let ledger = self.ledger.clone();
@@ -284,6 +287,7 @@ impl Coordinator {
             schema_version: manifest.schema.version,
             schema_change: self.ledger.schema_change(manifest.schema),
             uploads,
+            planning_terms: self.queries.planning_terms(),
             revoked_keys: self.ledger.endpoint().revocations().counts(),
             revocation_faults: self.ledger.endpoint().revocations().faults(),
             lent_objects: self.ledger.lent_objects(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trefoil_schema::Packing;
 use trefoil_store::BatchName;
-use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError};
+use trefoil_wire::{Endpoint, Links, PARTIES, Party, Service, WireError, Zeros};
 
 use crate::links::ImpairedLink;
 use crate::schedule::WorkerId;
@@ -36,6 +36,8 @@ pub struct Status {
     pub schema_change: SchemaChange,
     /// Whether its timelines are in blocks as far as that is declared.
     pub packing: Packing,
+    /// What it plans by. While the parties' differ, so may their plans.
+    pub planning_terms: PlanningTerms,
     /// The party's workers.
     pub workers: Vec<WorkerStatus>,
     /// Workers that have died or been cut off within the last hour, and have not come back.
@@ -62,12 +64,21 @@ pub struct Status {
     pub self_test: Option<SelfTest>,
     /// Why the party's store may lose writes that it has acknowledged.
     pub store_warnings: Vec<String>,
-    /// What keeps the party or one of its workers from working, and what its operator can do.
+    /// What keeps the party, one of its workers or a job from working, and what its operator can do.
     pub obstacles: Vec<String>,
     /// What it should hold, and neither it nor the other holder has.
     pub losses: Losses,
-    /// The failed proofs that this coordinator has seen, newest last.
+    /// The failed proofs that the party has seen and its operator has not acknowledged, newest last.
     pub alarms: Vec<String>,
+}
+
+/// What a query's plan depends on in a party's network file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlanningTerms {
+    /// The least cell and who is shown zeros, unless the network is open.
+    pub disclosure: Option<(u32, Zeros)>,
+    /// The links between the parties.
+    pub links: Links,
 }
 
 /// What both holders of some share have lost.
@@ -172,6 +183,8 @@ pub struct WorkerStatus {
     pub suspected: bool,
     /// Whether it has been told to stop, and is finishing what it has.
     pub draining: bool,
+    /// Whether several of its attempts have lately failed on its store, or by its own fault.
+    pub failing: bool,
     /// The attempts that it runs now.
     pub attempts: usize,
     /// How fast it has been of late.

@@ -131,7 +131,7 @@ impl Ledger {
             parties: Parties::new(&parts.endpoint),
             log: log.with_page_entries(parts.timers.log_page_entries),
             pins: Pins::default(),
-            retained: Retained::open(&parts.term).await?,
+            retained: Retained::open(parts.term.clone(), store).await?,
             intake: Intake::open(parts.term.clone(), seconds(parts.timers.abandon_s)).await?,
             checks: Running::default(),
             verdicts: Running::default(),
@@ -177,7 +177,7 @@ impl Ledger {
     pub async fn serve(self: Arc<Self>, channel: Channel) {
         match channel.peer.role {
             Role::Hospital(number) if self.parts.endpoint.network().hospitals.contains(&number) => {
-                let session = Arc::new(hospital::UploadSession::new(self, number));
+                let session = Arc::new(hospital::UploadSession::new(self, number, channel.sender.clone()));
                 rpc::serve(channel, |request| session.clone().answer(request)).await;
             }
             Role::Coordinator => {

@@ -9,14 +9,13 @@ use trefoil_protocol::approval::Permit;
 use trefoil_protocol::job::{Class, JobSpec, Sink};
 use trefoil_protocol::planning::{check_newest, plan};
 use trefoil_protocol::query::Refusal;
-use trefoil_protocol::sandbox::Work;
+use trefoil_protocol::sandbox::{Limits, Work};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Dataset, Digest, Manifest};
 use trefoil_wire::Links;
 
 use super::room::Reservation;
-use super::turns::MAX_WAIT;
 use super::{Queries, Query};
 use crate::jobs::Prepared;
 use crate::ledger::Pinned;
@@ -51,6 +50,10 @@ impl Work for Compile {
     const NAME: &str = "compile";
     type Output = Compiled;
 
+    fn limits(&self) -> Limits {
+        Limits::for_tables(&self.sizes)
+    }
+
     fn run(self) -> Result<Compiled, Refusal> {
         let Compile { sql, permit, schema, later_schemas, sizes, links, label, account, datasets, class } =
             self;
@@ -71,6 +74,7 @@ impl Queries {
         query: &Query,
         snapshot: &Pinned,
         permit: Permit,
+        max_wait: Duration,
     ) -> Result<(Prepared, ResultLayout, Reservation), Refusal> {
         let schema = self.ledger.schema_of(&snapshot.manifest).await?.version.schema.clone();
         let newest = self.ledger.pin_newest().await?.manifest.clone();
@@ -89,8 +93,6 @@ impl Queries {
         let work =
             Compile { sql, permit, schema, later_schemas, sizes, links, label, account, datasets, class };
 
-        // Nobody is there to ask a detached query again, so one that is resumed waits for as long as it takes.
-        let max_wait = if query.resumed_on.lock().is_some() { Duration::MAX } else { MAX_WAIT };
         let began = Instant::now();
         let (Compiled { mut job, layout }, _turn) =
             self.planners.run(&query.researcher, &work, max_wait).await?;

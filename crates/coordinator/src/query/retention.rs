@@ -1,6 +1,8 @@
 //! Serves researchers' requests to retain snapshots and to store the results of detached queries.
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
 use trefoil_store::encode;
@@ -9,6 +11,8 @@ use trefoil_wire::{Channel, Role};
 
 use super::{Queries, SUBMIT_TIMEOUT};
 
+const MENDING_PERIOD: Duration = Duration::from_secs(300);
+
 impl Queries {
     /// Runs one researcher's or steward's requests until they hang up.
     pub async fn serve_retention(self: &Arc<Self>, channel: Channel) {
@@ -16,17 +20,35 @@ impl Queries {
         // One at a time and to its end: a hang-up cuts no write short, and no pile of results fills the memory.
         while let Ok((call, request)) = receiver.recv_within::<(u64, RetentionRequest)>(SUBMIT_TIMEOUT).await
         {
+            let is_large = matches!(request, RetentionRequest::Fetch(_));
+            let _turn = if is_large { Some(sender.turn().await) } else { None };
             let reply = match &peer.role {
                 Role::Researcher(researcher) => self.run_retention_request(researcher, request).await,
                 Role::Steward(steward) => self.run_steward_request(steward, peer_key, request).await,
-                Role::Coordinator if matches!(request, RetentionRequest::Withdrawals) => {
-                    Ok(encode(&self.withdrawn.all()).into())
-                }
+                Role::Coordinator => match request {
+                    RetentionRequest::Withdrawals => Ok(encode(&self.withdrawn.all()).into()),
+                    RetentionRequest::Standing(label) => Ok(encode(&self.detached.standing(label)).into()),
+                    _ => return,
+                },
                 _ => return,
             };
             if sender.send(&(call, reply)).await.is_err() {
                 return;
             }
+        }
+    }
+
+    /// Writes holds, withdrawals and tickets again where the catalog or the store has lost them, for ever.
+    pub async fn keep_mending(self: &Arc<Self>) -> Infallible {
+        loop {
+            tokio::time::sleep(MENDING_PERIOD).await;
+            let mended =
+                [self.ledger.mend_leases().await, self.withdrawn.mend().await, self.detached.mend().await];
+            for error in mended.into_iter().filter_map(Result::err) {
+                tracing::warn!(%error, "cannot check the second copy of what is kept for researchers");
+            }
+            // A ticket whose writing failed halfway has only now come to light.
+            self.resume_detached();
         }
     }
 
@@ -45,14 +67,15 @@ impl Queries {
             }
             RetentionRequest::Leases => encode(&ledger.leases()),
             RetentionRequest::Detach(ticket) => encode(&self.detach(researcher, ticket).await?),
-            RetentionRequest::StoredResult => encode(&detached.list(researcher).await),
-            RetentionRequest::Look(ticket) => encode(&detached.look(researcher, ticket).await?),
-            RetentionRequest::Fetch(ticket) => encode(&detached.fetch(researcher, ticket).await?),
+            RetentionRequest::StoredResult => encode(&detached.list(researcher)),
+            RetentionRequest::Look(ticket) => encode(&detached.look(researcher, ticket)?),
+            RetentionRequest::Fetch(ticket) => encode(&self.fetch(researcher, ticket).await?),
             RetentionRequest::Discard(ticket) => encode(&detached.discard(researcher, ticket).await?),
             RetentionRequest::Waiting
             | RetentionRequest::ReleaseResult(_)
             | RetentionRequest::WithdrawStudy(_)
-            | RetentionRequest::Withdrawals => {
+            | RetentionRequest::Withdrawals
+            | RetentionRequest::Standing(_) => {
                 return Err(Failure::Refused("only a steward can ask that".into()));
             }
         };

@@ -4,8 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_protocol::links::{Impairment, Target};
+use trefoil_protocol::query::odd_one_out;
 use trefoil_protocol::schema::SchemaChange;
-use trefoil_protocol::status::{Standby, Status};
+use trefoil_protocol::status::{Standby, Status, WorkerStatus};
 use trefoil_schema::Packing;
 use trefoil_wire::PARTIES;
 
@@ -34,10 +35,21 @@ pub fn findings(statuses: &[Option<&Status>]) -> Vec<String> {
     if statuses.iter().flatten().any(|status| status.packing == Packing::Lapsed) {
         found.push(LAPSED.to_owned());
     }
+    found.extend(other_terms(statuses));
     found.extend(slow_links(statuses));
     found.extend(workers_links(statuses));
     found.extend(standbys_links(statuses));
     found
+}
+
+/// Which party plans queries otherwise than the rest, if one does.
+pub fn other_terms(statuses: &[Option<&Status>]) -> Option<String> {
+    let [Some(a), Some(b), Some(c)] = statuses else { return None };
+    let party = odd_one_out([a, b, c].map(|status| status.planning_terms))?;
+    Some(format!(
+        "Party {party}'s network file has another policy or other links than another party's. Queries fail until all \
+         three have installed the same."
+    ))
 }
 
 fn within(party: usize, status: &Status) -> Vec<String> {
@@ -53,6 +65,11 @@ fn within(party: usize, status: &Status) -> Vec<String> {
     }
     for worker in status.workers.iter().filter(|worker| worker.suspected || worker.draining) {
         found.push(format!("Party {party}'s worker {} is {}.", worker.address, worker.state()));
+    }
+    for WorkerStatus { address, .. } in status.workers.iter().filter(|worker| worker.failing) {
+        found.push(format!(
+            "Party {party}'s worker {address} keeps failing its tasks, on its store or by itself; its coordinator's log says why."
+        ));
     }
     let paces: Vec<_> = status.workers.iter().map(|worker| worker.pace.ratio()).collect();
     for (worker, times) in outliers(&paces) {
@@ -193,7 +210,7 @@ fn slow_links(statuses: &[Option<&Status>]) -> Vec<String> {
 
 #[cfg(test)]
 mod tests {
-    use trefoil_protocol::status::{Pace, WorkerStatus};
+    use trefoil_protocol::status::Pace;
 
     use super::*;
 
@@ -205,6 +222,7 @@ mod tests {
             cores: 4,
             suspected: false,
             draining: false,
+            failing: false,
             attempts: 0,
             pace: Pace { taken_s: 12.0, planned_s: 10.0 },
         };
