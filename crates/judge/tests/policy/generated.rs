@@ -45,7 +45,7 @@ fn changing_only_a_sensitive_column_changes_no_bit_of_a_result_in_self_service()
         .replace("\n);", ", tail SMALLINT);")
         + declared;
     // It may also be what an index orders each patient's rows by.
-    let indexed = ddl.replace("(patient_id, admit_date)", "(patient_id, head)");
+    let indexed = ddl.replace(", admit_date)", ", head)").replace(", start_date)", ", head)");
     let [usual, schemas @ ..] = [SCHEMA, &ddl, &ddl, &indexed].map(|ddl| Schema::parse(ddl, 18).unwrap());
     let mut compared = 0;
     for seed in seeds(120) {
@@ -54,6 +54,10 @@ fn changing_only_a_sensitive_column_changes_no_bit_of_a_result_in_self_service()
         let sql = format!("{} {sql}", one_of(choices, &[SUPPRESS, SUPPRESS, ""]));
         let [first, second] = [(); 2].map(|()| {
             let mut data = Data::hostile(&usual, seed / 10, 2);
+            // So many rows are not put in blocks, whose spare rows here follow the index and would change the public sizes.
+            while seed % 3 == 2 && data.tables.concat().len() % 8 > 1 {
+                data.tables.iter_mut().find_map(Vec::pop);
+            }
             for row in data.tables.iter_mut().flatten() {
                 let [head, tail] = [(); 2].map(|()| Datum::Integer(choices.below(4) as i64));
                 *row = [&[head], &row[..], &[tail]].concat();
