@@ -253,7 +253,7 @@ fn refuse_if_rounded_up(Fraction { numerator, denominator }: Fraction) -> Result
 }
 
 fn fraction(value: Typed) -> Result<Fraction> {
-    let value = simplify(value.number()?.scalar);
+    let value = simplify(value.number()?.scalar).unconverted().clone();
     let exact = || {
         let denominator = 10_u64.checked_pow(value.ty().scale()?.into())?;
         let numerator = value.as_number()?.try_into().ok().filter(|&numerator| numerator <= denominator)?;
