@@ -15,7 +15,7 @@ The exact quotient stands in only where the public ranges prove it equal: `ends_
 | --- | --- | --- |
 | the analysts' 30 queries under the policy, geometric mean | 146 | 156 |
 | of those, `possession_ratio`, which has a quotient for each patient | 183; 391 | 1,085; 945 |
-| `kaplan_meier`, whose planning takes 1.7 s and 860 MB for 0.3 s and 170 MB | 688; 864 | 692; 1,333 |
+| `kaplan_meier`, whose planning takes 1.5 s and 650 MB for 0.3 s and 170 MB | 688; 864 | 692; 1,417 |
 | `cost_by_exposure`, whose budget in `judge/tests/scans.rs` went from 240 rounds to 312 | 138; 232 | 138; 303 |
 | `SUM(.. charge / 12 ..)` | 233; 76 | 5,585; 228 |
 | `AVG(charge / length_of_stay)` | 2,367; 1,445 | 5,643; 1,477 |
