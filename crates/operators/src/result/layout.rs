@@ -17,11 +17,13 @@ use crate::value::{Clear, Encoding, numbers_of};
 ///
 /// They are a flag for each fault, the rows that are real, and then for each column its bits,
 /// the rows in which it is not NULL, and, if the policy can mask it, the rows in which it did.
+///
+/// It is stored with a detached result. Earlier releases stored a `ResultLayout<u8>`, with a number of decimal places.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ResultLayout {
+pub struct ResultLayout<Unit = BigInt> {
     pub(super) rows: usize,
     pub(super) faults: Vec<String>,
-    pub(super) columns: Vec<ColumnLayout>,
+    pub(super) columns: Vec<ColumnLayout<Unit>>,
     /// The order that is left to the client.
     pub(super) order: Vec<Direction>,
     /// The least cell, if smaller ones are suppressed.
@@ -29,12 +31,12 @@ pub struct ResultLayout {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct ColumnLayout {
+pub(super) struct ColumnLayout<Unit = BigInt> {
     pub heading: Heading,
     pub width: usize,
     pub encoding: Encoding,
     /// What a number is divided by.
-    pub unit: BigInt,
+    pub unit: Unit,
     pub has_mask: bool,
     /// Whether a timestamp is counted in days, and not in microseconds.
     pub counts_days: bool,
@@ -130,6 +132,20 @@ impl Heading {
             Type::Text => Kind::Text,
         };
         Heading { name: field.name.clone(), kind }
+    }
+}
+
+impl From<ResultLayout<u8>> for ResultLayout {
+    fn from(ResultLayout { rows, faults, columns, order, suppressed_below }: ResultLayout<u8>) -> Self {
+        let column = |ColumnLayout { mut heading, width, encoding, unit, has_mask, counts_days }| {
+            // Those releases had no floats, and called every such `numeric` a double.
+            if heading.kind == Kind::Double {
+                heading.kind = Kind::Numeric;
+            }
+            let unit = BigInt::from(10).pow(u32::from(unit));
+            ColumnLayout { heading, width, encoding, unit, has_mask, counts_days }
+        };
+        Self { rows, faults, columns: columns.into_iter().map(column).collect(), order, suppressed_below }
     }
 }
 

@@ -12,6 +12,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use trefoil_node::Retention;
+use trefoil_plan::ResultLayout;
 use trefoil_protocol::approval::Basis;
 use trefoil_protocol::audit::{Ending, Event, Question};
 use trefoil_protocol::job::Outcome;
@@ -108,6 +109,15 @@ fn name_of(researcher: &str, ticket: Ticket) -> String {
 /// Earlier releases stored one outcome, and did not note its lineage.
 fn file_of(name: &str, lineage: Option<&Digest>) -> String {
     lineage.map_or_else(|| name.to_owned(), |lineage| format!("{name}-{lineage}"))
+}
+
+/// A file of a result: the query's label, and this party's shares. One that has no lineage is an earlier release's.
+fn decode_result(bytes: &[u8], lineage: Option<&Digest>) -> Option<(Digest, (Admission, Outcome))> {
+    if lineage.is_some() {
+        return decode(bytes);
+    }
+    let (label, snapshot, job, layout, outcome): (_, _, _, ResultLayout<u8>, _) = decode(bytes)?;
+    Some((label, (Admission { snapshot, job, layout: layout.into() }, outcome)))
 }
 
 impl Detached {
@@ -321,9 +331,10 @@ impl Queries {
             return Err(Failure::Refused(format!("you have no released result with the ticket {ticket}")));
         };
         self.check_still_allowed(&record.basis, record.released_by.as_deref())?;
-        let file = detached.result_store.get(&file_of(&name, slot.lineages.first())).await?;
+        let lineage = slot.lineages.first();
+        let file = detached.result_store.get(&file_of(&name, lineage)).await?;
         let Some((_, shares)) =
-            file.as_deref().and_then(decode::<(Digest, _)>).filter(|it| it.0 == record.label)
+            file.and_then(|bytes| decode_result(&bytes, lineage)).filter(|it| it.0 == record.label)
         else {
             return Err(Failure::Refused("its shares of the result are lost; ask the query again".into()));
         };

@@ -5,6 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use trefoil_client::retention::RetentionClient;
 use trefoil_client::upload::{Acknowledgment, list_batches_against, withdraw};
 use trefoil_client::{audit, query};
 use trefoil_node::dev::DevNetwork;
@@ -43,6 +44,18 @@ fn read_files(root: &Path, folder: &Path, files: &mut Named) {
     }
 }
 
+async fn write_disks(cluster: &Cluster, party: usize, cells: &Named, files: &Named) {
+    let catalog = catalog::open(cluster.path(party, "catalog").to_str().unwrap()).await.unwrap();
+    for (key, value) in cells {
+        assert!(catalog.swap(&[], &[(key, Some(&bytes_of(value)))]).await.unwrap());
+    }
+    for (name, content) in files {
+        let path = cluster.path(party, "store").join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, bytes_of(content)).unwrap();
+    }
+}
+
 async fn assert_sum(cluster: &Cluster, sum: i64) {
     let researcher = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
     let sql = "SELECT SUM(p) FROM (SELECT person AS p FROM visits GROUP BY person) t";
@@ -78,15 +91,7 @@ impl Fixture {
         let (mut cluster, mut keys) = (Cluster::stopped(SCHEMA, Policy::Open), self.keys.clone());
         for party in 0..PARTIES {
             keys.network.parties[party].coordinators = cluster.network.parties[party].coordinators.clone();
-            let catalog = catalog::open(cluster.path(party, "catalog").to_str().unwrap()).await.unwrap();
-            for (key, value) in &self.catalogs[party] {
-                assert!(catalog.swap(&[], &[(key, Some(&bytes_of(value)))]).await.unwrap());
-            }
-            for (name, content) in &self.stores[party] {
-                let path = cluster.path(party, "store").join(name);
-                fs::create_dir_all(path.parent().unwrap()).unwrap();
-                fs::write(path, bytes_of(content)).unwrap();
-            }
+            write_disks(&cluster, party, &self.catalogs[party], &self.stores[party]).await;
         }
         cluster
             .hospitals
@@ -134,4 +139,34 @@ async fn a_catalog_of_another_format_is_refused() {
     assert!(catalog.swap(&[], &[(&format!("format/{}", RECORD_VERSION + 1), Some(b"1"))]).await.unwrap());
     let term = catalog::Term::win(catalog, "a", crate::ELECTION_TIMEOUT).await;
     assert!(term.check_format().await.unwrap_err().to_string().contains("go back to that release"));
+}
+
+/// The cells and files are those of the first release, but for the time at which the tickets expire.
+#[tokio::test]
+async fn results_that_the_first_release_stored_are_fetched_and_released() {
+    let disks: [[Named; 2]; PARTIES] =
+        serde_json::from_str(include_str!("../../../formats/first-tickets.json")).unwrap();
+    let cluster = Cluster::stopped(SCHEMA, Policy::guarded(11));
+    for (party, [cells, files]) in disks.iter().enumerate() {
+        write_disks(&cluster, party, cells, files).await;
+    }
+    let researcher = cluster.keys.profile(Role::Researcher("researcher".into())).unwrap();
+    let fetch = async |ticket: &str| {
+        let answer = RetentionClient::new(&researcher)?.fetch(ticket.parse().unwrap(), drop).await;
+        answer.map(|answer| answer.rows.rows)
+    };
+    let cents = |units| Datum::Decimal { units, scale: 2 };
+    let row =
+        |kind: &str, count, sum| [Datum::Text(kind.into()), Datum::Integer(count), cents(sum), cents(1625)];
+    // The first start converts the tickets, and the second reads what that has left.
+    for _ in 0..2 {
+        (0..PARTIES).for_each(|party| cluster.kill_party(party));
+        (0..PARTIES).for_each(|party| cluster.start_node(party, "coordinator"));
+        cluster.await_first_coordinators();
+        assert_eq!(fetch("1a44e33a4d50").await.unwrap(), [row("a", 15, 24375), row("b", 16, 26000)]);
+        assert!(fetch("a5f6950e6e10").await.unwrap_err().to_string().contains("ask a steward"));
+    }
+    let steward = RetentionClient::new(&cluster.keys.steward().unwrap()).unwrap();
+    steward.release_result("a9cfc5d702fa69bd2d94dc1a57658bfadb6915c3".into()).await.unwrap();
+    assert_eq!(fetch("a5f6950e6e10").await.unwrap(), [[Datum::Date(18_289)]]);
 }
