@@ -62,6 +62,21 @@ impl Basis {
 
     /// What `researcher` may do with `sql` on this basis.
     pub fn permit(&self, policy: &Policy, researcher: &str, sql: &str) -> Result<Permit, Failure> {
+        self.permit_at(policy, researcher, sql, now_s())
+    }
+
+    /// The same for a query that has been admitted already, and runs on though its approval has expired since.
+    pub fn permit_again(&self, policy: &Policy, researcher: &str, sql: &str) -> Result<Permit, Failure> {
+        self.permit_at(policy, researcher, sql, 0)
+    }
+
+    fn permit_at(
+        &self,
+        policy: &Policy,
+        researcher: &str,
+        sql: &str,
+        time_s: u64,
+    ) -> Result<Permit, Failure> {
         let Some(rules) = policy.rules() else { return Ok(Permit::default()) };
         let approved =
             Disclosure { shows_zeros: rules.zeros != Zeros::Nobody, ..Disclosure::approved(rules.min_cell) };
@@ -73,7 +88,7 @@ impl Basis {
             }
             Basis::Approval(approval) => {
                 let Terms { study, budget, .. } = &approval.terms;
-                check(approval, rules, researcher, Some(sql))
+                check_at(approval, rules, researcher, Some(sql), time_s)
                     .map_err(|why| Failure::Refused(format!("the approval {study} does not hold: {why}")))?;
                 Permit { disclosure: Some(approved), budget: Some(*budget), study: Some(study.clone()) }
             }
@@ -91,15 +106,28 @@ pub fn check(
     researcher: &str,
     sql: Option<&str>,
 ) -> Result<(), Unapproved> {
+    check_at(approval, rules, researcher, sql, now_s())
+}
+
+fn now_s() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().map_or(u64::MAX, |elapsed| elapsed.as_secs())
+}
+
+fn check_at(
+    approval: &Approval,
+    rules: &Rules,
+    researcher: &str,
+    sql: Option<&str>,
+    time_s: u64,
+) -> Result<(), Unapproved> {
     let terms = &approval.terms;
-    let now_s = std::time::UNIX_EPOCH.elapsed().map_or(u64::MAX, |elapsed| elapsed.as_secs());
     if !rules.has_signer_of(approval) {
         return Err(Unapproved::NotSigned);
     }
     if terms.researcher != researcher {
         return Err(Unapproved::OtherResearcher(terms.researcher.clone()));
     }
-    if terms.until_s <= now_s {
+    if terms.until_s <= time_s {
         return Err(Unapproved::Expired);
     }
     match (&terms.template, sql) {

@@ -196,6 +196,14 @@ impl Jobs {
         self.job_table.lock().open(job, parcel, records)
     }
 
+    /// Opens a job that this party has had open before. It had a worker that was large enough then, which may come back.
+    pub(crate) async fn reopen(&self, job: &Prepared) -> Result<watch::Receiver<View>, JobError> {
+        self.open(job).await.map_err(|error| match error {
+            JobError::TooLarge(why) => JobError::Unavailable(why),
+            other => other,
+        })
+    }
+
     fn may_be_left_behind(&self, job: JobId) -> bool {
         self.left_behind.lock().as_ref().is_none_or(|jobs| jobs.contains(&job.to_string()))
     }

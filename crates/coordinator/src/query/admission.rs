@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use trefoil_protocol::approval::Permit;
 use trefoil_protocol::audit::Output;
 use trefoil_protocol::query::{Admission, Confirmation, MAX_OUTAGE, Offer, Reading, Refusal};
 use trefoil_protocol::status::PlanningTerms;
@@ -71,7 +72,8 @@ impl Queries {
         // Only what the quota has let through is logged. The text is in the audit log.
         tracing::info!(researcher = query.researcher, query = ?query.label, text_bytes = query.request.sql.len(), "asked");
         *query.trail.lock() = Some(trail.clone());
-        let planned = self.plan(query, snapshot, MAX_WAIT).await?;
+        let permit = query.basis.permit(&self.policy_in_force(), &query.researcher, &query.request.sql)?;
+        let planned = self.plan(query, snapshot, permit, MAX_WAIT).await?;
         // One party's refusal then costs nothing at the others.
         trail.check_budget(&planned.offer.output, planned.budget_bits)?;
         Ok(planned)
@@ -81,9 +83,9 @@ impl Queries {
         &self,
         query: &Query,
         snapshot: Pinned,
+        permit: Permit,
         max_wait: Duration,
     ) -> Result<Planned, Refusal> {
-        let permit = query.basis.permit(&self.policy_in_force(), &query.researcher, &query.request.sql)?;
         self.withdrawn.check(permit.study.as_ref())?;
         let (job, layout, room) = self.compile(query, &snapshot, permit.clone(), max_wait).await?;
         let output = Output { study: permit.study, bits: layout.output_bits() };

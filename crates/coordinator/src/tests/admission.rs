@@ -14,8 +14,9 @@ use trefoil_protocol::query::{Ask, Reply};
 use trefoil_protocol::status::Status;
 use trefoil_schema::Datum;
 use trefoil_store::upload::Failure;
-use trefoil_wire::{Channel, Endpoint, PARTIES, Party, Policy, Profile, Role};
+use trefoil_wire::{Channel, Endpoint, PARTIES, Party, Policy, Profile, Role, Terms};
 
+use crate::audit::now_s;
 use crate::ledger::tests::cluster::{Cluster, SCHEMA};
 use crate::testing::eventually;
 
@@ -108,6 +109,34 @@ async fn a_detached_query_outlasts_a_late_party_a_spent_quota_and_an_early_expir
     cluster.start_node(0, "worker");
     let answer = RetentionClient::new(&ada(&cluster)).unwrap().fetch(ticket, drop).await.unwrap();
     assert_eq!(answer.rows.rows, [[Datum::Integer(2)]]);
+}
+
+#[tokio::test]
+async fn a_detached_query_outlasts_its_approval_and_a_restart() {
+    let cluster = Cluster::stopped(SCHEMA, Policy::guarded(2));
+    (0..PARTIES).for_each(|party| cluster.start_party(party));
+    cluster.await_first_coordinators();
+    cluster.upload(1, "first", &[1, 2, 3]).await.unwrap();
+    // So the query cannot end first.
+    cluster.kill_node(0, "worker");
+    let (mut profile, steward) = (cluster.keys.approved("ada").unwrap(), cluster.keys.steward().unwrap());
+    let mut life_s = 2;
+    let (ticket, until_s) = loop {
+        let until_s = now_s() + life_s;
+        profile.approvals = vec![Terms { until_s, ..profile.approvals[0].terms.clone() }.sign(&steward.key)];
+        let detached = detach(&profile, COUNT, None).await;
+        if now_s() < until_s {
+            break (detached.unwrap(), until_s);
+        }
+        // On a busy machine it has expired too soon to show anything.
+        life_s *= 2;
+    };
+    eventually(async || now_s() > until_s).await;
+    restart_with(&cluster, 1, |_| {});
+    cluster.start_node(0, "worker");
+    cluster.await_first_coordinators();
+    let answer = RetentionClient::new(&profile).unwrap().fetch(ticket, drop).await.unwrap();
+    assert_eq!(answer.rows.rows, [[Datum::Integer(3)]]);
 }
 
 #[tokio::test]

@@ -105,3 +105,31 @@ async fn the_room_for_checkpoints_falls_while_an_earlier_job_is_open() {
     let refusal = rig.jobs[&0].open(&Prepared::new(rig.spec(&graph, 1, Class::Query("ada".into())))).await;
     assert!(matches!(refusal, Err(JobError::Unavailable(why)) if why.contains("make room")));
 }
+
+/// A party whose coordinator has just started, and has met a small worker; and a job that needs a large one.
+async fn small_worker_and_large_task() -> (Rig, Prepared) {
+    let (rig, mut c) = (Rig::new(Shape::single(8)).await.start([1; PARTIES], SCANT_MIB), Circuit::new());
+    eventually(async || !rig.jobs[&0].worker_ids().is_empty()).await;
+    let shape = Shape::single(1 << 32);
+    let planes: Vec<Wire> = (0..PLANES).map(|plane| c.stored(0, plane, shape)).collect();
+    let product = planes.into_iter().reduce(|a, b| c.and(a, b)).unwrap();
+    let spec = rig.spec(&c.finish(&[(shape, vec![product])]), 0, Class::Background);
+    // So large a result could not be returned.
+    let sink = Sink::Store(Folder::Timelines { snapshot: 2, nonce: 0 });
+    (rig, Prepared::new(JobSpec { sink, ..spec }))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_that_is_resumed_before_its_large_worker_is_back_is_not_refused_for_good() {
+    let (rig, job) = small_worker_and_large_task().await;
+    let error = rig.jobs[&0].reopen(&job).await.err();
+    assert!(matches!(&error, Some(JobError::Unavailable(why)) if why.contains("one task")), "{error:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it is refused for good")]
+async fn known_issue_a_new_query_is_refused_for_good_before_a_large_worker_is_back() {
+    let (rig, job) = small_worker_and_large_task().await;
+    let error = rig.jobs[&0].open(&job).await.err();
+    assert!(!matches!(error, Some(JobError::TooLarge(_))), "it is refused for good");
+}

@@ -209,13 +209,15 @@ impl Queries {
         let pinned =
             snapshot.clone().ok_or_else(|| Failure::Unavailable("its snapshot is not in the log".into()))?;
         let query = Query::new(researcher, request, run.record.basis.clone(), (key, signature));
+        let permit =
+            query.basis.permit_again(&self.policy_in_force(), &query.researcher, &query.request.sql)?;
         // Nobody is there to ask it again, so it waits its turn for as long as that takes.
-        let planned = self.plan(&query, pinned, Duration::MAX).await?;
+        let planned = self.plan(&query, pinned, permit, Duration::MAX).await?;
         if planned.offer.output.bits > run.record.output_bits {
             let why = "under the present policy its result is larger than what was charged; ask it again";
             return Err(Failure::Refused(why.into()).into());
         }
-        let view = self.jobs.open(&planned.job).await.map_err(Failure::from)?;
+        let view = self.jobs.reopen(&planned.job).await.map_err(Failure::from)?;
         Ok(run
             .job
             .lock()
