@@ -171,7 +171,7 @@ impl Ledger {
         let table_groups: Vec<usize> = (0..timelines.len()).filter(is_written).collect();
         let job = JobSpec {
             label: order.label(),
-            account: order.parent.digest,
+            account: self.account_for(order.parent),
             graph: merge.graph,
             datasets,
             sink: Sink::Store(order.folder()),
@@ -185,6 +185,17 @@ impl Ledger {
         let manifest = Manifest::new(schema.id, merge.sizes, timelines);
         let snapshot = Snapshot { parent: order.parent, time_s: order.time_s, change, manifest };
         Ok(Arc::new(Draft { snapshot, schema, table_groups, own, changes_no_row }))
+    }
+
+    /// The tries at merges count together until a hospital's change is committed. A proposer can have any number of
+    /// other entries made, and must not get new guesses at a proof with each.
+    fn account_for(&self, mut parent: Position) -> Digest {
+        let history = self.log.history();
+        while let Some(snapshot) = history.snapshot(parent.number).filter(|it| it.change == Change::default())
+        {
+            parent = snapshot.parent;
+        }
+        parent.digest
     }
 
     /// The schema that an order names, if this party has arrived at the same from its own log and network file.

@@ -213,6 +213,30 @@ async fn a_snapshot_that_only_an_empty_entry_has_followed_can_be_kept() {
 }
 
 #[tokio::test]
+async fn an_empty_entry_gives_no_new_guesses_at_a_merge_s_proofs() {
+    let cluster = start_with_base(Timers::DEFAULT).await;
+    let spent = [(cluster.newest(0).await.position().digest, trefoil_mpc::MAX_ATTEMPTS)];
+    let spent = trefoil_store::encode(&std::collections::BTreeMap::from(spent));
+    posing_as(&cluster, 1, 0).call(&Request::EmptyEntry(2), LONG).await.unwrap().unwrap();
+    eventually(async || cluster.log(2).await.len() == 2).await;
+    cluster.kill_node(1, "coordinator");
+    let catalog = trefoil_store::catalog::open(cluster.path(1, "catalog").to_str().unwrap()).await.unwrap();
+    assert!(catalog.swap(&[], &[("tries", Some(&spent))]).await.unwrap());
+    drop(catalog);
+    cluster.start_node(1, "coordinator");
+    cluster.await_first_coordinators();
+
+    let upload = async { while cluster.upload(2, "next", &[7]).await.is_err() {} };
+    let is_alarmed = async || {
+        cluster.ledger(1).parts.jobs.status().alarms.iter().any(|alarm| alarm.contains("guessing at proofs"))
+    };
+    tokio::select! {
+        () = upload => panic!("the merge was tried"),
+        () = eventually(is_alarmed) => {}
+    }
+}
+
+#[tokio::test]
 async fn a_proposer_cannot_flood_the_log_with_empty_entries() {
     let cluster = start_with_base(Timers::DEFAULT).await;
     let follower = posing_as(&cluster, 0, 1);
