@@ -9,15 +9,18 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::timeout;
 use trefoil_protocol::query::Refusal;
 use trefoil_protocol::sandbox::{self, Limits, Stopped, Work};
 use trefoil_store::upload::Failure;
 
 const SMALL_LIMITS: Limits = Limits { memory_bytes: 128 << 20, processor_s: 3 };
 const MAX_SMALL_AT_ONCE: usize = 8;
-/// The longest wait for a turn, or for room for a plan.
+/// The longest wait for room for a plan, or for a turn while no plan is made in one.
 pub const MAX_WAIT: Duration = Duration::from_secs(45);
+/// A queue that moves is waited in for so many times as long. The other parties' offers must not lapse meanwhile.
+const MAX_EXTENSION: u32 = 5;
 
 /// It lasts until it is dropped.
 pub type Turn = [OwnedSemaphorePermit; 2];
@@ -34,7 +37,7 @@ impl Planners {
         Self { small: Turns::new(2 * each, each), full: Turns::new(1, 1) }
     }
 
-    /// Does `work` in a child process, after waits of at most `max_wait` each. The turn covers its output too.
+    /// Does `work` in a child process, unless its queue stands still for `max_wait`. The turn covers its output too.
     pub async fn run<W: Work>(
         &self,
         researcher: &str,
@@ -47,12 +50,12 @@ impl Planners {
                 let turn = self.small.take(researcher, max_wait).await?;
                 match sandbox::run_within(work, SMALL_LIMITS).await {
                     Err(Stopped::OverLimit) => drop(turn),
-                    ended => return Ok((ended??, turn)),
+                    ended => return Ok((self.small.note_made(ended??), turn)),
                 }
                 self.full.take(researcher, max_wait).await?
             }
         };
-        Ok((sandbox::run(work).await?, turn))
+        Ok((self.full.note_made(sandbox::run(work).await?), turn))
     }
 }
 
@@ -60,20 +63,37 @@ struct Turns {
     all: Arc<Semaphore>,
     each: usize,
     by_researcher: Mutex<HashMap<String, Arc<Semaphore>>>,
+    /// Changes whenever a turn has made a plan. Texts that are refused draw out nobody's wait.
+    made: watch::Sender<()>,
 }
 
 impl Turns {
     fn new(all: usize, each: usize) -> Self {
-        Self { all: Arc::new(Semaphore::new(all)), each, by_researcher: Mutex::default() }
+        Self {
+            all: Arc::new(Semaphore::new(all)),
+            each,
+            by_researcher: Mutex::default(),
+            made: Default::default(),
+        }
+    }
+
+    fn note_made<T>(&self, plan: T) -> T {
+        self.made.send_replace(());
+        plan
     }
 
     async fn take(&self, researcher: &str, max_wait: Duration) -> Result<Turn, Failure> {
         let new = || Arc::new(Semaphore::new(self.each));
         let own = self.by_researcher.lock().entry(researcher.into()).or_insert_with(new).clone();
         let turn = async { [own.acquire_owned().await, self.all.clone().acquire_owned().await] };
-        match tokio::time::timeout(max_wait, turn).await {
-            Ok(turn) => Ok(turn.map(|permit| permit.expect("it is never closed"))),
-            Err(_) => Err(Failure::Unavailable("too many other queries are being planned".into())),
+        let mut made = self.made.subscribe();
+        let standstill = async { while timeout(max_wait, made.changed()).await.is_ok() {} };
+        tokio::select! {
+            biased;
+            turn = turn => Ok(turn.map(|permit| permit.expect("it is never closed"))),
+            _ = timeout(max_wait.saturating_mul(MAX_EXTENSION), standstill) => {
+                Err(Failure::Unavailable("too many other queries are being planned".into()))
+            }
         }
     }
 }
@@ -97,5 +117,17 @@ mod tests {
         let _held = turns.take("eve", MAX_WAIT).await.unwrap();
         let waited = turns.take("ada", Duration::from_millis(1)).await;
         assert!(matches!(waited, Err(Failure::Unavailable(_))));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_queue_that_moves_is_waited_in() {
+        let turns = Planners::new(2).full;
+        let plan = async |_| {
+            let _turn = turns.take("ada", MAX_WAIT).await.ok()?;
+            tokio::time::sleep(Duration::from_secs(10)).await;
+            turns.note_made(Some(()))
+        };
+        let planned = futures::future::join_all((0..30).map(plan)).await;
+        assert_eq!(planned.iter().flatten().count(), 23);
     }
 }
