@@ -1,10 +1,13 @@
 //! A coordinator's side of the conversation with a hospital.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 use trefoil_schema::Schema;
@@ -23,6 +26,8 @@ use super::running::Running;
 use super::{Ledger, POLL, blocking};
 
 const RECEIPTS_PER_PAGE: usize = 1000;
+/// An uploader that has begun an object, and has sent no byte for this long, is paused or cut off.
+const MAX_SILENCE: Duration = Duration::from_secs(10);
 
 /// One connection from a hospital, whose number comes from its certificate.
 pub(super) struct UploadSession {
@@ -61,6 +66,17 @@ impl UploadSession {
             transfer: Mutex::new(None),
             inspections: Running::default(),
             inspection_failure: Mutex::new(None),
+        }
+    }
+
+    /// Drops the objects that a silent uploader has begun, whenever its hospital has no turn left. It sends them again.
+    pub(super) async fn keep_giving_way(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(POLL).await;
+            if self.sender.last_heard().elapsed() > MAX_SILENCE && self.sender.turn().now_or_never().is_none()
+            {
+                self.transfer.lock().iter_mut().for_each(|transfer| transfer.begun.clear());
+            }
         }
     }
 

@@ -178,7 +178,10 @@ impl Ledger {
         match channel.peer.role {
             Role::Hospital(number) if self.parts.endpoint.network().hospitals.contains(&number) => {
                 let session = Arc::new(hospital::UploadSession::new(self, number, channel.sender.clone()));
-                rpc::serve(channel, |request| session.clone().answer(request)).await;
+                tokio::select! {
+                    () = rpc::serve(channel, |request| session.clone().answer(request)) => {}
+                    never = session.keep_giving_way() => match never {},
+                }
             }
             Role::Coordinator => {
                 let (asker, key) = (channel.peer.party, String::from(channel.peer_key));

@@ -139,13 +139,7 @@ pub async fn send_ones(cluster: &Cluster, sender: u32, hospital: u32, name: u64)
     send_ones_to(&[0, 1, 2], cluster, sender, hospital, name).await
 }
 
-async fn send_ones_to(
-    parties: &[usize],
-    cluster: &Cluster,
-    sender: u32,
-    hospital: u32,
-    name: u64,
-) -> Failure {
+fn batch_of_ones(cluster: &Cluster, hospital: u32, name: u64) -> (upload::Request, Vec<Object>) {
     let (name, nonce) = (BatchName { hospital, name: name.to_string() }, Digest::default());
     let sizes = trefoil_ingest::batch_sizes(&cluster.schema, &[16, 16]).unwrap();
     let (mut objects, mut datasets) = (Vec::new(), Vec::new());
@@ -158,7 +152,17 @@ async fn send_ones_to(
         objects.extend(shares);
     }
     let manifest = Manifest::new(cluster.first_schema, sizes, datasets);
-    let submit = upload::Request::Submit(Batch { name, content: nonce, nonce, manifest });
+    (upload::Request::Submit(Batch { name, content: nonce, nonce, manifest }), objects)
+}
+
+async fn send_ones_to(
+    parties: &[usize],
+    cluster: &Cluster,
+    sender: u32,
+    hospital: u32,
+    name: u64,
+) -> Failure {
+    let (submit, objects) = batch_of_ones(cluster, hospital, name);
     let endpoint = Endpoint::client(&cluster.hospitals[&sender]).unwrap();
     let converse = async |party| -> Result<(), Failure> {
         let client =
@@ -176,6 +180,29 @@ async fn send_ones_to(
         }
     };
     try_join_all(parties.iter().copied().map(converse)).await.unwrap_err()
+}
+
+#[tokio::test]
+async fn paused_uploaders_do_not_hold_up_their_hospital() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let (endpoint, submit) =
+        (Endpoint::client(&cluster.hospitals[&1]).unwrap(), batch_of_ones(&cluster, 1, 0).0);
+    let begin = async || {
+        let client = rpc::Client::<_, Result<Reply, Failure>>::coordinator(&endpoint, 2, Service::Storage);
+        let Reply::Missing(missing) = client.call(&submit, LONG).await.ok()?.ok()? else { return None };
+        for &object in &missing[..upload::OBJECTS_IN_FLIGHT] {
+            let part = Part { object, offset: 0, bytes: Bytes::new(), last: false };
+            client.call(&upload::Request::Put(part), LONG).await.ok()?.ok()?;
+        }
+        Some(client)
+    };
+    let mut paused = Vec::new();
+    while paused.len() < 4 {
+        paused.extend(begin().await);
+    }
+    let upload = tokio::time::timeout(2 * LONG, cluster.upload(1, "second", &[2]));
+    upload.await.expect("it never had a turn").unwrap();
 }
 
 #[tokio::test]
