@@ -44,6 +44,8 @@ const MAX_QUERIES_EACH: usize = 128;
 const LINGER: Duration = Duration::from_secs(2);
 /// How much longer one with checkpoints does. It is time enough to notice that this whole party is cut off.
 const LONG_LINGER: Duration = Duration::from_secs(10);
+/// How much longer a stalled one does, once no party is away.
+const MAX_STALLED_LINGER: Duration = Duration::from_secs(60);
 /// Time to detach a short query, which then has a pin of its own.
 const PIN_AFTER_END: Duration = Duration::from_secs(5);
 /// Time for the largest result to reach a client from all three parties at 1 Mbit/s.
@@ -159,7 +161,7 @@ impl Queries {
             () = query.outstayed() => Failure::Unavailable("the result was not collected in time".into()).into(),
             left = query.listen(&mut channel.receiver) => {
                 if left.is_err() {
-                    query.await_client().await;
+                    query.await_client(|| self.jobs.status().ready).await;
                 }
                 return;
             }
@@ -335,11 +337,16 @@ impl Query {
     }
 
     /// Gives a client whose connection has broken the time to attach again.
-    async fn await_client(&self) {
+    async fn await_client(&self, all_parties_are_there: impl Fn() -> bool) {
         if self.progress().has_checkpoints {
             tokio::time::sleep(LONG_LINGER).await;
-            while self.view().is_some_and(|view| view.is_stalled && view.ended.is_none()) {
+            // With all three there, the job is stalled because a new coordinator has not heard from the client either.
+            let mut lingered = Duration::ZERO;
+            while lingered < MAX_STALLED_LINGER
+                && self.view().is_some_and(|view| view.is_stalled && view.ended.is_none())
+            {
                 tokio::time::sleep(LONG_LINGER).await;
+                lingered = if all_parties_are_there() { lingered + LONG_LINGER } else { Duration::ZERO };
             }
         }
         tokio::time::sleep(LINGER).await;
@@ -355,5 +362,31 @@ impl Query {
 
     fn has_ended(&self) -> bool {
         self.view().is_some_and(|view| view.ended.is_some())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_protocol::query::{MAX_OUTAGE, Reading};
+    use trefoil_wire::PrivateKey;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stalled_query_waits_for_its_client_only_while_a_party_is_away() {
+        let key = PrivateKey::generate();
+        let request = Request { nonce: Digest::default(), sql: String::new(), reading: Reading::Retained(0) };
+        let signed = (key.public(), request.sign(&key));
+        let query = Query::new("ada".into(), request, Basis::SelfService, signed);
+        let (_job, view) =
+            watch::channel(View { has_checkpoints: true, is_stalled: true, ..View::default() });
+        _ = query.started.set(Ok(Started {
+            admission: trefoil_store::decode(&[0; 128]).unwrap(),
+            view,
+            _pin: AbortOnDropHandle::new(tokio::spawn(async {})),
+            room: room::Room::default().reserve("ada", 0, LINGER).await.unwrap().into(),
+        }));
+        assert!(tokio::time::timeout(MAX_OUTAGE, query.await_client(|| false)).await.is_err());
+        assert!(tokio::time::timeout(2 * MAX_STALLED_LINGER, query.await_client(|| true)).await.is_ok());
     }
 }
