@@ -134,4 +134,12 @@ mod tests {
         held.pop();
         assert!(guests.admit(&hospital(1)).is_some());
     }
+
+    #[test]
+    #[should_panic(expected = "all are let in")]
+    fn known_issue_another_party_s_connections_are_not_counted() {
+        let (guests, peer) = (Guests::default(), Peer { party: 1, role: Role::Coordinator });
+        let held: Vec<_> = (0..100_000).map(|_| guests.admit(&peer)).collect();
+        assert!(held.iter().any(Option::is_none), "all are let in");
+    }
 }

@@ -222,4 +222,24 @@ mod tests {
         assert!(matches!(client.call(&0, Duration::from_millis(20)).await, Err(WireError::Timeout)));
         assert_eq!(client.call(&1, long).await.unwrap(), 2);
     }
+
+    #[tokio::test]
+    #[should_panic(expected = "the other call ends too")]
+    async fn known_issue_a_panic_in_one_call_ends_the_others_on_its_connection() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let world = World::new(vec![listener.local_addr().unwrap().to_string()]);
+        let server = world.node(0, Role::Coordinator);
+        let panic_or_hang = |panics: bool| async move {
+            assert!(!panics);
+            std::future::pending::<()>().await
+        };
+        tokio::spawn(async move {
+            server.listen(listener, move |_, channel| serve(channel, panic_or_hang)).await
+        });
+
+        let client = Client::<bool, ()>::coordinator(&world.node(1, Role::Coordinator), 0, Service::Storage);
+        let long = Duration::from_secs(60);
+        let (other, _) = tokio::join!(client.call(&false, long), client.call(&true, long));
+        assert!(matches!(other, Err(WireError::Timeout)), "the other call ends too");
+    }
 }

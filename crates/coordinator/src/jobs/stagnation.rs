@@ -109,4 +109,17 @@ mod tests {
         stagnation.pass(NOTICE + 2 * DEFERENCE, false);
         assert!(stagnation.is_too_long(Stake::Seconds) && !stagnation.is_too_long(Stake::Checkpoints));
     }
+
+    #[test]
+    #[should_panic(expected = "it is tried on")]
+    fn known_issue_a_long_task_that_fails_only_at_its_end_uses_all_its_tries() {
+        let mut stagnation = Stagnation::default();
+        for tries in 1..=2 * FAILING_AFTER_TRIES {
+            stagnation.note_try(0, tries);
+            stagnation.pass(NOTICE, true);
+            stagnation.note_move();
+            stagnation.note_fault(&Fault::Store("full".into()));
+        }
+        assert!(stagnation.is_too_long(Stake::Seconds), "it is tried on");
+    }
 }

@@ -336,4 +336,11 @@ mod tests {
         assert_eq!(followed(holdings(3, &[2]), lie(), holdings(5, &[2])), holdings(5, &[2]));
         assert_eq!(followed(holdings(3, &[2]), holdings(5, &[2]), lie()), holdings(5, &[2]));
     }
+
+    #[test]
+    #[should_panic(expected = "it waits for its researcher")]
+    fn known_issue_a_hold_that_two_parties_have_lost_does_not_come_back_by_itself() {
+        let own = followed(Holdings::default(), holdings(5, &[2]), Holdings::default());
+        assert!(own == holdings(5, &[2]), "it waits for its researcher");
+    }
 }

@@ -83,3 +83,21 @@ fn a_second_witness_corrects_the_first_once_and_a_lost_ending_comes_back() {
         assert!(copies(&keys, &[own, second].concat(), &accounts).is_empty());
     }
 }
+
+#[test]
+#[should_panic(expected = "it counts against today's budget")]
+fn known_issue_one_witness_can_date_an_old_query_today() {
+    let keys = network();
+    let old = confirmed(&ada(&keys), "ada");
+    let copies = copies(&keys, &[], &[(1, old.clone()), (2, Entry { time_s: 99, ..old })]);
+    assert!(copies[0].time_s == 5, "it counts against today's budget");
+}
+
+#[test]
+#[should_panic(expected = "it stays in one log alone")]
+fn known_issue_a_refused_query_that_two_parties_have_lost_is_not_copied_back() {
+    let keys = network();
+    let (ending, evidence) = (Some(Ending::NotAnswered("refused".into())), Evidence::default());
+    let refused = Entry { output: None, ending, evidence, ..confirmed(&ada(&keys), "ada") };
+    assert!(copies(&keys, &[], &[(1, refused)]).len() == 1, "it stays in one log alone");
+}
