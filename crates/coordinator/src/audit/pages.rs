@@ -36,14 +36,16 @@ impl Pages {
             head = *at;
             loose.remove(at);
         }
-        let (known, mut strays) = (head, Vec::new());
+        let (known, mut strays, mut rivals) = (head, Vec::new(), BTreeSet::new());
         for (at, bytes) in loose {
             let Some(record) = decode::<Record>(&bytes) else { continue };
             // After a gap there is nothing to link to.
-            if at.number > head.number && (record.previous == head || record.previous.number > head.number) {
+            let is_after_gap = record.previous.number > head.number && !rivals.contains(&record.previous);
+            if at.number > head.number && (record.previous == head || is_after_gap) {
                 self.write_to_catalog(&[(at, bytes)]).await?;
                 head = at;
             } else if !self.read(at.number / PAGE_RECORDS).await?.contains(&bytes) {
+                rivals.insert(at);
                 strays.push(record);
             }
         }
@@ -178,5 +180,31 @@ mod tests {
         std::fs::remove_dir_all(store.path().join("audit")).unwrap();
         assert!(pages.scrub(1).await.unwrap());
         assert_eq!(open(&new_catalog).await.recover().await.unwrap().0, head);
+    }
+
+    #[tokio::test]
+    async fn a_rival_chain_is_not_taken_for_what_follows_a_gap() {
+        let folder = tempfile::tempdir().unwrap();
+        let catalog = trefoil_store::catalog::open(folder.path().join("catalog").to_str().unwrap()).await;
+        let term = Term::win(catalog.unwrap(), "a", Duration::from_secs(1)).await;
+        let pages = Pages::open(term.into(), folder.path().to_str().unwrap()).unwrap();
+        let chain = |time_s, len| {
+            let mut head = Position::default();
+            let link = |asked| {
+                let record = Record {
+                    previous: head,
+                    time_s,
+                    event: Event::Ended { asked, ending: Ending::Answered },
+                };
+                head = record.position();
+                (head, encode(&record))
+            };
+            Vec::from_iter((0..len).map(link))
+        };
+        let (own, rival) = (chain(0, 3), chain(1, 6));
+        pages.write_to_catalog(&own).await.unwrap();
+        pages.tail.append(&rival).await.unwrap();
+        let (head, strays) = pages.recover().await.unwrap();
+        assert_eq!((head, strays.len()), (own[2].0, rival.len()));
     }
 }
