@@ -172,7 +172,7 @@ impl JobTable {
         Ok(self.jobs.entry(id).or_insert(job).view.subscribe())
     }
 
-    fn close(&mut self, id: JobId, error: Option<JobError>) {
+    pub(super) fn close(&mut self, id: JobId, error: Option<JobError>) {
         let Some(job) = self.jobs.remove(&id) else { return };
         if let Some(error) = error {
             tracing::warn!(job = ?id, %error, "failed");

@@ -214,6 +214,11 @@ impl Jobs {
         self.job_table.lock().end_merges(is_over);
     }
 
+    /// Ends a job for all who watch it.
+    pub(crate) fn give_up(&self, job: JobId, why: String) {
+        self.job_table.lock().close(job, Some(JobError::Unavailable(why)));
+    }
+
     pub(crate) fn plan(&self, job: JobId) -> Option<Arc<Plan>> {
         self.job_table.lock().plan(job)
     }

@@ -8,8 +8,11 @@ use trefoil_protocol::query::{MAX_OUTAGE, Refusal};
 use trefoil_store::upload::Failure;
 use trefoil_store::{History, Manifest, Position};
 
-use super::Ledger;
+use super::{Ledger, seconds};
 use crate::audit::now_s;
+
+/// A party's own queries can put off an erasure so many times as long as another party's word: by default, for a day.
+const OWN_QUERIES_FACTOR: u32 = 24 * 60;
 
 /// A snapshot. No party deletes it, or any later one, while this lives.
 #[derive(Clone)]
@@ -96,6 +99,17 @@ impl Ledger {
             }
         };
         if is_readable { Ok(pinned) } else { Err(Refusal::SnapshotGone(position.number)) }
+    }
+
+    /// Returns once a query on this snapshot has put off the erasure of a withdrawn batch for long enough. A corrupt
+    /// scheduler can keep it from ever ending.
+    pub(crate) fn await_erasure_due(&self, number: u64) -> impl Future<Output = ()> + use<> {
+        let (mut history, grace) =
+            (self.log.subscribe(), seconds(self.parts.timers.erasure_s) * OWN_QUERIES_FACTOR);
+        async move {
+            _ = history.wait_for(|history| history.withdrawn_from(number).is_some()).await;
+            tokio::time::sleep(grace).await;
+        }
     }
 
     /// The oldest snapshot that a query at this party reads, or can still come to read.

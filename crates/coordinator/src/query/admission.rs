@@ -14,7 +14,7 @@ use trefoil_store::{Digest, Position};
 
 use super::room::Reservation;
 use super::turns::MAX_WAIT;
-use super::{Queries, Query, Started, pin_until_ended};
+use super::{Queries, Query, Started};
 use crate::jobs::Prepared;
 use crate::ledger::Pinned;
 
@@ -60,7 +60,7 @@ impl Queries {
         let view = self.jobs.open(&planned.job).await.map_err(Failure::from)?;
         Ok(Started {
             admission: planned.offer.admission,
-            _pin: pin_until_ended(planned.snapshot, view.clone()),
+            _pin: self.pin_until_ended(planned.snapshot, job, view.clone()),
             room: planned.room,
             view,
         })

@@ -21,6 +21,7 @@ use trefoil_node::Retention;
 use trefoil_node::monitor::metrics::{EVENTS, count};
 use trefoil_protocol::approval::Basis;
 use trefoil_protocol::audit::Question;
+use trefoil_protocol::job::JobId;
 use trefoil_protocol::query::{Admission, Ask, Confirmation, Offer, Progress, Refusal, Reply, Request};
 use trefoil_protocol::retention::Ticket;
 use trefoil_store::upload::Failure;
@@ -92,16 +93,6 @@ struct Started {
     room: Arc<room::Reservation>,
 }
 
-/// Keeps a snapshot only while the job may read it. A client can stay connected for ever, and must not put off
-/// the erasure of a withdrawn batch that way.
-fn pin_until_ended(snapshot: Pinned, mut view: watch::Receiver<View>) -> AbortOnDropHandle<()> {
-    AbortOnDropHandle::new(tokio::spawn(async move {
-        _ = view.wait_for(|view| view.ended.is_some()).await;
-        tokio::time::sleep(PIN_AFTER_END).await;
-        drop(snapshot);
-    }))
-}
-
 impl Queries {
     pub fn new(
         jobs: Jobs,
@@ -130,6 +121,26 @@ impl Queries {
 
     pub fn retention(&self) -> &Retention {
         &self.detached.limits
+    }
+
+    /// Keeps a snapshot only while the job may read it. A client can stay connected for ever, and must not put off
+    /// the erasure of a withdrawn batch that way.
+    fn pin_until_ended(
+        &self,
+        snapshot: Pinned,
+        job: JobId,
+        mut view: watch::Receiver<View>,
+    ) -> AbortOnDropHandle<()> {
+        let (erasure_due, jobs) =
+            (self.ledger.await_erasure_due(snapshot.position.number), self.jobs.clone());
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            tokio::select! {
+                _ = view.wait_for(|view| view.ended.is_some()) => {}
+                () = erasure_due => jobs.give_up(job, Refusal::SnapshotGone(snapshot.position.number).to_string()),
+            }
+            tokio::time::sleep(PIN_AFTER_END).await;
+            drop(snapshot);
+        }))
     }
 
     /// Serves one query to one client.

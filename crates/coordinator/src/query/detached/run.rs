@@ -115,7 +115,9 @@ impl Queries {
     }
 
     async fn see_through(self: Arc<Self>, run: Arc<Run>, mut snapshot: Option<Pinned>) {
+        let number = run.record.question.snapshot.number;
         let ending = tokio::select! {
+            () = self.ledger.await_erasure_due(number) => Err(Refusal::SnapshotGone(number)),
             refusal = self.keep_running(&run, &mut snapshot) => Err(refusal),
             agreed = self.await_others(&run) => agreed,
         };
