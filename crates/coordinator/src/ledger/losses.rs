@@ -42,7 +42,7 @@ impl Ledger {
         &self.lost_batches() | &(&theirs[0] & &theirs[1])
     }
 
-    pub(super) fn has_lost_snapshot(&self, number: u64) -> bool {
+    pub(crate) fn has_lost_snapshot(&self, number: u64) -> bool {
         let snapshot = self.log.history().snapshot(number).cloned();
         snapshot.is_some_and(|snapshot| self.has_lost(&snapshot.manifest.datasets))
     }

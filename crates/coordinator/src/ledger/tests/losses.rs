@@ -2,7 +2,7 @@
 
 use std::os::unix::net::UnixListener;
 
-use trefoil_client::query::run;
+use trefoil_client::query::{detach, run};
 use trefoil_client::retention::RetentionClient;
 use trefoil_client::upload::list_batches_against;
 use trefoil_node::Timers;
@@ -78,6 +78,22 @@ async fn hospitals_bring_a_network_back_one_by_one_from_backups_of_different_age
     }
     eventually(async || cluster.newest(2).await.change.added.is_empty()).await;
     cluster.assert_holds(&[1, 2]).await;
+}
+
+#[tokio::test]
+async fn a_detached_query_on_a_lost_snapshot_ends() {
+    let cluster = Cluster::start();
+    upload_raw(&cluster, 1, 1).await;
+    let ada = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+    // So the query cannot end first.
+    cluster.kill_node(0, "worker");
+    let ticket = detach(&ada, "SELECT SUM(person) FROM visits", None).await.unwrap();
+    lose(&cluster, &[cluster.newest(0).await.manifest.datasets[0].folder]);
+    cluster.await_first_coordinators();
+    let retention = RetentionClient::new(&ada).unwrap();
+    let fetched = tokio::time::timeout(2 * LONG, retention.fetch(ticket, drop)).await.expect("it hangs");
+    let error = fetched.err().unwrap().to_string();
+    assert!(error.contains("must be asked again") && error.contains("lost it"), "{error}");
 }
 
 #[tokio::test]

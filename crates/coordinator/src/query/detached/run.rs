@@ -29,6 +29,8 @@ use crate::query::{Queries, Query, progress_of};
 
 /// How long a party that knows nothing of a query may yet be told to detach it.
 const DETACH_TIMEOUT: Duration = Duration::from_secs(45);
+/// How long a query that does not get on waits for shares that both their holders have lost.
+const LOSS_TIMEOUT: Duration = Duration::from_secs(15);
 const ASK_TIMEOUT: Duration = Duration::from_secs(5);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -118,6 +120,7 @@ impl Queries {
         let number = run.record.question.snapshot.number;
         let ending = tokio::select! {
             () = self.ledger.await_erasure_due(number) => Err(Refusal::SnapshotGone(number)),
+            lost = self.await_loss(&run) => Err(lost.into()),
             refusal = self.keep_running(&run, &mut snapshot) => Err(refusal),
             agreed = self.await_others(&run) => agreed,
         };
@@ -174,6 +177,20 @@ impl Queries {
             let has_stored = timeout(pause, run.has_stored.notified()).await.is_ok();
             pause = if has_stored { FIRST_PAUSE } else { RETRY_PAUSE.min(2 * pause) };
         }
+    }
+
+    /// Returns if the query is stuck on a lost snapshot. Waiting is no use: its rows come back only in a later one.
+    async fn await_loss(&self, run: &Run) -> Failure {
+        let (number, mut furthest, mut last_hope) = (run.record.question.snapshot.number, 0, Instant::now());
+        while last_hope.elapsed() < LOSS_TIMEOUT {
+            sleep(RETRY_PAUSE).await;
+            // It may read none of what is lost.
+            let done = run.progress().done;
+            if done > furthest || !self.ledger.has_lost_snapshot(number) {
+                (furthest, last_hope) = (furthest.max(done), Instant::now());
+            }
+        }
+        Failure::Unavailable(format!("both holders of a share of snapshot {number} have lost it"))
     }
 
     /// Opens the job as often as it takes. Returns only why it has been given up.
