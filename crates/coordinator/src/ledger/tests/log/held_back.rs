@@ -227,8 +227,10 @@ async fn an_empty_entry_gives_no_new_guesses_at_a_merge_s_proofs() {
     cluster.await_first_coordinators();
 
     let upload = async { while cluster.upload(2, "next", &[7]).await.is_err() {} };
+    let endpoint = Endpoint::client(&cluster.hospitals[&1]).unwrap();
     let is_alarmed = async || {
-        cluster.ledger(1).parts.jobs.status().alarms.iter().any(|alarm| alarm.contains("guessing at proofs"))
+        let alarms = Status::ask(&endpoint, 1, LONG).await.map(|status| status.alarms).unwrap_or_default();
+        alarms.iter().any(|alarm| alarm.contains("guessing at proofs"))
     };
     tokio::select! {
         () = upload => panic!("the merge was tried"),
