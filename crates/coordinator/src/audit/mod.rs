@@ -320,12 +320,19 @@ impl Trail {
     }
 
     /// Records what the query gives out, if that is still within the budget.
-    pub fn charge(&self, output: Output, proof: Proof, budget_bits: Option<u64>) -> Result<(), Failure> {
+    pub fn charge(
+        &self,
+        output: Output,
+        proof: Option<Proof>,
+        budget_bits: Option<u64>,
+    ) -> Result<(), Failure> {
         let (mut progress, mut state, asked) = (self.progress.lock(), self.audit.state.lock(), self.asked);
         let usage = self.usage(&mut state);
         usage.check_output(&self.question, &output, budget_bits)?;
         usage.set_output(asked, &output);
-        self.audit.append(&mut state, Event::Confirmed { asked, proof: proof.into() });
+        if let Some(proof) = proof {
+            self.audit.append(&mut state, Event::Confirmed { asked, proof: proof.into() });
+        }
         progress.last_record = self.audit.append(&mut state, Event::Planned { asked, output });
         Ok(())
     }

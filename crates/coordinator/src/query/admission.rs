@@ -27,7 +27,7 @@ pub(super) struct Planned {
     pub job: Prepared,
     pub room: Arc<Reservation>,
     snapshot: Pinned,
-    budget_bits: Option<u64>,
+    pub budget_bits: Option<u64>,
 }
 
 impl Queries {
@@ -56,7 +56,7 @@ impl Queries {
             let why = "the confirmation lacks the signature of a key that two parties have certified";
             return Err(Failure::Refused(why.into()).into());
         }
-        trail.charge(offer.output.clone(), proof, *budget_bits)?;
+        trail.charge(offer.output.clone(), Some(proof), *budget_bits)?;
         let view = self.jobs.open(&planned.job).await.map_err(Failure::from)?;
         Ok(Started {
             admission: planned.offer.admission,

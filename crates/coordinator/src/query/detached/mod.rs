@@ -86,6 +86,11 @@ impl Slot {
         Self { until_s: record.until_s, record: Some(record.into()), ..Self::default() }
     }
 
+    /// Whether it has been converted, and not written since.
+    fn is_from_earlier_release(&self) -> bool {
+        self.version == 0 && self.record.is_some()
+    }
+
     fn edit(&mut self, change: impl FnOnce(&mut Record)) {
         self.record.as_mut().map(Arc::make_mut).map(change);
     }
@@ -376,5 +381,61 @@ impl Queries {
             }
             tokio::time::sleep(if swept.unwrap_or(true) { SWEEP_PERIOD } else { SWEEP_RETRY_PAUSE }).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_client::audit::{Seen, audit};
+    use trefoil_client::retention::RetentionClient;
+    use trefoil_protocol::query::{Reading, Request};
+    use trefoil_schema::Datum;
+    use trefoil_store::{catalog, encode};
+    use trefoil_wire::{PARTIES, Role};
+
+    use super::*;
+    use crate::ledger::tests::cluster::Cluster;
+    use crate::query::label_of;
+
+    #[tokio::test]
+    async fn an_earlier_release_s_unfinished_query_is_charged_for_its_larger_result() {
+        let cluster = Cluster::start();
+        cluster.upload(1, "first", &[1, 2]).await.unwrap();
+        let (ada, sql) =
+            (cluster.keys.profile(Role::Researcher("ada".into())).unwrap(), "SELECT SUM(person) FROM visits");
+        let request =
+            Request { nonce: Digest::default(), sql: sql.into(), reading: Reading::Newest { at_least: 0 } };
+        let (ticket, label) = (request.ticket(), label_of("ada", &request, &Basis::SelfService));
+        let (signature, snapshot) = (request.sign(&ada.key), cluster.newest(0).await.position());
+        let record = encode(&Record {
+            label,
+            question: Question {
+                researcher: "ada".into(),
+                key: ada.key.public(),
+                request,
+                signature,
+                snapshot,
+            },
+            basis: Basis::SelfService,
+            output_bits: 1,
+            released_by: None,
+            since_s: now_s(),
+            until_s: now_s() + DAY_S,
+            ending: None,
+        });
+        for party in 0..PARTIES {
+            cluster.kill_node(party, "coordinator");
+            let catalog = catalog::open(cluster.path(party, "catalog").to_str().unwrap()).await.unwrap();
+            let key = format!("{OLD_PREFIX}{}", name_of("ada", ticket));
+            assert!(catalog.swap(&[], &[(&key, Some(&record))]).await.unwrap());
+        }
+        (0..PARTIES).for_each(|party| cluster.start_node(party, "coordinator"));
+        cluster.await_first_coordinators();
+
+        let answer = RetentionClient::new(&ada).unwrap().fetch(ticket, drop).await.unwrap();
+        assert_eq!(answer.rows.rows, [[Datum::Integer(3)]]);
+        let auditor = cluster.keys.profile(Role::Auditor("eve".into())).unwrap();
+        let report = audit(&auditor, &Seen::default()).await.unwrap();
+        assert!(report.findings.is_empty() && report.queries[0].output_bits > Some(1));
     }
 }

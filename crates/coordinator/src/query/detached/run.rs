@@ -24,6 +24,7 @@ use trefoil_wire::{Endpoint, PARTIES, Service, rpc};
 use super::{Record, Slot, file_of};
 use crate::jobs::View;
 use crate::ledger::Pinned;
+use crate::query::admission::Planned;
 use crate::query::room::Reservation;
 use crate::query::{Queries, Query, progress_of};
 
@@ -232,16 +233,32 @@ impl Queries {
             query.basis.permit_again(&self.policy_in_force(), &query.researcher, &query.request.sql)?;
         // Nobody is there to ask it again, so it waits its turn for as long as that takes.
         let planned = self.plan(&query, pinned, permit, Duration::MAX).await?;
-        if planned.offer.output.bits > run.record.output_bits {
-            let why = "under the present policy its result is larger than what was charged; ask it again";
-            return Err(Failure::Refused(why.into()).into());
-        }
+        self.check_charge(run, &planned).await?;
         let view = self.jobs.reopen(&planned.job).await.map_err(Failure::from)?;
         Ok(run
             .job
             .lock()
             .insert(OpenJob { admission: planned.offer.admission, view, _room: planned.room })
             .clone())
+    }
+
+    /// A result may be no larger than its researcher has signed for. An earlier release had no size signed, and may have
+    /// planned a smaller one, so its queries are charged the difference.
+    async fn check_charge(&self, run: &Run, planned: &Planned) -> Result<(), Failure> {
+        let (slot, output) = (self.detached.slots.get(&run.name).unwrap_or_default(), &planned.offer.output);
+        if slot.record.as_ref().is_some_and(|record| output.bits <= record.output_bits) {
+            return Ok(());
+        }
+        if !slot.is_from_earlier_release() {
+            let why = "under the present policy its result is larger than what was charged; ask it again";
+            return Err(Failure::Refused(why.into()));
+        }
+        let trail = self.audit.admit(run.record.question.clone())?;
+        trail.detach();
+        trail.charge(output.clone(), None, planned.budget_bits)?;
+        trail.await_written().await?;
+        let raise = |slot: &mut Slot| slot.edit(|record| record.output_bits = output.bits);
+        Ok(self.detached.update(&run.name, run.record.label, raise).await?)
     }
 
     /// Stores each outcome of the job, until it fails or the other parties have been waited for long enough.
