@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use trefoil_protocol::audit::{PAGE_RECORDS, Record};
 use trefoil_store::catalog::Term;
-use trefoil_store::{AuditTail, Files, Position, StoreError, decode, encode};
+use trefoil_store::{AuditTail, Digest, Files, Position, StoreError, decode, encode};
 
 const HEAD_KEY: &str = "audit/head";
 const RECORDS_PREFIX: &str = "audit/records/";
@@ -40,7 +40,9 @@ impl Pages {
         for (at, bytes) in loose {
             let Some(record) = decode::<Record>(&bytes) else { continue };
             // After a gap there is nothing to link to.
-            let is_after_gap = record.previous.number > head.number && !rivals.contains(&record.previous);
+            let is_head_lost = head.digest == Digest::default();
+            let is_after_gap =
+                record.previous.number > head.number && !rivals.contains(&record.previous) || is_head_lost;
             if at.number > head.number && (record.previous == head || is_after_gap) {
                 self.write_to_catalog(&[(at, bytes)]).await?;
                 head = at;
