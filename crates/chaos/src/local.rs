@@ -43,6 +43,14 @@ impl Network {
         Ok(output.stdout)
     }
 
+    /// Stops all nodes, adds a table to the network's settings, and starts them again.
+    pub fn restart_with(&self, table: &str) -> Result<()> {
+        self.dev("down", &[])?;
+        let settings = self.dir.join("dev.toml");
+        fs::write(&settings, fs::read_to_string(&settings)? + table)?;
+        self.dev("up", &[]).map(drop)
+    }
+
     pub fn nodes(&self) -> Result<Vec<Node>> {
         Ok(serde_json::from_slice(&self.dev("ps", &["--json".into()])?)?)
     }

@@ -32,6 +32,9 @@ enum Command {
         load: load::Options,
         #[command(flatten)]
         nemesis: nemesis::Options,
+        /// In place of random faults, lose copies at all three parties in turn, with small pages and short timers
+        #[arg(long, conflicts_with_all = ["faults", "burst"])]
+        in_turn: bool,
     },
     /// Load an empty network that runs elsewhere while somebody else breaks it, and check the record
     Load {
@@ -54,14 +57,15 @@ enum Command {
 fn main() -> Result<ExitCode> {
     let Arguments { trefoil, command } = Arguments::parse();
     let passed = match command {
-        Command::Local { load, nemesis } => {
+        Command::Local { load, nemesis, in_turn } => {
             let dir = tempfile::Builder::new().prefix("chaos-").tempdir()?.keep();
             println!(
                 "Seed {}. The record and the logs are in {}, and stay if it fails.",
                 load.seed,
                 dir.display()
             );
-            let passed = judge(&nemesis::run(&nemesis, &load, &trefoil, &dir)?)?;
+            let run = if in_turn { nemesis::run_in_turn } else { nemesis::run };
+            let passed = judge(&run(&nemesis, &load, &trefoil, &dir)?)?;
             if passed {
                 std::fs::remove_dir_all(dir)?;
             }

@@ -59,6 +59,19 @@ enum Fault {
     Rot,
     /// All files in a running party's store are deleted.
     Vanish,
+    /// A running party's store loses its copy of the log, and keeps the shares.
+    VanishLog,
+    /// Everybody is killed, and all three catalogs are emptied.
+    EmptyCatalogs,
+}
+
+impl Fault {
+    fn touches_store(self) -> bool {
+        match self {
+            Self::Old(disks) | Self::Empty(disks) => disks.contains(&"store"),
+            _ => matches!(self, Self::Rot | Self::Vanish | Self::VanishLog),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -93,8 +106,36 @@ const FAULTS: [Fault; KINDS] = [
     Fault::Vanish,
 ];
 
+/// So short that a run meets pages of the log, scrubs, sweeps of abandoned uploads and empty entries.
+const SHORT_TIMERS: &str = "
+[timers]
+abandon_s = 10
+grace_s = 1
+sweep_s = 1
+erasure_s = 2
+first_scrub_s = 2
+scrub_s = 10
+log_page_entries = 2
+";
+const LOG_FOLDERS: [&str; 3] = ["log", "log-pages", "log-vouched"];
+
 /// Starts a network in `dir`, runs the load and the faults, stops it, and returns the record's path.
 pub fn run(options: &Options, load: &load::Options, trefoil: &Path, dir: &Path) -> Result<PathBuf> {
+    run_with(options, load, trefoil, dir, false)
+}
+
+/// The same with small pages and short timers, and with copies that are lost at all three parties in turn.
+pub fn run_in_turn(options: &Options, load: &load::Options, trefoil: &Path, dir: &Path) -> Result<PathBuf> {
+    run_with(options, load, trefoil, dir, true)
+}
+
+fn run_with(
+    options: &Options,
+    load: &load::Options,
+    trefoil: &Path,
+    dir: &Path,
+    in_turn: bool,
+) -> Result<PathBuf> {
     let (schema, record) = (dir.join("schema.sql"), dir.join("record.jsonl"));
     fs::create_dir(dir.join("network"))?;
     fs::write(&schema, SCHEMA)?;
@@ -108,10 +149,13 @@ pub fn run(options: &Options, load: &load::Options, trefoil: &Path, dir: &Path) 
     ];
     settings.extend(options.standby.then(|| "--standby".into()));
     network.dev("up", &settings)?;
+    if in_turn {
+        network.restart_with(SHORT_TIMERS)?;
+    }
     let load = Load::new(load, trefoil, &network.dir.join("profiles"), &record)?;
     let (random, backups) = (load.random(0), dir.join("backups"));
     let mut nemesis = Nemesis { options, network: &network, load: &load, random, backups, rotten: None };
-    load.run(|| nemesis.rage())?;
+    load.run(|| if in_turn { nemesis.wear_down() } else { nemesis.rage() })?;
     load.run_again(|| nemesis.drain())?;
     Ok(record)
 }
@@ -132,9 +176,7 @@ impl Nemesis<'_> {
         let mut deck = Vec::new();
         for done in 0..self.options.faults {
             if done > 0 && self.options.burst.is_some_and(|burst| done % burst == 0) && !self.await_commit() {
-                let stuck =
-                    Call::Fault("None".into(), "no upload was acknowledged after the last burst".into());
-                return self.load.recorder.note(&stuck, || Ok(Outcome::Hung)).map(drop);
+                return self.note_stuck();
             }
             if deck.is_empty() {
                 deck = FAULTS.to_vec();
@@ -151,6 +193,31 @@ impl Nemesis<'_> {
         }
         // What was acknowledged must be on the disks, and not only in some process.
         self.inflict(Fault::Kill(Victim::Everybody)).map(drop)
+    }
+
+    /// Each kind of loss comes at one party after another, so no copy is left that was not written again. Then the
+    /// catalogs go, and the log has to come back from those copies alone.
+    fn wear_down(&mut self) -> Result<()> {
+        for fault in [Fault::Empty(&["store"]), Fault::VanishLog] {
+            if !self.await_commit() {
+                return self.note_stuck();
+            }
+            for party in 0..3 {
+                if !self.inflict_on(fault, party)? {
+                    return Ok(());
+                }
+                self.wait();
+            }
+            if !self.inflict(Fault::EmptyCatalogs)? {
+                return Ok(());
+            }
+        }
+        Ok(())
+    }
+
+    fn note_stuck(&self) -> Result<()> {
+        let stuck = Call::Fault("None".into(), "no upload was acknowledged after the last burst".into());
+        self.load.recorder.note(&stuck, || Ok(Outcome::Hung)).map(drop)
     }
 
     /// A rolling upgrade. A coordinator without a standby is left out, since queries wait only so long for it.
@@ -186,11 +253,11 @@ impl Nemesis<'_> {
 
     /// Does and undoes a fault, and says whether the network came back.
     fn inflict(&mut self, fault: Fault) -> Result<bool> {
-        let touches_store = match fault {
-            Fault::Old(disks) | Fault::Empty(disks) => disks.contains(&"store"),
-            _ => matches!(fault, Fault::Rot | Fault::Vanish),
-        };
-        let party = self.rotten.filter(|_| touches_store).unwrap_or(self.random.random_range(0..3));
+        let party = self.rotten.filter(|_| fault.touches_store()).unwrap_or(self.random.random_range(0..3));
+        self.inflict_on(fault, party)
+    }
+
+    fn inflict_on(&mut self, fault: Fault, party: usize) -> Result<bool> {
         let nodes = self.victims(fault, party)?;
         let whom = match &nodes[..] {
             [node] => node.to_string(),
@@ -200,7 +267,7 @@ impl Nemesis<'_> {
         let outcome =
             load.recorder.note(&Call::Fault(format!("{fault:?}").replace('"', ""), whom), || {
                 self.harm(fault, party, &nodes)?;
-                Ok(ending(self.recover(touches_store)))
+                Ok(ending(self.recover(fault.touches_store())))
             })?;
         Ok(matches!(outcome, Outcome::Done(_)))
     }
@@ -209,6 +276,7 @@ impl Nemesis<'_> {
         let victim = match fault {
             Fault::Kill(victim) | Fault::Pause(victim) => victim,
             Fault::Wipe => Victim::Worker,
+            Fault::EmptyCatalogs => Victim::Everybody,
             _ => Victim::Party,
         };
         let mut nodes = self.network.nodes()?;
@@ -226,6 +294,7 @@ impl Nemesis<'_> {
         match fault {
             Fault::Pause(_) => local::signal(nodes, Signal::STOP),
             Fault::Rot | Fault::Vanish => self.rotten = Some(party),
+            Fault::VanishLog => {}
             _ => network.kill(nodes)?,
         }
         let stored = || local::files(&network.disk(party, "store"));
@@ -247,6 +316,14 @@ impl Nemesis<'_> {
             }
             Fault::Vanish => {
                 stored().iter().try_for_each(|file| local::unless_gone(fs::remove_file(file)))?
+            }
+            Fault::VanishLog => {
+                let folders = LOG_FOLDERS.map(|folder| network.disk(party, "store").join(folder));
+                let mut files = folders.iter().flat_map(|folder| local::files(folder));
+                files.try_for_each(|file| local::unless_gone(fs::remove_file(file)))?
+            }
+            Fault::EmptyCatalogs => {
+                (0..3).try_for_each(|party| fs::remove_dir_all(network.disk(party, "catalog")))?
             }
         }
         self.wait();

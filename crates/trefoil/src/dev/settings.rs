@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use trefoil_node::dev::{DevNetwork, STEWARD};
-use trefoil_node::{Config, Duty};
+use trefoil_node::{Config, Duty, Timers};
 use trefoil_protocol::schema::definition_of;
 use trefoil_schema::{Definition, Schema};
 use trefoil_store::Servers;
@@ -87,6 +87,8 @@ pub struct Settings {
     memory_mib: Option<u64>,
     standby: bool,
     keys: DevNetwork,
+    /// No option sets them. A test writes them into the file.
+    timers: Option<Timers>,
 }
 
 impl Settings {
@@ -136,6 +138,7 @@ impl Settings {
             memory_mib: options.memory_mib.or(old.memory_mib),
             standby: options.standby || old.standby,
             keys: old.keys,
+            timers: old.timers,
         };
         files::write_toml(&folder.state(), &settings)?;
         settings.write_profiles(folder)?;
@@ -176,6 +179,7 @@ impl Settings {
             memory_mib: None,
             standby: false,
             keys,
+            timers: None,
         })
     }
 
@@ -236,8 +240,9 @@ impl Settings {
             (self.keys.coordinator(node.party, node.index, &party_dir)?, 1)
         };
         let bandwidth_mbit = (self.bandwidth_mbit > 0.0).then_some(self.bandwidth_mbit / sharers as f64);
-        if let Duty::Worker(worker) = &mut config.duty {
-            worker.link_mbit = bandwidth_mbit.map(|mbit| mbit.ceil() as u32);
+        match &mut config.duty {
+            Duty::Worker(worker) => worker.link_mbit = bandwidth_mbit.map(|mbit| mbit.ceil() as u32),
+            Duty::Coordinator(coordinator) => coordinator.timers = self.timers.unwrap_or_default(),
         }
         Ok(Config { shaping: Shaping { delay_ms: self.delay_ms, bandwidth_mbit }, ..config })
     }
