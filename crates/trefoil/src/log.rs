@@ -174,6 +174,12 @@ impl Found {
         let logged: BTreeSet<_> = self.logs.iter().flatten().collect();
         let lost: Vec<_> = self.strays.iter().copied().filter(|it| !logged.contains(it)).collect();
         if let Some(last) = lost.last() {
+            if self.logs.iter().any(|log| log.len() != self.logs[0].len()) {
+                // One party's log may fill the hole in another's, whose later snapshots then count again.
+                let problem = "the three logs are not level yet, so it is too early to say that anything is lost. Have \
+                               all three coordinators started again, and then compare once more";
+                return Some((problem.into(), None));
+            }
             let problem = format!(
                 "this party has held snapshot {}, and no party's log has it. Restore a newer store at any party, or \
                  the newest settings; failing that, resolve with --accept-loss, and have the batches uploaded again",
@@ -198,4 +204,20 @@ fn receipt_in(path: &Path, config: &Config) -> Result<Receipt, Failure> {
         )));
     }
     Ok(acknowledgment.receipt)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_loss_is_accepted_while_one_log_can_still_fill_a_hole_in_another() {
+        let all: Vec<_> = (1..=5).map(|number| Position { number, ..Position::default() }).collect();
+        for (lengths, is_dropped) in [([0, 1, 3], false), ([3, 1, 3], false), ([3, 3, 3], true)] {
+            let logs = lengths.map(|length| all[..length].to_vec());
+            let found =
+                Found { party: 2, logs, strays: all[4..].to_vec(), receipts: vec![], acknowledged: vec![] };
+            assert_eq!(found.diagnose(false, true).unwrap().1.is_some(), is_dropped);
+        }
+    }
 }
