@@ -54,6 +54,15 @@ impl<F: Copy + Ord> Custody<F> {
         self.covered.entry(folder).and_modify(|it| *it = number.max(*it)).or_insert(number.max(horizon));
     }
 
+    /// An operator has given up the entries that earlier runs worked on, up to number `last`. What they may have listed
+    /// now waits only for the entry with the number `next`, like all that is found.
+    pub fn give_up(&mut self, last: u64, next: u64) {
+        if self.horizon <= last {
+            self.horizon = self.horizon.min(next);
+            self.covered.values_mut().for_each(|number| *number = next.min(*number));
+        }
+    }
+
     /// Whether no entry after number `stored`, up to which all three parties hold the log, can list `folder`.
     pub fn is_released(&self, folder: F, stored: u64) -> bool {
         self.covered.get(&folder).is_some_and(|&number| number <= stored)

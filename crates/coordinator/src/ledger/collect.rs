@@ -42,6 +42,16 @@ struct Evidence {
     oldest_needed: u64,
     /// No other party's word keeps what the entries up to this one have withdrawn.
     erasable: u64,
+    /// Nor does any query here, for the entries up to this one.
+    long_overdue: u64,
+}
+
+/// The oldest snapshots that queries at this party read, or the newest if there is none.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct InUse {
+    any: u64,
+    /// Of those that have a withdrawn batch. Queries on a kept snapshot from before the batch need never end.
+    with_withdrawn: u64,
 }
 
 enum Verdict {
@@ -73,8 +83,8 @@ impl Delayed {
     }
 }
 
-/// With the oldest snapshot in use here, and the timelines that are held for researchers.
-type Grounds = (Evidence, u64, Vec<Folder>);
+/// With what is in use here, and the timelines that are held for researchers.
+type Grounds = (Evidence, InUse, Vec<Folder>);
 
 #[derive(Default)]
 pub(super) struct Collector {
@@ -82,6 +92,7 @@ pub(super) struct Collector {
     /// All three parties have had the timelines of the snapshot with this number, and have seen that they were sound.
     held_by_all: u64,
     earlier_head: Delayed,
+    much_earlier_head: Delayed,
     earlier_in_use: Delayed,
 }
 
@@ -103,10 +114,11 @@ impl Collector {
                 Evidence::default()
             }
         };
-        let evidence = Evidence { erasable: evidence.erasable.max(overdue), ..evidence };
+        let long_overdue = self.much_earlier_head.update(head, seconds(ledger.parts.timers.last_read_s));
+        let evidence = Evidence { erasable: evidence.erasable.max(overdue), long_overdue, ..evidence };
 
         let held = ledger.timelines_held_anywhere().iter().map(|timeline| timeline.folder).collect();
-        let grounds = (evidence, ledger.oldest_in_use(), held);
+        let grounds = (evidence, ledger.in_use(evidence), held);
         let lacks_room = agreed.is_some() && ledger.custodian.lacks_room.swap(false, Ordering::Relaxed);
         let period = seconds(ledger.parts.timers.sweep_s);
         let is_fresh =
@@ -133,7 +145,7 @@ impl Collector {
         let held = self.held_by_all.max(previous);
         let claimed =
             agreed.oldest_in_use.max(self.earlier_in_use.update(ledger.oldest_in_use(), CLAIM_STANDS));
-        Evidence { stored, oldest_needed: claimed.min(held), erasable: held }
+        Evidence { stored, oldest_needed: claimed.min(held), erasable: held, ..Evidence::default() }
     }
 }
 
@@ -160,6 +172,7 @@ impl Ledger {
             // If the disk is full, what follows is the cure.
             tracing::warn!(%error, "cannot forget old uploads");
         }
+        self.release_what_was_cut(evidence.erasable).await;
         let folders = BTreeSet::from_iter(self.parts.shares.folders().await?);
         if self.lacks_shares(&folders).await? {
             self.damage_found.notify_one();
@@ -230,7 +243,7 @@ impl Ledger {
 
     fn verdict_on(&self, folder: Folder, evidence: Evidence, rules: &mut Custody<Folder>) -> Verdict {
         // A pin becomes a lease, and a batch moves from the intake to the log. So in this order none is missed.
-        let in_use = self.oldest_in_use();
+        let in_use = self.in_use(evidence);
         let is_waiting = self.intake.lists(folder);
         let held =
             if let Folder::Timelines { .. } = folder { self.timelines_held_anywhere() } else { Vec::new() };
@@ -264,6 +277,13 @@ impl Ledger {
         }
     }
 
+    fn in_use(&self, evidence: Evidence) -> InUse {
+        let may_put_off = |history: &History, number| {
+            first_withdrawal_from(history, number).is_some_and(|at| at > evidence.long_overdue)
+        };
+        InUse { any: self.oldest_in_use(), with_withdrawn: self.oldest_pinned(may_put_off) }
+    }
+
     fn has_long_been_unclaimed(&self, folder: Folder) -> bool {
         if self.is_merging_into(folder) {
             self.custodian.unclaimed.lock().remove(&folder);
@@ -293,16 +313,21 @@ fn is_rival_to_erase(history: &History, folder: Folder, evidence: Evidence) -> b
 
 /// Whether the snapshot with this number has a batch that is due to be erased.
 fn is_erasable(history: &History, number: u64, evidence: Evidence) -> bool {
-    let withdrawn = history.withdrawn_from(number).and_then(|name| history.batch(name)?.1.withdrawn);
-    withdrawn.is_some_and(|at| at.number <= evidence.erasable)
+    first_withdrawal_from(history, number).is_some_and(|at| at <= evidence.erasable)
+}
+
+/// The number of the first entry that withdraws a batch of the snapshot with this number.
+fn first_withdrawal_from(history: &History, number: u64) -> Option<u64> {
+    Some(history.batch(history.withdrawn_from(number)?)?.1.withdrawn?.number)
 }
 
 /// Whether the raw shares in `folder` are withdrawn or replaced, and no longer read.
-fn is_over(history: &History, folder: Folder, evidence: Evidence, in_use: u64) -> bool {
+fn is_over(history: &History, folder: Folder, evidence: Evidence, in_use: InUse) -> bool {
     let fate = history.sharing_since(folder, 0).and_then(|batch| history.batch(&batch.name));
     let is_erasable =
         fate.and_then(|(_, fate)| fate.withdrawn).is_some_and(|at| at.number <= evidence.erasable);
-    history.end_of(folder).is_some_and(|end| end <= in_use && (end <= evidence.stored || is_erasable))
+    let last = if is_erasable { in_use.with_withdrawn } else { in_use.any.min(evidence.stored) };
+    history.end_of(folder).is_some_and(|end| end <= last)
 }
 
 /// The timelines of the snapshots from number `first` on that some party may still read.
@@ -310,11 +335,12 @@ fn timelines_needed(
     history: &History,
     first: u64,
     evidence: Evidence,
-    in_use: u64,
+    in_use: InUse,
 ) -> impl Iterator<Item = &Dataset> {
-    let numbers = first.max(evidence.oldest_needed.min(in_use))..=history.head().number;
+    let numbers = first.max(evidence.oldest_needed.min(in_use.any))..=history.head().number;
     // No query begins on a snapshot with a withdrawn batch, so only one that runs here can need it.
-    let needed = numbers.filter(move |&number| number >= in_use || !is_erasable(history, number, evidence));
+    let needed = numbers
+        .filter(move |&number| number >= in_use.with_withdrawn || !is_erasable(history, number, evidence));
     needed.filter_map(|number| history.snapshot(number)).flat_map(|snapshot| &snapshot.manifest.datasets)
 }
 

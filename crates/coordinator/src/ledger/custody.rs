@@ -13,13 +13,19 @@ use tokio::time::Instant;
 use trefoil_store::catalog::Term;
 use trefoil_store::custody::Custody;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Folder, Merge, Mirrored, StoreError};
+use trefoil_store::{Folder, Merge, Mirrored, StoreError, Versioned};
 
 use super::Ledger;
+use super::merge::MergeCommand;
 
 const KEY: &str = "signed/folders";
+const CUT_KEY: &str = "cut/log";
 /// Each is a whole timeline, and stays until its number is taken.
 const MAX_SIGNED_DRAFTS: usize = 2;
+/// An honest proposer has one merge under way. A late word from its predecessor must not end that one.
+const MAX_OPEN_DRAFTS: usize = 2;
+/// Each run of a merge can leave shares of its own. An honest proposer gives up after half as many.
+const MAX_RUNS_OF_A_DRAFT: usize = 8;
 
 /// The highest number that this party has signed for, and the folders that it has signed for since it reached it.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -39,9 +45,31 @@ impl Merge for Signed {
     }
 }
 
+/// An operator's decision to drop snapshots.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Cut {
+    /// The number at which the log ended afterwards.
+    pub(super) head: u64,
+    /// The highest number that was dropped.
+    pub(super) highest: u64,
+}
+
+impl Cut {
+    pub(super) async fn record(self, term: Arc<Term>, store: &str) -> Result<(), StoreError> {
+        let record = Mirrored::<Versioned<Self>>::open(term, store, CUT_KEY).await?;
+        let earlier = record.get("");
+        let highest = earlier.as_ref().map_or(0, |earlier| earlier.value.highest).max(self.highest);
+        record.put("", Versioned::after(earlier.as_ref(), Self { highest, ..self })).await
+    }
+}
+
 pub(super) struct Custodian {
     rules: Mutex<Custody<Folder>>,
     record: Mirrored<Signed>,
+    /// The last that an operator has made.
+    cut: Option<Cut>,
+    /// The merges for the next number that this run has begun, oldest first.
+    drafts: parking_lot::Mutex<Vec<MergeCommand>>,
     /// Folders that the log does not list and nobody has asked about, and since when.
     pub(super) unclaimed: parking_lot::Mutex<BTreeMap<Folder, Instant>>,
     /// Whether something has failed for lack of room since the last sweep.
@@ -50,6 +78,7 @@ pub(super) struct Custodian {
 
 impl Custodian {
     pub(super) async fn open(term: Arc<Term>, store: &str, present: &[Folder]) -> Result<Self, StoreError> {
+        let cut = Mirrored::<Versioned<Cut>>::open(term.clone(), store, CUT_KEY).await?.get("");
         let record = Mirrored::<Signed>::open(term, store, KEY).await?;
         let Signed { number, folders } = record.get("").unwrap_or_default();
         let mut rules = Custody::recover(folders.into_iter().map(|folder| (folder, number)).collect());
@@ -58,7 +87,15 @@ impl Custodian {
                 rules.note_reached(snapshot);
             }
         }
-        Ok(Self { rules: Mutex::new(rules), record, unclaimed: Default::default(), lacks_room: false.into() })
+        let (drafts, unclaimed, lacks_room) = Default::default();
+        Ok(Self {
+            rules: Mutex::new(rules),
+            record,
+            cut: cut.map(|it| it.value),
+            drafts,
+            unclaimed,
+            lacks_room,
+        })
     }
 
     /// Nothing is deleted by anybody else while this is held.
@@ -84,6 +121,40 @@ impl Ledger {
             }
         }
         Ok(rules)
+    }
+
+    /// Keeps a proposer from filling the disk with merges that it never commits. This one is about to write `chunks`.
+    pub(super) async fn ration_drafts(&self, order: &MergeCommand, chunks: usize) -> Result<(), Failure> {
+        let earlier = {
+            let mut drafts = self.custodian.drafts.lock();
+            drafts.retain(|other| other.parent == order.parent && other.folder() != order.folder());
+            drafts.push(order.clone());
+            drafts[..drafts.len().saturating_sub(MAX_OPEN_DRAFTS)].to_vec()
+        };
+        for displaced in earlier {
+            self.abandon(&displaced).await?;
+            self.custodian.drafts.lock().retain(|other| other.folder() != displaced.folder());
+        }
+        let objects_of_a_run = 2 * chunks.max(1);
+        if self.parts.shares.list(order.folder()).await?.len() >= MAX_RUNS_OF_A_DRAFT * objects_of_a_run {
+            return Err(Failure::Unavailable("that merge has been run too often".into()));
+        }
+        Ok(())
+    }
+
+    /// The shares of snapshots that an operator has dropped are kept, in case a backup of the log turns up. But they may
+    /// have the rows of any batch, so a later withdrawal, in the entries up to number `erasable`, outranks that.
+    pub(super) async fn release_what_was_cut(&self, erasable: u64) {
+        let Some(Cut { head, highest }) = self.custodian.cut else { return };
+        let is_outranked = {
+            let history = self.log.history();
+            let mut later = history.after(head).take(erasable.saturating_sub(head) as usize);
+            later.any(|entry| !entry.snapshot.change.withdrawn.is_empty())
+        };
+        if is_outranked {
+            let mut rules = self.custodian.lock().await;
+            rules.give_up(highest + 1, self.next_number());
+        }
     }
 
     /// Makes sure that `folders` stay until all three parties hold an entry with this number, even after a restart.

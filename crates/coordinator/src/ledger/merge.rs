@@ -180,6 +180,8 @@ impl Ledger {
         let own = if table_groups.is_empty() {
             Vec::new()
         } else {
+            let chunks = table_groups.iter().map(|&group| merge.sizes.table_groups[group].chunks).sum();
+            self.ration_drafts(&order, chunks).await?;
             commitments_in(self.parts.jobs.run(job).await?)
         };
         let manifest = Manifest::new(schema.id, merge.sizes, timelines);

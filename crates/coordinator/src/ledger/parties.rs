@@ -18,7 +18,7 @@ use super::merge::MergeCommand;
 use super::test_query::TestCommand;
 use super::{Ledger, POLL, RETRY_PAUSE};
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Enough for a part of an object on a slow, busy link.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(120);
 

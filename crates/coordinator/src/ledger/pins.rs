@@ -11,7 +11,7 @@ use trefoil_store::{History, Manifest, Position};
 use super::Ledger;
 use crate::audit::now_s;
 
-/// A snapshot. No party deletes it, or any later one, while this lives.
+/// A snapshot. No party deletes it, or any later one, while this lives; but `collect` limits that after a withdrawal.
 #[derive(Clone)]
 pub struct Pinned {
     /// Its number and digest.
@@ -100,11 +100,16 @@ impl Ledger {
 
     /// The oldest snapshot that a query at this party reads, or can still come to read.
     pub(super) fn oldest_in_use(&self) -> u64 {
+        self.oldest_pinned(|_, _| true)
+    }
+
+    /// The oldest pinned snapshot that `counts`, or else the newest.
+    pub(super) fn oldest_pinned(&self, counts: impl Fn(&History, u64) -> bool) -> u64 {
         // The head cannot move while it is borrowed, so no pin can slip in below the answer.
         let history = self.log.history();
         let mut pins = self.pins.0.lock();
         pins.retain(|_, pin| pin.strong_count() > 0);
-        pins.keys().next().copied().unwrap_or(history.head().number)
+        pins.keys().copied().find(|&number| counts(&history, number)).unwrap_or(history.head().number)
     }
 
     fn pin_in(&self, history: &History, position: Position) -> Pinned {

@@ -2,6 +2,7 @@
 //! It runs beside the party's coordinator, with the same settings.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::timeout;
@@ -12,6 +13,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{LogCopy, Owner, Position, StoredLog};
 use trefoil_wire::{Endpoint, PARTIES, Party, Service, rpc};
 
+use super::custody::Cut;
 use super::parties::{Request, decoded};
 use super::sync::Standing;
 
@@ -69,7 +71,8 @@ async fn fetch(endpoint: &Endpoint, party: Party) -> Result<Vec<Position>, Failu
 
 /// Drops this party's entries from `number` on. That takes the term from its coordinator, which must be restarted.
 pub async fn give_way(config: &Config, own: &CoordinatorConfig, number: u64) -> Result<(), Failure> {
-    drop_entries(config, own, |found| found.log.into_iter().filter(|it| it.number >= number).collect()).await
+    drop_entries(config, own, |found| found.log.iter().copied().filter(|it| it.number >= number).collect())
+        .await
 }
 
 /// The same for these strays.
@@ -78,14 +81,14 @@ pub async fn drop_strays(
     own: &CoordinatorConfig,
     strays: &[Position],
 ) -> Result<(), Failure> {
-    drop_entries(config, own, |found| found.strays.into_iter().filter(|it| strays.contains(it)).collect())
+    drop_entries(config, own, |found| found.strays.iter().copied().filter(|it| strays.contains(it)).collect())
         .await
 }
 
 async fn drop_entries(
     config: &Config,
     own: &CoordinatorConfig,
-    choose: impl FnOnce(OwnLog) -> BTreeSet<Position>,
+    choose: impl FnOnce(&OwnLog) -> BTreeSet<Position>,
 ) -> Result<(), Failure> {
     let (catalog, copy) = (catalog::open(&own.catalog).await?, LogCopy::open(&config.store)?);
     let owner = Owner::new(config.endpoint()?.party(), config.network.signing_keys(), &config.store)?;
@@ -94,8 +97,13 @@ async fn drop_entries(
     let term = timeout(SEIZE_TIMEOUT, Term::seize(catalog, crate::ELECTION_TIMEOUT)).await;
     let term =
         term.map_err(|_| Failure::Unavailable("the catalog takes no writes; nothing was dropped".into()))?;
+    let term = Arc::new(term);
     let dropping = async {
-        let dropped = choose(read_own(config, own).await?);
+        let found = read_own(config, own).await?;
+        let dropped = choose(&found);
+        let Some(highest) = dropped.last().map(|position| position.number) else { return Ok(()) };
+        let head = found.log.iter().filter(|position| !dropped.contains(position)).count() as u64;
+        Cut { head, highest }.record(term.clone(), &config.store).await?;
         Ok::<_, Failure>(
             StoredLog { catalog: term.catalog(), copy: &copy }.drop_entries(&term, &dropped).await?,
         )

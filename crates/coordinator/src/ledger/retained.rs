@@ -2,8 +2,8 @@
 //!
 //! Each party grants or refuses a hold for itself, within its own limits, and writes it in its catalog and its
 //! store. Both may be old or empty, so the parties also tell each other what they hold: nothing is deleted that any
-//! of them holds, and a party answers for a snapshot that both others hold. One of those two is honest. A party that
-//! has missed or forgotten a change takes it from the other two, before it answers anybody.
+//! of them holds, up to this party's own limit, and a party answers for a snapshot that both others hold. One of those
+//! two is honest. A party that has missed or forgotten a change takes it from the other two, before it answers anybody.
 //!
 //! A withdrawal outranks a hold. A snapshot that has a withdrawn batch is no longer read, and is erased.
 
@@ -251,6 +251,16 @@ impl Ledger {
         let mut holders = BTreeMap::<_, BTreeSet<_>>::new();
         for (party, Holdings { leases, .. }) in held.into_iter().enumerate() {
             leases.iter().for_each(|lease| _ = holders.entry(lease.snapshot).or_default().insert(party));
+        }
+        // This party has granted every hold that counts, so it cannot have forgotten more than its limit allows.
+        // Beyond that, one other party's word would only fill its disk.
+        for peer in self.peers() {
+            let mut lone = 0;
+            holders.retain(|_, holders| {
+                let is_lone = holders.iter().eq([&peer]);
+                lone += usize::from(is_lone);
+                !is_lone || lone <= self.parts.kept_snapshots
+            });
         }
         holders
     }

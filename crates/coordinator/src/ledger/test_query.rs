@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_protocol::job::{Class, JobSpec, Sink};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Dataset, Digest, StoreError};
 use trefoil_wire::{PARTIES, random_bytes};
 
-use super::parties::Request;
+use super::parties::{CALL_TIMEOUT, Request};
 use super::{Ledger, Pinned};
 
 /// Any party's word to run the query.
@@ -49,7 +50,9 @@ impl Ledger {
             return Err(unavailable("that snapshot has been replaced"));
         }
         let snapshot = self.pin(command.snapshot).await?;
-        self.parts.jobs.run(job(&snapshot, command)).await?;
+        // An asker that never joins in would otherwise keep the snapshot from being erased.
+        let ended = timeout(CALL_TIMEOUT, self.parts.jobs.run(job(&snapshot, command))).await;
+        ended.map_err(|_| unavailable("the test query has not ended in time"))??;
         Ok(())
     }
 }

@@ -3,6 +3,7 @@
 pub mod blocks;
 pub mod cluster;
 mod deletion;
+mod leftovers;
 mod log;
 mod losses;
 mod one_partys_word;

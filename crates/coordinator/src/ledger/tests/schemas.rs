@@ -191,3 +191,23 @@ async fn a_change_that_has_failed_does_not_wait_for_an_upload_that_was_given_up(
     }
     eventually(async || cluster.newest(0).await.manifest.schema == second_version(&cluster)).await;
 }
+
+#[tokio::test]
+async fn a_batch_that_is_lost_after_a_change_of_schema_and_key_can_be_sent_again() {
+    let mut cluster = Cluster::start();
+    let first = cluster.upload(1, "first", &[10, 30]).await.unwrap();
+    let lost = cluster.newest(0).await.change.added[0].folder();
+    restart_with(&mut cluster, &[0, 1, 2], &wider());
+    eventually(async || cluster.newest(2).await.manifest.schema == second_version(&cluster)).await;
+    for party in 0..PARTIES {
+        fs::remove_dir_all(cluster.path(party, &format!("store/{lost}"))).unwrap();
+    }
+    let mut renewed = cluster.keys.profile(Role::Hospital(1)).unwrap();
+    renewed.earlier_keys.push(cluster.hospitals[&1].key.clone());
+    cluster.hospitals.insert(1, renewed);
+    assert_eq!(cluster.upload(1, "first", &[10, 30]).await.unwrap().receipt, first.receipt);
+    // A withdrawal reads the new shares.
+    cluster.upload(2, "second", &[5]).await.unwrap();
+    withdraw(&cluster.hospitals[&2], "second").await.unwrap();
+    assert_sum(&cluster, 40).await;
+}

@@ -1,0 +1,133 @@
+//! What one party's word, or a log that operators have cut back, can make the others keep.
+
+use trefoil_node::{Duty, Retention, Timers};
+
+use super::*;
+use crate::ledger::proposer::assemble;
+use crate::ledger::resolve;
+use crate::ledger::test_query::TestCommand;
+
+fn timelines_at(cluster: &Cluster, party: usize) -> usize {
+    fs::read_dir(cluster.path(party, "store/timelines")).unwrap().count()
+}
+
+/// An order that needs no hospital's word.
+async fn order_anew(cluster: &Cluster, nonce: u64) -> MergeCommand {
+    let (parent, schema) = (cluster.newest(0).await.position(), cluster.first_schema);
+    MergeCommand { parent, pending_changes: Vec::new(), schema, anew: true, packs: false, time_s: 0, nonce }
+}
+
+/// Has all three parties merge, as the proposer does.
+async fn merge(cluster: &Cluster, order: &MergeCommand) -> Result<[OwnCommitments; PARTIES], Failure> {
+    cluster.ledger(0).poll_all(&Request::Merge { order: order.clone(), round: 0 }).await
+}
+
+/// Waits until the stores have only the batch of snapshot 1, and the timelines of these snapshots.
+async fn await_first_batch_alone(cluster: &Cluster, snapshots: &[usize]) {
+    let log = cluster.log(0).await;
+    let timelines = snapshots.iter().map(|number| log[number - 1].manifest.datasets[0].folder);
+    cluster.await_folders(timelines.chain([log[0].change.added[0].folder()]).collect()).await;
+}
+
+#[tokio::test]
+async fn a_query_on_a_snapshot_from_before_a_batch_does_not_put_off_its_erasure() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "kept", &[1]).await.unwrap();
+    let _queries = [0, 1, 2].map(|party| cluster.ledger(party).newest_known());
+    cluster.upload(2, "taken", &[2]).await.unwrap();
+    withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+    await_first_batch_alone(&cluster, &[1, 3]).await;
+}
+
+#[tokio::test]
+async fn a_query_that_is_never_given_its_turn_does_not_put_it_off_for_ever() {
+    let cluster = Cluster::start_with_timers(Timers { last_read_s: 1, ..Timers::DEFAULT });
+    cluster.upload(1, "kept", &[1]).await.unwrap();
+    cluster.upload(2, "taken", &[2]).await.unwrap();
+    let _queries = [0, 1, 2].map(|party| cluster.ledger(party).newest_known());
+    withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
+    await_first_batch_alone(&cluster, &[3]).await;
+}
+
+#[tokio::test]
+async fn a_self_test_ends_by_the_clock_of_the_party_whose_snapshot_it_pins() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "base", &[1]).await.unwrap();
+    let ended = cluster.ledger(1).run_test_query(TestCommand { snapshot: 1, nonce: 0 }).await;
+    assert!(
+        ended.as_ref().is_err_and(|failure| failure.to_string().contains("not ended in time")),
+        "{ended:?}"
+    );
+}
+
+#[tokio::test]
+async fn one_party_that_claims_to_hold_every_snapshot_has_only_a_few_kept() {
+    let (cluster, most) = (Cluster::start(), Retention::default().snapshots);
+    let unbounded = Retention { snapshots: 100, snapshots_each: 100, ..Retention::default() };
+    for number in 1..=most as u64 + 3 {
+        cluster.upload(1, &number.to_string(), &[number]).await.unwrap();
+        cluster.ledger(2).keep("nobody", number, 30, number, &unbounded).await.unwrap();
+    }
+    eventually(async || [0, 1].map(|party| timelines_at(&cluster, party)) == [most + 1; 2]).await;
+}
+
+#[tokio::test]
+async fn merges_that_the_proposer_never_has_signed_do_not_pile_up() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "base", &[1]).await.unwrap();
+    for nonce in 0..5 {
+        merge(&cluster, &order_anew(&cluster, nonce).await).await.unwrap();
+    }
+    assert_eq!(timelines_at(&cluster, 1), 3);
+    cluster.upload(1, "later", &[2]).await.unwrap();
+    cluster.assert_holds(&[1, 2]).await;
+}
+
+#[tokio::test]
+async fn nor_do_the_runs_of_one_merge_that_it_has_had_signed() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "base", &[1]).await.unwrap();
+    let (order, proposer) = (order_anew(&cluster, 0).await, cluster.ledger(0));
+    let commitments = assemble(&merge(&cluster, &order).await.unwrap()).unwrap();
+    let sign = Request::Sign { order: order.clone(), commitments };
+    proposer.ask::<trefoil_wire::Signature>(1, &sign).await.unwrap();
+    let objects = async || cluster.shares(1).list(order.folder()).await.unwrap().len();
+    let of_one_run = objects().await;
+    for _ in 0..12 {
+        for party in 0..PARTIES {
+            proposer.ask::<()>(party, &Request::Abandon(order.clone())).await.unwrap();
+        }
+        if merge(&cluster, &order).await.is_err() {
+            break;
+        }
+    }
+    assert!(objects().await <= 8 * of_one_run, "{} objects for {of_one_run}", objects().await);
+}
+
+#[tokio::test]
+async fn a_withdrawal_erases_what_is_left_of_snapshots_that_were_given_up() {
+    let cluster = Cluster::start_with_timers(Timers { grace_s: 1, sweep_s: 1, ..Timers::DEFAULT });
+    for hospital in [1, 2, 2, 2, 2, 2, 2] {
+        let name = cluster.log(0).await.len().to_string();
+        cluster.upload(hospital, &name, &[hospital.into()]).await.unwrap();
+    }
+    let log = cluster.log(0).await;
+    let (second, given_up) = (log[1].position(), log[6].manifest.datasets[0].folder);
+    (0..PARTIES).for_each(|party| cluster.kill_party(party));
+    for party in 0..PARTIES {
+        fs::remove_dir_all(cluster.path(party, "catalog")).unwrap();
+        fs::remove_file(cluster.path(party, &format!("store/log/{:020}-{}", 2, second.digest))).unwrap();
+        let config = cluster.keys.coordinator(party, 0, &cluster.path(party, "")).unwrap();
+        let Duty::Coordinator(own) = &config.duty else { unreachable!() };
+        let strays = resolve::read_own(&config, own).await.unwrap().strays;
+        resolve::drop_strays(&config, own, &strays).await.unwrap();
+    }
+    (0..PARTIES).for_each(|party| cluster.start_party(party));
+    eventually(async || cluster.upload(2, "1", &[2]).await.is_ok()).await;
+    assert!(cluster.shares(1).folders().await.unwrap().contains(&given_up), "a backup may yet turn up");
+
+    let kept = log[0].change.added[0].folder();
+    withdraw(&cluster.hospitals[&2], "1").await.unwrap();
+    cluster.await_folders(vec![kept, cluster.newest(0).await.manifest.datasets[0].folder]).await;
+    cluster.assert_holds(&[1]).await;
+}
