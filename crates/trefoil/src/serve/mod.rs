@@ -4,11 +4,12 @@ pub mod drain;
 mod http;
 mod memory;
 
+use std::convert::Infallible;
+use std::ffi::CString;
 use std::io::{IsTerminal, stderr};
 use std::net::{IpAddr, SocketAddr};
-use std::os::unix::process::CommandExt;
+use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
-use std::process::Command;
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -94,7 +95,7 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
         ended = run_node => {
             if let Err(NodeError::Store(error @ StoreError::WentBack)) = &ended {
                 tracing::error!(%error, "starting over");
-                return Err(start_over()).or_unavailable("the node cannot start over");
+                match start_over().or_unavailable("the node cannot start over")? {}
             }
             ended.inspect_err(|error| tracing::error!(%error, "stopped")).or_unavailable("the node stopped")
         }
@@ -103,11 +104,11 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
 }
 
 /// Replaces this process with a new one, which remembers nothing that the catalog has lost. It returns only if it fails.
-fn start_over() -> std::io::Error {
-    match std::env::current_exe() {
-        Ok(program) => Command::new(program).args(std::env::args_os().skip(1)).exec(),
-        Err(error) => error,
-    }
+fn start_over() -> std::io::Result<Infallible> {
+    let words = [std::env::current_exe()?.into_os_string()].into_iter().chain(std::env::args_os().skip(1));
+    let words = words.map(|word| CString::new(word.into_vec())).collect::<Result<Vec<_>, _>>()?;
+    // The standard library's way first stops ignoring SIGPIPE, while other threads still write to closing connections.
+    Ok(nix::unistd::execv(&words[0], &words)?)
 }
 
 fn settings(arguments: &Arguments) -> Result<Config, Failure> {
@@ -139,4 +140,37 @@ fn start_log(format: LogFormat) {
             print_backtrace(panic);
         }
     }));
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::process::Command;
+
+    const MARK: &str = "TREFOIL_TEST_HAS_STARTED_OVER";
+
+    #[test]
+    fn a_process_starts_over_while_another_thread_writes_to_a_closed_connection() {
+        let Some(mark) = std::env::var_os(MARK) else {
+            for _ in 0..5 {
+                let folder = tempfile::tempdir().unwrap();
+                let mut child = Command::new(std::env::current_exe().unwrap());
+                child.arg("a_process_starts_over_while").env(MARK, folder.path().join("mark"));
+                let status = child.output().unwrap().status;
+                assert!(status.success() && folder.path().join("mark").exists(), "{status}");
+            }
+            return;
+        };
+        if std::fs::create_dir(mark).is_ok() {
+            let (mut closed, (began, has_begun)) =
+                (std::io::pipe().unwrap().1, std::sync::mpsc::sync_channel(0));
+            std::thread::spawn(move || {
+                while closed.write(b"late").is_err() {
+                    _ = began.try_send(());
+                }
+            });
+            has_begun.recv().unwrap();
+            panic!("{:?}", super::start_over());
+        }
+    }
 }
