@@ -187,6 +187,12 @@ impl Translator<'_, '_> {
         totals: &Totals,
         holistic: &[(ColumnId, &Aggregate)],
     ) -> Planned<Relation> {
+        // Putting them together takes an aggregate of each, and a fraction is not rounded yet.
+        let is_fraction =
+            |function| matches!(function, AggregateFunction::Avg | AggregateFunction::Variance { .. });
+        if holistic.iter().any(|(_, aggregate)| is_fraction(aggregate.function)) {
+            return Err(Obstacle::ManyGroups);
+        }
         let (no_parts, ids) = (Parts::default(), Vec::from_iter(holistic.iter().map(|(id, _)| *id)));
         let of_parts = self.totals_of_parts(branches, parts, totals)?;
         let of_rows =
