@@ -10,5 +10,4 @@ on whether that is a `text` or a `varchar`.
 
 **Test.** `judge/tests/behaviour/front_end.slt`, against PostgreSQL.
 
-**Cost.** Gates for the trimming. A `CHAR(n)` key no longer scans, and the policy does not take it for the patient's key, unless its `CHECK`
-lists its values. Changing it to `VARCHAR(n)` needs no new upload.
+**Cost.** Gates for the trimming. A `CHAR(n)` key no longer scans, unless its `CHECK` lists its values (for the policy, see S70). Changing it to `VARCHAR(n)` needs no new upload.

@@ -19,17 +19,55 @@ pub(super) enum Padding {
 
 /// The value of a `CHAR(n)` column, of which `stored` is what was uploaded.
 pub(super) fn column(stored: Scalar, column: &schema::Column, width: usize) -> Typed {
-    let all_are = |holds: &dyn Fn(&str) -> bool| match &column.domain {
-        Domain::Strings(strings) => strings.iter().all(|text| !text.ends_with(' ') && holds(text)),
-        _ => false,
-    };
-    let padding = if all_are(&|text| text.chars().count() == width) {
-        Padding::None
-    } else {
-        Padding::To(width as u32)
-    };
-    let scalar = if all_are(&|_| true) { stored } else { trimmed(stored) };
+    let is_full = all_are_bare(column, |text| text.chars().count() == width);
+    let padding = if is_full { Padding::None } else { Padding::To(width as u32) };
+    let scalar = if needs_trimming(column) { trimmed(stored) } else { stored };
     Typed { scalar, kind: Kind::Padded(padding) }
+}
+
+/// Whether the column lists its values, and each has no space at its end and passes a `test`.
+fn all_are_bare(column: &schema::Column, test: impl Fn(&str) -> bool) -> bool {
+    matches!(&column.domain, Domain::Strings(all) if all.iter().all(|text| !text.ends_with(' ') && test(text)))
+}
+
+fn needs_trimming(column: &schema::Column) -> bool {
+    column.is_padded && !all_are_bare(column, |_| true)
+}
+
+impl Rel {
+    /// The tree as it would be if no `CHAR(n)` were stored with spaces, so that each is plainly its column.
+    /// It is right again only after [`Rel::with_trimming`]. It must have no shared relation.
+    pub fn without_trimming(self, schema: &schema::Schema) -> Rel {
+        fn bare(value: Scalar, padded: &ColumnSet) -> Scalar {
+            let value = value.map_children(&mut |child| bare(child, padded));
+            padded.iter().map(|&id| Scalar::from(id)).find(|it| value == trimmed(it.clone())).unwrap_or(value)
+        }
+        let mut padded = ColumnSet::new();
+        self.walk(&mut |node| padded.extend(node.padded_columns(schema)));
+        if padded.is_empty() {
+            return self;
+        }
+        self.rewrite(&mut |node| node.map_scalars(&mut |value| bare(value, &padded)))
+    }
+
+    /// Takes the spaces off each `CHAR(n)` that a scan reads.
+    pub fn with_trimming(self, schema: &schema::Schema, ids: &mut ColumnIds) -> Rel {
+        self.rewrite(&mut |node| {
+            let stored: BTreeMap<ColumnId, ColumnId> =
+                node.padded_columns(schema).into_iter().map(|id| (id, ids.fresh(id.ty()))).collect();
+            if stored.is_empty() {
+                return node;
+            }
+            node.rename(&stored).extend(stored.iter().map(|(&id, &raw)| (id, trimmed(raw.into()))).collect())
+        })
+    }
+
+    /// The columns that this node, if it is a scan, may read with spaces at their end.
+    fn padded_columns(&self, schema: &schema::Schema) -> ColumnSet {
+        let Rel::Scan { table, columns } = self else { return ColumnSet::new() };
+        let declared = &schema.tables[*table].columns;
+        columns.iter().filter(|(_, place)| needs_trimming(&declared[*place])).map(|(id, _)| *id).collect()
+    }
 }
 
 /// A quoted literal, read as a `CHAR`.
