@@ -16,4 +16,4 @@ OVER ()` is shown under a study just where `MIN(x)` is.
 `generated.rs`, PostgreSQL keeps the set of patients behind each value of generated queries, and every shown cell must have 11.
 
 **Cost.** See W1. A cell is also masked if it is made of rows that each have few patients, and that name few different ones, though all together they
-may be enough.
+may be enough (see W95).

@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use trefoil_sql::{ColumnId, ColumnSet, Field, JoinKind, Rel, Scalar, Type, normalize};
 
 use crate::cells::Cells;
-use crate::{Guard, Known, Place, Result, refusal};
+use crate::{Guard, Known, Place, Result, coalesce, refusal};
 
 /// A query, with the columns that enforce the policy on it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Guarded {
     pub rel: Rel,
     /// True in the rows that may not be shown. With suppression they are left out, after any LIMIT has counted
-    /// them. Without, one of them withholds the answer.
+    /// them. Without, one of them withholds the answer. NULL where it cannot be told, which fails the query.
     pub small_row: Option<ColumnId>,
     /// With suppression: for a column of the answer, the column that is true where it must be masked.
     pub small_cells: BTreeMap<ColumnId, ColumnId>,
@@ -33,7 +33,7 @@ impl Guarded {
 }
 
 impl Guard<'_> {
-    pub(crate) fn answer(mut self, mut rel: Rel, fields: &[Field]) -> Result<Guarded> {
+    pub(crate) fn answer(&mut self, mut rel: Rel, fields: &[Field]) -> Result<Guarded> {
         let (body, keys, end, is_paged) = match &mut rel {
             Rel::Sort { input, keys, offset, limit } => {
                 let end = limit.map(|limit| limit.saturating_add(*offset));
@@ -68,7 +68,10 @@ impl Guard<'_> {
         rows = self.with_overall_supports(rows, &mut cells);
 
         let (mut flags, mut guarded) = (Vec::new(), Guarded::open(Rel::one_row()));
-        let mut small_row = self.any_is_small(&cells.row);
+        let mut small_row = match self.disclosure.suppresses {
+            true => self.is_left_out(&cells.row),
+            false => self.any_is_small(&cells.row),
+        };
         for field in fields {
             let is_small = self.is_masked(field, &cells)?;
             if !self.disclosure.suppresses {
@@ -80,13 +83,20 @@ impl Guard<'_> {
             }
         }
         if self.disclosure.suppresses && !is_paged {
-            rows = rows.filter(!small_row);
-        } else if small_row != Scalar::FALSE {
+            // Only the rows of which it cannot be told are left for the result to deal with.
+            let can_be_unknown = self.has_estimates;
+            let is_kept =
+                if can_be_unknown { coalesce(!small_row.clone(), Scalar::TRUE) } else { !small_row.clone() };
+            rows = rows.filter(is_kept);
+            small_row = if can_be_unknown { small_row } else { Scalar::FALSE };
+        }
+        if small_row != Scalar::FALSE {
             guarded.small_row = Some(self.find_or_add(&mut flags, small_row, Type::Boolean));
             guarded.withholds_nothing_found = !self.disclosure.suppresses && !self.disclosure.shows_zeros;
         }
         *body = rows.extend(flags);
         let wanted = fields.iter().map(|field| field.column).chain(guarded.flags()).collect();
+        let rel = rel.with_trimming(self.schema, self.ids);
         Ok(Guarded { rel: normalize(rel, &wanted, self.schema, self.ids), ..guarded })
     }
 

@@ -2,11 +2,11 @@
 //!
 //! Those others are counted too, or one patient's value, copied to a thousand rows, would pass for a thousand patients'.
 //! A row cannot list them. So it names one of them, a *witness*, and says how many they are. Behind a cell there are at
-//! least as many patients as it has different witnesses, and as stand behind any one of its rows.
+//! least as many patients as it has different witnesses, and as stand behind any one of its rows (see `estimates`).
 
 use trefoil_sql::{
-    Aggregate, AggregateFunction, ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel, Scalar, SortKey,
-    Type, WindowFunction, simplify,
+    Aggregate, AggregateFunction, Bound, ColumnId, ColumnSet, Comparison, Frame, FrameUnit, JoinKind, Rel,
+    Scalar, SortKey, Type, WindowFunction, simplify,
 };
 
 use crate::cells::as_group_join;
@@ -38,6 +38,16 @@ impl<T> Witnesses<T> {
     }
 }
 
+/// How to count the patients whom some rows name, and none of them twice.
+enum Named {
+    Distinct,
+    /// By the first row of each. Unless those `are_all` among the rows, that counts from below.
+    Firsts {
+        is_first: Scalar,
+        are_all: bool,
+    },
+}
+
 impl Guard<'_> {
     /// Groups that are still rows. A patient who is not among the keys is one of several in each.
     pub(crate) fn grouped(&mut self, mut node: Rel, mut rows: Rows) -> (Rel, Rows) {
@@ -54,9 +64,8 @@ impl Guard<'_> {
                 continue;
             }
             for (column, condition) in self.conditions(&patient, &keys, aggregates) {
-                let count = Aggregate { distinct: true, ..counting(&patient, condition.clone()) };
-                let behind = self.summed_up(&mut found, &patient, condition, count, |it| it);
-                found.add(behind, column);
+                let behind = self.summed_up(&mut found, &patient, condition, Named::Distinct, |it| it);
+                found.add(Patient { chosen_by: Some(keys.clone()), ..behind }, column);
             }
         }
         aggregates.extend(found.folds);
@@ -74,14 +83,21 @@ impl Guard<'_> {
         let keys = Vec::from_iter(
             on.conjuncts().iter().filter_map(|term| Some(term.as_equality_with(&theirs)?.1.clone())),
         );
+        let is_alike = |value: &Scalar| value.reads_only(&theirs) && !value.can_fail();
+        let is_by_keys = keys.iter().all(is_alike)
+            && on
+                .conjuncts()
+                .iter()
+                .all(|term| term.as_equality_with(&theirs).is_some() || term.columns().is_disjoint(&theirs));
         for patient in &others {
             for (id, condition) in self.conditions(patient, &on.columns(), aggregates) {
                 // A count of distinct patients would make the join list all its pairs.
-                let alike =
-                    keys.iter().chain([&condition]).filter(|it| it.reads_only(&theirs) && !it.can_fail());
+                let alike = keys.iter().chain([&condition]).filter(|it| is_alike(it));
                 let is_first = self.first_of_patient(right, patient, alike.cloned().collect(), Vec::new());
-                let count = counting(patient, Scalar::all([is_first, condition.clone()]));
-                let behind = self.summed_up(&mut found, patient, condition, count, |it| it);
+                let named = Named::Firsts { is_first, are_all: is_by_keys && is_alike(&condition) };
+                let chosen_by = Some(&(&on.columns() | &condition.columns()) - &right.columns());
+                let behind =
+                    Patient { chosen_by, ..self.summed_up(&mut found, patient, condition, named, |it| it) };
                 id.into_iter().for_each(|id| found.add(behind.clone(), Some(id)));
             }
         }
@@ -102,9 +118,8 @@ impl Guard<'_> {
     /// after `NOT EXISTS`, so the answer rests on those behind all the rows of the `input`.
     pub(crate) fn filter_by(&mut self, input: &Rel, rows: &mut Rows, read: &ColumnSet) {
         for patient in rows.patients.iter().filter(|it| it.bears_on.is_some() && it.bears_on_any(read)) {
-            let (mut found, count) =
-                (Witnesses::new(), Aggregate { distinct: true, ..counting(patient, Scalar::TRUE) });
-            let all = self.summed_up(&mut found, patient, Scalar::TRUE, count, |it| it);
+            let mut found = Witnesses::new();
+            let all = self.summed_up(&mut found, patient, Scalar::TRUE, Named::Distinct, |it| it);
             let count = Scalar::from(all.among.expect("they have been counted"));
             let mut counted = input.clone().aggregate(Vec::new(), found.folds).extend(found.counts);
             let support = if self.disclosure.shows_zeros { unless_zero(count) } else { count };
@@ -141,10 +156,17 @@ impl Guard<'_> {
                 for condition in self.contributions(aggregate).conditions().map(simplify) {
                     let alike = keys.iter().map(|&key| key.into()).chain([condition.clone()]).collect();
                     let is_first = self.first_of_patient(input, patient, alike, order.clone());
-                    let count = counting(patient, Scalar::all([is_first, condition.clone()]));
+                    let named = Named::Firsts { is_first, are_all: has_every_first(frame) };
                     let over = |it| WindowFunction::Aggregate(it, *frame);
-                    let behind = self.summed_up(&mut found, patient, condition, count, over);
-                    found.add(behind, Some(*id));
+                    let behind = self.summed_up(&mut found, patient, condition, named, over);
+                    let chosen_by = match frame.unit {
+                        _ if (frame.start, frame.end) == (Bound::Unbounded, Bound::Unbounded) => {
+                            Some(keys.clone())
+                        }
+                        FrameUnit::Range => Some(placed_by.clone()),
+                        FrameUnit::Rows => None,
+                    };
+                    found.add(Patient { chosen_by, ..behind }, Some(*id));
                 }
             }
         }
@@ -171,27 +193,40 @@ impl Guard<'_> {
         conditions
     }
 
-    /// Those whom `patient` stands for in all the rows with a `condition`. `count` counts none of its values twice.
+    /// Those whom `patient` stands for in all the rows with a `condition`.
     fn summed_up<T: PartialEq>(
         &mut self,
         found: &mut Witnesses<T>,
         patient: &Patient,
         condition: Scalar,
-        count: Aggregate,
+        named: Named,
         as_fold: impl Fn(Aggregate) -> T,
     ) -> Patient {
         let of = |function, id: ColumnId| Aggregate {
             filter: condition.clone(),
             ..Aggregate::new(function, id.into())
         };
-        let mut fold = |it: Aggregate| {
-            let ty = it.ty();
-            self.find_or_add(&mut found.folds, as_fold(it), ty)
+        let witness = as_fold(of(AggregateFunction::Min, patient.column));
+        let witness = self.find_or_add(&mut found.folds, witness, patient.column.ty());
+        let rows = of(AggregateFunction::Count, patient.column);
+        let (count, are_all) = match named {
+            Named::Distinct => (Aggregate { distinct: true, ..rows.clone() }, true),
+            Named::Firsts { is_first, are_all } => {
+                let are_all = are_all || is_first == Scalar::TRUE;
+                (Aggregate { filter: Scalar::all([is_first, condition.clone()]), ..rows.clone() }, are_all)
+            }
         };
-        let witness = fold(of(AggregateFunction::Min, patient.column));
-        let counts = [count].into_iter().chain(patient.among.map(|id| of(AggregateFunction::Max, id)));
-        let most = Scalar::Call(Function::Greatest, counts.map(|it| fold(it).into()).collect());
-        let among = self.capped(simplify(most));
+        let mut fold = |guard: &mut Self, it: Aggregate| {
+            let ty = it.ty();
+            Scalar::from(guard.find_or_add(&mut found.folds, as_fold(it), ty))
+        };
+        let low = fold(self, count);
+        let high = if are_all { low.clone() } else { fold(self, rows) };
+        let among = match patient.among {
+            Some(_) => self.behind_witnesses(patient, &condition, [low, high], fold),
+            None if are_all => self.capped(low),
+            None => self.estimate(low, high),
+        };
         Patient {
             among: Some(self.find_or_add(&mut found.counts, among, Type::Integer)),
             ..Patient::new(witness)
@@ -219,8 +254,10 @@ impl Guard<'_> {
     }
 }
 
-fn counting(patient: &Patient, filter: Scalar) -> Aggregate {
-    Aggregate { filter, ..Aggregate::new(AggregateFunction::Count, patient.column.into()) }
+/// Whether a frame that has any row of a patient has that patient's first in the partition.
+fn has_every_first(frame: &Frame) -> bool {
+    // Of peers, a count of rows may take another than the one that was numbered first.
+    frame.start == Bound::Unbounded && (frame.unit == FrameUnit::Range || frame.end == Bound::Unbounded)
 }
 
 /// The function that takes `column` from the row that `function` takes its value from.

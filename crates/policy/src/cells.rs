@@ -1,8 +1,8 @@
 //! Carries supports through the operators that read cells.
 //!
 //! A value that is computed within one row has all the supports of what it reads. One that sums up many rows, as a
-//! grand total does, has at least as many patients as the largest of them, and as they have different witnesses. So a
-//! small row that is not itself shown hides nothing.
+//! grand total does, has at least as many patients as the largest of them, and as they have different witnesses (see
+//! `estimates`). So a small row that is not itself shown hides nothing.
 //!
 //! Self-service is stricter: there it has the supports of the smallest, since a total less the rows that are shown
 //! would be the row that is not.
@@ -16,6 +16,7 @@ use trefoil_sql::{
 
 use crate::borrowed::copying;
 use crate::counting::{aggregates_of, columns_read_by};
+use crate::estimates::{greatest, together};
 use crate::{Guard, coalesce, pass_through, unless_zero};
 
 /// The supports of a relation of cells. Each is one of its columns.
@@ -121,17 +122,26 @@ impl Guard<'_> {
     pub(crate) fn rest_on_page(&mut self, sort: Rel, cells: &mut Cells, supports: &ColumnSet) -> Rel {
         let Rel::Sort { input, keys, offset, limit } = sort else { unreachable!("it is a sort") };
         let function = if self.is_self_service { AggregateFunction::Min } else { AggregateFunction::Max };
-        let over_page = |&support: &ColumnId| {
-            (
-                self.ids.fresh(Type::Integer),
-                WindowFunction::Aggregate(Aggregate::new(function, support.into()), Frame::WHOLE),
-            )
-        };
-        let functions: Vec<_> = supports.iter().map(over_page).collect();
-        cells.row.extend(functions.iter().map(|(id, _)| *id));
+        let (mut functions, mut estimates) = (Vec::new(), Vec::new());
+        for &support in supports {
+            let most = self.at_most(support.into());
+            let may_be_unknown = self.has_estimates && !self.is_self_service;
+            let mut over_page = |value| {
+                let over = WindowFunction::Aggregate(Aggregate::new(function, value), Frame::WHOLE);
+                self.find_or_add(&mut functions, over, Type::Integer)
+            };
+            let mut of_page = over_page(support.into());
+            if may_be_unknown {
+                let high = over_page(most).into();
+                let estimate = self.estimate(of_page.into(), high);
+                of_page = self.find_or_add(&mut estimates, estimate, Type::Integer);
+            }
+            cells.row.insert(of_page);
+        }
         let end = limit.map(|limit| limit.saturating_add(offset));
         let input = Box::new(Rel::Sort { input, keys: keys.clone(), offset: 0, limit: end });
-        let page = Rel::Window { input, partition: Vec::new(), order: Vec::new(), functions };
+        let page =
+            Rel::Window { input, partition: Vec::new(), order: Vec::new(), functions }.extend(estimates);
         if offset == 0 { page } else { Rel::Sort { input: Box::new(page), keys, offset, limit } }
     }
 
@@ -268,7 +278,7 @@ impl Guard<'_> {
             for support in &rows.row | &rows.supports_of(&read) {
                 for combined in self.combined(rows, support, &aggregate) {
                     let combined =
-                        self.with_witnesses(aggregates, &mut counted, combined, witness_of(support));
+                        self.add_combined((aggregates, |it| it), &mut counted, combined, witness_of(support));
                     let combined = self.or_nobody(&mut supports, combined);
                     cells.additive.extend((!is_join && rows.additive.contains(&support)).then_some(combined));
                     own.insert(combined);
@@ -279,8 +289,8 @@ impl Guard<'_> {
         if !is_join && !grouped_by.is_empty() {
             for support in &rows.row | &rows.supports_of(&grouped_by) {
                 for combined in self.combined(rows, support, &Aggregate::count_rows()) {
-                    cells.row.insert(self.with_witnesses(
-                        aggregates,
+                    cells.row.insert(self.add_combined(
+                        (aggregates, |it| it),
                         &mut counted,
                         combined,
                         witness_of(support),
@@ -291,27 +301,30 @@ impl Guard<'_> {
         self.tested(node.extend(counted).extend(supports), cells, test)
     }
 
-    /// Adds a `combined` support to the `aggregates`. If it is that of the largest row, many small rows still pass by
-    /// their different witnesses, which takes one more of the `columns` that are computed from the aggregates.
-    fn with_witnesses(
+    /// Adds a `combined` support to the `folds`, which are aggregates or window functions. If it is that of the largest
+    /// row, it is only a bound: an estimate takes its place, as one more of the `columns` that are computed from those.
+    fn add_combined<T: PartialEq>(
         &mut self,
-        aggregates: &mut Vec<(ColumnId, Aggregate)>,
+        (folds, as_fold): (&mut Vec<(ColumnId, T)>, impl Fn(Aggregate) -> T),
         columns: &mut Vec<(ColumnId, Scalar)>,
         combined: Aggregate,
         witness: Option<ColumnId>,
     ) -> ColumnId {
-        let id = self.find_or_add(aggregates, combined.clone(), Type::Integer);
-        let Some(witness) = witness.filter(|_| combined.function == AggregateFunction::Max) else {
+        let id = self.find_or_add(folds, as_fold(combined.clone()), Type::Integer);
+        if combined.function != AggregateFunction::Max {
             return id;
-        };
-        let count = Aggregate {
-            function: AggregateFunction::Count,
-            argument: witness.into(),
-            distinct: true,
-            ..combined
-        };
-        let count = unless_zero(self.find_or_add(aggregates, count, Type::Integer).into());
-        self.find_or_add(columns, Scalar::Call(Function::Greatest, vec![id.into(), count]), Type::Integer)
+        }
+        let Aggregate { argument, filter, .. } = combined;
+        let all = self.all_behind(argument, witness.is_some(), filter.clone());
+        let mut fold = |it| Scalar::from(self.find_or_add(folds, as_fold(it), Type::Integer));
+        let (mut low, mut high) = (id.into(), fold(all));
+        if let Some(witness) = witness {
+            let function = AggregateFunction::Count;
+            let named = fold(Aggregate { function, argument: witness.into(), distinct: true, filter });
+            (low, high) = (greatest(low, unless_zero(named.clone())), unless_zero(together(named, high)));
+        }
+        let estimate = self.estimate(low, high);
+        self.find_or_add(columns, estimate, Type::Integer)
     }
 
     fn window_of_cells(&mut self, mut node: Rel, mut cells: Cells) -> (Rel, Cells) {
@@ -320,7 +333,7 @@ impl Guard<'_> {
         };
         let placed_by = partition.iter().copied().chain(order.iter().map(|key| key.column)).collect();
         let (partition, mut strictest, mut supports) = (partition.clone(), Vec::new(), Vec::new());
-        let rows = cells.clone();
+        let (rows, mut counted) = (cells.clone(), Vec::new());
         for (id, function) in functions.clone() {
             let read = function.scalars().into_iter().flat_map(Scalar::columns).collect();
             let mut own = rows.supports_of(&placed_by);
@@ -336,8 +349,7 @@ impl Guard<'_> {
                 }
             } else {
                 for support in &rows.row | &rows.supports_of(&read) {
-                    for moved in self.over_the_same_rows(&rows, support, &function) {
-                        let moved = self.find_or_add(functions, moved, Type::Integer);
+                    for moved in self.over_the_same_rows(functions, &mut counted, &rows, support, &function) {
                         own.insert(self.or_nobody(&mut supports, moved));
                     }
                 }
@@ -347,24 +359,26 @@ impl Guard<'_> {
         if !strictest.is_empty() {
             node = Rel::Window { input: Box::new(node), partition, order: Vec::new(), functions: strictest };
         }
-        (node.extend(supports), cells)
+        (node.extend(counted).extend(supports), cells)
     }
 
-    /// The supports of what `function` takes from other rows. A rank takes no value from them.
+    /// Adds to a window the supports of what `function` takes from other rows. A rank takes no value from them.
     fn over_the_same_rows(
-        &self,
+        &mut self,
+        functions: &mut Vec<(ColumnId, WindowFunction)>,
+        counted: &mut Vec<(ColumnId, Scalar)>,
         rows: &Cells,
         support: ColumnId,
         function: &WindowFunction,
-    ) -> Vec<WindowFunction> {
+    ) -> Vec<ColumnId> {
         match function {
             WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank => Vec::new(),
-            WindowFunction::Aggregate(of, frame) => self
-                .combined(rows, support, of)
-                .into_iter()
-                .map(|it| WindowFunction::Aggregate(it, *frame))
-                .collect(),
-            _ => vec![copying(function, support)],
+            WindowFunction::Aggregate(of, frame) => {
+                let over = |it| WindowFunction::Aggregate(it, *frame);
+                let each = self.combined(rows, support, of).into_iter();
+                each.map(|it| self.add_combined((functions, over), counted, it, None)).collect()
+            }
+            _ => vec![self.find_or_add(functions, copying(function, support), Type::Integer)],
         }
     }
 }

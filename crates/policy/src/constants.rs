@@ -72,7 +72,11 @@ impl Contributions {
 impl Guard<'_> {
     /// Which rows really bear on an aggregate.
     pub(crate) fn contributions(&self, of: &Aggregate) -> Contributions {
-        let value = &of.argument;
+        // A scale comes from the rows that its number does.
+        let value = match &of.argument {
+            Scalar::Call(Function::RowScale | Function::Tagged, operands) => &operands[0],
+            value => value,
+        };
         // Nothing may be evaluated in a row where the aggregate itself would not evaluate it.
         let filtered = |condition: Scalar| match condition.can_fail() {
             true => of.filter.clone().choose(condition, Scalar::FALSE),

@@ -6,14 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_sql::{
-    Aggregate, AggregateFunction, ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel, Scalar, Type,
-    simplify,
+    Aggregate, AggregateFunction, ColumnId, ColumnSet, Comparison, JoinKind, Rel, Scalar, Type, simplify,
 };
 
 use crate::cells::{Cells, as_group_join};
 use crate::constants::Contributions;
 use crate::rows::Patient;
-use crate::{Guard, Known, Place, unless_zero};
+use crate::{Guard, Known, Place, coalesce, unless_zero};
 
 /// The aggregates of one node, with the counts that are added to them.
 pub(crate) struct Counts {
@@ -21,7 +20,7 @@ pub(crate) struct Counts {
     /// The columns of the rows that are never NULL.
     not_null: ColumnSet,
     /// The supports, which are computed from the counts.
-    supports: Vec<(ColumnId, Scalar)>,
+    pub supports: Vec<(ColumnId, Scalar)>,
     /// The supports that can be added up, because no patient is in two groups.
     additive: ColumnSet,
     /// See [`Cells::witnesses`]. It is `None` unless an aggregate may read them.
@@ -68,8 +67,11 @@ impl Guard<'_> {
         };
         for (id, aggregate) in &asked {
             let (mut supports, read) = (of_left.clone(), &chosen_by | &columns_read_by(aggregate));
-            // A scale is never read without the aggregate that it rounds, which has the supports.
-            for &who in everyone.iter().filter(|who| who.bears_on_any(&read) && !aggregate.is_scale()) {
+            for &who in everyone.iter().filter(|who| who.bears_on_any(&read)) {
+                if aggregate.is_scale() {
+                    supports.extend(self.supports_of_scale(&mut counts, who, aggregate));
+                    continue;
+                }
                 supports.extend(self.supports(&mut counts, who, *id, aggregate));
                 if self.is_self_service {
                     supports.extend(self.complement(&mut counts, who, *id, aggregate));
@@ -114,7 +116,7 @@ impl Guard<'_> {
         let count = self.count(counts, who, own.clone());
         supports.push(if varies {
             // Where nobody's own value is, the constants that were chosen would tell. That is no zero, but no patient either.
-            let at_least_one = Scalar::Call(Function::Greatest, vec![count, Scalar::integer(1)]);
+            let at_least_one = coalesce(unless_zero(count), Scalar::integer(1));
             let count =
                 all.compare(Comparison::Eq, Scalar::integer(0)).choose(Scalar::integer(0), at_least_one);
             self.witnessed(counts, Counted { is_unique: false, ..who }, count, own)
@@ -161,11 +163,12 @@ impl Guard<'_> {
 
     /// The number of patients who have a row with this condition.
     pub(crate) fn count(&mut self, counts: &mut Counts, who: Counted<'_>, condition: Scalar) -> Scalar {
-        let named = self.count_named(counts, who, condition.clone()).into();
-        let Some(among) = who.patient.and_then(|patient| patient.among) else { return named };
-        let most = Aggregate { filter: condition, ..Aggregate::new(AggregateFunction::Max, among.into()) };
-        let most = self.find_or_add(&mut counts.aggregates, most, Type::Integer);
-        Scalar::Call(Function::Greatest, vec![named, most.into()])
+        let named = Scalar::from(self.count_named(counts, who, condition.clone()));
+        let Some(patient) = who.patient.filter(|patient| patient.among.is_some()) else { return named };
+        self.behind_witnesses(patient, &condition, [named.clone(), named], |guard, it| {
+            let ty = it.ty();
+            guard.find_or_add(&mut counts.aggregates, it, ty).into()
+        })
     }
 
     /// The same, of those whom the rows name.

@@ -8,7 +8,7 @@
 //! Each relation is either *rows*, which each tell about somebody (`rows`), or *cells*, which are made of
 //! aggregates and constants. Where rows become cells, each gets its *supports*: counts of the patients behind it
 //! (`counting`). For those, each value is followed back to the rows that it comes from: to those of other patients
-//! (`borrowed`), or to none (`constants`). Supports follow the values through the rest of the query (`cells`). The answer
+//! (`borrowed`, `estimates`), or to none (`constants`). Supports follow the values through the rest of the query (`cells`). The answer
 //! must be cells, and a value in it is small if a support is below the network's least cell (`answer`).
 
 mod answer;
@@ -18,8 +18,10 @@ mod complements;
 mod constants;
 mod counting;
 mod empty;
+mod estimates;
 mod lineage;
 mod rows;
+mod scales;
 mod self_service;
 pub mod template;
 
@@ -29,7 +31,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_schema::Schema;
 use trefoil_sql::{
     ColumnId, ColumnIds, ColumnSet, Comparison, Field, Function, JoinKind, Rel, Scalar, SqlError, Statement,
-    Type,
+    Ties, Type, break_ties,
 };
 
 pub use answer::Guarded;
@@ -37,6 +39,7 @@ use cells::Cells;
 use constants::StandIn;
 use lineage::Lineage;
 use rows::Rows;
+use scales::Scales;
 
 /// What the policy demands of one query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,26 +77,22 @@ impl Disclosure {
     /// Refuses a query that may not be asked, and adds to any other the checks that depend on data.
     pub fn guard(self, rel: Rel, fields: &[Field], schema: &Schema, ids: &mut ColumnIds) -> Result<Guarded> {
         let rel = empty::without_rows(with_copies(rel, fields, schema, ids)?, fields, schema, ids);
+        // A `CHAR(n)` key is the patient, however it is padded. The answer trims it again, for the counts too.
+        let rel = rel.without_trimming(schema);
         let is_self_service = self.clearance == Clearance::SelfService;
         if is_self_service {
             self_service::check(&rel, schema)?;
         }
-        let (lineage, overall, stand_ins, flags, repeated) = Default::default();
-        let mut guard = Guard {
-            disclosure: self,
-            is_self_service,
-            schema,
-            ids,
-            lineage,
-            overall,
-            stand_ins,
-            flags,
-            repeated,
-        };
+        let with_ties = (!is_self_service && rel.has_open_ties()).then(|| rel.clone());
+        let mut guard = Guard::new(self, schema, ids);
         if is_self_service {
             guard.check_filters(&rel, true);
         }
-        guard.answer(rel, fields)
+        let guarded = guard.answer(rel, fields)?;
+        // A copy that counts patients must choose among peers as its original does. Self-service has no open ties.
+        let Some(rel) = with_ties.filter(|_| guard.copies_ties) else { return Ok(guarded) };
+        let rel = break_ties(rel, &fields.iter().map(|field| field.column).collect(), Ties::All, ids);
+        Guard::new(self, schema, ids).answer(rel, fields)
     }
 
     /// Refuses a query on a snapshot of `schema`, unless the `stricter` declarations of the same tables allow it and
@@ -182,6 +181,7 @@ struct Guard<'a> {
     schema: &'a Schema,
     ids: &'a mut ColumnIds,
     lineage: Lineage<'a>,
+    scales: Scales,
     /// Relations of one row, each with a support that every value of the answer depends on.
     overall: Vec<(Rel, ColumnId)>,
     /// What can stand in for the data in each column, and the columns that have been added to say where.
@@ -189,13 +189,35 @@ struct Guard<'a> {
     flags: ColumnSet,
     /// The supports of the cells that a join or a window has copied to many rows.
     repeated: ColumnSet,
+    /// Whether any count so far can be unknown (see `estimates`).
+    has_estimates: bool,
+    /// Whether any of the `overall` relations has to choose among peers.
+    copies_ties: bool,
 }
 
-impl Guard<'_> {
+impl<'a> Guard<'a> {
+    fn new(disclosure: Disclosure, schema: &'a Schema, ids: &'a mut ColumnIds) -> Guard<'a> {
+        Guard {
+            disclosure,
+            is_self_service: disclosure.clearance == Clearance::SelfService,
+            schema,
+            ids,
+            lineage: Lineage::default(),
+            scales: Scales::default(),
+            overall: Vec::new(),
+            stand_ins: BTreeMap::new(),
+            flags: ColumnSet::new(),
+            repeated: ColumnSet::new(),
+            has_estimates: false,
+            copies_ties: false,
+        }
+    }
+
     /// `rel` with the columns that the checks need.
     fn relation(&mut self, rel: Rel, place: Place) -> (Rel, Known) {
         let (mut node, known) = self.inputs(rel, place);
         self.lineage.follow(&node, self.schema);
+        self.scales.follow(&node);
         let stand_ins = self.follow_constants(&mut node);
         let guarded = if self.makes_cells(&node, &known, place) {
             let (node, cells) = self.counted(node, known, place);
@@ -285,6 +307,7 @@ impl Guard<'_> {
 
     /// Makes every value of the answer depend on a `support` in a copy of `rel`, which has one row.
     fn rest_answer_on(&mut self, rel: &Rel, support: ColumnId) {
+        self.copies_ties |= rel.has_open_ties();
         let (rel, names) = rel.duplicate(self.ids);
         self.overall.push((rel, names[&support]));
     }

@@ -27,13 +27,15 @@ pub(crate) struct Patient {
     pub copies: ColumnSet,
     /// If this is the witness of several (see `borrowed`), the column that says how many.
     pub among: Option<ColumnId>,
+    /// For such a witness, if they are known: columns whose values decide who those several are.
+    pub chosen_by: Option<ColumnSet>,
     /// The only columns that tell about this patient. With `None`, the row does by being there.
     pub bears_on: Option<ColumnSet>,
 }
 
 impl Patient {
     pub fn new(column: ColumnId) -> Patient {
-        Patient { column, copies: ColumnSet::from([column]), among: None, bears_on: None }
+        Patient { column, copies: ColumnSet::from([column]), among: None, chosen_by: None, bears_on: None }
     }
 
     /// Whether `value` is this patient, or NULL.
@@ -118,9 +120,10 @@ impl Guard<'_> {
                 rows
             }
         };
-        let needed =
-            rows.patients.iter().flat_map(|patient| patient.among.into_iter().chain([patient.column]));
-        needed.for_each(|column| pass_through(&mut node, column));
+        for patient in &rows.patients {
+            let needed = patient.among.into_iter().chain(patient.chosen_by.iter().flatten().copied());
+            needed.chain([patient.column]).for_each(|column| pass_through(&mut node, column));
+        }
         (node, rows)
     }
 
@@ -238,7 +241,7 @@ impl Guard<'_> {
         let among =
             sources.iter().flatten().any(|it| it.among.is_some()).then(|| add(Type::Integer, |it| it.among));
         copies.insert(column);
-        Patient { column, copies, among, bears_on: None }
+        Patient { copies, among, ..Patient::new(column) }
     }
 }
 

@@ -120,3 +120,35 @@ fn the_policy_never_changes_an_answer() {
         assert!(summary.failures.is_empty() && summary.right > 0, "{summary}");
     }
 }
+
+/// The two visits of each patient tie. The sliding sum takes a sort, and the counts of patients do not read it.
+#[test]
+fn the_patients_of_a_subquery_are_counted_in_the_rows_that_its_ties_have_chosen() {
+    let visit = |who: usize, stay: usize, group: usize| {
+        format!("{who},1,{who},2020-01-01,{stay},IP,{group},E041,7,1.00")
+    };
+    let visits = (1..30).flat_map(|who| [visit(who, 1, 9), visit(who, 2, 3)]);
+    let people = (0..30).map(|who| format!("{who},1,1950,F,white,0,"));
+    let tables = [people.collect(), visits.chain([visit(0, 77, 3), visit(30, 88, 9)]).collect(), Vec::new()];
+    let network = Network::of(Disclosure::approved(11), SCHEMA, |schema| data_of(schema, &tables));
+    let shown = [3, 9].map(|group| {
+        let sql = format!(
+            "{SUPPRESS} SELECT MAX(zip3 + days), MAX(zip3 + most) FROM patients,
+             (SELECT SUM(length_of_stay) AS days, MAX(COALESCE(so_far, dx_group)) AS most
+              FROM (SELECT *, ROW_NUMBER() OVER w AS n, SUM(length_of_stay) OVER (w ROWS 20 PRECEDING) AS so_far FROM encounters
+                    WINDOW w AS (PARTITION BY patient_id ORDER BY admit_date DESC)) AS t WHERE n = 1 AND dx_group = {group}) AS s"
+        );
+        network.ask(&sql).unwrap().remove(0).remove(0)
+    });
+    let shown = shown.each_ref().map(Option::as_deref);
+    assert!(matches!(shown, [Some("135"), None] | [None, Some("117")]), "{shown:?}");
+}
+
+#[test]
+fn an_aggregate_without_parts_is_answered_beside_its_count_of_patients() {
+    network().answers(&[
+        "SELECT VARIANCE(charge::float) FROM encounters",
+        "SELECT enc_type, STDDEV(charge / 7), AVG(DISTINCT charge), VARIANCE(DISTINCT charge) FROM encounters GROUP BY 1",
+        "SELECT AVG(DISTINCT charge), COUNT(DISTINCT patient_id) FROM encounters",
+    ]);
+}

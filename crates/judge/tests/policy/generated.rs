@@ -147,11 +147,15 @@ fn sixty_patients(schema: &Schema) -> Data {
 fn every_shown_cell_has_eleven_patients(disclosure: Disclosure) {
     let mut network = Network::of(disclosure, SCHEMA, sixty_patients);
     network.postgres.execute(UNITE).unwrap();
-    let (mut shown, mut hidden) = (0, 0);
+    let (mut shown, mut hidden, mut untold) = (0, 0, 0);
     for seed in seeds(100) {
         let [sql, counting] = query_of_cells(&mut Choices::random(seed));
         let rows = match network.ask(&format!("{SUPPRESS} {sql}")) {
             Err(error) if error.contains("self-service does not allow") => continue,
+            Err(error) if error.contains("cannot tell whether a row has") => {
+                untold += 1;
+                continue;
+            }
             outcome => outcome.unwrap_or_else(|error| panic!("seed {seed}: {sql}: {error}")),
         };
         for wanted in network.postgres.run(&counting).unwrap().unwrap().rows {
@@ -172,6 +176,7 @@ fn every_shown_cell_has_eleven_patients(disclosure: Disclosure) {
         }
     }
     assert!(4 * shown > hidden && 4 * hidden > shown, "{shown} cells were shown, and {hidden} were not");
+    assert!(10 * untold < seeds(100).end, "{untold} answers were withheld");
 }
 
 #[test]

@@ -2,7 +2,10 @@
 
 mod approved;
 mod declarations;
+mod estimates;
 mod generated;
+mod padded;
+mod scales;
 mod self_service;
 mod suppression;
 

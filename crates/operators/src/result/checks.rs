@@ -12,7 +12,7 @@ use crate::{Faults, Table};
 /// so that an error can say no more than that.
 #[derive(Clone, Debug)]
 pub struct CellChecks {
-    /// True in the rows that may not be shown.
+    /// True in the rows that may not be shown. With suppression, NULL where that cannot be told.
     pub small_row: Option<ColumnId>,
     pub action: OnSmall,
 }
@@ -43,9 +43,12 @@ impl CellChecks {
     pub(super) fn apply(&self, c: &mut Circuit, faults: &Faults, page: &mut Table) -> Faults {
         let mut faults = faults.clone();
         if let Some(small) = self.small_row {
-            let small = page.columns[&small].is_true(c);
+            let (is_unknown, small) = (page.columns[&small].null, page.columns[&small].is_true(c));
             match &self.action {
-                OnSmall::Suppress { .. } => page.valid = c.and(page.valid, !small),
+                OnSmall::Suppress { min_cell, .. } => {
+                    faults.raise(page.shape, c.and(page.valid, is_unknown), &untold(*min_cell));
+                    page.valid = c.and(page.valid, !small);
+                }
                 OnSmall::Withhold { if_empty, message } => {
                     faults.raise(page.shape, c.and(page.valid, small), message);
                     if *if_empty {
@@ -56,4 +59,11 @@ impl CellChecks {
         }
         faults.merged()
     }
+}
+
+fn untold(min_cell: u32) -> String {
+    format!(
+        "withheld by the disclosure policy: the parties cannot tell whether a row has {min_cell} patients, since it \
+         is made of smaller groups that may have the same ones. Make the inner groups wider, or aggregate in one step"
+    )
 }

@@ -1,0 +1,67 @@
+//! Where rows each sum up several patients, the parties know only bounds on how many stand behind them all.
+
+use super::*;
+
+const UNTOLD: &str = "cannot tell whether a row has 11 patients";
+
+/// On each of eight days, patient 0 comes with three of 24 others: 25 patients, and four a day.
+/// Another kind of visit is by three patients on two days.
+fn network() -> Network {
+    let visit = |patient: usize, day: usize, kind: &str| {
+        format!("{patient},1,{},2020-01-0{},1,{kind},3,E041,7,1.00", 10 * patient + day, 1 + day)
+    };
+    let many = (0..8).flat_map(|day| [0, 1 + day, 9 + day, 17 + day].map(|who| visit(who, day, "IP")));
+    let few = (0..2).flat_map(|day| [30, 31, 32].map(|who| visit(who, day, "ED")));
+    let tables = [Vec::new(), many.chain(few).collect(), Vec::new()];
+    Network::of(Disclosure::approved(11), SCHEMA, |schema| data_of(schema, &tables))
+}
+
+const DAYS: &str = "(SELECT enc_type, admit_date, COUNT(*) AS n FROM encounters GROUP BY 1, 2) AS days";
+
+#[test]
+fn a_row_that_may_be_large_is_never_left_out_in_silence() {
+    let network = network();
+    for sql in [
+        format!("SELECT enc_type, MAX(n) FROM {DAYS} GROUP BY 1"),
+        format!("SELECT enc_type, MAX(n) FROM {DAYS} GROUP BY 1 ORDER BY 1 LIMIT 2"),
+        format!("SELECT * FROM (SELECT enc_type, MAX(n) FROM {DAYS} GROUP BY 1 ORDER BY 1 LIMIT 2) AS t ORDER BY 2"),
+        format!("SELECT m, COUNT(*) FROM (SELECT enc_type, MAX(n) AS m FROM {DAYS} GROUP BY 1) AS t GROUP BY 1"),
+        format!("SELECT n, COUNT(*) FROM encounters JOIN {DAYS} USING (enc_type, admit_date) GROUP BY 1"),
+        "SELECT n, COUNT(*) FROM (SELECT COUNT(*) OVER (PARTITION BY enc_type, admit_date) AS n FROM encounters) AS t
+         GROUP BY 1".to_owned(),
+        "SELECT n, COUNT(*) FROM (SELECT (SELECT COUNT(*) FROM encounters b WHERE b.admit_date = a.admit_date
+         AND b.enc_type = a.enc_type) AS n FROM encounters a) AS t GROUP BY 1".to_owned(),
+    ] {
+        let outcome = network.ask(&format!("{SUPPRESS} {sql}"));
+        let is_told = match &outcome {
+            Ok(rows) => rows.iter().flatten().any(|cell| cell.as_deref() == Some("4")),
+            Err(error) => error.contains(UNTOLD),
+        };
+        assert!(is_told, "{sql}: {outcome:?}");
+    }
+}
+
+#[test]
+fn a_row_that_is_surely_small_is_still_left_out() {
+    network().shows(&[
+        (&format!("SELECT enc_type, MAX(n) FROM {DAYS} WHERE enc_type = 'ED' GROUP BY 1"), ""),
+        (&format!("SELECT enc_type, MAX(n) FROM {DAYS} GROUP BY 1 ORDER BY 1 LIMIT 1"), ""),
+        // The same few patients are behind all the rows that a value of theirs is copied to.
+        (
+            "SELECT n, COUNT(*) FROM (SELECT COUNT(*) OVER (PARTITION BY enc_type) AS n FROM encounters) AS t GROUP BY 1",
+            "32 32",
+        ),
+        (
+            "SELECT n, COUNT(*) FROM encounters JOIN (SELECT enc_type, COUNT(*) AS n FROM encounters GROUP BY 1) AS t
+             ON t.enc_type = 'ED' OR t.enc_type = encounters.enc_type GROUP BY 1",
+            "32 32",
+        ),
+    ]);
+}
+
+#[test]
+#[should_panic(expected = "a cell of 25 patients is masked")]
+fn known_issue_a_cell_that_may_be_large_is_masked() {
+    let rows = network().ask(&format!("{SUPPRESS} SELECT MAX(n) FROM {DAYS} WHERE enc_type = 'IP'")).unwrap();
+    assert!(rows[0][0].is_some(), "a cell of 25 patients is masked");
+}

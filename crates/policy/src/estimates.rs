@@ -1,0 +1,104 @@
+//! Counts of the patients behind rows that each sum up several.
+//!
+//! A row cannot list its patients, so the parties know only bounds on how many are behind many such rows. If the lower
+//! is the least cell or more, they are enough. If the upper is less, they are too few, and it stands for their number.
+//! Otherwise their number is *unknown*. Nothing that rests on it may be shown; but a row that is left out for no other
+//! reason could be a large group, so it fails the query instead.
+
+use trefoil_sql::{Aggregate, AggregateFunction, Arithmetic, ColumnSet, Comparison, Function, Scalar, Type};
+
+use crate::rows::Patient;
+use crate::{Guard, coalesce};
+
+/// In place of a count. It is below any least cell.
+const UNKNOWN: i128 = -1;
+
+impl Guard<'_> {
+    /// What stands for a count that is at least `low` and at most `high`.
+    pub(crate) fn estimate(&mut self, low: Scalar, high: Scalar) -> Scalar {
+        self.has_estimates = true;
+        let is_enough = |count: &Scalar| count.clone().compare(Comparison::Ge, self.least_cell());
+        let branches =
+            vec![(is_enough(&low), self.least_cell()), (is_enough(&high), Scalar::integer(UNKNOWN))];
+        Scalar::Case { branches, otherwise: Box::new(self.capped_or_null(greatest(low, high))) }
+    }
+
+    /// The patients behind the rows that pass a `filter`, in which `witness` is one of several. The rows name from `low`
+    /// to `high` different ones, and `fold` takes an aggregate of the rows.
+    pub(crate) fn behind_witnesses(
+        &mut self,
+        witness: &Patient,
+        filter: &Scalar,
+        [low, high]: [Scalar; 2],
+        mut fold: impl FnMut(&mut Self, Aggregate) -> Scalar,
+    ) -> Scalar {
+        use AggregateFunction::{Max, Min};
+        let among = Scalar::from(witness.among.expect("it is a witness"));
+        let filter = Scalar::all([filter.clone(), !among.clone().is_null()]);
+        let (most, others) =
+            (self.at_most(among.clone()), self.all_behind(among.clone(), true, filter.clone()));
+        let mut high = together(high, fold(self, others));
+        let mut of = |function, value| {
+            fold(self, Aggregate { filter: filter.clone(), ..Aggregate::new(function, value) })
+        };
+        // One group's value, copied to many rows, has only that group behind it.
+        if let Some(columns) = &witness.chosen_by {
+            let values = columns.iter().flat_map(|&id| [id.into(), Scalar::from(id).is_null()]);
+            let is_same =
+                |value: Scalar| of(Min, value.clone()).compare(Comparison::NotDistinct, of(Max, value));
+            high = Scalar::all(values.map(is_same)).choose(of(Max, most), high);
+        }
+        let low = greatest(low, of(Max, among));
+        self.estimate(low, high)
+    }
+
+    /// The most that a `count` can stand for, as far as it matters.
+    pub(crate) fn at_most(&self, count: Scalar) -> Scalar {
+        is_unknown(count.clone()).choose(self.least_cell(), count)
+    }
+
+    /// The most patients behind the rows that pass a `filter`, if each has `count`. Leaves out any `witnesses`.
+    pub(crate) fn all_behind(&self, count: Scalar, witnesses: bool, filter: Scalar) -> Aggregate {
+        let most = self.at_most(count);
+        let others = || {
+            greatest(most.clone().arithmetic(Arithmetic::Subtract, Scalar::integer(1)), Scalar::integer(0))
+        };
+        Aggregate {
+            filter,
+            ..Aggregate::new(AggregateFunction::Sum, if witnesses { others() } else { most.clone() })
+        }
+    }
+
+    /// Whether a row with these `supports` is left out. It is NULL if that turns on one that is unknown.
+    pub(crate) fn is_left_out(&self, supports: &ColumnSet) -> Scalar {
+        Scalar::any(supports.iter().map(|&support| {
+            let is_small = self.is_small(support.into());
+            match self.has_estimates {
+                true => is_unknown(support.into()).choose(Scalar::null(Type::Boolean), is_small),
+                false => is_small,
+            }
+        }))
+    }
+
+    /// `LEAST` would skip a NULL, which is a support with nothing to hide.
+    fn capped_or_null(&self, count: Scalar) -> Scalar {
+        count.clone().is_null().choose(Scalar::null(Type::Integer), self.capped(count))
+    }
+
+    fn least_cell(&self) -> Scalar {
+        Scalar::integer(self.disclosure.min_cell.into())
+    }
+}
+
+/// Some patients who are `named`, and the sum of the `others`, which is NULL if there are no rows.
+pub(crate) fn together(named: Scalar, others: Scalar) -> Scalar {
+    named.arithmetic(Arithmetic::Add, coalesce(others, Scalar::integer(0)))
+}
+
+pub(crate) fn greatest(a: Scalar, b: Scalar) -> Scalar {
+    Scalar::Call(Function::Greatest, vec![a, b])
+}
+
+fn is_unknown(count: Scalar) -> Scalar {
+    count.compare(Comparison::Lt, Scalar::integer(0))
+}
