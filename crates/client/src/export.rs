@@ -12,6 +12,9 @@ use parquet::arrow::ArrowWriter;
 use trefoil_operators::{Heading, Kind, Rows};
 use trefoil_schema::{Datum, Type};
 
+/// The most that a decimal of 128 bits has.
+const DECIMAL_DIGITS: u8 = 38;
+
 /// NULL is an empty field and the empty string a quoted one, a difference that CSV libraries do not make.
 pub fn csv(Rows { columns, rows, .. }: &Rows) -> String {
     let quote = |text: &str| {
@@ -47,7 +50,7 @@ pub fn parquet(Rows { columns, rows, .. }: &Rows) -> Result<Vec<u8>, Box<dyn Err
     let mut arrays = Vec::new();
     for (index, (column, name)) in columns.iter().zip(distinct_names(columns)).enumerate() {
         let values: Vec<&Datum> = rows.iter().map(|row| &row[index]).collect();
-        arrays.push((name, array(column.kind, &values)?, true));
+        arrays.push((name, array(column.kind, &values), true));
     }
     let batch = RecordBatch::try_from_iter_with_nullable(arrays)?;
     let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), None)?;
@@ -68,31 +71,45 @@ fn distinct_names(columns: &[Heading]) -> Vec<String> {
     distinct
 }
 
-fn array(kind: Kind, values: &[&Datum]) -> Result<ArrayRef, Box<dyn Error>> {
+fn array(kind: Kind, values: &[&Datum]) -> ArrayRef {
     let ordinals = |ty: Type| values.iter().map(move |datum| ty.ordinal(datum));
     let texts = || values.iter().map(|&datum| (*datum != Datum::Null).then(|| datum.to_string()));
-    let decimals = |scale: u8| {
-        let units: Decimal128Array = ordinals(Type::Decimal { precision: 38, scale }).collect();
-        units.with_precision_and_scale(38, scale as i8).map(Arc::new)
+    // Readers take no wider decimal, and only a text keeps all digits of one that is.
+    let decimals = |least_scale| -> ArrayRef {
+        match exact_decimals(values, least_scale) {
+            Some(decimals) => Arc::new(decimals),
+            None => Arc::new(texts().collect::<StringArray>()),
+        }
     };
-    Ok(match kind {
+    match kind {
         Kind::Boolean => {
             Arc::new(ordinals(Type::Boolean).map(|v| v.map(|v| v == 1)).collect::<BooleanArray>())
         }
-        Kind::Integer if values.iter().any(|datum| matches!(datum, Datum::Decimal { .. })) => decimals(0)?,
+        Kind::Integer if values.iter().any(|datum| matches!(datum, Datum::Decimal { .. })) => decimals(0),
         Kind::Integer => {
             Arc::new(ordinals(Type::BigInt).map(|v| v.map(|v| v as i64)).collect::<Int64Array>())
         }
-        Kind::Decimal { scale } => decimals(scale)?,
-        Kind::Double | Kind::Numeric => {
-            Arc::new(texts().map(|text| text?.parse().ok()).collect::<Float64Array>())
-        }
+        Kind::Decimal { scale } => decimals(scale),
+        Kind::Numeric => decimals(0),
+        Kind::Double => Arc::new(texts().map(|text| text?.parse().ok()).collect::<Float64Array>()),
         Kind::Date => Arc::new(ordinals(Type::Date).map(|v| v.map(|v| v as i32)).collect::<Date32Array>()),
         Kind::Timestamp => Arc::new(
             ordinals(Type::Timestamp).map(|v| v.map(|v| v as i64)).collect::<TimestampMicrosecondArray>(),
         ),
         Kind::Text => Arc::new(texts().collect::<StringArray>()),
-    })
+    }
+}
+
+/// With as many digits after the point as any of them has, if all then fit.
+fn exact_decimals(values: &[&Datum], least_scale: u8) -> Option<Decimal128Array> {
+    let scales = values.iter().map(|datum| if let Datum::Decimal { scale, .. } = datum { *scale } else { 0 });
+    let scale = scales.fold(least_scale, u8::max);
+    let ty = Type::Decimal { precision: DECIMAL_DIGITS, scale };
+    let units =
+        |datum: &&Datum| if **datum == Datum::Null { Some(None) } else { ty.ordinal(datum).map(Some) };
+    let units: Decimal128Array = values.iter().map(units).collect::<Option<_>>()?;
+    units.validate_decimal_precision(DECIMAL_DIGITS).ok()?;
+    units.with_precision_and_scale(DECIMAL_DIGITS, scale.try_into().ok()?).ok()
 }
 
 #[cfg(test)]
@@ -149,5 +166,34 @@ mod tests {
         let batch = ParquetRecordBatchReader::try_new(file, 10).unwrap().next().unwrap().unwrap();
         let totals = batch.column(1).as_any().downcast_ref::<Decimal128Array>().unwrap();
         assert_eq!((totals.value_as_string(0).as_str(), batch.column(2).null_count()), ("-1.50", 1));
+    }
+
+    #[test]
+    fn parquet_keeps_every_digit_of_a_numeric() {
+        let decimal = |units, scale| Datum::Decimal { units, scale };
+        for (kind, values, written) in [
+            (Kind::Numeric, [decimal((1 << 53) + 1, 0), decimal(-5, 1)], ["9007199254740993.0", "-0.5"]),
+            (Kind::Numeric, [decimal(10_i128.pow(30), 0), decimal(1, 60)], ["", ""]),
+            (Kind::Decimal { scale: 0 }, [decimal(i128::MAX, 0), decimal(1, 0)], ["", ""]),
+            (Kind::Decimal { scale: 40 }, [decimal(1, 40), decimal(2, 40)], ["", ""]),
+        ] {
+            let rows = values.iter().chain([&Datum::Null]).map(|datum| vec![datum.clone()]).collect();
+            let rows = Rows { columns: vec![Heading { name: "x".into(), kind }], rows, suppression: None };
+            let batches = ParquetRecordBatchReader::try_new(bytes::Bytes::from(parquet(&rows).unwrap()), 10);
+            let column = batches.unwrap().next().unwrap().unwrap().column(0).clone();
+            assert_eq!(column.null_count(), 1);
+            for row in 0..2 {
+                let any = column.as_any();
+                match any.downcast_ref::<StringArray>() {
+                    Some(texts) => {
+                        assert_eq!((texts.value(row), written[row]), (&*values[row].to_string(), ""))
+                    }
+                    None => {
+                        let decimals = any.downcast_ref::<Decimal128Array>();
+                        assert_eq!(decimals.map(|it| it.value_as_string(row)).as_deref(), Some(written[row]));
+                    }
+                }
+            }
+        }
     }
 }
