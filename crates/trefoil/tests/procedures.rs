@@ -178,3 +178,22 @@ fn a_change_of_the_schema_that_one_party_has_taken_is_called_off() {
     site.expect(&format!("{COUNT} ada"), 0, "n\n3\n");
     assert!(!site.ok("status --profile ada").contains("The data follows"));
 }
+
+/// The drafter keeps a complete draft with a high number, and shows it once party 1 has retired its stolen root.
+#[test]
+fn an_abandoned_draft_does_not_pass_for_a_file_that_the_keys_have_forgotten() {
+    let mut site = Site::new();
+    site.agree("");
+    put_in_force(&site, 0..3);
+    site.replace_keys();
+    site.agree("");
+    put_in_force(&site, 0..3);
+    site.copy("network", "in-force");
+    (0..2).for_each(|_| site.agree(""));
+    site.copy("network", "abandoned");
+    site.copy("in-force", "network");
+    site.publish(1, "retire --keys keys-1 --last-snapshot 0");
+    site.agree("");
+    put_in_force(&site, 0..3);
+    site.expect(&site.review("keys-1", "abandoned"), 2, "is not the newest of these keys");
+}

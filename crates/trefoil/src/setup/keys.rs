@@ -24,6 +24,9 @@ pub struct Keys {
     pub in_force: Option<NetworkFile>,
     /// No other file is put in force: the drafter may have kept an earlier draft, and have completed it since.
     pub last_signed: Option<Signed>,
+    /// The highest version that they have signed. That may be an abandoned draft, which the drafter has kept.
+    #[serde(default)]
+    pub highest_signed: u32,
     /// The schema before the last change that was put in force here. The data may still be stored under it.
     pub schema_before: Option<Definition>,
 }
@@ -92,7 +95,13 @@ impl Keys {
     /// The highest version that these keys remember. The file last signed may be complete, although no node has it yet.
     fn newest_version(&self) -> u32 {
         let in_force = self.in_force.as_ref().map_or(0, NetworkFile::version);
-        self.last_signed.as_ref().map_or(0, |signed| signed.version).max(in_force)
+        self.last_signed.as_ref().map_or(0, |signed| signed.version).max(in_force).max(self.highest_signed)
+    }
+
+    /// Remembers that they have signed `file`.
+    pub fn note_signed(&mut self, file: &NetworkFile) {
+        self.highest_signed = self.newest_version().max(file.version());
+        self.last_signed = Some(Signed::of(file));
     }
 
     /// Whether these keys have signed `file` since they were copied: it is complete, and newer than all that they remember.

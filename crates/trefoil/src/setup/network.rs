@@ -8,7 +8,7 @@ use trefoil_protocol::schema::{definition_of, schema_changes};
 use trefoil_schema::Schema;
 use trefoil_wire::{Links, Network, NetworkFile, PARTIES, PartyEntry, PartyInfo};
 
-use super::keys::{Keys, KeysOption, Signed};
+use super::keys::{Keys, KeysOption};
 use super::policy::PolicyOptions;
 use super::{agreed_file, review};
 use crate::failure::{Blame, Failure};
@@ -131,7 +131,7 @@ fn sign(Sign { keys: keys_file, confirm, accept, holds_no_data, file: path }: Si
             return Err(Failure::bad_input(how));
         }
     }
-    keys.last_signed = Some(Signed::of(&file));
+    keys.note_signed(&file);
     keys_file.save(&keys)?;
     review::print_signatures(&file);
     files::write_toml(&path, &file)

@@ -295,8 +295,17 @@ fn init(Init { party, addresses, replaces, lost_from, entry: new }: Init) -> Res
                 info.earlier_signing_keys = super::agreed_file(&path)?.entry(party).info.signing_keys().0;
             }
             let entry = PartyEntry::new(&authority, info);
-            let (earlier, in_force, last_signed, schema_before) = Default::default();
-            Keys { signing_key, authority, earlier, entry, in_force, last_signed, schema_before }
+            let (earlier, in_force, last_signed, highest_signed, schema_before) = Default::default();
+            Keys {
+                signing_key,
+                authority,
+                earlier,
+                entry,
+                in_force,
+                last_signed,
+                highest_signed,
+                schema_before,
+            }
         }
     };
     write_new(&new.keys.path, &keys)?;
