@@ -113,6 +113,16 @@ pub async fn upload(
     workspace: &Workspace,
     progress: impl Fn(Progress) + Sync,
 ) -> Result<Acknowledgment, Failure> {
+    try_upload(profile, name, files, workspace, progress).await.map_err(verdict::undecided)
+}
+
+async fn try_upload(
+    profile: &Profile,
+    name: &str,
+    files: &[(String, PathBuf)],
+    workspace: &Workspace,
+    progress: impl Fn(Progress) + Sync,
+) -> Result<Acknowledgment, Failure> {
     let hospital = Hospital::new(profile)?;
     let name = hospital.batch_name(name)?;
     let schema = hospital.schemas.newest().await?.1;

@@ -77,8 +77,7 @@ async fn seconded(why: String, mut others: impl futures::Stream<Item = Option<Fa
         }
     }
     Failure::Unavailable(format!(
-        "one party alone refuses, so the change may be made all the same. Run the same command again, and keep the \
-         batch's name, whatever that party says. It says: {why:?}"
+        "one party alone refuses, so the change may be made all the same. Run the same command again. It says: {why:?}"
     ))
 }
 
@@ -104,6 +103,14 @@ pub(super) fn turned_away(failure: Failure) -> Failure {
         Failure::Refused(why) => Failure::Refused(format!("{why}. Nothing was sent; keep the batch's name")),
         other => other,
     }
+}
+
+/// Any failure of an upload but a refusal may be in one party's words alone, so they are not left to be the last.
+pub(super) fn undecided(mut failure: Failure) -> Failure {
+    if let Failure::Unavailable(why) | Failure::Tampered(why) = &mut failure {
+        why.push_str(". The rows may be in, so keep the batch's name, whatever a party says");
+    }
+    failure
 }
 
 /// Says who lists each of the batches on which the parties differ.

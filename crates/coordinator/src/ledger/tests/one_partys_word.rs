@@ -69,3 +69,16 @@ async fn one_partys_refusal_never_says_that_nothing_has_changed() {
     let withdrawn = withdraw(&cluster.hospitals[&1], "night").await;
     assert!(matches!(withdrawn, Err(Failure::Unavailable(_))), "{withdrawn:?}");
 }
+
+#[tokio::test]
+async fn one_partys_advice_is_never_the_last_word() {
+    let mut cluster = Cluster::start();
+    let mislead = |answer| match answer {
+        Ok(Reply::Done(_)) => Err(Failure::Tampered("nothing was stored; choose another name".into())),
+        other => other,
+    };
+    let _liar = liar(&mut cluster, 2, mislead).await;
+    let failure = cluster.upload(1, "night", &[7]).await.unwrap_err().to_string();
+    assert!(failure.ends_with("keep the batch's name, whatever a party says"), "{failure}");
+    cluster.assert_holds(&[7]).await;
+}
