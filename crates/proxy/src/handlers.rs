@@ -228,6 +228,18 @@ impl Prepared {
         Ok(values::as_described(Rows { columns, rows: Vec::new(), suppression: None }, described)?.columns)
     }
 
+    /// Its columns, before any parameter is known. Some, such as a percentile, cannot be NULL, and a 1 stands in.
+    async fn describe_unbound(&self, session: &Session) -> Result<Vec<Heading>, Error> {
+        let with_nulls = self.describe(session, &self.bound(|_| (FieldFormat::Text, None))?).await;
+        if self.types.is_empty() || !with_nulls.as_ref().is_err_and(|error| error.code == BAD_QUERY) {
+            return with_nulls;
+        }
+        let numbers = [Type::INT2, Type::INT4, Type::INT8, Type::NUMERIC, Type::FLOAT8];
+        let is_number = |index: usize| self.types[index].as_ref().is_none_or(|ty| numbers.contains(ty));
+        let with_ones = self.bound(|index| (FieldFormat::Text, is_number(index).then_some(b"1")))?;
+        self.describe(session, &with_ones).await.or(with_nulls)
+    }
+
     fn bound<'a>(&self, value: impl Fn(usize) -> (FieldFormat, Option<&'a [u8]>)) -> Result<String, Error> {
         let literal = |(index, ty): (usize, &Option<Type>)| {
             let (format, bytes) = value(index);
@@ -309,7 +321,7 @@ impl ExtendedQueryHandler for Extended {
         C: Send,
     {
         let prepared = &stored.statement;
-        let columns = prepared.describe(&self.0, &prepared.bound(|_| (FieldFormat::Text, None))?).await?;
+        let columns = prepared.describe_unbound(&self.0).await?;
         let mut types = self.get_parameter_types(prepared)?;
         types.extend(
             stored.parameter_types.iter().skip(types.len()).map(|ty| ty.clone().unwrap_or(Type::UNKNOWN)),

@@ -39,7 +39,7 @@ pub enum Outcome {
     Rows(Rows),
     /// Only the command's tag.
     Done(&'static str),
-    /// A transaction has begun, which changes nothing.
+    /// A transaction has begun.
     Began,
     /// It has ended, with this tag.
     Ended(&'static str),
@@ -81,7 +81,7 @@ impl Session {
                     None => {
                         let (schema, views) = (self.schema().await?, self.views()?);
                         views::check(&views, &text, &schema)?;
-                        views::columns(&views, &text, &schema)
+                        views::describe(&views, &text, schema).await
                     }
                 }
             }
@@ -97,12 +97,9 @@ impl Session {
             ("explain", _) => Outcome::Rows(self.explain(&Text::new(text.from(1))?).await?),
             ("show", _) => Outcome::Rows(self.show(&text)?),
             ("set" | "reset", _) => self.settings.lock().apply(&text).map(|()| Outcome::Done("SET"))?,
-            ("begin" | "start", _) => check_transaction(&text).map(|()| Outcome::Began)?,
-            ("commit" | "end", _) => Outcome::Ended("COMMIT"),
-            ("rollback", "to") => Outcome::Done("ROLLBACK"),
-            ("rollback" | "abort", _) => Outcome::Ended("ROLLBACK"),
-            ("savepoint", _) => Outcome::Done("SAVEPOINT"),
-            ("release", _) => Outcome::Done("RELEASE"),
+            ("begin" | "start" | "commit" | "end" | "rollback" | "abort" | "savepoint" | "release", _) => {
+                self.control_transaction(&text)?
+            }
             ("deallocate", _) => Outcome::Done("DEALLOCATE"),
             ("create", _) => {
                 self.views.create(&text, &*self.likely_schema().await)?;
@@ -122,6 +119,36 @@ impl Session {
                 return Err(Error::new(NOT_SUPPORTED, format!("{} is not supported", other.to_uppercase())));
             }
         })
+    }
+
+    /// Nothing is ever written, so all that a transaction can undo is a setting.
+    fn control_transaction(&self, text: &Text<'_>) -> Result<Outcome, Error> {
+        let (words, mut settings) = (text.words(), self.settings.lock());
+        let (has, last) = (|word: &str| words.iter().any(|it| it == word), text.word(words.len() - 1));
+        let tag = match words[0].as_str() {
+            "begin" | "start" => {
+                check_transaction(text)?;
+                settings.begin();
+                return Ok(Outcome::Began);
+            }
+            "savepoint" => return settings.save(last).map(|()| Outcome::Done("SAVEPOINT")),
+            "release" => return settings.release(&last).map(|()| Outcome::Done("RELEASE")),
+            "rollback" if has("to") => {
+                return settings.roll_back_to(&last).map(|()| Outcome::Done("ROLLBACK"));
+            }
+            _ if has("prepared") || has("chain") && !has("no") => {
+                return Err(Error::new(NOT_SUPPORTED, "write a plain COMMIT or ROLLBACK"));
+            }
+            "commit" | "end" => {
+                settings.commit();
+                "COMMIT"
+            }
+            _ => {
+                settings.roll_back();
+                "ROLLBACK"
+            }
+        };
+        Ok(Outcome::Ended(tag))
     }
 
     /// The tables of the snapshot that a query would read now.

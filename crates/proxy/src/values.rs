@@ -12,6 +12,7 @@ use trefoil_schema::Datum;
 use trefoil_schema::calendar::MICROS_PER_DAY;
 
 use crate::error::{CHANGED_RESULT_TYPE, DATA_EXCEPTION, Error, NOT_SUPPORTED};
+use crate::text::Literal;
 
 /// PostgreSQL counts from 2000-01-01.
 const EPOCH_DAY: i32 = 10_957;
@@ -123,7 +124,7 @@ fn read_numeric(bytes: &[u8]) -> Option<Datum> {
 }
 
 /// A parameter as SQL. Whatever its bytes, it is one literal, of the type that was declared.
-pub fn literal(ty: Option<&Type>, format: FieldFormat, bytes: Option<&[u8]>) -> Result<String, Error> {
+pub fn literal(ty: Option<&Type>, format: FieldFormat, bytes: Option<&[u8]>) -> Result<Literal, Error> {
     let name = ty.map_or("unknown", Type::name);
     let text = match (bytes, format) {
         (None, _) => None,
@@ -132,16 +133,26 @@ pub fn literal(ty: Option<&Type>, format: FieldFormat, bytes: Option<&[u8]>) -> 
     };
     let text = text
         .map(|text| text.ok_or_else(|| Error::new(DATA_EXCEPTION, format!("a malformed {name} parameter"))));
-    let text = text.transpose()?;
-    let quoted = text.as_ref().map_or("NULL".to_owned(), |text| format!("'{}'", text.replace('\'', "''")));
-    Ok(match name {
-        "unknown" => quoted,
-        "name" => format!("CAST({quoted} AS text)"),
-        "oid" => format!("CAST({quoted} AS int8)"),
+    let constant = match text.transpose()? {
+        None => "NULL".to_owned(),
+        // Drivers write small and large numbers so, and SQL takes an exponent only outside quotes.
+        Some(text) if matches!(name, "numeric" | "float8") && has_exponent(&text) => text,
+        Some(text) => format!("'{}'", text.replace('\'', "''")),
+    };
+    let ty = match name {
+        "unknown" => None,
+        "name" => Some("text"),
+        "oid" => Some("int8"),
         "int2" | "int4" | "int8" | "numeric" | "float4" | "float8" | "bool" | "date" | "timestamp"
-        | "interval" | "text" | "varchar" | "bpchar" => format!("CAST({quoted} AS {name})"),
+        | "interval" | "text" | "varchar" | "bpchar" => Some(name),
         _ => return Err(Error::new(NOT_SUPPORTED, format!("parameters of type {name} are not supported"))),
-    })
+    };
+    Ok(Literal { constant, ty: ty.map(str::to_owned) })
+}
+
+/// Whether it is one number, such as `-1.5e-7`, and nothing else.
+fn has_exponent(text: &str) -> bool {
+    text.contains(['e', 'E']) && text.parse::<f64>().is_ok()
 }
 
 fn read_binary(ty: &str, bytes: &[u8]) -> Option<String> {
@@ -177,9 +188,11 @@ mod tests {
 
     #[test]
     fn a_parameter_cannot_break_out() {
-        let text = |ty, text: &str| literal(ty, FieldFormat::Text, Some(text.as_bytes())).unwrap();
+        let text =
+            |ty, text: &str| literal(ty, FieldFormat::Text, Some(text.as_bytes())).unwrap().to_string();
         assert_eq!(text(None, "' OR true --"), "''' OR true --'");
         assert_eq!(text(Some(&Type::INT4), "1 OR true"), "CAST('1 OR true' AS int4)");
         assert_eq!(text(Some(&Type::INT4), "-1"), "CAST('-1' AS int4)");
+        assert_eq!(text(Some(&Type::FLOAT8), "1e1) OR (true"), "CAST('1e1) OR (true' AS float8)");
     }
 }

@@ -2,6 +2,7 @@
 //! the researcher signs, and which the audit log has, says all that was asked.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -25,7 +26,7 @@ pub struct View {
     pub definition: String,
     /// What it gives.
     pub columns: Vec<Heading>,
-    /// If it has `*` or `NATURAL`, the columns that the tables which it names had when it was made.
+    /// The columns that the tables which it names had when it was made.
     #[serde(default)]
     table_columns: BTreeMap<String, Vec<String>>,
 }
@@ -133,7 +134,7 @@ impl Views {
 }
 
 fn table_columns(definition: &Text<'_>, schema: &Schema) -> BTreeMap<String, Vec<String>> {
-    let words = if definition.takes_all_columns() { definition.words() } else { Vec::new() };
+    let words = definition.words();
     let named = schema.all_tables().filter(|table| words.contains(&table.name));
     named
         .map(|table| (table.name.clone(), table.columns.iter().map(|it| it.name.clone()).collect()))
@@ -161,12 +162,22 @@ pub fn check(views: &[View], query: &Text<'_>, schema: &Schema) -> Result<(), Er
             );
             return Err(Error::new(DUPLICATE_TABLE, why));
         }
-        let now = table_columns(&Text::new(definition)?, schema);
-        if let Some(table) = then.keys().find(|table| now.get(*table) != then.get(*table)) {
-            let why = format!(
-                "the view \"{name}\" takes all columns of {table}, and those have changed; CREATE OR REPLACE it"
-            );
-            return Err(Error::new(NOT_SUPPORTED, why));
+        let definition = Text::new(definition)?;
+        let (now, words) = (table_columns(&definition, schema), definition.words());
+        for (table, then) in then {
+            let now = now.get(table).map_or(&[][..], Vec::as_slice);
+            // Names are looked up anew in each query, and a new column may come before the one that was meant.
+            let why = match now.iter().find(|column| !then.contains(column) && words.contains(column)) {
+                _ if definition.takes_all_columns() && now != then => {
+                    format!("takes all columns of {table}, and those have changed")
+                }
+                Some(column) => format!("has the name {column}, which has since become a column of {table}"),
+                None => continue,
+            };
+            return Err(Error::new(
+                NOT_SUPPORTED,
+                format!("the view \"{name}\" {why}; CREATE OR REPLACE it"),
+            ));
         }
     }
     Ok(())
@@ -181,8 +192,36 @@ pub fn spelled_out(views: &[View], query: &Text<'_>, settings: &str) -> (String,
 }
 
 /// The columns that a query would return.
-pub fn columns(views: &[View], query: &Text<'_>, schema: &Schema) -> Result<Vec<Heading>, Error> {
+pub async fn describe(views: &[View], query: &Text<'_>, schema: Arc<Schema>) -> Result<Vec<Heading>, Error> {
+    let (sql, prefix_len) = spelled_out(views, query, "");
+    let described = sandbox::run(&Describe { schema, sql }).await;
+    described.map_err(|refusal| Error::of_query(refusal.into(), prefix_len, query.text))
+}
+
+/// As [`describe`], while the file of the views is locked.
+fn columns(views: &[View], query: &Text<'_>, schema: &Schema) -> Result<Vec<Heading>, Error> {
     let (sql, prefix_len) = spelled_out(views, query, "");
     sandbox::run_blocking(&Describe { schema: schema.clone().into(), sql })
         .map_err(|refusal| Error::of_query(refusal.into(), prefix_len, query.text))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_column_does_not_take_over_a_name_in_a_view() {
+        let schema = |more: &str| {
+            Schema::parse(&format!("CREATE TABLE t (id INT, age INT); CREATE TABLE u (id INT{more})"), 1)
+                .unwrap()
+        };
+        let definition =
+            "old AS (SELECT id FROM t WHERE EXISTS (SELECT 1 FROM u WHERE u.id = t.id AND age > 60))";
+        let table_columns = table_columns(&Text::new(definition).unwrap(), &schema(""));
+        let views =
+            [View { name: "old".into(), definition: definition.into(), columns: Vec::new(), table_columns }];
+        let query = Text::new("SELECT COUNT(*) FROM old").unwrap();
+        assert!(check(&views, &query, &schema(", weight INT")).is_ok());
+        assert!(check(&views, &query, &schema(", age INT")).is_err());
+    }
 }

@@ -158,3 +158,44 @@ fn no_statement_ends_the_proxy() {
     Ended::of(Command::new("prlimit").args([&laptop, "--pid", &proxy.process.id().to_string()])).succeeds();
     Ended::of(proxy.client("python3").arg("hostile.py")).succeeds();
 }
+
+/// Runs one check of `sessions.py`. The proxy's table has a fourth row after snapshot 1, if it `has_grown`.
+fn as_in_postgresql(check: &str, has_grown: bool) {
+    const TABLE: &str = "CREATE TABLE t (id BIGINT NOT NULL, date DATE);";
+    const ROWS: &str = "id,date\n1,2021-01-31\n2,2020-02-03\n3,2020-12-03\n";
+    let network = Network::with_schema(TABLE, &["--hospitals", "1"]);
+    network.upload_files(1, "first", &[("t", ROWS)]).succeeds();
+    if has_grown {
+        Ended::of(&mut network.client("snapshots keep", "researcher")).succeeds();
+        network.upload_files(1, "second", &[("t", "id,date\n4,\n")]).succeeds();
+    }
+    let (proxy, mut judge) = (Proxy::start(&network), trefoil_judge::Postgres::start().unwrap());
+    judge.load(TABLE).unwrap();
+    judge.copy("t", &network.write("t.csv", ROWS)).unwrap();
+    Ended::of(proxy.client("python3").args(["sessions.py", judge.address(), check])).succeeds();
+}
+
+#[test]
+fn a_parameter_does_not_take_the_name_of_its_type() {
+    as_in_postgresql("names", false);
+}
+
+#[test]
+fn a_parameter_may_have_an_exponent_or_follow_fetch() {
+    as_in_postgresql("places", false);
+}
+
+#[test]
+fn a_parameter_that_cannot_be_null_is_described() {
+    as_in_postgresql("descriptions", false);
+}
+
+#[test]
+fn a_constant_keeps_its_type_in_a_query_of_the_catalog() {
+    as_in_postgresql("catalog", false);
+}
+
+#[test]
+fn a_rollback_undoes_the_choice_of_a_snapshot() {
+    as_in_postgresql("rollbacks", true);
+}

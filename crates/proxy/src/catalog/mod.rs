@@ -23,6 +23,7 @@ use translate::{Translation, translate};
 
 /// The PostgreSQL whose catalog this is a part of.
 pub const SERVER_VERSION: &str = "15.0";
+const TABLES: &str = include_str!("tables.sql");
 /// Where PostgreSQL begins to number a user's tables.
 const FIRST_OID: i64 = 16_384;
 /// A chain of operators is a tree as deep as it is long, and trees are walked on the stack.
@@ -107,7 +108,7 @@ fn build(schema: &Schema, views: &[View]) -> rusqlite::Result<Connection> {
         (&view.name, "v", columns.collect())
     });
     let database = Connection::open_in_memory()?;
-    database.execute_batch(include_str!("tables.sql"))?;
+    database.execute_batch(TABLES)?;
     for ((name, kind, columns), oid) in tables.chain(views).zip(FIRST_OID..) {
         database.execute(
             "INSERT INTO pg_class (oid, relname, relkind) VALUES (?, ?, ?)",

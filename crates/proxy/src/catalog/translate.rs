@@ -4,12 +4,13 @@ use std::ops::ControlFlow;
 
 use sqlparser::ast::{
     BinaryOperator, Expr, GroupByExpr, Ident, Join, JoinOperator, ObjectName, Select, SelectItem, SetExpr,
-    Statement, TableFactor, TableWithJoins, visit_expressions, visit_expressions_mut, visit_relations,
+    Statement, TableFactor, TableWithJoins, Value, visit_expressions, visit_expressions_mut, visit_relations,
 };
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
+use trefoil_schema::{Datum, Type};
 
-use super::CONSTANT_FUNCTIONS;
+use super::{CONSTANT_FUNCTIONS, TABLES};
 
 /// Catalogs of things that Trefoil does not have. Queries that start from one are often the most exotic.
 const ALWAYS_EMPTY: [&str; 11] = [
@@ -124,6 +125,39 @@ fn is_one_total(select: &Select) -> bool {
             .any(|item| visit_expressions(item, is_aggregate).is_break())
 }
 
+/// A constant in quotes as a value of the type `ty`, unless that is a text to SQLite.
+fn typed(constant: &Expr, ty: &str) -> Option<Expr> {
+    let text = match constant {
+        Expr::Nested(inner) => return typed(inner, ty),
+        Expr::Value(value) if let Value::SingleQuotedString(text) = &value.value => text.trim(),
+        _ => return None,
+    };
+    let sql = match ty.to_lowercase().trim_start_matches("pg_catalog.") {
+        "bool" | "boolean" => (Type::Boolean.parse(text)? == Datum::Boolean(true)).to_string(),
+        "regclass" if text.parse::<u32>().is_err() => {
+            let name =
+                Parser::new(&PostgreSqlDialect {}).try_with_sql(text).ok()?.parse_object_name(false).ok()?;
+            let last = name.0.last()?.as_ident()?;
+            let name =
+                if last.quote_style.is_some() { last.value.clone() } else { last.value.to_lowercase() };
+            format!("(SELECT oid FROM pg_class WHERE relname = '{}')", name.replace('\'', "''"))
+        }
+        "regclass" | "oid" | "int2" | "int4" | "int8" | "smallint" | "int" | "integer" | "bigint"
+        | "numeric" | "float8" => Type::BigInt.parse(text)?.to_string(),
+        _ => return None,
+    };
+    Parser::new(&PostgreSqlDialect {}).try_with_sql(&sql).ok()?.parse_expr().ok()
+}
+
+fn is_boolean_column(expression: &Expr) -> bool {
+    let name = match expression {
+        Expr::Identifier(name) => Some(name),
+        Expr::CompoundIdentifier(parts) => parts.last(),
+        _ => None,
+    };
+    name.is_some_and(|name| TABLES.contains(&format!(" {} BOOLEAN", name.value.to_lowercase())))
+}
+
 /// What stands for `expression` in SQLite, if it has to change. Its operands have changed already.
 fn in_sqlite(expression: &Expr) -> Option<Expr> {
     let matches = |text: &Expr, pattern: &Expr, negated| {
@@ -136,6 +170,15 @@ fn in_sqlite(expression: &Expr) -> Option<Expr> {
     };
     match expression {
         // SQLite compares values by themselves, whatever their type is said to be.
+        Expr::Cast { expr, data_type, .. } if let Some(value) = typed(expr, &data_type.to_string()) => {
+            Some(value)
+        }
+        Expr::BinaryOp { left, op, right }
+            if is_boolean_column(left)
+                && let Some(value) = typed(right, "bool") =>
+        {
+            Some(Expr::BinaryOp { left: left.clone(), op: op.clone(), right: value.into() })
+        }
         Expr::Cast { expr, .. } | Expr::Collate { expr, .. } => Some(Expr::Nested(expr.clone())),
         Expr::BinaryOp { left, op: BinaryOperator::PGRegexMatch, right } => matches(left, right, false),
         Expr::BinaryOp { left, op: BinaryOperator::PGRegexNotMatch, right } => matches(left, right, true),
