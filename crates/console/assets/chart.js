@@ -1,7 +1,7 @@
 // Bar and line charts, as SVG that stands alone when it is saved.
 
 import { download, h, svg } from "./dom.js";
-import { compact, count, shorten } from "./format.js";
+import { compact, shorten } from "./format.js";
 
 export const COLOURS = ["#12917f", "#3d74d6", "#e0922f", "#a35cc4", "#d6554f", "#6f9a2c", "#2aa7c9", "#8a7a68"];
 export const WIDTH = 760;
@@ -39,7 +39,7 @@ function legend(names, title) {
   return [svg("text", { x: PLOT.left, y: 12, opacity: 0.6 }, title), names.length > 1 && names.map(entry)];
 }
 
-const hint = ({ x, series, y }) => svg("title", {}, `${[x, series].filter(Boolean).join(", ")}: ${count(y)}`);
+const hint = ({ x, series, exact }) => svg("title", {}, `${[x, series].filter(Boolean).join(", ")}: ${exact}`);
 
 function bars(points, names, slot, xOf, yOf) {
   const width = Math.min(56, (0.76 * slot) / names.length);
@@ -75,7 +75,7 @@ function obstacle(points, names, isLine) {
 /** `axes` has the numbers of the columns `x`, `y` and `series`. The last is -1 for none. */
 export function drawChart(columns, rows, axes) {
   const text = (row, at) => (at < 0 ? "" : (row[at] ?? "NULL"));
-  const point = (row) => ({ x: text(row, axes.x), series: text(row, axes.series), y: Number(row[axes.y]) });
+  const point = (row) => ({ x: text(row, axes.x), series: text(row, axes.series), y: Number(row[axes.y]), exact: row[axes.y] });
   const points = rows.filter((row) => row[axes.y] !== null).map(point);
   const [names, places] = ["series", "x"].map((field) => [...new Set(points.map((it) => it[field]))]);
   const valueOf = { number: Number, date: (date) => Date.parse(date.replace(" ", "T")) }[columns[axes.x].kind];

@@ -30,7 +30,10 @@ pub fn months_later(day: i32, months: i32) -> Option<i32> {
 /// Reads `YYYY-MM-DD`.
 pub fn parse_date(text: &str) -> Option<i32> {
     // A two-digit year is more likely a mistake than a date in antiquity.
-    (text.find('-') == Some(4)).then(|| text.parse::<NaiveDate>().ok())?.map(|date| date.to_epoch_days())
+    let has_full_year = text.find('-') == Some(4);
+    // The library would read on past a sign or a space.
+    let is_plain = text.bytes().all(|byte| byte.is_ascii_digit() || byte == b'-');
+    (has_full_year && is_plain).then(|| text.parse::<NaiveDate>().ok())?.map(|date| date.to_epoch_days())
 }
 
 /// Reads a date, with or without `HH:MM[:SS[.ffffff]]` after a space or a `T`.

@@ -224,6 +224,8 @@ mod tests {
             (Type::Integer, "1.5"),
             (Type::Date, "2023-02-29"),
             (Type::Date, "23-02-01"),
+            (Type::Date, "+023-02-01"),
+            (Type::Timestamp, "2023-\u{a0}2-01 10:00"),
             (Type::Date, "2023-02-01 10:00"),
             (Type::Timestamp, "2023-02-01 10:00:00+02"),
         ] {

@@ -43,5 +43,11 @@ with sync_playwright() as playwright:
     for cohort in [[events("visits", ("stay", "at_most", "30"))], [events("visits"), [NOT_OLD], [{"kind": "year"}]], [events("visits"), [aged(90)]]]:
         shown = figures(page, *cohort)
         assert "masked" in shown and "0" not in shown and not any("fewer" in it for it in shown), shown
+    hint = page.evaluate("""async () => {
+        const columns = [{ name: "ward", kind: "text" }, { name: "rate", kind: "number" }];
+        const chart = (await import("./chart.js")).drawChart(columns, [["icu", "0.0004"]], { x: 0, y: 1, series: -1 });
+        return chart.querySelector("rect title").textContent;
+    }""")
+    assert hint == "icu: 0.0004", hint
     for path in sys.argv[2:]:
         page.screenshot(path=path, full_page=True)
